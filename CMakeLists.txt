@@ -1,0 +1,14 @@
+cmake_minimum_required(VERSION 3.25)
+project(pledger VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/toolchain.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/parts.cmake)
+
+# Every folder with a CMakeLists.txt is a part.
+file(GLOB_RECURSE part_lists CONFIGURE_DEPENDS
+     src/CMakeLists.txt tests/CMakeLists.txt bench/CMakeLists.txt)
+foreach(part_list IN LISTS part_lists)
+  cmake_path(GET part_list PARENT_PATH part)
+  add_subdirectory(${part})
+endforeach()

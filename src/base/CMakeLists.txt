@@ -1,0 +1,2 @@
+pledger_part(base DEPS absl::any_invocable absl::flat_hash_map absl::flat_hash_set absl::strings
+             Boost::headers fmt::fmt tl::expected Threads::Threads)

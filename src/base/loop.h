@@ -1,0 +1,65 @@
+// Time and threads as the validator and the wallet see them. A server passes real ones (net/),
+// and a test or the simulator passes virtual ones (testing/), so both run the same code.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <utility>
+
+namespace pledger {
+
+using Duration = std::chrono::microseconds;
+using Instant = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+template <class... Args>
+using Callback = absl::AnyInvocable<void(Args...)>;
+using Task = Callback<>;
+
+// Runs tasks one at a time. `post` may be called from any thread; the rest only from a task.
+class Loop {
+ public:
+  virtual ~Loop() = default;
+  virtual Instant now() const = 0;
+  // The calendar, for display. It may jump, so nothing is timed by it.
+  virtual uint64_t unix_time_ms() const = 0;
+  virtual void post(Task task) = 0;
+  virtual void after(Duration delay, Task task) = 0;
+};
+
+// Runs slow or blocking work off a loop. Thread-safe. With one thread, work runs in order.
+class Workers {
+ public:
+  virtual ~Workers() = default;
+  virtual void run(Task work) = 0;
+};
+
+// Runs `work()` on `workers`, then `done(its result)` on `loop`.
+template <class Work, class Done>
+void offload(Workers& workers, Loop& loop, Work work, Done done) {
+  workers.run([&loop, work = std::move(work), done = std::move(done)]() mutable {
+    loop.post([result = work(), done = std::move(done)]() mutable { done(std::move(result)); });
+  });
+}
+
+// A member that turns its owner's callbacks into no-ops once the owner is gone. The owner must be
+// destroyed on the loop that runs them.
+class Lifetime {
+ public:
+  Lifetime() = default;
+  Lifetime(const Lifetime&) = delete;
+  Lifetime& operator=(const Lifetime&) = delete;
+
+  template <class F>
+  auto guard(F callback) const {
+    return [alive = std::weak_ptr(alive_), callback = std::move(callback)](auto&&... args) mutable {
+      if (!alive.expired()) callback(std::forward<decltype(args)>(args)...);
+    };
+  }
+
+ private:
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+};
+
+}  // namespace pledger

@@ -1,0 +1,1 @@
+pledger_part(ledger DEPS pledger_crypto absl::btree)

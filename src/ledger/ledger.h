@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+
+#include "ledger/genesis.h"
+#include "ledger/seal.h"
+#include "ledger/spent_set.h"
+#include "ledger/tree.h"
+
+namespace pledger::ledger {
+
+// With the spent set, everything that a verdict depends on, as of one seal.
+struct Checkpoint {
+  SealHeader header;
+  Frontier frontier;
+  std::vector<Root> window;  // Oldest first.
+  std::vector<FieldChange> fields;
+  std::vector<Refusal> refusals;
+};
+
+struct Sealed {
+  SealHeader header;
+  SealFiles files;
+};
+
+// The replicated state machine: deterministic, with no I/O, for one thread at a time.
+class Ledger {
+ public:
+  // Starts before the genesis, or at a checkpoint. `spent` must outlive it.
+  Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoint>& checkpoint = {});
+  ~Ledger();
+
+  // Runs act 0 and seals it as seal 1. The caller verifies its proofs.
+  Result<Sealed> found(const Motion& founding);
+
+  // Judges records in order, and commits those that hold. Their proofs must have been verified.
+  // A transaction that was judged before gets its first receipt.
+  std::vector<Receipt> apply(std::span<const Prepared> records);
+
+  // Closes what has committed since the last seal; nothing if no record has.
+  std::optional<Sealed> seal(LogPoint closed_at, uint64_t unix_time_ms);
+
+  // Takes the next seal as another replica made it, in place of any unsealed work, without
+  // judging again. Changes nothing if it does not follow the last.
+  Result<> absorb(const Seal& seal);
+
+  const SealHeader& head() const;  // Number 0 before the genesis.
+  SealHash head_hash() const;
+  Position end() const;  // Unsealed records included.
+  const Fields& sealed_fields() const;
+  Checkpoint checkpoint() const;  // As of head().
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+// The nullifiers that a seal adds to the spent set.
+Result<std::vector<SpentEntry>> spends_of(const Seal& seal);
+
+}  // namespace pledger::ledger

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "base/result.h"
+#include "ledger/act.h"
+
+namespace pledger::ledger {
+
+// What a client submits and validators order.
+using Record = std::variant<Transaction, Act>;
+
+RecordId id_of(const LedgerId& ledger, const Record& record);
+
+// The transactions whose proofs must verify before the record is ordered.
+std::vector<const Transaction*> transactions_of(const Record& record);
+
+// A record of valid shape, with the hashing and curve decoding done that needs no state, so that
+// workers do it and the ordered path does not. Its proofs are not checked here.
+struct Prepared {
+  struct Effects {
+    RecordId id;
+    TreeHash leaf;
+    Nullifiers spends;  // Scoped to the contract, and distinct.
+  };
+
+  Record record;
+  RecordId id;
+  std::vector<Effects> transactions;        // In the order of transactions_of.
+  std::vector<crypto::Ciphertext> addends;  // Of each AddToSum, in order.
+  std::vector<crypto::SignerKey> signers;   // Of an act: distinct, with valid signatures.
+};
+
+// Fails on an oversized transcript or act, a repeated nullifier or an invalid point.
+Result<Prepared> prepare(const LedgerId& ledger, Record record);
+
+}  // namespace pledger::ledger

@@ -1,0 +1,108 @@
+// A seal is the immutable record of everything ordered since the last one. The chain of seals is
+// the ledger: wallets read it as the feed, a validator catches up from it, and audit replays it.
+#pragma once
+
+#include "base/result.h"
+#include "ledger/fields.h"
+#include "ledger/record.h"
+
+namespace pledger::ledger {
+
+using PartHash = Digest<struct PartHashTag>;
+
+// A seal is stored and served as three files, so that each reader fetches only what it needs.
+enum class Part : uint8_t { scan, detail, evidence };
+constexpr Part last_value(Part) { return Part::evidence; }
+inline constexpr std::array kParts{Part::scan, Part::detail, Part::evidence};
+
+// The consensus log entry that closed a seal. Zero for the genesis and for filler.
+struct LogPoint {
+  uint64_t index = 0;
+  uint64_t term = 0;
+  bool operator==(const LogPoint&) const = default;
+};
+
+struct SealHeader {
+  SealNumber number = 0;
+  SealHash previous;  // For seal 1, the ledger's id.
+  LogPoint closed_at;
+  uint64_t unix_time_ms = 0;  // The leader's clock, never going back.
+  Position end = 0;           // Records committed up to and including this seal.
+  Root root;
+  std::array<PartHash, kParts.size()> parts;
+  bool operator==(const SealHeader&) const = default;
+};
+
+// It covers every effect since the genesis, so it is also the digest of the state.
+SealHash hash_of(const SealHeader& header);
+
+// Rows are one for each position. An act's rows are zero apart from its leaf.
+struct ScanRow {
+  TreeHash leaf;
+  Delivery delivery;
+};
+
+struct DetailRow {
+  Nullifiers nullifiers;
+  OwnBox own_box;
+};
+
+// What every wallet reads. `changes` has the last value of each entry that was written.
+struct Scan {
+  std::vector<FieldChange> changes;
+  std::vector<ScanRow> rows;
+};
+
+// What restores and viewers read as well.
+struct Detail {
+  std::vector<DetailRow> rows;
+};
+
+// The rest of a transaction, beside its two rows.
+struct Remainder {
+  ContractId contract;
+  Anchor anchor;
+  Transcript transcript;
+  Commitments notes;
+  Proof proof;
+};
+
+// A refusal that later state could overturn, kept until its anchor leaves the window.
+struct Refusal {
+  RecordId id;
+  SealNumber anchor = 0;
+  Receipt receipt;
+  bool operator==(const Refusal&) const = default;
+};
+
+// What validators and audit read as well. An act covers its transactions' rows and its own.
+// A seal with no `records` is filler, which ages a test ledger: its rows have no proofs, their
+// nullifiers count as scoped, and their leaves stand in for ids.
+struct Evidence {
+  std::vector<std::variant<Remainder, Act>> records;
+  std::vector<Refusal> refusals;
+};
+
+struct Seal {
+  SealHeader header;
+  Scan scan;
+  Detail detail;
+  Evidence evidence;
+};
+
+// A seal's files, indexed by Part. Each starts with a version; the scan file then has the header.
+using SealFiles = std::array<Bytes, kParts.size()>;
+
+// Encodes the seal, and fills in its header's part hashes.
+SealFiles encode_seal(Seal& seal);
+
+// Each reader checks the file against the header's hash of it.
+Result<SealHeader> read_header(ByteView scan_file);
+Result<Scan> read_scan(const SealHeader& header, ByteView scan_file);
+Result<Detail> read_detail(const SealHeader& header, ByteView detail_file);
+Result<Seal> read_seal(const SealFiles& files);
+
+// Puts the committed records together again. Empty for filler.
+Result<std::vector<Record>> records_of(const Seal& seal);
+
+}  // namespace pledger::ledger

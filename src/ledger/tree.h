@@ -1,0 +1,36 @@
+// The append-only Merkle tree over all committed records.
+#pragma once
+
+#include <functional>
+
+#include "ledger/types.h"
+
+namespace pledger::ledger {
+
+// 2^48 leaves last 400 years at 20,000 a second.
+inline constexpr size_t kTreeDepth = 48;
+
+// A leaf's siblings, from level 0 up.
+using TreePath = std::array<TreeHash, kTreeDepth>;
+
+TreeHash parent_of(const TreeHash& left, const TreeHash& right);
+const TreeHash& empty_subtree(size_t level);
+Root root_from_path(const TreeHash& leaf, Position position, const TreePath& path);
+
+// Enough of the tree to append to it: left[level] is a complete subtree that awaits its right
+// sibling where that bit of `size` is set, and zero elsewhere.
+struct Frontier {
+  // Told of each node as it becomes complete, leaves included.
+  using Observer = std::function<void(size_t level, uint64_t index, const TreeHash& node)>;
+
+  uint64_t size = 0;
+  TreePath left;
+
+  void append(const TreeHash& leaf, const Observer& observer = {});
+  // For each level, the node that holds the first free position, padded with empty subtrees.
+  TreePath edge() const;
+  Root root() const;
+  bool operator==(const Frontier&) const = default;
+};
+
+}  // namespace pledger::ledger

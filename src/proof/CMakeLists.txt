@@ -1,0 +1,1 @@
+pledger_part(proof DEPS pledger_ledger)

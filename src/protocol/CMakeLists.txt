@@ -1,0 +1,1 @@
+pledger_part(protocol DEPS pledger_ledger)

@@ -1,0 +1,32 @@
+// What a wallet asks of a validator, and the answers.
+#pragma once
+
+#include "ledger/record.h"
+
+namespace pledger::protocol {
+
+// Asks how far the ledger has committed, as a quorum confirms after the call arrives.
+struct Confirm {};
+
+using Call = std::variant<Confirm, ledger::Record>;
+
+enum class Answer : uint8_t {
+  judged,       // The committed order gave `receipt`.
+  confirmed,    // To Confirm: `receipt.position` records have committed.
+  invalid,      // Malformed, or a proof fails.
+  unavailable,  // Not taken and not passed on: this validator has no quorum or is recovering.
+  busy,         // Not taken and not passed on: a queue or the disk is full.
+  unknown,      // Taken, with no outcome yet. Send the same bytes again.
+};
+constexpr Answer last_value(Answer) { return Answer::unknown; }
+
+// Every reply has one size, so the relay cannot tell answers apart.
+struct Reply {
+  Answer answer = Answer::unknown;
+  ledger::Receipt receipt;
+  // The validator's newest seal, which vouches for a feed that came through a cache.
+  ledger::SealNumber seal = 0;
+  ledger::SealHash seal_hash;
+};
+
+}  // namespace pledger::protocol

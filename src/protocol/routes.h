@@ -1,0 +1,36 @@
+// A validator's HTTPS routes. A relay serves the same paths, and passes each call to the validator
+// that its path names.
+#pragma once
+
+#include "base/result.h"
+#include "ledger/seal.h"
+
+namespace pledger::protocol {
+
+// POST an envelope to /v1/call/ID. Status 200 carries a sealed reply; all else means `unknown`.
+std::string call_path(uint32_t validator);
+std::optional<uint32_t> parse_call_path(std::string_view path);
+
+// GET /v1/seals/FIRST/COUNT/PART. Status 200 carries that part of seals FIRST onwards: at least
+// one, at most COUNT, and no more once kMaxFeedBytes is passed. If FIRST is not sealed yet, the
+// validator holds the request for up to kFeedHoldMs, and then answers 204. A reply with all COUNT
+// seals is immutable, and any HTTP cache may keep it.
+struct FeedRange {
+  ledger::SealNumber first = 1;
+  uint32_t count = 1;
+  ledger::Part part = ledger::Part::scan;
+  bool operator==(const FeedRange&) const = default;
+};
+
+inline constexpr size_t kMaxFeedBytes = 8 << 20;
+inline constexpr uint32_t kMaxFeedSeals = 1024;
+inline constexpr int kFeedHoldMs = 1000;
+
+std::string feed_path(const FeedRange& range);
+std::optional<FeedRange> parse_feed_path(std::string_view path);
+
+// A feed reply is files one after another, each behind its 32-bit length.
+void append_feed_file(Bytes& body, ByteView file);
+Result<std::vector<ByteView>> split_feed_files(ByteView body);
+
+}  // namespace pledger::protocol

@@ -1,0 +1,1 @@
+pledger_part(testing DEPS pledger_base)
