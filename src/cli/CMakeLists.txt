@@ -1,0 +1,11 @@
+find_package(CLI11 REQUIRED)
+
+pledger_part(cli DEPS
+  CLI11::CLI11
+  pledger_config
+  pledger_net
+)
+
+add_executable(pledger pledger_main.cpp)
+target_link_libraries(pledger PRIVATE pledger_cli)
+target_compile_definitions(pledger PRIVATE PLEDGER_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,46 @@
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "cli/verbs.h"
+
+namespace pledger::cli {
+namespace {
+
+// A validator holds thousands of connections, and the usual soft limit is 1,024 files.
+void raise_open_file_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Standard output is for results, so the log goes to standard error.
+void add_logging(CLI::App& app) {
+  spdlog::set_default_logger(spdlog::stderr_color_mt("pledger"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
+  app.add_option_function<std::string>(
+         "--log-level",
+         [](const std::string& level) { spdlog::set_level(spdlog::level::from_str(level)); },
+         "How much to log; info by default")
+      ->envname("PLEDGER_LOG_LEVEL")
+      ->check(CLI::IsMember({"trace", "debug", "info", "warning", "error", "off"}));
+}
+
+void add_verbs([[maybe_unused]] CLI::App& app) {
+  // Keep these in order of name, one a line.
+}
+
+}  // namespace
+}  // namespace pledger::cli
+
+int main(int argc, char** argv) {
+  CLI::App app("A ledger for confidential shared contracts", "pledger");
+  app.set_version_flag("--version", "pledger " PLEDGER_VERSION);
+  app.require_subcommand(1);
+  pledger::cli::raise_open_file_limit();
+  pledger::cli::add_logging(app);
+  pledger::cli::add_verbs(app);
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+}

@@ -1,0 +1,23 @@
+// The verbs of the `pledger` program. Each is a file <verb>_verb.cpp:
+//
+//   void add_example_verb(CLI::App& app) {
+//     auto file = std::make_shared<std::string>();
+//     CLI::App* verb = app.add_subcommand("example", "What it does");
+//     verb->add_option("--config", *file, "The configuration")->required();
+//     on_run(*verb, [file] { return run_example(*file); });
+//   }
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "base/result.h"
+
+namespace pledger::cli {
+
+// Runs `action` if `verb` is chosen. Its error goes to standard error, and the program exits 1.
+void on_run(CLI::App& verb, std::function<Result<>()> action);
+
+// Keep these in order of name, one a line.
+
+}  // namespace pledger::cli

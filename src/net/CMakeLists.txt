@@ -1,0 +1,1 @@
+pledger_part(net DEPS pledger_base OpenSSL::SSL spdlog::spdlog)

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace pledger::net {
+
+struct Address {
+  std::string host;  // A name, or an IPv4 or IPv6 address.
+  uint16_t port = 0;
+
+  // The same host, `count` ports further on.
+  Address plus(unsigned count) const { return {host, static_cast<uint16_t>(port + count)}; }
+  bool operator==(const Address&) const = default;
+};
+
+// HOST:PORT, with an IPv6 address in square brackets.
+Result<Address> parse_address(std::string_view text);
+std::string to_string(const Address& address);
+
+}  // namespace pledger::net

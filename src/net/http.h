@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "net/shared_bytes.h"
+
+namespace pledger::net {
+
+// Content-Length, Transfer-Encoding, Connection and Host are added on sending.
+using Headers = std::vector<std::pair<std::string, std::string>>;
+
+// The first header of this name, in any case.
+std::optional<std::string_view> find_header(const Headers& headers, std::string_view name);
+
+struct HttpRequest {
+  std::string method = "GET";
+  std::string target;  // The path and the query, as sent.
+  Headers headers;
+  Bytes body;
+  std::string client_name;  // On a server: the name in the client's certificate, if any.
+
+  std::string_view path() const;
+  // Percent-decoded. Of a repeated name, the first counts.
+  std::map<std::string, std::string> query() const;
+};
+
+// What a client receives.
+struct HttpResponse {
+  unsigned status = 0;
+  Headers headers;
+  Bytes body;
+};
+
+// What a server sends.
+struct HttpReply {
+  unsigned status = 200;
+  Headers headers;
+  std::vector<SharedBytes> body;  // Sent one after another.
+};
+
+HttpReply make_reply(unsigned status, std::string_view content_type, std::string_view body);
+
+// {"error":{"code":...,"message":...}}, which is also the form of the server's own refusals.
+HttpReply error_reply(unsigned status, std::string_view code, std::string_view message);
+
+std::string percent_encode(std::string_view text);
+std::string percent_decode(std::string_view text);
+
+}  // namespace pledger::net

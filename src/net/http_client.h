@@ -1,0 +1,41 @@
+#pragma once
+
+#include "net/address.h"
+#include "net/event_loop.h"
+#include "net/http.h"
+#include "net/tls.h"
+
+namespace pledger::net {
+
+struct HttpClientOptions {
+  Address server;  // Its certificate must name this host.
+  Tls tls;
+  size_t max_connections = 64;  // Further requests wait for one, within their timeouts.
+  size_t max_waiting = 4096;
+  size_t max_body_bytes = 64 << 20;
+  // Set it if the server acts once on a repeated POST. Then a POST, like a GET, is sent again
+  // when a pooled connection turns out to have been closed.
+  bool posts_are_idempotent = false;
+  Duration idle_limit = std::chrono::seconds(45);  // Shorter than the server's.
+};
+
+// Errors: `unreachable` and `busy` mean that the request was never sent. After `timeout`,
+// `connection_lost` or `bad_response`, the server may have acted on it.
+using HttpDone = Callback<Result<HttpResponse>>;
+
+// A pool of HTTP/1.1 connections to one server, made when first needed. Open and destroy it on any
+// thread; use it only on its loop. Destroying it drops the unanswered requests' callbacks.
+class HttpClient {
+ public:
+  static std::unique_ptr<HttpClient> open(EventLoop& loop, HttpClientOptions options);
+  virtual ~HttpClient() = default;
+
+  // `done` runs once, on the loop, and never from inside this call.
+  virtual void request(const HttpRequest& request, Duration timeout, HttpDone done) = 0;
+};
+
+// One request on a connection of its own, for commands and tests. It blocks.
+Result<HttpResponse> fetch(const Address& server, const Tls& tls, const HttpRequest& request,
+                           Duration timeout = std::chrono::seconds(10));
+
+}  // namespace pledger::net

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+
+#include "base/loop.h"
+#include "net/address.h"
+#include "net/http.h"
+#include "net/tls.h"
+
+namespace pledger::net {
+
+class Exchange;
+
+// The way to answer one request: either `send` once, or `begin_stream` and then `write`. Any
+// thread may use it, even after the server is gone. When the last copy dies, a stream ends, and an
+// unanswered request gets status 500.
+class Responder {
+ public:
+  explicit Responder(std::shared_ptr<Exchange> exchange) : exchange_(std::move(exchange)) {}
+
+  void send(HttpReply reply) const;
+
+  void begin_stream(unsigned status, Headers headers) const;
+  // False once the client has gone. One that falls `max_stream_backlog_bytes` behind is cut off.
+  bool write(std::string_view chunk) const;
+
+  bool is_open() const;  // False once nobody waits for the answer.
+
+ private:
+  std::shared_ptr<Exchange> exchange_;
+};
+
+struct HttpServerOptions {
+  std::string thread_name = "http";
+  Address listen;  // Port 0 takes any free port.
+  Tls tls;
+  unsigned threads = 1;
+  size_t max_header_bytes = 16 << 10;
+  size_t max_body_bytes = 1 << 20;
+  size_t max_connections = 16'000;
+  size_t max_stream_backlog_bytes = 4 << 20;
+  // The longest wait for a whole request, or for the client to take more of a reply.
+  Duration idle_limit = std::chrono::seconds(60);
+};
+
+// Runs on the server's threads, several at once, and must not block.
+using HttpHandler = std::function<void(HttpRequest, Responder)>;
+
+// HTTP/1.1 over TLS. Once it is destroyed, the handler is not running and will not run.
+class HttpServer {
+ public:
+  static Result<std::unique_ptr<HttpServer>> open(HttpServerOptions options, HttpHandler handler);
+  virtual ~HttpServer() = default;
+
+  virtual uint16_t port() const = 0;
+};
+
+}  // namespace pledger::net

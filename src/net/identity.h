@@ -1,0 +1,41 @@
+// Certificates and their keys, on the curve P-256, which browsers and proxies all accept.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace pledger::net {
+
+struct Identity {
+  std::string certificate_pem;
+  std::string key_pem;
+};
+
+// A self-signed root, good for 30 years. Others pin its `certificate_pem`.
+Identity make_authority(const std::string& name);
+
+enum class Purpose { server_and_client, client_only };
+
+struct Leaf {
+  std::string name;  // At most 64 characters. A server sees it as HttpRequest::client_name.
+  std::vector<std::string> hosts = {"localhost", "127.0.0.1"};
+  Purpose purpose = Purpose::server_and_client;
+  std::chrono::days lifetime{397};  // The longest that every browser accepts.
+};
+
+Result<Identity> issue(const Identity& authority, const Leaf& leaf);
+
+// A new key and lifetime, with the name, hosts and purpose of `old`.
+Result<Identity> renew(const Identity& authority, const Identity& old);
+
+Result<std::chrono::sys_seconds> expiry_of(const std::string& certificate_pem);
+
+// One PEM file holds the certificate and then the key. Only its owner may read it.
+Result<Identity> read_identity(const std::filesystem::path& path);
+Result<> write_identity(const std::filesystem::path& path, const Identity& identity);
+
+}  // namespace pledger::net

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "net/address.h"
+#include "net/event_loop.h"
+#include "net/identity.h"
+#include "net/shared_bytes.h"
+
+namespace pledger::net {
+
+using PeerId = uint32_t;
+
+struct MeshPeer {
+  Address address;
+  std::string authority_pem;  // Whoever shows a certificate from this root is this peer.
+};
+
+struct MeshOptions {
+  std::string name;  // For the log. Peers must agree on it, so crossed ports are noticed.
+  PeerId self = 0;
+  std::vector<MeshPeer> peers;  // By id, this one included.
+  Address listen;
+  Identity identity;
+  uint32_t version = 1;  // Peers that differ in `version` or `digest` refuse each other.
+  Bytes digest;
+  size_t max_frame_bytes = 16 << 20;
+  size_t max_queue_bytes = 32 << 20;                 // For each peer.
+  Duration silence_limit = std::chrono::seconds(2);  // Then the connection is made anew.
+};
+
+// Each runs on the mesh's loop, never from inside a call to the mesh, and any may be left empty.
+struct MeshHandlers {
+  Callback<PeerId, ByteView> on_frame;  // The view lasts until the handler returns.
+  Callback<PeerId> on_connected;
+  Callback<PeerId> on_closed;  // At once if the peer's process dies, else after `silence_limit`.
+};
+
+// One mutual-TLS connection to each peer, remade whenever it breaks. Frames arrive whole and in
+// order, but any may be lost, so senders must recover. Open and destroy it on any thread; use it
+// only on its loop. Frames sent by one task leave together when that task ends.
+class Mesh {
+ public:
+  static Result<std::unique_ptr<Mesh>> open(EventLoop& loop, MeshOptions options,
+                                            MeshHandlers handlers);
+  virtual ~Mesh() = default;
+
+  // False if the frame was dropped, since the peer is not connected or its queue is full.
+  // A frame has from 1 to `max_frame_bytes` bytes.
+  virtual bool send(PeerId to, SharedBytes frame) = 0;
+  virtual void broadcast(const SharedBytes& frame) = 0;  // To all but this one.
+
+  virtual bool is_connected(PeerId peer) const = 0;
+  virtual size_t queued_bytes(PeerId peer) const = 0;
+};
+
+}  // namespace pledger::net
