@@ -1,0 +1,24 @@
+// Gives a test ledger a long history: filler seals that follow the genesis.
+#pragma once
+
+#include <functional>
+
+#include "ledger/genesis.h"
+#include "store/file_system.h"
+
+namespace pledger::store {
+
+using AgeingProgress = std::function<void(uint64_t notes_done)>;
+
+// Writes the genesis seal and then filler for at least `notes` notes, on all cores. The seals
+// depend only on the arguments, so every machine makes the same ones. It goes on from where it was
+// interrupted, and refuses a genesis that is not a test's, or a ledger with any other history.
+// It leaves the disk's identity alone: call `init_disk` before or after.
+Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
+             const AgeingProgress& progress = {});
+
+// Gives `to`, which has no seals, the seals and nullifiers of `from` as hard links, which take no
+// space and are never written again. Neither folder may be in use.
+Result<> share_history(const std::filesystem::path& from, const std::filesystem::path& to);
+
+}  // namespace pledger::store

@@ -1,0 +1,59 @@
+// One folder of files, as the store sees it. Every call blocks, and may come from any thread.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace pledger::store {
+
+// The error codes of everything in store/ that callers tell apart.
+inline constexpr const char* kDiskFull = "disk_full";  // Try again once there is space.
+inline constexpr const char* kDamaged = "damaged";     // Stored bytes are wrong or missing.
+inline constexpr const char* kNotFound = "not_found";
+inline constexpr const char* kIoError = "io_error";
+
+class File {
+ public:
+  virtual ~File() = default;
+  virtual Result<uint64_t> size() const = 0;
+  // kDamaged if the file ends first.
+  virtual Result<Bytes> read(uint64_t offset, size_t size) const = 0;
+  // Until `sync`, a power cut may keep any part of it. So may a failure.
+  virtual Result<> write(uint64_t offset, ByteView bytes) = 0;
+  virtual Result<> sync() = 0;
+  // Starts writing back without waiting, so that no later sync on this disk meets a backlog.
+  virtual void start_sync() {}
+};
+
+enum class Open {
+  read,  // kNotFound if there is no such file, as for `update`.
+  update,
+  create,  // A new empty file in place of any other. Hard links to the old one keep its bytes.
+};
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+  virtual Result<std::unique_ptr<File>> open(const std::string& name, Open mode) = 0;
+  // Sorted.
+  virtual Result<std::vector<std::string>> list(std::string_view prefix) = 0;
+  // Replaces `to` atomically.
+  virtual Result<> rename(const std::string& from, const std::string& to) = 0;
+  // Succeeds if there is no such file.
+  virtual Result<> remove(const std::string& name) = 0;
+  // Makes every earlier creation, renaming and removal durable.
+  virtual Result<> sync_names() = 0;
+  virtual Result<uint64_t> free_bytes() = 0;
+};
+
+// Makes the folder if need be, and locks it for as long as the result lives: a second caller gets
+// `folder_in_use`.
+Result<std::unique_ptr<FileSystem>> open_folder(const std::filesystem::path& folder);
+
+// Takes no lock and refuses every change, so it may look at a running validator's folder.
+Result<std::unique_ptr<FileSystem>> view_folder(const std::filesystem::path& folder);
+
+}  // namespace pledger::store

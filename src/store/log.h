@@ -1,0 +1,54 @@
+// The write-ahead log: groups of opaque records in numbered segments. One sync covers a group.
+#pragma once
+
+#include <functional>
+
+#include "store/file_system.h"
+
+namespace pledger::store {
+
+using SegmentNumber = uint64_t;  // From 1.
+
+// For one thread at a time.
+class Log {
+ public:
+  // The record's bytes last only for the call.
+  using Visitor = std::function<void(SegmentNumber segment, ByteView record)>;
+
+  // Visits every kept record in order, and makes them durable. A torn last group is left out.
+  // Anything else that is wrong gives kDamaged, perhaps after some visits: mark the disk blank,
+  // `erase` the log and open it again.
+  static Result<Log> open(FileSystem& disk, const Visitor& visit);
+  static Result<> erase(FileSystem& disk);
+
+  // Appends the records and syncs: after a crash the log has all of them or none. After a failure
+  // the log is still usable; the failed group may survive a crash only until a later write works.
+  Result<> write(std::span<const ByteView> records);
+  // The same, as the first group of the next segment. Segments change only here.
+  Result<> write_in_new_segment(std::span<const ByteView> records);
+
+  // Drops the segments below `first_kept`, never the current one. Their files are reused, which
+  // makes syncs cheaper: so keep segments about equal in size.
+  Result<> drop_before(SegmentNumber first_kept);
+
+  SegmentNumber segment() const { return current_.number; }  // 0 until the first write.
+  uint64_t segment_bytes() const { return current_.size; }
+
+ private:
+  struct Segment {
+    SegmentNumber number = 0;
+    uint64_t salt = 0;
+    uint64_t size = 0;
+    std::unique_ptr<File> file;
+  };
+
+  explicit Log(FileSystem& disk) : disk_(&disk) {}
+  Result<> replay(const std::string& name, const Visitor& visit);
+
+  FileSystem* disk_;
+  SegmentNumber oldest_ = 1;
+  Segment current_;
+  bool next_segment_in_doubt_ = false;
+};
+
+}  // namespace pledger::store

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "store/file_system.h"
+
+namespace pledger::store {
+
+// A disk for tests and the simulator. Its faults depend only on the seeds that it is given.
+// A copy is an independent image: assign it back to roll the disk back, or assign {} to wipe it.
+// Assigning, like `cut_power`, makes the files that were open fail from then on.
+class MemoryFileSystem final : public FileSystem {
+ public:
+  MemoryFileSystem();
+  MemoryFileSystem(const MemoryFileSystem& other);
+  MemoryFileSystem& operator=(const MemoryFileSystem& other);
+  ~MemoryFileSystem() override;
+
+  Result<std::unique_ptr<File>> open(const std::string& name, Open mode) override;
+  Result<std::vector<std::string>> list(std::string_view prefix) override;
+  Result<> rename(const std::string& from, const std::string& to) override;
+  Result<> remove(const std::string& name) override;
+  Result<> sync_names() override;
+  Result<uint64_t> free_bytes() override;
+
+  // Loses all, none or some sectors of each file's unsynced writes, and the last of the unsynced
+  // changes of names. Ends `fail_after`.
+  void cut_power(uint64_t seed);
+  // After this many more writes, syncs and changes of names, they all fail with kIoError.
+  void fail_after(uint64_t changes);
+  // Writes that would take the files past this many bytes in all fail with kDiskFull.
+  void set_capacity(uint64_t bytes);
+  uint64_t used_bytes() const;
+  // Flips one bit in one of the files whose names start with `prefix`. False if all are empty.
+  bool damage(uint64_t seed, std::string_view prefix = "");
+
+ private:
+  struct Disk;
+  class Handle;
+  std::shared_ptr<Disk> disk_;
+};
+
+}  // namespace pledger::store

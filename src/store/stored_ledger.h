@@ -1,0 +1,56 @@
+// A Ledger together with its archive, nullifiers and checkpoint on one disk.
+#pragma once
+
+#include "ledger/ledger.h"
+#include "store/archive.h"
+
+namespace pledger::store {
+
+// Tests and the simulator lower these, to reach every path with a few seals.
+struct Sizes {
+  uint64_t segment_bytes = Archive::kSegmentBytes;
+  // A checkpoint is due after this many nullifiers or seals, which bounds a restart's work.
+  size_t checkpoint_nullifiers = 1 << 19;
+  uint64_t checkpoint_seals = 4096;
+};
+
+// The Ledger throws this if the nullifier files cannot be read. Stop answering and open again:
+// if they were damaged, that rebuilds them from the archive.
+class NullifiersUnreadable : public std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// It starts no thread. One thread uses `ledger` and `keep`; another calls `maintain`.
+class StoredLedger {
+ public:
+  // Loads the checkpoint and absorbs the seals after it, from the first if the checkpoint or the
+  // nullifiers are damaged. It stops before a damaged seal, so the head may be below
+  // archive().last(): go on from the head. On an empty disk the head is 0: `found`, then `keep`.
+  static Result<std::unique_ptr<StoredLedger>> open(FileSystem& disk, const ledger::LedgerId& id,
+                                                    const Sizes& sizes = {});
+  ~StoredLedger();
+
+  ledger::Ledger& ledger();
+  Archive& archive();
+
+  // Call it with each seal that the ledger has just founded, sealed or absorbed. It does not wait
+  // for the disk. After a failure, call it again with the same files before the next seal.
+  Result<> keep(const ledger::SealFiles& files);
+
+  // Whether `maintain` has work. Thread-safe and cheap, as is `overloaded`.
+  bool needs_maintenance() const;
+  // Saves a checkpoint that is due, or else merges some nullifier files: under a second of work.
+  // After a failure such as kDiskFull nothing is lost, and it can be called again.
+  Result<> maintain();
+  // So many nullifiers await `maintain` that catching up should pause, to bound memory.
+  bool overloaded() const;
+
+  // Saves a checkpoint at the head, so that the next `open` has nothing to absorb. For the
+  // ledger's thread, with no `maintain` running.
+  Result<> save();
+
+ private:
+  StoredLedger();
+};
+
+}  // namespace pledger::store
