@@ -1,0 +1,1 @@
+pledger_part(consortium DEPS pledger_pool)

@@ -1,0 +1,46 @@
+// Turns a wallet's plan into a statement and the witness that proves it.
+#pragma once
+
+#include "contracts/pool/reader.h"
+#include "proof/proof.h"
+
+namespace pledger::pool {
+
+inline constexpr size_t kMaxRequestsPerTx = 5;
+
+// A note that the sender keeps. `count` is from 1 to notes::kMaxPieces.
+struct Output {
+  Balances balances;
+  uint16_t count = 1;
+  bool operator==(const Output&) const = default;
+};
+
+// The relation holds when:
+// - inputs and decisions are at most 6 together, and decisions at most 5. Either may be empty;
+// - every `to` is the same member, in refusals too;
+// - starting from the sum of the inputs, each committed request is covered in its turn;
+// - the outputs add up to what is then left. There are at most 3, or at most 2 if a committed
+//   request has a counterparty, who gets one note of one piece that the builder adds.
+struct Plan {
+  ledger::Anchor anchor;
+  std::vector<notes::Input> inputs;
+  std::vector<Decision> decisions;
+  std::vector<Output> outputs;
+};
+
+struct Built {
+  ledger::Statement statement;
+  std::shared_ptr<const proof::Witness> witness;
+  // What read_own gives once the transaction is in a seal. notes[i] is outputs[i], in slot i.
+  Effects effects;
+};
+
+// Draws a fresh salt. It fails only on a plan that does not fit a transaction; the prover checks
+// the rest. Thread-safe.
+Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan);
+
+// Blocks for as long as the prover takes.
+Result<ledger::Transaction> prove(const proof::Prover& prover, const State& state,
+                                  const Built& built);
+
+}  // namespace pledger::pool

@@ -1,0 +1,55 @@
+// The pool's public fields.
+#pragma once
+
+#include <memory>
+
+#include "notes/note.h"
+
+namespace pledger::pool {
+
+const ledger::ContractId& contract();
+
+inline constexpr const char* kTermsField = "terms";        // Value: encoded Terms.
+inline constexpr const char* kCapacityField = "capacity";  // Value: encoded Amount.
+inline constexpr const char* kOutstandingField =
+    "outstanding";  // The encrypted sum of all `drawn`.
+
+struct Terms {
+  uint64_t version = 0;  // Only rises, so a proof made under earlier terms never holds again.
+  bool frozen = false;
+  crypto::PointBytes sum_key;  // The sum of the founding banks' keys.
+  bool operator==(const Terms&) const = default;
+};
+
+// What a wallet needs of the public fields in order to build and read transactions. Immutable, so
+// any number of threads and wallets may share one. It takes some milliseconds to make.
+class State {
+ public:
+  using Ptr = std::shared_ptr<const State>;
+
+  // Fails before the pool is founded.
+  static Result<Ptr> read(const ledger::LedgerId& ledger, const ledger::Fields& fields);
+  static Result<Ptr> of(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount capacity,
+                        notes::Registry registry);
+  // Whether a seal with these changes calls for a new State. Only acts make such changes.
+  static bool is_outdated_by(std::span<const ledger::FieldChange> changes);
+
+  const notes::Scope& scope() const { return scope_; }
+  const Terms& terms() const { return terms_; }
+  notes::Amount capacity() const { return capacity_; }
+  const notes::Registry& registry() const { return registry_; }
+  // An addend for `outstanding`.
+  crypto::CiphertextBytes encrypt(notes::Amount change, const crypto::Scalar& randomness) const;
+
+ private:
+  State(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount capacity,
+        notes::Registry registry, const crypto::Point& sum_key);
+
+  notes::Scope scope_;
+  Terms terms_;
+  notes::Amount capacity_;
+  notes::Registry registry_;
+  crypto::FixedBase sum_key_;
+};
+
+}  // namespace pledger::pool

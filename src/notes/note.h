@@ -1,0 +1,72 @@
+// A note is hidden state with one owner. It stands for `count` pieces, each spent on its own.
+#pragma once
+
+#include "ledger/transaction.h"
+#include "ledger/tree.h"
+#include "notes/amount.h"
+#include "notes/registry.h"
+
+namespace pledger::notes {
+
+inline constexpr uint16_t kMaxPieces = 4096;
+
+// In every hash, so that nothing made for one contract or ledger counts in another.
+struct Scope {
+  ledger::LedgerId ledger;
+  ledger::ContractId contract;
+};
+
+using Values = std::array<Amount, 3>;  // The contract says what each means.
+using Spare = Digest<struct SpareTag>;
+
+// The part of a note that its contract chooses.
+struct Content {
+  Values values{};
+  uint16_t count = 1;
+  std::optional<Spare> spare;
+  bool operator==(const Content&) const = default;
+};
+
+// Each value is divided by the count, and the last piece takes the remainders.
+Values piece_values(const Content& content, uint16_t index);
+
+struct Note {
+  MemberId owner = 0;
+  Content content;
+  Digest<struct UniqueTag> unique;  // From its transaction's first nullifier, and its slot.
+  Digest<struct BlindingTag> blinding;
+  bool operator==(const Note&) const = default;
+};
+
+// A note with what opens its transaction's leaf. With a position and a path, it can be spent.
+struct HeldNote {
+  Note note;
+  uint8_t slot = 0;
+  ledger::Commitments commitments;
+  bool operator==(const HeldNote&) const = default;
+};
+
+struct PieceId {
+  ledger::Position position = 0;  // Of the transaction that made the note.
+  uint8_t slot = 0;
+  uint16_t index = 0;
+  auto operator<=>(const PieceId&) const = default;
+};
+
+// One piece to spend, with its leaf's path under the transaction's anchor.
+struct Input {
+  HeldNote held;
+  ledger::Position position = 0;
+  uint16_t index = 0;
+  ledger::TreePath path;
+
+  PieceId id() const { return {position, held.slot, index}; }
+};
+
+ledger::Commitment commitment_of(const Scope& scope, const Note& note);
+ledger::Nullifier piece_nullifier(const Scope& scope, const ViewingKey& key, const Note& note,
+                                  uint16_t index);
+// A marker lets a member do the thing that `label` names only once.
+ledger::Nullifier marker_nullifier(const Scope& scope, const ViewingKey& key, ByteView label);
+
+}  // namespace pledger::notes
