@@ -1,0 +1,1 @@
+pledger_part(order DEPS pledger_base)

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "base/loop.h"
+#include "order/types.h"
+
+namespace pledger::order {
+
+struct Config {
+  NodeId self = 0;
+  NodeId voters = 1;
+  // The most disks that may be old or empty at once. Unset means the largest minority.
+  std::optional<NodeId> max_old_disks;
+
+  Duration heartbeat = std::chrono::milliseconds(50);
+  // A leader that is silent for this long is replaced. Candidates then start one `turn` apart.
+  Duration election_timeout = std::chrono::milliseconds(350);
+  Duration turn = std::chrono::milliseconds(5);
+  // A leader that hears from no quorum for this long steps down.
+  Duration step_down_timeout = std::chrono::milliseconds(600);
+  // How long `Status::in_quorum` outlasts the last contact: enough to ride out an election.
+  Duration quorum_timeout = std::chrono::milliseconds(1000);
+  // Broadcasts are this far apart for each voter, which bounds the leader's work on messages.
+  Duration pace_per_voter = std::chrono::microseconds(100);
+
+  size_t max_append_bytes = size_t{256} * 1024;  // Passed by one entry at most.
+  size_t max_in_flight = 4096;                   // Entries sent to a follower and not acknowledged.
+  size_t max_uncommitted = 8192;                 // Past this, proposals are refused.
+};
+
+}  // namespace pledger::order

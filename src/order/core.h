@@ -1,0 +1,108 @@
+// Raft with recovery from old or empty disks, as a state machine with no I/O, clock or threads.
+//
+// Events are cheap and produce nothing by themselves. After any number of them, and at
+// `Output::wake_at`, the host calls `drain` and does the work that it returns. Not thread-safe.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "order/config.h"
+#include "order/message.h"
+
+namespace pledger::order {
+
+enum class Role : uint8_t { follower, candidate, leader };
+constexpr Role last_value(Role) { return Role::leader; }
+
+struct Status {
+  Role role = Role::follower;
+  Standing standing = Standing::blank;
+  Term term = 0;
+  std::optional<NodeId> leader;
+  bool in_quorum = false;  // Lately in two-way contact with a leader that had a quorum.
+  bool write_failed = false;
+  Index base = 0;
+  Index commit = 0;
+  Index last = 0;
+  NodeId max_old_disks = 0;
+  NodeId may_fail = 0;              // How many more trusted voters may fail with commits going on.
+  std::vector<NodeId> waiting_for;  // Voters not heard from. Empty on a follower with a leader.
+};
+
+struct Outgoing {
+  NodeId to = 0;
+  Message message;
+};
+
+struct Committed {
+  Point point;
+  Payload payload;
+};
+
+struct Output {
+  std::optional<Write> write;        // Make it durable, then call `synced`.
+  std::vector<Outgoing> messages;    // Send them now: none depends on `write`.
+  std::vector<Committed> committed;  // In order, each once, apart from those that `restore` skips.
+  std::optional<ConfirmedRead> read;
+  // The leader has dropped entries that this node lacks. Fetch seals from any peer, at least up
+  // to here, and call `restore`. It is repeated with each heartbeat while it holds.
+  std::optional<Point> fetch_seals;
+  bool waiting_for_bodies = false;  // See `missing`.
+  Instant wake_at;
+};
+
+// Whether the bodies that a command names are durable on this disk. It must not call the core.
+using HoldsBodies = std::function<bool(ByteView command)>;
+
+class Core {
+ public:
+  // `nonce` is random and new at each start. Follow with `restore` of the newest seal, if any.
+  Core(const Config& config, Saved saved, Nonce nonce, HoldsBodies holds_bodies, Instant now);
+  ~Core();
+
+  [[nodiscard]] Output drain(Instant now);
+
+  void receive(NodeId from, Message message, Instant now);
+  // A hint that `peer` may have died. A wrong one costs little.
+  void connection_closed(NodeId peer, Instant now);
+
+  // Nothing if this node does not lead, lacks the bodies, or has too much uncommitted.
+  // The entry may still be lost if the leader changes.
+  std::optional<Point> propose(Bytes command);
+  // Starts a linearizable read. The core keeps asking, across leaders, until `Output::read`
+  // covers the id; the host gives up when it likes.
+  ReadId read();
+
+  // Every write up to `sequence` is durable.
+  void synced(uint64_t sequence);
+  // The node steps down and falls silent. The host either retries the write and reports it
+  // `synced`, or starts a new core from the disk.
+  void write_failed();
+
+  // The commands, oldest first and `limit` at most, that cannot enter the log for lack of bodies.
+  std::vector<Bytes> missing(size_t limit) const;
+  void bodies_arrived();
+
+  // Entries up to `index`, all handed out or restored, are durable in seals and may be dropped.
+  // Leave a few seconds of log, or followers that lag a little must fetch seals.
+  void compact(Index index);
+  // The host's durable seals now reach `point`, so entries up to it will not be handed out.
+  void restore(Point point);
+
+  // The operator's promise that at most `count` disks are old or empty. If it is false, commits
+  // may be lost. Give it to every running node; it lapses once a trusted majority is back.
+  void lower_max_old_disks(NodeId count);
+
+  std::optional<NodeId> leader() const;
+  Term term() const;
+  // Whether to take clients' work: the node is trusted, can write, and is in a quorum.
+  bool available(Instant now) const;
+  Status status(Instant now) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace pledger::order

@@ -1,0 +1,66 @@
+// What cores say to one another. A host encodes a Message with base/codec.h and need not look
+// inside. Messages may be lost, repeated or reordered.
+#pragma once
+
+#include "order/types.h"
+
+namespace pledger::order {
+
+// A probe asks whether the sender could win, a pre-vote also asks rivals to wait, and only a vote
+// raises the term.
+enum class Stage : uint8_t { probe, pre_vote, vote };
+constexpr Stage last_value(Stage) { return Stage::vote; }
+
+struct Canvass {
+  Stage stage = Stage::probe;
+  Point last;
+  NodeId turn = 0;  // Between equal logs, the earlier turn goes first.
+};
+
+struct Ballot {
+  Stage stage = Stage::probe;
+  bool granted = false;
+  Point last;
+};
+
+// Every read up to `through` may be answered once `index` is applied.
+struct ConfirmedRead {
+  ReadId through = 0;
+  Index index = 0;
+  bool operator==(const ConfirmedRead&) const = default;
+};
+
+// Entries, a heartbeat, a commit notice and the answer to reads, in any mix.
+struct Append {
+  uint64_t serial = 0;  // Rises through a term, so an Ack that echoes it is known to be later.
+  Point previous;
+  bool previous_is_base = false;  // The leader has nothing earlier to send.
+  std::vector<Entry> entries;
+  Point commit;
+  bool wants_ack = false;       // Even if there is nothing new to acknowledge.
+  uint32_t contact_age_ms = 0;  // Since the leader heard from both a quorum and the receiver.
+  NodeId trusted_voters = 0;    // Those that the leader hears, itself included.
+  // These two hold only for the start of the receiver that `Message::to_nonce` names.
+  Index rejoined_at = 0;  // Where its rejoin has committed, or zero.
+  ConfirmedRead read;
+};
+
+struct Ack {
+  uint64_t serial = 0;
+  Index matched = 0;            // Synced, and known to equal this leader's log.
+  std::optional<Point> resume;  // The last Append did not fit: try after this entry.
+  ReadId read = 0;              // The newest read that awaits confirmation, or zero.
+};
+
+// Tells a leader of an earlier term that it is over.
+struct Outdated {};
+
+struct Message {
+  Term term = 0;
+  Nonce nonce = 0;  // The sender's.
+  Standing standing = Standing::blank;
+  Nonce to_nonce = 0;  // The receiver's, as far as the sender knows.
+  std::variant<Canvass, Ballot, Append, Ack, Outdated> body;
+};
+
+}  // namespace pledger::order

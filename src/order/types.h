@@ -1,0 +1,93 @@
+// What the consensus core orders, and what it asks its host to keep on disk.
+// Everything here encodes with base/codec.h.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace pledger::order {
+
+using NodeId = uint16_t;  // From 0 to the number of voters, less one.
+using Index = uint64_t;   // The first entry has index 1.
+using Term = uint64_t;
+using Nonce = uint64_t;  // Names one start of one node.
+using ReadId = uint64_t;
+
+struct Point {
+  Index index = 0;
+  Term term = 0;
+  bool operator==(const Point&) const = default;
+};
+
+// A leader's first entry, whose commit also commits everything before it.
+struct Noop {
+  bool operator==(const Noop&) const = default;
+};
+
+// Once this commits and `node` holds it, that start of the node is trusted.
+struct Rejoin {
+  NodeId node = 0;
+  Nonce nonce = 0;
+  bool operator==(const Rejoin&) const = default;
+};
+
+// The host's own bytes. They may name bodies that travel apart from the log.
+struct Command {
+  Bytes bytes;
+  bool operator==(const Command&) const = default;
+};
+
+using Payload = std::variant<Noop, Rejoin, Command>;
+
+struct Entry {
+  Term term = 0;
+  Payload payload;
+  bool operator==(const Entry&) const = default;
+};
+
+// The nonce keeps a rolled-back leader from winning the same term twice.
+struct Vote {
+  NodeId candidate = 0;
+  Nonce nonce = 0;
+  bool operator==(const Vote&) const = default;
+};
+
+struct HardState {
+  Term term = 0;
+  std::optional<Vote> vote;
+  bool blank = false;  // The disk was missing or damaged, and the node is not yet trusted again.
+  bool operator==(const HardState&) const = default;
+};
+
+// One change to the disk. Writes must become durable whole and in order.
+struct Write {
+  uint64_t sequence = 0;  // Counts from 1 at each start.
+  std::optional<HardState> hard_state;
+  std::optional<Point> base;  // Drop every entry up to and including this one.
+  Index first = 0;            // Drop every entry from here on (often none), then add `entries`.
+  std::vector<Entry> entries;
+  bool operator==(const Write&) const = default;
+};
+
+// A disk's contents. `init` makes `Saved{}`. A disk that is missing or damaged, or that lacks the
+// seals up to `base` or the bodies of an entry, must be passed with `hard_state.blank` set and
+// with only those entries that are whole.
+struct Saved {
+  HardState hard_state;
+  Point base;
+  std::vector<Entry> entries;  // From base.index + 1.
+  bool operator==(const Saved&) const = default;
+};
+
+// What a write means.
+void apply(const Write& write, Saved& saved);
+
+// Every start is recovering or blank, since a restored disk image passes every checksum.
+enum class Standing : uint8_t { trusted, recovering, blank };
+constexpr Standing last_value(Standing) { return Standing::blank; }
+
+}  // namespace pledger::order
