@@ -1,0 +1,1 @@
+pledger_part(wallet_link DEPS pledger_protocol pledger_net)

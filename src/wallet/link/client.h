@@ -1,0 +1,96 @@
+// Gets a call answered, whichever validators and relays are down.
+#pragma once
+
+#include <map>
+
+#include "ledger/genesis.h"
+#include "protocol/call.h"
+#include "wallet/link/pace.h"
+#include "wallet/link/roster.h"
+#include "wallet/link/transport.h"
+
+namespace pledger::wallet {
+
+// A call goes on until it has a final answer or is cancelled: a timeout, an error from a relay,
+// `unknown`, `unavailable` and `busy` only send it again. The caller bounds how many are open.
+// Used from one loop. Callbacks run later than the call, and never after destruction.
+class Client {
+ public:
+  using CallId = uint64_t;
+  using Done = Callback<const protocol::Reply&>;
+
+  // Who can be called. Wallets in one process share it.
+  struct Validators {
+    ledger::LedgerId ledger;
+    std::vector<crypto::ExchangeKey> keys;
+
+    static std::shared_ptr<const Validators> of(const ledger::Charter& charter);
+  };
+
+  struct Counts {
+    uint64_t calls = 0;
+    uint64_t envelopes = 0;  // One for each call, and one for each hedge or retry.
+    uint64_t hedges = 0;
+    uint64_t busy = 0;
+  };
+
+  Client(Loop& loop, Transport& transport, std::shared_ptr<const Validators> validators);
+
+  // The answer is `judged` or `invalid`.
+  CallId submit(ledger::Record record, Done done);
+  // The answer is `confirmed`. It also finds a validator that answers and opens a connection, so
+  // a `submit` in the next seconds is quick even if half of the validators are silent.
+  CallId confirm(Done done);
+  // Stops sending. A record that was already sent may still commit.
+  void cancel(CallId call);
+
+  // Tells `observer` of every sealed reply, final or not.
+  void observe(Done observer) { observer_ = std::move(observer); }
+
+  // Whether validators said `busy` lately: more attempts would only queue.
+  bool overloaded() const;
+  // How long the oldest open call has waited.
+  Duration longest_wait() const;
+  const Counts& counts() const { return counts_; }
+
+ private:
+  struct OpenCall {
+    protocol::Call call;
+    Done done;
+    Instant began;
+    std::vector<uint32_t> waiting_on;  // The validators that hold a copy.
+    uint32_t route = 0;
+    uint32_t setbacks = 0;
+    uint32_t busy_answers = 0;
+    uint64_t timer = 0;  // Only the newest timer counts.
+  };
+  struct Copy {
+    CallId call;
+    CallKind kind;
+    uint32_t validator;
+    uint32_t route;
+    Instant sent;
+    crypto::Key reply_key;
+  };
+
+  CallId begin(protocol::Call call, Done done);
+  void send_copy(CallId id, OpenCall& open);
+  void send_after(CallId id, OpenCall& open, Duration delay);
+  void on_timer(CallId id, uint64_t timer);
+  void on_response(const Copy& copy, const Response& response);
+  void on_answer(const Copy& copy, const protocol::Reply& reply);
+  void on_setback(const Copy& copy, std::optional<protocol::Answer> answer);
+
+  Loop& loop_;
+  Transport& transport_;
+  std::shared_ptr<const Validators> validators_;
+  Roster roster_;
+  Pace pace_;
+  uint32_t route_;  // The last one that carried a sealed reply.
+  std::map<CallId, OpenCall> calls_;
+  Done observer_;
+  Counts counts_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::wallet

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "net/http_client.h"
+#include "wallet/link/transport.h"
+
+namespace pledger::wallet {
+
+// With relays, everything goes through them. Without, `validators` has the address of each in the
+// charter's order, and they see which member sends what.
+struct Endpoints {
+  std::vector<net::Address> relays;
+  std::vector<net::Address> validators;
+  net::Tls tls;
+};
+
+// Connects to a server when it is first needed. Make it on any thread, and use it on `loop`.
+std::unique_ptr<Transport> open_https_transport(net::EventLoop& loop,
+                                                std::shared_ptr<const Endpoints> endpoints);
+
+}  // namespace pledger::wallet

@@ -1,0 +1,34 @@
+// How a wallet's bytes reach validators: HTTPS in a real wallet, a faulty network in the simulator.
+#pragma once
+
+#include "base/loop.h"
+#include "protocol/routes.h"
+
+namespace pledger::wallet {
+
+struct Response {
+  static constexpr int kNone = 0;  // The connection failed, or the time ran out.
+  static constexpr int kOk = 200;
+  static constexpr int kNotYet = 204;
+
+  int status = kNone;
+  Bytes body;
+};
+
+// Used from one loop. Each `done` runs once, on that loop, later than the call and by `timeout`.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  // How many ways lead to each validator: the number of relays, or 1 without them.
+  virtual uint32_t routes() const = 0;
+  virtual void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
+                    Callback<Response> done) = 0;
+
+  // How many servers offer the feed: the relays, or the validators without them.
+  virtual uint32_t sources() const = 0;
+  virtual void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
+                   Callback<Response> done) = 0;
+};
+
+}  // namespace pledger::wallet

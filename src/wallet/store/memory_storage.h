@@ -1,0 +1,48 @@
+#pragma once
+
+#include <mutex>
+
+#include "wallet/store/storage.h"
+
+namespace pledger::wallet {
+
+// Storage that forgets what was not synced when its power is cut.
+class MemoryStorage final : public Storage {
+ public:
+  Result<> apply(const Batch& batch) override;
+  Result<> sync() override;
+  Result<std::optional<Bytes>> get(std::string_view table, ByteView key) override;
+  Result<std::vector<Row>> list(std::string_view table, ByteView prefix) override;
+  Result<std::vector<HistoryRow>> history(const HistoryQuery& query) override;
+  Result<> back_up(const std::filesystem::path& file) override;
+
+  // What a restart after a power cut at this instant would find. It also serves as a backup.
+  std::shared_ptr<MemoryStorage> after_power_cut() const;
+  // While it is full, `apply` fails.
+  void set_full(bool full);
+  // The power fails just before the sync after these many more. Later syncs fail.
+  void cut_power_after(size_t syncs);
+  bool has_power() const;
+  size_t syncs() const;
+  size_t size_bytes() const;
+
+ private:
+  struct Contents {
+    std::map<std::string, std::map<Bytes, Bytes>, std::less<>> tables;
+    std::vector<HistoryRow> history;
+
+    // Returns the batch that undoes the changes to tables.
+    Batch apply(const Batch& batch);
+  };
+
+  mutable std::mutex mutex_;
+  Contents contents_;
+  std::vector<Batch> undo_;  // One for each unsynced batch.
+  size_t synced_history_ = 0;
+  size_t syncs_ = 0;
+  size_t last_sync_ = std::numeric_limits<size_t>::max();
+  bool has_power_ = true;
+  bool full_ = false;
+};
+
+}  // namespace pledger::wallet

@@ -1,0 +1,73 @@
+// Where a wallet's rows rest: an encrypted database, or memory in tests and the simulator.
+#pragma once
+
+#include <filesystem>
+#include <limits>
+#include <map>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace pledger::wallet {
+
+struct Row {
+  Bytes key;
+  Bytes value;
+  bool operator==(const Row&) const = default;
+};
+
+// One line of history. Sequence numbers rise, and times never fall as they do.
+struct HistoryRow {
+  uint64_t sequence = 0;
+  uint64_t unix_time_ms = 0;
+  uint32_t labels = 0;  // One bit for each kind that a query may ask for.
+  std::string text;     // What a search looks in.
+  Bytes body;
+  bool operator==(const HistoryRow&) const = default;
+};
+
+// Bounds include `from` and exclude `until`. The next page moves one of the sequence bounds.
+// The balance at a time is in the newest row until that time.
+struct HistoryQuery {
+  static constexpr uint64_t kNoEnd = std::numeric_limits<int64_t>::max();
+
+  uint64_t from_sequence = 0;
+  uint64_t until_sequence = kNoEnd;
+  uint64_t from_time_ms = 0;
+  uint64_t until_time_ms = kNoEnd;
+  uint32_t with_labels = 0;  // Rows that have all of these.
+  std::string containing;    // Plain text. ASCII letters match in either case.
+  bool newest_first = true;
+  size_t limit = 50;
+};
+
+// Writes that take effect together or not at all.
+struct Batch {
+  using Table = std::map<Bytes, std::optional<Bytes>>;  // No value erases the row.
+
+  std::map<std::string, Table, std::less<>> tables;
+  std::vector<HistoryRow> history;
+
+  bool empty() const { return tables.empty() && history.empty(); }
+};
+
+// Blocking and thread-safe, with one `apply` or `sync` at a time. Reads do not wait for `sync`.
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  // Reads see the batch at once. After an error nothing has changed, and it may be tried again.
+  virtual Result<> apply(const Batch& batch) = 0;
+  // Makes all that was applied survive a power cut.
+  virtual Result<> sync() = 0;
+
+  virtual Result<std::optional<Bytes>> get(std::string_view table, ByteView key) = 0;
+  // The rows whose keys start with `prefix`, in byte order.
+  virtual Result<std::vector<Row>> list(std::string_view table, ByteView prefix) = 0;
+  virtual Result<std::vector<HistoryRow>> history(const HistoryQuery& query) = 0;
+
+  // Writes a consistent copy under the same key, while reads and writes go on.
+  virtual Result<> back_up(const std::filesystem::path& file) = 0;
+};
+
+}  // namespace pledger::wallet

@@ -1,0 +1,86 @@
+// A wallet's tables and history, as its loop sees them.
+#pragma once
+
+#include <memory>
+
+#include "base/codec.h"
+#include "base/loop.h"
+#include "wallet/store/storage.h"
+
+namespace pledger::wallet {
+
+// Writes return at once and reach the disk in order, many to one sync. All the writes of one loop
+// task are atomic: a crash keeps all of them or none. Tables need no declaring.
+// Used from one loop. Callbacks run later than the call, and never after destruction, which drops
+// unsaved writes as a crash does.
+class Store {
+ public:
+  Store(Loop& loop, Workers& disk, std::shared_ptr<Storage> storage);
+
+  void put(std::string_view table, Bytes key, Bytes value);
+  void erase(std::string_view table, Bytes key);
+  void append(HistoryRow row);
+  // Runs `task` once every write so far, and the rest of this loop task's, is durable.
+  void when_durable(Task task);
+
+  // These see every write so far, and do not wait for a sync.
+  Result<std::optional<Bytes>> get(std::string_view table, const Bytes& key) const;
+  Result<std::vector<Row>> list(std::string_view table, const Bytes& prefix = {}) const;
+  template <class T>
+  Result<std::optional<T>> get_as(std::string_view table, const Bytes& key) const {
+    const auto value = get(table, key);
+    if (!value) return fail(value.error());
+    if (!*value) return std::nullopt;
+    return decode<T>(**value);
+  }
+  template <class T>
+  Result<std::vector<T>> list_as(std::string_view table, const Bytes& prefix = {}) const {
+    const auto rows = list(table, prefix);
+    if (!rows) return fail(rows.error());
+    std::vector<T> values;
+    for (const Row& row : *rows) {
+      auto value = decode<T>(row.value);
+      if (!value) return fail(value.error());
+      values.push_back(std::move(*value));
+    }
+    return values;
+  }
+
+  // These run off the loop, once every write so far is durable.
+  void history(HistoryQuery query, Callback<Result<std::vector<HistoryRow>>> done);
+  void back_up(std::filesystem::path file, Callback<Result<>> done);
+
+  // Why writes are not reaching the disk. They are tried again, so freeing space is enough.
+  // Take no new work meanwhile: unsaved writes stay in memory.
+  const std::optional<Error>& failure() const { return failure_; }
+
+ private:
+  struct Group {
+    Batch batch;
+    std::vector<Task> waiters;
+  };
+  struct Outcome {
+    Result<> result;
+    bool can_retry = false;
+  };
+
+  Batch::Table& open_table(std::string_view table);
+  void schedule();
+  void write_next();
+  void write();
+  void on_written(const Outcome& outcome);
+  template <class Read, class Done>
+  void read_when_durable(Read read, Done done);
+
+  Loop& loop_;
+  Workers& disk_;
+  std::shared_ptr<Storage> storage_;
+  Group open_;
+  std::shared_ptr<const Batch> writing_;
+  std::vector<Task> writing_waiters_;
+  bool active_ = false;  // A write is scheduled or under way.
+  std::optional<Error> failure_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::wallet

@@ -1,0 +1,1 @@
+pledger_part(wallet_sync DEPS pledger_pool pledger_wallet_link pledger_wallet_store spdlog::spdlog)

@@ -1,0 +1,84 @@
+// Follows the ledger for one member: finds its rows, and keeps the paths of its notes.
+#pragma once
+
+#include "notes/keys.h"
+#include "wallet/link/client.h"
+#include "wallet/store/store.h"
+#include "wallet/sync/seal_view.h"
+
+namespace pledger::wallet {
+
+class Feed;
+
+// A row whose tag names the member. It may be of any contract, so pass over one that does not open.
+struct Finding {
+  ledger::Position position = 0;
+  notes::MemberId sender = 0;  // The member itself, for a transaction under its own key.
+  const ledger::ScanRow* scan = nullptr;
+  // Set for every transaction under the member's key that no listener made. May be set for others.
+  const ledger::DetailRow* detail = nullptr;
+};
+
+// One contract's part of a wallet, or a viewer.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  // Whether this is one of its own attempts, so that it needs no detail row.
+  virtual bool made(const ledger::ScanRow& row) const = 0;
+
+  // Called for each seal in order, with findings in position order. Writes to the store from here
+  // are atomic with the follower's cursor, so a seal with findings is seen exactly once. One
+  // without may be seen again after a restart.
+  virtual void on_seal(const SealView& seal, std::span<const Finding> findings) = 0;
+};
+
+struct FollowerPorts {
+  Loop& loop;
+  Workers& workers;  // For scanning. Not the provers', or seals would wait behind proofs.
+  Transport& transport;
+  Client& client;
+  Store& store;
+  // A feed that other wallets share, not yet started. Without one the follower has its own.
+  Feed* shared_feed = nullptr;
+};
+
+struct Progress {
+  ledger::Position reached = 0;
+  ledger::Position confirmed = 0;  // The furthest that a quorum has confirmed to this wallet.
+  bool reads_details = false;
+};
+
+// An empty store restores from the genesis, and an old one from where it stopped.
+// Used from one loop. Callbacks run later than the call, and never after destruction.
+class Follower {
+ public:
+  // The key may be admitted later. Listeners must outlive the follower.
+  static Result<std::unique_ptr<Follower>> open(const FollowerPorts& ports,
+                                                const ledger::LedgerId& ledger,
+                                                const notes::ViewingKey& key,
+                                                std::vector<Listener*> listeners);
+  virtual ~Follower() = default;
+
+  // The newest seal that listeners have seen, or are seeing. Null until there is one.
+  virtual const SharedSeal& head() const = 0;
+  // The member's record as of head(). Null until it is admitted.
+  virtual const notes::Member* self() const = 0;
+
+  // Starts keeping the path of a position in the seal at hand. Only from `on_seal`.
+  virtual void keep(ledger::Position position) = 0;
+  virtual void forget(ledger::Position position) = 0;
+  // The path of a kept position under head()'s anchor.
+  virtual ledger::TreePath path(ledger::Position position) const = 0;
+
+  // Runs `task` once head() covers `end` records.
+  virtual void when_reached(ledger::Position end, Task task) = 0;
+  // Runs `task` once head() covers a position that a quorum confirmed after this call.
+  virtual void catch_up(Task task) = 0;
+
+  virtual Progress progress() const = 0;
+  // Why it has stopped for good: the feed contradicts a validator, or a seal is not understood.
+  virtual const std::optional<Error>& failure() const = 0;
+};
+
+}  // namespace pledger::wallet
