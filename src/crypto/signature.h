@@ -16,8 +16,9 @@ class Signer {
   Signature sign(ByteView message) const;
 
  private:
+  using Expanded = Blob<64, struct ExpandedTag>;
   SignerKey key_;
-  Secret<Blob<64, struct ExpandedTag>> expanded_;
+  Secret<Expanded> expanded_;
 };
 
 bool is_signed_by(const SignerKey& key, ByteView message, const Signature& signature);

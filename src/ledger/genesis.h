@@ -22,7 +22,8 @@ struct Charter {
   Digest<struct CharterNonceTag> nonce;
   bool test = false;  // One tool made every key, so nothing on this ledger is private from it.
   std::vector<ValidatorInfo> validators;
-  uint32_t verifiers = 2;  // Operators that check each proof, or kEveryValidatorVerifies.
+  uint32_t verifiers = 2;        // Operators that check each proof, or kEveryValidatorVerifies.
+  uint64_t founded_unix_ms = 0;  // The time of seal 1.
 };
 
 struct Genesis {

@@ -31,11 +31,14 @@ class Ledger {
   ~Ledger();
 
   // Runs act 0 and seals it as seal 1. The caller verifies its proofs.
-  Result<Sealed> found(const Motion& founding);
+  Result<Sealed> found(const Motion& founding, uint64_t unix_time_ms = 0);
 
   // Judges records in order, and commits those that hold. Their proofs must have been verified.
   // A transaction that was judged before gets its first receipt.
   std::vector<Receipt> apply(std::span<const Prepared> records);
+
+  // For an audit, which lacks the refused transactions: puts a seal's refusals in the next seal.
+  void carry(std::span<const Refusal> refusals);
 
   // Closes what has committed since the last seal; nothing if no record has.
   std::optional<Sealed> seal(LogPoint closed_at, uint64_t unix_time_ms);

@@ -29,7 +29,10 @@ struct Prepared {
   std::vector<crypto::SignerKey> signers;   // Of an act: distinct, with valid signatures.
 };
 
+Prepared::Effects effects_of(const Statement& statement);
+
 // Fails on an oversized transcript or act, a repeated nullifier or an invalid point.
-Result<Prepared> prepare(const LedgerId& ledger, Record record);
+Result<Prepared> prepare(const LedgerId& ledger, Record record,
+                         size_t max_act_bytes = kMaxActBytes);
 
 }  // namespace pledger::ledger

@@ -1,0 +1,56 @@
+#include "crypto/cipher.h"
+
+#include "crypto/hash.h"
+#include "crypto/random.h"
+#include "crypto/sodium.h"
+
+namespace pledger::crypto {
+namespace {
+
+static_assert(kCipherOverhead == crypto_aead_chacha20poly1305_ietf_ABYTES);
+
+auto widen(uint64_t nonce) {
+  std::array<uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES> wide{};
+  std::memcpy(wide.data(), &nonce, sizeof nonce);
+  return wide;
+}
+
+}  // namespace
+
+Key random_key() { return Key(random<KeyBytes>()); }
+
+Bytes encrypt(const Key& key, uint64_t nonce, ByteView plain, ByteView context) {
+  Bytes sealed(plain.size() + kCipherOverhead);
+  crypto_aead_chacha20poly1305_ietf_encrypt(sealed.data(), nullptr, plain.data(), plain.size(),
+                                            context.data(), context.size(), nullptr,
+                                            widen(nonce).data(), key.reveal().bytes.data());
+  return sealed;
+}
+
+std::optional<Bytes> decrypt(const Key& key, uint64_t nonce, ByteView sealed, ByteView context) {
+  if (sealed.size() < kCipherOverhead) return std::nullopt;
+  Bytes plain(sealed.size() - kCipherOverhead);
+  const int failed = crypto_aead_chacha20poly1305_ietf_decrypt(
+      plain.data(), nullptr, nullptr, sealed.data(), sealed.size(), context.data(), context.size(),
+      widen(nonce).data(), key.reveal().bytes.data());
+  if (failed != 0) return std::nullopt;
+  return plain;
+}
+
+ExchangeKey exchange_key(const Key& secret) {
+  ExchangeKey key;
+  PLEDGER_CHECK(crypto_scalarmult_base(key.bytes.data(), secret.reveal().bytes.data()) == 0);
+  return key;
+}
+
+std::optional<Key> shared_key(const Key& mine, const ExchangeKey& theirs) {
+  KeyBytes point;
+  if (crypto_scalarmult(point.bytes.data(), mine.reveal().bytes.data(), theirs.bytes.data()) != 0) {
+    return std::nullopt;
+  }
+  const Key key(hash<KeyBytes>("pledger.shared", point));
+  sodium_memzero(&point, sizeof point);
+  return key;
+}
+
+}  // namespace pledger::crypto

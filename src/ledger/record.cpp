@@ -1,0 +1,95 @@
+#include "ledger/record.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+
+namespace pledger::ledger {
+namespace {
+
+Result<> add_addends(const Transcript& transcript, Prepared& prepared) {
+  for (const Query& query : transcript) {
+    const auto* sum = std::get_if<AddToSum>(&query);
+    if (sum == nullptr) continue;
+    const auto addend = crypto::Ciphertext::decode(sum->addend);
+    if (!addend) return fail("invalid", "the transcript holds an invalid curve point");
+    prepared.addends.push_back(*addend);
+  }
+  return {};
+}
+
+Result<> add_step(const Script& script, Prepared& prepared) {
+  return add_addends(script.transcript, prepared);
+}
+
+Result<> add_step(const Transaction& transaction, Prepared& prepared) {
+  const Statement& statement = transaction.statement;
+  if (encoded_size(statement.transcript) > kMaxTranscriptBytes) {
+    return fail("invalid", "the transcript is longer than 1,024 bytes");
+  }
+  prepared.transactions.push_back(effects_of(statement));
+  return add_addends(statement.transcript, prepared);
+}
+
+Result<> add_act(const Act& act, Prepared& prepared) {
+  for (const Step& step : act.motion.steps) {
+    PLEDGER_TRY(std::visit([&](const auto& one) { return add_step(one, prepared); }, step));
+  }
+  for (const auto& [governor, signature] : act.endorsements) {
+    if (std::ranges::count(prepared.signers, governor) == 0 &&
+        crypto::is_signed_by(governor, prepared.id, signature)) {
+      prepared.signers.push_back(governor);
+    }
+  }
+  return {};
+}
+
+bool repeats_a_nullifier(const Prepared& prepared) {
+  std::vector<Nullifier> all;
+  for (const auto& one : prepared.transactions) {
+    all.insert(all.end(), one.spends.begin(), one.spends.end());
+  }
+  std::ranges::sort(all);
+  return std::ranges::adjacent_find(all) != all.end();
+}
+
+}  // namespace
+
+RecordId id_of(const LedgerId& ledger, const Record& record) {
+  return std::visit(Overloaded{[](const Transaction& one) { return id_of(one.statement); },
+                               [&](const Act& act) { return id_of(ledger, act.motion); }},
+                    record);
+}
+
+std::vector<const Transaction*> transactions_of(const Record& record) {
+  if (const auto* transaction = std::get_if<Transaction>(&record)) return {transaction};
+  std::vector<const Transaction*> all;
+  for (const Step& step : std::get<Act>(record).motion.steps) {
+    if (const auto* transaction = std::get_if<Transaction>(&step)) all.push_back(transaction);
+  }
+  return all;
+}
+
+Prepared::Effects effects_of(const Statement& statement) {
+  Prepared::Effects effects{id_of(statement), leaf_of(statement.contract, statement.notes)};
+  std::ranges::transform(statement.nullifiers, effects.spends.begin(),
+                         [&](const Nullifier& one) { return scoped(statement.contract, one); });
+  return effects;
+}
+
+Result<Prepared> prepare(const LedgerId& ledger, Record record, size_t max_act_bytes) {
+  Prepared prepared{.record = std::move(record)};
+  if (const auto* act = std::get_if<Act>(&prepared.record)) {
+    if (encoded_size(*act) > max_act_bytes) return fail("invalid", "the act is over 512 KiB");
+    prepared.id = id_of(ledger, act->motion);
+    PLEDGER_TRY(add_act(*act, prepared));
+  } else {
+    PLEDGER_TRY(add_step(std::get<Transaction>(prepared.record), prepared));
+    prepared.id = prepared.transactions.front().id;
+  }
+  if (repeats_a_nullifier(prepared)) return fail("invalid", "a nullifier is repeated");
+  return prepared;
+}
+
+}  // namespace pledger::ledger

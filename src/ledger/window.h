@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "ledger/seal.h"
+
+namespace pledger::ledger {
+
+// The last kWindowSeals roots, and the refusals of transactions that name them.
+class Window {
+ public:
+  Window() = default;
+  Window(SealNumber newest, std::span<const Root> roots, std::span<const Refusal> refusals);
+
+  bool holds(const Anchor& anchor) const;
+  bool has_left(SealNumber seal) const {
+    return seal + roots_.size() <= newest_ && seal <= newest_;
+  }
+  const Receipt* refusal_of(const RecordId& id) const;
+  void refuse(const Refusal& refusal);
+
+  // Moves on by one seal, which carries `refusals`.
+  void advance(const Root& root, std::span<const Refusal> refusals);
+
+  std::vector<Root> roots() const { return {roots_.begin(), roots_.end()}; }
+  const std::vector<Refusal>& sealed_refusals() const { return sealed_; }
+
+ private:
+  SealNumber newest_ = 0;
+  std::deque<Root> roots_;
+  std::vector<Refusal> sealed_;
+  absl::flat_hash_map<RecordId, Receipt> receipts_;  // Sealed and unsealed.
+};
+
+}  // namespace pledger::ledger

@@ -1,0 +1,75 @@
+#include "protocol/envelope.h"
+
+#include "crypto/hash.h"
+#include "crypto/random.h"
+
+namespace pledger::protocol {
+namespace {
+
+constexpr uint8_t kEnvelopeVersion = 1;
+
+struct CallEnvelope {
+  crypto::ExchangeKey ephemeral;
+  Bytes sealed;
+};
+
+struct ReplyEnvelope {
+  uint64_t nonce = 0;
+  Bytes sealed;
+};
+
+struct Keys {
+  crypto::Key call;
+  crypto::Key reply;
+};
+
+Keys derive_keys(const ledger::LedgerId& ledger, const crypto::Key& shared,
+                 const crypto::ExchangeKey& ephemeral) {
+  const auto derive = [&](std::string_view domain) {
+    return crypto::Key(crypto::hash<crypto::KeyBytes>(domain, shared.reveal(), ledger, ephemeral));
+  };
+  return {derive("pledger.call-key"), derive("pledger.reply-key")};
+}
+
+}  // namespace
+
+SealedCall seal_call(const ledger::LedgerId& ledger, const crypto::ExchangeKey& validator,
+                     const Call& call) {
+  const crypto::Key secret = crypto::random_key();
+  const crypto::ExchangeKey ephemeral = crypto::exchange_key(secret);
+  // A validator that published a weak key gets an envelope that nobody can open.
+  const crypto::Key shared = crypto::shared_key(secret, validator).value_or(secret);
+  const Keys keys = derive_keys(ledger, shared, ephemeral);
+  const CallEnvelope envelope{ephemeral, crypto::encrypt(keys.call, 0, encode(call))};
+  return {encode_versioned(kEnvelopeVersion, envelope), keys.reply};
+}
+
+Result<OpenedCall> open_call(const ledger::LedgerId& ledger, const crypto::Key& validator,
+                             ByteView envelope) {
+  if (envelope.size() > kMaxEnvelopeBytes) return fail("too_large", "the call is over 513 KiB");
+  const auto parts = decode_versioned<CallEnvelope>(kEnvelopeVersion, envelope);
+  PLEDGER_TRY(parts);
+  if (const auto shared = crypto::shared_key(validator, parts->ephemeral)) {
+    const Keys keys = derive_keys(ledger, *shared, parts->ephemeral);
+    if (const auto plain = crypto::decrypt(keys.call, 0, parts->sealed)) {
+      return OpenedCall{decode<Call>(*plain), keys.reply};
+    }
+  }
+  return fail("malformed", "the call is not sealed to this validator of this ledger");
+}
+
+Bytes seal_reply(const crypto::Key& reply_key, const Reply& reply) {
+  const auto nonce = crypto::random<uint64_t>();
+  return encode_versioned(kEnvelopeVersion,
+                          ReplyEnvelope{nonce, crypto::encrypt(reply_key, nonce, encode(reply))});
+}
+
+Result<Reply> open_reply(const crypto::Key& reply_key, ByteView sealed) {
+  const auto parts = decode_versioned<ReplyEnvelope>(kEnvelopeVersion, sealed);
+  PLEDGER_TRY(parts);
+  const auto plain = crypto::decrypt(reply_key, parts->nonce, parts->sealed);
+  if (!plain) return fail("malformed", "the reply is not sealed to this call");
+  return decode<Reply>(*plain);
+}
+
+}  // namespace pledger::protocol

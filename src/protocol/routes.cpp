@@ -1,0 +1,71 @@
+#include "protocol/routes.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "base/codec.h"
+
+namespace pledger::protocol {
+namespace {
+
+constexpr std::string_view kCallPrefix = "/v1/call/";
+constexpr std::string_view kFeedPrefix = "/v1/seals/";
+constexpr std::array<std::string_view, ledger::kParts.size()> kPartNames{"scan", "detail",
+                                                                         "evidence"};
+
+template <class Number>
+std::optional<Number> parse_number(std::string_view text) {
+  Number number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;
+  return number;
+}
+
+}  // namespace
+
+std::string call_path(uint32_t validator) { return fmt::format("{}{}", kCallPrefix, validator); }
+
+std::optional<uint32_t> parse_call_path(std::string_view path) {
+  if (!path.starts_with(kCallPrefix)) return std::nullopt;
+  return parse_number<uint32_t>(path.substr(kCallPrefix.size()));
+}
+
+std::string feed_path(const FeedRange& range) {
+  return fmt::format("{}{}/{}/{}", kFeedPrefix, range.first, range.count,
+                     kPartNames[static_cast<size_t>(range.part)]);
+}
+
+std::optional<FeedRange> parse_feed_path(std::string_view path) {
+  if (!path.starts_with(kFeedPrefix)) return std::nullopt;
+  const std::vector<std::string> words =
+      absl::StrSplit(std::string(path.substr(kFeedPrefix.size())), '/');
+  if (words.size() != 3) return std::nullopt;
+  const auto first = parse_number<ledger::SealNumber>(words[0]);
+  const auto count = parse_number<uint32_t>(words[1]);
+  const auto* part = std::ranges::find(kPartNames, words[2]);
+  if (!first || *first == 0 || *first > UINT64_MAX - kMaxFeedSeals || !count || *count == 0 ||
+      *count > kMaxFeedSeals || part == kPartNames.end()) {
+    return std::nullopt;
+  }
+  return FeedRange{*first, *count, ledger::kParts[part - kPartNames.begin()]};
+}
+
+void append_feed_file(Bytes& body, ByteView file) { append_encoded(body, file); }
+
+Result<std::vector<ByteView>> split_feed_files(ByteView body) {
+  std::vector<ByteView> files;
+  while (!body.empty()) {
+    Decoder decoder(body);
+    uint32_t size = 0;
+    if (!decoder.read(size) || size > decoder.rest().size()) {
+      return fail("malformed", "the feed's reply is cut short");
+    }
+    files.push_back(decoder.rest().first(size));
+    body = decoder.rest().subspan(size);
+  }
+  return files;
+}
+
+}  // namespace pledger::protocol
