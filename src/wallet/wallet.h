@@ -4,7 +4,6 @@
 #include <functional>
 
 #include "wallet/history.h"
-#include "wallet/network.h"
 #include "wallet/proving.h"
 #include "wallet/sync/follower.h"
 
@@ -77,8 +76,9 @@ class Wallet {
   using FileReply = std::function<void(size_t, const Answer&)>;
 
   static Result<std::unique_ptr<Wallet>> open(const notes::Seed& seed,
-                                              std::shared_ptr<Network> network, Ports ports,
-                                              Options options = {}, Observers observers = {});
+                                              std::shared_ptr<const Client::Validators> ledger,
+                                              Ports ports, Options options = {},
+                                              Observers observers = {});
   virtual ~Wallet() = default;
 
   // Whether it has caught up with a position that a quorum confirmed since it opened. Until then
@@ -105,7 +105,7 @@ class Wallet {
   virtual void history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) = 0;
 
   // The terms and the members, as of the newest seal. Null before the first.
-  virtual const pool::State::Ptr& pool_state() const = 0;
+  virtual pool::State::Ptr pool_state() const = 0;
   virtual const Counters& counters() const = 0;
   // What keeps requests from their answers and needs an operator, if anything.
   virtual std::optional<Error> fault() const = 0;
