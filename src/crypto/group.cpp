@@ -71,9 +71,7 @@ Point Point::from_label(std::string_view label) {
 std::optional<Point> Point::decode(const PointBytes& bytes) {
   Point result;
   const decaf_bool_t allow_identity = DECAF_TRUE;
-  // libdecaf ignores the top bit, which would give each point two encodings.
-  if (bytes.bytes.back() >= 0x80 ||
-      decaf_255_point_decode(&result.value_, bytes.bytes.data(), allow_identity) != DECAF_SUCCESS) {
+  if (decaf_255_point_decode(&result.value_, bytes.bytes.data(), allow_identity) != DECAF_SUCCESS) {
     return std::nullopt;
   }
   return result;

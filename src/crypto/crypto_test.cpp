@@ -1,0 +1,65 @@
+#include <gtest/gtest.h>
+#include <sodium.h>
+
+#include "crypto/group.h"
+#include "crypto/hash.h"
+#include "crypto/signature.h"
+
+namespace pledger::crypto {
+namespace {
+
+TEST(Hash, IsSha256OfTheDomainAndTheEncodings) {
+  const Bytes input = encode(std::string("domain"), uint32_t{7});
+  KeyBytes expected;
+  crypto_hash_sha256(expected.bytes.data(), input.data(), input.size());
+  EXPECT_EQ(hash<KeyBytes>("domain", uint32_t{7}), expected);
+}
+
+TEST(Cipher, OpensOnlyWithTheSameKeyNonceAndContext) {
+  const Key key = random_key();
+  const Bytes sealed = encrypt(key, 1, as_bytes("plain"), as_bytes("context"));
+  EXPECT_EQ(decrypt(key, 1, sealed, as_bytes("context")), to_bytes(as_bytes("plain")));
+  EXPECT_FALSE(decrypt(key, 2, sealed, as_bytes("context")));
+  EXPECT_FALSE(decrypt(key, 1, sealed));
+  EXPECT_FALSE(decrypt(random_key(), 1, sealed, as_bytes("context")));
+  EXPECT_FALSE(decrypt(key, 1, {}));
+}
+
+TEST(Cipher, BothSidesShareAKeyUnlessAPointIsWeak) {
+  const Key first = random_key();
+  const Key second = random_key();
+  EXPECT_EQ(shared_key(first, exchange_key(second))->reveal(),
+            shared_key(second, exchange_key(first))->reveal());
+  EXPECT_FALSE(shared_key(first, ExchangeKey{}));
+}
+
+TEST(Signature, BindsTheMessageAndTheSigner) {
+  const Signer signer(random_key());
+  const Signature signature = signer.sign(as_bytes("yes"));
+  EXPECT_TRUE(is_signed_by(signer.key(), as_bytes("yes"), signature));
+  EXPECT_FALSE(is_signed_by(signer.key(), as_bytes("no"), signature));
+  EXPECT_FALSE(is_signed_by(Signer(random_key()).key(), as_bytes("yes"), signature));
+}
+
+TEST(Group, IsRistretto255AsLibsodiumHasIt) {
+  const Scalar scalar = Scalar::of(-123456789);
+  PointBytes expected;
+  ASSERT_EQ(
+      crypto_scalarmult_ristretto255_base(expected.bytes.data(), scalar.encode().bytes.data()), 0);
+  EXPECT_EQ(Point::generator_times(scalar).encode(), expected);
+  EXPECT_EQ(Point::generator_times(scalar) + Point::generator_times(Scalar::of(123456789)),
+            Point());
+  const Point base = Point::from_label("base");
+  EXPECT_EQ(FixedBase(base) * scalar, base * scalar);
+}
+
+TEST(Group, APointHasOneEncoding) {
+  PointBytes bytes = Point::from_label("point").encode();
+  EXPECT_TRUE(Point::decode(bytes));
+  EXPECT_TRUE(Point::decode(Point().encode()));
+  bytes.bytes.back() |= 0x80;
+  EXPECT_FALSE(Point::decode(bytes));
+}
+
+}  // namespace
+}  // namespace pledger::crypto

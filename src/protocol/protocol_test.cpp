@@ -1,0 +1,55 @@
+#include <gtest/gtest.h>
+
+#include "ledger/sample.h"
+#include "protocol/envelope.h"
+#include "protocol/routes.h"
+
+namespace pledger::protocol {
+namespace {
+
+TEST(Envelope, OpensOnlyForItsValidatorAndLedger) {
+  const crypto::Key validator = crypto::random_key();
+  const ledger::Record record = ledger::sample::transaction(1, {});
+  SealedCall sealed = seal_call({}, crypto::exchange_key(validator), record);
+  EXPECT_EQ(std::get<ledger::Record>(open_call({}, validator, sealed.envelope)->call.value()),
+            record);
+  EXPECT_FALSE(open_call({}, crypto::random_key(), sealed.envelope));
+  EXPECT_FALSE(open_call(crypto::hash<ledger::LedgerId>("other"), validator, sealed.envelope));
+  sealed.envelope.back() ^= 1;
+  EXPECT_FALSE(open_call({}, validator, sealed.envelope));
+}
+
+TEST(Envelope, RepliesHaveOneSizeAndBelongToOneCall) {
+  const crypto::Key validator = crypto::random_key();
+  const SealedCall call = seal_call({}, crypto::exchange_key(validator), Confirm{});
+  const crypto::Key key = open_call({}, validator, call.envelope)->reply_key;
+  const Bytes judged = seal_reply(key, {Answer::judged, {ledger::Verdict::spent, 77}, 9});
+  EXPECT_EQ(open_reply(call.reply_key, judged)->receipt.position, 77);
+  EXPECT_EQ(seal_reply(key, {Answer::busy}).size(), judged.size());
+  EXPECT_NE(seal_reply(key, {Answer::busy}), seal_reply(key, {Answer::busy}));
+  EXPECT_FALSE(open_reply(seal_call({}, crypto::exchange_key(validator), {}).reply_key, judged));
+}
+
+TEST(Routes, ReadWhatTheyWriteAndNothingElse) {
+  const FeedRange range{7, 16, ledger::Part::detail};
+  EXPECT_EQ(feed_path(range), "/v1/seals/7/16/detail");
+  EXPECT_EQ(parse_feed_path(feed_path(range)), range);
+  EXPECT_EQ(parse_call_path(call_path(59)), 59);
+  for (const char* path : {"/v1/seals/0/1/scan", "/v1/seals/1/0/scan", "/v1/seals/1/1025/scan",
+                           "/v1/seals/-1/1/scan", "/v1/seals/1/1/x", "/v1/seals/1/1/scan/"}) {
+    EXPECT_FALSE(parse_feed_path(path)) << path;
+  }
+  EXPECT_FALSE(parse_call_path("/v1/call/5x"));
+}
+
+TEST(Routes, FeedFilesSplitAgain) {
+  Bytes body;
+  append_feed_file(body, as_bytes("one"));
+  append_feed_file(body, as_bytes("three"));
+  EXPECT_EQ(as_text(split_feed_files(body)->at(1)), "three");
+  body.pop_back();
+  EXPECT_FALSE(split_feed_files(body));
+}
+
+}  // namespace
+}  // namespace pledger::protocol
