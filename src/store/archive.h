@@ -30,14 +30,48 @@ class Archive {
   // nothing.
   Result<> put(const ledger::SealFiles& files);
 
-  // Makes every seal that was put durable.
+  // Makes every seal that was put durable. After kDiskFull, try again; after others, open again.
   Result<> sync();
 
  private:
-  struct Slot;
-  struct Unsynced;
+  // Where a seal's files lie, one after another, in its segment.
+  struct Slot {
+    uint64_t offset = 0;
+    std::array<uint32_t, ledger::kParts.size()> sizes{};
+    std::array<uint32_t, ledger::kParts.size()> checksums{};
+  };
+  struct Place {
+    ledger::SealNumber segment = 0;  // Named for its first seal.
+    Slot slot;
+  };
+  struct Unsynced {
+    Place place;
+    std::shared_ptr<File> file;
+  };
 
-  Archive(FileSystem& disk, uint64_t segment_bytes);
+  Archive(FileSystem& disk, uint64_t segment_bytes) : disk_(disk), segment_bytes_(segment_bytes) {}
+  Result<> find_last();
+  Result<Place> locate(ledger::SealNumber number) const;
+  Result<Bytes> read_in_place(ledger::SealNumber number, size_t part) const;
+  Result<> append(ledger::SealNumber number, const ledger::SealFiles& files);
+  Result<> start_segment(ledger::SealNumber number);
+  Result<> sync_oldest(std::span<const Unsynced> seals);
+
+  FileSystem& disk_;
+  const uint64_t segment_bytes_;
+
+  // These belong to `put`. Each opening starts its own segment, so older files never change.
+  std::shared_ptr<File> tail_;
+  ledger::SealNumber tail_segment_ = 0;
+  uint64_t tail_bytes_ = 0;
+
+  std::mutex sync_mutex_;
+  std::optional<Error> lost_writes_;
+
+  mutable std::mutex mutex_;  // Never held over I/O.
+  std::vector<ledger::SealNumber> segments_;
+  ledger::SealNumber durable_ = 0;
+  std::deque<Unsynced> unsynced_;  // From durable_ + 1. An index lists only synced seals.
 };
 
 }  // namespace pledger::store

@@ -43,12 +43,13 @@ class Log {
   };
 
   explicit Log(FileSystem& disk) : disk_(&disk) {}
-  Result<> replay(const std::string& name, const Visitor& visit);
+  Result<> replay(SegmentNumber number, bool is_last, const Visitor& visit);
+  Result<> settle_doubt();
 
   FileSystem* disk_;
   SegmentNumber oldest_ = 1;
   Segment current_;
-  bool next_segment_in_doubt_ = false;
+  bool names_in_doubt_ = false;  // A renaming failed, or could not be synced.
 };
 
 }  // namespace pledger::store

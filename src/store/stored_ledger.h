@@ -3,6 +3,7 @@
 
 #include "ledger/ledger.h"
 #include "store/archive.h"
+#include "store/nullifier_store.h"
 
 namespace pledger::store {
 
@@ -12,12 +13,7 @@ struct Sizes {
   // A checkpoint is due after this many nullifiers or seals, which bounds a restart's work.
   size_t checkpoint_nullifiers = 1 << 19;
   uint64_t checkpoint_seals = 4096;
-};
-
-// The Ledger throws this if the nullifier files cannot be read. Stop answering and open again:
-// if they were damaged, that rebuilds them from the archive.
-class NullifiersUnreadable : public std::runtime_error {
-  using std::runtime_error::runtime_error;
+  size_t run_nullifiers = NullifierStore::kRunEntries;
 };
 
 // It starts no thread. One thread uses `ledger` and `keep`; another calls `maintain`.
@@ -28,10 +24,9 @@ class StoredLedger {
   // archive().last(): go on from the head. On an empty disk the head is 0: `found`, then `keep`.
   static Result<std::unique_ptr<StoredLedger>> open(FileSystem& disk, const ledger::LedgerId& id,
                                                     const Sizes& sizes = {});
-  ~StoredLedger();
 
-  ledger::Ledger& ledger();
-  Archive& archive();
+  ledger::Ledger& ledger() { return *ledger_; }  // It may throw NullifiersUnreadable.
+  Archive& archive() { return *archive_; }
 
   // Call it with each seal that the ledger has just founded, sealed or absorbed. It does not wait
   // for the disk. After a failure, call it again with the same files before the next seal.
@@ -50,7 +45,18 @@ class StoredLedger {
   Result<> save();
 
  private:
-  StoredLedger();
+  StoredLedger(const ledger::LedgerId& id, const Sizes& sizes) : id_(id), sizes_(sizes) {}
+  Result<> restore(FileSystem& disk);
+  Result<> absorb_tail();
+  void cut_checkpoint_if_due();
+  void cut_checkpoint();
+
+  const ledger::LedgerId id_;
+  const Sizes sizes_;
+  std::unique_ptr<Archive> archive_;
+  std::unique_ptr<NullifierStore> nullifiers_;
+  std::optional<ledger::Ledger> ledger_;
+  ledger::SealNumber checkpoint_seal_ = 0;
 };
 
 }  // namespace pledger::store

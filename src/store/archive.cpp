@@ -1,0 +1,201 @@
+#include "store/archive.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "store/checked_file.h"
+#include "store/names.h"
+
+namespace pledger::store {
+namespace {
+
+using ledger::SealFiles;
+using ledger::SealNumber;
+
+constexpr uint8_t kVersion = 1;
+constexpr size_t kIndexEntryBytes = 37;      // A version, a slot and a checksum.
+constexpr uint64_t kSegmentSeals = 1 << 16;  // Bounds the index that opening reads.
+
+std::string seal_name(SealNumber number) { return "seal " + std::to_string(number); }
+
+}  // namespace
+
+Result<std::unique_ptr<Archive>> Archive::open(FileSystem& disk, uint64_t segment_bytes) {
+  std::unique_ptr<Archive> archive(new Archive(disk, segment_bytes));
+  auto segments = list_numbers(disk, kIndexPrefix);
+  PLEDGER_TRY(segments);
+  archive->segments_ = std::move(*segments);
+  PLEDGER_TRY(archive->find_last());
+  return archive;
+}
+
+// Bad entries at the end are torn writes. Any before a good one are damage, which reading finds.
+Result<> Archive::find_last() {
+  if (segments_.empty()) return {};
+  const SealNumber first = segments_.back();
+  const std::string name = numbered_name(kIndexPrefix, first);
+  const auto index = read_whole(disk_, name);
+  PLEDGER_TRY(index);
+  size_t count = index->size() / kIndexEntryBytes;
+  const auto entry = [&](size_t at) {
+    return ByteView(*index).subspan(at * kIndexEntryBytes, kIndexEntryBytes);
+  };
+  while (count > 0 && !without_checksum(entry(count - 1), first + count - 1)) --count;
+  durable_ = first + count - 1;
+  if (count == 0) segments_.pop_back();
+  // A killed process may have left changes that are only in the kernel's memory.
+  PLEDGER_TRY(disk_.open(name, Open::read).and_then([](const auto& file) { return file->sync(); }));
+  return disk_.sync_names();
+}
+
+SealNumber Archive::last() const {
+  const std::lock_guard lock(mutex_);
+  return durable_ + unsynced_.size();
+}
+
+SealNumber Archive::durable() const {
+  const std::lock_guard lock(mutex_);
+  return durable_;
+}
+
+Result<Archive::Place> Archive::locate(SealNumber number) const {
+  std::unique_lock lock(mutex_);
+  if (number > durable_) return unsynced_[number - durable_ - 1].place;
+  const auto after = std::ranges::upper_bound(segments_, number);
+  if (after == segments_.begin()) return damaged(seal_name(number));
+  const SealNumber segment = *std::prev(after);
+  lock.unlock();
+
+  const auto bytes = read_range(disk_, numbered_name(kIndexPrefix, segment),
+                                (number - segment) * kIndexEntryBytes, kIndexEntryBytes);
+  PLEDGER_TRY(bytes);
+  const auto entry = without_checksum(*bytes, number);
+  if (!entry) return damaged(seal_name(number));
+  return decode_versioned<Slot>(kVersion, *entry).map([&](const Slot& slot) {
+    return Place{segment, slot};
+  });
+}
+
+Result<Bytes> Archive::read_in_place(SealNumber number, size_t part) const {
+  const auto place = locate(number);
+  PLEDGER_TRY(place);
+  const Slot& slot = place->slot;
+  const uint64_t offset = std::accumulate(&slot.sizes[0], &slot.sizes[part], slot.offset);
+  auto bytes =
+      read_range(disk_, numbered_name(kSealsPrefix, place->segment), offset, slot.sizes[part]);
+  if (bytes && checksum_of(*bytes) != slot.checksums[part]) return damaged(seal_name(number));
+  return bytes;
+}
+
+Result<Bytes> Archive::read(SealNumber number, ledger::Part part) const {
+  if (number == 0 || number > last()) return fail(kNotFound, "there is no " + seal_name(number));
+  auto bytes = read_in_place(number, static_cast<size_t>(part));
+  if (bytes) return bytes;
+  auto repaired = load_checked<SealFiles>(disk_, numbered_name(kRepairPrefix, number), kVersion);
+  if (repaired) return std::move((*repaired)[static_cast<size_t>(part)]);
+  if (is_lost(bytes.error())) return damaged(seal_name(number));
+  return bytes;
+}
+
+Result<SealFiles> Archive::read(SealNumber number) const {
+  SealFiles files;
+  for (const ledger::Part part : ledger::kParts) {
+    auto bytes = read(number, part);
+    PLEDGER_TRY(bytes);
+    files[static_cast<size_t>(part)] = std::move(*bytes);
+  }
+  return files;
+}
+
+Result<> Archive::put(const SealFiles& files) {
+  const auto header = ledger::read_header(files[static_cast<size_t>(ledger::Part::scan)]);
+  PLEDGER_TRY(header);
+  const SealNumber number = header->number;
+  if (number == last() + 1) return append(number, files);
+  const auto held = read(number);
+  if (held && *held == files) return {};
+  if (held) return fail("diverged", "the archive holds a different " + seal_name(number));
+  if (held.error().code == kNotFound) return fail(held.error());
+  // A file of its own: the segment may be shared by hard links, or lie on a bad sector.
+  return save_checked(disk_, numbered_name(kRepairPrefix, number), kVersion, files);
+}
+
+Result<> Archive::append(SealNumber number, const SealFiles& files) {
+  if (!tail_ || tail_bytes_ >= segment_bytes_ || number - tail_segment_ >= kSegmentSeals) {
+    PLEDGER_TRY(start_segment(number));
+  }
+  Slot slot{.offset = tail_bytes_};
+  uint64_t end = tail_bytes_;
+  for (size_t part = 0; part < files.size(); ++part) {
+    PLEDGER_TRY(tail_->write(end, files[part]));
+    slot.sizes[part] = files[part].size();
+    slot.checksums[part] = checksum_of(files[part]);
+    end += files[part].size();
+  }
+  tail_->start_sync();
+  tail_bytes_ = end;
+  const std::lock_guard lock(mutex_);
+  unsynced_.push_back({{tail_segment_, slot}, tail_});
+  return {};
+}
+
+Result<> Archive::start_segment(SealNumber number) {
+  // Segments that a crash left without an index would only take up space.
+  const auto existing = list_numbers(disk_, kSealsPrefix);
+  PLEDGER_TRY(existing);
+  for (const SealNumber segment : *existing) {
+    if (segment > number) PLEDGER_TRY(disk_.remove(numbered_name(kSealsPrefix, segment)));
+  }
+  auto file = disk_.open(numbered_name(kSealsPrefix, number), Open::create);
+  PLEDGER_TRY(file);
+  tail_ = std::move(*file);
+  tail_segment_ = number;
+  tail_bytes_ = 0;
+  return {};
+}
+
+Result<> Archive::sync() {
+  const std::lock_guard only_one(sync_mutex_);
+  if (lost_writes_) return fail(*lost_writes_);
+  std::unique_lock lock(mutex_);
+  const std::vector<Unsynced> seals(unsynced_.begin(), unsynced_.end());
+  lock.unlock();
+  for (auto from = seals.begin(); from != seals.end();) {
+    const auto to = std::find_if(from, seals.end(),
+                                 [&](const Unsynced& seal) { return seal.file != from->file; });
+    PLEDGER_TRY(sync_oldest({from, to}));
+    from = to;
+  }
+  return {};
+}
+
+// The seals are all of one segment.
+Result<> Archive::sync_oldest(std::span<const Unsynced> seals) {
+  if (const auto synced = seals.front().file->sync(); !synced) {
+    // Linux drops the pages that it could not write, so a second sync would succeed falsely.
+    lost_writes_ = Error{kIoError, synced.error().message};
+    return fail(*lost_writes_);
+  }
+  const SealNumber first = durable() + 1;
+  const SealNumber segment = seals.front().place.segment;
+  Bytes entries;
+  for (size_t at = 0; at < seals.size(); ++at) {
+    const Bytes entry = with_checksum(encode_versioned(kVersion, seals[at].place.slot), first + at);
+    entries.insert(entries.end(), entry.begin(), entry.end());
+  }
+  const bool is_new = first == segment;
+  const auto index =
+      disk_.open(numbered_name(kIndexPrefix, segment), is_new ? Open::create : Open::update);
+  PLEDGER_TRY(index);
+  PLEDGER_TRY((*index)->write((first - segment) * kIndexEntryBytes, entries));
+  PLEDGER_TRY((*index)->sync());
+  if (is_new) PLEDGER_TRY(disk_.sync_names());
+
+  const std::lock_guard lock(mutex_);
+  if (is_new) segments_.push_back(segment);
+  unsynced_.erase(unsynced_.begin(), unsynced_.begin() + seals.size());
+  durable_ += seals.size();
+  return {};
+}
+
+}  // namespace pledger::store

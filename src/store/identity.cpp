@@ -1,0 +1,41 @@
+#include "store/identity.h"
+
+#include "store/checked_file.h"
+#include "store/names.h"
+
+namespace pledger::store {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+
+}  // namespace
+
+Result<> init_disk(FileSystem& disk, const ledger::LedgerId& ledger) {
+  for (const char* prefix : {kIdentityName, kLogPrefix}) {
+    const auto names = disk.list(prefix);
+    PLEDGER_TRY(names);
+    if (!names->empty()) {
+      return fail("already_initialised", "this folder already holds a validator's data");
+    }
+  }
+  return save_identity(disk, {.ledger = ledger, .blank = false});
+}
+
+Result<Identity> load_identity(FileSystem& disk, const ledger::LedgerId& ledger) {
+  auto identity = load_checked<Identity>(disk, kIdentityName, kVersion);
+  if (!identity && is_lost(identity.error())) {
+    identity = Identity{.ledger = ledger, .blank = true};
+    PLEDGER_TRY(save_identity(disk, *identity));
+  }
+  if (identity && identity->ledger != ledger) {
+    return fail("wrong_ledger", "this folder holds ledger " + to_hex(identity->ledger) +
+                                    "; give that ledger's genesis, or another folder");
+  }
+  return identity;
+}
+
+Result<> save_identity(FileSystem& disk, const Identity& identity) {
+  return save_checked(disk, kIdentityName, kVersion, identity);
+}
+
+}  // namespace pledger::store

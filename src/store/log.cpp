@@ -1,0 +1,180 @@
+// A segment is a header and then frames, one for each group. A frame is written only once the one
+// before it is durable, so a bad frame with any frame after it is damage, and not a torn write.
+#include "store/log.h"
+
+#include <algorithm>
+
+#include "crypto/random.h"
+#include "store/checked_file.h"
+#include "store/names.h"
+
+namespace pledger::store {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+constexpr size_t kMaxSpares = 2;
+
+struct SegmentHeader {
+  // Starts each frame. It is random, so neither a reused file's old frames nor a client's bytes
+  // can pass for one.
+  uint64_t salt = 0;
+  uint64_t previous_size = 0;  // Where the segment before this one ends.
+};
+constexpr size_t kHeaderBytes = 1 + sizeof(SegmentHeader) + sizeof(Checksum);
+constexpr size_t kFramePrefixBytes = sizeof(uint64_t) + sizeof(uint32_t);
+
+Bytes encode_frame(uint64_t salt, uint64_t offset, std::span<const ByteView> records) {
+  size_t size = 0;
+  for (const ByteView record : records) size += encoded_size(record);
+  Bytes frame;
+  frame.reserve(kFramePrefixBytes + size + sizeof(Checksum));
+  append_encoded(frame, salt, static_cast<uint32_t>(size));
+  for (const ByteView record : records) append_encoded(frame, record);
+  return with_checksum(std::move(frame), offset);
+}
+
+// The encoded records of the frame at `offset`, if it is whole.
+std::optional<ByteView> frame_at(ByteView segment, uint64_t salt, uint64_t offset) {
+  Decoder decoder(segment.subspan(offset));
+  uint64_t found_salt = 0;
+  uint32_t size = 0;
+  if (!decoder.read(found_salt) || found_salt != salt || !decoder.read(size)) return {};
+  if (size + sizeof(Checksum) > decoder.rest().size()) return {};
+  const auto frame = without_checksum(
+      segment.subspan(offset, kFramePrefixBytes + size + sizeof(Checksum)), offset);
+  if (!frame) return {};
+  return frame->subspan(kFramePrefixBytes);
+}
+
+bool has_frame_after(ByteView segment, uint64_t salt, uint64_t offset) {
+  return as_text(segment).find(as_text(encode(salt)), offset + 1) != std::string_view::npos;
+}
+
+// Returns where the whole frames end.
+uint64_t visit_frames(ByteView segment, uint64_t salt, const std::function<void(ByteView)>& visit) {
+  uint64_t offset = kHeaderBytes;
+  Bytes record;
+  while (const auto records = frame_at(segment, salt, offset)) {
+    for (Decoder decoder(*records); decoder.read(record);) visit(record);
+    offset += kFramePrefixBytes + records->size() + sizeof(Checksum);
+  }
+  return offset;
+}
+
+Result<SegmentHeader> read_header(FileSystem& disk, SegmentNumber number) {
+  const std::string name = numbered_name(kLogPrefix, number);
+  const auto bytes = read_range(disk, name, 0, kHeaderBytes);
+  PLEDGER_TRY(bytes);
+  const auto header = without_checksum(*bytes, number);
+  if (!header) return damaged(name);
+  return decode_versioned<SegmentHeader>(kVersion, *header);
+}
+
+}  // namespace
+
+Result<Log> Log::open(FileSystem& disk, const Visitor& visit) {
+  const auto numbers = list_numbers(disk, kLogPrefix);
+  PLEDGER_TRY(numbers);
+  // A killed process may have left changes that are only in the kernel's memory.
+  PLEDGER_TRY(disk.sync_names());
+  Log log(disk);
+  if (numbers->empty()) return log;
+  log.oldest_ = numbers->front();
+  if (numbers->back() - log.oldest_ + 1 != numbers->size()) {
+    return fail(kDamaged, "a segment of the log is missing");
+  }
+  for (const SegmentNumber number : *numbers) {
+    PLEDGER_TRY(log.replay(number, number == numbers->back(), visit));
+  }
+  PLEDGER_TRY(log.current_.file->sync());
+  return log;
+}
+
+Result<> Log::replay(SegmentNumber number, bool is_last, const Visitor& visit) {
+  const std::string name = numbered_name(kLogPrefix, number);
+  const auto header = read_header(*disk_, number);
+  PLEDGER_TRY(header);
+  const auto bytes = is_last ? read_whole(*disk_, name)
+                             : read_header(*disk_, number + 1).and_then([&](const auto& next) {
+                                 return read_range(*disk_, name, 0, next.previous_size);
+                               });
+  PLEDGER_TRY(bytes);
+  const uint64_t end =
+      visit_frames(*bytes, header->salt, [&](ByteView record) { visit(number, record); });
+  // A segment gets its name only once its first frame is durable.
+  const bool ends_early = is_last
+                              ? end == kHeaderBytes || has_frame_after(*bytes, header->salt, end)
+                              : end != bytes->size();
+  if (ends_early) return damaged(name);
+  auto file = disk_->open(name, Open::update);
+  PLEDGER_TRY(file);
+  current_ = {number, header->salt, end, std::move(*file)};
+  return {};
+}
+
+Result<> Log::erase(FileSystem& disk) {
+  // Newest first: if this is interrupted, what is left is a log as it once was.
+  const auto names = disk.list(kLogPrefix);
+  PLEDGER_TRY(names);
+  for (auto name = names->rbegin(); name != names->rend(); ++name) PLEDGER_TRY(disk.remove(*name));
+  return disk.sync_names();
+}
+
+Result<> Log::write(std::span<const ByteView> records) {
+  if (!current_.file) return write_in_new_segment(records);
+  PLEDGER_TRY(settle_doubt());
+  const Bytes frame = encode_frame(current_.salt, current_.size, records);
+  PLEDGER_TRY(current_.file->write(current_.size, frame));
+  PLEDGER_TRY(current_.file->sync());
+  current_.size += frame.size();
+  return {};
+}
+
+Result<> Log::write_in_new_segment(std::span<const ByteView> records) {
+  PLEDGER_TRY(settle_doubt());
+  const SegmentNumber number = current_.number + 1;
+  const auto spares = disk_->list(kSparePrefix);
+  PLEDGER_TRY(spares);
+  const std::string spare = spares->empty() ? numbered_name(kSparePrefix, 0) : spares->front();
+  auto file = disk_->open(spare, spares->empty() ? Open::create : Open::update);
+  PLEDGER_TRY(file);
+
+  const SegmentHeader header{crypto::random<uint64_t>(), current_.size};
+  const Bytes frame = encode_frame(header.salt, kHeaderBytes, records);
+  PLEDGER_TRY((*file)->write(0, with_checksum(encode_versioned(kVersion, header), number)));
+  PLEDGER_TRY((*file)->write(kHeaderBytes, frame));
+  PLEDGER_TRY((*file)->sync());
+  names_in_doubt_ = true;
+  PLEDGER_TRY(disk_->rename(spare, numbered_name(kLogPrefix, number)));
+  PLEDGER_TRY(disk_->sync_names());
+  names_in_doubt_ = false;
+  current_ = {number, header.salt, kHeaderBytes + frame.size(), std::move(*file)};
+  return {};
+}
+
+Result<> Log::settle_doubt() {
+  if (!names_in_doubt_) return {};
+  PLEDGER_TRY(disk_->remove(numbered_name(kLogPrefix, current_.number + 1)));
+  PLEDGER_TRY(disk_->sync_names());
+  names_in_doubt_ = false;
+  return {};
+}
+
+Result<> Log::drop_before(SegmentNumber first_kept) {
+  PLEDGER_TRY(settle_doubt());
+  for (; oldest_ < std::min(first_kept, current_.number); ++oldest_) {
+    const std::string name = numbered_name(kLogPrefix, oldest_);
+    const auto spares = disk_->list(kSparePrefix);
+    PLEDGER_TRY(spares);
+    names_in_doubt_ = true;
+    PLEDGER_TRY(spares->size() < kMaxSpares && disk_->open(name, Open::read)
+                    ? disk_->rename(name, numbered_name(kSparePrefix, oldest_))
+                    : disk_->remove(name));
+    // Or a crash could bring the segment back after it was written over.
+    PLEDGER_TRY(disk_->sync_names());
+    names_in_doubt_ = false;
+  }
+  return {};
+}
+
+}  // namespace pledger::store

@@ -1,0 +1,17 @@
+// The files of a validator's folder. docs/storage.md describes them.
+#pragma once
+
+namespace pledger::store {
+
+inline constexpr const char* kIdentityName = "identity";
+inline constexpr const char* kCheckpointName = "checkpoint";
+
+// A number follows each of these.
+inline constexpr const char* kLogPrefix = "log-";
+inline constexpr const char* kSparePrefix = "spare-";
+inline constexpr const char* kSealsPrefix = "seals-";
+inline constexpr const char* kIndexPrefix = "index-";
+inline constexpr const char* kRepairPrefix = "repair-";
+inline constexpr const char* kRunPrefix = "spent-";
+
+}  // namespace pledger::store

@@ -1,0 +1,224 @@
+#include "store/nullifier_store.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "crypto/random.h"
+#include "store/names.h"
+
+namespace pledger::store {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+// Saving comes before merging, to keep restarts short, until lookups would suffer.
+constexpr size_t kUrgentRuns = RunTree::kRunsPerMerge + 2;
+constexpr size_t kMaxUnsavedRuns = 12;
+// Far enough ahead to hide a miss in the cache, and near enough to be there still.
+constexpr size_t kPrefetchAhead = 8;
+
+struct CheckpointFile {
+  HashKey key;
+  std::vector<RunLabel> runs;
+  Bytes state;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<NullifierStore>> NullifierStore::open(FileSystem& disk, size_t run_entries) {
+  std::unique_ptr<NullifierStore> store(new NullifierStore(disk, run_entries));
+  if (const auto loaded = store->load(); !loaded) {
+    if (!is_lost(loaded.error())) return fail(loaded.error());
+    PLEDGER_TRY(erase(disk));
+    store->key_ = crypto::random<HashKey>();
+  }
+  PLEDGER_TRY(store->remove_unlisted_runs());
+  return store;
+}
+
+Result<> NullifierStore::erase(FileSystem& disk) { return disk.remove(kCheckpointName); }
+
+Result<> NullifierStore::load() {
+  auto file = load_checked<CheckpointFile>(disk_, kCheckpointName, kVersion);
+  PLEDGER_TRY(file);
+  RunTree tree;
+  for (const RunLabel& label : file->runs) {
+    auto run = Run::load(disk_, label);
+    PLEDGER_TRY(run);
+    tree.insert(std::move(*run));
+    next_run_ = std::max(next_run_, label.number + 1);
+  }
+  key_ = file->key;
+  saved_state_ = std::move(file->state);
+  tree_ = std::move(tree);
+  has_merge_ = tree_.most_crowded().size() >= RunTree::kRunsPerMerge;
+  return {};
+}
+
+Result<> NullifierStore::remove_unlisted_runs() {
+  auto numbers = list_numbers(disk_, kRunPrefix);
+  PLEDGER_TRY(numbers);
+  absl::flat_hash_set<uint64_t> listed;
+  for (const RunLabel& label : tree_.labels()) listed.insert(label.number);
+  std::erase_if(*numbers, [&](uint64_t number) { return listed.contains(number); });
+  // Or a crash could bring back an older checkpoint, which needs them.
+  if (!numbers->empty()) PLEDGER_TRY(disk_.sync_names());
+  for (const uint64_t number : *numbers) {
+    PLEDGER_TRY(disk_.remove(numbered_name(kRunPrefix, number)));
+  }
+  return {};
+}
+
+std::vector<std::optional<ledger::Spend>> NullifierStore::find(
+    std::span<const ledger::Nullifier> nullifiers) {
+  std::vector<uint64_t> hashes(nullifiers.size());
+  std::vector<std::optional<ledger::Spend>> spends(nullifiers.size());
+  const std::lock_guard lock(mutex_);
+  for (size_t ahead = 0; ahead < nullifiers.size() + kPrefetchAhead; ++ahead) {
+    if (ahead < nullifiers.size()) {
+      hashes[ahead] = keyed_hash(key_, nullifiers[ahead].bytes.data());
+      prefetch(hashes[ahead]);
+    }
+    if (ahead >= kPrefetchAhead) {
+      const size_t at = ahead - kPrefetchAhead;
+      spends[at] = find_one(hashes[at], nullifiers[at]);
+    }
+  }
+  return spends;
+}
+
+void NullifierStore::prefetch(uint64_t hash) const {
+  active_.index.prefetch(PackedEntry{hash});
+  if (frozen_) frozen_->index.prefetch(PackedEntry{hash});
+  tree_.for_each_run_over(hash,
+                          [&](const Run& run) { __builtin_prefetch(&run.filter_block(hash)); });
+}
+
+std::optional<ledger::Spend> NullifierStore::find_one(uint64_t hash,
+                                                      const ledger::Nullifier& nullifier) {
+  for (const Unsaved* unsaved : {&active_, frozen_.get()}) {
+    if (unsaved == nullptr) continue;
+    const auto found = unsaved->index.find({hash, nullifier.bytes.data()});
+    if (found != unsaved->index.end()) return found->spend();
+  }
+  const FilterBlock key = FilterBlock::of(hash);
+  std::optional<ledger::Spend> spend;
+  tree_.for_each_run_over(hash, [&](const Run& run) {
+    if (spend || !run.filter_block(hash).may_hold(key)) return;
+    const auto found = run.find(disk_, hash, nullifier);
+    if (!found) throw NullifiersUnreadable(note_failure(found.error()).message);
+    spend = *found;
+  });
+  return spend;
+}
+
+void NullifierStore::add(std::vector<ledger::SpentEntry> entries) {
+  size_t at = active_.entries.size();
+  unpack_into(active_.entries, key_, active_.packed.emplace_back(pack(entries)));
+  for (; at < active_.entries.size(); ++at) {
+    if (at + kPrefetchAhead < active_.entries.size()) {
+      active_.index.prefetch(active_.entries[at + kPrefetchAhead]);
+    }
+    active_.index.insert(active_.entries[at]);
+  }
+  added_ = active_.entries.size();
+}
+
+void NullifierStore::freeze(Bytes state) {
+  PLEDGER_CHECK(!has_frozen_);
+  auto frozen = std::make_unique<Unsaved>(std::exchange(active_, {}));
+  frozen->state = std::move(state);
+  // The next lot will be as large, and growing to that by doubling would pause the ledger.
+  active_.entries.reserve(added_ + added_ / 8);
+  active_.index.reserve(added_);
+  added_ = 0;
+  const std::lock_guard lock(mutex_);
+  frozen_ = std::move(frozen);
+  has_frozen_ = true;
+}
+
+bool NullifierStore::overloaded() const {
+  return has_frozen_ && added_ >= kMaxUnsavedRuns * run_entries_;
+}
+
+Result<> NullifierStore::maintain(const std::function<Result<>()>& before_saving) {
+  if (damaged_) return damaged("the set of nullifiers");
+  const RunTree::Runs& crowded = tree_.most_crowded();
+  if (has_frozen_ && crowded.size() < kUrgentRuns) {
+    if (before_saving) PLEDGER_TRY(before_saving());
+    return save_frozen();
+  }
+  if (crowded.size() < RunTree::kRunsPerMerge) return {};
+  return merge({crowded.begin(), crowded.begin() + RunTree::kRunsPerMerge});
+}
+
+Result<> NullifierStore::save_frozen() {
+  PLEDGER_TRY(extend(tree_, {}, frozen_->entries, frozen_->state));
+  std::unique_lock lock(mutex_);
+  const std::unique_ptr<Unsaved> saved = std::move(frozen_);
+  lock.unlock();
+  saved_state_ = std::move(saved->state);
+  has_frozen_ = false;
+  return {};
+}
+
+Result<> NullifierStore::merge(const RunTree::Runs& runs) {
+  RunTree rest = tree_;
+  std::vector<Bytes> packed;
+  std::vector<PackedEntry> entries;
+  entries.reserve(runs.size() * (runs.front()->label().entries + run_entries_ / 8));
+  for (const auto& run : runs) {
+    auto content = run->read_entries(disk_);
+    if (!content) return fail(note_failure(content.error()));
+    unpack_into(entries, key_, packed.emplace_back(std::move(*content)));
+    rest.erase(*run);
+  }
+  PLEDGER_TRY(extend(std::move(rest), runs.front()->label().range, entries, saved_state_));
+  return remove_unlisted_runs();
+}
+
+// Makes `tree` with the entries added the current one, on disk and then in memory.
+Result<> NullifierStore::extend(RunTree tree, HashRange range, std::span<const PackedEntry> entries,
+                                const Bytes& state) {
+  auto saved = write_runs(tree, range, entries).and_then([&] { return disk_.sync_names(); });
+  if (saved) {
+    saved =
+        save_checked(disk_, kCheckpointName, kVersion, CheckpointFile{key_, tree.labels(), state});
+  }
+  if (!saved) {
+    if (saved.error().code == kDiskFull) PLEDGER_TRY(remove_unlisted_runs());
+    return saved;
+  }
+  has_merge_ = tree.most_crowded().size() >= RunTree::kRunsPerMerge;
+  const std::lock_guard lock(mutex_);
+  std::swap(tree_, tree);
+  return {};
+}
+
+// Many entries go straight to deep ranges. So the further a bulk load runs ahead of the disk, the
+// fewer times it is merged.
+Result<> NullifierStore::write_runs(RunTree& tree, HashRange range,
+                                    std::span<const PackedEntry> entries) {
+  if (entries.empty()) return {};
+  if (entries.size() <= 2 * run_entries_) {
+    return Run::write(disk_, next_run_++, range, entries).map([&](Run run) {
+      tree.insert(std::move(run));
+    });
+  }
+  std::array<std::vector<PackedEntry>, 4> quarters;
+  for (auto& quarter : quarters) quarter.reserve(entries.size() * 9 / 32);
+  for (const PackedEntry& entry : entries) quarters[range.part_of(entry.hash, 4)].push_back(entry);
+  for (uint32_t quarter = 0; quarter < quarters.size(); ++quarter) {
+    PLEDGER_TRY(write_runs(tree, range.child(quarter), quarters[quarter]));
+  }
+  return {};
+}
+
+Error NullifierStore::note_failure(Error error) {
+  if (!is_lost(error)) return error;
+  damaged_ = true;
+  // If this fails too, the damage is found again after the next opening.
+  std::ignore = erase(disk_);
+  return {kDamaged, std::move(error.message)};
+}
+
+}  // namespace pledger::store

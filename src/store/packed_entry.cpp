@@ -1,0 +1,69 @@
+#include "store/packed_entry.h"
+
+#include <sodium.h>
+
+#include "ledger/tree.h"
+
+namespace pledger::store {
+namespace {
+
+constexpr size_t kPositionAt = ledger::Nullifier::kSize;
+constexpr size_t kPositionBytes = ledger::kTreeDepth / 8;
+constexpr size_t kFlagAt = kPositionAt + kPositionBytes;
+constexpr size_t kIdAt = kFlagAt + 1;
+
+size_t entry_bytes(bool has_id) { return kIdAt + (has_id ? ledger::RecordId::kSize : 0); }
+
+}  // namespace
+
+uint64_t keyed_hash(const HashKey& key, const uint8_t* nullifier) {
+  uint64_t hash = 0;
+  crypto_shorthash(reinterpret_cast<uint8_t*>(&hash), nullifier, ledger::Nullifier::kSize,
+                   key.bytes.data());
+  return hash;
+}
+
+ByteView PackedEntry::bytes() const { return {start, entry_bytes(start[kFlagAt] != 0)}; }
+
+ledger::Spend PackedEntry::spend() const {
+  ledger::Spend spend;
+  std::memcpy(&spend.position, start + kPositionAt, kPositionBytes);
+  if (start[kFlagAt] != 0) {
+    std::memcpy(spend.id.emplace().bytes.data(), start + kIdAt, ledger::RecordId::kSize);
+  }
+  return spend;
+}
+
+Bytes pack(std::span<const ledger::SpentEntry> entries) {
+  size_t size = 0;
+  for (const auto& entry : entries) size += entry_bytes(entry.spend.id.has_value());
+  Bytes packed(size);
+  uint8_t* out = packed.data();
+  for (const auto& [nullifier, spend] : entries) {
+    std::memcpy(out, nullifier.bytes.data(), ledger::Nullifier::kSize);
+    std::memcpy(out + kPositionAt, &spend.position, kPositionBytes);
+    out[kFlagAt] = spend.id.has_value();
+    if (spend.id) std::memcpy(out + kIdAt, spend.id->bytes.data(), ledger::RecordId::kSize);
+    out += entry_bytes(spend.id.has_value());
+  }
+  return packed;
+}
+
+void unpack_into(std::vector<PackedEntry>& entries, const HashKey& key, ByteView packed) {
+  while (!packed.empty()) {
+    entries.push_back({keyed_hash(key, packed.data()), packed.data()});
+    packed = packed.subspan(entries.back().bytes().size());
+  }
+}
+
+std::optional<ledger::Spend> find_packed(ByteView packed, const ledger::Nullifier& nullifier) {
+  const PackedEntry wanted{.start = nullifier.bytes.data()};
+  while (!packed.empty()) {
+    const PackedEntry entry{.start = packed.data()};
+    if (entry == wanted) return entry.spend();
+    packed = packed.subspan(entry.bytes().size());
+  }
+  return {};
+}
+
+}  // namespace pledger::store

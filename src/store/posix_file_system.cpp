@@ -1,0 +1,178 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "store/file_system.h"
+
+namespace pledger::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+tl::unexpected<Error> failure(std::string_view action, const fs::path& path, int number = errno) {
+  const char* code = kIoError;
+  if (number == ENOSPC || number == EDQUOT) code = kDiskFull;
+  if (number == ENOENT) code = kNotFound;
+  return fail(code, "cannot " + std::string(action) + " " + path.string() + ": " +
+                        std::generic_category().message(number));
+}
+
+Result<> checked(int status, std::string_view action, const fs::path& path) {
+  if (status != 0) return failure(action, path);
+  return {};
+}
+
+class Descriptor {
+ public:
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(const Descriptor&) = delete;
+  Descriptor& operator=(const Descriptor&) = delete;
+  ~Descriptor() { ::close(number_); }
+  operator int() const { return number_; }
+
+ private:
+  int number_;
+};
+
+class PosixFile final : public File {
+ public:
+  PosixFile(int descriptor, fs::path path) : descriptor_(descriptor), path_(std::move(path)) {}
+
+  Result<uint64_t> size() const override {
+    struct stat status{};
+    PLEDGER_TRY(checked(::fstat(descriptor_, &status), "measure", path_));
+    return status.st_size;
+  }
+
+  Result<Bytes> read(uint64_t offset, size_t size) const override {
+    Bytes bytes(size);
+    for (size_t done = 0; done < size;) {
+      const ssize_t count = ::pread(descriptor_, bytes.data() + done, size - done, offset + done);
+      if (count == 0) return fail(kDamaged, path_.string() + " is cut short");
+      if (count < 0 && errno != EINTR) return failure("read", path_);
+      done += std::max<ssize_t>(count, 0);
+    }
+    return bytes;
+  }
+
+  Result<> write(uint64_t offset, ByteView bytes) override {
+    for (size_t done = 0; done < bytes.size();) {
+      const ssize_t count =
+          ::pwrite(descriptor_, bytes.data() + done, bytes.size() - done, offset + done);
+      if (count < 0 && errno != EINTR) return failure("write", path_);
+      done += std::max<ssize_t>(count, 0);
+    }
+    return {};
+  }
+
+  Result<> sync() override { return checked(::fdatasync(descriptor_), "sync", path_); }
+
+  // Without its flags for waiting, this call leaves any error for `sync` to report.
+  void start_sync() override { ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE); }
+
+ private:
+  Descriptor descriptor_;
+  fs::path path_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  PosixFileSystem(int descriptor, fs::path path, bool writable)
+      : folder_(descriptor), path_(std::move(path)), writable_(writable) {}
+
+  Result<std::unique_ptr<File>> open(const std::string& name, Open mode) override {
+    if (mode != Open::read) PLEDGER_TRY(require_writable());
+    if (mode == Open::create) PLEDGER_TRY(remove(name));
+    int flags = O_CLOEXEC | (mode == Open::read ? O_RDONLY : O_RDWR);
+    if (mode == Open::create) flags |= O_CREAT | O_EXCL;
+    const int descriptor = ::openat(folder_, name.c_str(), flags, 0640);
+    if (descriptor < 0) return failure("open", path_ / name);
+    return std::make_unique<PosixFile>(descriptor, path_ / name);
+  }
+
+  Result<std::vector<std::string>> list(std::string_view prefix) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (fs::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
+      std::string name = entry->path().filename();
+      if (name.starts_with(prefix)) names.push_back(std::move(name));
+    }
+    if (error) return failure("list", path_, error.value());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Result<> rename(const std::string& from, const std::string& to) override {
+    PLEDGER_TRY(require_writable());
+    return checked(::renameat(folder_, from.c_str(), folder_, to.c_str()), "rename", path_ / from);
+  }
+
+  Result<> remove(const std::string& name) override {
+    PLEDGER_TRY(require_writable());
+    if (::unlinkat(folder_, name.c_str(), 0) == 0 || errno == ENOENT) return {};
+    return failure("remove", path_ / name);
+  }
+
+  Result<> sync_names() override { return checked(::fsync(folder_), "sync", path_); }
+
+  Result<uint64_t> free_bytes() override {
+    struct statvfs status{};
+    PLEDGER_TRY(checked(::fstatvfs(folder_, &status), "measure", path_));
+    return uint64_t{status.f_bavail} * status.f_frsize;
+  }
+
+  Result<> lock() {
+    if (::flock(folder_, LOCK_EX | LOCK_NB) == 0) return {};
+    if (errno != EWOULDBLOCK) return failure("lock", path_);
+    return fail("folder_in_use", "another process is using " + path_.string() + "; stop it first");
+  }
+
+ private:
+  Result<> require_writable() const {
+    if (writable_) return {};
+    return failure("change", path_, EROFS);
+  }
+
+  Descriptor folder_;
+  fs::path path_;
+  bool writable_;
+};
+
+Result<std::unique_ptr<PosixFileSystem>> attach(const fs::path& folder, bool writable) {
+  const int descriptor = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return failure("open the folder", folder);
+  return std::make_unique<PosixFileSystem>(descriptor, folder, writable);
+}
+
+// A new folder survives a power cut only once its parent is synced.
+Result<> make_folder(const fs::path& folder) {
+  std::error_code error;
+  if (fs::exists(folder, error)) return {};
+  if (error) return failure("reach", folder, error.value());
+  PLEDGER_TRY(make_folder(folder.parent_path()));
+  if (::mkdir(folder.c_str(), 0750) != 0 && errno != EEXIST) return failure("make", folder);
+  return attach(folder.parent_path(), false).and_then([](const auto& parent) {
+    return parent->sync_names();
+  });
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FileSystem>> open_folder(const fs::path& folder) {
+  if (folder.empty()) return fail(kNotFound, "the folder's name is empty");
+  PLEDGER_TRY(make_folder(fs::absolute(folder)));
+  auto disk = attach(folder, true);
+  PLEDGER_TRY(disk);
+  PLEDGER_TRY((*disk)->lock());
+  return std::move(*disk);
+}
+
+Result<std::unique_ptr<FileSystem>> view_folder(const fs::path& folder) {
+  return attach(folder, false);
+}
+
+}  // namespace pledger::store

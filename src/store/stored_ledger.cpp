@@ -1,0 +1,95 @@
+#include "store/stored_ledger.h"
+
+#include "base/check.h"
+
+namespace pledger::store {
+namespace {
+
+// The checkpoint file's version covers this.
+struct SavedState {
+  ledger::LedgerId id;
+  ledger::Checkpoint checkpoint;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<StoredLedger>> StoredLedger::open(FileSystem& disk,
+                                                         const ledger::LedgerId& id,
+                                                         const Sizes& sizes) {
+  std::unique_ptr<StoredLedger> stored(new StoredLedger(id, sizes));
+  auto archive = Archive::open(disk, sizes.segment_bytes);
+  PLEDGER_TRY(archive);
+  stored->archive_ = std::move(*archive);
+  auto restored = stored->restore(disk);
+  if (!restored && restored.error().code == kDamaged) {
+    PLEDGER_TRY(NullifierStore::erase(disk));
+    restored = stored->restore(disk);
+  }
+  PLEDGER_TRY(restored);
+  return stored;
+}
+
+Result<> StoredLedger::restore(FileSystem& disk) {
+  ledger_.reset();
+  nullifiers_.reset();
+  auto nullifiers = NullifierStore::open(disk, sizes_.run_nullifiers);
+  PLEDGER_TRY(nullifiers);
+  nullifiers_ = std::move(*nullifiers);
+  std::optional<ledger::Checkpoint> checkpoint;
+  if (!nullifiers_->saved_state().empty()) {
+    auto saved = decode<SavedState>(nullifiers_->saved_state());
+    PLEDGER_TRY(saved);
+    if (saved->id != id_) return fail("wrong_ledger", "this folder holds another ledger's seals");
+    if (saved->checkpoint.header.number > archive_->last()) return damaged("the archive's end");
+    checkpoint = std::move(saved->checkpoint);
+  }
+  checkpoint_seal_ = ledger_.emplace(id_, *nullifiers_, checkpoint).head().number;
+  return absorb_tail();
+}
+
+Result<> StoredLedger::absorb_tail() {
+  while (ledger_->head().number < archive_->last()) {
+    const auto files = archive_->read(ledger_->head().number + 1);
+    if (!files && files.error().code == kDamaged) break;
+    PLEDGER_TRY(files.and_then(ledger::read_seal).and_then([&](const ledger::Seal& seal) {
+      return ledger_->absorb(seal);
+    }));
+    cut_checkpoint_if_due();
+    while (overloaded()) PLEDGER_TRY(maintain());
+  }
+  return {};
+}
+
+Result<> StoredLedger::keep(const ledger::SealFiles& files) {
+  return archive_->put(files).map([&] { cut_checkpoint_if_due(); });
+}
+
+void StoredLedger::cut_checkpoint_if_due() {
+  const ledger::SealNumber head = ledger_->head().number;
+  const bool due = nullifiers_->added_since_freeze() >= sizes_.checkpoint_nullifiers ||
+                   head - checkpoint_seal_ >= sizes_.checkpoint_seals;
+  if (due && !nullifiers_->has_frozen() && head <= archive_->last()) cut_checkpoint();
+}
+
+void StoredLedger::cut_checkpoint() {
+  nullifiers_->freeze(encode(SavedState{id_, ledger_->checkpoint()}));
+  checkpoint_seal_ = ledger_->head().number;
+}
+
+bool StoredLedger::needs_maintenance() const { return nullifiers_->needs_maintenance(); }
+
+bool StoredLedger::overloaded() const { return nullifiers_->overloaded(); }
+
+Result<> StoredLedger::maintain() {
+  return nullifiers_->maintain([&] { return archive_->sync(); });
+}
+
+Result<> StoredLedger::save() {
+  PLEDGER_CHECK(ledger_->head().number <= archive_->last());
+  while (nullifiers_->has_frozen()) PLEDGER_TRY(maintain());
+  if (ledger_->head().number > checkpoint_seal_) cut_checkpoint();
+  while (nullifiers_->has_frozen()) PLEDGER_TRY(maintain());
+  return {};
+}
+
+}  // namespace pledger::store
