@@ -1,0 +1,25 @@
+// Makes workloads of uneven traffic. The same settings give the same file.
+#pragma once
+
+#include "bench/workload.h"
+
+namespace pledger::bench {
+
+struct Traffic {
+  uint64_t seed = 1;
+  uint32_t banks = 40;
+  uint32_t exporters = 3000;
+  uint32_t clerks = 12000;
+  double rate = 2000;  // Requests a second, as a Poisson stream.
+  double seconds = 60;
+  double zipf = 1.0;           // The k-th busiest exporter has a share like 1/k^zipf.
+  double amount_spread = 1.5;  // The sigma of log-normal amounts, whose median is 5,000.00.
+  double headroom = 10;        // Opening balances over what the requests need. Tight is 1.2.
+  double grant_share = 0.04;
+  double refusal_share = 0;  // Draws that no limit covers.
+  double repeat_share = 0;   // Lines that repeat an earlier ref; a tenth with another amount.
+};
+
+Workload generate(const Traffic& traffic);
+
+}  // namespace pledger::bench

@@ -1,0 +1,33 @@
+#include "bench/measures.h"
+
+#include "base/codec.h"
+#include "base/files.h"
+
+namespace pledger::bench {
+namespace {
+
+constexpr uint8_t kMeasuresVersion = 1;
+
+}  // namespace
+
+void Measures::add(const Measures& other) {
+  commits.insert(commits.end(), other.commits.begin(), other.commits.end());
+  for (const auto count :
+       {&Measures::proofs, &Measures::proofs_again, &Measures::housekeeping_proofs,
+        &Measures::calls, &Measures::envelopes, &Measures::busy_answers,
+        &Measures::cpu_prover_wallets, &Measures::delay_prover_wallets}) {
+    this->*count += other.*count;
+  }
+  most_proofs_at_once = std::max(most_proofs_at_once, other.most_proofs_at_once);
+}
+
+Result<> write_measures(const std::filesystem::path& file, const Measures& measures) {
+  return write_file(file, encode_versioned(kMeasuresVersion, measures));
+}
+
+Result<Measures> read_measures(const std::filesystem::path& file) {
+  return read_file(file).and_then(
+      [](const Bytes& bytes) { return decode_versioned<Measures>(kMeasuresVersion, bytes); });
+}
+
+}  // namespace pledger::bench

@@ -1,0 +1,121 @@
+#include "bench/report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "bench/check.h"
+
+namespace pledger::bench {
+namespace {
+
+constexpr size_t kMostKinds = 12;
+constexpr size_t kMostProblemsShown = 20;
+// No transaction can commit before the first proofs are made.
+constexpr double kFirstCommitS = 1;
+
+void print_waits(const Workload& workload, const Results& results) {
+  std::vector<double> all;
+  std::map<std::string, std::vector<double>> by_outcome;
+  std::map<std::string, std::vector<double>> by_kind;
+  for (size_t index = 0; index < workload.requests.size(); ++index) {
+    const Request& request = workload.requests[index];
+    const auto& answer = results.answers[index];
+    if (!answer) continue;
+    const double wait_s = all.emplace_back(answer->answered_s - request.at_s);
+    by_outcome[std::string(to_string(answer->outcome))].push_back(wait_s);
+    by_kind["refs " + request.ref.substr(0, request.ref.find('-'))].push_back(wait_s);
+  }
+  fmt::print("entry to answer       {}\n", describe_spread(all, 1, "s"));
+  for (const auto* groups : {&by_outcome, &by_kind}) {
+    if (groups->size() < 2 || groups->size() > kMostKinds) continue;
+    for (const auto& [name, waits] : *groups) {
+      fmt::print("  {:<20}{}\n", name, describe_spread(waits, 1, "s"));
+    }
+  }
+}
+
+std::vector<double> commit_waits(const Measures& measures, double from_s, double to_s) {
+  std::vector<double> waits;
+  for (const Commit& commit : measures.commits) {
+    if (commit.at_ms >= from_s * 1000 && commit.at_ms < to_s * 1000)
+      waits.push_back(commit.wait_us);
+  }
+  return waits;
+}
+
+// While requests were arriving: the tail after them has gaps of its own.
+uint32_t longest_gap_ms(const Measures& measures, double end_s) {
+  std::vector<uint32_t> times;
+  times.reserve(measures.commits.size());
+  for (const Commit& commit : measures.commits) times.push_back(commit.at_ms);
+  std::ranges::sort(times);
+  uint32_t longest = 0;
+  for (size_t i = 1; i < times.size() && times[i - 1] < end_s * 1000; ++i) {
+    longest = std::max(longest, times[i] - times[i - 1]);
+  }
+  return longest;
+}
+
+void print_commits(const Measures& measures, double span_s, double step_s) {
+  const double end_s = span_s + kFirstCommitS;
+  fmt::print("submission to commit  {}\n",
+             describe_spread(commit_waits(measures, 0, INFINITY), 1e-3, "ms"));
+  fmt::print("ledger rate           {:.0f} tx/s; longest time without a commit {} ms\n",
+             commit_waits(measures, 0, end_s).size() / span_s, longest_gap_ms(measures, end_s));
+  for (size_t step = 0; step_s > 0 && kFirstCommitS + step * step_s < end_s; ++step) {
+    const double from_s = kFirstCommitS + step * step_s;
+    const auto waits = commit_waits(measures, from_s, from_s + step_s);
+    fmt::print("  from {:5.1f} s {:6.0f} tx/s  {}\n", from_s, waits.size() / step_s,
+               describe_spread(waits, 1e-3, "ms"));
+  }
+}
+
+void print_proofs(const Measures& measures, size_t requests) {
+  fmt::print(
+      "proofs                {:.3f} a request; {} made again; {} for housekeeping; at most {} at "
+      "once for one party\n",
+      double(measures.proofs) / requests, measures.proofs_again, measures.housekeeping_proofs,
+      measures.most_proofs_at_once);
+  fmt::print("prover                cpu in {} wallets, delay in {}\n", measures.cpu_prover_wallets,
+             measures.delay_prover_wallets);
+  fmt::print("calls                 {} in {} envelopes; {} answered busy\n", measures.calls,
+             measures.envelopes, measures.busy_answers);
+}
+
+}  // namespace
+
+std::string describe_spread(std::vector<double> values, double scale, std::string_view unit) {
+  if (values.empty()) return "none";
+  std::ranges::sort(values);
+  const auto at = [&](double share) {
+    return values[size_t(std::ceil(share * values.size())) - 1] * scale;
+  };
+  return fmt::format("p50 {1:.3f} {0}  p99 {2:.3f} {0}  max {3:.3f} {0}  ({4})", unit, at(0.5),
+                     at(0.99), at(1), values.size());
+}
+
+Result<> report(const Workload& workload, const Results& results, const Measures& measures,
+                double step_s) {
+  if (const size_t requests = workload.requests.size(); requests > 0) {
+    const double span_s = std::max(1.0, workload.requests.back().at_s);
+    fmt::print("offered               {} requests in {:.1f} s, by {} parties\n", requests, span_s,
+               workload.opening.members.size());
+    print_waits(workload, results);
+    print_commits(measures, span_s, step_s);
+    print_proofs(measures, requests);
+  }
+  const auto problems = check(workload, results);
+  for (size_t i = 0; i < std::min(problems.size(), kMostProblemsShown); ++i) {
+    fmt::print("wrong                 {}\n", problems[i]);
+  }
+  if (!problems.empty()) {
+    return fail("wrong_answers", fmt::format("{} answers are wrong or missing", problems.size()));
+  }
+  fmt::print("check                 every answer is right\n");
+  return {};
+}
+
+}  // namespace pledger::bench

@@ -1,0 +1,52 @@
+// The workload file of docs/bench.md.
+#pragma once
+
+#include <filesystem>
+#include <unordered_map>
+
+#include "consortium/test_genesis.h"
+
+namespace pledger::bench {
+
+using notes::Amount;
+using notes::MemberId;
+using pool::Operation;
+
+struct Request {
+  double at_s = 0;
+  Operation operation{};
+  MemberId party = 0;
+  std::string clerk;
+  std::string ref;
+  Amount amount;
+  std::optional<MemberId> to;
+  bool operator==(const Request&) const = default;
+};
+
+struct Workload {
+  consortium::TestConsortium opening;
+  std::vector<Request> requests;  // In time order.
+
+  const std::string& name_of(MemberId party) const { return opening.members[party].name; }
+  bool is_bank(MemberId party) const { return opening.members[party].role == notes::Role::bank; }
+};
+
+// Finds members by name.
+class Directory {
+ public:
+  Directory() = default;
+  explicit Directory(const Workload& workload);
+  Result<> add(const std::string& name);
+  Result<MemberId> find(const std::string& name) const;
+
+ private:
+  std::unordered_map<std::string, MemberId> ids_;
+};
+
+Result<Workload> read_workload(const std::filesystem::path& file);
+Result<> write_workload(const std::filesystem::path& file, const Workload& workload);
+
+// By member id.
+std::vector<pool::Balances> opening_balances(const Workload& workload);
+
+}  // namespace pledger::bench
