@@ -1,0 +1,52 @@
+#include "service/clerks/clerk.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+#include "crypto/hash.h"
+#include "crypto/random.h"
+
+namespace pledger::service {
+namespace {
+
+constexpr std::array<std::string_view, 4> kRoleNames = {"view", "enter", "approve", "administer"};
+constexpr size_t kMaxNameBytes = 64;
+
+}  // namespace
+
+std::string_view to_string(Role role) { return kRoleNames[static_cast<size_t>(role)]; }
+
+Result<Role> parse_role(std::string_view text) {
+  for (const Role role : kAllRoles) {
+    if (text == to_string(role)) return role;
+  }
+  return fail("bad_request", "a role is one of view, enter, approve and administer");
+}
+
+std::string random_token() { return to_hex(crypto::random<TokenHash>()); }
+
+TokenHash hash_token(std::string_view token) {
+  return crypto::hash<TokenHash>("pledger.token", as_bytes(token));
+}
+
+bool Clerk::may(Role role) const {
+  return std::ranges::any_of(roles, [&](Role held) {
+    return held == role || (role == Role::view && held != Role::administer);
+  });
+}
+
+Result<std::string> normalise_clerk_name(std::string_view text) {
+  const auto is_allowed = [](char c) {
+    return absl::ascii_isalnum(c) || std::string_view(".-_@").find(c) != std::string_view::npos;
+  };
+  if (text.empty() || text.size() > kMaxNameBytes || !absl::ascii_isalnum(text.front()) ||
+      !std::ranges::all_of(text, is_allowed)) {
+    return fail("bad_request",
+                "a clerk's name is 1 to 64 letters, digits and . - _ @, and starts with a letter "
+                "or a digit");
+  }
+  return absl::AsciiStrToLower(std::string(text));
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,37 @@
+// A person or program that may use a wallet, and what it may do.
+#pragma once
+
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace pledger::service {
+
+enum class Role : uint8_t { view, enter, approve, administer };
+constexpr Role last_value(Role) { return Role::administer; }
+inline constexpr std::array kAllRoles = {Role::view, Role::enter, Role::approve, Role::administer};
+
+std::string_view to_string(Role role);
+Result<Role> parse_role(std::string_view text);
+
+using TokenHash = Digest<struct TokenHashTag>;
+
+// A secret for a session or an API token. Only its hash is kept.
+std::string random_token();
+TokenHash hash_token(std::string_view token);
+
+struct Clerk {
+  std::string name;
+  std::vector<Role> roles;
+  std::string password_hash;  // Empty for a program, which has only a token.
+  std::optional<TokenHash> token;
+
+  // Whoever may enter or approve may also view. Administering gives no other right.
+  bool may(Role role) const;
+};
+
+// Lower case, so that no two clerks' names differ only in case.
+Result<std::string> normalise_clerk_name(std::string_view text);
+
+}  // namespace pledger::service

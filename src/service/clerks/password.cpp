@@ -1,0 +1,47 @@
+#include "service/clerks/password.h"
+
+#include <sodium.h>
+
+#include "base/check.h"
+
+namespace pledger::service {
+namespace {
+
+// A stored hash names its own costs. Key files do not: changing these needs a new file version.
+constexpr unsigned kPasses = 3;
+constexpr size_t kMemoryBytes = 32 << 20;
+
+constexpr size_t kMinPasswordBytes = 12;
+constexpr size_t kMaxPasswordBytes = 256;
+
+}  // namespace
+
+Result<> check_new_password(std::string_view password) {
+  if (password.size() >= kMinPasswordBytes && password.size() <= kMaxPasswordBytes) return {};
+  return fail("weak_password", "a password has 12 to 256 characters");
+}
+
+std::string hash_password(std::string_view password) {
+  std::array<char, crypto_pwhash_argon2id_STRBYTES> hash{};
+  PLEDGER_CHECK(crypto_pwhash_argon2id_str(hash.data(), password.data(), password.size(), kPasses,
+                                           kMemoryBytes) == 0);
+  return hash.data();
+}
+
+bool password_matches(const std::string& hash, std::string_view password) {
+  if (hash.empty()) {
+    hash_password(password);
+    return false;
+  }
+  return crypto_pwhash_argon2id_str_verify(hash.c_str(), password.data(), password.size()) == 0;
+}
+
+crypto::Key key_from_passphrase(std::string_view passphrase, const Salt& salt) {
+  crypto::KeyBytes key;
+  PLEDGER_CHECK(crypto_pwhash(key.bytes.data(), key.bytes.size(), passphrase.data(),
+                              passphrase.size(), salt.bytes.data(), kPasses, kMemoryBytes,
+                              crypto_pwhash_ALG_ARGON2ID13) == 0);
+  return crypto::Key(key);
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "base/loop.h"
+#include "service/clerks/clerk.h"
+
+namespace pledger::service {
+
+// Who is signed in on the page. Kept in memory, so a restart signs everyone out.
+class Sessions {
+ public:
+  static constexpr std::chrono::minutes kIdleLimit{30};
+  static constexpr std::chrono::hours kLifetime{12};
+  static constexpr size_t kMaxPerClerk = 16;  // One more ends the clerk's oldest.
+
+  explicit Sessions(const Loop& loop) : loop_(loop) {}
+
+  // Returns the session's secret.
+  std::string begin(const std::string& clerk);
+  // The clerk whose session this is, if it is still good. It counts as use.
+  std::optional<std::string> resume(std::string_view secret);
+  void end(std::string_view secret);
+  void end_all_of(const std::string& clerk);
+
+  // What the page must send beside the cookie. Another site cannot learn it.
+  static std::string csrf_token(std::string_view secret);
+
+ private:
+  struct Session {
+    std::string clerk;
+    Instant began;
+    Instant used;
+  };
+
+  bool is_over(const Session& session) const;
+
+  const Loop& loop_;
+  std::map<TokenHash, Session> sessions_;
+};
+
+}  // namespace pledger::service

@@ -1,0 +1,84 @@
+#include "service/clerks/staff.h"
+
+#include <algorithm>
+
+namespace pledger::service {
+namespace {
+
+constexpr const char* kTable = "clerks.1";
+
+bool can_administer(const Clerk& clerk) {
+  return clerk.may(Role::administer) && (clerk.token || !clerk.password_hash.empty());
+}
+
+}  // namespace
+
+Result<> Staff::load() {
+  const auto stored = store_.list_as<Clerk>(kTable);
+  PLEDGER_TRY(stored);
+  for (const Clerk& clerk : *stored) remember(clerk);
+  return {};
+}
+
+Result<> Staff::install(wallet::Storage& storage, const Clerk& clerk) {
+  wallet::Batch batch;
+  batch.tables[kTable][encode(clerk.name)] = encode(clerk);
+  PLEDGER_TRY(storage.apply(batch));
+  return storage.sync();
+}
+
+const Clerk* Staff::find(std::string_view name) const {
+  const auto found = clerks_.find(name);
+  return found == clerks_.end() ? nullptr : &found->second;
+}
+
+const Clerk* Staff::find(const TokenHash& token) const {
+  const auto found = names_by_token_.find(token);
+  return found == names_by_token_.end() ? nullptr : find(found->second);
+}
+
+Result<> Staff::add(const Clerk& clerk) {
+  if (clerks_.contains(clerk.name)) return fail("name_taken", "a clerk already has this name");
+  if (clerks_.size() >= kMaxClerks) return fail("too_large", "a wallet has at most 10,000 clerks");
+  save(clerk);
+  return {};
+}
+
+Result<> Staff::update(const Clerk& clerk) {
+  if (!can_administer(clerk)) PLEDGER_TRY(check_another_administers(clerk.name));
+  forget(clerk.name);
+  save(clerk);
+  return {};
+}
+
+Result<> Staff::remove(const std::string& name) {
+  PLEDGER_TRY(check_another_administers(name));
+  store_.erase(kTable, encode(name));
+  forget(name);
+  return {};
+}
+
+Result<> Staff::check_another_administers(const std::string& name) const {
+  const bool another = std::ranges::any_of(clerks_, [&](const auto& named) {
+    return named.first != name && can_administer(named.second);
+  });
+  if (another) return {};
+  return fail("last_administrator", "make another clerk an administrator first");
+}
+
+void Staff::save(const Clerk& clerk) {
+  store_.put(kTable, encode(clerk.name), encode(clerk));
+  remember(clerk);
+}
+
+void Staff::remember(const Clerk& clerk) {
+  clerks_[clerk.name] = clerk;
+  if (clerk.token) names_by_token_[*clerk.token] = clerk.name;
+}
+
+void Staff::forget(const std::string& name) {
+  const auto node = clerks_.extract(name);
+  if (node && node.mapped().token) names_by_token_.erase(*node.mapped().token);
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "service/clerks/clerk.h"
+#include "wallet/store/store.h"
+
+namespace pledger::service {
+
+// A wallet's clerks, kept in its store. It never lets the last administrator go.
+class Staff {
+ public:
+  static constexpr size_t kMaxClerks = 10'000;
+  using ByName = std::map<std::string, Clerk, std::less<>>;
+
+  explicit Staff(wallet::Store& store) : store_(store) {}
+  Result<> load();
+
+  // Writes a clerk into the storage of a wallet that is not running.
+  static Result<> install(wallet::Storage& storage, const Clerk& clerk);
+
+  const ByName& all() const { return clerks_; }
+  // Each returns null for a stranger. A change to the staff invalidates the pointer.
+  const Clerk* find(std::string_view name) const;
+  const Clerk* find(const TokenHash& token) const;
+
+  Result<> add(const Clerk& clerk);
+  Result<> update(const Clerk& clerk);
+  Result<> remove(const std::string& name);
+
+ private:
+  Result<> check_another_administers(const std::string& name) const;
+  void save(const Clerk& clerk);
+  void remember(const Clerk& clerk);
+  void forget(const std::string& name);
+
+  wallet::Store& store_;
+  ByName clerks_;
+  std::map<TokenHash, std::string> names_by_token_;
+};
+
+}  // namespace pledger::service

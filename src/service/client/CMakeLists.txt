@@ -1,0 +1,1 @@
+pledger_part(service_client DEPS pledger_config pledger_net nlohmann_json::nlohmann_json)

@@ -1,0 +1,85 @@
+#include "service/client/api_client.h"
+
+#include <set>
+#include <thread>
+
+#include "base/files.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::chrono::minutes kTimeout{5};  // A long statement is sent only once it is whole.
+constexpr std::chrono::milliseconds kPause{250};
+
+}  // namespace
+
+Result<ApiClient> ApiClient::open(const std::filesystem::path& login_file) {
+  const auto login = config::load<Login>(login_file);
+  PLEDGER_TRY(login);
+  const auto authority = read_file(login->authority);
+  PLEDGER_TRY(authority);
+  const auto tls = net::Tls::make({.roots_pem = {std::string(as_text(*authority))}});
+  PLEDGER_TRY(tls);
+  return ApiClient(*login, *tls);
+}
+
+Result<net::HttpResponse> ApiClient::send(net::HttpRequest request) const {
+  request.headers.emplace_back("Authorization", "Bearer " + login_.token);
+  return net::fetch(login_.wallet, tls_, request, kTimeout);
+}
+
+Result<json> ApiClient::call(const std::string& method, const std::string& target,
+                             const json& body) const {
+  net::HttpRequest request{.method = method, .target = target};
+  if (!body.is_null()) {
+    request.headers.emplace_back("Content-Type", "application/json");
+    try {
+      request.body = to_bytes(as_bytes(body.dump()));
+    } catch (const json::type_error&) {
+      return fail("bad_request", "the text given is not UTF-8");
+    }
+  }
+  return send(std::move(request)).and_then(read_response);
+}
+
+Result<json> ApiClient::enter(const json& order,
+                              const std::function<void(std::string_view)>& on_delay) const {
+  json sent = order;
+  for (bool reached = false;; reached = true) {
+    auto answer = call("POST", "/v1/requests?wait=5", sent);
+    if (answer && answer->at("status") != "pending") return answer;
+    if (!answer && !is_passing(answer.error())) return answer;
+    if (!answer && !reached && answer.error().code == "unreachable") return answer;
+    // Sent again after a second refusal, it would start a third round.
+    if (answer) sent.erase("try_again");
+    if (on_delay) on_delay(answer ? "waiting for the ledger" : answer.error().message);
+    if (!answer) std::this_thread::sleep_for(kPause);
+  }
+}
+
+Result<json> read_response(const net::HttpResponse& response) {
+  json body = json::parse(response.body, nullptr, false);
+  if (response.status < 300 && body.is_object()) return body;
+  if (!body.contains("error")) return fail("bad_response", "the answer is not a wallet's");
+  return fail(body["error"].value("code", ""), body["error"].value("message", ""));
+}
+
+bool is_passing(const Error& error) {
+  static const std::set<std::string> kCodes = {"unreachable", "timeout",     "connection_lost",
+                                               "busy",        "catching_up", "too_many_pending"};
+  return kCodes.contains(error.code);
+}
+
+std::string with_query(std::string path,
+                       const std::vector<std::pair<std::string, std::string>>& query) {
+  char joint = '?';
+  for (const auto& [name, value] : query) {
+    if (value.empty()) continue;
+    path += std::exchange(joint, '&') + name + "=" + net::percent_encode(value);
+  }
+  return path;
+}
+
+}  // namespace pledger::service

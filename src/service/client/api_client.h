@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <nlohmann/json.hpp>
+
+#include "net/http_client.h"
+#include "service/client/login.h"
+
+namespace pledger::service {
+
+// A wallet's API, for commands and tests. Calls block, and any number of threads may share one.
+// A refusal comes back as an Error with the API's own code.
+class ApiClient {
+ public:
+  static Result<ApiClient> open(const std::filesystem::path& login_file);
+
+  Result<nlohmann::json> get(const std::string& target) const { return call("GET", target, {}); }
+  // A null `body` sends none.
+  Result<nlohmann::json> call(const std::string& method, const std::string& target,
+                              const nlohmann::json& body) const;
+  // For bodies that are not JSON. Any status is a response.
+  Result<net::HttpResponse> send(net::HttpRequest request) const;
+
+  // Enters {operation, ref, amount, counterparty, try_again} and returns the request once it is
+  // committed, refused or awaiting approval. It outlasts timeouts and restarts of the wallet, and
+  // tells `on_delay` why it is still waiting. It gives up only if the wallet was never reached.
+  Result<nlohmann::json> enter(const nlohmann::json& order,
+                               const std::function<void(std::string_view)>& on_delay = {}) const;
+
+ private:
+  ApiClient(Login login, net::Tls tls) : login_(std::move(login)), tls_(std::move(tls)) {}
+
+  Login login_;
+  net::Tls tls_;
+};
+
+// A response's JSON, or the error that it carries.
+Result<nlohmann::json> read_response(const net::HttpResponse& response);
+
+// Whether the same call may succeed later.
+bool is_passing(const Error& error);
+
+// `path?name=value&…`, leaving out empty values.
+std::string with_query(std::string path,
+                       const std::vector<std::pair<std::string, std::string>>& query);
+
+}  // namespace pledger::service

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "config/settings.h"
+
+namespace pledger::service {
+
+// How to reach a wallet as one of its clerks. Read it with config::load<Login>.
+struct Login {
+  net::Address wallet;
+  std::filesystem::path authority;
+  std::string token;
+  std::string name;
+  std::string password;
+};
+
+inline config::Settings settings_of(Login& login) {
+  return {{"wallet", &login.wallet, "Where the wallet listens.", config::kRequired},
+          {"authority", &login.authority, "The certificate that vouches for the wallet.",
+           config::kRequired},
+          {"token", &login.token, "The clerk's API token, for commands.", config::kRequired},
+          {"name", &login.name, "The clerk's name, for signing in on the page."},
+          {"password", &login.password, "The clerk's first password, for the page."}};
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,1 @@
+pledger_part(service_folder DEPS pledger_notes pledger_service_clerks pledger_service_client)

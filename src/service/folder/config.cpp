@@ -1,0 +1,29 @@
+#include "service/folder/config.h"
+
+namespace pledger::service {
+
+config::Settings settings_of(Config& config) {
+  using config::kRequired;
+  return {
+      {"listen", &config.listen, "Where clerks reach the page and the API, over HTTPS."},
+      {"certificate", &config.certificate,
+       "The certificate that clerks' browsers see, followed by its key.", kRequired},
+      {"data", &config.data, "The folder for the sealed seed, the encrypted store and backups.",
+       kRequired},
+      {"passphrase_file", &config.passphrase_file,
+       "Holds the passphrase that unseals the seed. Keep it apart from the data and its backups.",
+       kRequired},
+      {"charter", &config.charter, "The ledger's charter, which names its validators' keys.",
+       kRequired},
+      {"relays", &config.relays, "The consortium's relays. The wallet fails over between them."},
+      {"validators", &config.validators,
+       "Only without relays: each validator, in the charter's order. They then see who sends "
+       "what."},
+      {"relay_authority", &config.relay_authority, "The certificate that vouches for the relays."},
+      {"relay_certificate", &config.relay_certificate,
+       "The certificate by which the relays know this member, followed by its key."},
+      {"provers", &config.provers, "How many proofs to make at once. 0 is one for each core."},
+      {"proving_ms", &config.proving_time, "The CPU time that the mock prover spends on a proof."}};
+}
+
+}  // namespace pledger::service

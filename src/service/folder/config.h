@@ -1,0 +1,26 @@
+#pragma once
+
+#include "config/settings.h"
+
+namespace pledger::service {
+
+// wallet.toml. `settings_of` says what each field means.
+struct Config {
+  net::Address listen{"127.0.0.1", 8443};
+  std::filesystem::path certificate = "server.pem";
+  std::filesystem::path data = "data";
+  std::filesystem::path passphrase_file;
+
+  std::filesystem::path charter;
+  std::vector<net::Address> relays;
+  std::vector<net::Address> validators;
+  std::filesystem::path relay_authority;
+  std::filesystem::path relay_certificate;
+
+  uint32_t provers = 0;
+  std::chrono::milliseconds proving_time{1000};
+};
+
+config::Settings settings_of(Config& config);
+
+}  // namespace pledger::service

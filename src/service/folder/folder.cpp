@@ -1,0 +1,93 @@
+#include "service/folder/folder.h"
+
+#include "base/files.h"
+#include "net/identity.h"
+#include "service/clerks/password.h"
+#include "service/clerks/staff.h"
+#include "service/client/login.h"
+#include "service/folder/vault.h"
+
+namespace pledger::service {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kAuthorityKeyFile = "authority-key.pem";
+constexpr size_t kFirstPasswordLength = 24;
+
+Result<> make_certificates(const fs::path& folder, const NewWallet& wallet) {
+  const net::Identity authority = net::make_authority("pledger wallet");
+  const auto server = net::issue(authority, {.name = "pledger wallet", .hosts = wallet.hosts});
+  PLEDGER_TRY(server);
+  PLEDGER_TRY(write_file(folder / kAuthorityFile, as_bytes(authority.certificate_pem)));
+  PLEDGER_TRY(net::write_identity(folder / kAuthorityKeyFile, authority));
+  return net::write_identity(folder / wallet.config.certificate, *server);
+}
+
+Result<> make_administrator(const fs::path& folder, const Config& config, const notes::Seed& seed,
+                            const net::Address& address) {
+  const Login login{.wallet = address,
+                    .authority = kAuthorityFile,
+                    .token = random_token(),
+                    .name = "admin",
+                    .password = random_token().substr(0, kFirstPasswordLength)};
+  const auto storage = open_storage(config, seed);
+  PLEDGER_TRY(storage);
+  PLEDGER_TRY(Staff::install(**storage, {.name = login.name,
+                                         .roles = {kAllRoles.begin(), kAllRoles.end()},
+                                         .password_hash = hash_password(login.password),
+                                         .token = hash_token(login.token)}));
+  return write_file(folder / kAdminLoginFile, as_bytes(config::to_toml(login)), Access::owner_only);
+}
+
+// An address to connect to, for a wallet that may listen on all of them.
+net::Address local_address(const net::Address& listen) {
+  const bool everywhere = listen.host == "0.0.0.0" || listen.host == "::";
+  return {everywhere ? "localhost" : listen.host, listen.port};
+}
+
+bool is_there(const fs::path& path) {
+  std::error_code ignored;
+  return fs::exists(path, ignored);
+}
+
+}  // namespace
+
+Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
+  Config config = wallet.config;
+  config.data = folder / config.data;
+  config.passphrase_file = folder / config.passphrase_file;
+  if (is_there(folder / kConfigFile) || is_there(config.data / kSeedFile)) {
+    return fail("exists", folder.string() + " already holds a wallet: choose another folder");
+  }
+  if (!is_there(config.passphrase_file)) {
+    PLEDGER_TRY(write_file(config.passphrase_file, as_bytes(random_token()), Access::owner_only));
+  }
+  PLEDGER_TRY(make_certificates(folder, wallet));
+  PLEDGER_TRY(seal_seed(config, wallet.seed));
+  PLEDGER_TRY(make_administrator(folder, config, wallet.seed, local_address(config.listen)));
+  return write_file(folder / kConfigFile, as_bytes(config::to_toml(wallet.config)));
+}
+
+Result<> reset_administrator(const fs::path& config_file) {
+  const auto config = config::load<Config>(config_file);
+  PLEDGER_TRY(config);
+  const auto seed = unseal_seed(*config);
+  PLEDGER_TRY(seed);
+  return make_administrator(fs::absolute(config_file).parent_path(), *config, *seed,
+                            local_address(config->listen));
+}
+
+Result<> renew_certificate(const fs::path& config_file) {
+  const auto config = config::load<Config>(config_file);
+  PLEDGER_TRY(config);
+  const auto authority = net::read_identity(config_file.parent_path() / kAuthorityKeyFile);
+  PLEDGER_TRY(authority);
+  const auto old = net::read_identity(config->certificate);
+  PLEDGER_TRY(old);
+  const auto renewed = net::renew(*authority, *old);
+  PLEDGER_TRY(renewed);
+  return net::write_identity(config->certificate, *renewed);
+}
+
+}  // namespace pledger::service

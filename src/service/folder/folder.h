@@ -1,0 +1,29 @@
+// Making a wallet's folder, and the repairs that need the wallet stopped.
+#pragma once
+
+#include "notes/keys.h"
+#include "service/folder/config.h"
+
+namespace pledger::service {
+
+inline constexpr const char* kConfigFile = "wallet.toml";
+inline constexpr const char* kAdminLoginFile = "admin.toml";  // A Login, with every role.
+inline constexpr const char* kAuthorityFile = "authority.pem";
+
+struct NewWallet {
+  // Relative paths are taken from the folder. A passphrase file that is absent gets a random one.
+  Config config;
+  notes::Seed seed;  // One that the ledger already knows makes this a restore.
+  std::vector<std::string> hosts = {"localhost", "127.0.0.1"};  // By which clerks reach it.
+};
+
+// Refuses a folder that already holds a wallet.
+Result<> create_folder(const std::filesystem::path& folder, const NewWallet& wallet);
+
+// Gives the clerk `admin` every role, a new password and a new token, in kAdminLoginFile.
+Result<> reset_administrator(const std::filesystem::path& config_file);
+
+// Renews the certificate that `create_folder` issued. It takes effect at the next start.
+Result<> renew_certificate(const std::filesystem::path& config_file);
+
+}  // namespace pledger::service
