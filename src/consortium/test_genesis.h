@@ -1,8 +1,7 @@
 // A founding act for which one tool makes every key. Its charter must have `test` set.
 #pragma once
 
-#include "contracts/pool/request.h"
-#include "ledger/genesis.h"
+#include "consortium/founding.h"
 
 namespace pledger::consortium {
 
@@ -26,7 +25,7 @@ struct TestConsortium {
   std::vector<TestMember> members;  // A member's id is its index. At least one is a bank.
   std::vector<TestLimit> limits;
   // The least time between two openings of `outstanding`.
-  uint64_t opening_interval_ms = 30 * 24 * 3'600'000ULL;
+  uint64_t opening_interval_ms = kDefaultOpeningIntervalMs;
   // Pieces that a member's room is cut into, and its debt with its cash: 1 to 64, the k-th
   // about 1/k² of the first. With 1, a member takes one transaction; with 64, four.
   uint16_t pieces = 64;

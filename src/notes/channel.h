@@ -2,13 +2,9 @@
 #pragma once
 
 #include "notes/note.h"
+#include "notes/tag.h"
 
 namespace pledger::notes {
-
-using TagKey = Secret<Blob<16, struct TagKeyTag>>;
-
-// AES-128 of the salt, cut to a tag's length.
-ledger::Tag tag_of(const TagKey& key, const ledger::Salt& salt);
 
 class Channel {
  public:
@@ -22,9 +18,11 @@ class Channel {
 
   TagKey tag_key() const;
   crypto::Key box_key(const Scope& scope, const ledger::Salt& salt) const;
-  decltype(Note::blinding) blinding(const ledger::Salt& salt, uint8_t slot) const;
+  Blinding blinding(const ledger::Salt& salt, uint8_t slot) const;
 
  private:
+  static std::optional<Channel> between(const ViewingKey& mine, const Member& other,
+                                        MemberId receiver);
   explicit Channel(const crypto::KeyBytes& secret) : secret_(secret) {}
 
   crypto::Key secret_;

@@ -29,6 +29,8 @@ struct PublicKeys {
 Seed random_seed();
 SpendingKey spending_key(const Seed& seed);
 ViewingKey viewing_key(const SpendingKey& key);
+// A further secret, which the viewing key does not give away.
+crypto::Key derive_key(std::string_view purpose, const SpendingKey& key);
 Address address_of(const ViewingKey& key);
 PublicKeys public_keys(const ViewingKey& key);
 

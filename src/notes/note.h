@@ -18,6 +18,8 @@ struct Scope {
 
 using Values = std::array<Amount, 3>;  // The contract says what each means.
 using Spare = Digest<struct SpareTag>;
+using Unique = Digest<struct UniqueTag>;
+using Blinding = Digest<struct BlindingTag>;
 
 // The part of a note that its contract chooses.
 struct Content {
@@ -33,8 +35,8 @@ Values piece_values(const Content& content, uint16_t index);
 struct Note {
   MemberId owner = 0;
   Content content;
-  Digest<struct UniqueTag> unique;  // From its transaction's first nullifier, and its slot.
-  Digest<struct BlindingTag> blinding;
+  Unique unique;
+  Blinding blinding;
   bool operator==(const Note&) const = default;
 };
 
@@ -63,10 +65,17 @@ struct Input {
   PieceId id() const { return {position, held.slot, index}; }
 };
 
+// From the first nullifier of the note's transaction, which the ledger accepts only once. So no
+// sender can make two notes with one nullifier.
+Unique unique_input(const ledger::Nullifier& first, uint8_t slot);
+
 ledger::Commitment commitment_of(const Scope& scope, const Note& note);
 ledger::Nullifier piece_nullifier(const Scope& scope, const ViewingKey& key, const Note& note,
                                   uint16_t index);
 // A marker lets a member do the thing that `label` names only once.
 ledger::Nullifier marker_nullifier(const Scope& scope, const ViewingKey& key, ByteView label);
+// Fills an unused place. It is derived, so that nobody can publish another's nullifier as padding.
+ledger::Nullifier dummy_nullifier(const Scope& scope, const ViewingKey& key,
+                                  const ledger::Salt& salt, uint8_t place);
 
 }  // namespace pledger::notes

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/codec.h"
 #include "ledger/fields.h"
 #include "notes/keys.h"
 
@@ -23,6 +24,7 @@ enum class Role : uint8_t { bank, exporter };
 constexpr Role last_value(Role) { return Role::exporter; }
 std::string_view to_string(Role role);
 Result<Role> parse_role(std::string_view text);
+Result<> check_name(std::string_view name);
 
 struct Member {
   MemberId id = 0;
@@ -57,7 +59,8 @@ class Registry {
   const Member* find(MemberId id) const;
   const Member* find(std::string_view name) const;
   const Member* find(const Address& address) const;
-  Membership membership(MemberId id) const;  // Of a member that exists.
+  Membership membership(MemberId id) const;                     // Of a member that exists.
+  Result<Membership> membership(const SpendingKey& key) const;  // Fails with `not_a_member`.
 
  private:
   Registry() = default;

@@ -20,12 +20,13 @@ struct Output {
 // - every `to` is the same member, in refusals too;
 // - starting from the sum of the inputs, each committed request is covered in its turn;
 // - the outputs add up to what is then left. There are at most 3, or at most 2 if a committed
-//   request has a counterparty, who gets one note of one piece that the builder adds.
+//   request has a counterparty, who gets one note that the builder adds.
 struct Plan {
   ledger::Anchor anchor;
   std::vector<notes::Input> inputs;
   std::vector<Decision> decisions;
   std::vector<Output> outputs;
+  uint16_t counterparty_pieces = 1;
 };
 
 struct Built {

@@ -7,12 +7,17 @@
 
 namespace pledger::pool {
 
+inline constexpr const char* kRelation = "pool/1";
 const ledger::ContractId& contract();
 
 inline constexpr const char* kTermsField = "terms";        // Value: encoded Terms.
 inline constexpr const char* kCapacityField = "capacity";  // Value: encoded Amount.
 inline constexpr const char* kOutstandingField =
     "outstanding";  // The encrypted sum of all `drawn`.
+// Item: an encoded MemberId of a founding bank. Value: its part of the sum key.
+inline constexpr const char* kOpenersField = "openers";
+// Value: the least time between two openings of `outstanding`, as an encoded uint64_t.
+inline constexpr const char* kOpeningIntervalField = "opening_interval_ms";
 
 struct Terms {
   uint64_t version = 0;  // Only rises, so a proof made under earlier terms never holds again.

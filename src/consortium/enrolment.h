@@ -1,0 +1,29 @@
+// What a member publishes about itself in order to found the consortium or join it.
+#pragma once
+
+#include "crypto/group.h"
+#include "notes/registry.h"
+
+namespace pledger::consortium {
+
+struct BankKeys {
+  crypto::SignerKey governor;
+  crypto::PointBytes
+      opener;  // The bank's part of the key that the pool's total is encrypted under.
+  bool operator==(const BankKeys&) const = default;
+};
+
+struct Enrolment {
+  std::string name;
+  notes::PublicKeys keys;
+  std::optional<BankKeys> bank;  // None for an exporter.
+  bool operator==(const Enrolment&) const = default;
+};
+
+crypto::Signer governor_of(const notes::SpendingKey& key);
+crypto::Scalar opener_secret(const notes::SpendingKey& key);
+
+Enrolment enrolment_of(const std::string& name, notes::Role role, const notes::SpendingKey& key);
+notes::Member member_of(const Enrolment& enrolment, notes::MemberId id);
+
+}  // namespace pledger::consortium

@@ -1,0 +1,69 @@
+#include "consortium/founding.h"
+
+#include <algorithm>
+
+#include "consortium/scripts.h"
+#include "crypto/hash.h"
+
+namespace pledger::consortium {
+namespace {
+
+ledger::Script system_script(const Founding& founding) {
+  ledger::Script script{ledger::kSystem, {deploy(pool::contract(), pool::kRelation)}};
+  for (const Enrolment& member : founding.members) {
+    if (member.bank) script.transcript.push_back(appoint_governor(member.name, *member.bank));
+  }
+  return script;
+}
+
+ledger::Script pool_script(const Founding& founding, const pool::State& state) {
+  ledger::Transcript transcript{
+      ledger::Assign{pool::kTermsField, encode(state.terms())},
+      ledger::Assign{pool::kCapacityField, encode(founding.capacity)},
+      ledger::Assign{pool::kOpeningIntervalField, encode(founding.opening_interval_ms)}};
+  for (const notes::Member& member : state.registry().members()) {
+    transcript.push_back(record_member(member));
+    if (const std::optional<BankKeys>& bank = founding.members[member.id].bank) {
+      transcript.emplace_back(
+          ledger::Insert{pool::kOpenersField, encode(member.id), encode(bank->opener)});
+    }
+  }
+  add_registry_root(transcript, state.registry().root());
+  return {pool::contract(), std::move(transcript)};
+}
+
+}  // namespace
+
+Result<pool::State::Ptr> founding_state(const Founding& founding) {
+  if (std::ranges::none_of(founding.members,
+                           [](const auto& one) { return one.bank.has_value(); })) {
+    return fail("no_bank", "a consortium needs at least one bank");
+  }
+  std::vector<notes::Member> members;
+  crypto::Point sum_key;
+  for (const Enrolment& enrolment : founding.members) {
+    members.push_back(member_of(enrolment, static_cast<notes::MemberId>(members.size())));
+    if (!enrolment.bank) continue;
+    const std::optional<crypto::Point> opener = crypto::Point::decode(enrolment.bank->opener);
+    if (!opener) return fail("bad_key", enrolment.name + " has an unusable key");
+    sum_key = sum_key + *opener;
+  }
+  return notes::Registry::of(std::move(members)).and_then([&](notes::Registry&& registry) {
+    return pool::State::of(ledger::id_of(founding.charter), {.sum_key = sum_key.encode()},
+                           founding.capacity, std::move(registry));
+  });
+}
+
+pool::Intake founding_intake(const Founding& founding) {
+  return {crypto::hash<decltype(pool::Intake::nonce)>("founding intake", founding),
+          founding.capacity, founding.charter.test};
+}
+
+ledger::Genesis genesis_of(const Founding& founding, const pool::State& state,
+                           std::vector<ledger::Transaction> openings) {
+  std::vector<ledger::Step> steps = intake_steps(founding_intake(founding), std::move(openings));
+  steps.insert(steps.begin(), {system_script(founding), pool_script(founding, state)});
+  return {founding.charter, {0, "Found " + founding.charter.name, std::move(steps)}};
+}
+
+}  // namespace pledger::consortium

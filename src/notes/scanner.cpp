@@ -1,0 +1,48 @@
+#include "notes/scanner.h"
+
+#include <algorithm>
+
+namespace pledger::notes {
+namespace {
+
+template <class T>
+std::vector<T> column(std::span<const ledger::ScanRow> rows, T ledger::Delivery::* field) {
+  std::vector<T> values(rows.size());
+  std::ranges::transform(rows, values.begin(),
+                         [&](const ledger::ScanRow& row) { return row.delivery.*field; });
+  return values;
+}
+
+}  // namespace
+
+Scanner::Scanner(const ViewingKey& key, MemberId self)
+    : key_(key), self_(self), own_tag_key_(Channel::own(key).tag_key()) {}
+
+void Scanner::meet(const Registry& registry) {
+  const Member* self = registry.find(self_);
+  if (self == nullptr) return;  // Nothing was sent to a member before it was admitted.
+  for (; members_met_ < registry.members().size(); ++members_met_) {
+    const Member& other = registry.members()[members_met_];
+    if (!may_deal(*self, other)) continue;
+    if (const std::optional<Channel> channel = Channel::from(other, key_, self_)) {
+      senders_.push_back(other.id);
+      sender_tag_keys_.push_back(channel->tag_key());
+    }
+  }
+}
+
+std::vector<Match> Scanner::find(std::span<const ledger::ScanRow> rows) const {
+  using ledger::Delivery;
+  const std::vector<ledger::Salt> salts = column(rows, &Delivery::salt);
+  std::vector<Match> matches;
+  for (const TagHit hit : find_tags({&own_tag_key_, 1}, salts, column(rows, &Delivery::own_tag))) {
+    matches.push_back({hit.salt, self_});
+  }
+  for (const TagHit hit : find_tags(sender_tag_keys_, salts, column(rows, &Delivery::peer_tag))) {
+    matches.push_back({hit.salt, senders_[hit.key]});
+  }
+  std::ranges::sort(matches, {}, [](Match match) { return std::pair(match.row, match.sender); });
+  return matches;
+}
+
+}  // namespace pledger::notes
