@@ -30,11 +30,6 @@ struct Status {
   std::vector<NodeId> waiting_for;  // Voters not heard from. Empty on a follower with a leader.
 };
 
-struct Outgoing {
-  NodeId to = 0;
-  Message message;
-};
-
 struct Committed {
   Point point;
   Payload payload;

@@ -34,9 +34,9 @@ struct ConfirmedRead {
 struct Append {
   uint64_t serial = 0;  // Rises through a term, so an Ack that echoes it is known to be later.
   Point previous;
-  bool previous_is_base = false;  // The leader has nothing earlier to send.
   std::vector<Entry> entries;
   Point commit;
+  Point base;                   // The leader has dropped its log up to here.
   bool wants_ack = false;       // Even if there is nothing new to acknowledge.
   uint32_t contact_age_ms = 0;  // Since the leader heard from both a quorum and the receiver.
   NodeId trusted_voters = 0;    // Those that the leader hears, itself included.
@@ -52,15 +52,22 @@ struct Ack {
   ReadId read = 0;              // The newest read that awaits confirmation, or zero.
 };
 
-// Tells a leader of an earlier term that it is over.
+// Tells a leader or candidate of an earlier term that it is over.
 struct Outdated {};
+
+using Body = std::variant<Canvass, Ballot, Append, Ack, Outdated>;
 
 struct Message {
   Term term = 0;
   Nonce nonce = 0;  // The sender's.
   Standing standing = Standing::blank;
   Nonce to_nonce = 0;  // The receiver's, as far as the sender knows.
-  std::variant<Canvass, Ballot, Append, Ack, Outdated> body;
+  Body body;
+};
+
+struct Outgoing {
+  NodeId to = 0;
+  Message message;
 };
 
 }  // namespace pledger::order

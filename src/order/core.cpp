@@ -1,0 +1,251 @@
+#include "order/core.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "order/follower.h"
+#include "order/leader.h"
+
+namespace pledger::order {
+namespace {
+
+// The log is searched on the understanding that its terms never fall.
+bool is_well_formed(const Append& append, Term term) {
+  Term before = append.previous.term;
+  for (const Entry& entry : append.entries) {
+    if (entry.term < std::exchange(before, entry.term)) return false;
+  }
+  return before <= term;
+}
+
+}  // namespace
+
+// Routes each event to the part whose role the node now has.
+struct Core::Parts {
+  Parts(const Config& config, Saved saved, Nonce nonce, HoldsBodies holds, Instant now)
+      : local(config, std::move(saved), nonce),
+        holds_bodies(std::move(holds)),
+        election(local, now),
+        handed_out(local.commit),
+        heard_at(config.voters) {}
+
+  void stand_down(Instant now) {
+    leader.reset();
+    election.withdraw(now);
+  }
+
+  void raise_term(Term term, Instant now) {
+    leader.reset();
+    follower.reset();
+    local.save(term, std::nullopt);
+    election.term_raised(now);
+  }
+
+  void on_append(const Sender& from, Append append, Nonce to_nonce, Instant now) {
+    if (leader || !is_well_formed(append, local.term())) return;
+    if (!follower) follower.emplace(local, holds_bodies, from);
+    if (follower->leader().id != from.id || follower->leader().nonce != from.nonce) return;
+    leader_is_live = true;
+    election.leader_heard(from.id, now);
+    follower->on_append(std::move(append), to_nonce == local.recovery.nonce(), now);
+  }
+
+  void on_canvass(const Sender& from, const Canvass& canvass, Instant now) {
+    if (leader) return local.send(from.id, from.nonce, Ballot{.stage = canvass.stage});
+    election.on_canvass(from, canvass, now);
+  }
+
+  void run_election(Instant now) {
+    const Term term = local.term();
+    if (now >= election.wake_at()) leader_is_live = false;
+    const auto supporters = election.advance(now);
+    if (local.term() != term) follower.reset();
+    if (supporters) leader.emplace(local, *supporters, now);
+  }
+
+  void advance(Instant now, Output& output) {
+    if (follower) follower->advance();
+    if (!leader) run_election(now);
+    if (leader && !leader->advance(now)) stand_down(now);
+    local.recovery.advance(local.log, local.commit);
+    output.wake_at = leader ? leader->broadcast(now) : election.wake_at();
+    if (follower) {
+      follower->acknowledge();
+      output.fetch_seals = follower->take_seals_wanted();
+      output.waiting_for_bodies = follower->is_waiting_for_bodies();
+    }
+    output.write = local.log.take_write();
+    output.messages = std::exchange(local.outbox, {});
+  }
+
+  void hand_out(Output& output) {
+    while (handed_out < local.commit) {
+      const Entry& entry = local.log.at(++handed_out);
+      output.committed.push_back({{handed_out, entry.term}, entry.payload});
+    }
+    if (read_handed_out < local.confirmed_read.through) {
+      read_handed_out = local.confirmed_read.through;
+      output.read = local.confirmed_read;
+    }
+  }
+
+  bool is_recent(std::optional<Instant> when, Instant now) const {
+    return when && now - *when < local.config.quorum_timeout;
+  }
+
+  Local local;
+  HoldsBodies holds_bodies;
+  Election election;
+  std::optional<Leader> leader;
+  std::optional<Follower> follower;  // Kept while its leader is silent, until the term ends.
+  bool leader_is_live = false;
+  bool write_failed = false;
+  Index handed_out;
+  ReadId read_handed_out = 0;
+  std::vector<std::optional<Instant>> heard_at;
+  Instant drained_at;
+};
+
+Core::Core(const Config& config, Saved saved, Nonce nonce, HoldsBodies holds_bodies, Instant now) {
+  PLEDGER_CHECK(config.self < config.voters);
+  parts_ = std::make_unique<Parts>(config, std::move(saved), nonce, std::move(holds_bodies), now);
+  parts_->drained_at = now;
+}
+
+Core::~Core() = default;
+
+Output Core::drain(Instant now) {
+  parts_->drained_at = now;
+  Output output{.wake_at = now + parts_->local.config.election_timeout};
+  if (!parts_->write_failed) parts_->advance(now, output);
+  parts_->hand_out(output);
+  return output;
+}
+
+void Core::receive(NodeId from, Message message, Instant now) {
+  Parts& parts = *parts_;
+  Local& local = parts.local;
+  if (from >= local.config.voters || from == local.config.self || parts.write_failed) return;
+  const bool is_request =
+      std::holds_alternative<Canvass>(message.body) || std::holds_alternative<Append>(message.body);
+  if (!is_request && message.to_nonce != local.recovery.nonce()) return;
+
+  parts.heard_at[from] = now;
+  if (message.term > local.term()) parts.raise_term(message.term, now);
+  if (message.term < local.term()) {
+    if (is_request) local.send(from, message.nonce, Outdated{});
+    return;
+  }
+  const Sender sender{from, message.nonce, message.standing};
+  std::visit(Overloaded{
+                 [&](const Canvass& canvass) { parts.on_canvass(sender, canvass, now); },
+                 [&](const Ballot& ballot) { parts.election.on_ballot(sender, ballot); },
+                 [&](Append& append) {
+                   parts.on_append(sender, std::move(append), message.to_nonce, now);
+                 },
+                 [&](const Ack& ack) {
+                   if (parts.leader) parts.leader->on_ack(sender, ack, now);
+                 },
+                 [](Outdated) {},
+             },
+             message.body);
+}
+
+void Core::connection_closed(NodeId peer, Instant now) {
+  if (parts_->leader || leader() != peer) return;
+  parts_->leader_is_live = false;
+  parts_->election.leader_disconnected(now);
+}
+
+std::optional<Point> Core::propose(Bytes command) {
+  if (!parts_->leader || !parts_->holds_bodies(command)) return std::nullopt;
+  return parts_->leader->propose(Command{std::move(command)});
+}
+
+ReadId Core::read() { return ++parts_->local.last_read; }
+
+void Core::synced(uint64_t sequence) {
+  parts_->local.log.synced(sequence);
+  parts_->write_failed = false;
+}
+
+void Core::write_failed() {
+  parts_->write_failed = true;
+  parts_->leader_is_live = false;
+  parts_->local.outbox.clear();
+  parts_->stand_down(parts_->drained_at);
+}
+
+std::vector<Bytes> Core::missing(size_t limit) const {
+  return parts_->follower ? parts_->follower->missing(limit) : std::vector<Bytes>{};
+}
+
+void Core::bodies_arrived() {
+  if (parts_->follower) parts_->follower->bodies_arrived();
+}
+
+void Core::compact(Index index) {
+  PLEDGER_CHECK(index <= parts_->handed_out);
+  parts_->local.log.compact(index);
+}
+
+void Core::restore(Point point) {
+  Parts& parts = *parts_;
+  Local& local = parts.local;
+  if (point.index <= parts.handed_out) return;
+  if (point.term > local.term()) parts.raise_term(point.term, parts.drained_at);
+  if (!local.log.matches(point)) {
+    PLEDGER_CHECK(point.index > local.commit);
+    local.log.reset(point);
+    if (parts.follower) parts.follower->log_replaced();
+    if (parts.leader || parts.election.is_campaigning()) parts.stand_down(parts.drained_at);
+  }
+  local.commit = std::max(local.commit, point.index);
+  parts.handed_out = point.index;
+}
+
+void Core::lower_max_old_disks(NodeId count) { parts_->local.recovery.lower_max_old_disks(count); }
+
+std::optional<NodeId> Core::leader() const {
+  if (parts_->leader) return parts_->local.config.self;
+  if (parts_->follower && parts_->leader_is_live) return parts_->follower->leader().id;
+  return std::nullopt;
+}
+
+Term Core::term() const { return parts_->local.term(); }
+
+bool Core::available(Instant now) const {
+  const Local& local = parts_->local;
+  return local.recovery.standing() == Standing::trusted && !parts_->write_failed &&
+         parts_->is_recent(local.quorum_contact_at, now);
+}
+
+Status Core::status(Instant now) const {
+  const Parts& parts = *parts_;
+  const Local& local = parts.local;
+  Status status{.standing = local.recovery.standing(),
+                .term = local.term(),
+                .leader = leader(),
+                .in_quorum = parts.is_recent(local.quorum_contact_at, now),
+                .write_failed = parts.write_failed,
+                .base = local.log.base().index,
+                .commit = local.commit,
+                .last = local.log.last().index,
+                .max_old_disks = static_cast<NodeId>(local.quorum().max_old_disks)};
+  if (parts.leader) status.role = Role::leader;
+  if (parts.election.is_campaigning()) status.role = Role::candidate;
+  if (status.leader && local.trusted_voters > local.quorum().majority()) {
+    status.may_fail = local.trusted_voters - local.quorum().majority();
+  }
+  if (status.leader && !parts.leader) return status;
+  for (NodeId id = 0; id < local.config.voters; ++id) {
+    if (id != local.config.self && !parts.is_recent(parts.heard_at[id], now)) {
+      status.waiting_for.push_back(id);
+    }
+  }
+  return status;
+}
+
+}  // namespace pledger::order

@@ -1,0 +1,58 @@
+// When to campaign, whom to vote for, and whether this node has won.
+//
+// Candidates take turns, counted from the last leader, and a voter that grants a pre-vote puts off
+// its own. Only a node that has just lost its leader, or whose probe a quorum answered, may ask
+// that of others: else one that can send but not receive would keep them waiting for ever.
+#pragma once
+
+#include "order/local.h"
+
+namespace pledger::order {
+
+struct Supporter {
+  Sender voter;
+  Point last;
+};
+using Supporters = std::vector<std::optional<Supporter>>;  // By id.
+
+class Election {
+ public:
+  Election(Local& local, Instant now);
+
+  bool is_campaigning() const { return stage_.has_value(); }
+  Instant wake_at() const { return campaign_at_; }
+
+  void leader_heard(NodeId leader, Instant now);
+  void leader_disconnected(Instant now);
+  void term_raised(Instant now);
+  void withdraw(Instant now);
+
+  void on_canvass(const Sender& from, const Canvass& canvass, Instant now);
+  void on_ballot(const Sender& from, const Ballot& ballot);
+
+  // Returns who voted for this node, once it has won.
+  std::optional<Supporters> advance(Instant now);
+
+ private:
+  NodeId turn() const;
+  Duration patience() const;
+  void wait(Duration span, Instant now);
+  void begin(Stage stage, Instant now);
+  bool has_quorum();
+  bool would_support(const Sender& from, const Canvass& canvass, Instant now) const;
+  bool cast_vote(const Sender& from, const Canvass& canvass, Instant now);
+
+  Local& local_;
+  NodeId last_leader_;
+  Instant campaign_at_;
+  Instant loyal_until_;  // To the last leader, or to the candidate that has this node's vote.
+  Stage opening_ = Stage::probe;
+  unsigned leaderless_terms_ = 0;
+
+  std::optional<Stage> stage_;
+  Supporters supporters_;
+  Supporters pre_voters_;
+  std::optional<Sender> owed_ballot_;  // Granted, and waiting for the vote to be synced.
+};
+
+}  // namespace pledger::order

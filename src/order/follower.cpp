@@ -1,0 +1,120 @@
+#include "order/follower.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pledger::order {
+
+Point Follower::received() const {
+  if (pending_.empty()) return local_.log.point_at(*verified_);
+  return {*verified_ + pending_.size(), pending_.back().term};
+}
+
+// Whether `point` is among the entries that came from this leader.
+bool Follower::has(Point point) const {
+  if (!verified_ || point.index > received().index) return false;
+  if (point.index > *verified_) return pending_[point.index - *verified_ - 1].term == point.term;
+  return point.index < local_.log.base().index || local_.log.matches(point);
+}
+
+bool Follower::holds_bodies_of(const Entry& entry) const {
+  const auto* command = std::get_if<Command>(&entry.payload);
+  return command == nullptr || holds_bodies_(command->bytes);
+}
+
+std::vector<Bytes> Follower::missing(size_t limit) const {
+  std::vector<Bytes> commands;
+  for (const Entry& entry : pending_) {
+    if (commands.size() == limit) break;
+    if (!holds_bodies_of(entry)) commands.push_back(std::get<Command>(entry.payload).bytes);
+  }
+  return commands;
+}
+
+void Follower::log_replaced() {
+  verified_.reset();
+  pending_.clear();
+}
+
+void Follower::on_append(Append append, bool is_for_this_start, Instant now) {
+  const Log& log = local_.log;
+  if (verified_ < log.base().index) log_replaced();
+  const bool fits = accept(append.previous, std::move(append.entries));
+  if (has(append.commit)) leader_commit_ = std::max(leader_commit_, append.commit.index);
+  if (is_for_this_start) {
+    local_.recovery.rejoin_committed_at(append.rejoined_at);
+    local_.confirm(append.read);
+  }
+  owes_ack_ |= append.wants_ack || !fits;
+  if (append.serial < ack_.serial) return;
+
+  ack_.serial = append.serial;
+  ack_.resume.reset();
+  if (!fits) ack_.resume = pending_.empty() ? log.latest_within(append.previous) : received();
+  if (append.base.index > log.base().index && !log.matches(append.base)) {
+    seals_wanted_ = append.base;
+  }
+  const Instant contact_at = now - std::chrono::milliseconds(append.contact_age_ms);
+  local_.quorum_contact_at = std::max(local_.quorum_contact_at.value_or(contact_at), contact_at);
+  local_.trusted_voters = append.trusted_voters;
+  local_.recovery.note_trusted_voters(append.trusted_voters);
+}
+
+bool Follower::accept(Point previous, std::vector<Entry> entries) {
+  if (!has(previous)) {
+    if (!local_.log.matches(previous)) return false;
+    pending_.clear();
+    verified_ = previous.index;
+  }
+  // The leader's window restarts after a loss, so it does not bound this queue by itself.
+  const size_t limit = 2 * local_.config.max_in_flight;
+  may_admit_ |= pending_.empty();
+  const size_t known = received().index - previous.index;
+  for (size_t at = known; at < entries.size() && pending_.size() < limit; ++at) {
+    pending_.push_back(std::move(entries[at]));
+  }
+  return true;
+}
+
+bool Follower::admit(Entry& entry) {
+  Log& log = local_.log;
+  const Index index = *verified_ + 1;
+  if (log.matches({index, entry.term})) return true;
+  // Only a leader that has been replaced can differ from what is committed.
+  if (index <= local_.commit || !holds_bodies_of(entry)) return false;
+  if (index <= log.last().index) log.truncate_from(index);
+  log.append(std::move(entry));
+  return true;
+}
+
+void Follower::advance() {
+  if (verified_ < local_.log.base().index) return log_replaced();
+  if (std::exchange(may_admit_, false)) {
+    for (; !pending_.empty() && admit(pending_.front()); pending_.pop_front()) ++*verified_;
+  }
+  local_.commit = std::max(local_.commit, std::min(leader_commit_, *verified_));
+}
+
+void Follower::acknowledge() {
+  // Were the term lost in a crash, an earlier leader could overwrite what is acknowledged here.
+  if (!local_.log.hard_state_synced()) return;
+  const Index matched = std::min(verified_.value_or(0), local_.log.synced_index());
+  const ReadId confirmed = local_.confirmed_read.through;
+  const ReadId read = local_.last_read > confirmed ? local_.last_read : 0;
+  // While one read is out, later ones ride on acknowledgements that are sent anyway.
+  const bool read_is_due = read != 0 && ack_.read <= confirmed;
+  const Standing standing = local_.recovery.standing();
+  if (!owes_ack_ && matched <= ack_.matched && !read_is_due && standing == standing_sent_) return;
+
+  ack_.matched = std::max(ack_.matched, matched);
+  ack_.read = read;
+  owes_ack_ = false;
+  standing_sent_ = standing;
+  local_.send(leader_.id, leader_.nonce, ack_);
+}
+
+std::optional<Point> Follower::take_seals_wanted() {
+  return std::exchange(seals_wanted_, std::nullopt);
+}
+
+}  // namespace pledger::order

@@ -1,0 +1,53 @@
+// Following the leader of one term.
+#pragma once
+
+#include <deque>
+
+#include "order/core.h"
+#include "order/local.h"
+
+namespace pledger::order {
+
+class Follower {
+ public:
+  Follower(Local& local, const HoldsBodies& holds_bodies, const Sender& leader)
+      : local_(local), holds_bodies_(holds_bodies), leader_(leader) {}
+
+  const Sender& leader() const { return leader_; }
+  bool is_waiting_for_bodies() const { return !pending_.empty(); }
+  std::vector<Bytes> missing(size_t limit) const;
+
+  void on_append(Append append, bool is_for_this_start, Instant now);
+  void bodies_arrived() { may_admit_ = true; }
+  // The log was replaced or cut short, so it must be compared with the leader's afresh.
+  void log_replaced();
+
+  // Moves the entries whose bodies are held into the log, and commits what it can.
+  void advance();
+  void acknowledge();
+  std::optional<Point> take_seals_wanted();
+
+ private:
+  Point received() const;
+  bool has(Point point) const;
+  bool holds_bodies_of(const Entry& entry) const;
+  bool accept(Point previous, std::vector<Entry> entries);
+  bool admit(Entry& entry);
+
+  Local& local_;
+  const HoldsBodies& holds_bodies_;
+  Sender leader_;
+
+  // Up to here the log equals the leader's. It is what is acknowledged: never the last index.
+  std::optional<Index> verified_;
+  std::deque<Entry> pending_;  // From the leader, next after `verified_`, waiting for bodies.
+  bool may_admit_ = false;
+  Index leader_commit_ = 0;
+  std::optional<Point> seals_wanted_;
+
+  Ack ack_;  // As last sent, but for `serial` and `resume`, which follow the newest Append.
+  bool owes_ack_ = false;
+  std::optional<Standing> standing_sent_;
+};
+
+}  // namespace pledger::order

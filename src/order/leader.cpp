@@ -1,0 +1,180 @@
+#include "order/leader.h"
+
+#include <algorithm>
+
+namespace pledger::order {
+
+Leader::Leader(Local& local, const Supporters& supporters, Instant now)
+    : local_(local),
+      voters_(local.config.voters, Progress(local.log.last().index, now)),
+      first_index_(append(Noop{}).index),
+      heartbeat_at_(now),
+      paced_until_(now) {
+  local_.quorum_contact_at = now;
+  for (const auto& supporter : supporters) {
+    if (!supporter) continue;
+    // Starting from the end of its log saves a round trip when that is a little short.
+    if (local_.log.matches(supporter->last)) {
+      voters_[supporter->voter.id] = Progress(supporter->last.index, now);
+    }
+    meet(supporter->voter);
+  }
+}
+
+Point Leader::append(Payload payload) {
+  local_.log.append({local_.term(), std::move(payload)});
+  return local_.log.last();
+}
+
+std::optional<Point> Leader::propose(Command command) {
+  if (local_.log.last().index - local_.commit >= local_.config.max_uncommitted) return std::nullopt;
+  return append(std::move(command));
+}
+
+void Leader::meet(const Sender& sender) {
+  Progress& voter = voters_[sender.id];
+  voter.nonce = sender.nonce;
+  if (voter.standing != Standing::trusted) voter.standing = sender.standing;
+  if (voter.standing == Standing::trusted || voter.rejoin != 0) return;
+  const Rejoin rejoin{sender.id, sender.nonce};
+  voter.rejoin = local_.log.find(rejoin);
+  if (voter.rejoin == 0) voter.rejoin = append(rejoin).index;
+}
+
+void Leader::on_ack(const Sender& from, const Ack& ack, Instant now) {
+  if (ack.matched > local_.log.last().index || ack.serial >= next_serial_) return;
+  Progress& voter = voters_[from.id];
+  if (voter.standing && voter.nonce != from.nonce) {
+    if (ack.serial < voter.acked_serial) return;  // A straggler from the start before.
+    voter = Progress(voter.sent, now);            // Its disk may have lost what it matched.
+  }
+  meet(from);
+  voter.heard_at = now;
+  voter.acknowledge(ack, local_.log, next_serial_);
+  ask_read(voter, ack.read);
+}
+
+void Leader::ask_read(Progress& voter, ReadId read) {
+  if (voter.reads.ask(read, next_serial_)) read_serial_ = next_serial_;
+}
+
+bool Leader::advance(Instant now) {
+  Progress& own = self();
+  own.standing = local_.recovery.standing();
+  own.matched = local_.log.synced_index();
+  own.heard_at = now;
+  own.acked_serial = next_serial_;
+  if (local_.last_read > local_.confirmed_read.through) ask_read(own, local_.last_read);
+
+  advance_commit();
+  confirm_reads();
+  if (now >= heartbeat_at_) check_contact(now);
+  return now - *local_.quorum_contact_at < local_.config.step_down_timeout;
+}
+
+template <class SupportOf>
+uint64_t Leader::highest_supported(SupportOf support_of) {
+  supports_.clear();
+  for (const Progress& voter : voters_) {
+    if (voter.standing) supports_.push_back(support_of(voter));
+  }
+  return local_.quorum().highest_supported(supports_);
+}
+
+void Leader::advance_commit() {
+  if (local_.commit < local_.log.last().index) {
+    const Index held = highest_supported([](const Progress& voter) {
+      return Support{*voter.standing, voter.counts_from(), voter.matched};
+    });
+    if (held >= first_index_) local_.commit = std::max(local_.commit, held);
+  }
+  local_.recovery.rejoin_committed_at(committed_rejoin(self()));
+}
+
+void Leader::confirm_reads() {
+  // Until its first entry commits, a leader does not know how much its predecessors committed.
+  if (confirmed_serial_ >= read_serial_ || local_.commit < first_index_) return;
+  confirmed_serial_ = highest_supported([](const Progress& voter) {
+    const bool counts = voter.matched >= voter.counts_from();
+    return Support{*voter.standing, 0, counts ? voter.acked_serial : 0};
+  });
+  for (Progress& voter : voters_) {
+    voter.has_notice |= voter.reads.confirm(confirmed_serial_, local_.commit);
+  }
+  local_.confirm(self().reads.confirmed());
+}
+
+void Leader::check_contact(Instant now) {
+  const Instant contact_at(Duration(highest_supported([](const Progress& voter) {
+    return Support{*voter.standing, 0, uint64_t(voter.heard_at.time_since_epoch().count())};
+  })));
+  local_.quorum_contact_at = std::max(*local_.quorum_contact_at, contact_at);
+  local_.trusted_voters = std::ranges::count_if(voters_, [&](const Progress& voter) {
+    return voter.standing == Standing::trusted && is_responsive(voter, now);
+  });
+  local_.recovery.note_trusted_voters(local_.trusted_voters);
+}
+
+bool Leader::is_responsive(const Progress& voter, Instant now) const {
+  return now - voter.heard_at < local_.config.step_down_timeout;
+}
+
+Index Leader::committed_rejoin(const Progress& voter) const {
+  return voter.rejoin <= local_.commit ? voter.rejoin : 0;
+}
+
+bool Leader::has_news(const Progress& voter, Instant now) const {
+  if (!is_responsive(voter, now)) return false;
+  return voter.has_notice || voter.asked_serial < read_serial_ ||
+         voter.commit_sent < std::min(local_.commit, voter.sent) ||
+         voter.can_take_entries(local_.log, local_.config);
+}
+
+Instant Leader::broadcast(Instant now) {
+  const Config& config = local_.config;
+  const bool is_heartbeat = now >= heartbeat_at_;
+  if (is_heartbeat) heartbeat_at_ = now + config.heartbeat;
+  const bool may_send = is_heartbeat || now >= paced_until_;
+
+  size_t sent = 0;
+  bool has_more = false;
+  for (NodeId id = 0; id < config.voters; ++id) {
+    if (id == config.self) continue;
+    Progress& voter = voters_[id];
+    if (is_heartbeat || (may_send && has_news(voter, now))) {
+      local_.send(id, voter.nonce, next_append(voter, is_heartbeat, now));
+      ++sent;
+    }
+    has_more = has_more || has_news(voter, now);
+  }
+  if (may_send) {
+    ++next_serial_;
+    paced_until_ = now + sent * config.pace_per_voter;
+  }
+  return has_more ? std::min(heartbeat_at_, paced_until_) : heartbeat_at_;
+}
+
+Append Leader::next_append(Progress& voter, bool is_heartbeat, Instant now) {
+  const Log& log = local_.log;
+  voter.sent = std::max(voter.sent, log.base().index);
+  Append message{.serial = next_serial_, .previous = log.point_at(voter.sent), .base = log.base()};
+  if (is_responsive(voter, now)) message.entries = voter.take_entries(log, local_.config);
+  voter.commit_sent = std::min(local_.commit, voter.sent);
+  message.commit = log.point_at(voter.commit_sent);
+
+  // Entries draw an acknowledgement once they are synced, which serves reads as well.
+  const bool is_quiet = is_heartbeat && now - voter.heard_at >= local_.config.heartbeat / 2;
+  const bool read_waits = voter.asked_serial < read_serial_ && message.entries.empty();
+  message.wants_ack = is_quiet || read_waits || voter.probing;
+  if (message.wants_ack || !message.entries.empty()) voter.asked_serial = next_serial_;
+
+  const Duration age = now - std::min(*local_.quorum_contact_at, voter.heard_at);
+  message.contact_age_ms = std::min<int64_t>(age / std::chrono::milliseconds(1), UINT32_MAX);
+  message.trusted_voters = local_.trusted_voters;
+  message.rejoined_at = committed_rejoin(voter);
+  message.read = voter.reads.confirmed();
+  voter.has_notice = false;
+  return message;
+}
+
+}  // namespace pledger::order

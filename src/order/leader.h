@@ -1,0 +1,52 @@
+// One term of leading: replication, commits, and the confirmation of reads.
+//
+// Whatever is new for a follower goes out in one paced broadcast, so the number of messages
+// depends on time and not on the number of entries or reads.
+#pragma once
+
+#include "order/election.h"
+#include "order/progress.h"
+
+namespace pledger::order {
+
+class Leader {
+ public:
+  Leader(Local& local, const Supporters& supporters, Instant now);
+
+  std::optional<Point> propose(Command command);
+  void on_ack(const Sender& from, const Ack& ack, Instant now);
+
+  // Commits and confirms what it can. Returns false once the quorum is lost.
+  bool advance(Instant now);
+  // Sends what is due, and returns when more will be.
+  Instant broadcast(Instant now);
+
+ private:
+  Progress& self() { return voters_[local_.config.self]; }
+  Point append(Payload payload);
+  void meet(const Sender& voter);
+  void ask_read(Progress& voter, ReadId read);
+  template <class SupportOf>
+  uint64_t highest_supported(SupportOf support_of);
+
+  void advance_commit();
+  void confirm_reads();
+  void check_contact(Instant now);
+
+  bool is_responsive(const Progress& voter, Instant now) const;
+  bool has_news(const Progress& voter, Instant now) const;
+  Index committed_rejoin(const Progress& voter) const;
+  Append next_append(Progress& voter, bool is_heartbeat, Instant now);
+
+  Local& local_;
+  std::vector<Progress> voters_;  // By id, this node included.
+  std::vector<Support> supports_;
+  Index first_index_;  // Of this term. Earlier entries never commit by being counted.
+  uint64_t next_serial_ = 1;
+  uint64_t read_serial_ = 0;  // The broadcast that the newest read needs acknowledged.
+  uint64_t confirmed_serial_ = 0;
+  Instant heartbeat_at_;
+  Instant paced_until_;
+};
+
+}  // namespace pledger::order

@@ -1,0 +1,50 @@
+// The state that outlasts a term, shared by the election, the leader and the follower.
+#pragma once
+
+#include "order/config.h"
+#include "order/log.h"
+#include "order/message.h"
+#include "order/recovery.h"
+
+namespace pledger::order {
+
+struct Local {
+  Local(const Config& given, Saved saved, Nonce nonce)
+      : config(given),
+        log(std::move(saved)),
+        recovery(config, nonce, log.hard_state().blank),
+        commit(log.base().index) {}
+
+  Term term() const { return log.hard_state().term; }
+  const Quorum& quorum() const { return recovery.quorum(); }
+
+  void save(Term term, std::optional<Vote> vote) {
+    log.set_hard_state({term, vote, log.hard_state().blank});
+  }
+  void send(NodeId to, Nonce to_nonce, Body body) {
+    outbox.push_back(
+        {to, {term(), recovery.nonce(), recovery.standing(), to_nonce, std::move(body)}});
+  }
+  void confirm(const ConfirmedRead& read) {
+    if (read.through > confirmed_read.through && read.through <= last_read) confirmed_read = read;
+  }
+
+  const Config config;
+  Log log;
+  Recovery recovery;
+  Index commit;
+  ReadId last_read = 0;
+  ConfirmedRead confirmed_read;
+  std::optional<Instant> quorum_contact_at;
+  NodeId trusted_voters = 0;  // By the leader's last count.
+  std::vector<Outgoing> outbox;
+};
+
+// Who sent a message of the present term.
+struct Sender {
+  NodeId id = 0;
+  Nonce nonce = 0;
+  Standing standing = Standing::blank;
+};
+
+}  // namespace pledger::order

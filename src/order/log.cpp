@@ -1,0 +1,111 @@
+#include "order/log.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace pledger::order {
+
+Log::Log(Saved saved)
+    : hard_state_(saved.hard_state),
+      base_(saved.base),
+      entries_(std::make_move_iterator(saved.entries.begin()),
+               std::make_move_iterator(saved.entries.end())),
+      // The mark must reach the disk before anything that would make it pass for a whole one.
+      hard_state_changed_(hard_state_.blank),
+      written_index_(last().index),
+      synced_index_(last().index) {
+  if (hard_state_.term < last().term) {
+    set_hard_state({.term = last().term, .blank = hard_state_.blank});
+  }
+}
+
+void Log::set_hard_state(const HardState& hard_state) {
+  hard_state_changed_ |= hard_state != hard_state_;
+  hard_state_ = hard_state;
+}
+
+const Entry& Log::at(Index index) const {
+  PLEDGER_CHECK(index > base_.index && index - base_.index <= entries_.size());
+  return entries_[index - base_.index - 1];
+}
+
+Point Log::point_at(Index index) const {
+  return index == base_.index ? base_ : Point{index, at(index).term};
+}
+
+bool Log::matches(Point point) const {
+  return point.index >= base_.index && point.index <= last().index &&
+         point_at(point.index) == point;
+}
+
+Point Log::latest_within(Point limit) const {
+  const auto later = std::ranges::upper_bound(entries_, limit.term, {}, &Entry::term);
+  return point_at(std::clamp(limit.index, base_.index, base_.index + (later - entries_.begin())));
+}
+
+Index Log::find(const Rejoin& rejoin) const {
+  const auto found = std::ranges::find(entries_, Payload(rejoin), &Entry::payload);
+  return found == entries_.end() ? 0 : base_.index + 1 + (found - entries_.begin());
+}
+
+void Log::append(Entry entry) {
+  entries_.push_back(std::move(entry));
+  entries_changed_ = true;
+}
+
+void Log::truncate_from(Index index) {
+  PLEDGER_CHECK(index > base_.index && index <= last().index);
+  entries_.resize(index - base_.index - 1);
+  rewrite_from(index);
+}
+
+void Log::compact(Index index) {
+  if (index <= base_.index) return;
+  const Point base = point_at(index);
+  entries_.erase(entries_.begin(), entries_.begin() + (index - base_.index));
+  base_ = base;
+  base_changed_ = true;
+}
+
+void Log::reset(Point base) {
+  entries_.clear();
+  base_ = base;
+  base_changed_ = true;
+  rewrite_from(base.index + 1);
+  synced_index_ = base.index;
+}
+
+// Writes still on their way hold the old entries, so their sync must not vouch for the new ones.
+void Log::rewrite_from(Index index) {
+  entries_changed_ = true;
+  written_index_ = std::min(written_index_, index - 1);
+  synced_index_ = std::min(synced_index_, index - 1);
+  for (Unsynced& write : unsynced_) write.last = std::min(write.last, index - 1);
+}
+
+std::optional<Write> Log::take_write() {
+  if (!hard_state_changed_ && !base_changed_ && !entries_changed_) return std::nullopt;
+  Write write{.sequence = ++sequence_, .first = std::max(written_index_, base_.index) + 1};
+  if (std::exchange(hard_state_changed_, false)) {
+    write.hard_state = hard_state_;
+    hard_state_sequence_ = sequence_;
+  }
+  if (std::exchange(base_changed_, false)) write.base = base_;
+  write.entries.assign(entries_.begin() + (write.first - base_.index - 1), entries_.end());
+  entries_changed_ = false;
+  written_index_ = last().index;
+  unsynced_.push_back({sequence_, written_index_});
+  return write;
+}
+
+void Log::synced(uint64_t sequence) {
+  PLEDGER_CHECK(sequence <= sequence_);
+  synced_sequence_ = std::max(synced_sequence_, sequence);
+  for (; !unsynced_.empty() && unsynced_.front().sequence <= sequence; unsynced_.pop_front()) {
+    synced_index_ = std::max(synced_index_, unsynced_.front().last);
+  }
+}
+
+}  // namespace pledger::order

@@ -1,0 +1,66 @@
+// The log and the hard state in memory, and how much of them the disk is known to hold.
+#pragma once
+
+#include <deque>
+
+#include "order/types.h"
+
+namespace pledger::order {
+
+class Log {
+ public:
+  explicit Log(Saved saved);
+
+  const HardState& hard_state() const { return hard_state_; }
+  void set_hard_state(const HardState& hard_state);
+  bool hard_state_synced() const {
+    return !hard_state_changed_ && synced_sequence_ >= hard_state_sequence_;
+  }
+
+  Point base() const { return base_; }
+  Point last() const { return point_at(base_.index + entries_.size()); }
+  Index synced_index() const { return synced_index_; }
+
+  const Entry& at(Index index) const;
+  Point point_at(Index index) const;  // From the base to the last entry.
+  bool matches(Point point) const;
+  // The last point that is later than `limit` in neither index nor term, or else the base. No log
+  // that holds `limit` can agree with this one after that point.
+  Point latest_within(Point limit) const;
+  // Zero if the log lacks it.
+  Index find(const Rejoin& rejoin) const;
+
+  void append(Entry entry);
+  void truncate_from(Index index);
+  void compact(Index index);
+  // Drops every entry. The host's seals must hold everything up to `base`.
+  void reset(Point base);
+
+  // Everything that has changed since the last call.
+  std::optional<Write> take_write();
+  void synced(uint64_t sequence);
+
+ private:
+  struct Unsynced {
+    uint64_t sequence;
+    Index last;  // How much of today's log that write makes durable.
+  };
+
+  void rewrite_from(Index index);
+
+  HardState hard_state_;
+  Point base_;
+  std::deque<Entry> entries_;
+
+  bool hard_state_changed_;
+  bool base_changed_ = false;
+  bool entries_changed_ = false;
+  Index written_index_;
+  Index synced_index_;
+  uint64_t sequence_ = 0;
+  uint64_t synced_sequence_ = 0;
+  uint64_t hard_state_sequence_ = 0;
+  std::deque<Unsynced> unsynced_;
+};
+
+}  // namespace pledger::order
