@@ -22,6 +22,8 @@ class NullifiersUnreadable : public std::runtime_error {
 class NullifierStore final : public ledger::SpentSet {
  public:
   static constexpr size_t kRunEntries = 1 << 19;
+  // Freezing this many at once writes deep runs directly, which halves what a bulk load writes.
+  static constexpr size_t kBulkEntries = 15 * kRunEntries;
 
   // Starts empty if the checkpoint or a run's filter is missing or damaged.
   static Result<std::unique_ptr<NullifierStore>> open(FileSystem& disk,

@@ -1,0 +1,1 @@
+pledger_part(audit DEPS pledger_proof pledger_store)

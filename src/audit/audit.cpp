@@ -1,0 +1,180 @@
+#include "audit/audit.h"
+
+#include <fmt/format.h>
+
+#include "audit/proof_checks.h"
+#include "store/filler.h"
+#include "store/stored_ledger.h"
+
+namespace pledger::audit {
+namespace {
+
+using ledger::Seal;
+using ledger::SealFiles;
+using ledger::SealNumber;
+
+tl::unexpected<Error> invalid(SealNumber seal, std::string_view why) {
+  return fail("invalid_seal", fmt::format("seal {} {}", seal, why));
+}
+
+// The copies' archives, read as one.
+class Sources {
+ public:
+  Result<> open(const Copy& copy) {
+    auto archive = store::Archive::open(*copy.disk);
+    PLEDGER_TRY(archive);
+    if ((*archive)->last() == 0) {
+      return fail(store::kNotFound, copy.name + " has no seals; name a validator's data folder");
+    }
+    archives_.emplace_back(copy.name, std::move(*archive));
+    return {};
+  }
+
+  std::vector<SealNumber> lengths() const {
+    std::vector<SealNumber> lengths;
+    for (const auto& [name, archive] : archives_) lengths.push_back(archive->last());
+    return lengths;
+  }
+
+  Result<SealFiles> read(SealNumber number) const {
+    std::optional<SealFiles> agreed;
+    std::string_view first_name;
+    for (const auto& [name, archive] : archives_) {
+      if (archive->last() < number) continue;
+      auto files = archive->read(number);
+      if (!files) return fail(files.error().code, name + ": " + files.error().message);
+      if (!agreed) {
+        agreed = std::move(*files);
+        first_name = name;
+      } else if (*files != *agreed) {
+        return fail("diverged", fmt::format("{} and {} differ at seal {}", first_name, name, number));
+      }
+    }
+    return std::move(*agreed);
+  }
+
+ private:
+  std::vector<std::pair<std::string, std::unique_ptr<store::Archive>>> archives_;
+};
+
+class Auditor {
+ public:
+  Auditor(const ledger::Genesis& genesis, const proof::Verifier& verifier,
+          store::NullifierStore& nullifiers)
+      : genesis_(genesis),
+        id_(id_of(genesis.charter)),
+        nullifiers_(nullifiers),
+        ledger_(id_, nullifiers),
+        proofs_(id_, verifier) {}
+
+  Result<> check(const SealFiles& files) {
+    const SealNumber number = ledger_.head().number + 1;
+    const auto seal = ledger::read_seal(files);
+    PLEDGER_TRY(seal);
+    auto records = ledger::records_of(*seal);
+    PLEDGER_TRY(records);
+    for (const ledger::Record& record : *records) PLEDGER_TRY(count_and_verify(number, record));
+    PLEDGER_TRY(number == 1        ? found(*seal)
+                : records->empty() ? absorb_filler(*seal)
+                                   : replay(*seal, std::move(*records)));
+    if (ledger_.head() != seal->header) return invalid(number, "is not what its records give");
+    return spill_nullifiers();
+  }
+
+  Result<Report> finish() {
+    PLEDGER_TRY(proofs_.finish());
+    report_.seals = ledger_.head().number;
+    report_.digest = ledger_.head_hash();
+    return report_;
+  }
+
+ private:
+  Result<> count_and_verify(SealNumber number, const ledger::Record& record) {
+    report_.acts += std::holds_alternative<ledger::Act>(record);
+    for (const ledger::Transaction* transaction : transactions_of(record)) {
+      ++report_.transactions;
+      PLEDGER_TRY(proofs_.add(number, *transaction));
+    }
+    return {};
+  }
+
+  Result<> found(const Seal& seal) {
+    PLEDGER_TRY(ledger_.found(genesis_.founding, genesis_.charter.founded_unix_ms));
+    if (ledger_.head() == seal.header) return {};
+    return fail("wrong_ledger", "the first seal is not this genesis; give the ledger's own");
+  }
+
+  // Only the filler that ageing makes is let through, so that none can hide a note with no proof.
+  Result<> absorb_filler(const Seal& seal) {
+    const SealNumber number = ledger_.head().number + 1;
+    const size_t rows = seal.scan.rows.size();
+    if (!genesis_.charter.test || has_replayed_ ||
+        store::make_filler(id_, number, rows).seal.header.parts != seal.header.parts) {
+      return invalid(number, "has rows with no proofs, and is not the ageing of a test ledger");
+    }
+    report_.filler_rows += rows;
+    return ledger_.absorb(seal);
+  }
+
+  Result<> replay(const Seal& seal, std::vector<ledger::Record> records) {
+    const SealNumber number = ledger_.head().number + 1;
+    has_replayed_ = true;
+    std::vector<ledger::Prepared> prepared;
+    prepared.reserve(records.size());
+    for (ledger::Record& record : records) {
+      auto one = ledger::prepare(id_, std::move(record));
+      if (!one) return invalid(number, "holds a malformed record: " + one.error().message);
+      prepared.push_back(std::move(*one));
+    }
+    for (const ledger::Receipt& receipt : ledger_.apply(prepared)) {
+      if (receipt.verdict != ledger::Verdict::committed) {
+        return invalid(number, fmt::format("holds a record that the rules refuse, at position {}",
+                                           receipt.position));
+      }
+    }
+    ledger_.carry(seal.evidence.refusals);
+    report_.carried_refusals += seal.evidence.refusals.size();
+    ledger_.seal(seal.header.closed_at, seal.header.unix_time_ms);
+    return {};
+  }
+
+  Result<> spill_nullifiers() {
+    if (nullifiers_.added_since_freeze() >= store::NullifierStore::kBulkEntries) nullifiers_.freeze({});
+    while (nullifiers_.needs_maintenance()) PLEDGER_TRY(nullifiers_.maintain());
+    return {};
+  }
+
+  const ledger::Genesis& genesis_;
+  const ledger::LedgerId id_;
+  store::NullifierStore& nullifiers_;
+  ledger::Ledger ledger_;
+  ProofChecks proofs_;
+  bool has_replayed_ = false;
+  Report report_;
+};
+
+}  // namespace
+
+Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copies,
+                     const proof::Verifier& verifier, store::FileSystem& scratch,
+                     const Progress& progress) try {
+  if (copies.empty()) return fail(store::kNotFound, "name at least one validator's data folder");
+  Sources sources;
+  for (const Copy& copy : copies) PLEDGER_TRY(sources.open(copy));
+  const auto nullifiers = store::NullifierStore::open(scratch);
+  PLEDGER_TRY(nullifiers);
+
+  Auditor auditor(genesis, verifier, **nullifiers);
+  const SealNumber total = std::ranges::max(sources.lengths());
+  for (SealNumber number = 1; number <= total; ++number) {
+    PLEDGER_TRY(sources.read(number).and_then([&](const auto& files) { return auditor.check(files); }));
+    if (progress) progress(number, total);
+  }
+  auto report = auditor.finish();
+  if (report) report->seals_in_copy = sources.lengths();
+  return report;
+} catch (const store::NullifiersUnreadable& error) {
+  return fail(store::kIoError, error.what());
+}
+
+}  // namespace pledger::audit

@@ -1,0 +1,37 @@
+// Checks stored ledgers from the genesis on, trusting nothing that validators derived.
+#pragma once
+
+#include <functional>
+
+#include "ledger/genesis.h"
+#include "proof/proof.h"
+#include "store/file_system.h"
+
+namespace pledger::audit {
+
+// One validator's data, which is only read.
+struct Copy {
+  std::string name;
+  store::FileSystem* disk = nullptr;
+};
+
+struct Report {
+  ledger::SealNumber seals = 0;
+  ledger::SealHash digest;       // Of the last seal, and so of the whole state.
+  uint64_t transactions = 0;     // Each with its proof verified; those inside acts included.
+  uint64_t acts = 0;             // The genesis included.
+  uint64_t filler_rows = 0;      // Of an aged test ledger. They have no proofs.
+  uint64_t carried_refusals = 0;  // A refused transaction is not stored, so it is not judged again.
+  std::vector<ledger::SealNumber> seals_in_copy;
+};
+
+using Progress = std::function<void(ledger::SealNumber done, ledger::SealNumber total)>;
+
+// Judges every record again in a fresh ledger, verifies every proof on all cores, and requires
+// each seal to come out the same, byte for byte, in every copy that reaches it. The first fault is
+// the error. `scratch` is an empty disk for the nullifiers.
+Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copies,
+                     const proof::Verifier& verifier, store::FileSystem& scratch,
+                     const Progress& progress = {});
+
+}  // namespace pledger::audit

@@ -1,0 +1,155 @@
+#include "store/ageing.h"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <future>
+
+#include "store/filler.h"
+#include "store/names.h"
+#include "store/stored_ledger.h"
+
+namespace pledger::store {
+namespace {
+
+using ledger::SealNumber;
+
+constexpr size_t kFillersAhead = 8;
+constexpr uint64_t kAgedBytesPerRow = 1250;  // Two rows and six nullifiers.
+constexpr Sizes kBulkSizes{.checkpoint_nullifiers = NullifierStore::kBulkEntries};
+
+class Ager {
+ public:
+  Ager(StoredLedger& stored, const ledger::LedgerId& id, uint64_t founding_rows, uint64_t rows)
+      : stored_(stored),
+        id_(id),
+        founding_rows_(founding_rows),
+        rows_(rows),
+        frontier_(stored.ledger().checkpoint().frontier) {}
+
+  Result<> run(const AgeingProgress& progress) {
+    const ledger::SealHeader& head = stored_.ledger().head();
+    if (head.closed_at != ledger::LogPoint{} || head.end != founding_rows_ + rows_to(head.number)) {
+      return fail("not_fresh", "this ledger has other history; age an empty folder");
+    }
+    std::deque<std::future<Filler>> coming;
+    for (SealNumber next = head.number + 1; rows_to(head.number) < rows_; coming.pop_front()) {
+      for (; coming.size() < kFillersAhead && rows_to(next - 1) < rows_; ++next) {
+        const size_t rows = rows_to(next) - rows_to(next - 1);
+        coming.push_back(std::async(std::launch::async, make_filler, id_, next, rows));
+      }
+      PLEDGER_TRY(append(coming.front().get()));
+      PLEDGER_TRY(maintain_in_background());
+      if (progress) progress(rows_to(head.number) * ledger::kNotesPerTx);
+    }
+    if (maintenance_.valid()) PLEDGER_TRY(maintenance_.get());
+    PLEDGER_TRY(stored_.save());
+    return maintain();  // Now, so that those who share these files do not each merge them.
+  }
+
+ private:
+  // Filler rows up to and including a seal.
+  uint64_t rows_to(SealNumber number) const { return std::min(rows_, (number - 1) * kFillerRows); }
+
+  Result<> append(Filler filler) {
+    ledger::Ledger& ledger = stored_.ledger();
+    for (const ledger::ScanRow& row : filler.seal.scan.rows) frontier_.append(row.leaf);
+    ledger::SealHeader& header = filler.seal.header;
+    header.previous = ledger.head_hash();
+    header.unix_time_ms = ledger.head().unix_time_ms;
+    header.end = frontier_.size;
+    header.root = frontier_.root();
+    ledger::write_header(header, filler.files);
+    PLEDGER_TRY(ledger.absorb(filler.seal));
+    return stored_.keep(filler.files);
+  }
+
+  Result<> maintain() {
+    while (stored_.needs_maintenance()) PLEDGER_TRY(stored_.maintain());
+    return {};
+  }
+
+  Result<> maintain_in_background() {
+    if (maintenance_.valid()) {
+      const bool running = maintenance_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+      if (running && !stored_.overloaded()) return {};
+      PLEDGER_TRY(maintenance_.get());
+    }
+    if (stored_.needs_maintenance()) {
+      maintenance_ = std::async(std::launch::async, [this] { return maintain(); });
+    }
+    return {};
+  }
+
+  StoredLedger& stored_;
+  const ledger::LedgerId id_;
+  const uint64_t founding_rows_;
+  const uint64_t rows_;
+  ledger::Frontier frontier_;
+  std::future<Result<>> maintenance_;
+};
+
+// Returns the number of rows in the genesis seal.
+Result<uint64_t> found_if_empty(StoredLedger& stored, const ledger::Genesis& genesis) {
+  if (stored.ledger().head().number == 0) {
+    PLEDGER_TRY(stored.ledger()
+                    .found(genesis.founding, genesis.charter.founded_unix_ms)
+                    .and_then([&](const auto& sealed) { return stored.keep(sealed.files); }));
+  }
+  return stored.archive()
+      .read(1, ledger::Part::scan)
+      .and_then(ledger::read_header)
+      .map([](const ledger::SealHeader& header) { return header.end; });
+}
+
+Result<> link_all(FileSystem& source, std::string_view prefix, const std::filesystem::path& from,
+                  const std::filesystem::path& to) {
+  const auto names = source.list(prefix);
+  PLEDGER_TRY(names);
+  for (const std::string& name : *names) {
+    std::error_code error;
+    std::filesystem::create_hard_link(from / name, to / name, error);
+    if (error) {
+      return fail(kIoError, fmt::format("cannot link {}: {}", (to / name).string(), error.message()));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
+             const AgeingProgress& progress) {
+  if (!genesis.charter.test) return fail("not_a_test", "only a test ledger can be aged");
+  const ledger::LedgerId id = id_of(genesis.charter);
+  const auto stored = StoredLedger::open(disk, id, kBulkSizes);
+  PLEDGER_TRY(stored);
+  const auto founding_rows = found_if_empty(**stored, genesis);
+  PLEDGER_TRY(founding_rows);
+
+  const uint64_t rows = notes / ledger::kNotesPerTx + (notes % ledger::kNotesPerTx != 0);
+  const uint64_t rows_left = rows - std::min(rows, (*stored)->ledger().end() - *founding_rows);
+  const auto free_bytes = disk.free_bytes();
+  PLEDGER_TRY(free_bytes);
+  if (rows_left > *free_bytes / kAgedBytesPerRow) {
+    return fail(kDiskFull, fmt::format("{} notes need {:.1f} GB more, and the disk has {:.1f} GB",
+                                       notes, 1e-9 * rows_left * kAgedBytesPerRow, 1e-9 * *free_bytes));
+  }
+  return Ager(**stored, id, *founding_rows, rows).run(progress);
+}
+
+Result<> share_history(const std::filesystem::path& from, const std::filesystem::path& to) {
+  const auto source = view_folder(from);
+  PLEDGER_TRY(source);
+  const auto target = open_folder(to);
+  PLEDGER_TRY(target);
+  const auto held = (*target)->list(kIndexPrefix);
+  PLEDGER_TRY(held);
+  if (!held->empty()) return fail("not_fresh", to.string() + " already has seals");
+  for (const char* prefix : {kSealsPrefix, kRepairPrefix, kIndexPrefix, kRunPrefix, kCheckpointName}) {
+    PLEDGER_TRY(link_all(**source, prefix, from, to));
+  }
+  return (*target)->sync_names();
+}
+
+}  // namespace pledger::store
