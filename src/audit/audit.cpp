@@ -47,7 +47,8 @@ class Sources {
         agreed = std::move(*files);
         first_name = name;
       } else if (*files != *agreed) {
-        return fail("diverged", fmt::format("{} and {} differ at seal {}", first_name, name, number));
+        return fail("diverged",
+                    fmt::format("{} and {} differ at seal {}", first_name, name, number));
       }
     }
     return std::move(*agreed);
@@ -139,7 +140,8 @@ class Auditor {
   }
 
   Result<> spill_nullifiers() {
-    if (nullifiers_.added_since_freeze() >= store::NullifierStore::kBulkEntries) nullifiers_.freeze({});
+    if (nullifiers_.added_since_freeze() >= store::NullifierStore::kBulkEntries)
+      nullifiers_.freeze({});
     while (nullifiers_.needs_maintenance()) PLEDGER_TRY(nullifiers_.maintain());
     return {};
   }
@@ -167,7 +169,8 @@ Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copie
   Auditor auditor(genesis, verifier, **nullifiers);
   const SealNumber total = std::ranges::max(sources.lengths());
   for (SealNumber number = 1; number <= total; ++number) {
-    PLEDGER_TRY(sources.read(number).and_then([&](const auto& files) { return auditor.check(files); }));
+    PLEDGER_TRY(
+        sources.read(number).and_then([&](const auto& files) { return auditor.check(files); }));
     if (progress) progress(number, total);
   }
   auto report = auditor.finish();

@@ -22,8 +22,8 @@ Result<> ProofChecks::finish() {
 }
 
 void ProofChecks::start_lot() {
-  running_.push_back(
-      std::async(std::launch::async, [this, lot = std::exchange(lot_, {})] { return verify(lot); }));
+  running_.push_back(std::async(std::launch::async,
+                                [this, lot = std::exchange(lot_, {})] { return verify(lot); }));
 }
 
 Result<> ProofChecks::verify(const Lot& lot) const {

@@ -29,6 +29,8 @@ void add_logging(CLI::App& app) {
 
 void add_verbs([[maybe_unused]] CLI::App& app) {
   // Keep these in order of name, one a line.
+  add_age_verb(app);
+  add_audit_verb(app);
 }
 
 }  // namespace

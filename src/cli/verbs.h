@@ -19,5 +19,7 @@ namespace pledger::cli {
 void on_run(CLI::App& verb, std::function<Result<>()> action);
 
 // Keep these in order of name, one a line.
+void add_age_verb(CLI::App& app);
+void add_audit_verb(CLI::App& app);
 
 }  // namespace pledger::cli

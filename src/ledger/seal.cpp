@@ -46,8 +46,12 @@ SealFiles encode_seal(Seal& seal) {
   for (const Part part : kParts) {
     seal.header.parts[index_of(part)] = hash_of(part, files[index_of(part)]);
   }
-  std::ranges::copy(encode(kSealVersion, seal.header), files[index_of(Part::scan)].begin());
+  write_header(seal.header, files);
   return files;
+}
+
+void write_header(const SealHeader& header, SealFiles& files) {
+  std::ranges::copy(encode(kSealVersion, header), files[index_of(Part::scan)].begin());
 }
 
 Result<SealHeader> read_header(ByteView scan_file) {

@@ -95,6 +95,8 @@ using SealFiles = std::array<Bytes, kParts.size()>;
 
 // Encodes the seal, and fills in its header's part hashes.
 SealFiles encode_seal(Seal& seal);
+// Replaces the header in encoded files. The part hashes do not cover it.
+void write_header(const SealHeader& header, SealFiles& files);
 
 // Each reader checks the file against the header's hash of it.
 Result<SealHeader> read_header(ByteView scan_file);

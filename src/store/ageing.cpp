@@ -71,7 +71,8 @@ class Ager {
 
   Result<> maintain_in_background() {
     if (maintenance_.valid()) {
-      const bool running = maintenance_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
+      const bool running =
+          maintenance_.wait_for(std::chrono::seconds(0)) != std::future_status::ready;
       if (running && !stored_.overloaded()) return {};
       PLEDGER_TRY(maintenance_.get());
     }
@@ -110,7 +111,8 @@ Result<> link_all(FileSystem& source, std::string_view prefix, const std::filesy
     std::error_code error;
     std::filesystem::create_hard_link(from / name, to / name, error);
     if (error) {
-      return fail(kIoError, fmt::format("cannot link {}: {}", (to / name).string(), error.message()));
+      return fail(kIoError,
+                  fmt::format("cannot link {}: {}", (to / name).string(), error.message()));
     }
   }
   return {};
@@ -132,8 +134,9 @@ Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
   const auto free_bytes = disk.free_bytes();
   PLEDGER_TRY(free_bytes);
   if (rows_left > *free_bytes / kAgedBytesPerRow) {
-    return fail(kDiskFull, fmt::format("{} notes need {:.1f} GB more, and the disk has {:.1f} GB",
-                                       notes, 1e-9 * rows_left * kAgedBytesPerRow, 1e-9 * *free_bytes));
+    return fail(kDiskFull,
+                fmt::format("{} notes need {:.1f} GB more, and the disk has {:.1f} GB", notes,
+                            1e-9 * rows_left * kAgedBytesPerRow, 1e-9 * *free_bytes));
   }
   return Ager(**stored, id, *founding_rows, rows).run(progress);
 }
@@ -146,7 +149,8 @@ Result<> share_history(const std::filesystem::path& from, const std::filesystem:
   const auto held = (*target)->list(kIndexPrefix);
   PLEDGER_TRY(held);
   if (!held->empty()) return fail("not_fresh", to.string() + " already has seals");
-  for (const char* prefix : {kSealsPrefix, kRepairPrefix, kIndexPrefix, kRunPrefix, kCheckpointName}) {
+  for (const char* prefix :
+       {kSealsPrefix, kRepairPrefix, kIndexPrefix, kRunPrefix, kCheckpointName}) {
     PLEDGER_TRY(link_all(**source, prefix, from, to));
   }
   return (*target)->sync_names();

@@ -1,8 +1,7 @@
 #include "store/filler.h"
 
-#include <sodium.h>
-
 #include "crypto/hash.h"
+#include "crypto/sodium.h"
 
 namespace pledger::store {
 namespace {

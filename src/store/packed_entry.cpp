@@ -1,7 +1,6 @@
 #include "store/packed_entry.h"
 
-#include <sodium.h>
-
+#include "crypto/sodium.h"
 #include "ledger/tree.h"
 
 namespace pledger::store {

@@ -1,0 +1,83 @@
+#include <fmt/format.h>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "audit/audit.h"
+#include "base/files.h"
+#include "cli/verbs.h"
+#include "proof/mock.h"
+
+namespace pledger::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct AuditOptions {
+  std::vector<std::string> folders;
+  fs::path genesis;
+  fs::path scratch;
+};
+
+void print_report(const audit::Report& report, const AuditOptions& options) {
+  fmt::print("The ledger is sound up to seal {}.\n", report.seals);
+  fmt::print("  digest: {}\n", to_hex(report.digest));
+  fmt::print("  transactions, each judged again and its proof verified: {}\n", report.transactions);
+  fmt::print("  acts, the genesis included: {}\n", report.acts);
+  fmt::print("  refusals, taken as recorded: {}\n", report.carried_refusals);
+  if (report.filler_rows > 0) {
+    fmt::print("  filler rows that age this test ledger, with no proofs: {}\n", report.filler_rows);
+  }
+  for (size_t copy = 0; copy < options.folders.size(); ++copy) {
+    fmt::print("  {} agrees, up to its last seal: {}\n", options.folders[copy],
+               report.seals_in_copy[copy]);
+  }
+}
+
+audit::Progress progress_each_few_seconds() {
+  using Clock = std::chrono::steady_clock;
+  return [shown = Clock::now()](ledger::SealNumber done, ledger::SealNumber total) mutable {
+    if (Clock::now() - shown < std::chrono::seconds(5)) return;
+    shown = Clock::now();
+    fmt::print(stderr, "seal {} of {}\n", done, total);
+  };
+}
+
+Result<> run_audit(const AuditOptions& options) {
+  const auto genesis = read_file(options.genesis).and_then(ledger::decode_genesis);
+  PLEDGER_TRY(genesis);
+  std::vector<std::unique_ptr<store::FileSystem>> disks;
+  std::vector<audit::Copy> copies;
+  for (const std::string& folder : options.folders) {
+    auto disk = store::view_folder(folder);
+    PLEDGER_TRY(disk);
+    copies.push_back({folder, disks.emplace_back(std::move(*disk)).get()});
+  }
+
+  std::string scratch_folder = options.scratch / "pledger-audit-XXXXXX";
+  if (::mkdtemp(scratch_folder.data()) == nullptr) {
+    return fail(store::kIoError, "cannot write in " + options.scratch.string() + "; set --scratch");
+  }
+  const absl::Cleanup remove_scratch = [&] { fs::remove_all(scratch_folder); };
+  const auto scratch = store::open_folder(scratch_folder);
+  PLEDGER_TRY(scratch);
+  return audit::audit(*genesis, copies, proof::MockVerifier(), **scratch,
+                      progress_each_few_seconds())
+      .map([&](const audit::Report& report) { print_report(report, options); });
+}
+
+}  // namespace
+
+void add_audit_verb(CLI::App& app) {
+  auto options = std::make_shared<AuditOptions>();
+  CLI::App* verb =
+      app.add_subcommand("audit", "Replay a ledger from its genesis, and verify every proof");
+  verb->add_option("folders", options->folders, "Validators' data folders, which must agree")
+      ->required();
+  verb->add_option("--genesis", options->genesis, "The ledger's genesis file")->required();
+  verb->add_option("--scratch", options->scratch, "Where to keep 290 bytes a transaction meanwhile")
+      ->envname("TMPDIR")
+      ->default_val("/tmp");
+  on_run(*verb, [options] { return run_audit(*options); });
+}
+
+}  // namespace pledger::cli
