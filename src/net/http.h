@@ -22,6 +22,7 @@ struct HttpRequest {
   Headers headers;
   Bytes body;
   std::string client_name;  // On a server: the name in the client's certificate, if any.
+  std::string client_host;  // On a server: the IP address that it came from.
 
   std::string_view path() const;
   // Percent-decoded. Of a repeated name, the first counts.

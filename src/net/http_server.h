@@ -37,6 +37,9 @@ struct HttpServerOptions {
   unsigned threads = 1;
   size_t max_header_bytes = 16 << 10;
   size_t max_body_bytes = 1 << 20;
+  // If set, it may lower `max_body_bytes` for a request, of which only the header has come.
+  std::function<size_t(const HttpRequest&)> body_limit;
+  size_t max_incoming_bytes = 256 << 20;  // Of unfinished bodies, over all connections.
   size_t max_connections = 16'000;
   size_t max_stream_backlog_bytes = 4 << 20;
   // The longest wait for a whole request, or for the client to take more of a reply.

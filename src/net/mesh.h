@@ -24,10 +24,11 @@ struct MeshOptions {
   Bytes digest;
   size_t max_frame_bytes = 16 << 20;
   size_t max_queue_bytes = 32 << 20;                 // For each peer.
-  Duration silence_limit = std::chrono::seconds(2);  // Then the connection is made anew.
+  Duration silence_limit = std::chrono::seconds(3);  // Then the connection is made anew.
 };
 
 // Each runs on the mesh's loop, never from inside a call to the mesh, and any may be left empty.
+// None may destroy the mesh.
 struct MeshHandlers {
   Callback<PeerId, ByteView> on_frame;  // The view lasts until the handler returns.
   Callback<PeerId> on_connected;

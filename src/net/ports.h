@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "net/detail/descriptor.h"
 
 namespace pledger::net {
 
@@ -12,8 +13,6 @@ namespace pledger::net {
 class ReservedPorts {
  public:
   static Result<ReservedPorts> reserve(unsigned count);
-  ReservedPorts(ReservedPorts&&) = default;
-  ~ReservedPorts();
 
   uint16_t first() const { return first_; }
 
@@ -22,7 +21,7 @@ class ReservedPorts {
   bool hold_next();
 
   uint16_t first_;
-  std::vector<int> sockets_;
+  std::vector<Descriptor> sockets_;
 };
 
 }  // namespace pledger::net

@@ -1,0 +1,159 @@
+#include "config/settings.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/files.h"
+
+namespace pledger::config {
+namespace {
+
+using std::chrono::milliseconds;
+using std::filesystem::path;
+
+tl::unexpected<Error> must_be(std::string_view kind) {
+  return fail("bad_config", fmt::format("must be {}", kind));
+}
+
+// Sets one setting from one TOML value.
+struct Assign {
+  const toml::node& node;
+  const path& folder;
+
+  Result<> operator()(bool* value) const {
+    if (!node.is_boolean()) return must_be("true or false");
+    *value = node.as_boolean()->get();
+    return {};
+  }
+
+  template <std::unsigned_integral Number>
+  Result<> operator()(Number* value) const {
+    if (!node.is_integer() || !std::in_range<Number>(node.as_integer()->get())) {
+      return must_be(
+          fmt::format("a whole number from 0 to {}", std::numeric_limits<Number>::max()));
+    }
+    *value = static_cast<Number>(node.as_integer()->get());
+    return {};
+  }
+
+  Result<> operator()(milliseconds* value) const {
+    uint32_t count = 0;
+    return (*this)(&count).map([&] { *value = milliseconds(count); });
+  }
+
+  Result<> operator()(std::string* value) const {
+    if (!node.is_string()) return must_be("text in quotes");
+    *value = node.as_string()->get();
+    return {};
+  }
+
+  Result<> operator()(path* value) const {
+    std::string text;
+    return (*this)(&text).map([&] { *value = text.empty() ? path() : folder / text; });
+  }
+
+  Result<> operator()(net::Address* value) const {
+    std::string text;
+    PLEDGER_TRY((*this)(&text));
+    return net::parse_address(text).map([&](const net::Address& address) { *value = address; });
+  }
+
+  template <class Item>
+  Result<> operator()(std::vector<Item>* values) const {
+    if (!node.is_array()) return must_be("a list in square brackets");
+    values->clear();
+    for (const toml::node& item : *node.as_array()) {
+      PLEDGER_TRY(Assign{item, folder}(&values->emplace_back()));
+    }
+    return {};
+  }
+};
+
+// Writes one setting as a TOML value.
+struct Format {
+  std::string operator()(const std::integral auto* value) const { return fmt::to_string(*value); }
+  std::string operator()(const milliseconds* value) const { return fmt::to_string(value->count()); }
+  std::string operator()(const path* value) const { return quote(value->string()); }
+  std::string operator()(const std::string* value) const { return quote(*value); }
+  std::string operator()(const net::Address* value) const { return quote(to_string(*value)); }
+
+  template <class Item>
+  std::string operator()(const std::vector<Item>* values) const {
+    std::string lines;
+    for (const Item& item : *values) lines += fmt::format("\n  {},", (*this)(&item));
+    return values->empty() ? "[]" : fmt::format("[{}\n]", lines);
+  }
+
+  static std::string quote(const std::string& text) {
+    std::ostringstream out;
+    out << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+    return out.str();
+  }
+};
+
+Result<toml::table> parse(const path& file) {
+  const auto text = read_file(file);
+  PLEDGER_TRY(text);
+  try {
+    return toml::parse(as_text(*text));
+  } catch (const toml::parse_error& error) {
+    return fail("bad_config", fmt::format("{}:{}: {}", file.string(), error.source().begin.line,
+                                          error.description()));
+  }
+}
+
+std::string as_comment(std::string_view help) {
+  constexpr size_t kWidth = 100;
+  std::string comment = "#";
+  size_t line_start = 0;
+  const std::vector<std::string> words =
+      absl::StrSplit(std::string(help), absl::ByAnyChar(" \n"), absl::SkipEmpty());
+  for (const std::string& word : words) {
+    if (comment.size() - line_start + 1 + word.size() > kWidth) {
+      line_start = comment.size() + 1;
+      comment += "\n#";
+    }
+    comment += " " + word;
+  }
+  return comment;
+}
+
+}  // namespace
+
+Result<> read_settings(const path& file, const Settings& settings) {
+  const auto table = parse(file);
+  PLEDGER_TRY(table);
+  const path folder = std::filesystem::absolute(file).parent_path();
+  std::vector<std::string> problems;
+  for (const auto& [key, node] : *table) {
+    const auto setting = std::ranges::find(settings, key.str(), &Setting::key);
+    const Result<> assigned = setting == settings.end()
+                                  ? fail("bad_config", "there is no such setting")
+                                  : std::visit(Assign{node, folder}, setting->value);
+    if (assigned) continue;
+    problems.push_back(fmt::format("{}:{}: {}: {}", file.string(), key.source().begin.line,
+                                   key.str(), assigned.error().message));
+  }
+  for (const Setting& setting : settings) {
+    if (!setting.required || table->contains(setting.key)) continue;
+    problems.push_back(
+        fmt::format("{}: {} is missing. {}", file.string(), setting.key, setting.help));
+  }
+  if (!problems.empty()) return fail("bad_config", fmt::format("{}", fmt::join(problems, "\n")));
+  return {};
+}
+
+std::string format_settings(const Settings& settings) {
+  std::vector<std::string> entries;
+  for (const Setting& setting : settings) {
+    entries.push_back(fmt::format("{}\n{} = {}\n", as_comment(setting.help), setting.key,
+                                  std::visit(Format{}, setting.value)));
+  }
+  return fmt::format("{}", fmt::join(entries, "\n"));
+}
+
+}  // namespace pledger::config

@@ -1,0 +1,177 @@
+#include "net/detail/channel.h"
+
+#include <algorithm>
+
+namespace pledger::net {
+namespace {
+
+constexpr size_t kMostBytesPerCall = 256 << 10;
+
+// Thousands of idle connections must not each keep the buffer of their largest message.
+void clear_and_trim(Bytes& buffer, size_t most_kept) {
+  buffer.clear();
+  if (buffer.capacity() > most_kept) buffer.shrink_to_fit();
+}
+
+}  // namespace
+
+ByteView Channel::Piece::next() const {
+  if (taken < head.size()) return as_bytes(head).subspan(taken);
+  return body ? ByteView(*body).subspan(taken - head.size()) : ByteView();
+}
+
+Channel::Channel(EventLoop& loop, const Tls& tls, Limits limits)
+    : loop_(loop), limits_(limits), socket_(loop), tls_(tls) {}
+
+void Channel::accept(Descriptor descriptor) {
+  socket_.adopt(std::move(descriptor));
+  tls_.begin_as_server();
+  read();
+}
+
+void Channel::connect(const Address& address, const std::string& expected_host) {
+  socket_.connect(address, [self = shared_from_this(), expected_host](const Result<>& connected) {
+    if (self->closed_) return;
+    if (!connected) return self->abort(connected.error());
+    self->tls_.begin_as_client(expected_host);
+    self->flush();
+    self->read();
+  });
+}
+
+void Channel::close() {
+  closed_ = true;
+  socket_.close();
+  queue_.clear();
+  queued_bytes_ = 0;
+}
+
+void Channel::abort(const Error& reason) {
+  if (closed_) return;
+  const auto self = shared_from_this();  // The hook may drop the owner's pointer.
+  close();
+  on_closed(reason);
+}
+
+void Channel::read() {
+  if (read_buffer_.empty()) read_buffer_.resize(limits_.least_read_bytes);
+  socket_.read_some(read_buffer_, [self = shared_from_this()](const Result<size_t>& received) {
+    if (self->closed_) return;
+    if (!received) return self->abort(received.error());
+    self->decrypt(*received);
+    if (!self->closed_) self->read();
+  });
+}
+
+void Channel::decrypt(size_t received) {
+  received_bytes_ += received;
+  tls_.receive(ByteView(read_buffer_).first(received));
+  std::array<uint8_t, TlsSession::kRecordBytes> plain;
+  while (!closed_) {
+    const Result<size_t> size = tls_.decrypt(plain);
+    if (!size) {
+      flush();  // The alert tells the other end why.
+      return abort(size.error());
+    }
+    if (!established_ && tls_.is_established()) {
+      established_ = true;
+      on_established();
+    }
+    if (*size == 0) break;
+    if (!closed_) offer(ByteView(plain).first(*size));
+  }
+  if (!tls_.outgoing().empty() || !queue_.empty()) flush();
+
+  if (received < limits_.least_read_bytes && read_buffer_.size() > limits_.least_read_bytes) {
+    read_buffer_ = Bytes();
+  } else if (received == read_buffer_.size()) {
+    read_buffer_.resize(std::min(4 * received, kMostBytesPerCall));
+  }
+}
+
+void Channel::offer(ByteView plain) {
+  const bool behind = !unused_.empty();
+  if (!behind) plain = plain.subspan(on_data(plain));
+  unused_.insert(unused_.end(), plain.begin(), plain.end());
+  if (behind) offer_unused();
+  if (unused_.size() > limits_.most_unused_bytes) {
+    abort({"too_large", "the other end sent more than the limit"});
+  }
+}
+
+void Channel::offer_unused() {
+  if (unused_.empty() || closed_) return;
+  const auto used = static_cast<std::ptrdiff_t>(on_data(unused_));
+  unused_.erase(unused_.begin(), unused_.begin() + used);
+  if (unused_.empty()) clear_and_trim(unused_, limits_.least_read_bytes);
+}
+
+void Channel::send(std::string head, SharedBytes body) {
+  if (closed_) return;
+  queued_bytes_ += head.size() + (body ? body->size() : 0);
+  queue_.push_back({std::move(head), std::move(body)});
+  if (writing_ || !established_ || std::exchange(flush_posted_, true)) return;
+  loop_.post([self = shared_from_this()] {
+    self->flush_posted_ = false;
+    self->flush();
+  });
+}
+
+void Channel::flush() {
+  if (writing_ || closed_) return;
+  if (established_) {
+    if (const Result<> encrypted = encrypt_queue(); !encrypted) return abort(encrypted.error());
+  }
+  if (tls_.outgoing().empty()) return;
+  write_buffer_.swap(tls_.outgoing());
+  writing_ = true;
+  write(0);
+}
+
+// Small pieces are gathered into full records. Large ones are encrypted from where they lie.
+Result<> Channel::encrypt_queue() {
+  constexpr size_t kRecordBytes = TlsSession::kRecordBytes;
+  constexpr size_t kRoomForRecordHeaders = 512;
+  if (queue_.empty()) return {};
+  tls_.outgoing().reserve(std::min(queued_bytes_, kMostBytesPerCall) + kRoomForRecordHeaders);
+  std::array<uint8_t, kRecordBytes> record;
+  size_t gathered = 0;
+  while (!queue_.empty() && tls_.outgoing().size() < kMostBytesPerCall) {
+    ByteView next = queue_.front().next();
+    if (next.empty()) {
+      queue_.pop_front();
+      continue;
+    }
+    next = next.first(std::min(next.size(), kRecordBytes - gathered));
+    queue_.front().taken += next.size();
+    queued_bytes_ -= next.size();
+    if (next.size() < kRecordBytes) {
+      std::memcpy(record.data() + gathered, next.data(), next.size());
+      gathered += next.size();
+      if (gathered < kRecordBytes) continue;
+      next = record;
+    }
+    PLEDGER_TRY(tls_.encrypt(next));
+    gathered = 0;
+  }
+  if (queued_bytes_ == 0) queue_.clear();
+  return tls_.encrypt(ByteView(record).first(gathered));
+}
+
+void Channel::write(size_t offset) {
+  auto written = [self = shared_from_this(), offset](const Result<size_t>& size) {
+    if (self->closed_) return;
+    if (!size) return self->abort(size.error());
+    if (offset + *size < self->write_buffer_.size()) {
+      self->write(offset + *size);
+    } else {
+      self->writing_ = false;
+      clear_and_trim(self->write_buffer_, self->limits_.least_read_bytes);
+      self->flush();
+    }
+    if (!self->closed_) self->on_written();
+  };
+  socket_.write_some(ByteView(write_buffer_).subspan(offset), std::move(written));
+}
+
+}  // namespace pledger::net

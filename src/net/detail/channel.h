@@ -1,0 +1,92 @@
+#pragma once
+
+#include <deque>
+
+#include "net/detail/socket.h"
+#include "net/detail/tls_session.h"
+#include "net/shared_bytes.h"
+
+namespace pledger::net {
+
+// One TLS connection, on which a subclass speaks its protocol. Own it through a shared_ptr, use it
+// only on its loop, and close it to let it go.
+class Channel : public std::enable_shared_from_this<Channel> {
+ public:
+  struct Limits {
+    size_t least_read_bytes;   // The read buffer grows from this size under load.
+    size_t most_unused_bytes;  // Received and not yet used. More ends the connection.
+  };
+
+  Channel(EventLoop& loop, const Tls& tls, Limits limits);
+  virtual ~Channel() = default;
+
+  void accept(Descriptor descriptor);
+  // The server's certificate must name `expected_host`, unless that is empty.
+  void connect(const Address& address, const std::string& expected_host);
+
+  // Queues `head` and then `body`. All that one task queues leaves in one write.
+  void send(std::string head, SharedBytes body = nullptr);
+
+  // No hook runs afterwards.
+  void close();
+  // Closes, and runs `on_closed`.
+  void abort(const Error& reason);
+
+  bool is_established() const { return established_; }
+  bool is_closed() const { return closed_; }
+  size_t queued_bytes() const { return queued_bytes_; }
+
+ protected:
+  virtual void on_established() = 0;
+  // Returns how many bytes it used. The rest are offered again with the next that arrive.
+  virtual size_t on_data(ByteView bytes) = 0;
+  virtual void on_written() {}  // The socket took some more.
+  virtual void on_closed(const Error& reason) = 0;
+
+  // Begins writing now, and not when the task ends.
+  void flush();
+  // Tells the other end that no more will come, and goes on receiving.
+  void end_sending() { socket_.end_sending(); }
+  // Offers the unused bytes again now. Not from inside `on_data`.
+  void offer_unused();
+
+  EventLoop& loop() const { return loop_; }
+  const Socket& socket() const { return socket_; }
+  const TlsSession& tls() const { return tls_; }
+  uint64_t received_bytes() const { return received_bytes_; }
+  bool is_drained() const { return queue_.empty() && !writing_; }
+
+ private:
+  struct Piece {
+    std::string head;
+    SharedBytes body;
+    size_t taken = 0;  // Of head and body together.
+
+    ByteView next() const;
+  };
+
+  void read();
+  void decrypt(size_t received);
+  void offer(ByteView plain);
+  Result<> encrypt_queue();
+  void write(size_t offset);
+
+  EventLoop& loop_;
+  const Limits limits_;
+  Socket socket_;
+  TlsSession tls_;
+  bool established_ = false;
+  bool closed_ = false;
+
+  Bytes read_buffer_;
+  Bytes unused_;
+  uint64_t received_bytes_ = 0;
+
+  std::deque<Piece> queue_;
+  size_t queued_bytes_ = 0;
+  bool flush_posted_ = false;
+  bool writing_ = false;
+  Bytes write_buffer_;
+};
+
+}  // namespace pledger::net

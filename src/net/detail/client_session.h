@@ -1,0 +1,59 @@
+#pragma once
+
+#include "net/detail/channel.h"
+#include "net/detail/http_wire.h"
+#include "net/detail/timer.h"
+#include "net/http_client.h"
+
+namespace pledger::net {
+
+// One request, from when it is made until its callback runs.
+struct PendingRequest {
+  explicit PendingRequest(EventLoop& loop) : timeout(loop) {}
+
+  std::string head;
+  SharedBytes body;
+  HttpParser::Expect expect = HttpParser::Expect::response;
+  bool repeatable = false;
+  bool sent = false;
+  HttpDone done;
+  Timer timeout;
+};
+
+// One pooled connection of an HttpClient. It carries one request at a time.
+class ClientSession final : public Channel {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    // The last thing that the session does in a task, since a request's callback may destroy the
+    // client. The session is closed unless it can carry another request.
+    virtual void on_finished(ClientSession& session, Result<HttpResponse> outcome) = 0;
+  };
+
+  ClientSession(EventLoop& loop, const HttpClientOptions& options, Owner& owner);
+
+  void carry(std::unique_ptr<PendingRequest> request);
+  const PendingRequest* request() const { return request_.get(); }
+  std::unique_ptr<PendingRequest> take_request();
+
+  // It had been used before, and nothing of this reply came: the server closed it while it idled.
+  bool was_stale() const { return answered_before_ && !reply_begun_; }
+  Instant idle_since() const { return idle_since_; }
+
+ private:
+  void on_established() override;
+  size_t on_data(ByteView bytes) override;
+  void on_closed(const Error& reason) override;
+  void send_request();
+
+  const HttpClientOptions& options_;
+  Owner& owner_;
+  std::unique_ptr<PendingRequest> request_;
+  std::unique_ptr<HttpParser> parser_;
+  bool answered_before_ = false;
+  bool reply_begun_ = false;
+  Instant idle_since_;
+};
+
+}  // namespace pledger::net

@@ -1,0 +1,48 @@
+// HTTP/1.1 messages to and from bytes, with no I/O.
+#pragma once
+
+#include "base/result.h"
+#include "net/http.h"
+
+namespace pledger::net {
+
+struct HttpMessage {
+  std::string method;   // Of a request.
+  std::string target;   // Of a request.
+  unsigned status = 0;  // Of a response.
+  Headers headers;
+  Bytes body;
+  bool keep_alive = false;
+};
+
+// Reads one message. Errors: `header_too_large`, `body_too_large` and `bad_http`.
+class HttpParser {
+ public:
+  enum class Expect { request, response, response_to_head };
+
+  static std::unique_ptr<HttpParser> make(Expect expect, size_t max_header_bytes,
+                                          size_t max_body_bytes);
+  virtual ~HttpParser() = default;
+
+  // Returns how many bytes it used. The caller offers the rest again, with more behind them.
+  virtual Result<size_t> feed(ByteView bytes) = 0;
+  // Once the header has come, where `feed` pauses in a request.
+  virtual Result<> lower_body_limit(size_t max_body_bytes) = 0;
+  virtual bool has_header() const = 0;
+  virtual bool is_done() const = 0;
+
+  HttpMessage message;
+};
+
+std::string format_request_head(const HttpRequest& request, std::string_view host);
+
+// With no `body_bytes`, the body follows in chunks.
+std::string format_reply_head(unsigned status, const Headers& headers,
+                              std::optional<size_t> body_bytes, bool keep_alive);
+
+// An empty chunk ends the body.
+std::string format_chunk(std::string_view chunk);
+
+bool may_have_body(unsigned status);
+
+}  // namespace pledger::net

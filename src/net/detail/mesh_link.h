@@ -1,0 +1,48 @@
+#pragma once
+
+#include "net/detail/channel.h"
+#include "net/mesh.h"
+
+namespace pledger::net {
+
+// A connection of a mesh: a hello each way, then frames, each behind its 32-bit length. An empty
+// frame only shows that the sender is alive.
+class MeshLink final : public Channel {
+ public:
+  static constexpr int kTicksOfSilence = 6;
+
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual std::optional<PeerId> peer_with_root(const Fingerprint& root) const = 0;
+    virtual void on_greeted(MeshLink& link) = 0;
+    virtual void on_frame(PeerId from, ByteView frame) = 0;
+    virtual void on_lost(MeshLink& link, const Error& reason) = 0;
+  };
+
+  MeshLink(EventLoop& loop, const Tls& tls, const MeshOptions& options, Owner& owner);
+
+  void dial(PeerId peer);
+  void send_frame(SharedBytes frame);
+  // Silence is counted in ticks, so a process that was itself paused does not blame its peers.
+  void tick();
+
+  std::optional<PeerId> peer() const { return peer_; }
+  bool is_greeted() const { return greeted_; }
+
+ private:
+  void on_established() override;
+  size_t on_data(ByteView bytes) override;
+  void on_closed(const Error& reason) override;
+  void receive_hello(ByteView frame);
+
+  const MeshOptions& options_;
+  Owner& owner_;
+  std::optional<PeerId> peer_;
+  bool greeted_ = false;
+  bool sent_since_tick_ = false;
+  uint64_t received_at_tick_ = 0;
+  int silent_ticks_ = 0;
+};
+
+}  // namespace pledger::net

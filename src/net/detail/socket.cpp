@@ -1,0 +1,162 @@
+#include "net/detail/socket.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "net/detail/reactor.h"
+
+namespace pledger::net {
+namespace {
+
+using asio::ip::tcp;
+using TcpSocket = asio::basic_stream_socket<tcp, Executor>;
+using Resolver = asio::ip::basic_resolver<tcp, Executor>;
+
+Error describe(ErrorCode error) {
+  return {"closed", error == asio::error::eof ? "closed by the other end" : error.message()};
+}
+
+auto reporting_to(Callback<Result<size_t>> done) {
+  return [done = std::move(done)](ErrorCode error, size_t size) mutable {
+    done(error ? Result<size_t>(fail(describe(error))) : size);
+  };
+}
+
+void tune(TcpSocket& socket) {
+  ErrorCode ignored;  // A broken socket fails its first read.
+  socket.set_option(tcp::no_delay(true), ignored);
+  ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+}
+
+}  // namespace
+
+struct Socket::State {
+  explicit State(asio::io_context& context) : socket(context) {}
+
+  template <class Endpoints>
+  void connect(const Endpoints& endpoints, Callback<Result<>> done) {
+    asio::async_connect(socket, endpoints,
+                        [this, done = std::move(done)](ErrorCode error, const auto&) mutable {
+                          if (error) return done(fail(describe(error)));
+                          tune(socket);
+                          done({});
+                        });
+  }
+
+  TcpSocket socket;
+  std::optional<Resolver> resolver;
+  bool closed = false;
+};
+
+Socket::Socket(EventLoop& loop) : state_(std::make_unique<State>(loop.reactor().context)) {}
+
+Socket::~Socket() = default;
+
+void Socket::adopt(Descriptor descriptor) {
+  ErrorCode error;
+  // Asio uses the protocol only to open sockets, so this serves IPv6 as well.
+  state_->socket.assign(tcp::v4(), descriptor.get(), error);
+  if (!error) descriptor.release();
+  tune(state_->socket);
+}
+
+void Socket::connect(const Address& address, Callback<Result<>> done) {
+  ErrorCode not_numeric;
+  const auto numeric = asio::ip::make_address(address.host, not_numeric);
+  if (!not_numeric) {
+    return state_->connect(std::array{tcp::endpoint(numeric, address.port)}, std::move(done));
+  }
+  state_->resolver.emplace(state_->socket.get_executor())
+      .async_resolve(address.host, std::to_string(address.port), Resolver::numeric_service,
+                     [state = state_.get(), done = std::move(done)](
+                         ErrorCode error, const Resolver::results_type& endpoints) mutable {
+                       if (state->closed) error = asio::error::operation_aborted;
+                       if (error) return done(fail(describe(error)));
+                       state->connect(endpoints, std::move(done));
+                     });
+}
+
+void Socket::read_some(std::span<uint8_t> into, Callback<Result<size_t>> done) {
+  state_->socket.async_read_some(asio::buffer(into.data(), into.size()),
+                                 reporting_to(std::move(done)));
+}
+
+void Socket::write_some(ByteView bytes, Callback<Result<size_t>> done) {
+  state_->socket.async_write_some(asio::buffer(bytes.data(), bytes.size()),
+                                  reporting_to(std::move(done)));
+}
+
+void Socket::end_sending() {
+  ErrorCode ignored;
+  state_->socket.shutdown(asio::socket_base::shutdown_send, ignored);
+}
+
+void Socket::close() {
+  ErrorCode ignored;
+  state_->closed = true;
+  if (state_->resolver) state_->resolver->cancel();
+  state_->socket.close(ignored);
+}
+
+std::string Socket::remote_host() const {
+  ErrorCode ignored;
+  return state_->socket.remote_endpoint(ignored).address().to_string();
+}
+
+struct Listener::State : std::enable_shared_from_this<State> {
+  State(EventLoop& loop, Callback<Descriptor> on_accept)
+      : loop(loop), acceptor(loop.reactor().context), on_accept(std::move(on_accept)) {}
+
+  ErrorCode listen(const Address& address) {
+    ErrorCode error;
+    const auto found = Resolver(acceptor.get_executor())
+                           .resolve(address.host, std::to_string(address.port),
+                                    Resolver::passive | Resolver::numeric_service, error);
+    if (error) return error;
+    const tcp::endpoint endpoint = *found.begin();
+    acceptor.open(endpoint.protocol(), error);
+    if (!error) ::fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+    if (!error) acceptor.set_option(asio::socket_base::reuse_address(true), error);
+    if (!error) acceptor.bind(endpoint, error);
+    if (!error) acceptor.listen(asio::socket_base::max_listen_connections, error);
+    return error;
+  }
+
+  void accept_next() {
+    if (!acceptor.is_open()) return;
+    acceptor.async_accept([self = shared_from_this()](ErrorCode error, auto socket) {
+      if (!self->acceptor.is_open()) return;
+      // Such as having no file left to open, which trying again at once would not cure.
+      constexpr std::chrono::milliseconds kPause(50);
+      if (error) return self->loop.after(kPause, [self] { self->accept_next(); });
+      self->on_accept(Descriptor(socket.release()));
+      self->accept_next();
+    });
+  }
+
+  EventLoop& loop;
+  asio::basic_socket_acceptor<tcp, Executor> acceptor;
+  Callback<Descriptor> on_accept;
+};
+
+Result<Listener> Listener::open(EventLoop& loop, const Address& address,
+                                Callback<Descriptor> on_accept) {
+  auto state = std::make_shared<State>(loop, std::move(on_accept));
+  if (const ErrorCode error = state->listen(address)) {
+    return fail("cannot_listen",
+                fmt::format("cannot listen on {}: {}", to_string(address), error.message()));
+  }
+  state->accept_next();
+  return Listener(std::move(state));
+}
+
+Listener::~Listener() {
+  ErrorCode ignored;
+  if (state_) state_->acceptor.close(ignored);
+}
+
+uint16_t Listener::port() const { return state_->acceptor.local_endpoint().port(); }
+
+}  // namespace pledger::net

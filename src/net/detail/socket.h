@@ -1,0 +1,48 @@
+// TCP sockets behind plain callbacks, so that only socket.cpp pays for compiling Asio's.
+#pragma once
+
+#include "base/bytes.h"
+#include "net/address.h"
+#include "net/detail/descriptor.h"
+#include "net/event_loop.h"
+
+namespace pledger::net {
+
+// Use it only on its loop, and keep it alive until its callbacks have run.
+class Socket {
+ public:
+  explicit Socket(EventLoop& loop);
+  ~Socket();
+
+  void adopt(Descriptor descriptor);
+  void connect(const Address& address, Callback<Result<>> done);
+  void read_some(std::span<uint8_t> into, Callback<Result<size_t>> done);
+  void write_some(ByteView bytes, Callback<Result<size_t>> done);
+  void end_sending();
+  void close();
+
+  std::string remote_host() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Make and destroy it on its loop.
+class Listener {
+ public:
+  static Result<Listener> open(EventLoop& loop, const Address& address,
+                               Callback<Descriptor> on_accept);
+  Listener(Listener&&) = default;
+  ~Listener();
+
+  uint16_t port() const;
+
+ private:
+  struct State;
+  explicit Listener(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace pledger::net

@@ -1,0 +1,99 @@
+#include "net/detail/tls_session.h"
+
+#include <openssl/err.h>
+
+#include "base/check.h"
+
+namespace pledger::net {
+
+TlsSession::TlsSession(const Tls& tls) : ssl_(SSL_new(tls.context())) {
+  BIO* memory = BIO_new(memory_method());
+  PLEDGER_CHECK(ssl_ && memory != nullptr);
+  BIO_set_data(memory, this);
+  BIO_set_init(memory, 1);
+  SSL_set_bio(ssl_.get(), memory, memory);
+}
+
+// OpenSSL's own memory BIO would copy every byte once more, each way.
+const BIO_METHOD* TlsSession::memory_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "session");
+    BIO_meth_set_read(method, [](BIO* bio, char* out, int wanted) {
+      ByteView& incoming = static_cast<TlsSession*>(BIO_get_data(bio))->incoming_;
+      BIO_clear_retry_flags(bio);
+      if (incoming.empty()) {
+        BIO_set_retry_read(bio);
+        return -1;
+      }
+      const size_t size = std::min(incoming.size(), static_cast<size_t>(wanted));
+      std::memcpy(out, incoming.data(), size);
+      incoming = incoming.subspan(size);
+      return static_cast<int>(size);
+    });
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+      Bytes& outgoing = static_cast<TlsSession*>(BIO_get_data(bio))->outgoing_;
+      const auto* bytes = reinterpret_cast<const uint8_t*>(data);
+      outgoing.insert(outgoing.end(), bytes, bytes + size);
+      return size;
+    });
+    BIO_meth_set_ctrl(
+        method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return method;
+  }();
+  return kMethod;
+}
+
+void TlsSession::begin_as_server() { SSL_set_accept_state(ssl_.get()); }
+
+void TlsSession::begin_as_client(const std::string& host) {
+  SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+  X509_VERIFY_PARAM* checks = SSL_get0_param(ssl_.get());
+  if (!host.empty() && X509_VERIFY_PARAM_set1_ip_asc(checks, host.c_str()) != 1) {
+    PLEDGER_CHECK(X509_VERIFY_PARAM_set1_host(checks, host.data(), host.size()) == 1);
+    SSL_set_tlsext_host_name(ssl_.get(), host.c_str());
+  }
+  ERR_clear_error();
+  SSL_connect(ssl_.get());
+}
+
+bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
+
+Result<size_t> TlsSession::decrypt(std::span<uint8_t> plain) {
+  if (incoming_.empty() && SSL_pending(ssl_.get()) == 0) return 0;
+  size_t size = 0;
+  ERR_clear_error();
+  if (SSL_read_ex(ssl_.get(), plain.data(), plain.size(), &size) == 1) return size;
+  const int error = SSL_get_error(ssl_.get(), 0);
+  if (error == SSL_ERROR_WANT_READ) return 0;
+  if (error == SSL_ERROR_ZERO_RETURN) return fail("closed", "closed by the other end");
+  return fail(describe_failure());
+}
+
+Result<> TlsSession::encrypt(ByteView plain) {
+  size_t written = 0;
+  if (plain.empty() || SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) == 1) {
+    return {};
+  }
+  return fail(describe_failure());
+}
+
+Error TlsSession::describe_failure() const {
+  std::string message = take_openssl_error();
+  if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
+    message += std::string(": ") + X509_verify_cert_error_string(verdict);
+  }
+  return {"tls", message};
+}
+
+Fingerprint TlsSession::peer_root() const {
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(ssl_.get());
+  PLEDGER_CHECK(chain != nullptr && SSL_get_verify_result(ssl_.get()) == X509_V_OK);
+  return fingerprint_of(sk_X509_value(chain, sk_X509_num(chain) - 1));
+}
+
+std::string TlsSession::peer_name() const {
+  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  return certificate != nullptr ? common_name_of(certificate) : std::string();
+}
+
+}  // namespace pledger::net

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "net/detail/openssl.h"
+#include "net/tls.h"
+
+namespace pledger::net {
+
+// One end of a TLS connection, with no socket: bytes in, bytes out. So one system call can move
+// many records, where Asio's own TLS stream makes one for each.
+class TlsSession {
+ public:
+  static constexpr size_t kRecordBytes = 16 << 10;
+
+  explicit TlsSession(const Tls& tls);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  void begin_as_server();
+  // With an empty `host`, any name will do.
+  void begin_as_client(const std::string& host);
+  bool is_established() const;
+
+  // The view must last until `decrypt` has returned 0.
+  void receive(ByteView encrypted) { incoming_ = encrypted; }
+  // Advances the handshake too. Returns 0 when it needs more input.
+  Result<size_t> decrypt(std::span<uint8_t> plain);
+  Result<> encrypt(ByteView plain);
+
+  // What is ready for the wire. The caller empties it.
+  Bytes& outgoing() { return outgoing_; }
+
+  Fingerprint peer_root() const;
+  std::string peer_name() const;
+
+ private:
+  static const BIO_METHOD* memory_method();
+  Error describe_failure() const;
+
+  Owned<SSL, SSL_free> ssl_;
+  ByteView incoming_;
+  Bytes outgoing_;
+};
+
+}  // namespace pledger::net

@@ -1,0 +1,57 @@
+#include "net/event_loop.h"
+
+#include <boost/asio/post.hpp>
+#include <future>
+
+#include "net/detail/reactor.h"
+#include "net/detail/thread_name.h"
+
+namespace pledger::net {
+
+EventLoop::EventLoop(const std::string& thread_name)
+    : reactor_(std::make_unique<Reactor>()), thread_([this, thread_name] {
+        name_this_thread(thread_name);
+        reactor_->context.run();
+      }) {}
+
+EventLoop::~EventLoop() { stop(); }
+
+Instant EventLoop::now() const {
+  return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
+}
+
+uint64_t EventLoop::unix_time_ms() const {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
+void EventLoop::post(Task task) {
+  if (!reactor_->stopped) asio::post(reactor_->context, std::move(task));
+}
+
+void EventLoop::after(Duration delay, Task task) {
+  if (reactor_->stopped) return;
+  auto timer = std::make_shared<AsioTimer>(reactor_->context, delay);
+  timer->async_wait([timer, task = std::move(task)](ErrorCode) mutable { task(); });
+}
+
+void EventLoop::call(Task task) {
+  if (reactor_->context.get_executor().running_in_this_thread()) return task();
+  std::unique_lock lock(reactor_->stop_mutex);
+  if (reactor_->stopped) {
+    lock.unlock();
+    return task();
+  }
+  std::packaged_task<void()> packaged(std::move(task));
+  std::future<void> finished = packaged.get_future();
+  post(std::move(packaged));
+  finished.get();
+}
+
+void EventLoop::stop() {
+  const std::lock_guard lock(reactor_->stop_mutex);
+  reactor_->stopped = true;
+  reactor_->context.stop();
+  if (thread_.joinable()) thread_.join();
+}
+
+}  // namespace pledger::net

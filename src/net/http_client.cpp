@@ -1,0 +1,145 @@
+#include "net/http_client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+#include <list>
+
+#include "net/detail/client_session.h"
+
+namespace pledger::net {
+namespace {
+
+class PooledClient final : public HttpClient, ClientSession::Owner {
+ public:
+  PooledClient(EventLoop& loop, HttpClientOptions options)
+      : loop_(loop), options_(std::move(options)), host_(to_string(options_.server)) {}
+
+  ~PooledClient() override {
+    loop_.call([this] {
+      lifetime_.reset();
+      for (const Session& session : sessions_) {
+        session->close();
+        session->take_request();
+      }
+      sessions_.clear();
+      waiting_.clear();
+    });
+  }
+
+  void request(const HttpRequest& request, Duration timeout, HttpDone done) override {
+    if (!has_room() && waiting_.size() >= options_.max_waiting) {
+      return loop_.post(lifetime_->guard([this, done = std::move(done)]() mutable {
+        done(fail("busy", fmt::format("{}: too many requests are waiting", host_)));
+      }));
+    }
+    auto pending = std::make_unique<PendingRequest>(loop_);
+    pending->head = format_request_head(request, host_);
+    if (!request.body.empty()) pending->body = share(request.body);
+    if (request.method == "HEAD") pending->expect = HttpParser::Expect::response_to_head;
+    pending->repeatable = request.method != "POST" || options_.posts_are_idempotent;
+    pending->done = std::move(done);
+    pending->timeout.start(timeout, [this, overdue = pending.get()] { give_up(overdue); });
+    waiting_.push_back(std::move(pending));
+    assign_waiting();
+  }
+
+ private:
+  using Session = std::shared_ptr<ClientSession>;
+  using Pending = std::unique_ptr<PendingRequest>;
+
+  bool has_room() const { return !idle_.empty() || sessions_.size() < options_.max_connections; }
+
+  void assign_waiting() {
+    while (!waiting_.empty() && has_room()) {
+      take_session().carry(std::move(waiting_.front()));
+      waiting_.pop_front();
+    }
+  }
+
+  // The most recently used, so that the pool shrinks again after a burst.
+  ClientSession& take_session() {
+    while (!idle_.empty() && loop_.now() - idle_.front()->idle_since() > options_.idle_limit) {
+      discard(*idle_.front());
+    }
+    if (!idle_.empty()) {
+      ClientSession* session = idle_.back();
+      idle_.pop_back();
+      return *session;
+    }
+    const Session& session = sessions_.emplace_back(
+        std::make_shared<ClientSession>(loop_, options_, static_cast<Owner&>(*this)));
+    session->connect(options_.server, options_.server.host);
+    return *session;
+  }
+
+  void discard(ClientSession& session) {
+    session.close();
+    std::erase(idle_, &session);
+    std::erase_if(sessions_, [&](const Session& each) { return each.get() == &session; });
+  }
+
+  void on_finished(ClientSession& session, Result<HttpResponse> outcome) override {
+    Pending pending = session.take_request();
+    if (pending && !outcome && session.was_stale() && pending->repeatable) {
+      waiting_.push_front(std::exchange(pending, nullptr));
+    }
+    if (session.is_closed()) {
+      discard(session);
+    } else {
+      idle_.push_back(&session);
+    }
+    if (!pending) return assign_waiting();
+    finish(std::move(pending), std::move(outcome));
+  }
+
+  void give_up(const PendingRequest* overdue) {
+    Pending pending;
+    if (const auto waiting = std::ranges::find(waiting_, overdue, &Pending::get);
+        waiting != waiting_.end()) {
+      pending = std::move(*waiting);
+      waiting_.erase(waiting);
+    } else {
+      ClientSession& session = **std::ranges::find(sessions_, overdue, &ClientSession::request);
+      pending = session.take_request();
+      discard(session);
+    }
+    finish(std::move(pending), fail("timeout", fmt::format("{}: no answer in time", host_)));
+  }
+
+  void finish(Pending pending, Result<HttpResponse> outcome) {
+    HttpDone done = std::move(pending->done);
+    pending.reset();
+    assign_waiting();
+    done(std::move(outcome));
+  }
+
+  EventLoop& loop_;
+  const HttpClientOptions options_;
+  const std::string host_;
+  std::vector<Session> sessions_;
+  std::vector<ClientSession*> idle_;
+  std::list<Pending> waiting_;
+  std::optional<Lifetime> lifetime_{std::in_place};
+};
+
+}  // namespace
+
+std::unique_ptr<HttpClient> HttpClient::open(EventLoop& loop, HttpClientOptions options) {
+  return std::make_unique<PooledClient>(loop, std::move(options));
+}
+
+Result<HttpResponse> fetch(const Address& server, const Tls& tls, const HttpRequest& request,
+                           Duration timeout) {
+  std::promise<Result<HttpResponse>> outcome;
+  EventLoop loop("fetch");
+  const auto client = HttpClient::open(loop, {.server = server, .tls = tls});
+  loop.call([&] {
+    client->request(request, timeout,
+                    [&](Result<HttpResponse> response) { outcome.set_value(std::move(response)); });
+  });
+  return outcome.get_future().get();
+}
+
+}  // namespace pledger::net

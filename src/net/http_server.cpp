@@ -1,0 +1,127 @@
+#include "net/http_server.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "net/detail/exchange.h"
+
+namespace pledger::net {
+namespace {
+
+// Connections past the limit that are told so. Any more are just closed.
+constexpr size_t kMostRefusalsAtOnce = 128;
+
+struct Load {
+  std::atomic<size_t> connections = 0;
+  std::atomic<size_t> incoming_bytes = 0;
+};
+
+// One thread and the connections that it serves.
+class Shard final : ServerSession::Owner {
+ public:
+  Shard(const HttpServerOptions& options, const HttpHandler& handler, Load& load)
+      : options_(options),
+        handler_(handler),
+        load_(load),
+        loop_(std::make_shared<EventLoop>(options.thread_name)) {
+    loop_->post([this] { sweep(); });
+  }
+
+  ~Shard() override {
+    loop_->stop();
+    for (const Session& session : copy_sessions()) session->abort({"closed", "the server stops"});
+  }
+
+  EventLoop& loop() { return *loop_; }
+
+  void serve(Descriptor socket, bool admitted) {
+    loop_->post([this, socket = std::move(socket), admitted]() mutable {
+      const auto session =
+          std::make_shared<ServerSession>(*loop_, options_, static_cast<Owner&>(*this), admitted);
+      sessions_.insert(session);
+      session->accept(std::move(socket));
+    });
+  }
+
+ private:
+  using Session = std::shared_ptr<ServerSession>;
+
+  std::vector<Session> copy_sessions() const { return {sessions_.begin(), sessions_.end()}; }
+
+  // One timer for all connections: a timer for each request would cost more than this scan.
+  void sweep() {
+    const Instant now = loop_->now();
+    for (const Session& session : copy_sessions()) session->close_if_overdue(now);
+    loop_->after(std::min<Duration>(options_.idle_limit / 4, std::chrono::seconds(1)),
+                 [this] { sweep(); });
+  }
+
+  void on_request(ServerSession& session, HttpRequest request) override {
+    handler_(std::move(request), Responder(std::make_shared<Exchange>(
+                                     loop_, session, options_.max_stream_backlog_bytes)));
+  }
+
+  std::atomic<size_t>& incoming_bytes() override { return load_.incoming_bytes; }
+
+  void on_ended(ServerSession& session) override {
+    sessions_.erase(&session);
+    --load_.connections;
+  }
+
+  const HttpServerOptions& options_;
+  const HttpHandler& handler_;
+  Load& load_;
+  const std::shared_ptr<EventLoop> loop_;  // Responders may outlive the server.
+  absl::flat_hash_set<Session> sessions_;
+};
+
+class ShardedServer final : public HttpServer {
+ public:
+  ShardedServer(HttpServerOptions options, HttpHandler handler)
+      : options_(std::move(options)), handler_(std::move(handler)) {
+    while (shards_.size() < std::max(options_.threads, 1U)) {
+      shards_.push_back(std::make_unique<Shard>(options_, handler_, load_));
+    }
+  }
+
+  ~ShardedServer() override { shards_.front()->loop().stop(); }
+
+  Result<> listen() {
+    Result<> outcome;
+    EventLoop& loop = shards_.front()->loop();
+    loop.call([&] {
+      outcome =
+          Listener::open(loop, options_.listen, [this](Descriptor socket) {
+            accept(std::move(socket));
+          }).map([&](Listener opened) { port_ = listener_.emplace(std::move(opened)).port(); });
+    });
+    return outcome;
+  }
+
+  uint16_t port() const override { return port_; }
+
+ private:
+  void accept(Descriptor socket) {
+    if (load_.connections >= options_.max_connections + kMostRefusalsAtOnce) return;
+    const bool admitted = load_.connections++ < options_.max_connections;
+    shards_[accepted_++ % shards_.size()]->serve(std::move(socket), admitted);
+  }
+
+  const HttpServerOptions options_;
+  const HttpHandler handler_;
+  Load load_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+  std::optional<Listener> listener_;
+  uint16_t port_ = 0;
+  size_t accepted_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> HttpServer::open(HttpServerOptions options,
+                                                     HttpHandler handler) {
+  auto server = std::make_unique<ShardedServer>(std::move(options), std::move(handler));
+  PLEDGER_TRY(server->listen());
+  return server;
+}
+
+}  // namespace pledger::net

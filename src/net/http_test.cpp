@@ -1,0 +1,269 @@
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "net/detail/channel.h"
+#include "net/http_client.h"
+#include "net/http_server.h"
+#include "net/ports.h"
+#include "testing/eventually.h"
+
+namespace pledger::net {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ContainsRegex;
+using testing::eventually;
+using ::testing::HasSubstr;
+
+// Sends any bytes at all, and collects what comes back.
+class RawClient final : public Channel {
+ public:
+  RawClient(EventLoop& loop, const Tls& tls) : Channel(loop, tls, {4096, 0}) {}
+  std::string received;
+
+ private:
+  void on_established() override {}
+  size_t on_data(ByteView bytes) override {
+    received += as_text(bytes);
+    return bytes.size();
+  }
+  void on_closed(const Error&) override {}
+};
+
+class HttpTest : public ::testing::Test {
+ protected:
+  // /hold waits for the test to answer, /drop is dropped, and all else is echoed.
+  void serve() {
+    server =
+        HttpServer::open(options, [this](HttpRequest request, const Responder& responder) {
+          ++requests;
+          if (request.path() == "/drop") return;
+          if (request.path() == "/hold") return loop.post([=, this] { held.push_back(responder); });
+          responder.send({200,
+                          {{"X-Client", request.client_name}, {"X-Echo", request.query()["echo"]}},
+                          {share(request.target), share(std::move(request.body))}});
+        }).value();
+  }
+
+  std::future<Result<HttpResponse>> begin(HttpClient& client, const HttpRequest& request,
+                                          Duration timeout = 60s) {
+    std::promise<Result<HttpResponse>> promise;
+    auto outcome = promise.get_future();
+    loop.call([&] {
+      client.request(request, timeout, [promise = std::move(promise)](auto response) mutable {
+        promise.set_value(std::move(response));
+      });
+    });
+    return outcome;
+  }
+
+  std::vector<Responder> await_held(size_t count) {
+    std::vector<Responder> taken;
+    EXPECT_TRUE(eventually([&] {
+      loop.call([&] {
+        if (held.size() == count) taken.swap(held);
+      });
+      return !taken.empty();
+    }));
+    return taken;
+  }
+
+  // All that the server sends until it closes the connection.
+  std::string send_raw(const std::string& bytes) {
+    const auto client = std::make_shared<RawClient>(loop, trust);
+    loop.call([&] {
+      client->connect(address, address.host);
+      client->send(bytes);
+    });
+    bool closed = false;
+    EXPECT_TRUE(eventually([&] {
+      loop.call([&] { closed = client->is_closed(); });
+      return closed;
+    }));
+    return client->received;
+  }
+
+  static HttpRequest post(size_t size) { return {"POST", "/", {}, Bytes(size, 'x')}; }
+
+  ReservedPorts ports = ReservedPorts::reserve(1).value();
+  Address address{"127.0.0.1", ports.first()};
+  Identity authority = make_authority("office");
+  Identity identity = issue(authority, {.name = "server"}).value();
+  Tls trust = Tls::make({.roots_pem = {authority.certificate_pem}}).value();
+  HttpServerOptions options{.listen = address, .tls = Tls::make({identity}).value(), .threads = 2};
+  std::atomic<int> requests = 0;
+  std::vector<Responder> held;
+  EventLoop loop{"client"};
+  std::unique_ptr<HttpServer> server;
+};
+
+TEST_F(HttpTest, ManyRequestsShareAFewConnectionsAndEachGetsItsOwnAnswer) {
+  options.max_connections = 3;
+  serve();
+  const auto client = HttpClient::open(loop, {address, trust, 3});
+  std::vector<std::future<Result<HttpResponse>>> answers;
+  for (size_t index = 0; index < 100; ++index)
+    answers.push_back(begin(*client, post(index * 9973)));
+  for (size_t index = 0; index < 100; ++index) {
+    EXPECT_TRUE(as_text(answers[index].get().value().body) == "/" + std::string(index * 9973, 'x'));
+  }
+}
+
+TEST_F(HttpTest, HoldsManyRequestsAndAnswersThemFromAnotherThread) {
+  serve();
+  const auto client = HttpClient::open(loop, {address, trust, 200});
+  std::vector<std::future<Result<HttpResponse>>> answers(200);
+  for (auto& answer : answers) answer = begin(*client, {.target = "/hold"});
+  const SharedBytes body = share(Bytes(50'000, 7));
+  for (const Responder& responder : await_held(200)) responder.send({200, {}, {body}});
+  for (auto& answer : answers) EXPECT_TRUE(answer.get().value().body == *body);
+}
+
+TEST_F(HttpTest, AStreamEndsWithItsResponder) {
+  serve();
+  const auto client = HttpClient::open(loop, {address, trust});
+  auto answer = begin(*client, {.target = "/hold"});
+  for (const Responder& stream : await_held(1)) {
+    stream.begin_stream(200, {});
+    EXPECT_TRUE(stream.write("one ") && stream.write("") && stream.write("two"));
+  }
+  EXPECT_EQ(as_text(answer.get().value().body), "one two");
+  EXPECT_EQ(begin(*client, {.target = "/drop"}).get().value().status, 500);
+}
+
+TEST_F(HttpTest, AStreamThatNobodyReadsIsCutOff) {
+  serve();
+  const auto client = HttpClient::open(loop, {address, trust});
+  const auto answer = begin(*client, {.target = "/hold"});
+  const Responder stream = await_held(1).at(0);
+  loop.stop();
+  stream.begin_stream(200, {});
+  EXPECT_TRUE(eventually([&] { return !stream.write(std::string(1 << 20, 'x')); }));
+}
+
+TEST_F(HttpTest, ATimeoutFreesTheConnectionAndTheServerNotices) {
+  serve();
+  const auto client = HttpClient::open(
+      loop, {.server = address, .tls = trust, .max_connections = 1, .max_waiting = 1});
+  ASSERT_TRUE(begin(*client, post(1)).get());
+  auto abandoned = begin(*client, {.target = "/hold"}, 1s);
+  auto queued = begin(*client, post(1));
+  EXPECT_EQ(begin(*client, post(1)).get().error().code, "busy");
+  const Responder responder = await_held(1).at(0);
+  EXPECT_EQ(abandoned.get().error().code, "timeout");
+  EXPECT_EQ(queued.get().value().status, 200);
+  EXPECT_TRUE(eventually([&] { return !responder.is_open(); }));
+}
+
+TEST_F(HttpTest, OnlyARepeatableRequestIsSentAgainAfterItsPooledConnectionDies) {
+  for (const bool idempotent : {false, true}) {
+    serve();
+    const auto client = HttpClient::open(
+        loop, {.server = address, .tls = trust, .posts_are_idempotent = idempotent});
+    ASSERT_TRUE(begin(*client, post(1)).get());
+    std::future<Result<HttpResponse>> answer;
+    loop.call([&] {  // So the client cannot notice the restart first.
+      server.reset();
+      serve();
+      answer = begin(*client, post(1));
+    });
+    const Result<HttpResponse> outcome = answer.get();
+    EXPECT_EQ(outcome ? "answered" : outcome.error().code,
+              idempotent ? "answered" : "connection_lost");
+    server.reset();
+  }
+  EXPECT_EQ(fetch(address, trust, post(1)).error().code, "unreachable");
+}
+
+TEST_F(HttpTest, AResponderMayOutliveTheServer) {
+  serve();
+  const auto client = HttpClient::open(loop, {address, trust});
+  auto answer = begin(*client, {.target = "/hold"});
+  const Responder responder = await_held(1).at(0);
+  server.reset();
+  EXPECT_FALSE(responder.is_open());
+  responder.send({});
+  EXPECT_EQ(answer.get().error().code, "connection_lost");
+}
+
+TEST_F(HttpTest, RefusesWhatIsPastALimitWithoutRunningTheHandler) {
+  options.body_limit = [](const HttpRequest& head) { return head.path() == "/" ? SIZE_MAX : 10; };
+  options.max_incoming_bytes = 500'000;
+  serve();
+  EXPECT_EQ(fetch(address, trust, post(20 << 20)).value().status, 413);
+  EXPECT_EQ(fetch(address, trust, {"POST", "/small", {}, Bytes(11)}).value().status, 413);
+  EXPECT_EQ(fetch(address, trust, post(600'000)).value().status, 503);
+  EXPECT_EQ(fetch(address, trust, {.target = "/" + std::string(20'000, 'a')}).value().status, 431);
+  EXPECT_EQ(fetch(address, trust, {"GET", "/", Headers(5000, {"A", "b"})}).value().status, 431);
+  EXPECT_THAT(send_raw("POST /small HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+                       "6\r\nabcdef\r\n6\r\nabcdef\r\n0\r\n\r\n"),
+              HasSubstr(" 413 "));
+  EXPECT_THAT(send_raw("hello\r\n\r\n"), HasSubstr("bad_http"));
+  EXPECT_EQ(requests, 0);
+  EXPECT_EQ(fetch(address, trust, post(400'000)).value().status, 200);
+}
+
+TEST_F(HttpTest, SaysWhenItIsFull) {
+  options.max_connections = 1;
+  serve();
+  const auto client = HttpClient::open(loop, {address, trust});
+  ASSERT_TRUE(begin(*client, post(1)).get());
+  EXPECT_THAT(std::string(as_text(fetch(address, trust, post(1)).value().body)),
+              HasSubstr("too_many_connections"));
+}
+
+TEST_F(HttpTest, ClosesAConnectionThatNeverFinishesItsRequest) {
+  options.idle_limit = 200ms;
+  serve();
+  EXPECT_EQ(send_raw("GET / HTTP/1.1\r\n"), "");
+}
+
+TEST_F(HttpTest, AnswersPipelinedRequestsInOrderAndLetsNoTextAddAHeader) {
+  serve();
+  const std::string replies = send_raw(
+      "HEAD /first HTTP/1.1\r\n\r\nGET /second?echo=a%0D%0AEvil:+b HTTP/1.1\r\n\r\n"
+      "GET /third HTTP/1.1\r\nConnection: close\r\n\r\n");
+  EXPECT_THAT(replies, ContainsRegex("200 OK.*200 OK.*X-Echo: a  Evil: b.*/second.*/third$"));
+  EXPECT_THAT(replies, ::testing::Not(HasSubstr("/first")));
+}
+
+TEST_F(HttpTest, AClientTrustsOnlyItsRootsAndTheRightHost) {
+  options.tls =
+      Tls::make({issue(authority, {.name = "server", .hosts = {"localhost"}}).value()}).value();
+  serve();
+  const Address by_name{"localhost", address.port};
+  EXPECT_TRUE(fetch(by_name, trust, post(1)));
+  EXPECT_THAT(fetch(address, trust, post(1)).error().message, HasSubstr("mismatch"));
+  EXPECT_FALSE(fetch(by_name, Tls::make({}).value(), post(1)));
+  EXPECT_FALSE(
+      fetch(by_name, Tls::make({{}, {make_authority("office").certificate_pem}}).value(), post(1)));
+  EXPECT_EQ(requests, 1);
+}
+
+TEST_F(HttpTest, AMemberCannotPoseAsAServer) {
+  options.tls =
+      Tls::make({issue(authority, {.name = "member", .purpose = Purpose::client_only}).value()})
+          .value();
+  serve();
+  EXPECT_THAT(fetch(address, trust, post(1)).error().message, HasSubstr("purpose"));
+}
+
+TEST_F(HttpTest, AServerWithRootsAdmitsOnlyTheirClientsAndKnowsThemByName) {
+  options.tls = Tls::make({identity, {authority.certificate_pem}}).value();
+  serve();
+  const auto fetch_as = [&](const Identity& client) {
+    return fetch(address, Tls::make({client, {authority.certificate_pem}}).value(), post(1));
+  };
+  const Identity expired =
+      issue(authority, {.name = "bank-01", .lifetime = std::chrono::days(-1)}).value();
+  EXPECT_FALSE(fetch(address, trust, post(1)));
+  EXPECT_FALSE(fetch_as(issue(make_authority("office"), {.name = "bank-01"}).value()));
+  EXPECT_FALSE(fetch_as(expired));
+  EXPECT_EQ(requests, 0);
+  const auto response = fetch_as(renew(authority, expired).value());
+  EXPECT_EQ(find_header(response.value().headers, "x-client"), "bank-01");
+}
+
+}  // namespace
+}  // namespace pledger::net

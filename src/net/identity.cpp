@@ -1,0 +1,150 @@
+#include "net/identity.h"
+
+#include <fmt/format.h>
+#include <openssl/rand.h>
+
+#include "base/check.h"
+#include "base/files.h"
+#include "net/address.h"
+#include "net/detail/openssl.h"
+
+namespace pledger::net {
+namespace {
+
+using std::chrono::days;
+
+constexpr days kAuthorityLifetime{30 * 365};
+constexpr int kClockSkewDays = 1;
+
+// A new key, and a certificate for it that still lacks its extensions and signature.
+Result<ParsedIdentity> draft(const std::string& name, days lifetime) {
+  ParsedIdentity drafted{{}, PrivateKey(EVP_EC_gen("P-256"))};
+  X509* certificate = drafted.chain.emplace_back(X509_new()).get();
+  uint64_t serial = 0;
+  PLEDGER_CHECK(drafted.key && RAND_bytes(reinterpret_cast<uint8_t*>(&serial), sizeof serial) == 1);
+  X509_set_version(certificate, X509_VERSION_3);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial | 1);
+  X509_time_adj_ex(X509_getm_notBefore(certificate), -kClockSkewDays, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate), static_cast<int>(lifetime.count()), 0, nullptr);
+  X509_set_pubkey(certificate, drafted.key.get());
+  if (X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
+                                 as_bytes(name).data(), static_cast<int>(name.size()), -1,
+                                 0) != 1) {
+    return fail("bad_name", fmt::format("a certificate's name is 1 to 64 characters of UTF-8: {}",
+                                        take_openssl_error()));
+  }
+  return drafted;
+}
+
+void extend(X509* certificate, X509* issuer, int kind, const std::string& value) {
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
+  const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()));
+  PLEDGER_CHECK(extension && X509_add_ext(certificate, extension.get(), -1) == 1);
+}
+
+Identity sign(const ParsedIdentity& subject, const ParsedIdentity& issuer) {
+  X509* certificate = subject.certificate();
+  X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate()));
+  extend(certificate, issuer.certificate(), NID_subject_key_identifier, "hash");
+  extend(certificate, issuer.certificate(), NID_authority_key_identifier, "keyid");
+  PLEDGER_CHECK(X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0);
+  return to_identity(subject);
+}
+
+Result<ParsedIdentity> parse_authority(const Identity& authority) {
+  auto parsed = parse_identity(authority);
+  if (parsed && X509_check_ca(parsed->certificate()) == 0) {
+    return fail("not_an_authority", "this certificate is not an authority's, so it cannot issue");
+  }
+  return parsed;
+}
+
+Result<std::string> alternative_names(const std::vector<std::string>& hosts) {
+  std::vector<std::string> names;
+  for (const std::string& host : hosts) {
+    const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> numeric(a2i_IPADDRESS(host.c_str()));
+    if (!numeric && !parse_address(host + ":0")) {
+      return fail("bad_host", fmt::format("'{}' is not a host name or an IP address", host));
+    }
+    names.push_back((numeric ? "IP:" : "DNS:") + host);
+  }
+  return fmt::format("{}", fmt::join(names, ","));
+}
+
+Result<ParsedIdentity> draft_leaf(const std::string& name, days lifetime) {
+  auto leaf = draft(name, lifetime);
+  PLEDGER_TRY(leaf);
+  extend(leaf->certificate(), nullptr, NID_basic_constraints, "critical,CA:FALSE");
+  extend(leaf->certificate(), nullptr, NID_key_usage, "critical,digitalSignature");
+  return leaf;
+}
+
+}  // namespace
+
+Identity make_authority(const std::string& name) {
+  // The suffix keeps a root's name apart from its leaves', which would otherwise look self-signed.
+  auto root = draft(name + " authority", kAuthorityLifetime);
+  if (!root) root = draft("pledger authority", kAuthorityLifetime);
+  extend(root->certificate(), nullptr, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+  extend(root->certificate(), nullptr, NID_key_usage, "critical,keyCertSign,cRLSign");
+  return sign(*root, *root);
+}
+
+Result<Identity> issue(const Identity& authority, const Leaf& leaf) {
+  const auto issuer = parse_authority(authority);
+  PLEDGER_TRY(issuer);
+  const auto hosts = alternative_names(leaf.hosts);
+  PLEDGER_TRY(hosts);
+  const auto issued = draft_leaf(leaf.name, leaf.lifetime);
+  PLEDGER_TRY(issued);
+  extend(issued->certificate(), nullptr, NID_ext_key_usage,
+         leaf.purpose == Purpose::client_only ? "clientAuth" : "serverAuth,clientAuth");
+  if (!hosts->empty()) extend(issued->certificate(), nullptr, NID_subject_alt_name, *hosts);
+  return sign(*issued, *issuer);
+}
+
+Result<Identity> renew(const Identity& authority, const Identity& old) {
+  const auto issuer = parse_authority(authority);
+  PLEDGER_TRY(issuer);
+  const auto chain = parse_certificates(old.certificate_pem);
+  PLEDGER_TRY(chain);
+  X509* before = chain->front().get();
+  if (X509_check_ca(before) != 0 || X509_check_issued(issuer->certificate(), before) != X509_V_OK) {
+    return fail("wrong_authority", "this authority did not issue the certificate");
+  }
+  const auto renewed = draft_leaf(common_name_of(before), Leaf{}.lifetime);
+  PLEDGER_TRY(renewed);
+  for (const int kind : {NID_ext_key_usage, NID_subject_alt_name}) {
+    const int index = X509_get_ext_by_NID(before, kind, -1);
+    if (index >= 0) X509_add_ext(renewed->certificate(), X509_get_ext(before, index), -1);
+  }
+  return sign(*renewed, *issuer);
+}
+
+Result<std::chrono::sys_seconds> expiry_of(const std::string& certificate_pem) {
+  const auto chain = parse_certificates(certificate_pem);
+  PLEDGER_TRY(chain);
+  std::tm calendar{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(chain->front().get()), &calendar) != 1) {
+    return fail("bad_certificate", "the certificate's expiry is not a date");
+  }
+  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&calendar)));
+}
+
+Result<Identity> read_identity(const std::filesystem::path& path) {
+  const auto file = read_file(path);
+  PLEDGER_TRY(file);
+  const std::string pem(as_text(*file));
+  const auto parsed = parse_identity({pem, pem});
+  if (!parsed) return fail(parsed.error().code, path.string() + ": " + parsed.error().message);
+  return to_identity(*parsed);
+}
+
+Result<> write_identity(const std::filesystem::path& path, const Identity& identity) {
+  return write_file(path, as_bytes(identity.certificate_pem + identity.key_pem),
+                    Access::owner_only);
+}
+
+}  // namespace pledger::net

@@ -1,0 +1,216 @@
+#include "net/mesh.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/check.h"
+#include "net/detail/mesh_link.h"
+
+namespace pledger::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kFirstRedial = 20ms;
+constexpr Duration kSlowestRedial = 250ms;
+constexpr Duration kRedialAfterRefusal = 1s;  // Each such attempt costs both ends a handshake.
+constexpr size_t kSpareStrangers = 64;
+
+using Link = std::shared_ptr<MeshLink>;
+using Roots = std::map<Fingerprint, PeerId>;
+
+Result<Roots> index_roots(const std::vector<MeshPeer>& peers) {
+  Roots roots;
+  for (PeerId peer = 0; peer < peers.size(); ++peer) {
+    const auto root = parse_certificates(peers[peer].authority_pem);
+    PLEDGER_TRY(root);
+    if (!roots.emplace(fingerprint_of(root->front().get()), peer).second) {
+      return fail("shared_authority", fmt::format("peer {} has another's authority", peer));
+    }
+  }
+  return roots;
+}
+
+class TlsMesh final : public Mesh, MeshLink::Owner {
+ public:
+  TlsMesh(EventLoop& loop, MeshOptions options, MeshHandlers handlers, Tls tls, Roots roots)
+      : loop_(loop),
+        options_(std::move(options)),
+        handlers_(std::move(handlers)),
+        tls_(std::move(tls)),
+        roots_(std::move(roots)),
+        peers_(options_.peers.size()) {}
+
+  ~TlsMesh() override {
+    loop_.call([this] {
+      lifetime_.reset();
+      listener_.reset();
+      for (const Link& link : all_links()) link->close();
+      peers_.clear();
+      strangers_.clear();
+    });
+  }
+
+  Result<> start() {
+    auto listener = Listener::open(loop_, options_.listen,
+                                   [this](Descriptor socket) { accept(std::move(socket)); });
+    PLEDGER_TRY(listener);
+    listener_.emplace(std::move(*listener));
+    for (PeerId peer = options_.self + 1; peer < peers_.size(); ++peer) dial(peer);
+    tick();
+    return {};
+  }
+
+  bool send(PeerId to, SharedBytes frame) override {
+    PLEDGER_CHECK(!frame->empty() && frame->size() <= options_.max_frame_bytes);
+    if (!is_connected(to)) return false;
+    const size_t queued = queued_bytes(to);
+    if (queued > 0 && queued + frame->size() > options_.max_queue_bytes) return false;
+    peers_[to].link->send_frame(std::move(frame));
+    return true;
+  }
+
+  void broadcast(const SharedBytes& frame) override {
+    for (PeerId peer = 0; peer < peers_.size(); ++peer) send(peer, frame);
+  }
+
+  bool is_connected(PeerId peer) const override {
+    return peer < peers_.size() && peers_[peer].link && peers_[peer].link->is_greeted();
+  }
+
+  size_t queued_bytes(PeerId peer) const override {
+    return is_connected(peer) ? peers_[peer].link->queued_bytes() : 0;
+  }
+
+ private:
+  struct Peer {
+    Link link;
+    Duration redial = kFirstRedial;
+    std::string complaint;  // The last one logged, so that retries do not fill the log.
+  };
+
+  Link make_link() {
+    return std::make_shared<MeshLink>(loop_, tls_, options_, static_cast<Owner&>(*this));
+  }
+
+  void dial(PeerId peer) {
+    peers_[peer].link = make_link();
+    peers_[peer].link->dial(peer);
+  }
+
+  // The oldest stranger makes way, so idle connections cannot keep a real peer out.
+  void accept(Descriptor socket) {
+    if (strangers_.size() >= peers_.size() + kSpareStrangers) {
+      strangers_.front()->close();
+      strangers_.pop_front();
+    }
+    strangers_.emplace_back(make_link())->accept(std::move(socket));
+  }
+
+  std::vector<Link> all_links() const {
+    std::vector<Link> links(strangers_.begin(), strangers_.end());
+    for (const Peer& peer : peers_) {
+      if (peer.link) links.push_back(peer.link);
+    }
+    return links;
+  }
+
+  void tick() {
+    loop_.after(options_.silence_limit / MeshLink::kTicksOfSilence,
+                lifetime_->guard([this] { tick(); }));
+    for (const Link& link : all_links()) {
+      if (!link->is_closed()) link->tick();
+    }
+  }
+
+  std::optional<PeerId> peer_with_root(const Fingerprint& root) const override {
+    const auto found = roots_.find(root);
+    return found == roots_.end() ? std::nullopt : std::optional(found->second);
+  }
+
+  void on_greeted(MeshLink& link) override {
+    const PeerId id = *link.peer();
+    Peer& peer = peers_[id];
+    if (Link stranger = take_stranger(link)) {
+      if (peer.link) peer.link->abort({"closed", "it has connected anew"});
+      peer.link = std::move(stranger);
+    }
+    peer.redial = kFirstRedial;
+    peer.complaint.clear();
+    spdlog::debug("{}: connected to peer {}", options_.name, id);
+    if (handlers_.on_connected) handlers_.on_connected(id);
+  }
+
+  void on_frame(PeerId from, ByteView frame) override {
+    if (handlers_.on_frame) handlers_.on_frame(from, frame);
+  }
+
+  void on_lost(MeshLink& link, const Error& reason) override {
+    const bool refused = reason.code != "closed" && reason.code != "silent";
+    if (take_stranger(link)) {
+      if (refused && std::exchange(strangers_complaint_, reason.message) != reason.message) {
+        spdlog::warn("{}: refused a connection: {}", options_.name, reason.message);
+      }
+      return;
+    }
+    const PeerId id = *link.peer();
+    Peer& peer = peers_[id];
+    peer.link.reset();
+    if (std::exchange(peer.complaint, reason.message) != reason.message) {
+      const auto level = refused             ? spdlog::level::warn
+                         : link.is_greeted() ? spdlog::level::info
+                                             : spdlog::level::debug;
+      spdlog::log(level, "{}: no connection to peer {} at {}: {}", options_.name, id,
+                  to_string(options_.peers[id].address), reason.message);
+    }
+    if (id > options_.self) {
+      loop_.after(refused ? kRedialAfterRefusal : peer.redial,
+                  lifetime_->guard([this, id] { dial(id); }));
+      peer.redial = std::min(2 * peer.redial, kSlowestRedial);
+    }
+    if (link.is_greeted() && handlers_.on_closed) handlers_.on_closed(id);
+  }
+
+  Link take_stranger(const MeshLink& link) {
+    const auto found = std::ranges::find(strangers_, &link, &Link::get);
+    if (found == strangers_.end()) return nullptr;
+    Link taken = *found;
+    strangers_.erase(found);
+    return taken;
+  }
+
+  EventLoop& loop_;
+  const MeshOptions options_;
+  MeshHandlers handlers_;
+  const Tls tls_;
+  const Roots roots_;
+  std::vector<Peer> peers_;
+  std::deque<Link> strangers_;  // Accepted, and not yet greeted.
+  std::string strangers_complaint_;
+  std::optional<Listener> listener_;
+  std::optional<Lifetime> lifetime_{std::in_place};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Mesh>> Mesh::open(EventLoop& loop, MeshOptions options,
+                                         MeshHandlers handlers) {
+  PLEDGER_CHECK(options.self < options.peers.size());
+  auto roots = index_roots(options.peers);
+  PLEDGER_TRY(roots);
+  TlsOptions trust{options.identity, {}};
+  for (const MeshPeer& peer : options.peers) trust.roots_pem.push_back(peer.authority_pem);
+  const auto tls = Tls::make(trust);
+  PLEDGER_TRY(tls);
+
+  auto mesh = std::make_unique<TlsMesh>(loop, std::move(options), std::move(handlers), *tls,
+                                        std::move(*roots));
+  Result<> started;
+  loop.call([&] { started = mesh->start(); });
+  PLEDGER_TRY(started);
+  return mesh;
+}
+
+}  // namespace pledger::net

@@ -1,0 +1,195 @@
+#include "net/mesh.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "net/ports.h"
+#include "testing/eventually.h"
+
+namespace pledger::net {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::eventually;
+
+class Member {
+ public:
+  explicit Member(const MeshOptions& options) : frames_(options.peers.size()) {
+    mesh_ = Mesh::open(
+                loop, options,
+                {.on_frame = [this](PeerId from,
+                                    ByteView frame) { frames_[from].push_back(to_bytes(frame)); },
+                 .on_connected = [this](PeerId) { ++connections; },
+                 .on_closed = [this](PeerId) { ++closings; }})
+                .value();
+  }
+
+  template <class Question>
+  auto ask(Question question) {
+    decltype(question()) answer{};
+    loop.call([&] { answer = question(); });
+    return answer;
+  }
+  bool reaches(PeerId peer) {
+    return ask([&] { return mesh_->is_connected(peer); });
+  }
+  bool send(PeerId to, const Bytes& frame) {
+    return ask([&] { return mesh_->send(to, share(frame)); });
+  }
+  void broadcast(const Bytes& frame) {
+    loop.call([&] { mesh_->broadcast(share(frame)); });
+  }
+  size_t queued_for(PeerId peer) {
+    return ask([&] { return mesh_->queued_bytes(peer); });
+  }
+  std::vector<Bytes> frames_from(PeerId peer) {
+    return ask([&] { return frames_[peer]; });
+  }
+
+  // The loop stands still until the promise is destroyed.
+  std::promise<void> pause() {
+    std::promise<void> resume;
+    loop.post([resumed = resume.get_future()] { resumed.wait(); });
+    return resume;
+  }
+
+  EventLoop loop{"member"};
+  std::atomic<int> connections = 0;
+  std::atomic<int> closings = 0;
+
+ private:
+  std::vector<std::vector<Bytes>> frames_;
+  std::unique_ptr<Mesh> mesh_;
+};
+
+class MeshTest : public ::testing::Test {
+ protected:
+  MeshTest() {
+    std::vector<Identity> authorities;
+    std::vector<MeshPeer> peers;
+    for (PeerId id = 0; id < 3; ++id) {
+      // Names prove nothing, so give all the same one.
+      authorities.push_back(make_authority("validator"));
+      peers.push_back(
+          {Address{"127.0.0.1", ports.first()}.plus(id), authorities[id].certificate_pem});
+    }
+    for (PeerId id = 0; id < 3; ++id) {
+      options.push_back({.name = "test",
+                         .self = id,
+                         .peers = peers,
+                         .listen = peers[id].address,
+                         .identity = issue(authorities[id], {.name = "validator"}).value(),
+                         .digest = {1, 2, 3},
+                         .silence_limit = 60s});
+    }
+  }
+
+  // Peers 1 and 2 are sound. Peer 0 dials both.
+  void expect_only_the_sound_connect(const MeshOptions& unsound) {
+    Member one(options[1]);
+    Member two(options[2]);
+    {
+      Member odd(unsound);
+      std::this_thread::sleep_for(300ms);
+      EXPECT_EQ(odd.connections, 0);
+    }
+    ASSERT_TRUE(eventually([&] { return one.reaches(2); }));
+    EXPECT_EQ(one.connections, 1);
+  }
+
+  ReservedPorts ports = ReservedPorts::reserve(3).value();
+  std::vector<MeshOptions> options;
+};
+
+TEST_F(MeshTest, FramesOfEverySizeArriveWholeAndInOrderFromTheRightPeer) {
+  Member zero(options[0]), one(options[1]), two(options[2]);
+  ASSERT_TRUE(eventually([&] { return one.reaches(0) && one.reaches(2); }));
+  std::vector<Bytes> sent;
+  for (const size_t size :
+       {1, 5, 16'379, 16'380, 16'384, 16'385, 7, 300'000, 32'768, 5'000'000, 2}) {
+    Bytes& frame = sent.emplace_back(size);
+    for (size_t at = 0; at < size; ++at)
+      frame[at] = static_cast<uint8_t>(at * 31 + at / 256 + size);
+    one.broadcast(frame);
+  }
+  EXPECT_TRUE(eventually([&] { return zero.frames_from(1).size() == sent.size(); }));
+  EXPECT_TRUE(eventually([&] { return two.frames_from(1).size() == sent.size(); }));
+  EXPECT_TRUE(zero.frames_from(1) == sent && two.frames_from(1) == sent);
+  EXPECT_THAT(two.frames_from(0), ::testing::IsEmpty());
+}
+
+TEST_F(MeshTest, ARestartedPeerIsMissedAndThenReachedAgain) {
+  Member one(options[1]);
+  for (const PeerId peer : {0, 2, 0, 2}) {
+    const int closings = one.closings;
+    {
+      Member other(options[peer]);
+      ASSERT_TRUE(eventually([&] { return one.send(peer, {9}); }));
+      ASSERT_TRUE(eventually([&] { return !other.frames_from(1).empty(); }));
+    }
+    ASSERT_TRUE(eventually([&] { return one.closings == closings + 1; }));
+    EXPECT_FALSE(one.send(peer, {9}));
+  }
+}
+
+TEST_F(MeshTest, APausedPeerCostsBoundedMemory) {
+  options[0].max_queue_bytes = 1 << 20;
+  Member zero(options[0]), one(options[1]);
+  ASSERT_TRUE(eventually([&] { return zero.reaches(1); }));
+  size_t taken = 0;
+  {
+    const auto paused = one.pause();
+    for (int count = 0; count < 1000; ++count) taken += zero.send(1, Bytes(100'000)) ? 1 : 0;
+    EXPECT_LT(taken, 1000);
+    EXPECT_LE(zero.queued_for(1), (1 << 20) + 4);
+  }
+  EXPECT_TRUE(eventually([&] { return one.frames_from(0).size() == taken; }));
+}
+
+TEST_F(MeshTest, ASilentPeerIsDroppedAndReachedAgainWhenItWakes) {
+  options[0].silence_limit = options[1].silence_limit = 600ms;
+  Member zero(options[0]), one(options[1]);
+  ASSERT_TRUE(eventually([&] { return zero.reaches(1); }));
+  {
+    const auto paused = one.pause();
+    ASSERT_TRUE(eventually([&] { return zero.closings > 0; }));
+  }
+  EXPECT_TRUE(eventually([&] { return zero.send(1, {4}) && !one.frames_from(0).empty(); }));
+}
+
+TEST_F(MeshTest, AnOversizedFrameEndsTheConnectionUndelivered) {
+  options[1].max_frame_bytes = 2000;
+  Member zero(options[0]), one(options[1]);
+  ASSERT_TRUE(eventually([&] { return zero.send(1, Bytes(2001)); }));
+  EXPECT_TRUE(eventually([&] { return one.closings > 0; }));
+  EXPECT_THAT(one.frames_from(0), ::testing::IsEmpty());
+}
+
+TEST_F(MeshTest, RefusesAnotherLedger) {
+  options[0].digest = {7};
+  expect_only_the_sound_connect(options[0]);
+}
+
+TEST_F(MeshTest, RefusesAnotherVersion) {
+  options[0].version = 2;
+  expect_only_the_sound_connect(options[0]);
+}
+
+TEST_F(MeshTest, RefusesACertificateFromAnUnknownRoot) {
+  options[0].identity = issue(make_authority("validator"), {.name = "validator"}).value();
+  expect_only_the_sound_connect(options[0]);
+}
+
+TEST_F(MeshTest, RefusesAPeerThatAnswersAtAnothersAddress) {
+  std::swap(options[0].peers[1].address, options[0].peers[2].address);
+  expect_only_the_sound_connect(options[0]);
+}
+
+TEST_F(MeshTest, SaysWhenItsPortIsTaken) {
+  Member zero(options[0]);
+  EXPECT_EQ(Mesh::open(zero.loop, options[0], {}).error().code, "cannot_listen");
+}
+
+}  // namespace
+}  // namespace pledger::net

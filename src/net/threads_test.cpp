@@ -1,0 +1,47 @@
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <future>
+
+#include "net/event_loop.h"
+#include "net/worker_pool.h"
+
+namespace pledger::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(EventLoop, RunsPostedTasksInOrderAndTimersByDeadline) {
+  std::vector<int> order;
+  std::promise<void> finished;
+  EventLoop loop("test");
+  loop.call([&] {
+    loop.after(1h, [&] { order.push_back(4); });
+    loop.after(20ms, [&] {
+      order.push_back(3);
+      finished.set_value();
+    });
+    loop.post([&] { order.push_back(1); });
+    loop.post([&] { order.push_back(2); });
+  });
+  finished.get_future().wait();
+  loop.stop();
+  loop.post([&] { order.push_back(5); });
+  loop.call([&] { order.push_back(6); });
+  EXPECT_THAT(order, ::testing::ElementsAre(1, 2, 3, 6));
+}
+
+TEST(WorkerPool, LowPriorityTouchesOnlyItsOwnThreads) {
+  const int before = getpriority(PRIO_PROCESS, 0);
+  std::promise<int> niceness;
+  EventLoop loop("test");
+  WorkerPool pool("test", 2, Priority::low);
+  offload(
+      pool, loop, [] { return getpriority(PRIO_PROCESS, 0); },
+      [&](int seen) { niceness.set_value(seen); });
+  EXPECT_EQ(niceness.get_future().get(), std::min(before + 10, 19));
+  EXPECT_EQ(getpriority(PRIO_PROCESS, 0), before);
+}
+
+}  // namespace
+}  // namespace pledger::net

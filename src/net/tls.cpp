@@ -1,0 +1,51 @@
+#include "net/tls.h"
+
+#include "base/check.h"
+#include "net/detail/openssl.h"
+
+namespace pledger::net {
+namespace {
+
+Result<> show(SSL_CTX* context, const Identity& identity) {
+  const auto parsed = parse_identity(identity);
+  PLEDGER_TRY(parsed);
+  bool used = SSL_CTX_use_certificate(context, parsed->certificate()) == 1 &&
+              SSL_CTX_use_PrivateKey(context, parsed->key.get()) == 1;
+  for (size_t index = 1; index < parsed->chain.size(); ++index) {
+    used = used && SSL_CTX_add1_chain_cert(context, parsed->chain[index].get()) == 1;
+  }
+  if (!used) return fail("bad_certificate", "the certificate is unfit: " + take_openssl_error());
+  return {};
+}
+
+Result<> trust(SSL_CTX* context, const std::string& roots_pem) {
+  const auto roots = parse_certificates(roots_pem);
+  PLEDGER_TRY(roots);
+  for (const Certificate& root : *roots) {
+    PLEDGER_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), root.get()) == 1);
+  }
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  return {};
+}
+
+}  // namespace
+
+Result<Tls> Tls::make(const TlsOptions& options) {
+  Tls tls;
+  tls.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = tls.context();
+  PLEDGER_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
+  SSL_CTX_set_ciphersuites(
+      context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  // An idle connection then holds no record buffers.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  // Connections last long, and a resumed one would skip the check of its certificate.
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+
+  if (options.identity) PLEDGER_TRY(show(context, *options.identity));
+  for (const std::string& roots : options.roots_pem) PLEDGER_TRY(trust(context, roots));
+  return tls;
+}
+
+}  // namespace pledger::net
