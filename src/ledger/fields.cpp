@@ -1,10 +1,14 @@
 #include "ledger/fields.h"
 
+#include <algorithm>
+
 namespace pledger::ledger {
 
 const Bytes* Fields::find(const FieldKey& key) const {
-  const auto entry = entries_.find(key);
-  return entry == entries_.end() ? nullptr : &entry->second;
+  const auto field = fields_.find(Name{key.contract, key.field});
+  if (field == fields_.end()) return nullptr;
+  const auto entry = field->second->find(key.item);
+  return entry == field->second->end() ? nullptr : &entry->second;
 }
 
 ByteView Fields::value(const ContractId& contract, const FieldName& field) const {
@@ -18,27 +22,34 @@ bool Fields::contains(const ContractId& contract, const FieldName& field, ByteVi
 
 std::vector<FieldChange> Fields::entries(const ContractId& contract, const FieldName& field) const {
   std::vector<FieldChange> found;
-  for (auto entry = entries_.lower_bound({contract, field, std::nullopt});
-       entry != entries_.end() && entry->first.contract == contract && entry->first.field == field;
-       ++entry) {
-    found.push_back({entry->first, entry->second});
-  }
+  const auto entries = fields_.find(Name{contract, field});
+  if (entries == fields_.end()) return found;
+  for (const auto& [item, value] : *entries->second)
+    found.push_back({{contract, field, item}, value});
   return found;
 }
 
 std::vector<FieldChange> Fields::entries() const {
   std::vector<FieldChange> all;
-  all.reserve(entries_.size());
-  for (const auto& [key, value] : entries_) all.push_back({key, value});
+  for (const auto& [name, field] : fields_) {
+    std::ranges::move(entries(name.first, name.second), std::back_inserter(all));
+  }
   return all;
 }
 
 void Fields::apply(const FieldChange& change) {
+  const Name name{change.key.contract, change.key.field};
+  auto& shared = fields_[name];
+  if (!shared) shared = std::make_shared<Entries>();
+  if (shared.use_count() > 1) shared = std::make_shared<Entries>(*shared);
+  // Taking a reference orders this write after the reads of a copy that another thread dropped.
+  const std::shared_ptr<Entries> entries = shared;
   if (change.value) {
-    entries_.insert_or_assign(change.key, *change.value);
+    entries->insert_or_assign(change.key.item, *change.value);
   } else {
-    entries_.erase(change.key);
+    entries->erase(change.key.item);
   }
+  if (entries->empty()) fields_.erase(name);
 }
 
 }  // namespace pledger::ledger

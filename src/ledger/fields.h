@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <memory>
+
 #include "ledger/transcript.h"
 
 namespace pledger::ledger {
@@ -21,6 +23,7 @@ struct FieldChange {
 };
 
 // The public fields of all contracts. A wallet keeps a copy by applying each seal's changes.
+// Copies share each field until it changes, so a snapshot for every seal is cheap.
 class Fields {
  public:
   const Bytes* find(const FieldKey& key) const;
@@ -35,7 +38,10 @@ class Fields {
   void apply(const FieldChange& change);
 
  private:
-  absl::btree_map<FieldKey, Bytes> entries_;
+  using Entries = absl::btree_map<std::optional<Bytes>, Bytes>;  // By item.
+  using Name = std::pair<ContractId, FieldName>;
+
+  absl::btree_map<Name, std::shared_ptr<Entries>> fields_;
 };
 
 }  // namespace pledger::ledger

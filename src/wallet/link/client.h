@@ -59,6 +59,7 @@ class Client {
     Done done;
     Instant began;
     std::vector<uint32_t> waiting_on;  // The validators that hold a copy.
+    uint32_t copies = 0;
     uint32_t route = 0;
     uint32_t setbacks = 0;
     uint32_t busy_answers = 0;
@@ -76,10 +77,9 @@ class Client {
   CallId begin(protocol::Call call, Done done);
   void send_copy(CallId id, OpenCall& open);
   void send_after(CallId id, OpenCall& open, Duration delay);
-  void on_timer(CallId id, uint64_t timer);
   void on_response(const Copy& copy, const Response& response);
   void on_answer(const Copy& copy, const protocol::Reply& reply);
-  void on_setback(const Copy& copy, std::optional<protocol::Answer> answer);
+  void on_setback(const Copy& copy, bool busy);
 
   Loop& loop_;
   Transport& transport_;

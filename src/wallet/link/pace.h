@@ -21,8 +21,10 @@ class Pace {
   void on_busy(Instant now) { last_busy_ = now; }
   bool overloaded(Instant now) const;
 
-  // `copies` are unanswered, and the call began `age` ago.
-  Duration hedge_delay(CallKind kind, Instant now, size_t copies, Duration age) const;
+  // While this many copies are unanswered.
+  Duration hedge_delay(CallKind kind, Instant now, size_t copies) const;
+  // For a Confirm that began `age` ago, while no validator is known to answer.
+  Duration search_delay(Instant now, Duration age) const;
   // After the call's n-th error, `unknown` or `unavailable`.
   static Duration retry_delay(uint32_t setbacks, Duration age);
   // After the call's n-th `busy`.
@@ -33,7 +35,7 @@ class Pace {
     Instant at;
     Duration latency;
   };
-  std::optional<Duration> usual_latency(CallKind kind, Instant now) const;
+  Duration first_hedge(CallKind kind, Instant now) const;
 
   std::array<std::vector<Sample>, 2> samples_;  // By kind, oldest first.
   std::optional<Instant> last_busy_;

@@ -1,22 +1,27 @@
 // Which validator gets the next copy of a call.
 #pragma once
 
+#include <optional>
 #include <span>
+#include <vector>
 
-#include "wallet/link/pace.h"
+#include "base/loop.h"
 
 namespace pledger::wallet {
 
-// A Confirm goes to any validator that has not failed lately, so it explores. A record goes to one
-// that has just answered quickly. Both are drawn at random, and neither depends on the content.
+// Every choice is drawn at random from the best rank, and none depends on what is sent.
 class Roster {
  public:
   explicit Roster(size_t validators) : standings_(validators) {}
 
-  // Avoids `taken` while there is another.
-  uint32_t choose(CallKind kind, Instant now, std::span<const uint32_t> taken) const;
+  // Any validator that has not failed lately.
+  uint32_t explore(Instant now) const;
+  // One that has just answered quickly, if there is one outside `taken`.
+  uint32_t choose(Instant now, std::span<const uint32_t> taken) const;
+  bool trusts_any(Instant now) const;
 
-  void on_answer(uint32_t validator, CallKind kind, Instant now, Duration latency);
+  void on_answer(uint32_t validator, Instant now);
+  void on_confirm(uint32_t validator, Instant now, Duration latency);
   // It failed, refused, or was overtaken by a later copy.
   void on_setback(uint32_t validator, Instant now);
 
@@ -24,9 +29,8 @@ class Roster {
   struct Standing {
     Instant trusted_until = Instant::min();
     Instant shunned_until = Instant::min();
-    Duration confirm_latency{};
+    std::optional<Duration> confirm_latency;
   };
-  enum class Rank : uint8_t { quick, untried, shunned, taken };
 
   Duration slow_above(Instant now) const;
 

@@ -16,6 +16,10 @@ struct Row {
   bool operator==(const Row&) const = default;
 };
 
+inline bool has_prefix(ByteView key, ByteView prefix) {
+  return as_text(key).starts_with(as_text(prefix));
+}
+
 // One line of history. Sequence numbers rise, and times never fall as they do.
 struct HistoryRow {
   uint64_t sequence = 0;
@@ -39,6 +43,9 @@ struct HistoryQuery {
   std::string containing;    // Plain text. ASCII letters match in either case.
   bool newest_first = true;
   size_t limit = 50;
+
+  // Whether a row within the bounds is wanted.
+  bool accepts(uint32_t labels, std::string_view text) const;
 };
 
 // Writes that take effect together or not at all.

@@ -55,10 +55,6 @@ class Store {
   const std::optional<Error>& failure() const { return failure_; }
 
  private:
-  struct Group {
-    Batch batch;
-    std::vector<Task> waiters;
-  };
   struct Outcome {
     Result<> result;
     bool can_retry = false;
@@ -75,7 +71,8 @@ class Store {
   Loop& loop_;
   Workers& disk_;
   std::shared_ptr<Storage> storage_;
-  Group open_;
+  Batch open_;
+  std::vector<Task> open_waiters_;
   std::shared_ptr<const Batch> writing_;
   std::vector<Task> writing_waiters_;
   bool active_ = false;  // A write is scheduled or under way.

@@ -65,7 +65,7 @@ class Follower {
   // The member's record as of head(). Null until it is admitted.
   virtual const notes::Member* self() const = 0;
 
-  // Starts keeping the path of a position in the seal at hand. Only from `on_seal`.
+  // Starts keeping the path of a finding in the seal at hand. Only from `on_seal`.
   virtual void keep(ledger::Position position) = 0;
   virtual void forget(ledger::Position position) = 0;
   // The path of a kept position under head()'s anchor.

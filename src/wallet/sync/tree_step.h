@@ -22,7 +22,7 @@ struct NodeId {
 
 class TreeStep {
  public:
-  // `for_old_leaves` keeps only what the paths of earlier leaves need: a node for each level,
+  // `for_old_leaves` keeps only what the paths of earlier leaves need: two nodes a level,
   // however many leaves are appended.
   enum class Keep : uint8_t { everything, for_old_leaves };
 

@@ -1,0 +1,70 @@
+#include "wallet/link/https_transport.h"
+
+namespace pledger::wallet {
+namespace {
+
+// Each unanswered call holds a connection, and a busy party has hundreds during a failover.
+constexpr size_t kMaxConnections = 1024;
+// The genesis is one file, which may be far larger than a usual reply.
+constexpr size_t kMaxBodyBytes = 1 << 30;
+
+class HttpsTransport final : public Transport {
+ public:
+  HttpsTransport(net::EventLoop& loop, std::shared_ptr<const Endpoints> endpoints)
+      : loop_(loop), endpoints_(std::move(endpoints)), clients_(servers().size()) {}
+
+  uint32_t routes() const override { return is_direct() ? 1 : sources(); }
+  uint32_t sources() const override { return servers().size(); }
+
+  void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
+            Callback<Response> done) override {
+    send(is_direct() ? validator : route,
+         {.method = "POST", .target = protocol::call_path(validator), .body = std::move(envelope)},
+         timeout, std::move(done));
+  }
+
+  void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
+           Callback<Response> done) override {
+    send(source, {.target = protocol::feed_path(range)}, timeout, std::move(done));
+  }
+
+ private:
+  bool is_direct() const { return endpoints_->relays.empty(); }
+  const std::vector<net::Address>& servers() const {
+    return is_direct() ? endpoints_->validators : endpoints_->relays;
+  }
+
+  net::HttpClient& client(uint32_t server) {
+    auto& client = clients_.at(server);
+    if (!client) {
+      client = net::HttpClient::open(loop_, {.server = servers()[server],
+                                             .tls = endpoints_->tls,
+                                             .max_connections = kMaxConnections,
+                                             .max_body_bytes = kMaxBodyBytes,
+                                             .posts_are_idempotent = true});
+    }
+    return *client;
+  }
+
+  void send(uint32_t server, const net::HttpRequest& request, Duration timeout,
+            Callback<Response> done) {
+    client(server).request(
+        request, timeout, [done = std::move(done)](Result<net::HttpResponse> response) mutable {
+          done(response ? Response{static_cast<int>(response->status), std::move(response->body)}
+                        : Response{});
+        });
+  }
+
+  net::EventLoop& loop_;
+  std::shared_ptr<const Endpoints> endpoints_;
+  std::vector<std::unique_ptr<net::HttpClient>> clients_;
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> open_https_transport(net::EventLoop& loop,
+                                                std::shared_ptr<const Endpoints> endpoints) {
+  return std::make_unique<HttpsTransport>(loop, std::move(endpoints));
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,233 @@
+#include "wallet/store/database.h"
+
+#include <mutex>
+
+#include "base/files.h"
+#include "wallet/store/sql.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr uint64_t kFormatVersion = 1;
+// A search gives up the connection after this many rows, so that look-ups are not kept waiting.
+constexpr size_t kRowsPerTurn = 1024;
+
+// An exclusive lock keeps a second wallet out, and saves the log's index file. NORMAL leaves the
+// sync of each commit to `Database::sync`, which does not hold up readers.
+constexpr const char* kSettings = R"(
+  PRAGMA cipher_page_size = 4096;
+  PRAGMA locking_mode = EXCLUSIVE;
+  PRAGMA journal_mode = WAL;
+  PRAGMA synchronous = NORMAL;
+  PRAGMA temp_store = MEMORY;
+  PRAGMA cache_size = 512;
+  PRAGMA journal_size_limit = 4194304;)";
+constexpr const char* kCheckpointsOn = "PRAGMA wal_autocheckpoint = 500";
+constexpr const char* kSchema = R"(
+  BEGIN;
+  CREATE TABLE rows(name BLOB, key BLOB, value BLOB, PRIMARY KEY(name, key)) WITHOUT ROWID;
+  CREATE TABLE history(sequence INTEGER PRIMARY KEY, time INTEGER, labels INTEGER, text BLOB,
+                       body BLOB);
+  PRAGMA user_version = 1;
+  COMMIT;)";
+
+// Sequence numbers from `from` until `until`.
+struct Span {
+  uint64_t from = 0;
+  uint64_t until = 0;
+};
+
+class Database final : public Storage {
+ public:
+  explicit Database(sql::Connection connection)
+      : connection_(std::move(connection)), log_(connection_.log_file()) {}
+
+  Result<> apply(const Batch& batch) override {
+    const auto lock = take_turn();
+    Result<> written = write(batch);
+    if (!written) (void)connection_.script("ROLLBACK");  // Some errors have already done so.
+    return written;
+  }
+
+  Result<> sync() override {
+    const int status = log_->pMethods->xSync(log_, SQLITE_SYNC_NORMAL);
+    if (status != SQLITE_OK) return fail(sql::Connection::error_of(status));
+    return {};
+  }
+
+  Result<std::optional<Bytes>> get(std::string_view table, ByteView key) override {
+    std::optional<Bytes> value;
+    const auto take = [&](sql::Columns row) {
+      value = to_bytes(row.bytes(0));
+      return false;
+    };
+    const auto lock = take_turn();
+    PLEDGER_TRY(connection_.query("SELECT value FROM rows WHERE name = ? AND key = ?", take,
+                                  as_bytes(table), key));
+    return value;
+  }
+
+  Result<std::vector<Row>> list(std::string_view table, ByteView prefix) override {
+    std::vector<Row> rows;
+    const auto take = [&](sql::Columns row) {
+      if (!has_prefix(row.bytes(0), prefix)) return false;
+      rows.push_back({to_bytes(row.bytes(0)), to_bytes(row.bytes(1))});
+      return true;
+    };
+    const auto lock = take_turn();
+    PLEDGER_TRY(
+        connection_.query("SELECT key, value FROM rows WHERE name = ? AND key >= ? ORDER BY key",
+                          take, as_bytes(table), prefix));
+    return rows;
+  }
+
+  Result<std::vector<HistoryRow>> history(const HistoryQuery& query) override {
+    auto span = span_of(query);
+    if (!span) return fail(span.error());
+    std::vector<HistoryRow> rows;
+    while (span->from < span->until && rows.size() < query.limit) {
+      PLEDGER_TRY(read_some(query, *span, rows));
+    }
+    return rows;
+  }
+
+  // Only a checkpoint changes the main file, so with those paused it is a consistent copy.
+  Result<> back_up(const std::filesystem::path& file) override {
+    const std::scoped_lock one_at_a_time(backup_mutex_);
+    const auto content =
+        locked_script("PRAGMA wal_checkpoint; PRAGMA wal_autocheckpoint = 0").and_then([&] {
+          return read_main_file();
+        });
+    PLEDGER_TRY(locked_script(kCheckpointsOn));
+    PLEDGER_TRY(content);
+    return write_file(file, *content, Access::owner_only);
+  }
+
+ private:
+  // Whoever waits at the turnstile goes next, so a search cannot starve the wallet's loop.
+  std::unique_lock<std::mutex> take_turn() {
+    const std::scoped_lock queue(turnstile_);
+    return std::unique_lock(mutex_);
+  }
+
+  Result<> locked_script(const char* text) {
+    const auto lock = take_turn();
+    return connection_.script(text);
+  }
+
+  Result<> write(const Batch& batch) {
+    PLEDGER_TRY(connection_.run("BEGIN"));
+    for (const auto& [table, changes] : batch.tables) {
+      for (const auto& [key, value] : changes) {
+        PLEDGER_TRY(value ? connection_.run("INSERT OR REPLACE INTO rows VALUES(?, ?, ?)",
+                                            as_bytes(table), key, *value)
+                          : connection_.run("DELETE FROM rows WHERE name = ? AND key = ?",
+                                            as_bytes(table), key));
+      }
+    }
+    for (const HistoryRow& row : batch.history) {
+      PLEDGER_TRY(connection_.run("INSERT INTO history VALUES(?, ?, ?, ?, ?)", row.sequence,
+                                  row.unix_time_ms, row.labels, as_bytes(row.text), row.body));
+    }
+    return connection_.run("COMMIT");
+  }
+
+  // Times never fall as sequence numbers rise, so bisection does the work of an index.
+  Result<uint64_t> first_at(uint64_t unix_time_ms, Span span) {
+    while (span.from < span.until) {
+      const uint64_t middle = span.from + (span.until - span.from) / 2;
+      const auto time = connection_.number(
+          "SELECT time FROM history WHERE sequence >= ? ORDER BY sequence LIMIT 1", middle);
+      if (!time) return fail(time.error());
+      span = *time >= unix_time_ms ? Span{span.from, middle} : Span{middle + 1, span.until};
+    }
+    return span.from;
+  }
+
+  Result<Span> span_of(const HistoryQuery& query) {
+    const auto lock = take_turn();
+    const auto end = connection_.number("SELECT ifnull(max(sequence) + 1, 0) FROM history");
+    if (!end) return fail(end.error());
+    const Span all{query.from_sequence, std::min(query.until_sequence, **end)};
+    const auto from = query.from_time_ms == 0 ? all.from : first_at(query.from_time_ms, all);
+    const auto until = query.until_time_ms >= HistoryQuery::kNoEnd
+                           ? all.until
+                           : first_at(query.until_time_ms, all);
+    PLEDGER_TRY(from);
+    PLEDGER_TRY(until);
+    return Span{*from, std::min(*until, all.until)};
+  }
+
+  // Reads one turn's rows, and narrows `span` to what is left.
+  Result<> read_some(const HistoryQuery& query, Span& span, std::vector<HistoryRow>& rows) {
+    const Span asked = std::exchange(span, {});
+    size_t seen = 0;
+    const auto take = [&](sql::Columns row) {
+      const uint64_t sequence = row.number(0);
+      const auto labels = static_cast<uint32_t>(row.number(2));
+      const std::string_view text = as_text(row.bytes(3));
+      if (query.accepts(labels, text)) {
+        rows.push_back(
+            {sequence, row.number(1), labels, std::string(text), to_bytes(row.bytes(4))});
+      }
+      if (++seen < kRowsPerTurn) return rows.size() < query.limit;
+      span = query.newest_first ? Span{asked.from, sequence} : Span{sequence + 1, asked.until};
+      return false;
+    };
+    const auto lock = take_turn();
+    return connection_.query(
+        query.newest_first
+            ? "SELECT * FROM history WHERE sequence >= ? AND sequence < ? ORDER BY sequence DESC"
+            : "SELECT * FROM history WHERE sequence >= ? AND sequence < ? ORDER BY sequence",
+        take, asked.from, asked.until);
+  }
+
+  Result<Bytes> read_main_file() {
+    constexpr int64_t kChunkBytes = 64 << 10;
+    auto lock = take_turn();
+    sqlite3_file* file = connection_.main_file();
+    sqlite3_int64 size = 0;
+    int status = file->pMethods->xFileSize(file, &size);
+    lock.unlock();
+    Bytes content(size);
+    for (int64_t at = 0; at < size && status == SQLITE_OK; at += kChunkBytes) {
+      const auto length = static_cast<int>(std::min<int64_t>(kChunkBytes, size - at));
+      status = file->pMethods->xRead(file, &content[at], length, at);
+    }
+    if (status != SQLITE_OK) return fail(sql::Connection::error_of(status));
+    return content;
+  }
+
+  std::mutex turnstile_;
+  std::mutex mutex_;
+  std::mutex backup_mutex_;
+  sql::Connection connection_;
+  sqlite3_file* log_;
+};
+
+Result<> set_up(sql::Connection& connection, const crypto::Key& key) {
+  // A key in this form is used as it is, without the slow stretching that a password needs.
+  PLEDGER_TRY(connection.script("PRAGMA key = \"x'" + to_hex(key.reveal()) + "'\""));
+  PLEDGER_TRY(connection.script(kSettings));
+  PLEDGER_TRY(connection.script(kCheckpointsOn));
+  const auto version = connection.number("PRAGMA user_version");
+  if (!version) return fail(version.error());
+  if (*version == 0U) return connection.script(kSchema);
+  if (*version == kFormatVersion) return {};
+  return fail("unknown_version", "the wallet's store was written by a later release");
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file,
+                                               const crypto::Key& key) {
+  auto connection = sql::Connection::open(file);
+  if (!connection) return fail(connection.error());
+  PLEDGER_TRY(set_up(*connection, key));
+  auto database = std::make_shared<Database>(std::move(*connection));
+  // A killed process may have left commits that can be read but were never synced.
+  PLEDGER_TRY(database->sync());
+  return database;
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,116 @@
+#include "wallet/store/memory_storage.h"
+
+namespace pledger::wallet {
+
+Batch MemoryStorage::Contents::apply(const Batch& batch) {
+  Batch undo;
+  for (const auto& [name, changes] : batch.tables) {
+    auto& table = tables[name];
+    for (const auto& [key, value] : changes) {
+      auto old = table.extract(key);
+      undo.tables[name][key] = old ? std::optional(std::move(old.mapped())) : std::nullopt;
+      if (value) table.emplace(key, *value);
+    }
+  }
+  history.insert(history.end(), batch.history.begin(), batch.history.end());
+  return undo;
+}
+
+Result<> MemoryStorage::apply(const Batch& batch) {
+  const std::scoped_lock lock(mutex_);
+  if (full_) return fail("storage", "the disk is full");
+  undo_.push_back(contents_.apply(batch));
+  return {};
+}
+
+Result<> MemoryStorage::sync() {
+  const std::scoped_lock lock(mutex_);
+  if (syncs_ >= last_sync_) {
+    has_power_ = false;
+    return fail("storage", "the power is cut");
+  }
+  ++syncs_;
+  undo_.clear();
+  synced_history_ = contents_.history.size();
+  return {};
+}
+
+Result<std::optional<Bytes>> MemoryStorage::get(std::string_view table, ByteView key) {
+  const std::scoped_lock lock(mutex_);
+  const auto& rows = contents_.tables[std::string(table)];
+  const auto row = rows.find(to_bytes(key));
+  if (row == rows.end()) return std::nullopt;
+  return row->second;
+}
+
+Result<std::vector<Row>> MemoryStorage::list(std::string_view table, ByteView prefix) {
+  const std::scoped_lock lock(mutex_);
+  const auto& rows = contents_.tables[std::string(table)];
+  std::vector<Row> found;
+  for (auto row = rows.lower_bound(to_bytes(prefix));
+       row != rows.end() && has_prefix(row->first, prefix); ++row) {
+    found.push_back({row->first, row->second});
+  }
+  return found;
+}
+
+Result<std::vector<HistoryRow>> MemoryStorage::history(const HistoryQuery& query) {
+  const std::scoped_lock lock(mutex_);
+  const auto& rows = contents_.history;
+  std::vector<HistoryRow> found;
+  for (size_t step = 0; step < rows.size() && found.size() < query.limit; ++step) {
+    const HistoryRow& row = rows[query.newest_first ? rows.size() - 1 - step : step];
+    if (row.sequence >= query.from_sequence && row.sequence < query.until_sequence &&
+        row.unix_time_ms >= query.from_time_ms && row.unix_time_ms < query.until_time_ms &&
+        query.accepts(row.labels, row.text)) {
+      found.push_back(row);
+    }
+  }
+  return found;
+}
+
+Result<> MemoryStorage::back_up(const std::filesystem::path&) {
+  return fail("storage", "a store in memory has no file to back up");
+}
+
+std::shared_ptr<MemoryStorage> MemoryStorage::after_power_cut() const {
+  const std::scoped_lock lock(mutex_);
+  auto survivor = std::make_shared<MemoryStorage>();
+  survivor->contents_ = contents_;
+  for (auto undo = undo_.rbegin(); undo != undo_.rend(); ++undo) survivor->contents_.apply(*undo);
+  survivor->contents_.history.resize(synced_history_);
+  survivor->synced_history_ = synced_history_;
+  return survivor;
+}
+
+void MemoryStorage::set_full(bool full) {
+  const std::scoped_lock lock(mutex_);
+  full_ = full;
+}
+
+void MemoryStorage::cut_power_after(size_t syncs) {
+  const std::scoped_lock lock(mutex_);
+  last_sync_ = syncs_ + syncs;
+}
+
+bool MemoryStorage::has_power() const {
+  const std::scoped_lock lock(mutex_);
+  return has_power_;
+}
+
+size_t MemoryStorage::syncs() const {
+  const std::scoped_lock lock(mutex_);
+  return syncs_;
+}
+
+size_t MemoryStorage::size_bytes() const {
+  const std::scoped_lock lock(mutex_);
+  size_t total = 0;
+  for (const auto& [name, rows] : contents_.tables) {
+    for (const auto& [key, value] : rows) total += key.size() + value.size();
+  }
+  for (const HistoryRow& row : contents_.history) total += row.text.size() + row.body.size();
+  return total;
+}
+
+}  // namespace pledger::wallet

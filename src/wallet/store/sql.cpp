@@ -1,0 +1,66 @@
+#include "wallet/store/sql.h"
+
+#include <mutex>
+
+namespace pledger::wallet::sql {
+
+Result<Connection> Connection::open(const std::filesystem::path& file) {
+  // Counting memory takes one lock for the whole process on every allocation.
+  static std::once_flag configured;
+  std::call_once(configured, [] { sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0); });
+
+  sqlite3* handle = nullptr;
+  const int status =
+      sqlite3_open_v2(file.c_str(), &handle,
+                      SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
+  Connection connection;
+  connection.handle_.reset(handle);
+  if (status != SQLITE_OK) return fail(error_of(status));
+  return connection;
+}
+
+Result<> Connection::script(const std::string& text) {
+  const int status = sqlite3_exec(handle_.get(), text.c_str(), nullptr, nullptr, nullptr);
+  if (status != SQLITE_OK) return fail(error_of(status));
+  return {};
+}
+
+// SQLite's longer messages may quote a statement, and one of them holds the key.
+Error Connection::error_of(int status) {
+  switch (status) {
+    case SQLITE_NOTADB:
+      return {"wrong_key", "the wallet's store is damaged, or was written under another key"};
+    case SQLITE_BUSY:
+      return {"in_use", "another wallet has this store open; stop it first"};
+    default:
+      return {"storage", std::string("the wallet's store failed: ") + sqlite3_errstr(status)};
+  }
+}
+
+sqlite3_stmt* Connection::compiled(const char* text) {
+  auto& statement = statements_[text];
+  if (!statement) {
+    sqlite3_stmt* fresh = nullptr;
+    sqlite3_prepare_v2(handle_.get(), text, -1, &fresh, nullptr);
+    statement.reset(fresh);
+  }
+  return statement.get();
+}
+
+sqlite3_file* Connection::file(int which) const {
+  sqlite3_file* found = nullptr;
+  sqlite3_file_control(handle_.get(), "main", which, static_cast<void*>(&found));
+  return found;
+}
+
+void Connection::bind(sqlite3_stmt* statement, int place, uint64_t value) {
+  sqlite3_bind_int64(statement, place, static_cast<int64_t>(value));
+}
+
+void Connection::bind(sqlite3_stmt* statement, int place, ByteView value) {
+  // A null pointer would bind NULL, not an empty value.
+  const void* data = value.empty() ? static_cast<const void*>("") : value.data();
+  sqlite3_bind_blob64(statement, place, data, value.size(), SQLITE_STATIC);
+}
+
+}  // namespace pledger::wallet::sql

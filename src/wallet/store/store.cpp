@@ -1,0 +1,135 @@
+#include "wallet/store/store.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+
+const Batch::Table* table_in(const Batch* batch, std::string_view name) {
+  if (batch == nullptr) return nullptr;
+  const auto table = batch->tables.find(name);
+  return table == batch->tables.end() ? nullptr : &table->second;
+}
+
+void overlay(std::vector<Row>& rows, const Batch::Table& changes, const Bytes& prefix) {
+  std::vector<Row> merged;
+  auto row = rows.begin();
+  for (auto change = changes.lower_bound(prefix);
+       change != changes.end() && has_prefix(change->first, prefix); ++change) {
+    while (row != rows.end() && row->key < change->first) merged.push_back(std::move(*row++));
+    if (row != rows.end() && row->key == change->first) ++row;
+    if (change->second) merged.push_back({change->first, *change->second});
+  }
+  std::move(row, rows.end(), std::back_inserter(merged));
+  rows = std::move(merged);
+}
+
+}  // namespace
+
+Store::Store(Loop& loop, Workers& disk, std::shared_ptr<Storage> storage)
+    : loop_(loop), disk_(disk), storage_(std::move(storage)) {}
+
+void Store::put(std::string_view table, Bytes key, Bytes value) {
+  open_table(table).insert_or_assign(std::move(key), std::move(value));
+}
+
+void Store::erase(std::string_view table, Bytes key) {
+  open_table(table).insert_or_assign(std::move(key), std::nullopt);
+}
+
+void Store::append(HistoryRow row) {
+  open_.history.push_back(std::move(row));
+  schedule();
+}
+
+void Store::when_durable(Task task) {
+  open_waiters_.push_back(std::move(task));
+  schedule();
+}
+
+Result<std::optional<Bytes>> Store::get(std::string_view table, const Bytes& key) const {
+  for (const Batch* batch : {&open_, writing_.get()}) {
+    const Batch::Table* changes = table_in(batch, table);
+    if (changes == nullptr) continue;
+    if (const auto change = changes->find(key); change != changes->end()) return change->second;
+  }
+  return storage_->get(table, key);
+}
+
+Result<std::vector<Row>> Store::list(std::string_view table, const Bytes& prefix) const {
+  auto rows = storage_->list(table, prefix);
+  if (!rows) return rows;
+  for (const Batch* batch : {writing_.get(), &open_}) {
+    if (const Batch::Table* changes = table_in(batch, table)) overlay(*rows, *changes, prefix);
+  }
+  return rows;
+}
+
+template <class Read, class Done>
+void Store::read_when_durable(Read read, Done done) {
+  when_durable([this, read = std::move(read), done = std::move(done)]() mutable {
+    offload(disk_, loop_, std::move(read), lifetime_.guard(std::move(done)));
+  });
+}
+
+void Store::history(HistoryQuery query, Callback<Result<std::vector<HistoryRow>>> done) {
+  read_when_durable(
+      [storage = storage_, query = std::move(query)] { return storage->history(query); },
+      std::move(done));
+}
+
+void Store::back_up(std::filesystem::path file, Callback<Result<>> done) {
+  read_when_durable([storage = storage_, file = std::move(file)] { return storage->back_up(file); },
+                    std::move(done));
+}
+
+Batch::Table& Store::open_table(std::string_view table) {
+  schedule();
+  const auto found = open_.tables.find(table);
+  return found != open_.tables.end() ? found->second : open_.tables[std::string(table)];
+}
+
+// A batch is only ever closed at the start of a loop task, so no task's writes are split.
+void Store::schedule() {
+  if (std::exchange(active_, true)) return;
+  loop_.post(lifetime_.guard([this] { write_next(); }));
+}
+
+void Store::write_next() {
+  writing_ = std::make_shared<const Batch>(std::exchange(open_, {}));
+  writing_waiters_ = std::exchange(open_waiters_, {});
+  if (writing_->empty()) {
+    on_written({});
+  } else {
+    write();
+  }
+}
+
+void Store::write() {
+  offload(
+      disk_, loop_,
+      [storage = storage_, batch = writing_]() -> Outcome {
+        if (auto applied = storage->apply(*batch); !applied) return {std::move(applied), true};
+        // After a failed sync the kernel may have dropped the data, so a later one proves nothing.
+        return {storage->sync(), false};
+      },
+      lifetime_.guard([this](const Outcome& outcome) { on_written(outcome); }));
+}
+
+void Store::on_written(const Outcome& outcome) {
+  if (!outcome.result) {
+    failure_ = outcome.result.error();
+    if (outcome.can_retry) loop_.after(kRetryDelay, lifetime_.guard([this] { write(); }));
+    return;
+  }
+  failure_.reset();
+  writing_.reset();
+  active_ = false;
+  if (!open_.empty() || !open_waiters_.empty()) schedule();
+  // All are guarded before any runs, since one may destroy the store.
+  auto waiters = std::exchange(writing_waiters_, {});
+  for (Task& waiter : waiters) waiter = lifetime_.guard(std::move(waiter));
+  for (Task& waiter : waiters) waiter();
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,48 @@
+// Hands seals to wallets on their own loops, and tells when the slowest has fallen behind.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+
+#include "base/loop.h"
+#include "wallet/sync/seal_view.h"
+
+namespace pledger::wallet {
+
+// Thread-safe.
+class Audience {
+ public:
+  using Id = uint64_t;
+  // An error is the last thing that a subscriber gets.
+  using Receiver = std::function<void(const Result<SharedSeal>&)>;
+
+  // `on_room` runs on `loop` when `is_full` has been true and may no longer be.
+  Audience(Loop& loop, std::function<void()> on_room) : loop_(loop), on_room_(std::move(on_room)) {}
+
+  Id subscribe(Loop& loop, Receiver receiver);
+  void unsubscribe(Id id);
+  // The subscriber is done with a seal.
+  void acknowledge(Id id, const SealView& seal);
+
+  void publish(const Result<SharedSeal>& seal);
+  bool is_full();
+
+ private:
+  struct Subscriber {
+    Loop* loop = nullptr;
+    std::shared_ptr<Receiver> receiver;
+    size_t backlog_rows = 0;
+  };
+
+  void set_backlog(Subscriber& subscriber, size_t rows);
+
+  Loop& loop_;
+  std::function<void()> on_room_;
+  std::mutex mutex_;
+  std::map<Id, Subscriber> subscribers_;
+  Id last_id_ = 0;
+  size_t full_subscribers_ = 0;
+};
+
+}  // namespace pledger::wallet

@@ -1,0 +1,167 @@
+#include "wallet/sync/file_stream.h"
+
+#include <algorithm>
+
+#include "crypto/random.h"
+
+namespace pledger::wallet {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kRangesAtOnce = 4;
+constexpr size_t kRangeBytes = 2 << 20;
+constexpr size_t kMaxBufferedBytes = 16 << 20;
+constexpr uint32_t kFirstRangeSeals = 16;
+
+// A busy ledger seals every 250 ms, so a poll that takes this long is probably stuck.
+constexpr Duration kPollHedge = 400ms;
+constexpr Duration kKnownSealHedge = 100ms;
+constexpr Duration kRangeHedge = 1500ms;
+constexpr Duration kPauseAfterBadFile = 200ms;
+
+// It grows, so that a large file gets through a slow link in the end.
+Duration timeout_after(uint32_t failures) {
+  return std::chrono::milliseconds(protocol::kFeedHoldMs) + 2s * (1 + std::min(failures, 30U));
+}
+
+Duration pause_after(uint32_t failures) { return 5ms * std::min(failures, 50U); }
+
+}  // namespace
+
+FileStream::FileStream(Loop& loop, Transport& transport, ledger::Part part, AtEnd at_end,
+                       Task on_ready)
+    : loop_(loop),
+      transport_(transport),
+      part_(part),
+      at_end_(at_end),
+      on_ready_(std::move(on_ready)),
+      seals_per_range_(kFirstRangeSeals) {
+  sources_.fill(crypto::random_below(transport.sources()));
+  replace_source(1);
+}
+
+void FileStream::seek(ledger::SealNumber seal) {
+  next_ = unasked_ = seal;
+  requests_.clear();
+  files_.clear();
+  buffered_bytes_ = 0;
+  fill();
+}
+
+void FileStream::reject(ledger::SealNumber seal) {
+  replace_source(first_lane_);
+  first_lane_ ^= 1;
+  paused_until_ = loop_.now() + kPauseAfterBadFile;
+  loop_.after(kPauseAfterBadFile, lifetime_.guard([this] { fill(); }));
+  seek(seal);
+}
+
+void FileStream::know(ledger::SealNumber seal) {
+  if (seal <= known_) return;
+  for (auto poll = requests_.upper_bound(known_); poll != requests_.upper_bound(seal); ++poll) {
+    hedge_after(kKnownSealHedge, poll->first, poll->second.id);
+  }
+  known_ = seal;
+  fill();
+}
+
+std::optional<FeedFile> FileStream::take() {
+  auto file = files_.extract(next_);
+  if (!file) return std::nullopt;
+  ++next_;
+  buffered_bytes_ -= file.mapped().bytes.size();
+  fill();
+  return std::move(file.mapped());
+}
+
+void FileStream::fill() {
+  if (next_ == 0 || loop_.now() < paused_until_) return;
+  while (requests_.size() < kRangesAtOnce && buffered_bytes_ < kMaxBufferedBytes) {
+    const bool exists = unasked_ <= known_;
+    if (!exists && (at_end_ == AtEnd::stop || !requests_.empty())) return;
+    // A poll asks for one seal, so that every wallet asks a cache for the same thing.
+    const auto count = exists ? std::min<uint64_t>(seals_per_range_, known_ - unasked_ + 1) : 1;
+    begin(std::exchange(unasked_, unasked_ + count), count);
+  }
+}
+
+void FileStream::begin(ledger::SealNumber first, uint32_t count) {
+  const uint64_t id = ++requests_made_;
+  requests_[first] = {.id = id, .count = count, .lane = first_lane_};
+  ask(first, id, first_lane_);
+  hedge_after(count > 1 ? kRangeHedge : kPollHedge, first, id);
+}
+
+void FileStream::hedge_after(Duration delay, ledger::SealNumber first, uint64_t id) {
+  loop_.after(delay, lifetime_.guard([this, first, id] {
+    Request* request = find(first, id);
+    if (request == nullptr || std::exchange(request->hedged, true)) return;
+    ask(first, id, request->lane ^ 1);
+  }));
+}
+
+void FileStream::ask(ledger::SealNumber first, uint64_t id, size_t lane) {
+  const Request* request = find(first, id);
+  if (request == nullptr) return;
+  const Ask asked{first, id, lane, sources_[lane]};
+  transport_.get(asked.source, {first, request->count, part_}, timeout_after(request->failures),
+                 lifetime_.guard([this, asked](Response response) {
+                   on_response(asked, std::move(response));
+                 }));
+}
+
+void FileStream::on_response(const Ask& asked, Response response) {
+  const bool is_at_end = response.status == Response::kNotYet && asked.first > known_;
+  Request* request = find(asked.first, asked.request);
+  if (request != nullptr && response.status == Response::kOk &&
+      accept(asked.first, std::move(response.body))) {
+    first_lane_ = asked.lane;
+    fill();
+    on_ready_();
+    return;
+  }
+  const bool failed = !is_at_end && (request != nullptr || response.status != Response::kOk);
+  if (failed && sources_[asked.lane] == asked.source) replace_source(asked.lane);
+  if (request == nullptr) return;
+  request->failures = failed ? request->failures + 1 : 0;
+  if (failed) hedge_after({}, asked.first, asked.request);
+  loop_.after(pause_after(request->failures),
+              lifetime_.guard([this, asked] { ask(asked.first, asked.request, asked.lane); }));
+}
+
+bool FileStream::accept(ledger::SealNumber first, Bytes body) {
+  const auto reply = std::make_shared<const Bytes>(std::move(body));
+  const auto files = protocol::split_feed_files(*reply);
+  const uint32_t count = requests_.at(first).count;
+  if (!files || files->empty() || files->size() > count) return false;
+  requests_.erase(first);
+
+  ledger::SealNumber seal = first;
+  for (const ByteView file : *files) {
+    files_[seal] = {seal, reply, file};
+    buffered_bytes_ += file.size();
+    ++seal;
+  }
+  seals_per_range_ =
+      std::clamp<size_t>(kRangeBytes * files->size() / reply->size(), 1, protocol::kMaxFeedSeals);
+  if (files->size() < count) begin(seal, count - files->size());
+  return true;
+}
+
+// Draws a source other than the one in the other lane, and other than its own if there is a third.
+void FileStream::replace_source(size_t lane) {
+  const uint32_t sources = transport_.sources();
+  const uint32_t old = sources_[lane];
+  if (sources == 1) return;
+  do {
+    sources_[lane] = crypto::random_below(sources);
+  } while (sources_[lane] == sources_[lane ^ 1] || (sources > 2 && sources_[lane] == old));
+}
+
+FileStream::Request* FileStream::find(ledger::SealNumber first, uint64_t id) {
+  const auto request = requests_.find(first);
+  return request != requests_.end() && request->second.id == id ? &request->second : nullptr;
+}
+
+}  // namespace pledger::wallet

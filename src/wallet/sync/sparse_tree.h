@@ -1,0 +1,48 @@
+// The part of the note tree that one wallet's leaves need.
+#pragma once
+
+#include <map>
+
+#include "wallet/store/store.h"
+#include "wallet/sync/tree_step.h"
+
+namespace pledger::wallet {
+
+// A leaf is stored once, with the siblings that were complete at its own seal. Siblings that
+// complete later are shared by all the leaves beside them, so no leaf is ever written again.
+class SparseTree {
+ public:
+  explicit SparseTree(Store& store) : store_(store) {}
+  Result<> load();
+
+  // Takes the next seal's step. It writes nothing until `save`.
+  void advance(const TreeStep& step);
+  // Keeps a leaf of the step that was last taken.
+  void keep(ledger::Position position, const TreeStep& step);
+  void forget(ledger::Position position);
+  // `step` is the last one taken.
+  ledger::TreePath path(ledger::Position position, const TreeStep& step) const;
+
+  // Belongs in the same loop task as the saving of the cursor.
+  void save();
+
+ private:
+  struct Leaf {
+    ledger::Position position = 0;
+    uint64_t tree_size = 0;
+    std::vector<ledger::TreeHash> siblings;  // Those complete at `tree_size`, from level 0 up.
+  };
+  struct LateNode {
+    NodeId id;
+    ledger::TreeHash hash;
+  };
+
+  bool has_leaf_under(const NodeId& node) const;
+
+  Store& store_;
+  std::map<ledger::Position, Leaf> leaves_;
+  std::map<NodeId, ledger::TreeHash> late_;
+  std::vector<NodeId> unsaved_;
+};
+
+}  // namespace pledger::wallet
