@@ -70,7 +70,7 @@ class PooledClient final : public HttpClient, ClientSession::Owner {
     }
     const Session& session = sessions_.emplace_back(
         std::make_shared<ClientSession>(loop_, options_, static_cast<Owner&>(*this)));
-    session->connect(options_.server, options_.server.host);
+    session->connect(options_.server, options_.tls.accepts_any_host() ? "" : options_.server.host);
     return *session;
   }
 

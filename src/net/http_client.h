@@ -8,7 +8,7 @@
 namespace pledger::net {
 
 struct HttpClientOptions {
-  Address server;  // Its certificate must name this host.
+  Address server;  // Its certificate must name this host, unless `tls` accepts any.
   Tls tls;
   size_t max_connections = 64;  // Further requests wait for one, within their timeouts.
   size_t max_waiting = 4096;

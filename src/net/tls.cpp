@@ -32,6 +32,7 @@ Result<> trust(SSL_CTX* context, const std::string& roots_pem) {
 
 Result<Tls> Tls::make(const TlsOptions& options) {
   Tls tls;
+  tls.any_host_ = options.any_host;
   tls.context_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = tls.context();
   PLEDGER_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);

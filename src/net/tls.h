@@ -14,6 +14,8 @@ struct TlsOptions {
   // The only authorities trusted; each entry may hold several. A server that has any admits only
   // clients with a certificate from one of them.
   std::vector<std::string> roots_pem;
+  // A client then accepts a server under any name. For roots that each vouch for one server only.
+  bool any_host = false;
 };
 
 // TLS 1.3 settings for either end of a connection. Copies are cheap, and any thread may use them.
@@ -23,9 +25,11 @@ class Tls {
   static Result<Tls> make(const TlsOptions& options);
 
   ssl_ctx_st* context() const { return context_.get(); }
+  bool accepts_any_host() const { return any_host_; }
 
  private:
   std::shared_ptr<ssl_ctx_st> context_;
+  bool any_host_ = false;
 };
 
 }  // namespace pledger::net

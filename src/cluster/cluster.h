@@ -1,0 +1,52 @@
+#pragma once
+
+#include "cluster/layout.h"
+
+namespace pledger::cluster {
+
+struct RunOptions {
+  // By default the `pledger` beside the running program, which suits tests too.
+  std::filesystem::path program;
+  // Otherwise the processes end with this object, or with this process if it dies first.
+  bool detached = false;
+  // A command to put before a part's own, such as `ip netns exec NAME`. It must exec the rest.
+  std::function<std::vector<std::string>(Part)> prefix;
+};
+
+// The processes of a layout on this machine, those that another process started included. Any
+// thread may use it, but only one at a time for each part. A part's output goes to its `log`.
+class Cluster {
+ public:
+  explicit Cluster(Layout layout, RunOptions options = {});
+  Cluster(const Cluster&) = delete;
+  Cluster& operator=(const Cluster&) = delete;
+  ~Cluster();
+
+  const Layout& layout() const { return layout_; }
+
+  // Starts every part that is not running, and waits until all are ready.
+  Result<> start(std::chrono::seconds limit = std::chrono::minutes(10));
+  // Asks every part to stop, and kills those that do not.
+  void stop();
+
+  Result<> start(Part part);  // Without waiting.
+  // Fails at once, with the end of its log, if the process is gone.
+  Result<> await_ready(Part part, std::chrono::seconds limit = std::chrono::minutes(2)) const;
+  void stop(Part part);  // Like `kill`, it returns once the process is gone.
+  void kill(Part part);
+  void pause(Part part);
+  void resume(Part part);
+
+  std::optional<int> pid_of(Part part) const;  // If it is running or paused.
+
+  // Waits for a validator that leads and is ready.
+  Result<Part> leader(std::chrono::seconds limit = std::chrono::seconds(30)) const;
+
+ private:
+  bool is_ready(Part part) const;
+
+  Layout layout_;
+  RunOptions options_;
+};
+
+}  // namespace pledger::cluster

@@ -1,0 +1,103 @@
+// The folder of a test cluster, for which this one tool makes every key:
+//
+//   cluster.toml, genesis, charter, office.pem, seeds
+//   validators/NN/   pledger validator run --config validators/NN/validator.toml
+//   relays/NN/       pledger relay run --config relays/NN/relay.toml
+//   wallets/PARTY/   pledger wallet run --config wallets/PARTY/wallet.toml
+//
+// Each part's folder is complete and has no absolute path in it, so it can run on another machine.
+#pragma once
+
+#include <functional>
+
+#include "consortium/test_genesis.h"
+#include "net/ports.h"
+#include "net/tls.h"
+#include "relay/config.h"
+#include "validator/server/config.h"
+
+namespace pledger::cluster {
+
+// From its first port on, a validator takes three for its peers and then one for HTTPS.
+inline constexpr unsigned kPortsOfValidator = 4;
+// A relay takes one for members and then one for its metrics.
+inline constexpr unsigned kPortsOfRelay = 2;
+
+struct Plan {
+  consortium::TestConsortium consortium;
+  uint32_t validators = 5;
+  uint32_t relays = 2;
+  // If given, these replace the counts: each part's host and first port, at which it listens on
+  // every interface. Otherwise parts listen on free ports of the loopback interface.
+  std::vector<net::Address> validator_hosts;
+  std::vector<net::Address> relay_hosts;
+
+  std::optional<uint32_t> verifiers;  // By default two, or as many as a majority can muster.
+  uint64_t history_notes = 0;
+
+  std::vector<std::string> wallets;  // The members that get a `pledger wallet` on this machine.
+  std::chrono::milliseconds proving_time{1000};
+
+  // Last changes to a part's settings before they are written.
+  std::function<void(uint32_t id, validator::Config&)> adjust_validator;
+  std::function<void(uint32_t id, relay::Config&)> adjust_relay;
+};
+
+struct Addresses {
+  std::vector<net::Address> validators;  // For HTTPS.
+  std::vector<net::Address> relays;
+  std::vector<std::string> wallet_names;
+  std::vector<net::Address> wallets;
+};
+
+enum class Kind : uint8_t { validator, relay, wallet };
+
+// One process of a cluster. `index` is its place in Addresses.
+struct Part {
+  Kind kind = Kind::validator;
+  uint32_t index = 0;
+  auto operator<=>(const Part&) const = default;
+};
+
+// Any thread may use it. The free ports that `create` chose stay reserved while a copy lives.
+class Layout {
+ public:
+  // The folder must be empty or absent. It starts nothing.
+  static Result<Layout> create(const std::filesystem::path& folder, const Plan& plan);
+  static Result<Layout> open(const std::filesystem::path& folder);
+
+  const std::filesystem::path& folder() const { return folder_; }
+  const ledger::Charter& charter() const { return charter_; }
+  const Addresses& addresses() const { return addresses_; }
+
+  std::vector<Part> parts() const;
+  std::string name_of(Part part) const;  // Such as validators/03 or wallets/bank-01.
+  std::filesystem::path folder_of(Part part) const { return folder_ / name_of(part); }
+  std::filesystem::path config_of(Part part) const;
+  std::filesystem::path log_of(Part part) const { return folder_of(part) / "log"; }
+  std::filesystem::path wallet_folder(const std::string& member) const;
+
+  Result<std::vector<notes::Seed>> read_seeds() const;  // By member id.
+
+  // Reaches the relays as this member, with a fresh certificate. It takes a few milliseconds.
+  Result<net::Tls> member_tls(const std::string& member) const;
+  // Reaches validators directly.
+  const net::Tls& validator_tls() const { return validator_tls_; }
+
+ private:
+  friend class Builder;
+  Layout() = default;
+
+  std::filesystem::path folder_;
+  ledger::Charter charter_;
+  Addresses addresses_;
+  net::Identity office_;  // The authority of the relays and of the members' certificates.
+  net::Tls validator_tls_;
+  std::shared_ptr<net::ReservedPorts> ports_;
+};
+
+// `banks` named bank-01 onwards, and `exporters` named exporter-0001 onwards, each of which has a
+// limit of 1,000,000.00 from one bank and has drawn nothing.
+consortium::TestConsortium sample_consortium(uint32_t banks, uint32_t exporters);
+
+}  // namespace pledger::cluster

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "config/settings.h"
+
+namespace pledger::relay {
+
+// relay.toml. `settings_of` says what each field means.
+struct Config {
+  net::Address listen{"0.0.0.0", 7500};
+  net::Address metrics_listen{"127.0.0.1", 7501};
+  std::filesystem::path certificate = "relay.pem";
+  std::filesystem::path member_authority = "members.pem";
+  std::filesystem::path charter = "charter";
+  std::vector<net::Address> validators;
+  std::filesystem::path scratch = "scratch";
+  uint32_t calls_per_second = 5000;
+  std::vector<std::string> barred;
+  uint32_t threads = 0;
+};
+
+config::Settings settings_of(Config& config);
+
+}  // namespace pledger::relay
