@@ -1,1 +1,1 @@
-pledger_part(order DEPS pledger_base)
+pledger_part(order DEPS pledger_base TEST_DEPS pledger_order_testing)

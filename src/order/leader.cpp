@@ -169,7 +169,8 @@ Append Leader::next_append(Progress& voter, bool is_heartbeat, Instant now) {
   if (message.wants_ack || !message.entries.empty()) voter.asked_serial = next_serial_;
 
   const Duration age = now - std::min(*local_.quorum_contact_at, voter.heard_at);
-  message.contact_age_ms = std::min<int64_t>(age / std::chrono::milliseconds(1), UINT32_MAX);
+  const int64_t age_ms = voter.standing ? age / std::chrono::milliseconds(1) : INT64_MAX;
+  message.contact_age_ms = std::min<int64_t>(age_ms, UINT32_MAX);
   message.trusted_voters = local_.trusted_voters;
   message.rejoined_at = committed_rejoin(voter);
   message.read = voter.reads.confirmed();

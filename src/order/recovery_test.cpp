@@ -1,0 +1,185 @@
+// Restarts on intact, old and empty disks.
+#include "order/testing/fixture.h"
+#include "order/testing/solo.h"
+
+namespace pledger::order::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+// B is the real core. C's vote is from before C was rolled back; A committed with C since, and was
+// then rolled back too.
+TEST(Recovery, AVoterThatRestartedDuringTheElectionDoesNotCount) {
+  Solo b(4);
+  const Peer a{1, Standing::recovering, 10};
+  const Peer c{2, Standing::recovering, 20};
+  b.win_pre_vote({a, c});
+  b.hear(c, 1, Ballot{Stage::vote, true});
+  b.hear({a.id, Standing::recovering, 11}, 1, Ballot{Stage::vote, true});
+  EXPECT_EQ(b.status().role, Role::candidate);
+  b.hear(a, 1, Ballot{Stage::vote, true});
+  EXPECT_EQ(b.status().role, Role::leader);
+}
+
+TEST(Recovery, AnAcknowledgementCountsOnlyFromTheRejoinOn) {
+  Solo leader(3);
+  leader.win({{1}, {2}});
+  const Peer restarted{2, Standing::recovering, 5};
+  const Index before = leader.core.propose({0})->index;
+  leader.wait(10ms);
+  leader.hear_ack(restarted, before);
+  leader.hear_ack({1}, before);
+  EXPECT_EQ(leader.status().commit, 0);
+
+  ASSERT_EQ(leader.disk.entries.back().payload, Payload(Rejoin{2, 5}));
+  leader.hear_ack(restarted, before + 1);
+  leader.hear_ack({1}, before + 1);
+  EXPECT_EQ(leader.status().commit, before + 1);
+}
+
+TEST(Recovery, ALeaderForgetsWhatARestartedFollowerMatched) {
+  Solo leader(5);
+  leader.win({{1}, {2}, {3}});
+  const Index last = leader.status().last;
+  leader.hear_ack({1}, last);
+  leader.hear_ack({1, Standing::blank, 2}, 0);
+  leader.hear_ack({2}, last);
+  leader.hear_ack({3}, last);
+  EXPECT_EQ(leader.status().commit, 0);
+  leader.hear_ack({4}, last);
+  EXPECT_EQ(leader.status().commit, last);
+}
+
+TEST(Recovery, ARolledBackLeaderCannotWinItsTermAgain) {
+  Solo voter(3);
+  voter.hear({1, Standing::trusted, 10}, 1, Canvass{Stage::vote});
+  ASSERT_TRUE(voter.last<Ballot>(1)->granted);
+  Solo restarted(3, voter.disk);
+  restarted.hear({1, Standing::recovering, 11}, 1, Canvass{Stage::vote});
+  EXPECT_FALSE(restarted.last<Ballot>(1)->granted);
+}
+
+TEST(Recovery, AnOldDiskDoesNotCommitAnOverwrittenEntry) {
+  Solo follower(3, {.hard_state = {1}, .entries = {command_in(1), command_in(1)}});
+  follower.hear({1}, 2, Append{.serial = 1, .previous = {2, 2}, .commit = {2, 2}});
+  EXPECT_EQ(follower.status().commit, 0);
+  follower.hear({1}, 2, Append{.serial = 2, .previous = {1, 1}, .commit = {2, 2}});
+  EXPECT_EQ(follower.status().commit, 0);
+}
+
+TEST(Recovery, RepliesForAnotherStartAreDropped) {
+  Solo node(3);
+  node.win_pre_vote({{1}, {2}});
+  for (const NodeId id : {1, 2}) node.hear({id}, 1, Ballot{Stage::vote, true}, Solo::kNonce + 1);
+  EXPECT_EQ(node.status().role, Role::candidate);
+
+  node.hear({1}, 2, Append{.entries = {command_in(2)}, .commit = {1, 2}, .rejoined_at = 1},
+            Solo::kNonce + 1);
+  EXPECT_EQ(node.status().commit, 1);
+  EXPECT_EQ(node.status().standing, Standing::recovering);
+}
+
+TEST(Recovery, AWholeClusterRestartsWithOneBlankDisk) {
+  Running cluster(3);
+  for (const NodeId id : cluster.all()) cluster.restart(id);
+  cluster.wipe(0);
+  EXPECT_TRUE(cluster.commits_on(cluster.all()));
+  cluster.run_for(10ms);
+  EXPECT_FALSE(cluster.node(0).disk.log.hard_state.blank);
+}
+
+TEST(Recovery, TwoWipedDisksOfThreeStayBlankAcrossRestarts) {
+  Running cluster(3);
+  for (const NodeId id : {0, 1}) cluster.restart(id, Disk{.log = {.hard_state = {.blank = true}}});
+  cluster.run_for(2s);
+  for (const NodeId id : cluster.all()) cluster.restart(id);
+  EXPECT_FALSE(cluster.commits_on({2}));
+  EXPECT_EQ(cluster.status(0).standing, Standing::blank);
+}
+
+TEST(Recovery, TheBlankMarkIsInTheFirstWrite) {
+  Solo node(3, {.hard_state = {.blank = true}});
+  node.syncs_at_once = false;
+  node.wait({});
+  ASSERT_EQ(node.unsynced.size(), 1);
+  EXPECT_TRUE(node.unsynced.front().hard_state->blank);
+}
+
+TEST(Recovery, SpoiledDisksCannotElectALeaderThatLacksACommit) {
+  for (const bool wiped : {true, false}) {
+    Running cluster(5);
+    const Nodes holders = cluster.leader_and_next(2);
+    const std::array old{cluster.node(holders[1]).disk, cluster.node(holders[2]).disk};
+    cluster.isolate(holders);
+    ASSERT_TRUE(cluster.commits_on(holders));
+
+    cluster.heal();
+    cluster.isolate({holders[0]});
+    for (const size_t at : {1, 2}) {
+      wiped ? cluster.wipe(holders[at]) : cluster.restart(holders[at], old[at - 1]);
+    }
+    cluster.run_for(1s);
+    EXPECT_FALSE(cluster.run_until([&] { return cluster.leader().has_value(); }));
+    cluster.heal();
+    EXPECT_TRUE(cluster.commits_on(cluster.all()));
+  }
+}
+
+TEST(Recovery, TheOperatorCanRestartWithoutTheMissingMachines) {
+  Running cluster(5);
+  for (const NodeId id : cluster.all()) cluster.crash(id);
+  const Nodes back = range(0, 3);
+  for (const NodeId id : back) cluster.start(id);
+  EXPECT_FALSE(cluster.commits_on(back));
+  EXPECT_THAT(cluster.status(0).waiting_for, ElementsAre(3, 4));
+
+  for (const NodeId id : back) cluster.touch(id).lower_max_old_disks(0);
+  EXPECT_TRUE(cluster.commits_on(back));
+  cluster.run_for(200ms);
+  for (const NodeId id : back) EXPECT_EQ(cluster.status(id).max_old_disks, 2);
+}
+
+TEST(Recovery, ARejoinThatWasCompactedAwayStillEndsInTrust) {
+  Running cluster(3);
+  const Nodes nodes = cluster.leader_and_next(2);
+  cluster.conditions.fetch_seals = 700ms;
+  cluster.compact(nodes[0]);
+  cluster.wipe(nodes[1]);
+  for (int round = 0; round < 3; ++round) {
+    cluster.load(200ms);
+    cluster.compact(nodes[0]);
+  }
+  ASSERT_EQ(cluster.status(nodes[1]).standing, Standing::blank);
+  EXPECT_TRUE(cluster.commits_on(cluster.all()));
+}
+
+TEST(Recovery, ATransferOutlastsAChangeOfLeader) {
+  Running cluster(5);
+  const Nodes nodes = cluster.leader_and_next(1);
+  cluster.load(100ms);
+  for (const NodeId id : cluster.all()) cluster.compact(id);
+  cluster.conditions.fetch_seals = 1500ms;
+  cluster.wipe(nodes[1]);
+  cluster.load(300ms);
+  cluster.crash(nodes[0]);
+  EXPECT_TRUE(cluster.commits_on(cluster.all_but(nodes), 1s));
+  EXPECT_EQ(cluster.status(nodes[1]).standing, Standing::blank);
+  cluster.conditions.fetch_seals = 5ms;
+  EXPECT_TRUE(cluster.commits_on(cluster.all_but({nodes[0]})));
+}
+
+TEST(Recovery, EverySizeStartsColdAndRestarts) {
+  for (const NodeId voters : {1, 2, 3, 4, 60}) {
+    Cluster cluster({.voters = voters});
+    EXPECT_TRUE(cluster.commits_on(cluster.all(), 100ms)) << voters;
+    for (const NodeId id : cluster.all()) cluster.crash(id);
+    for (const NodeId id : cluster.all()) {
+      cluster.run_for(Duration(cluster.random(50'000)));
+      cluster.start(id);
+    }
+    EXPECT_TRUE(cluster.commits_on(cluster.all(), 700ms)) << voters;
+  }
+}
+
+}  // namespace
+}  // namespace pledger::order::testing

@@ -1,0 +1,32 @@
+#include "order/testing/storm.h"
+
+#include <gmock/gmock.h>
+
+namespace pledger::order::testing {
+namespace {
+
+void expect_promises_kept(NodeId voters, uint64_t seeds) {
+  size_t commits = 0;
+  for (uint64_t seed = 1; seed <= seeds; ++seed) {
+    const StormReport report = run_storm(voters, seed);
+    EXPECT_THAT(report.broken, ::testing::IsEmpty()) << voters << " voters, seed " << seed;
+    commits += report.commits;
+  }
+  EXPECT_GT(commits, 20 * seeds);
+}
+
+TEST(Storm, SmallClustersKeepEveryPromise) {
+  for (NodeId voters = 1; voters <= 6; ++voters) expect_promises_kept(voters, 40);
+}
+
+TEST(Storm, SixtyVotersKeepEveryPromise) { expect_promises_kept(60, 2); }
+
+TEST(Storm, ASeedReplays) {
+  const StormReport first = run_storm(5, 9);
+  const StormReport second = run_storm(5, 9);
+  EXPECT_EQ(std::tie(first.commits, first.reads, first.terms),
+            std::tie(second.commits, second.reads, second.terms));
+}
+
+}  // namespace
+}  // namespace pledger::order::testing

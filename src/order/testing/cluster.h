@@ -1,0 +1,119 @@
+// Cores joined by a network and disks that a test controls, on virtual time.
+//
+// A command's only body is itself. A node that lacks one, or lacks seals, fetches them from any
+// running peer that it can exchange messages with.
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "order/testing/promises.h"
+#include "testing/virtual_loop.h"
+
+namespace pledger::order::testing {
+
+using namespace std::chrono_literals;
+using Nodes = std::vector<NodeId>;
+
+// The ids from `first` up to but not including `end`.
+Nodes range(NodeId first, NodeId end);
+
+struct Disk {
+  Saved log;
+  Index sealed = 0;
+  std::set<Bytes> bodies;
+};
+
+struct Conditions {
+  Duration delay = 1ms;  // One way.
+  Duration jitter = 0ms;
+  Duration sync = 1ms;
+  Duration fetch_bodies = 5ms;
+  Duration fetch_seals = 20ms;
+  unsigned loss_percent = 0;
+  unsigned duplicate_percent = 0;
+  unsigned straggler_percent = 0;  // Held for up to two seconds.
+};
+
+class Cluster {
+ public:
+  struct Node {
+    Disk disk;
+    std::unique_ptr<Core> core;  // Null while it is down.
+    Nonce nonce = 0;
+    Index applied = 0;
+    std::deque<Write> unsynced;
+    bool is_disk_full = false;
+    bool is_fetching_bodies = false;
+    bool is_fetching_seals = false;
+    bool is_drain_due = false;
+    Instant wake_at;
+    Instant paused_until;
+    std::map<ReadId, Index> reads;  // What was committed anywhere when each began.
+    size_t reads_answered = 0;
+  };
+
+  // Starts every node on a fresh disk. `config.self` is ignored.
+  explicit Cluster(const Config& config, uint64_t seed = 1, const Conditions& given = {});
+
+  Conditions conditions;
+  // Sees each message as it is sent, and returns whether it gets through.
+  std::function<bool(NodeId from, const Outgoing&)> filter;
+
+  void start(NodeId id);
+  void crash(NodeId id);  // Unsynced writes are lost from some point on.
+  void restart(NodeId id, std::optional<Disk> disk = std::nullopt);
+  void wipe(NodeId id);
+  void pause(NodeId id, Duration span);
+  void cut(const Nodes& from, const Nodes& to);  // One way.
+  void isolate(const Nodes& side);
+  void heal() { cuts_.clear(); }
+
+  // Returns the command, if the node took it.
+  std::optional<Bytes> propose(NodeId id);
+  void read(NodeId id);
+  // Seals what the node has applied, and drops all but `kept` of those entries.
+  void compact(NodeId id, Index kept = 0);
+  // For events that the cluster does not make by itself.
+  Core& touch(NodeId id);
+
+  void run_for(Duration span) { loop_.run_for(span); }
+  bool run_until(const std::function<bool()>& done, Duration limit = 5s) {
+    return loop_.run_until(done, limit);
+  }
+  // Until a new command is applied by every one of `nodes`, and they are all available.
+  bool commits_on(const Nodes& nodes, Duration limit = 5s);
+
+  Instant now() const { return loop_.now(); }
+  Nodes all() const { return range(0, config_.voters); }
+  Nodes all_but(const Nodes& nodes) const;
+  Node& node(NodeId id) { return nodes_[id]; }
+  Status status(NodeId id) const { return nodes_[id].core->status(now()); }
+  std::optional<NodeId> leader() const;  // Of the highest term, among running nodes.
+  bool has_committed(const Bytes& command) const;
+  Promises& promises() { return promises_; }
+  size_t messages_sent() const { return messages_sent_; }
+  uint64_t random(uint64_t below) { return random_() % below; }
+
+ private:
+  void later(NodeId id, Duration delay, Task task);
+  void drain(NodeId id);
+  void send(NodeId from, Outgoing outgoing);
+  void sync(NodeId id);
+  void save_oldest_write(NodeId id);
+  void fetch_bodies(NodeId id);
+  void fetch_seals(NodeId id);
+  void answer_reads(NodeId id, ConfirmedRead read);
+  Nodes sources(NodeId id) const;
+
+  Config config_;
+  std::mt19937_64 random_;
+  pledger::testing::VirtualLoop loop_;
+  Promises promises_;
+  std::deque<Node> nodes_;
+  std::set<std::pair<NodeId, NodeId>> cuts_;
+  uint64_t commands_ = 0;
+  size_t messages_sent_ = 0;
+};
+
+}  // namespace pledger::order::testing

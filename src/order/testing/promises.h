@@ -1,0 +1,33 @@
+// The core's promises, checked against everything that the nodes of a test cluster do.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "order/core.h"
+
+namespace pledger::order::testing {
+
+class Promises {
+ public:
+  explicit Promises(NodeId voters) : majority_(voters / 2 + 1) {}
+
+  void on_durable(NodeId node, const Write& write);
+  void on_leading(NodeId node, Nonce nonce, Term term);
+  void on_committed(const Committed& committed, Index applied_before);
+  void require(bool holds, const char* promise);
+
+  const std::vector<Entry>& committed() const { return committed_; }
+  Point point_at(Index index) const { return {index, index ? committed_[index - 1].term : 0}; }
+  const std::set<std::string>& broken() const { return broken_; }
+
+ private:
+  size_t majority_;
+  std::vector<Entry> committed_;
+  std::map<std::pair<Index, Term>, std::set<NodeId>> ever_durable_;
+  std::map<Term, Vote> leaders_;
+  std::set<std::string> broken_;
+};
+
+}  // namespace pledger::order::testing
