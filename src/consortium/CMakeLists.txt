@@ -1,1 +1,1 @@
-pledger_part(consortium DEPS pledger_pool)
+pledger_part(consortium DEPS pledger_pool TEST_DEPS pledger_consortium_testing)

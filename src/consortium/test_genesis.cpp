@@ -105,7 +105,7 @@ Result<std::vector<ledger::Transaction>> prove_all(const pool::State::Ptr& state
   std::vector<Result<ledger::Transaction>> proved(jobs.size());
   for_each_index(jobs.size(), threads, [&](size_t i) {
     proved[i] =
-        prove_opening(prover, state, notes::spending_key(seeds[jobs[i].member]), jobs[i].opening);
+        build_and_prove(prover, state, notes::spending_key(seeds[jobs[i].member]), jobs[i].opening);
   });
   std::vector<ledger::Transaction> transactions;
   for (Result<ledger::Transaction>& transaction : proved) {

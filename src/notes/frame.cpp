@@ -43,9 +43,7 @@ Result<> check_input(const Scope& scope, MemberId sender, const Input& input,
   PLEDGER_TRY(require(slot < commitments.size() && commitments[slot] == commitment_of(scope, note),
                       "each input opens its commitment"));
   const ledger::TreeHash leaf = ledger::leaf_of(scope.contract, commitments);
-  // A path reads only the low bits of a position, and the own box records all of them.
-  return require(input.position >> ledger::kTreeDepth == 0 &&
-                     ledger::root_from_path(leaf, input.position, input.path) == root,
+  return require(ledger::root_from_path(leaf, input.position, input.path) == root,
                  "each input is in the tree under the anchor");
 }
 

@@ -1,1 +1,1 @@
-pledger_part(pool DEPS pledger_notes TEST_DEPS pledger_consortium)
+pledger_part(pool DEPS pledger_notes TEST_DEPS pledger_consortium_testing)

@@ -44,4 +44,12 @@ Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, cons
 Result<ledger::Transaction> prove(const proof::Prover& prover, const State& state,
                                   const Built& built);
 
+// For a Plan or an Opening.
+Result<ledger::Transaction> build_and_prove(const proof::Prover& prover, const State::Ptr& state,
+                                            const notes::SpendingKey& key, const auto& intent) {
+  return build(state, key, intent).and_then([&](const Built& built) {
+    return prove(prover, *state, built);
+  });
+}
+
 }  // namespace pledger::pool

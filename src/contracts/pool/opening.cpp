@@ -63,8 +63,8 @@ Result<> OpeningWitness::satisfies(const ledger::LedgerId& ledger,
                             statement);
 }
 
-Result<ledger::Transaction> prove_opening(const proof::Prover& prover, const State::Ptr& state,
-                                          const notes::SpendingKey& key, const Opening& opening) {
+Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key,
+                    const Opening& opening) {
   const Result<notes::Membership> sender = state->registry().membership(key);
   const Result<Balances> total = total_of(opening);
   PLEDGER_TRY(sender);
@@ -80,7 +80,7 @@ Result<ledger::Transaction> prove_opening(const proof::Prover& prover, const Sta
   const Result<notes::Framed> framed = notes::assemble(state->scope(), frame, ledger::Anchor{},
                                                        opening_transcript(*witness, frame, *total));
   PLEDGER_TRY(framed);
-  return prove(prover, *state, {framed->statement, witness});
+  return Built{framed->statement, witness, {.notes = framed->kept, .opened = *total}};
 }
 
 Result<Scalar> pairwise_blinding(const State& state, const notes::SpendingKey& key,

@@ -41,8 +41,8 @@ struct OpeningWitness final : proof::Witness {
                      const ledger::Statement& statement) const override;
 };
 
-Result<ledger::Transaction> prove_opening(const proof::Prover& prover, const State::Ptr& state,
-                                          const notes::SpendingKey& key, const Opening& opening);
+// It names no anchor, since an act checks none.
+Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, const Opening& opening);
 
 // A bank's blinding, from its secrets with each other bank. Those of all the banks add up to zero.
 Result<crypto::Scalar> pairwise_blinding(const State& state, const notes::SpendingKey& key,

@@ -1,0 +1,1 @@
+pledger_part(consortium_testing DEPS pledger_consortium)

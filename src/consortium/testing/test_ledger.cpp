@@ -1,0 +1,121 @@
+#include "consortium/testing/test_ledger.h"
+
+#include "base/check.h"
+#include "notes/scanner.h"
+
+namespace pledger::consortium {
+namespace {
+
+void take_in(Restored& restored, ledger::Position position, const pool::Effects& effects) {
+  for (const notes::PieceId& piece : effects.spent) PLEDGER_CHECK(restored.unspent.erase(piece));
+  for (const notes::HeldNote& held : effects.notes) {
+    for (uint16_t index = 0; index < held.note.content.count; ++index) {
+      restored.unspent[{position, held.slot, index}] = {held, pool::balances_of(held.note, index)};
+    }
+  }
+  restored.balances += change_of(effects);
+  restored.history.push_back(effects);
+}
+
+}  // namespace
+
+TestConsortium sample_consortium(uint16_t pieces) {
+  using enum notes::Role;
+  return {.members = {{"alder", bank, {1'000'000}},
+                      {"birch", bank, {500'000}},
+                      {"cedar", bank, {250'000}},
+                      {"mill", exporter},
+                      {"press", exporter}},
+          .limits = {{"mill", "alder", {100'000}, {30'000}}, {"press", "birch", {50'000}}},
+          .pieces = pieces};
+}
+
+ledger::Charter sample_charter() { return {.name = "sample", .test = true}; }
+
+TestLedger::TestLedger(const TestConsortium& consortium)
+    : TestLedger(make_test_genesis(sample_charter(), consortium, 1).value()) {}
+
+TestLedger::TestLedger(TestGenesis genesis)
+    : genesis_(std::move(genesis)), id_(ledger::id_of(genesis_.genesis.charter)) {
+  keep(ledger_.found(genesis_.genesis.founding).value());
+}
+
+notes::SpendingKey TestLedger::key(notes::MemberId member) const {
+  return notes::spending_key(genesis_.seeds.at(member));
+}
+
+Restored TestLedger::restore(notes::MemberId member) const {
+  const notes::ViewingKey view = notes::viewing_key(key(member));
+  notes::Scanner scanner(view, member);
+  scanner.meet(state_->registry());
+  Restored restored;
+  for (const auto& [header, scan, detail, evidence] : seals_) {
+    for (const auto [row, sender] : scanner.find(scan.rows)) {
+      const auto effects = sender == member
+                               ? read_own(*state_, view, member, scan.rows[row], detail.rows[row])
+                               : read_received(*state_, view, member, sender, scan.rows[row]);
+      if (effects) take_in(restored, header.end - scan.rows.size() + row, *effects);
+    }
+  }
+  return restored;
+}
+
+notes::Input TestLedger::input(const notes::HeldNote& held, ledger::Position position,
+                               uint16_t index) const {
+  notes::Input input{held, position, index};
+  std::vector<ledger::TreeHash> nodes = leaves_;
+  for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
+    if (nodes.size() % 2 == 1) nodes.push_back(ledger::empty_subtree(level));
+    input.path[level] = nodes.at((position >> level) ^ 1);
+    for (size_t i = 0; i < nodes.size(); i += 2) {
+      nodes[i / 2] = ledger::parent_of(nodes[i], nodes[i + 1]);
+    }
+    nodes.resize(nodes.size() / 2);
+  }
+  return input;
+}
+
+pool::Plan TestLedger::plan(notes::MemberId member, std::vector<pool::Decision> decisions) const {
+  pool::Plan plan{.anchor = anchor(), .decisions = std::move(decisions)};
+  pool::Balances left = pool::change_of({.decisions = plan.decisions});
+  for (const auto& [id, piece] : restore(member).unspent) {
+    if (plan.inputs.size() + plan.decisions.size() >= ledger::kNullifiersPerTx) break;
+    plan.inputs.push_back(input(piece.held, id.position, id.index));
+    left += piece.balances;
+  }
+  plan.outputs = {{left}};
+  return plan;
+}
+
+Result<ledger::Transaction> TestLedger::prove(notes::MemberId member,
+                                              const pool::Plan& plan) const {
+  return build_and_prove(prover_, state_, key(member), plan);
+}
+
+Result<ledger::Receipt> TestLedger::submit(ledger::Record record) {
+  if (!proof::MockVerifier(proof::CpuCost::zero()).verify_all(id_, record)) {
+    return fail("invalid", "a proof does not verify");
+  }
+  return ledger::prepare(id_, std::move(record)).map([&](const ledger::Prepared& prepared) {
+    return ledger_.apply({&prepared, 1}).front();
+  });
+}
+
+void TestLedger::seal(uint64_t unix_time_ms) {
+  if (const auto sealed = ledger_.seal({seals_.size(), 1}, unix_time_ms)) keep(*sealed);
+}
+
+void TestLedger::commit(notes::MemberId member, const pool::Request& request) {
+  const auto receipt = submit(prove(member, plan(member, {{request}})).value());
+  PLEDGER_CHECK(receipt.value().verdict == ledger::Verdict::committed);
+  seal();
+}
+
+void TestLedger::keep(const ledger::Sealed& sealed) {
+  const ledger::Seal& seal = seals_.emplace_back(ledger::read_seal(sealed.files).value());
+  for (const ledger::ScanRow& row : seal.scan.rows) leaves_.push_back(row.leaf);
+  if (pool::State::is_outdated_by(seal.scan.changes))
+    state_ = pool::State::read(id_, fields()).value();
+}
+
+}  // namespace pledger::consortium

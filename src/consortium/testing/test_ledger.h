@@ -1,0 +1,75 @@
+// For tests of contracts: a founded ledger in memory, which keeps every seal and the whole tree.
+#pragma once
+
+#include <map>
+
+#include "consortium/test_genesis.h"
+#include "ledger/ledger.h"
+#include "proof/mock.h"
+
+namespace pledger::consortium {
+
+// The members of sample_consortium(), with their opening balances in cents.
+inline constexpr notes::MemberId kAlder = 0;  // A bank with 900,000 of room left.
+inline constexpr notes::MemberId kBirch = 1;  // A bank with 450,000.
+inline constexpr notes::MemberId kCedar = 2;  // A bank with 250,000.
+inline constexpr notes::MemberId kMill = 3;   // An exporter: 70,000 of room, 30,000 drawn.
+inline constexpr notes::MemberId kPress = 4;  // An exporter: 50,000 of room.
+TestConsortium sample_consortium(uint16_t pieces = 1);
+ledger::Charter sample_charter();
+
+struct Piece {
+  notes::HeldNote held;
+  pool::Balances balances;
+};
+
+// All that a member learns from its viewing key and the seals.
+struct Restored {
+  pool::Balances balances;  // By adding up the changes.
+  std::map<notes::PieceId, Piece> unspent;
+  std::vector<pool::Effects> history;
+};
+
+class TestLedger {
+ public:
+  explicit TestLedger(const TestConsortium& consortium = sample_consortium());
+  explicit TestLedger(TestGenesis genesis);
+
+  const ledger::LedgerId& id() const { return id_; }
+  const TestGenesis& genesis() const { return genesis_; }
+  const std::vector<ledger::Seal>& seals() const { return seals_; }
+  const ledger::Fields& fields() const { return ledger_.sealed_fields(); }
+  const pool::State::Ptr& state() const { return state_; }
+  const proof::Prover& prover() const { return prover_; }
+  ledger::Anchor anchor() const { return {ledger_.head().number, ledger_.head().root}; }
+
+  notes::SpendingKey key(notes::MemberId member) const;
+  void add_seed(const notes::Seed& seed) { genesis_.seeds.push_back(seed); }
+  Restored restore(notes::MemberId member) const;
+  // With its path under anchor().
+  notes::Input input(const notes::HeldNote& held, ledger::Position position, uint16_t index) const;
+
+  // Spends as many of the member's pieces as fit, and keeps what is left in one note.
+  pool::Plan plan(notes::MemberId member, std::vector<pool::Decision> decisions) const;
+  Result<ledger::Transaction> prove(notes::MemberId member, const pool::Plan& plan) const;
+
+  // As a validator would: fails on a malformed record or a false proof.
+  Result<ledger::Receipt> submit(ledger::Record record);
+  void seal(uint64_t unix_time_ms = 0);
+  // Plans, proves, submits and seals a request that must commit.
+  void commit(notes::MemberId member, const pool::Request& request);
+
+ private:
+  void keep(const ledger::Sealed& sealed);
+
+  TestGenesis genesis_;
+  ledger::LedgerId id_;
+  proof::MockProver prover_{proof::CpuCost::zero()};
+  ledger::MemorySpentSet spent_;
+  ledger::Ledger ledger_{id_, spent_};
+  std::vector<ledger::Seal> seals_;
+  std::vector<ledger::TreeHash> leaves_;
+  pool::State::Ptr state_;
+};
+
+}  // namespace pledger::consortium

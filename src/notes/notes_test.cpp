@@ -1,0 +1,108 @@
+#include <gmock/gmock.h>
+#include <rapidcheck.h>
+
+#include "crypto/random.h"
+#include "notes/scanner.h"
+
+namespace pledger::notes {
+namespace {
+
+ViewingKey key_of(MemberId id) {
+  return viewing_key(spending_key(Seed(Digest<SeedTag>{{static_cast<uint8_t>(id)}})));
+}
+
+// Members 0 and 1 are banks.
+std::vector<Member> members(MemberId count) {
+  std::vector<Member> all;
+  all.reserve(count);
+  for (MemberId id = 0; id < count; ++id) {
+    all.push_back({id, "m" + std::to_string(id), id < 2 ? Role::bank : Role::exporter, false,
+                   public_keys(key_of(id))});
+  }
+  return all;
+}
+
+TEST(Registry, ProvesEachMemberAndNoOtherRecord) {
+  const Registry registry = Registry::of(members(11)).value();
+  for (const Member& member : registry.members()) {
+    Membership membership = registry.membership(member.id);
+    EXPECT_EQ(root_of(membership), registry.root());
+    membership.member.suspended = true;
+    EXPECT_NE(root_of(membership), registry.root());
+  }
+  EXPECT_EQ(registry.find("m7"), registry.find(address_of(key_of(7))));
+  EXPECT_EQ(registry.find(11), nullptr);
+}
+
+TEST(Registry, RefusesRepeatsAndUnfitNames) {
+  for (const char* name : {"m0", "", "../m", "a/b", " m", "m\n"}) {
+    std::vector<Member> all = members(3);
+    all[2].name = name;
+    EXPECT_FALSE(Registry::of(all)) << name;
+  }
+  std::vector<Member> all = members(3);
+  all[2].keys.exchange = all[0].keys.exchange;
+  EXPECT_FALSE(Registry::of(all));
+}
+
+TEST(Pieces, AddUpToTheirNote) {
+  EXPECT_TRUE(rc::check([] {
+    const auto amount = [] { return Amount{*rc::gen::inRange<int64_t>(0, kMaxAmount.cents)}; };
+    const Content content{{amount(), amount(), Amount{3}},
+                          *rc::gen::inRange<uint16_t>(1, kMaxPieces + 1)};
+    Values sum{};
+    for (uint16_t index = 0; index < content.count; ++index) {
+      for (size_t i = 0; i < sum.size(); ++i) sum[i] += piece_values(content, index)[i];
+    }
+    RC_ASSERT(sum == content.values);
+  }));
+}
+
+TEST(Tags, AreAesOfTheSalt) {  // The example of FIPS 197, appendix C.1.
+  const auto key = decode<Blob<16, TagKeyTag>>(*from_hex("000102030405060708090a0b0c0d0e0f"));
+  const auto salt = decode<ledger::Salt>(*from_hex("00112233445566778899aabbccddeeff"));
+  EXPECT_EQ(to_hex(tag_of(TagKey(*key), *salt)), "69c4e0d86a7b0430");
+}
+
+TEST(Tags, AreFoundInBatchesOfAnySize) {
+  std::vector<TagKey> keys(7);
+  for (TagKey& key : keys) key = TagKey(crypto::random<Blob<16, TagKeyTag>>());
+  for (const size_t count : {0, 1, 2, 3, 4, 5, 15, 16, 17, 31, 32, 33, 767, 768, 769, 2000}) {
+    std::vector<ledger::Salt> salts(count);
+    std::vector<ledger::Tag> tags(count);
+    std::vector<TagHit> expected;
+    for (size_t i = 0; i < count; ++i) {
+      salts[i] = crypto::random<ledger::Salt>();
+      tags[i] = tag_of(keys[i % keys.size()], salts[i]);
+      if (i % 3 == 1) {
+        tags[i].bytes[i % 8] ^= 1;
+      } else {
+        expected.push_back({i % keys.size(), i});
+      }
+    }
+    std::vector<TagHit> hits = find_tags(keys, salts, tags);
+    std::ranges::sort(hits, {}, &TagHit::salt);
+    EXPECT_EQ(hits, expected) << count;
+  }
+}
+
+ledger::ScanRow row_between(MemberId sender, const Member& receiver) {
+  const auto salt = crypto::random<ledger::Salt>();
+  return {{},
+          {salt, tag_of(Channel::own(key_of(sender)).tag_key(), salt),
+           tag_of(Channel::to(key_of(sender), receiver)->tag_key(), salt)}};
+}
+
+TEST(Scanner, FindsOwnRowsAndThoseOfMembersThatItHasMet) {
+  const std::vector<Member> all = members(5);
+  const std::vector rows{row_between(2, all[0]), row_between(0, all[2]), row_between(2, all[1]),
+                         ledger::ScanRow{}, row_between(4, all[0])};
+  Scanner scanner(key_of(0), 0);
+  scanner.meet(Registry::of(members(4)).value());
+  EXPECT_THAT(scanner.find(rows), testing::ElementsAre(Match{0, 2}, Match{1, 0}));
+  scanner.meet(Registry::of(all).value());
+  EXPECT_THAT(scanner.find(rows), testing::ElementsAre(Match{0, 2}, Match{1, 0}, Match{4, 4}));
+}
+
+}  // namespace
+}  // namespace pledger::notes
