@@ -1,28 +1,9 @@
 #pragma once
 
-#include <cstdlib>
-#include <filesystem>
-
-#include "base/check.h"
+#include "base/temp_dir.h"
 
 namespace pledger::testing {
 
-// A fresh folder that is removed with this object.
-class TempDir {
- public:
-  TempDir() {
-    std::string name = std::filesystem::temp_directory_path() / "pledger-XXXXXX";
-    PLEDGER_CHECK(::mkdtemp(name.data()) != nullptr);
-    path_ = name;
-  }
-  TempDir(const TempDir&) = delete;
-  TempDir& operator=(const TempDir&) = delete;
-  ~TempDir() { std::filesystem::remove_all(path_); }
-
-  const std::filesystem::path& path() const { return path_; }
-
- private:
-  std::filesystem::path path_;
-};
+using pledger::TempDir;
 
 }  // namespace pledger::testing

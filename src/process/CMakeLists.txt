@@ -1,0 +1,1 @@
+pledger_part(process DEPS pledger_net)

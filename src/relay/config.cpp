@@ -1,0 +1,30 @@
+#include "relay/config.h"
+
+namespace pledger::relay {
+
+config::Settings settings_of(Config& config) {
+  using config::kRequired;
+  return {
+      {"listen", &config.listen, "Where members' wallets connect, over TLS."},
+      {"metrics_listen", &config.metrics_listen,
+       "Serves /livez, /readyz and /metrics over plain HTTP, to anyone who can reach it."},
+      {"certificate", &config.certificate,
+       "The certificate that wallets see, followed by its key. It must name this relay's host.",
+       kRequired},
+      {"member_authority", &config.member_authority,
+       "The certificate of the authority that issues members' certificates.", kRequired},
+      {"charter", &config.charter, "The ledger's charter, which vouches for each validator.",
+       kRequired},
+      {"validators", &config.validators,
+       "Each validator's HTTPS address, in the charter's order, as \"HOST:PORT\".", kRequired},
+      {"scratch", &config.scratch, "A folder for the files that are written for HAProxy.",
+       kRequired},
+      {"calls_per_second", &config.calls_per_second,
+       "The most that one member may send to validators. More get status 429."},
+      {"barred", &config.barred,
+       "Names of certificates to refuse, such as a stolen one's. Issue its successor under a new "
+       "name."},
+      {"threads", &config.threads, "0 is one for each core."}};
+}
+
+}  // namespace pledger::relay

@@ -1,0 +1,60 @@
+#include "relay/haproxy.h"
+
+#include <fmt/format.h>
+
+#include "base/files.h"
+#include "base/temp_dir.h"
+#include "ledger/genesis.h"
+#include "net/identity.h"
+#include "process/process.h"
+#include "relay/haproxy_text.h"
+
+namespace pledger::relay {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<> write_authorities(const Config& config) {
+  const auto charter = read_file(config.charter).and_then(ledger::decode_charter);
+  PLEDGER_TRY(charter);
+  if (charter->validators.size() != config.validators.size()) {
+    return fail("bad_config",
+                fmt::format("the charter has {} validators, but {} addresses are given",
+                            charter->validators.size(), config.validators.size()));
+  }
+  for (size_t id = 0; id < charter->validators.size(); ++id) {
+    PLEDGER_TRY(write_file(config.scratch / authority_file(id),
+                           as_bytes(charter->validators[id].authority_pem)));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> prepare(const Config& config) {
+  const auto program = process::find_program("haproxy");
+  PLEDGER_TRY(program);
+  PLEDGER_TRY(net::read_identity(config.certificate));
+  PLEDGER_TRY(write_authorities(config));
+  const fs::path file = config.scratch / "haproxy.cfg";
+  PLEDGER_TRY(write_file(file, as_bytes(haproxy_text(config))));
+  // Without -dR, a second relay would share the port in silence.
+  return std::vector<std::string>{*program, "-db", "-dR", "-f", file};
+}
+
+Result<> check(Config config) {
+  const TempDir scratch;
+  config.scratch = scratch.path();
+  auto command = prepare(config);
+  PLEDGER_TRY(command);
+  command->emplace_back("-c");
+  return process::run_to_end(*command, scratch.path() / "log");
+}
+
+Result<> run(const Config& config) {
+  const auto command = prepare(config);
+  PLEDGER_TRY(command);
+  return fail(process::become(*command));
+}
+
+}  // namespace pledger::relay

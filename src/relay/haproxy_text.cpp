@@ -1,0 +1,150 @@
+#include "relay/haproxy_text.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include "protocol/envelope.h"
+#include "protocol/routes.h"
+
+namespace pledger::relay {
+namespace {
+
+constexpr std::string_view kTemplate =
+    R"(# Written from relay.toml at every start. Change that file, not this one.
+global
+  log stderr format iso daemon notice
+  fd-hard-limit 262144
+  {threads}
+  ssl-default-bind-options ssl-min-ver TLSv1.3 no-tls-tickets
+  ssl-default-server-options ssl-min-ver TLSv1.3 no-tls-tickets
+  ssl-default-server-ciphersuites TLS_AES_128_GCM_SHA256
+  tune.ssl.cachesize 0
+  # A wallet holds a request open for each seal, and each needs a connection to a validator.
+  tune.pool-low-fd-ratio 50
+  tune.pool-high-fd-ratio 60
+
+defaults
+  mode http
+  timeout connect 1s
+  timeout client 60s
+  timeout http-request 10s
+  timeout http-keep-alive 60s
+  timeout server 30s
+  # All members share the connections to a validator, so a connection says nothing of the sender.
+  http-reuse always
+  default-server ssl verify required pool-purge-delay 30s init-addr libc,none
+
+# It logs no request: a record of who called when is what the relay exists to avoid.
+frontend members
+  bind {listen} ssl crt {certificate} ca-file {member_authority} verify required alpn http/1.1
+  backlog 4096
+  # A slow sender then holds no connection to a validator.
+  option http-buffer-request
+  stick-table type string len 256 size 1m expire 10s store http_req_rate(1s)
+  acl is_call path_reg ^/v1/call/[0-9]+$
+  acl is_feed path_reg ^/v1/seals/[0-9]+/[0-9]+/[a-z]+$
+{barred}  http-request return {not_found} unless is_call METH_POST or is_feed METH_GET
+  http-request return {too_large} if {{ req.body_size gt {max_body} }} or {{ req.hdr(transfer-encoding) -m found }}
+  http-request track-sc0 ssl_c_s_dn(CN) if is_call
+  http-request return {too_fast} if is_call {{ sc_http_req_rate(0) gt {calls_per_second} }}
+  # Only the path and the body go on.
+  http-request del-header ^(?!content-length$) -m reg
+  http-request set-uri %[path]
+  http-request set-header host validator
+  use_backend feed if is_feed
+  use_backend call-%[path,field(4,/)]
+  default_backend nowhere
+
+backend nowhere
+  http-request return {not_found}
+
+frontend metrics
+  bind {metrics_listen}
+  http-request use-service prometheus-exporter if {{ path /metrics }}
+  http-request return status 200 if {{ path /livez }}
+  http-request return status 200 if {{ path /readyz }} {{ nbsrv(feed) gt 0 }}
+  http-request return status 503 if {{ path /readyz }}
+  http-request return {not_found}
+
+# Any ready validator has the feed. Three failed checks outlast an election, during which none is
+# ready, while failed requests take a dead or paused validator out at once.
+backend feed
+  log global
+  balance roundrobin
+  option httpchk GET /readyz
+  option redispatch 1
+  retries 3
+  retry-on conn-failure empty-response response-timeout 503
+  timeout server {feed_timeout_ms}ms
+  timeout check 1s
+  default-server check inter 1s downinter 250ms fall 3 rise 1 observe layer7 error-limit 3 on-error mark-down
+{feed_servers}
+# A call is never sent twice: the answer to a second copy could deny that the first was taken.
+{call_backends})";
+
+// HAProxy reads \xHH inside double quotes, so no text can end the word or name a variable.
+std::string quote(const std::string& text) {
+  std::string quoted;
+  for (const unsigned char letter : text) {
+    const bool plain =
+        absl::ascii_isalnum(letter) || letter == '/' || letter == '.' || letter == '-';
+    quoted += plain ? std::string(1, static_cast<char>(letter)) : fmt::format("\\x{:02x}", letter);
+  }
+  return '"' + quoted + '"';
+}
+
+std::string refusal(int status, std::string_view code, std::string_view message) {
+  return fmt::format(
+      R"(status {} content-type application/json string '{{"error":{{"code":"{}","message":"{}"}}}}')",
+      status, code, message);
+}
+
+// HAProxy takes an IPv6 address without brackets.
+std::string spell(const net::Address& address) {
+  return fmt::format("{}:{}", address.host, address.port);
+}
+
+std::string server_line(const Config& config, size_t id) {
+  return fmt::format("  server validator-{} {} ca-file {}\n", id, spell(config.validators[id]),
+                     quote(config.scratch / authority_file(id)));
+}
+
+std::string barring_rules(const std::vector<std::string>& names) {
+  std::string rules;
+  for (const std::string& name : names) {
+    rules += fmt::format("  acl is_barred ssl_c_s_dn(CN),hex -i {}\n", to_hex(as_bytes(name)));
+  }
+  if (names.empty()) return rules;
+  return fmt::format("{}  http-request return {} if is_barred\n", rules,
+                     refusal(403, "barred", "ask the office for a new certificate"));
+}
+
+}  // namespace
+
+std::string authority_file(size_t validator) { return fmt::format("validator-{}.pem", validator); }
+
+std::string haproxy_text(const Config& config) {
+  using fmt::arg;
+  std::string feed_servers;
+  std::string call_backends;
+  for (size_t id = 0; id < config.validators.size(); ++id) {
+    feed_servers += server_line(config, id);
+    call_backends += fmt::format("backend call-{}\n  retries 0\n{}", id, server_line(config, id));
+  }
+  return fmt::format(
+      kTemplate,
+      arg("threads", config.threads > 0 ? fmt::format("nbthread {}", config.threads) : ""),
+      arg("listen", spell(config.listen)), arg("metrics_listen", spell(config.metrics_listen)),
+      arg("certificate", quote(config.certificate)),
+      arg("member_authority", quote(config.member_authority)),
+      arg("barred", barring_rules(config.barred)), arg("max_body", protocol::kMaxEnvelopeBytes),
+      arg("calls_per_second", config.calls_per_second),
+      arg("not_found", refusal(404, "not_found", "a relay passes on only calls and seals")),
+      arg("too_large",
+          refusal(413, "body_too_large", "a call must state a length within the limit")),
+      arg("too_fast", refusal(429, "too_many_calls", "this member is past its rate; slow down")),
+      arg("feed_timeout_ms", 2 * protocol::kFeedHoldMs), arg("feed_servers", feed_servers),
+      arg("call_backends", call_backends));
+}
+
+}  // namespace pledger::relay
