@@ -96,6 +96,10 @@ Result<ledger::Receipt> TestLedger::submit(ledger::Record record) {
   if (!proof::MockVerifier(proof::CpuCost::zero()).verify_all(id_, record)) {
     return fail("invalid", "a proof does not verify");
   }
+  return apply(std::move(record));
+}
+
+Result<ledger::Receipt> TestLedger::apply(ledger::Record record) {
   return ledger::prepare(id_, std::move(record)).map([&](const ledger::Prepared& prepared) {
     return ledger_.apply({&prepared, 1}).front();
   });

@@ -55,6 +55,8 @@ class TestLedger {
 
   // As a validator would: fails on a malformed record or a false proof.
   Result<ledger::Receipt> submit(ledger::Record record);
+  // The same, without looking at proofs.
+  Result<ledger::Receipt> apply(ledger::Record record);
   void seal(uint64_t unix_time_ms = 0);
   // Plans, proves, submits and seals a request that must commit.
   void commit(notes::MemberId member, const pool::Request& request);

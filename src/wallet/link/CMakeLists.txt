@@ -1,1 +1,1 @@
-pledger_part(wallet_link DEPS pledger_protocol pledger_net)
+pledger_part(wallet_link DEPS pledger_protocol pledger_net TEST_DEPS pledger_wallet_testing)

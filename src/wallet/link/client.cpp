@@ -68,7 +68,8 @@ void Client::send_copy(CallId id, OpenCall& open) {
   const Instant now = loop_.now();
   const CallKind kind = kind_of(open.call);
   const bool explores = kind == CallKind::confirm && open.copies == 0;
-  const uint32_t validator = explores ? roster_.explore(now) : roster_.choose(now, open.waiting_on);
+  const uint32_t validator =
+      explores ? roster_.explore(now) : roster_.choose(now, open.waiting_on, now - open.began);
   // Silence may be the relay's as well as the validator's, so each copy changes both.
   const uint32_t route = (open.route + open.copies++) % transport_.routes();
   ++counts_.envelopes;

@@ -37,8 +37,9 @@ uint32_t Roster::explore(Instant now) const {
   });
 }
 
-uint32_t Roster::choose(Instant now, std::span<const uint32_t> taken) const {
-  const Duration slow = slow_above(now);
+uint32_t Roster::choose(Instant now, std::span<const uint32_t> taken, Duration waited) const {
+  // A hedge gains nothing from a validator that is known to be as slow as the one it passes over.
+  const Duration slow = taken.empty() ? slow_above(now) : std::min(slow_above(now), waited);
   return draw_from_best(standings_.size(), [&](uint32_t validator) {
     const Standing& standing = standings_[validator];
     if (std::ranges::find(taken, validator) != taken.end()) return Rank::taken;

@@ -16,8 +16,9 @@ class Roster {
 
   // Any validator that has not failed lately.
   uint32_t explore(Instant now) const;
-  // One that has just answered quickly, if there is one outside `taken`.
-  uint32_t choose(Instant now, std::span<const uint32_t> taken) const;
+  // One that has just answered quickly, if there is one outside `taken`, which have kept the
+  // call waiting for `waited`.
+  uint32_t choose(Instant now, std::span<const uint32_t> taken, Duration waited) const;
   bool trusts_any(Instant now) const;
 
   void on_answer(uint32_t validator, Instant now);

@@ -108,7 +108,10 @@ void Store::write_next() {
 void Store::write() {
   offload(
       disk_, loop_,
-      [storage = storage_, batch = writing_]() -> Outcome {
+      [storage = storage_, weak_batch = std::weak_ptr(writing_)]() -> Outcome {
+        // Once the store is gone, its successor may already have read the storage.
+        const auto batch = weak_batch.lock();
+        if (!batch) return {};
         if (auto applied = storage->apply(*batch); !applied) return {std::move(applied), true};
         // After a failed sync the kernel may have dropped the data, so a later one proves nothing.
         return {storage->sync(), false};

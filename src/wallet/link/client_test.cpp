@@ -1,0 +1,164 @@
+#include "wallet/link/client.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "testing/seeded_random.h"
+#include "wallet/testing/fake_network.h"
+
+namespace pledger::wallet {
+namespace {
+
+using namespace std::chrono_literals;
+using enum FakeNetwork::Health;
+
+// All times here are virtual: a commit takes 24 ms from a healthy validator.
+class ClientTest : public ::testing::Test {
+ protected:
+  void set_first(size_t count, FakeNetwork::Validator state) {
+    std::fill_n(network.validators.begin(), count, state);
+  }
+
+  void submit() {
+    reply.reset();
+    client.submit(draw, [this](const protocol::Reply& given) { reply = given; });
+  }
+  bool answered_within(Duration limit) {
+    return loop.run_until([&] { return reply.has_value(); }, limit);
+  }
+
+  // As a wallet does: a Confirm when the proof starts, and the record a second later.
+  Duration attempt() {
+    client.confirm([](const protocol::Reply&) {});
+    loop.run_for(1s);
+    const Instant sent = loop.now();
+    submit();
+    EXPECT_TRUE(answered_within(10s));
+    return loop.now() - sent;
+  }
+
+  Duration p99_of_one_a_minute() {
+    std::vector<Duration> waits;
+    while (waits.size() < 300) {
+      waits.push_back(attempt());
+      loop.run_for(1min);
+    }
+    std::ranges::sort(waits);
+    return waits[296];
+  }
+
+  testing::SeededRandom random{1};
+  testing::VirtualLoop loop;
+  consortium::TestLedger ledger;
+  FakeNetwork network{loop, ledger, 60};
+  Client client{loop, network, network.directory()};
+  ledger::Transaction draw =
+      ledger
+          .prove(consortium::kMill,
+                 ledger.plan(consortium::kMill, {{{pool::Operation::draw, "A", {5}}}}))
+          .value();
+  std::optional<protocol::Reply> reply;
+};
+
+TEST_F(ClientTest, HealthyCallsAreSentOnceAndSpreadOverValidators) {
+  for (int count = 0; count < 200; ++count) attempt();
+  EXPECT_EQ(reply->receipt.verdict, ledger::Verdict::committed);
+  EXPECT_EQ(client.counts().envelopes, 400U);
+  EXPECT_GT(std::set(network.called.begin(), network.called.end()).size(), 50U);
+}
+
+TEST_F(ClientTest, AQuietWalletIsQuickWith29ValidatorsSilent) {
+  set_first(29, {silent});
+  EXPECT_LE(p99_of_one_a_minute(), 100ms);
+}
+
+TEST_F(ClientTest, AQuietWalletIsQuickWith29ValidatorsRefusing) {
+  set_first(29, {refusing});
+  EXPECT_LE(p99_of_one_a_minute(), 100ms);
+}
+
+TEST_F(ClientTest, AQuietWalletIsQuickWithASiteAndItsRelaySilent) {
+  set_first(20, {silent});
+  network.relays[0].silent = true;
+  EXPECT_LE(p99_of_one_a_minute(), 100ms);
+}
+
+TEST_F(ClientTest, AQuietWalletIsQuickWithTenValidatorsSlow) {
+  for (const Duration delay : {50ms, 100ms, 500ms}) {
+    set_first(10, {up, delay});
+    EXPECT_LE(p99_of_one_a_minute(), 100ms);
+  }
+}
+
+TEST_F(ClientTest, AValidatorThatPausesAfterItsConfirmIsPassedOver) {
+  client.confirm([](const protocol::Reply&) {});
+  loop.run_for(1s);
+  network.validators[network.called.back()].health = silent;
+  submit();
+  EXPECT_TRUE(answered_within(100ms));
+  EXPECT_EQ(client.counts().hedges, 1U);
+}
+
+TEST_F(ClientTest, ASlowClusterIsNotSentMore) {
+  network.commit_time = 300ms;
+  for (int count = 0; count < 100; ++count) attempt();
+  EXPECT_LE(client.counts().hedges, 2U);
+}
+
+TEST_F(ClientTest, ALostReplyEndsInTheFirstReceipt) {
+  const ledger::Position next = ledger.seals().back().header.end;
+  set_first(60, {losing_replies});
+  submit();
+  EXPECT_FALSE(answered_within(30s));
+  set_first(60, {up});
+  ASSERT_TRUE(answered_within(2s));
+  EXPECT_EQ(reply->receipt, (ledger::Receipt{ledger::Verdict::committed, next}));
+  EXPECT_EQ(ledger.seals().back().header.end, next + 1);
+}
+
+TEST_F(ClientTest, AnswersResumeSoonAfterAShortOutage) {
+  set_first(60, {unavailable});
+  submit();
+  EXPECT_FALSE(answered_within(600ms));
+  set_first(60, {up});
+  EXPECT_TRUE(answered_within(130ms));
+}
+
+TEST_F(ClientTest, ALongOutageCostsLittleAndStillEnds) {
+  set_first(60, {unavailable});
+  submit();
+  EXPECT_FALSE(answered_within(10min));
+  EXPECT_LT(client.counts().envelopes, 900U);
+  EXPECT_EQ(client.longest_wait(), 10min);
+  set_first(60, {up});
+  EXPECT_TRUE(answered_within(1100ms));
+}
+
+TEST_F(ClientTest, BusyValidatorsAreLeftAlone) {
+  set_first(60, {busy});
+  submit();
+  EXPECT_FALSE(answered_within(1s));
+  EXPECT_TRUE(client.overloaded());
+  EXPECT_FALSE(answered_within(20s));
+  EXPECT_LT(client.counts().envelopes, 25U);
+  set_first(60, {up});
+  EXPECT_TRUE(answered_within(3s));
+}
+
+TEST_F(ClientTest, AFalseProofIsFinal) {
+  draw.proof.bytes[0] ^= 1;
+  submit();
+  ASSERT_TRUE(answered_within(1s));
+  EXPECT_EQ(reply->answer, protocol::Answer::invalid);
+}
+
+TEST_F(ClientTest, ACancelledCallIsNeitherSentNorAnswered) {
+  set_first(60, {up, 1s});
+  client.cancel(client.submit(draw, [](const protocol::Reply&) { FAIL(); }));
+  loop.run_for(10s);
+  EXPECT_EQ(client.counts().envelopes, 1U);
+}
+
+}  // namespace
+}  // namespace pledger::wallet

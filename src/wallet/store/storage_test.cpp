@@ -1,0 +1,154 @@
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <random>
+
+#include "base/codec.h"
+#include "base/files.h"
+#include "testing/temp_dir.h"
+#include "wallet/store/database.h"
+#include "wallet/store/memory_storage.h"
+
+namespace pledger::wallet {
+namespace {
+
+Bytes bytes(std::string_view text) { return to_bytes(as_bytes(text)); }
+
+Batch one_row(std::string_view key, std::string_view value) {
+  return {.tables = {{"table", {{bytes(key), bytes(value)}}}}};
+}
+
+class DatabaseTest : public ::testing::Test {
+ protected:
+  std::shared_ptr<Storage> open(const std::string& name = "wallet.db") {
+    return open_database(folder.path() / name, key).value();
+  }
+  static std::optional<Bytes> get(Storage& storage, std::string_view row) {
+    return storage.get("table", as_bytes(row)).value();
+  }
+
+  testing::TempDir folder;
+  crypto::Key key = crypto::random_key();
+};
+
+TEST_F(DatabaseTest, AgreesWithTheFakeOnRandomWritesAndQueries) {
+  std::mt19937 random(1);
+  const auto below = [&](uint32_t bound) -> uint32_t { return random() % bound; };
+  const auto word = [&] { return std::string("aAb%_").substr(below(5), below(3)); };
+  auto database = open();
+  MemoryStorage fake;
+  uint64_t sequence = 0;
+  uint64_t time = 0;
+  for (int round = 0; round < 150; ++round) {
+    Batch batch;
+    for (int count = 0; count < 30; ++count) {
+      auto& value = batch.tables[word()][bytes(word() + word())];
+      if (below(3) > 0) value = bytes(word());
+      batch.history.push_back({sequence += 1 + below(9), time += below(2), below(8),
+                               word() + word() + word(), bytes(word())});
+    }
+    ASSERT_TRUE(database->apply(batch) && fake.apply(batch));
+    if (round % 50 == 0) database.reset(), database = open();
+
+    const std::string table = word();
+    const Bytes prefix = bytes(word());
+    EXPECT_EQ(database->get(table, prefix).value(), fake.get(table, prefix).value());
+    EXPECT_EQ(database->list(table, prefix).value(), fake.list(table, prefix).value());
+    HistoryQuery query{.with_labels = below(8),
+                       .containing = word(),
+                       .newest_first = below(2) == 0,
+                       .limit = below(2) == 0 ? 7U : 5000U};
+    if (below(3) == 0) query.from_sequence = below(sequence);
+    if (below(3) == 0) query.until_sequence = below(sequence + 9);
+    if (below(3) == 0) query.from_time_ms = below(time + 2);
+    if (below(3) == 0) query.until_time_ms = below(time + 2);
+    EXPECT_EQ(database->history(query).value(), fake.history(query).value());
+  }
+}
+
+TEST(HistoryQuery, SearchesForPlainTextInEitherCase) {
+  EXPECT_TRUE(HistoryQuery{.containing = "nv-7"}.accepts(0, "INV-77"));
+  EXPECT_FALSE(HistoryQuery{.containing = "I%7"}.accepts(0, "INV-77"));
+  EXPECT_FALSE(HistoryQuery{.with_labels = 3}.accepts(1, "INV-77"));
+}
+
+TEST_F(DatabaseTest, NothingIsInTheClearAndOnlyTwoFilesAreOpen) {
+  const auto database = open();
+  Batch batch = one_row("PLANTED-KEY", "PLANTED-VALUE");
+  batch.history.push_back({1, 1, 0, "PLANTED-REF", bytes("PLANTED-AMOUNT")});
+  ASSERT_TRUE(database->apply(batch) && database->sync());
+  ASSERT_TRUE(database->back_up(folder.path() / "backup"));
+  std::vector<std::string> names;
+  for (const auto& file : std::filesystem::directory_iterator(folder.path())) {
+    names.push_back(file.path().filename());
+    const Bytes content = read_file(file).value();
+    EXPECT_EQ(as_text(content).find("PLANTED"), std::string::npos);
+    EXPECT_EQ(as_text(content).find("history"), std::string::npos);
+  }
+  EXPECT_THAT(names, ::testing::UnorderedElementsAre("wallet.db", "wallet.db-wal", "backup"));
+}
+
+TEST_F(DatabaseTest, RefusesAnotherKeyAndASecondOpener) {
+  auto database = open();
+  ASSERT_TRUE(database->apply(one_row("a", "1")));
+  EXPECT_EQ(open_database(folder.path() / "wallet.db", key).error().code, "in_use");
+  database.reset();
+  EXPECT_EQ(open_database(folder.path() / "wallet.db", crypto::random_key()).error().code,
+            "wrong_key");
+  EXPECT_EQ(get(*open(), "a"), bytes("1"));
+}
+
+TEST_F(DatabaseTest, ABackupHoldsWhatWasWrittenBeforeIt) {
+  const auto database = open();
+  ASSERT_TRUE(database->apply(one_row("a", "1")));
+  ASSERT_TRUE(database->back_up(folder.path() / "backup"));
+  ASSERT_TRUE(database->apply(one_row("a", "2")));
+  EXPECT_EQ(get(*open("backup"), "a"), bytes("1"));
+  EXPECT_EQ(get(*database, "a"), bytes("2"));
+}
+
+TEST_F(DatabaseTest, ALogCutAnywhereKeepsWholeBatchesInOrder) {
+  open().reset();
+  const auto database = open();
+  std::vector<size_t> synced_sizes;
+  for (uint64_t count = 1; count <= 4; ++count) {
+    Batch batch = one_row("count", std::to_string(count));
+    batch.history.push_back({count, count, 0, "", Bytes(3000)});
+    ASSERT_TRUE(database->apply(batch) && database->sync());
+    synced_sizes.push_back(std::filesystem::file_size(folder.path() / "wallet.db-wal"));
+  }
+  const Bytes main = read_file(folder.path() / "wallet.db").value();
+  const Bytes log = read_file(folder.path() / "wallet.db-wal").value();
+  for (size_t cut = 0; cut <= log.size(); cut += 2060) {
+    ASSERT_TRUE(write_file(folder.path() / "cut.db", main));
+    ASSERT_TRUE(write_file(folder.path() / "cut.db-wal", ByteView(log).first(cut)));
+    const auto survivor = open("cut.db");
+    const size_t whole = std::ranges::count_if(synced_sizes, [&](size_t at) { return at <= cut; });
+    EXPECT_EQ(survivor->history({}).value().size(), whole);
+    EXPECT_EQ(get(*survivor, "count").value_or(bytes("0")), bytes(std::to_string(whole)));
+  }
+}
+
+TEST_F(DatabaseTest, AWriteThatDoesNotFitChangesNothingAndWorksLater) {
+  const auto database = open();
+  Batch batch = one_row("a", "1");
+  batch.history.push_back({1, 1, 0, "", Bytes(1 << 20)});
+
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &usual), 0);
+  const rlimit tight{1 << 18, usual.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &tight), 0);
+  const Result<> refused = database->apply(batch);
+  setrlimit(RLIMIT_FSIZE, &usual);
+  std::signal(SIGXFSZ, handler);
+
+  EXPECT_EQ(refused.error().code, "storage");
+  EXPECT_EQ(get(*database, "a"), std::nullopt);
+  ASSERT_TRUE(database->apply(batch) && database->sync());
+  EXPECT_EQ(database->history({}).value(), batch.history);
+}
+
+}  // namespace
+}  // namespace pledger::wallet

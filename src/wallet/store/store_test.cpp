@@ -1,0 +1,99 @@
+#include "wallet/store/store.h"
+
+#include <gtest/gtest.h>
+
+#include "testing/virtual_loop.h"
+#include "wallet/store/memory_storage.h"
+
+namespace pledger::wallet {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Starts each piece of work 5 ms later.
+class SlowDisk final : public Workers {
+ public:
+  explicit SlowDisk(Loop& loop) : loop_(loop) {}
+  void run(Task work) override { loop_.after(5ms, std::move(work)); }
+
+ private:
+  Loop& loop_;
+};
+
+class StoreTest : public ::testing::Test {
+ protected:
+  testing::VirtualLoop loop;
+  SlowDisk disk{loop};
+  std::shared_ptr<MemoryStorage> storage = std::make_shared<MemoryStorage>();
+  Store store{loop, disk, storage};
+};
+
+TEST_F(StoreTest, ReadsSeeSavedAndUnsavedWrites) {
+  for (const uint8_t key : {1, 2, 3}) store.put("t", {key}, {0});
+  loop.run_for(1s);
+  store.put("t", {1}, {1});
+  store.erase("t", {2});
+  store.put("t", {4}, {1});
+  loop.run_for(1ms);  // Those three are on their way to the disk.
+  store.put("t", {4}, {2});
+  store.put("t", {0}, {2});
+
+  const std::vector<Row> expected{{{0}, {2}}, {{1}, {1}}, {{3}, {0}}, {{4}, {2}}};
+  for (int pass = 0; pass < 2; ++pass) {
+    EXPECT_EQ(store.list("t").value(), expected);
+    EXPECT_EQ(store.list("t", {4}).value(), std::vector{expected.back()});
+    EXPECT_EQ(store.get("t", {2}).value(), std::nullopt);
+    EXPECT_EQ(store.get("t", {4}).value(), Bytes{2});
+    loop.run_for(1s);
+  }
+}
+
+TEST_F(StoreTest, APowerCutAtAnyWriteKeepsWhatWasDurableAndWholeTasks) {
+  for (size_t syncs = 0; syncs < 8; ++syncs) {
+    const auto doomed = std::make_shared<MemoryStorage>();
+    doomed->cut_power_after(syncs);
+    Store writer(loop, disk, doomed);
+    uint64_t acknowledged = 0;
+    for (uint64_t task = 1; task <= 50; ++task) {
+      loop.after(task * 1ms, [&, task] {
+        writer.when_durable([&, task] { acknowledged = task; });
+        writer.put("t", {}, encode(task));
+        writer.append({task});
+      });
+    }
+    loop.run_for(1s);
+    ASSERT_FALSE(doomed->has_power());
+
+    const auto survivor = doomed->after_power_cut();
+    const uint64_t kept = Store(loop, disk, survivor).get_as<uint64_t>("t", {})->value_or(0);
+    EXPECT_EQ(kept, acknowledged);
+    EXPECT_EQ(survivor->history({}).value().size(), kept);
+  }
+}
+
+TEST_F(StoreTest, WritesShareSyncs) {
+  for (uint8_t task = 0; task < 100; ++task) {
+    loop.after(task * 100us, [&, task] { store.put("t", {task}, {}); });
+  }
+  loop.run_for(1s);
+  EXPECT_EQ(storage->list("t", {}).value().size(), 100U);
+  EXPECT_EQ(storage->syncs(), 3U);
+}
+
+TEST_F(StoreTest, AFullDiskAcknowledgesNothingUntilSpaceIsFreed) {
+  storage->set_full(true);
+  store.append({1});
+  std::optional<size_t> rows;
+  store.history({}, [&](Result<std::vector<HistoryRow>> page) { rows = page.value().size(); });
+  loop.run_for(10s);
+  EXPECT_FALSE(rows);
+  EXPECT_TRUE(store.failure());
+
+  storage->set_full(false);
+  loop.run_for(1s);
+  EXPECT_EQ(rows, 1U);
+  EXPECT_FALSE(store.failure());
+}
+
+}  // namespace
+}  // namespace pledger::wallet

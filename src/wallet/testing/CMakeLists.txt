@@ -1,0 +1,1 @@
+pledger_part(wallet_testing DEPS pledger_consortium_testing pledger_testing pledger_wallet_link)

@@ -1,0 +1,118 @@
+#include "wallet/testing/fake_network.h"
+
+#include "protocol/envelope.h"
+
+namespace pledger::wallet {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Answer;
+
+constexpr int kBadGateway = 502;
+constexpr Duration kSealInterval = 250ms;
+constexpr Duration kLookInterval = 5ms;
+
+}  // namespace
+
+FakeNetwork::FakeNetwork(testing::VirtualLoop& loop, consortium::TestLedger& ledger,
+                         uint32_t validator_count, uint32_t relay_count)
+    : validators(validator_count), relays(relay_count), loop_(loop), ledger_(ledger) {
+  Client::Validators directory{.ledger = ledger.id()};
+  while (keys_.size() < validator_count) {
+    directory.keys.push_back(crypto::exchange_key(keys_.emplace_back(crypto::random_key())));
+  }
+  directory_ = std::make_shared<Client::Validators>(std::move(directory));
+  keep_sealing();
+}
+
+void FakeNetwork::keep_sealing() {
+  loop_.after(kSealInterval, [this] {
+    ledger_.seal(loop_.unix_time_ms());
+    keep_sealing();
+  });
+}
+
+FakeNetwork::Pending FakeNetwork::expect(Duration timeout, Callback<Response> done) {
+  auto pending = std::make_shared<Callback<Response>>(std::move(done));
+  respond(pending, timeout, {});
+  return pending;
+}
+
+void FakeNetwork::respond(const Pending& pending, Duration delay, Response response) {
+  loop_.after(delay, [pending, response = std::move(response)]() mutable {
+    if (*pending) std::exchange(*pending, nullptr)(std::move(response));
+  });
+}
+
+void FakeNetwork::post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
+                       Callback<Response> done) {
+  called.push_back(validator);
+  const Pending pending = expect(timeout, std::move(done));
+  const auto [health, extra_delay] = validators.at(validator);
+  if (relays.at(route).silent || health == Health::silent) return;
+  if (health == Health::refusing) return respond(pending, 2 * one_way, {kBadGateway});
+  loop_.after(one_way + extra_delay, [=, this, envelope = std::move(envelope)] {
+    take_call(validator, envelope, pending);
+  });
+}
+
+void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pending& pending) {
+  const auto opened = protocol::open_call(ledger_.id(), keys_[validator], envelope).value();
+  const Health health = validators[validator].health;
+  protocol::Reply reply = answer(health, opened.call);
+  reply.seal = ledger_.seals().size();
+  reply.seal_hash = ledger::hash_of(ledger_.seals().back().header);
+  if (health == Health::losing_replies && reply.answer == Answer::judged) return;
+  respond(pending, one_way + (reply.answer == Answer::judged ? commit_time : Duration{}),
+          {Response::kOk, protocol::seal_reply(opened.reply_key, reply)});
+}
+
+protocol::Reply FakeNetwork::answer(Health health, const Result<protocol::Call>& call) {
+  if (health == Health::unavailable) return {Answer::unavailable};
+  if (health == Health::busy) return {Answer::busy};
+  committed_ = std::max(committed_, ledger_.seals().back().header.end);
+  const auto* record = std::get_if<ledger::Record>(&call.value());
+  if (record == nullptr) return {Answer::confirmed, {.position = committed_}};
+  const auto receipt = ledger_.submit(*record);
+  if (!receipt) return {Answer::invalid};
+  if (receipt->verdict == ledger::Verdict::committed) {
+    committed_ = std::max(committed_, receipt->position + 1);
+  }
+  return {Answer::judged, *receipt};
+}
+
+void FakeNetwork::get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
+                      Callback<Response> done) {
+  fetched.push_back(range);
+  serve(source, range, loop_.now() + std::chrono::milliseconds(protocol::kFeedHoldMs),
+        expect(timeout, std::move(done)));
+}
+
+void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Instant hold_until,
+                        const Pending& pending) {
+  const Relay& relay = relays.at(source);
+  if (relay.silent) return;
+  const ledger::SealNumber last = relay.stuck_at.value_or(ledger_.seals().size());
+  if (range.first > last) {
+    if (loop_.now() >= hold_until) return respond(pending, 2 * one_way, {Response::kNotYet});
+    return loop_.after(kLookInterval, [=, this] { serve(source, range, hold_until, pending); });
+  }
+  Bytes body;
+  const ledger::SealNumber end = std::min(range.first + range.count, last + 1);
+  for (auto seal = range.first; seal < end && body.size() < max_reply_bytes; ++seal) {
+    Bytes content = file(seal, range.part);
+    if (relay.tamper) relay.tamper(seal, range.part, content);
+    protocol::append_feed_file(body, content);
+  }
+  respond(pending, 2 * one_way, {Response::kOk, std::move(body)});
+}
+
+const Bytes& FakeNetwork::file(ledger::SealNumber seal, ledger::Part part) {
+  while (files_.size() < seal) {
+    ledger::Seal copy = ledger_.seals().at(files_.size());
+    files_.push_back(ledger::encode_seal(copy));
+  }
+  return files_[seal - 1][static_cast<size_t>(part)];
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,76 @@
+// For tests of wallets: relays and validators on virtual time, in front of one ledger in memory.
+#pragma once
+
+#include <functional>
+
+#include "consortium/testing/test_ledger.h"
+#include "testing/virtual_loop.h"
+#include "wallet/link/client.h"
+
+namespace pledger::wallet {
+
+class FakeNetwork final : public Transport {
+ public:
+  enum class Health : uint8_t {
+    up,
+    refusing,        // The relay answers with an error at once.
+    silent,          // Nothing comes back.
+    unavailable,     // It says so, in a sealed reply.
+    busy,            // Likewise.
+    losing_replies,  // Records are judged, and then nothing comes back.
+  };
+  struct Validator {
+    Health health = Health::up;
+    Duration extra_delay{};
+  };
+  struct Relay {
+    bool silent = false;
+    // Its feed ends at this seal.
+    std::optional<ledger::SealNumber> stuck_at;
+    // Changes a feed file on its way.
+    std::function<void(ledger::SealNumber, ledger::Part, Bytes&)> tamper;
+  };
+
+  // It seals every 250 ms. The ledger may also be used directly.
+  FakeNetwork(testing::VirtualLoop& loop, consortium::TestLedger& ledger, uint32_t validators = 5,
+              uint32_t relays = 2);
+
+  const std::shared_ptr<const Client::Validators>& directory() const { return directory_; }
+
+  uint32_t routes() const override { return relays.size(); }
+  uint32_t sources() const override { return relays.size(); }
+  void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
+            Callback<Response> done) override;
+  void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
+           Callback<Response> done) override;
+
+  std::vector<Validator> validators;
+  std::vector<Relay> relays;
+  Duration one_way = std::chrono::milliseconds(2);
+  Duration commit_time = std::chrono::milliseconds(20);
+  size_t max_reply_bytes = protocol::kMaxFeedBytes;
+
+  std::vector<uint32_t> called;              // The validator of each envelope.
+  std::vector<protocol::FeedRange> fetched;  // Each request for the feed.
+
+ private:
+  using Pending = std::shared_ptr<Callback<Response>>;
+
+  Pending expect(Duration timeout, Callback<Response> done);
+  void respond(const Pending& pending, Duration delay, Response response);
+  void take_call(uint32_t validator, const Bytes& envelope, const Pending& pending);
+  protocol::Reply answer(Health health, const Result<protocol::Call>& call);
+  void serve(uint32_t source, const protocol::FeedRange& range, Instant hold_until,
+             const Pending& pending);
+  const Bytes& file(ledger::SealNumber seal, ledger::Part part);
+  void keep_sealing();
+
+  testing::VirtualLoop& loop_;
+  consortium::TestLedger& ledger_;
+  std::vector<crypto::Key> keys_;
+  std::shared_ptr<const Client::Validators> directory_;
+  std::vector<ledger::SealFiles> files_;
+  ledger::Position committed_ = 0;
+};
+
+}  // namespace pledger::wallet
