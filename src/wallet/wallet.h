@@ -12,8 +12,9 @@ namespace pledger::wallet {
 // All of these must outlive the wallet.
 struct Ports {
   Loop& loop;
-  Workers& disk;      // For the store's writes and syncs.
-  Workers& scanning;  // Not the provers' threads, or seals would wait behind proofs.
+  Workers& disk;  // For the store's writes and syncs.
+  // For scanning seals and building statements. Not the provers' threads: these must not wait.
+  Workers& scanning;
   Proving& proving;
   Transport& transport;
   std::shared_ptr<Storage> storage;  // An empty one restores from the seed.
@@ -69,7 +70,7 @@ class Wallet {
   struct Replies {
     // The request is durable, and will get an outcome with no further call.
     Callback<const Answer&> saved;
-    // It has its outcome, or is a conflict. There is no timeout: this waits for the ledger.
+    // The request that holds the `ref` has its outcome. This waits for as long as the ledger does.
     Callback<const Answer&> final;
   };
   // Gets the order's index in the file.

@@ -1,0 +1,46 @@
+// The member's notes as of the newest seal, and which of their pieces are spent.
+#pragma once
+
+#include <map>
+
+#include "wallet/plan/job.h"
+#include "wallet/sync/follower.h"
+
+namespace pledger::wallet {
+
+class Holdings {
+ public:
+  explicit Holdings(Store& store) : store_(store) {}
+
+  // Returns the unspent pieces.
+  Result<std::vector<plan::Piece>> load();
+  const pool::Balances& total() const { return total_; }
+
+  // Takes the notes of a transaction in the seal at hand, and returns their pieces.
+  std::vector<plan::Piece> add(ledger::Position position, std::span<const notes::HeldNote> notes,
+                               Follower& follower);
+  // Returns nothing for a piece that is worth nothing, since those are not kept.
+  std::optional<plan::Piece> spend(const notes::PieceId& id, Follower& follower);
+
+  // Both need an unspent piece.
+  plan::Piece piece(const notes::PieceId& id) const;
+  notes::Input input(const notes::PieceId& id, const Follower& follower) const;
+
+ private:
+  using NoteId = std::pair<ledger::Position, uint8_t>;
+  struct Kept {
+    ledger::Position position = 0;
+    notes::HeldNote held;
+    Bytes unspent;  // A bit for each piece.
+  };
+
+  void save(const Kept& kept);
+  void take_in(Kept kept, std::vector<plan::Piece>& pieces);
+  bool has_note_at(ledger::Position position) const;
+
+  Store& store_;
+  std::map<NoteId, Kept> notes_;
+  pool::Balances total_;
+};
+
+}  // namespace pledger::wallet

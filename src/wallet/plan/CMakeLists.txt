@@ -1,0 +1,1 @@
+pledger_part(wallet_plan DEPS pledger_pool absl::btree)

@@ -1,0 +1,199 @@
+#include "wallet/plan/cutting.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace pledger::wallet::plan {
+namespace {
+
+constexpr int64_t kDustShare = 100;  // Dust is under a hundredth of its side.
+// Pieces cut for blocked requests hold at most this many times what those need.
+constexpr double kMostMargin = 2.5;
+constexpr double kPiecesPerSharingRequest = 0.5;
+constexpr double kPiecesPerLoneRequest = 1.5;
+constexpr double kPiecesPerSlot = 3;
+
+double real(Amount amount) { return static_cast<double>(amount.cents); }
+Amount whole(double cents) { return {static_cast<int64_t>(cents)}; }
+
+// What one draft leaves on one side.
+struct Change {
+  Draft* draft = nullptr;
+  Amount value;
+  bool has_two_notes = false;
+};
+
+// Cuts the change that all the drafts of a wave leave on one side.
+class SideCutter {
+ public:
+  SideCutter(Side side, std::vector<Change> changes, const CuttingContext& context)
+      : side_(side), changes_(std::move(changes)), context_(context) {
+    std::ranges::stable_sort(changes_, std::greater{}, &Change::value);
+    for (const Change& change : changes_) change_value_ += change.value;
+    total_ = real(context.stock.value(side) + change_value_);
+    for (const Want& want : context.blocked) {
+      if (source_of(want.operation) == side) blocked_.push_back(&want);
+    }
+  }
+
+  void cut() {
+    if (context_.crowded && is_spent_here()) return cut_for_slots();
+    const size_t wanted = context_.demand.pieces_wanted(side_, context_.policy);
+    if (blocked_.size() > changes_.size()) return cut_for_blocked();
+    cut_for_rate(wanted);
+  }
+
+ private:
+  bool is_spent_here() const {
+    return std::ranges::any_of(changes_, [&](const Change& change) {
+      const Wave& wants = change.draft->wants;
+      return !wants.empty() && source_of(wants.front().operation) == side_;
+    });
+  }
+
+  void add_note(Draft& draft, Amount value, double count) const {
+    if (value == Amount{}) return;
+    const double most = std::min<double>(context_.policy.max_pieces_in_note, real(value));
+    const auto pieces = static_cast<uint16_t>(std::clamp(std::round(count), 1.0, most));
+    draft.outputs.push_back({balances_on(side_, value), pieces});
+  }
+
+  // Each proof should find one piece that serves five requests.
+  void cut_for_slots() const {
+    const double piece = total_ / (kPiecesPerSlot * static_cast<double>(context_.policy.slots));
+    for (const Change& change : changes_) {
+      add_note(*change.draft, change.value, real(change.value) / piece);
+    }
+  }
+
+  // Chips small pieces off until there are enough, and leaves the rest whole for large requests.
+  void cut_for_rate(size_t wanted) const {
+    const double piece = total_ / static_cast<double>(2 * wanted);
+    const size_t have = context_.stock.count(side_) + changes_.size();
+    auto missing = static_cast<double>(wanted - std::min(wanted, have));
+    for (const Change& change : changes_) {
+      const double fit = std::floor(real(change.value) / piece);
+      const double chips = std::clamp(fit - 1, 0.0, missing);
+      if (change.has_two_notes && chips > 0) {
+        const Amount chipped = std::min(whole(chips * piece), Amount{change.value.cents / 2});
+        add_note(*change.draft, change.value - chipped, 1);
+        add_note(*change.draft, chipped, chips);
+      } else {
+        add_note(*change.draft, change.value, 1 + chips);
+      }
+      missing -= chips;
+    }
+  }
+
+  // Gives each note a band of the blocked requests, and pieces of about their size. So nearly all
+  // of them start at the next seal, even when they need most of the balance.
+  void cut_for_blocked() {
+    double needed = 0;
+    for (const Want* want : blocked_) needed += real(want->amount);
+    share_ = real(change_value_) / total_;
+    double surplus = std::max(0.0, real(change_value_) - kMostMargin * share_ * needed);
+    std::vector<std::pair<Draft*, Amount>> notes;
+    double to_cut = 0;
+    for (const Change& change : changes_) {
+      Amount rest = change.value;
+      if (change.has_two_notes) {
+        const Amount kept = whole(std::min(surplus, 0.9 * real(rest)));
+        add_note(*change.draft, kept, 1);
+        surplus -= real(kept);
+        rest -= kept;
+        to_cut -= real(kept);
+        if (kept == Amount{}) {
+          notes.emplace_back(change.draft, Amount{rest.cents / 2});
+          rest -= notes.back().second;
+        }
+      }
+      notes.emplace_back(change.draft, rest);
+      to_cut += real(change.value);
+    }
+    for (const auto& [draft, value] : notes) {
+      add_note(*draft, value, pieces_for_band(real(value), real(value) * needed / to_cut));
+    }
+  }
+
+  // Takes the next blocked requests, worth `band`.
+  double pieces_for_band(double value, double band) {
+    double pieces = 0;
+    double largest = 1;
+    for (band_left_ += band; band_left_ > 0 && next_ < blocked_.size(); ++next_) {
+      const Want& want = *blocked_[next_];
+      const bool shares = context_.policy.share_transactions && !want.to;
+      pieces += shares ? kPiecesPerSharingRequest : kPiecesPerLoneRequest;
+      largest = std::max(largest, real(want.amount));
+      band_left_ -= real(want.amount);
+    }
+    return std::min(pieces * share_, value * (kMaxInputs - 1) / largest);
+  }
+
+  Side side_;
+  std::vector<Change> changes_;
+  const CuttingContext& context_;
+  Amount change_value_;
+  double total_ = 0;
+  std::vector<const Want*> blocked_;
+  double share_ = 1;  // Of the side's value, how much these drafts hold.
+  size_t next_ = 0;
+  double band_left_ = 0;
+};
+
+// The sides whose dust a draft can take in and still have a note for each side that it leaves.
+std::vector<Side> sweepable_sides(Operation operation) {
+  if (operation == Operation::pay) return {Side::cash, Side::debt};
+  if (pool::has_counterparty(operation)) return {Side::room};
+  return {Side::room, Side::paired};
+}
+
+void sweep_dust(Draft& draft, const CuttingContext& context, size_t drafts) {
+  if (draft.wants.empty()) return;
+  Stock& stock = context.stock;
+  for (const Side side : sweepable_sides(draft.wants.front().operation)) {
+    const size_t wanted = context.demand.pieces_wanted(side, context.policy);
+    Shelf& shelf = stock.sealed(side);
+    while (draft.free_positions() > 0 && stock.count(side) + drafts > wanted && shelf.size() > 1 &&
+           shelf.smallest().value.cents < stock.value(side).cents / kDustShare) {
+      draft.spend(Claim{side, true, shelf.take(shelf.smallest())}.piece());
+    }
+  }
+}
+
+// A spare output goes to the side that the draft spends, or else to the largest.
+std::optional<Side> side_with_two_notes(const Draft& draft, const BySide<Amount>& values) {
+  const auto is_used = [](Amount value) { return value > Amount{}; };
+  const auto used = static_cast<size_t>(std::ranges::count_if(values.items, is_used));
+  if (used >= draft.most_outputs()) return std::nullopt;
+  if (!draft.wants.empty()) {
+    const Side source = source_of(draft.wants.front().operation);
+    if (is_used(values[source])) return source;
+  }
+  return std::ranges::max(kSides, {}, [&](Side side) { return values[side]; });
+}
+
+}  // namespace
+
+void cut(std::span<Draft> drafts, const CuttingContext& context) {
+  BySide<std::vector<Change>> changes;
+  for (Draft& draft : drafts) {
+    if (context.blocked.empty()) sweep_dust(draft, context, drafts.size());
+    const BySide<Amount> values = split_by_side(draft.left);
+    const auto doubled = side_with_two_notes(draft, values);
+    for (const Side side : kSides) {
+      if (values[side] > Amount{}) changes[side].push_back({&draft, values[side], side == doubled});
+    }
+  }
+  for (const Side side : kSides) {
+    if (!changes[side].empty()) SideCutter(side, std::move(changes[side]), context).cut();
+  }
+}
+
+void leave_whole(Draft& draft) {
+  const BySide<Amount> values = split_by_side(draft.left);
+  for (const Side side : kSides) {
+    if (values[side] > Amount{}) draft.outputs.push_back({balances_on(side, values[side]), 1});
+  }
+}
+
+}  // namespace pledger::wallet::plan

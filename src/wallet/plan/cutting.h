@@ -1,0 +1,23 @@
+// Decides what notes a transaction leaves behind.
+#pragma once
+
+#include "wallet/plan/demand.h"
+#include "wallet/plan/draft.h"
+
+namespace pledger::wallet::plan {
+
+struct CuttingContext {
+  Stock& stock;
+  const Demand& demand;
+  const Policy& policy;
+  const Wave& blocked;  // Requests that wait for these notes, the largest first.
+  bool crowded = false;
+};
+
+// Fills spare positions with dust where a side has too many pieces, and sets the outputs.
+void cut(std::span<Draft> drafts, const CuttingContext& context);
+
+// One piece for each side.
+void leave_whole(Draft& draft);
+
+}  // namespace pledger::wallet::plan

@@ -1,0 +1,49 @@
+#include "wallet/plan/demand.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace pledger::wallet::plan {
+namespace {
+
+constexpr double kLatelySeconds = 3.0;
+constexpr double kJustNowSeconds = 0.2;
+// A request keeps two or three pieces busy for about 1.3 s, and needs some to choose from.
+constexpr double kPiecesPerRate = 5.0;
+constexpr size_t kMostPieces = 16'384;
+
+}  // namespace
+
+void Demand::advance(Instant now) {
+  const double seconds = std::chrono::duration<double>(now - now_).count();
+  now_ = now;
+  const double lately_fades = std::exp(-seconds / kLatelySeconds);
+  const double just_now_fades = std::exp(-seconds / kJustNowSeconds);
+  for (const Side side : kSides) {
+    lately_[side] *= lately_fades;
+    just_now_[side] *= just_now_fades;
+  }
+}
+
+void Demand::record(Side side) {
+  ++lately_[side];
+  ++just_now_[side];
+}
+
+double Demand::per_second(Side side) const {
+  // One request alone is no sudden start.
+  return std::max(lately_[side] / kLatelySeconds, (just_now_[side] - 1) / kJustNowSeconds);
+}
+
+double Demand::per_second() const {
+  double sum = 0;
+  for (const Side side : kSides) sum += per_second(side);
+  return sum;
+}
+
+size_t Demand::pieces_wanted(Side side, const Policy& policy) const {
+  const auto for_rate = static_cast<size_t>(kPiecesPerRate * per_second(side));
+  return std::min(kIdlePieces + std::min(for_rate, 2 * policy.slots), kMostPieces);
+}
+
+}  // namespace pledger::wallet::plan

@@ -1,0 +1,28 @@
+// How fast requests have been coming, and so how many pieces each side should be in.
+#pragma once
+
+#include "base/loop.h"
+#include "wallet/plan/job.h"
+
+namespace pledger::wallet::plan {
+
+inline constexpr size_t kIdlePieces = 64;
+
+class Demand {
+ public:
+  // Lets the past fade. Call it before the rest.
+  void advance(Instant now);
+  void record(Side side);
+
+  double per_second(Side side) const;
+  double per_second() const;
+  size_t pieces_wanted(Side side, const Policy& policy) const;
+
+ private:
+  // Counts that fade: one remembers seconds, and one notices a sudden start.
+  BySide<double> lately_;
+  BySide<double> just_now_;
+  Instant now_;
+};
+
+}  // namespace pledger::wallet::plan

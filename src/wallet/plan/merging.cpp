@@ -1,0 +1,61 @@
+#include "wallet/plan/merging.h"
+
+#include <limits>
+
+#include "wallet/plan/cutting.h"
+
+namespace pledger::wallet::plan {
+namespace {
+
+// The most pieces that take one round of merging less than `pieces` do.
+size_t next_level(size_t pieces) {
+  size_t level = kMaxInputs;
+  while (level * kPositions < pieces) level *= kPositions;
+  return level;
+}
+
+// Takes from the back of `claims`.
+Draft merge_last(Claims& claims, size_t count) {
+  Draft draft;
+  for (; count > 0; --count, claims.pop_back()) draft.spend(claims.back().piece());
+  leave_whole(draft);
+  return draft;
+}
+
+}  // namespace
+
+std::vector<Draft> prepare_for(const Want& want, Stock& stock, size_t slots) {
+  const Side source = source_of(want.operation);
+  const Shelf::Items soon = stock.coming(source).take_closest(want.amount, kMaxInputs);
+  for (const Shelf::Item& item : soon) stock.hold({source, false, item});
+  if (!soon.empty()) return {};
+
+  const Claims claims = stock.gather(want.needs(), std::numeric_limits<size_t>::max(), true);
+  BySide<Claims> sealed;
+  for (const Claim& claim : claims) {
+    claim.sealed ? sealed[claim.side].push_back(claim) : stock.hold(claim);
+  }
+  std::vector<Draft> merges;
+  size_t pieces = claims.size();
+  const size_t level = next_level(pieces);
+  for (Claims& side : sealed.items) {
+    // A merge that is not full must save a round to be worth its proof.
+    while (merges.size() < slots && pieces > kMaxInputs &&
+           side.size() >= (pieces > level ? 2 : kPositions)) {
+      merges.push_back(merge_last(side, std::min(side.size(), kPositions)));
+      pieces -= merges.back().inputs.size() - 1;
+    }
+    for (const Claim& claim : side) stock.hold(claim);
+  }
+  return merges;
+}
+
+std::optional<Draft> merge_smallest(Side side, Stock& stock) {
+  Shelf& shelf = stock.sealed(side);
+  if (shelf.size() < 2 * kPositions) return std::nullopt;
+  Claims claims;
+  while (claims.size() < kPositions) claims.push_back({side, true, shelf.take(shelf.smallest())});
+  return merge_last(claims, kPositions);
+}
+
+}  // namespace pledger::wallet::plan

@@ -1,0 +1,15 @@
+// Brings pieces together: for a request that five of them cannot cover, and in quiet times.
+#pragma once
+
+#include "wallet/plan/draft.h"
+
+namespace pledger::wallet::plan {
+
+// Holds the pieces, sealed or coming, that a blocked request will need, and returns at most `slots`
+// merges of them. Holds nothing if earlier requests hold too much: their change will come.
+std::vector<Draft> prepare_for(const Want& want, Stock& stock, size_t slots);
+
+// Merges the smallest sealed pieces of a side, if there are enough to fill a transaction.
+std::optional<Draft> merge_smallest(Side side, Stock& stock);
+
+}  // namespace pledger::wallet::plan

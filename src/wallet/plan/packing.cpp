@@ -1,0 +1,112 @@
+#include "wallet/plan/packing.h"
+
+#include <algorithm>
+
+namespace pledger::wallet::plan {
+namespace {
+
+// Sharing a proof is worth tying up at most this many times what the requests need.
+constexpr int64_t kMostCoverForSharing = 3;
+
+struct ByAmount {
+  using is_transparent = void;
+  bool operator()(const Want& a, const Want& b) const {
+    return std::tie(a.amount, a.ticket) < std::tie(b.amount, b.ticket);
+  }
+  bool operator()(const Want& want, Amount amount) const { return want.amount < amount; }
+  bool operator()(Amount amount, const Want& want) const { return amount < want.amount; }
+};
+
+// Requests of one operation and counterparty, which may share a transaction.
+using Company = absl::btree_set<Want, ByAmount>;
+
+class Packer {
+ public:
+  Packer(Stock& stock, const Policy& policy, bool crowded)
+      : stock_(stock), policy_(policy), crowded_(crowded) {}
+
+  // Moves companions from `others` to the draft.
+  std::optional<Draft> draft_for(const Want& first, Company& others) {
+    size_t requests = std::min(policy_.max_requests(), 1 + others.size());
+    std::optional<Draft> draft;
+    for (; requests > 0; --requests) {
+      draft = cover(first, first.amount + sum_of_smallest(others, requests - 1), requests);
+      if (draft) break;
+    }
+    if (!draft) return std::nullopt;
+    draft->serve(first);
+    add_companions(*draft, others);
+    return draft;
+  }
+
+ private:
+  static Amount sum_of_smallest(const Company& wants, size_t count) {
+    Amount sum;
+    for (auto want = wants.begin(); count > 0; --count, ++want) sum += want->amount;
+    return sum;
+  }
+
+  std::optional<Draft> cover(const Want& first, Amount need, size_t requests) {
+    const Side side = source_of(first.operation);
+    const size_t most = kPositions - requests;
+    Shelf& shelf = stock_.sealed(side);
+    const auto items = crowded_ ? shelf.take_largest(need, most) : shelf.take_closest(need, most);
+    if (!crowded_ && requests > 1 && sum_of(items).cents / kMostCoverForSharing > need.cents) {
+      shelf.put(items);
+      return std::nullopt;
+    }
+    Draft draft;
+    for (const Shelf::Item& item : items) draft.spend(Claim{side, true, item}.piece());
+    if (items.empty() && side != Side::room && (crowded_ || requests == 1)) {
+      for (const Claim& claim : stock_.gather(needs_of(first.operation, need), most, false)) {
+        draft.spend(claim.piece());
+      }
+    }
+    if (draft.inputs.empty()) return std::nullopt;
+    return draft;
+  }
+
+  // Adds as many as fit, each as large as it can be while the rest still do.
+  void add_companions(Draft& draft, Company& others) const {
+    const Side side = source_of(draft.wants.front().operation);
+    size_t count = std::min({draft.free_positions(), policy_.max_requests() - 1, others.size()});
+    while (sum_of_smallest(others, count) > most_on(side, draft.left)) --count;
+    for (; count > 0; --count) {
+      const Amount room = most_on(side, draft.left) - sum_of_smallest(others, count - 1);
+      const auto chosen = std::prev(others.upper_bound(room));
+      draft.serve(*chosen);
+      others.erase(chosen);
+    }
+  }
+
+  Stock& stock_;
+  const Policy& policy_;
+  bool crowded_;
+};
+
+}  // namespace
+
+Packing pack(Wave wave, Stock& stock, const Policy& policy, size_t slots, bool crowded) {
+  std::map<std::pair<Operation, std::optional<notes::MemberId>>, Company> companies;
+  for (const Want& want : wave) companies[{want.operation, want.to}].insert(want);
+  // Large requests have the fewest pieces to choose from. With few slots, none may be overtaken.
+  if (!crowded) std::sort(wave.rbegin(), wave.rend(), ByAmount{});
+
+  Packing packing;
+  Packer packer(stock, policy, crowded);
+  for (const Want& want : wave) {
+    Company& company = companies[{want.operation, want.to}];
+    if (company.erase(want) == 0) continue;
+    if (packing.drafts.size() == slots) {
+      packing.without_slot.push_back(want);
+    } else if (auto draft = packer.draft_for(want, company)) {
+      packing.drafts.push_back(std::move(*draft));
+    } else {
+      packing.blocked.push_back(want);
+    }
+  }
+  std::sort(packing.blocked.rbegin(), packing.blocked.rend(), ByAmount{});
+  return packing;
+}
+
+}  // namespace pledger::wallet::plan

@@ -1,0 +1,231 @@
+#include "wallet/plan/planner.h"
+
+#include <algorithm>
+
+#include "wallet/plan/cutting.h"
+#include "wallet/plan/merging.h"
+
+namespace pledger::wallet::plan {
+namespace {
+
+constexpr double kBusyPerSecond = 20;
+constexpr Duration kGatheringTime = std::chrono::milliseconds(20);
+constexpr size_t kPiecesSetAside = 8;
+// Two rounds of merging and a request reach this many pieces.
+constexpr size_t kTidyPieces = kMaxInputs * kPositions * kPositions;
+constexpr size_t kMergesAtOnce = 6;
+
+Balances sum_of(const std::vector<pool::Output>& outputs) {
+  Balances sum;
+  for (const pool::Output& output : outputs) sum += output.balances;
+  return sum;
+}
+
+}  // namespace
+
+void Planner::add(const Piece& piece) {
+  unsettle();
+  stock_.add(piece);
+  total_ += piece.balances;
+}
+
+void Planner::remove(const Piece& piece) {
+  unsettle();
+  stock_.remove(piece);
+  total_ -= piece.balances;
+}
+
+void Planner::withdraw_waiting() {
+  unsettle();
+  backlog_ = {};
+  blocked_ = {};
+}
+
+Job Planner::resume(Job job) {
+  for (const Piece& input : job.inputs) stock_.remove(input);
+  launch(std::move(job));
+  on_proved(started_.front().can_wait);
+  return std::move(std::exchange(started_, {}).front());
+}
+
+bool Planner::on_proved(bool can_wait) {
+  // Blocked requests may have gone without a merge, or a job, for want of this slot.
+  if (proving_ >= policy_.slots) unsettle();
+  --proving_;
+  proving_that_can_wait_ -= can_wait ? 1 : 0;
+  return holds_are_stale_ || !backlog_.covered.empty() || !backlog_.refused.empty();
+}
+
+void Planner::finish(const Job& job) {
+  unsettle();
+  stock_.stop_expecting(job);
+  total_ -= sum_of(job.outputs);
+}
+
+void Planner::abandon(const Job& job) {
+  finish(job);
+  for (const Piece& input : job.inputs) add(input);
+}
+
+void Planner::unsettle() {
+  stock_.release_holds();
+  holds_are_stale_ = true;
+}
+
+size_t Planner::free_slots(bool can_wait) const {
+  const size_t spare = can_wait ? 0 : std::min(policy_.spare_slots, proving_that_can_wait_);
+  return policy_.slots + spare - std::min(policy_.slots + spare, proving_);
+}
+
+Duration Planner::gathering_time() const {
+  const bool is_busy = demand_.per_second() >= kBusyPerSecond;
+  return policy_.share_transactions && is_busy ? kGatheringTime : Duration{};
+}
+
+std::vector<Job> Planner::plan(Instant now) {
+  demand_.advance(now);
+  backlog_.promote_deferred(total_);
+  backlog_.refused.sort_arrivals();
+  for (const Want& want : backlog_.covered.sort_arrivals()) {
+    demand_.record(source_of(want.operation));
+  }
+  while (stock_.has_mixtures() && free_slots(false) > 0) {
+    Draft draft;
+    for (const Piece& piece : stock_.take_mixtures(kPositions)) draft.spend(piece);
+    leave_whole(draft);
+    start(std::move(draft), false);
+  }
+  const bool afresh = std::exchange(holds_are_stale_, false);
+  for (const bool of_files : {false, true}) plan_class(of_files, afresh);
+  return std::exchange(started_, {});
+}
+
+void Planner::plan_class(bool of_files, bool afresh) {
+  std::vector<Wave>& blocked = blocked_[of_files ? 1 : 0];
+  Queue& queue = backlog_.covered;
+  const Claims set_aside = of_files && (queue.size(true) > 0 || (afresh && !blocked.empty()))
+                               ? set_aside_for_singles()
+                               : Claims{};
+  size_t waiting = 0;
+  for (const Wave& wave : blocked) waiting += wave.size();
+  const bool crowded = waiting + queue.size(of_files) > free_slots(of_files);
+  if (afresh) {
+    waiting = 0;
+    for (Wave& wave : blocked) {
+      Packing left = serve(std::move(wave), of_files, crowded);
+      prepare(left.without_slot, of_files);
+      wave = std::move(left.blocked);
+      wave.insert(wave.end(), left.without_slot.begin(), left.without_slot.end());
+      waiting += wave.size();
+    }
+    std::erase_if(blocked, [](const Wave& wave) { return wave.empty(); });
+  }
+  plan_refusals(of_files);
+  // Draws and repayments do not share, so twice the rows that fit give full transactions of each.
+  const size_t window = 2 * policy_.max_requests() * free_slots(of_files);
+  if (waiting < window + policy_.slots * policy_.max_requests() && window > 0) {
+    const Packing packing = serve(queue.take(of_files, window), of_files, crowded);
+    queue.put_back(packing.without_slot);
+    const Wave& left = packing.blocked;
+    // Requests that were blocked between two seals are planned together from then on.
+    if (!left.empty() && (afresh || blocked.empty())) blocked.emplace_back();
+    if (!left.empty()) blocked.back().insert(blocked.back().end(), left.begin(), left.end());
+  }
+  stock_.put_back(set_aside);
+}
+
+void Planner::plan_refusals(bool of_files) {
+  Queue& queue = backlog_.refused;
+  // They leave half of the slots to requests that move money.
+  size_t slots = free_slots(of_files);
+  if (backlog_.covered.size(of_files) > 0 && slots > 1) slots /= 2;
+  for (; slots > 0 && queue.size(of_files) > 0; --slots) {
+    Wave wave = queue.take(of_files, policy_.max_requests());
+    const auto to = wave.front().to;
+    const auto others = std::ranges::stable_partition(wave, [&](auto& w) { return w.to == to; });
+    queue.put_back({others.begin(), others.end()});
+    wave.erase(others.begin(), others.end());
+    Job job{.refuses = true, .can_wait = of_files};
+    for (const Want& want : wave) job.tickets.push_back(want.ticket);
+    launch(std::move(job));
+  }
+}
+
+Packing Planner::serve(Wave wave, bool of_files, bool crowded) {
+  Packing packing = pack(std::move(wave), stock_, policy_, free_slots(of_files), crowded);
+  cut(packing.drafts, {stock_, demand_, policy_, packing.blocked, crowded});
+  for (Draft& draft : packing.drafts) start(std::move(draft), of_files);
+  prepare(packing.blocked, of_files);
+  return packing;
+}
+
+void Planner::prepare(const Wave& blocked, bool of_files) {
+  for (const Want& want : blocked) {
+    for (Draft& merge : prepare_for(want, stock_, free_slots(of_files))) {
+      const Side side = side_of(merge.left).value();
+      const Amount value = most_on(side, merge.left);
+      start(std::move(merge), of_files);
+      stock_.hold({side, false, stock_.coming(side).take({value, {started_.back().id, 0, 0}})});
+    }
+  }
+}
+
+// A file leaves some pieces of various sizes, out of what no waiting request needs.
+Claims Planner::set_aside_for_singles() {
+  Claims claims;
+  Balances spare = backlog_.spare(total_);
+  for (const Side side : kSides) {
+    Amount budget{most_on(side, spare).cents / 3};
+    Shelf& shelf = stock_.sealed(side);
+    for (size_t count = 0; count < kPiecesSetAside && shelf.size() > 1; ++count) {
+      const auto item = shelf.largest_up_to(Amount{budget.cents / 2});
+      if (!item) break;
+      claims.push_back({side, true, shelf.take(*item)});
+      budget -= item->value;
+      spare -= claims.back().piece().balances;
+    }
+  }
+  return claims;
+}
+
+bool Planner::is_untidy() const {
+  return std::ranges::any_of(kSides, [&](Side side) { return stock_.count(side) > kTidyPieces; });
+}
+
+std::vector<Job> Planner::tidy(Instant now) {
+  demand_.advance(now);
+  const bool is_waiting = !blocked_[0].empty() || !blocked_[1].empty();
+  for (const Side side : kSides) {
+    const size_t enough = std::max(kTidyPieces, 2 * demand_.pieces_wanted(side, policy_));
+    while (!is_waiting && stock_.count(side) > enough && started_.size() < kMergesAtOnce &&
+           2 * free_slots(true) > policy_.slots) {
+      auto merge = merge_smallest(side, stock_);
+      if (!merge) break;
+      start(std::move(*merge), true);
+    }
+  }
+  return std::exchange(started_, {});
+}
+
+void Planner::start(Draft draft, bool can_wait) {
+  Job job{
+      .inputs = std::move(draft.inputs), .outputs = std::move(draft.outputs), .can_wait = can_wait};
+  for (const Want& want : draft.wants) {
+    job.tickets.push_back(want.ticket);
+    backlog_.on_started(want);
+  }
+  launch(std::move(job));
+}
+
+// The job's inputs are already off the shelves.
+void Planner::launch(Job job) {
+  job.id = next_job_++;
+  for (const Piece& input : job.inputs) total_ -= input.balances;
+  total_ += sum_of(job.outputs);
+  stock_.expect(job);
+  ++proving_;
+  proving_that_can_wait_ += job.can_wait ? 1 : 0;
+  started_.push_back(std::move(job));
+}
+
+}  // namespace pledger::wallet::plan
