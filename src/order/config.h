@@ -14,7 +14,7 @@ struct Config {
   Duration heartbeat = std::chrono::milliseconds(50);
   // A leader that is silent for this long is replaced. Candidates then start one `turn` apart.
   Duration election_timeout = std::chrono::milliseconds(350);
-  Duration turn = std::chrono::milliseconds(5);
+  Duration turn = std::chrono::milliseconds(2);
   // A leader that hears from no quorum for this long steps down.
   Duration step_down_timeout = std::chrono::milliseconds(600);
   // How long `Status::in_quorum` outlasts the last contact: enough to ride out an election.

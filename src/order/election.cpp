@@ -41,6 +41,7 @@ void Election::wait(Duration span, Instant now) {
 }
 
 void Election::leader_heard(NodeId leader, Instant now) {
+  if (leader == last_leader_ && now < doubts_leader_until_) return;
   last_leader_ = leader;
   leaderless_terms_ = 0;
   loyal_until_ = now + loyalty(local_.config);
@@ -50,8 +51,10 @@ void Election::leader_heard(NodeId leader, Instant now) {
 
 void Election::leader_disconnected(Instant now) {
   loyal_until_ = now;
-  // The others need a moment to notice too, or they would refuse.
-  wait(local_.config.heartbeat / 2, now);
+  // The others need a moment to notice too, and its last messages may still be arriving.
+  const Duration moment = local_.config.heartbeat / 2;
+  doubts_leader_until_ = now + moment;
+  wait(moment, now);
   opening_ = Stage::pre_vote;
 }
 

@@ -46,6 +46,7 @@ class Election {
   NodeId last_leader_;
   Instant campaign_at_;
   Instant loyal_until_;  // To the last leader, or to the candidate that has this node's vote.
+  Instant doubts_leader_until_ = Instant::min();
   Stage opening_ = Stage::probe;
   unsigned leaderless_terms_ = 0;
 

@@ -48,6 +48,11 @@ TEST(Recovery, ALeaderForgetsWhatARestartedFollowerMatched) {
   EXPECT_EQ(leader.status().commit, 0);
   leader.hear_ack({4}, last);
   EXPECT_EQ(leader.status().commit, last);
+
+  leader.hear({1, Standing::blank, 2}, 1,
+              Ack{.serial = leader.last<Append>(1)->serial, .resume = Point{}});
+  leader.wait(10ms);
+  EXPECT_EQ(leader.last<Append>(1)->entries, leader.disk.entries);
 }
 
 TEST(Recovery, ARolledBackLeaderCannotWinItsTermAgain) {
@@ -65,6 +70,11 @@ TEST(Recovery, AnOldDiskDoesNotCommitAnOverwrittenEntry) {
   EXPECT_EQ(follower.status().commit, 0);
   follower.hear({1}, 2, Append{.serial = 2, .previous = {1, 1}, .commit = {2, 2}});
   EXPECT_EQ(follower.status().commit, 0);
+  follower.lacking = {5};
+  follower.hear(
+      {1}, 2,
+      Append{.serial = 3, .previous = {1, 1}, .entries = {command_in(2, 5)}, .commit = {2, 2}});
+  EXPECT_EQ(follower.status().commit, 1);
 }
 
 TEST(Recovery, RepliesForAnotherStartAreDropped) {

@@ -8,6 +8,7 @@ namespace pledger::order::testing {
 namespace {
 
 constexpr int kFaults = 30;
+constexpr size_t kKinds = 14;
 
 // Small windows make short runs reach the limits.
 Config config_for(NodeId voters, uint64_t seed) {
@@ -18,7 +19,11 @@ Config config_for(NodeId voters, uint64_t seed) {
 class Storm {
  public:
   Storm(NodeId voters, uint64_t seed)
-      : voters_(voters), cluster_(config_for(voters, seed), seed), backups_(voters) {}
+      : voters_(voters), cluster_(config_for(voters, seed), seed), backups_(voters) {
+    // A few kinds of fault, met often, go deeper than all kinds met now and then.
+    for (size_t count = 2 + random(8); count > 0; --count) favourites_.push_back(random(kKinds));
+    change_conditions();
+  }
 
   StormReport run() {
     for (int fault = 0; fault < kFaults; ++fault) {
@@ -58,7 +63,8 @@ class Storm {
   }
 
   void strike() {
-    switch (random(14)) {
+    const size_t fault = favourites_[random(favourites_.size())];
+    switch (fault) {
       case 0:
         return kill(victim());
       case 1:
@@ -81,6 +87,10 @@ class Storm {
       case 9:
       case 10:
         return spoil_disks();
+      case 11:
+      case 12:
+        mend();
+        return cluster_.isolate({cluster_.leader().value_or(0)});
       default:
         return mend();
     }
@@ -149,6 +159,7 @@ class Storm {
   Cluster cluster_;
   std::vector<Disk> backups_;
   std::set<NodeId> spoiled_;
+  std::vector<size_t> favourites_{kKinds - 1};
 };
 
 }  // namespace
