@@ -3,11 +3,11 @@
 
 #include <array>
 #include <cstdint>
+#include <cstdlib>
+#include <memory>
+#include <span>
 
 namespace pledger::store {
-
-// With this many, about one absent key in 6,000 passes.
-inline constexpr size_t kFilterBitsPerEntry = 24;
 
 // A key sets one bit in each of the eight 32-bit lanes of one block.
 struct alignas(32) FilterBlock {
@@ -34,6 +34,22 @@ struct alignas(32) FilterBlock {
     for (size_t lane = 0; lane < lanes.size(); ++lane) missing |= key.lanes[lane] & ~lanes[lane];
     return missing == 0;
   }
+};
+
+// Empty at first. A large one lies in huge pages: probes are random, so with small pages each
+// would miss the TLB as well as the cache.
+class Filter {
+ public:
+  explicit Filter(size_t entries);
+  std::span<FilterBlock> blocks() const { return {blocks_.get(), size_}; }
+
+ private:
+  struct Free {
+    void operator()(FilterBlock* blocks) const { std::free(blocks); }
+  };
+
+  size_t size_;
+  std::unique_ptr<FilterBlock, Free> blocks_;
 };
 
 }  // namespace pledger::store

@@ -68,47 +68,31 @@ Result<> NullifierStore::remove_unlisted_runs() {
   return {};
 }
 
-std::vector<std::optional<ledger::Spend>> NullifierStore::find(
-    std::span<const ledger::Nullifier> nullifiers) {
-  std::vector<uint64_t> hashes(nullifiers.size());
-  std::vector<std::optional<ledger::Spend>> spends(nullifiers.size());
+NullifierStore::Spends NullifierStore::find(std::span<const ledger::Nullifier> nullifiers) {
+  std::vector<PackedEntry> wanted;
+  wanted.reserve(nullifiers.size());
+  for (const ledger::Nullifier& nullifier : nullifiers) {
+    wanted.push_back({keyed_hash(key_, nullifier.bytes.data()), nullifier.bytes.data()});
+  }
+  Spends spends(nullifiers.size());
+  active_.find(wanted, spends);
   const std::lock_guard lock(mutex_);
-  for (size_t ahead = 0; ahead < nullifiers.size() + kPrefetchAhead; ++ahead) {
-    if (ahead < nullifiers.size()) {
-      hashes[ahead] = keyed_hash(key_, nullifiers[ahead].bytes.data());
-      prefetch(hashes[ahead]);
-    }
-    if (ahead >= kPrefetchAhead) {
-      const size_t at = ahead - kPrefetchAhead;
-      spends[at] = find_one(hashes[at], nullifiers[at]);
-    }
+  if (frozen_) frozen_->find(wanted, spends);
+  for (const auto& [at, run] : tree_.suspects(wanted)) {
+    if (spends[at]) continue;
+    const auto found = run->find(disk_, wanted[at].hash, nullifiers[at]);
+    if (!found) throw NullifiersUnreadable(note_failure(found.error()).message);
+    spends[at] = *found;
   }
   return spends;
 }
 
-void NullifierStore::prefetch(uint64_t hash) const {
-  active_.index.prefetch(PackedEntry{hash});
-  if (frozen_) frozen_->index.prefetch(PackedEntry{hash});
-  tree_.for_each_run_over(hash,
-                          [&](const Run& run) { __builtin_prefetch(&run.filter_block(hash)); });
-}
-
-std::optional<ledger::Spend> NullifierStore::find_one(uint64_t hash,
-                                                      const ledger::Nullifier& nullifier) {
-  for (const Unsaved* unsaved : {&active_, frozen_.get()}) {
-    if (unsaved == nullptr) continue;
-    const auto found = unsaved->index.find({hash, nullifier.bytes.data()});
-    if (found != unsaved->index.end()) return found->spend();
+void NullifierStore::Unsaved::find(std::span<const PackedEntry> wanted, Spends& spends) const {
+  for (size_t at = 0; at < wanted.size(); ++at) {
+    if (at + kPrefetchAhead < wanted.size()) index.prefetch(wanted[at + kPrefetchAhead]);
+    if (const auto found = index.find(wanted[at]); found != index.end())
+      spends[at] = found->spend();
   }
-  const FilterBlock key = FilterBlock::of(hash);
-  std::optional<ledger::Spend> spend;
-  tree_.for_each_run_over(hash, [&](const Run& run) {
-    if (spend || !run.filter_block(hash).may_hold(key)) return;
-    const auto found = run.find(disk_, hash, nullifier);
-    if (!found) throw NullifiersUnreadable(note_failure(found.error()).message);
-    spend = *found;
-  });
-  return spend;
 }
 
 void NullifierStore::add(std::vector<ledger::SpentEntry> entries) {

@@ -21,7 +21,9 @@ class NullifiersUnreadable : public std::runtime_error {
 // One thread may find, add and freeze, while another maintains.
 class NullifierStore final : public ledger::SpentSet {
  public:
-  static constexpr size_t kRunEntries = 1 << 19;
+  using Spends = std::vector<std::optional<ledger::Spend>>;
+
+  static constexpr size_t kRunEntries = 640'000;  // Their filter just fits one huge page.
   // Freezing this many at once writes deep runs directly, which halves what a bulk load writes.
   static constexpr size_t kBulkEntries = 15 * kRunEntries;
 
@@ -35,8 +37,7 @@ class NullifierStore final : public ledger::SpentSet {
   // `maintain` runs.
   const Bytes& saved_state() const { return saved_state_; }
 
-  std::vector<std::optional<ledger::Spend>> find(
-      std::span<const ledger::Nullifier> nullifiers) override;
+  Spends find(std::span<const ledger::Nullifier> nullifiers) override;
   void add(std::vector<ledger::SpentEntry> entries) override;
 
   size_t added_since_freeze() const { return added_; }
@@ -55,13 +56,13 @@ class NullifierStore final : public ledger::SpentSet {
     std::vector<PackedEntry> entries;
     absl::flat_hash_set<PackedEntry, PackedEntry::Hash> index;
     Bytes state;
+
+    void find(std::span<const PackedEntry> wanted, Spends& spends) const;
   };
 
   NullifierStore(FileSystem& disk, size_t run_entries) : disk_(disk), run_entries_(run_entries) {}
   Result<> load();
   Result<> remove_unlisted_runs();
-  void prefetch(uint64_t hash) const;
-  std::optional<ledger::Spend> find_one(uint64_t hash, const ledger::Nullifier& nullifier);
   Result<> save_frozen();
   Result<> merge(const RunTree::Runs& runs);
   Result<> extend(RunTree tree, HashRange range, std::span<const PackedEntry> entries,

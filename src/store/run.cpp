@@ -12,8 +12,8 @@ constexpr size_t kEntriesPerPage = 64;
 constexpr size_t kBytesPerSync = 2 << 20;
 
 template <class T>
-std::span<uint8_t> memory_of(std::vector<T>& items) {
-  return {reinterpret_cast<uint8_t*>(items.data()), items.size() * sizeof(T)};
+std::span<uint8_t> memory_of(std::span<T> items) {
+  return {reinterpret_cast<uint8_t*>(items.data()), items.size_bytes()};
 }
 
 Result<> write_gently(File& file, std::initializer_list<ByteView> pieces) {
@@ -34,9 +34,7 @@ Result<> write_gently(File& file, std::initializer_list<ByteView> pieces) {
 }  // namespace
 
 Run::Run(const RunLabel& label)
-    : label_(label),
-      pages_(label.entries / kEntriesPerPage + 1),
-      filter_(label.entries * kFilterBitsPerEntry / (8 * sizeof(FilterBlock)) + 1) {}
+    : label_(label), pages_(label.entries / kEntriesPerPage + 1), filter_(label.entries) {}
 
 std::string Run::name() const { return numbered_name(kRunPrefix, label_.number); }
 
@@ -47,10 +45,11 @@ ByteView Run::page_in(ByteView all_pages, size_t page) const {
 // A counting sort into pages. Within a page, order does not matter.
 Bytes Run::lay_out(std::span<const PackedEntry> entries) {
   const HashRange range = label_.range;
+  const std::span<FilterBlock> blocks = filter_.blocks();
   std::vector<uint32_t> cursors(pages_.size());
   for (const PackedEntry& entry : entries) {
     cursors[range.part_of(entry.hash, pages_.size())] += entry.bytes().size();
-    filter_[range.part_of(entry.hash, filter_.size())].add(FilterBlock::of(entry.hash));
+    blocks[range.part_of(entry.hash, blocks.size())].add(FilterBlock::of(entry.hash));
   }
   for (size_t page = 0; page < pages_.size(); ++page) {
     pages_[page].end = page_start(page) + cursors[page];
@@ -73,8 +72,8 @@ Result<Run> Run::write(FileSystem& disk, uint64_t number, HashRange range,
                        std::span<const PackedEntry> entries) {
   Run run({.number = number, .range = range, .entries = static_cast<uint32_t>(entries.size())});
   const Bytes content = run.lay_out(entries);
-  const ByteView table = memory_of(run.pages_);
-  const ByteView filter = memory_of(run.filter_);
+  const ByteView table = memory_of<Page>(run.pages_);
+  const ByteView filter = memory_of(run.filter_.blocks());
   run.label_.table_offset = kPagesOffset + content.size();
   run.label_.table_checksum = checksum_of(table);
   run.label_.filter_checksum = checksum_of(filter);
@@ -86,8 +85,8 @@ Result<Run> Run::write(FileSystem& disk, uint64_t number, HashRange range,
 
 Result<Run> Run::load(FileSystem& disk, const RunLabel& label) {
   Run run(label);
-  const auto table = memory_of(run.pages_);
-  const auto filter = memory_of(run.filter_);
+  const auto table = memory_of<Page>(run.pages_);
+  const auto filter = memory_of(run.filter_.blocks());
   const auto bytes = read_range(disk, run.name(), label.table_offset, table.size() + filter.size());
   PLEDGER_TRY(bytes);
   std::memcpy(table.data(), bytes->data(), table.size());

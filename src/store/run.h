@@ -47,7 +47,7 @@ class Run {
   const RunLabel& label() const { return label_; }
   std::string name() const;
   const FilterBlock& filter_block(uint64_t hash) const {
-    return filter_[label_.range.part_of(hash, filter_.size())];
+    return filter_.blocks()[label_.range.part_of(hash, filter_.blocks().size())];
   }
 
   // Reads one page.
@@ -69,7 +69,7 @@ class Run {
 
   RunLabel label_;
   std::vector<Page> pages_;
-  std::vector<FilterBlock> filter_;
+  Filter filter_;
 };
 
 }  // namespace pledger::store

@@ -27,4 +27,29 @@ const RunTree::Runs& RunTree::most_crowded() const {
   return *std::ranges::max_element(ranges_, {}, &Runs::size);
 }
 
+// Nearly every probe misses the cache. Listing them first lets many misses overlap.
+std::vector<RunTree::Suspect> RunTree::suspects(std::span<const PackedEntry> wanted) const {
+  constexpr size_t kPrefetchAhead = 32;
+  std::vector<std::pair<const FilterBlock*, Suspect>> probes;
+  probes.reserve(wanted.size() * 4 * kRunsPerMerge);
+  for (uint8_t depth = 0; HashRange{depth}.index() < ranges_.size(); ++depth) {
+    for (size_t at = 0; at < wanted.size(); ++at) {
+      const size_t index = HashRange::holding(wanted[at].hash, depth).index();
+      if (index >= ranges_.size()) continue;
+      for (const auto& run : ranges_[index]) {
+        probes.push_back({&run->filter_block(wanted[at].hash), {at, run.get()}});
+      }
+    }
+  }
+  std::vector<FilterBlock> keys(wanted.size());
+  std::ranges::transform(wanted, keys.begin(), FilterBlock::of, &PackedEntry::hash);
+  std::vector<Suspect> suspects;
+  for (size_t at = 0; at < probes.size(); ++at) {
+    if (at + kPrefetchAhead < probes.size()) __builtin_prefetch(probes[at + kPrefetchAhead].first);
+    const auto& [block, suspect] = probes[at];
+    if (block->may_hold(keys[suspect.at])) suspects.push_back(suspect);
+  }
+  return suspects;
+}
+
 }  // namespace pledger::store

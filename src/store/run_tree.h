@@ -20,14 +20,12 @@ class RunTree {
   // The runs of the range that has the most, oldest first.
   const Runs& most_crowded() const;
 
-  template <class Visit>
-  void for_each_run_over(uint64_t hash, Visit visit) const {
-    for (uint8_t depth = 0;; ++depth) {
-      const size_t index = HashRange::holding(hash, depth).index();
-      if (index >= ranges_.size()) return;
-      for (const auto& run : ranges_[index]) visit(*run);
-    }
-  }
+  // A run whose filter lets wanted[at] through.
+  struct Suspect {
+    size_t at = 0;
+    const Run* run = nullptr;
+  };
+  std::vector<Suspect> suspects(std::span<const PackedEntry> wanted) const;
 
  private:
   std::vector<Runs> ranges_{1};  // By HashRange::index.

@@ -11,7 +11,7 @@ namespace pledger::store {
 struct Sizes {
   uint64_t segment_bytes = Archive::kSegmentBytes;
   // A checkpoint is due after this many nullifiers or seals, which bounds a restart's work.
-  size_t checkpoint_nullifiers = 1 << 19;
+  size_t checkpoint_nullifiers = NullifierStore::kRunEntries;
   uint64_t checkpoint_seals = 4096;
   size_t run_nullifiers = NullifierStore::kRunEntries;
 };

@@ -1,0 +1,5 @@
+if(PLEDGER_TESTS)
+  find_package(CLI11 REQUIRED)
+  add_executable(replay_bench replay_main.cpp rocks_candidate.cpp)
+  target_link_libraries(replay_bench PRIVATE pledger_store CLI11::CLI11 rocksdb)
+endif()

@@ -1,0 +1,188 @@
+// What a transaction costs the ledger's thread, and the store's background work, at a given number
+// of nullifiers. The folder is kept, so a second run measures opening it.
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <CLI/CLI.hpp>
+#include <future>
+
+#include "base/check.h"
+#include "candidate.h"
+#include "crypto/random.h"
+#include "crypto/sodium.h"
+#include "ledger/sample.h"
+#include "store/nullifier_store.h"
+
+namespace pledger::bench {
+
+std::vector<ledger::SpentEntry> random_entries(size_t count) {
+  std::vector<ledger::Nullifier> nullifiers(count);
+  const auto seed = crypto::random<ledger::Nullifier>();
+  randombytes_buf_deterministic(nullifiers.data(), count * sizeof seed, seed.bytes.data());
+  std::vector<ledger::SpentEntry> entries(count);
+  for (size_t at = 0; at < count; ++at) {
+    entries[at].nullifier = nullifiers[at];
+    if (at % ledger::kNullifiersPerTx == 0) entries[at].spend.id.emplace();
+  }
+  return entries;
+}
+
+namespace {
+
+using store::NullifierStore;
+
+constexpr size_t kSealRows = 5000;
+constexpr size_t kBatchRows = 100;
+
+double seconds_of(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec + 1e-9 * time.tv_nsec;
+}
+
+template <class Work>
+double timed(clockid_t clock, Work work) {
+  const double start = seconds_of(clock);
+  work();
+  return seconds_of(clock) - start;
+}
+
+double background_seconds() {
+  return seconds_of(CLOCK_PROCESS_CPUTIME_ID) - seconds_of(CLOCK_THREAD_CPUTIME_ID);
+}
+
+class Runs final : public Candidate {
+ public:
+  Runs(const std::filesystem::path& folder, size_t fill_lot)
+      : disk_(store::open_folder(folder).value()),
+        store_(NullifierStore::open(*disk_).value()),
+        fill_lot_(fill_lot) {}
+
+  std::vector<std::optional<ledger::Spend>> find(
+      std::span<const ledger::Nullifier> nullifiers) override {
+    return store_->find(nullifiers);
+  }
+
+  void add(std::vector<ledger::SpentEntry> entries) override {
+    store_->add(std::move(entries));
+    if (store_->added_since_freeze() >= NullifierStore::kRunEntries) save_in_background();
+  }
+
+  void fill(uint64_t count) override {
+    for (uint64_t done = 0; done < count; done += kSealRows * ledger::kNullifiersPerTx) {
+      store_->add(random_entries(kSealRows * ledger::kNullifiersPerTx));
+      if (store_->added_since_freeze() >= fill_lot_) save_in_background();
+    }
+  }
+
+  void settle() override {
+    save_in_background();
+    maintenance_.get();
+  }
+
+ private:
+  // It waits for the last lot, so that every merge is done and counted, however fast the input.
+  void save_in_background() {
+    if (maintenance_.valid()) maintenance_.get();
+    store_->freeze({});
+    maintenance_ = std::async(std::launch::async, [this] {
+      while (store_->needs_maintenance()) PLEDGER_CHECK(store_->maintain().has_value());
+    });
+  }
+
+  std::unique_ptr<store::FileSystem> disk_;
+  std::unique_ptr<NullifierStore> store_;
+  size_t fill_lot_;
+  std::future<void> maintenance_;
+};
+
+struct Metered final : ledger::SpentSet {
+  explicit Metered(SpentSet& set) : inner(set) {}
+
+  std::vector<std::optional<ledger::Spend>> find(
+      std::span<const ledger::Nullifier> nullifiers) override {
+    std::vector<std::optional<ledger::Spend>> spends;
+    finding += timed(CLOCK_THREAD_CPUTIME_ID, [&] { spends = inner.find(nullifiers); });
+    return spends;
+  }
+  void add(std::vector<ledger::SpentEntry> entries) override {
+    adding += timed(CLOCK_THREAD_CPUTIME_ID, [&] { inner.add(std::move(entries)); });
+  }
+
+  SpentSet& inner;
+  double finding = 0;
+  double adding = 0;
+};
+
+// Preparing is the workers' job in a validator, so it is not timed.
+std::vector<ledger::Prepared> next_batch(const ledger::LedgerId& id,
+                                         const ledger::SealHeader& head) {
+  const auto first = crypto::random<uint64_t>();
+  std::vector<ledger::Prepared> batch;
+  batch.reserve(kBatchRows);
+  for (size_t row = 0; row < kBatchRows; ++row) {
+    const auto transaction = ledger::sample::transaction(first + row, {head.number, head.root});
+    batch.push_back(ledger::prepare(id, transaction).value());
+  }
+  return batch;
+}
+
+void replay(Candidate& candidate, uint64_t transactions) {
+  Metered spent(candidate);
+  const ledger::LedgerId id;
+  ledger::Ledger ledger(id, spent);
+  PLEDGER_CHECK(ledger.found(ledger::sample::founding()).has_value());
+  const double background_before = background_seconds();
+  double replaying = 0;
+  for (uint64_t done = kBatchRows; done <= transactions; done += kBatchRows) {
+    const auto batch = next_batch(id, ledger.head());
+    replaying += timed(CLOCK_THREAD_CPUTIME_ID, [&] {
+      ledger.apply(batch);
+      if (done % kSealRows == 0) ledger.seal({done, 1}, 0);
+    });
+  }
+  PLEDGER_CHECK(ledger.end() == transactions + 1);
+  candidate.settle();
+  const double scale = 1e6 / transactions;
+  fmt::print("CPU us/tx: replay {:.2f} (find {:.2f}, add {:.2f}), background {:.2f}\n",
+             replaying * scale, spent.finding * scale, spent.adding * scale,
+             (background_seconds() - background_before) * scale);
+}
+
+}  // namespace
+}  // namespace pledger::bench
+
+int main(int argc, char** argv) {
+  using namespace pledger::bench;
+  CLI::App app("Replays transactions on a store of nullifiers");
+  std::filesystem::path folder;
+  uint64_t fill_millions = 0;
+  uint64_t thousands = 2000;
+  bool bulk = false;
+  bool rocks = false;
+  app.add_option("folder", folder)->required();
+  app.add_option("--fill", fill_millions, "Millions of nullifiers to add first");
+  app.add_flag("--bulk", bulk, "Fill as ageing does, not in the lots of a running validator");
+  app.add_option("--replay", thousands, "Thousands of transactions")->capture_default_str();
+  app.add_flag("--rocksdb", rocks);
+  CLI11_PARSE(app, argc, argv);
+
+  std::unique_ptr<Candidate> candidate;
+  const size_t fill_lot = bulk ? NullifierStore::kBulkEntries : NullifierStore::kRunEntries;
+  fmt::print("opened in {:.2f} s\n", timed(CLOCK_MONOTONIC, [&] {
+               candidate = rocks ? open_rocks(folder) : std::make_unique<Runs>(folder, fill_lot);
+             }));
+  if (fill_millions > 0) {
+    const double seconds = timed(CLOCK_MONOTONIC, [&] {
+      candidate->fill(fill_millions * 1'000'000);
+      candidate->settle();
+    });
+    fmt::print("filled in {:.1f} s; background CPU {:.2f} us/tx\n", seconds,
+               background_seconds() * pledger::ledger::kNullifiersPerTx / fill_millions);
+  }
+  if (thousands > 0) replay(*candidate, thousands * 1000);
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  fmt::print("peak memory {} MiB\n", usage.ru_maxrss / 1024);
+  return 0;
+}
