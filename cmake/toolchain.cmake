@@ -18,7 +18,8 @@ if(PLEDGER_SANITIZE)
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${PLEDGER_SANITIZE})
 else()
-  add_compile_options(-O2)
+  # NDEBUG is for the libraries. PLEDGER_CHECK stays on.
+  add_compile_options(-O2 -DNDEBUG)
 endif()
 
 find_program(CCACHE ccache)
