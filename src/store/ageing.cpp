@@ -129,7 +129,7 @@ Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
   const auto founding_rows = found_if_empty(**stored, genesis);
   PLEDGER_TRY(founding_rows);
 
-  const uint64_t rows = notes / ledger::kNotesPerTx + (notes % ledger::kNotesPerTx != 0);
+  const uint64_t rows = filler_rows(notes);
   const uint64_t rows_left = rows - std::min(rows, (*stored)->ledger().end() - *founding_rows);
   const auto free_bytes = disk.free_bytes();
   PLEDGER_TRY(free_bytes);
