@@ -1,0 +1,84 @@
+#include "sheets/number.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <re2/re2.h>
+
+#include "sheets/text.h"
+
+namespace pledger::sheets {
+namespace {
+
+// Captures the whole part and the decimals. Digits group in threes, or as in India's 12,34,567.
+std::string pattern(std::string_view group, std::string_view decimal) {
+  return fmt::format(
+      R"((\d*|[1-9]\d{{0,2}}(?:(?:{0}\d{{3}})+|(?: \d{{3}})+|(?:'\d{{3}})+)|[1-9]\d?(?:{0}\d\d)+{0}\d{{3}}))"
+      R"((?:{1}(\d+))?)",
+      group, decimal);
+}
+
+const RE2& shape_of(NumberFormat format) {
+  static const RE2 kPoint(pattern(",", R"(\.)"));
+  static const RE2 kComma(pattern(R"(\.)", ","));
+  return format == NumberFormat::decimal_point ? kPoint : kComma;
+}
+
+auto unreadable(std::string why) { return fail("bad_amount", std::move(why)); }
+
+}  // namespace
+
+std::string_view name_of(NumberFormat format) {
+  return format == NumberFormat::decimal_point ? "point" : "comma";
+}
+
+std::optional<NumberFormat> number_format_named(std::string_view name) {
+  for (const NumberFormat format : {NumberFormat::decimal_point, NumberFormat::decimal_comma}) {
+    if (name == name_of(format)) return format;
+  }
+  return std::nullopt;
+}
+
+Result<std::string> bare_number(std::string_view cell) {
+  static const RE2 kDollars(R"((?:usd|us\$|\$)? *([\d.,' ]*\d) *(?:usd|us\$|\$)?)");
+  static const RE2 kSigned(R"([^\d]*[-+−(].*\d.*|.*\d *-)");
+  static const RE2 kRounded(R"([\d.,]+e[-+]?\d+)");
+  static const RE2 kForeign(R"([^\d#]{1,4}[\d.,' ]*\d|\d[\d.,' ]*[^\d]{1,4})");
+  const std::string text = absl::StrReplaceAll(fold(cell), {{"’", "'"}});
+  if (std::string number; RE2::FullMatch(text, kDollars, &number)) return number;
+  if (text.empty()) return unreadable("is empty");
+  if (RE2::FullMatch(text, kRounded)) {
+    return unreadable("may have been rounded by the spreadsheet: show all its digits");
+  }
+  if (RE2::FullMatch(text, kSigned)) {
+    return unreadable("has a sign: amounts are positive, and the operation gives the direction");
+  }
+  if (RE2::FullMatch(text, kForeign)) {
+    return unreadable("is not in dollars, the pool's only currency");
+  }
+  return unreadable("is not a number");
+}
+
+bool fits(std::string_view number, NumberFormat format) {
+  return RE2::FullMatch({number.data(), number.size()}, shape_of(format));
+}
+
+Result<notes::Amount> read_amount(std::string_view number, NumberFormat format) {
+  std::string digits;
+  std::string decimals;
+  if (!RE2::FullMatch({number.data(), number.size()}, shape_of(format), &digits, &decimals)) {
+    return unreadable(
+        fmt::format("is not a number with a decimal {}, as this file's are", name_of(format)));
+  }
+  if (decimals.find_first_not_of('0', 2) != std::string::npos) {
+    return unreadable("has more than two decimals: round it to cents");
+  }
+  decimals.resize(2, '0');
+  std::erase_if(digits, [](char c) { return !absl::ascii_isdigit(c); });
+  const auto amount = notes::parse_amount((digits.empty() ? "0" : digits) + "." + decimals);
+  if (!amount) return unreadable("is too large");
+  if (amount->cents == 0) return unreadable("is zero");
+  return amount;
+}
+
+}  // namespace pledger::sheets

@@ -1,0 +1,156 @@
+#include "sheets/rows.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "sheets/damage.h"
+#include "sheets/text.h"
+
+namespace pledger::sheets {
+namespace {
+
+using pool::Operation;
+
+struct Evidence {
+  size_t only_point = 0;
+  size_t only_comma = 0;
+  std::optional<size_t> first_ambiguous;  // Such as 1.250, which both formats fit.
+};
+
+Evidence weigh(const std::vector<Line>& lines, const std::vector<Result<std::string>>& numbers) {
+  Evidence evidence;
+  for (size_t index = 0; index < lines.size(); ++index) {
+    const Result<std::string>& number = numbers[index];
+    if (!lines[index].flaw.empty() || !number) continue;
+    if (number->find_first_of(".,") == std::string::npos) continue;
+    const bool point = fits(*number, NumberFormat::decimal_point);
+    const bool comma = fits(*number, NumberFormat::decimal_comma);
+    evidence.only_point += point && !comma;
+    evidence.only_comma += comma && !point;
+    if (point && comma && !evidence.first_ambiguous) evidence.first_ambiguous = index;
+  }
+  return evidence;
+}
+
+Error unclear_format(const Line& line) {
+  return {"number_format_unclear",
+          fmt::format("row {}: the amount {} reads differently with a decimal point and a decimal "
+                      "comma, and no other cell settles it: state the number format",
+                      line.number, quoted(line.amount))};
+}
+
+class RowReader {
+ public:
+  RowReader(const ReadOptions& options, NumberFormat format) {
+    sheet_.number_format = format;
+    if (!options.draw_word.empty()) words_[fold(options.draw_word)] = Operation::draw;
+    if (!options.repay_word.empty()) words_[fold(options.repay_word)] = Operation::repay;
+  }
+
+  void read(const Line& line, const Result<std::string>& number) {
+    problems_.clear();
+    if (line.flaw.empty()) {
+      read_cells(line, number);
+    } else {
+      problems_.emplace_back(line.flaw);
+    }
+    if (problems_.empty()) return;
+    bad_rows_.push_back({line.number, fmt::format("{}", fmt::join(problems_, "; "))});
+  }
+
+  tl::expected<Sheet, Refusal> finish(std::optional<Error> error) && {
+    if (!error && bad_rows_.empty()) return std::move(sheet_);
+    const Error unreadable{"bad_rows",
+                           fmt::format("{} {} be read, so nothing is entered", bad_rows_.size(),
+                                       bad_rows_.size() == 1 ? "row cannot" : "rows cannot")};
+    return tl::unexpected(Refusal{error.value_or(unreadable), std::move(bad_rows_)});
+  }
+
+ private:
+  void complain(std::string_view name, std::string_view cell, std::string_view why) {
+    problems_.push_back(cell.empty() ? fmt::format("the {} is empty", name)
+                                     : fmt::format("the {} {} {}", name, quoted(cell), why));
+  }
+
+  void read_cells(const Line& line, const Result<std::string>& number) {
+    const auto ref = read_reference(line.reference);
+    const auto operation = read_operation(line.operation);
+    const auto amount = number.and_then(
+        [&](const std::string& bare) { return read_amount(bare, sheet_.number_format); });
+    if (!amount) complain("amount", line.amount, amount.error().message);
+    if (!ref || !operation) return;
+    const auto [first, is_new] = rows_of_.try_emplace(std::pair(*operation, *ref), line.number);
+    if (!is_new) {
+      complain("reference", line.reference, fmt::format("repeats row {}", first->second));
+    }
+    if (problems_.empty()) add({line.number, {*operation, *ref, *amount}});
+  }
+
+  std::optional<std::string> read_reference(const std::string& cell) {
+    if (const auto damage = damage_to(cell)) {
+      complain("reference", cell, *damage);
+    } else if (auto ref = notes::normalise_ref(cell)) {
+      return std::move(*ref);
+    } else {
+      complain("reference", cell, fmt::format("is refused ({})", ref.error().message));
+    }
+    return std::nullopt;
+  }
+
+  std::optional<Operation> read_operation(const std::string& cell) {
+    if (const auto found = words_.find(fold(cell)); found != words_.end()) return found->second;
+    complain("operation", cell, "is not the word for a draw or a repayment");
+    return std::nullopt;
+  }
+
+  void add(Row row) {
+    Sum& sum = row.request.operation == Operation::draw ? sheet_.draws : sheet_.repayments;
+    if (!notes::in_range(sum.total + row.request.amount)) {
+      problems_.emplace_back("the amount takes the file's total past the largest amount there is");
+      return;
+    }
+    ++sum.count;
+    sum.total += row.request.amount;
+    sheet_.rows.push_back(std::move(row));
+  }
+
+  absl::flat_hash_map<std::string, Operation> words_ = {
+      {"draw", Operation::draw},      {"drawdown", Operation::draw},
+      {"draw down", Operation::draw}, {"draw-down", Operation::draw},
+      {"repay", Operation::repay},    {"repayment", Operation::repay}};
+  absl::flat_hash_map<std::pair<Operation, std::string>, uint32_t> rows_of_;
+  std::vector<std::string> problems_;
+  std::vector<BadRow> bad_rows_;
+  Sheet sheet_;
+};
+
+}  // namespace
+
+tl::expected<Sheet, Refusal> read_rows(const std::vector<Line>& lines, const ReadOptions& options) {
+  std::vector<Result<std::string>> numbers;
+  numbers.reserve(lines.size());
+  for (const Line& line : lines) numbers.push_back(bare_number(line.amount));
+
+  // Cells of the rarer format become bad rows, so a file that mixes them is never accepted.
+  const Evidence evidence = options.number_format ? Evidence{} : weigh(lines, numbers);
+  const NumberFormat likelier = evidence.only_comma > evidence.only_point
+                                    ? NumberFormat::decimal_comma
+                                    : NumberFormat::decimal_point;
+  std::optional<Error> unsettled;
+  if (evidence.first_ambiguous && evidence.only_point + evidence.only_comma == 0) {
+    unsettled = unclear_format(lines[*evidence.first_ambiguous]);
+  }
+
+  RowReader reader(options, options.number_format.value_or(likelier));
+  for (size_t index = 0; index < lines.size(); ++index) {
+    // Until the format is stated, such a cell is neither right nor wrong.
+    const bool in_doubt = unsettled && numbers[index] &&
+                          fits(*numbers[index], NumberFormat::decimal_comma) &&
+                          numbers[index]->find_first_of(".,") != std::string::npos;
+    reader.read(lines[index], in_doubt ? "1" : numbers[index]);
+  }
+  return std::move(reader).finish(unsettled);
+}
+
+}  // namespace pledger::sheets

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sheets/lines.h"
+#include "sheets/sheet.h"
+
+namespace pledger::sheets {
+
+// Makes requests of lines, under one number format, or says what is wrong with each.
+tl::expected<Sheet, Refusal> read_rows(const std::vector<Line>& lines, const ReadOptions& options);
+
+}  // namespace pledger::sheets

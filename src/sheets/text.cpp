@@ -1,0 +1,73 @@
+#include "sheets/text.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+#include <uchardet/uchardet.h>
+#include <unicode/normalizer2.h>
+#include <unicode/ucnv.h>
+#include <unicode/utf8.h>
+
+#include "base/check.h"
+
+namespace pledger::sheets {
+namespace {
+
+constexpr size_t kMaxQuotedBytes = 72;
+
+std::string detect_encoding(ByteView bytes) {
+  const std::unique_ptr<uchardet, decltype(&uchardet_delete)> detector(uchardet_new(),
+                                                                       uchardet_delete);
+  uchardet_handle_data(detector.get(), as_text(bytes).data(), bytes.size());
+  uchardet_data_end(detector.get());
+  return uchardet_get_charset(detector.get());
+}
+
+}  // namespace
+
+Result<Text> decode_text(ByteView bytes, const std::string& encoding) {
+  Text text{.encoding = encoding.empty() ? detect_encoding(bytes) : encoding};
+  if (text.encoding.empty()) {
+    return fail("unreadable_text",
+                "the file's encoding is not recognised: state it, or save the sheet as CSV UTF-8");
+  }
+  UErrorCode status = U_ZERO_ERROR;
+  const icu::LocalUConverterPointer converter(ucnv_open(text.encoding.c_str(), &status));
+  if (U_FAILURE(status)) {
+    return fail("unreadable_text", fmt::format("{} is not a known encoding: state one such as "
+                                               "UTF-8, UTF-16 or windows-1252",
+                                               quoted(text.encoding)));
+  }
+  // A replaced byte would make two different references one.
+  ucnv_setToUCallBack(converter.getAlias(), UCNV_TO_U_CALLBACK_STOP, nullptr, nullptr, nullptr,
+                      &status);
+  const icu::UnicodeString wide(as_text(bytes).data(), static_cast<int32_t>(bytes.size()),
+                                converter.getAlias(), status);
+  if (U_FAILURE(status)) {
+    return fail("unreadable_text", fmt::format("the file is not {} text: state its encoding, or "
+                                               "save the sheet as CSV UTF-8",
+                                               text.encoding));
+  }
+  wide.tempSubString(wide.startsWith(u'\uFEFF') ? 1 : 0).toUTF8String(text.utf8);
+  return text;
+}
+
+std::string fold(std::string_view utf8) {
+  UErrorCode status = U_ZERO_ERROR;
+  std::string folded;
+  icu::StringByteSink sink(&folded);
+  const icu::Normalizer2* folder = icu::Normalizer2::getNFKCCasefoldInstance(status);
+  PLEDGER_CHECK(U_SUCCESS(status));
+  folder->normalizeUTF8(0, {utf8.data(), static_cast<int32_t>(utf8.size())}, sink, nullptr, status);
+  absl::StripAsciiWhitespace(&folded);
+  return folded;
+}
+
+std::string quoted(std::string_view utf8) {
+  if (utf8.size() <= kMaxQuotedBytes) return fmt::format("{:?}", utf8);
+  size_t end = kMaxQuotedBytes;
+  while (end > 0 && U8_IS_TRAIL(utf8[end])) --end;
+  return fmt::format("{:?}…", utf8.substr(0, end));
+}
+
+}  // namespace pledger::sheets

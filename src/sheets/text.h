@@ -1,0 +1,23 @@
+// Turning a spreadsheet's bytes into text, and showing that text in messages.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace pledger::sheets {
+
+struct Text {
+  std::string utf8;
+  std::string encoding;  // What the bytes were read as.
+};
+
+// An empty `encoding` has it detected.
+Result<Text> decode_text(ByteView bytes, const std::string& encoding);
+
+// The form in which words are compared: any case, width and surrounding space are the same.
+std::string fold(std::string_view utf8);
+
+// A cell as a message shows it: in quotes, shortened, and with control characters escaped.
+std::string quoted(std::string_view utf8);
+
+}  // namespace pledger::sheets
