@@ -5,6 +5,7 @@ pledger_part(cli DEPS
   pledger_audit
   pledger_config
   pledger_net
+  pledger_service
 )
 
 add_executable(pledger pledger_main.cpp)

@@ -31,6 +31,8 @@ void add_verbs([[maybe_unused]] CLI::App& app) {
   // Keep these in order of name, one a line.
   add_age_verb(app);
   add_audit_verb(app);
+  add_import_verb(app);
+  add_wallet_verb(app);
 }
 
 }  // namespace

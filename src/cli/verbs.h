@@ -21,5 +21,7 @@ void on_run(CLI::App& verb, std::function<Result<>()> action);
 // Keep these in order of name, one a line.
 void add_age_verb(CLI::App& app);
 void add_audit_verb(CLI::App& app);
+void add_import_verb(CLI::App& app);
+void add_wallet_verb(CLI::App& app);
 
 }  // namespace pledger::cli

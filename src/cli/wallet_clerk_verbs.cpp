@@ -1,0 +1,102 @@
+// `pledger wallet clerks` and `policy`: an administrator's verbs.
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "base/files.h"
+#include "cli/wallet_calls.h"
+
+namespace pledger::cli {
+namespace {
+
+using nlohmann::json;
+
+struct ClerkOptions {
+  std::string name;
+  std::vector<std::string> roles;
+  std::string password_file;
+
+  std::string path() const { return "/v1/clerks/" + net::percent_encode(name); }
+};
+
+void print_clerk(const json& clerk) {
+  fmt::print("{:<24} {}\n", text_of(clerk, "name"),
+             fmt::join(clerk["roles"].get<std::vector<std::string>>(), ", "));
+}
+
+Result<> save(const Caller& caller, const ClerkOptions& clerk, bool is_new) {
+  json body = json::object();
+  if (is_new) body["name"] = clerk.name;
+  if (!clerk.roles.empty()) body["roles"] = clerk.roles;
+  if (!clerk.password_file.empty()) {
+    const auto content = read_file(clerk.password_file);
+    PLEDGER_TRY(content);
+    body["password"] = std::string(absl::StripAsciiWhitespace(std::string(as_text(*content))));
+  }
+  return caller.print(is_new ? caller.api.call("POST", "/v1/clerks", body)
+                             : caller.api.call("PATCH", clerk.path(), body),
+                      print_clerk);
+}
+
+CLI::App& add_named(CLI::App& clerks, ClerkOptions& clerk, const char* name, const char* help) {
+  CLI::App* verb = clerks.add_subcommand(name, help);
+  verb->add_option("name", clerk.name, "The clerk")->required();
+  return *verb;
+}
+
+void add_saving(CLI::App& clerks, const char* name, const char* help, bool is_new) {
+  auto clerk = std::make_shared<ClerkOptions>();
+  CLI::App& verb = add_named(clerks, *clerk, name, help);
+  verb.add_option("--roles", clerk->roles, "Of view, enter, approve and administer")
+      ->delimiter(',');
+  verb.add_option("--password-file", clerk->password_file, "Holds a password for the page");
+  on_call(verb, [=](const Caller& caller) { return save(caller, *clerk, is_new); });
+}
+
+void add_bodiless(CLI::App& clerks, const char* name, const char* help, const char* method,
+                  const char* suffix) {
+  auto clerk = std::make_shared<ClerkOptions>();
+  on_call(add_named(clerks, *clerk, name, help), [=](const Caller& caller) {
+    return caller.print(caller.api.call(method, clerk->path() + suffix, {}), [](const json& done) {
+      if (done.contains("token")) fmt::print("{}\n", text_of(done, "token"));
+    });
+  });
+}
+
+void print_policy(const json& policy) {
+  const std::string above = text_of(policy, "approval_above");
+  fmt::print("{}\n", above.empty() ? "No request needs approval."
+                                   : "A request above " + above + " needs a second clerk.");
+}
+
+void add_policy(CLI::App& wallet) {
+  auto above = std::make_shared<std::string>();
+  CLI::App* verb = wallet.add_subcommand("policy", "Show or set when a second clerk must approve");
+  verb->add_option("--approval-above", *above, "An amount, or none");
+  on_call(*verb, [above](const Caller& caller) {
+    const json body = {{"approval_above", *above == "none" ? json() : json(*above)}};
+    return caller.print(
+        above->empty() ? caller.api.get("/v1/policy") : caller.api.call("PUT", "/v1/policy", body),
+        print_policy);
+  });
+}
+
+}  // namespace
+
+void add_clerk_verbs(CLI::App& wallet) {
+  CLI::App& clerks = *wallet.add_subcommand("clerks", "List, add, change and remove clerks");
+  clerks.require_subcommand(1);
+  on_call(*clerks.add_subcommand("list", "List the clerks"), [](const Caller& caller) {
+    return caller.print(caller.api.get("/v1/clerks"), [](const json& list) {
+      for (const json& clerk : list["clerks"]) print_clerk(clerk);
+    });
+  });
+  add_saving(clerks, "add", "Add a clerk", true);
+  add_saving(clerks, "set", "Set a clerk's roles or password", false);
+  add_bodiless(clerks, "remove", "Remove a clerk, who is signed out at once", "DELETE", "");
+  add_bodiless(clerks, "token", "Print a new API token, which ends the last", "POST", "/token");
+  add_bodiless(clerks, "revoke", "End a clerk's API token", "DELETE", "/token");
+  add_policy(wallet);
+}
+
+}  // namespace pledger::cli

@@ -1,0 +1,140 @@
+// `pledger wallet`: the verbs that work on a wallet's folder.
+#include <fmt/format.h>
+
+#include "base/files.h"
+#include "cli/stop_signal.h"
+#include "cli/wallet_calls.h"
+#include "service/folder/folder.h"
+#include "service/folder/vault.h"
+#include "service/server.h"
+
+namespace pledger::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using service::Config;
+
+struct InitOptions {
+  std::string folder;
+  std::string seed_file;
+  std::string listen = to_string(Config().listen);
+  std::vector<std::string> relays;
+  std::vector<std::string> validators;
+  service::NewWallet wallet;
+};
+
+Result<> parse_into(std::vector<net::Address>& addresses, const std::vector<std::string>& texts) {
+  for (const std::string& text : texts) {
+    PLEDGER_TRY(net::parse_address(text).map([&](auto address) { addresses.push_back(address); }));
+  }
+  return {};
+}
+
+Result<notes::Seed> seed_for(const InitOptions& options) {
+  if (options.seed_file.empty()) return notes::random_seed();
+  return read_file(options.seed_file).and_then([](const Bytes& text) {
+    return notes::import_seed(as_text(text));
+  });
+}
+
+Result<> init(InitOptions options) {
+  Config& config = options.wallet.config;
+  PLEDGER_TRY(net::parse_address(options.listen).map([&](auto at) { config.listen = at; }));
+  PLEDGER_TRY(parse_into(config.relays, options.relays));
+  PLEDGER_TRY(parse_into(config.validators, options.validators));
+  PLEDGER_TRY(seed_for(options).map([&](const auto& seed) { options.wallet.seed = seed; }));
+  const fs::path folder = options.folder;
+  PLEDGER_TRY(service::create_folder(folder, options.wallet));
+  fmt::print(
+      "Made the wallet. Start it with: pledger wallet run --config {0}\n"
+      "Its first administrator's password and token are in {1}.\n"
+      "Keep a copy of the seed, which alone restores it: pledger wallet seed --config {0}\n",
+      (folder / service::kConfigFile).string(), (folder / service::kAdminLoginFile).string());
+  return {};
+}
+
+CLI::Option* add_path(CLI::App& verb, const char* name, fs::path& path, const char* help) {
+  return verb.add_option_function<std::string>(
+      name, [&path](const std::string& given) { path = fs::absolute(given); }, help);
+}
+
+void add_init(CLI::App& wallet, const char* name, const char* help, bool needs_seed) {
+  auto options = std::make_shared<InitOptions>();
+  Config& config = options->wallet.config;
+  CLI::App& verb = *wallet.add_subcommand(name, help);
+  verb.add_option("folder", options->folder, "Where to put it")->required();
+  verb.add_option("--seed-file", options->seed_file, "Holds the party's seed")
+      ->required(needs_seed);
+  add_path(verb, "--passphrase-file", config.passphrase_file,
+           "Holds the passphrase that seals the seed; a random one is written if it is absent")
+      ->required();
+  add_path(verb, "--charter", config.charter, "The ledger's charter")->required();
+  verb.add_option("--relay", options->relays, "HOST:PORT of each relay");
+  add_path(verb, "--relay-authority", config.relay_authority, "Vouches for the relays");
+  add_path(verb, "--relay-certificate", config.relay_certificate, "This member's, with its key");
+  verb.add_option("--validator", options->validators,
+                  "Without relays: HOST:PORT of each, in order");
+  verb.add_option("--listen", options->listen, "Where to serve clerks")->capture_default_str();
+  verb.add_option("--host", options->wallet.hosts, "Each name by which clerks reach it");
+  on_run(verb, [options] { return init(*options); });
+}
+
+CLI::App& add_configured(CLI::App& wallet, const char* name, const char* help,
+                         std::function<Result<>(const fs::path&)> action) {
+  auto file = std::make_shared<fs::path>();
+  CLI::App& verb = *wallet.add_subcommand(name, help);
+  add_path(verb, "--config", *file, "The wallet's wallet.toml")->required();
+  on_run(verb, [file, action = std::move(action)] { return action(*file); });
+  return verb;
+}
+
+Result<> check(const fs::path& file) {
+  PLEDGER_TRY(config::load<Config>(file).and_then(service::Server::check));
+  fmt::print("{} is sound\n", file.string());
+  return {};
+}
+
+Result<> run(const fs::path& file) {
+  const StopSignal stop;
+  const auto server = config::load<Config>(file).and_then(service::Server::start);
+  PLEDGER_TRY(server);
+  stop.wait();
+  return {};
+}
+
+Result<> print_seed(const fs::path& file) {
+  return config::load<Config>(file).and_then(service::unseal_seed).map([](const auto& seed) {
+    fmt::print("{}\n", notes::export_seed(seed));
+  });
+}
+
+Result<> back_up(const Caller& caller) {
+  return caller.print(caller.api.call("POST", "/v1/backups", {}),
+                      [](const auto& backup) { fmt::print("{}\n", text_of(backup, "folder")); });
+}
+
+}  // namespace
+
+void add_wallet_verb(CLI::App& app) {
+  CLI::App& wallet = *app.add_subcommand("wallet", "Run a party's wallet, or call it as a clerk");
+  wallet.require_subcommand(1);
+  add_init(wallet, "init", "Make a wallet's folder", false);
+  add_init(wallet, "restore", "Make a folder that rebuilds a wallet from its seed and the ledger",
+           true);
+  auto only_check = std::make_shared<bool>();
+  add_configured(wallet, "run", "Serve the party's clerks", [only_check](const fs::path& file) {
+    return *only_check ? check(file) : run(file);
+  }).add_flag("--check", *only_check, "Only check the configuration and the files that it names");
+  add_configured(wallet, "seed", "Print the seed. Whoever has it can act as the party", print_seed);
+  add_configured(wallet, "reset-admin", "While it is stopped, write new credentials to admin.toml",
+                 service::reset_administrator);
+  add_configured(wallet, "renew", "Renew the certificate that clerks see, for the next start",
+                 service::renew_certificate);
+  on_call(*wallet.add_subcommand("backup", "Copy the running wallet's data, and print where to"),
+          back_up);
+  add_request_verbs(wallet);
+  add_report_verbs(wallet);
+  add_clerk_verbs(wallet);
+}
+
+}  // namespace pledger::cli

@@ -1,0 +1,80 @@
+// The second clerk's part, and the rule that calls for it.
+#include "service/api/orders.h"
+#include "service/api/routes.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kMaxAtOnce = 1'000;
+
+Result<> list(Context& context, const Call::Ptr& call) {
+  Input query = Input::of_query(*call);
+  const size_t limit = query.number("limit", 1, kMaxAtOnce).value_or(50);
+  PLEDGER_TRY(query.check());
+  PLEDGER_TRY(pool_state(context));
+  const auto& waiting = context.desk.approvals().waiting();
+  json requests = json::array();
+  for (const auto& [sequence, held] : waiting) {
+    if (requests.size() == limit) break;
+    requests.push_back(context.views().ticket(held));
+  }
+  call->reply({{"count", waiting.size()}, {"requests", std::move(requests)}});
+  return {};
+}
+
+template <auto kDecision>
+Result<> decide(Context& context, const Call::Ptr& call) {
+  Input body = Input::of_body(*call);
+  std::vector<Input> restated = body.objects("requests", kMaxAtOnce);
+  PLEDGER_TRY(body.check());
+  std::vector<pool::Request> requests;
+  for (Input& input : restated) {
+    auto request = read_request(context, input);
+    PLEDGER_TRY(request);
+    requests.push_back(std::move(*request));
+  }
+  PLEDGER_TRY((context.desk.*kDecision)(requests, call->clerk));
+  context.reply_when_durable(call, json::object());
+  return {};
+}
+
+json policy_json(Context& context) {
+  const auto& threshold = context.desk.approvals().threshold();
+  return {{"approval_above", threshold ? json(to_string(*threshold)) : json()}};
+}
+
+Result<> show_policy(Context& context, const Call::Ptr& call) {
+  call->reply(policy_json(context));
+  return {};
+}
+
+Result<> set_policy(Context& context, const Call::Ptr& call) {
+  Input body = Input::of_body(*call);
+  const bool is_stated = body.has("approval_above");
+  const std::optional<std::string> text = body.optional_text("approval_above");
+  PLEDGER_TRY(body.check());
+  if (!is_stated) return fail("bad_request", "`approval_above` is missing: null asks for none");
+  std::optional<notes::Amount> threshold;
+  if (text) {
+    const auto amount = notes::parse_amount(*text);
+    PLEDGER_TRY(amount);
+    threshold = *amount;
+  }
+  context.desk.approvals().set_threshold(threshold);
+  context.reply_when_durable(call, policy_json(context));
+  return {};
+}
+
+}  // namespace
+
+Routes approval_routes() {
+  return {{"GET", "/v1/approvals", Role::view, list},
+          {"POST", "/v1/approvals/approve", Role::approve, decide<&Desk::approve>},
+          {"POST", "/v1/approvals/reject", Role::view, decide<&Desk::reject>},
+          {"GET", "/v1/policy", AnyClerk{}, show_policy},
+          {"PUT", "/v1/policy", Role::administer, set_policy}};
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,50 @@
+// One HTTP request and the way to answer it, with no socket in sight.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "net/http.h"
+#include "service/clerks/clerk.h"
+
+namespace pledger::service {
+
+// Either `send` once, or `begin_stream` and then `write`. Destroying it ends a stream.
+class Channel {
+ public:
+  virtual ~Channel() = default;
+  virtual void send(net::HttpReply reply) = 0;
+  virtual void begin_stream(net::Headers headers) = 0;
+  virtual bool write(std::string_view chunk) = 0;  // False once the client has gone.
+};
+
+// Any one thread may answer it.
+class Call {
+ public:
+  using Ptr = std::shared_ptr<Call>;
+
+  Call(net::HttpRequest request, std::unique_ptr<Channel> channel)
+      : request(std::move(request)), channel_(std::move(channel)) {}
+
+  void reply(const nlohmann::json& body, unsigned status = 200, net::Headers headers = {});
+  // The status follows from the code. The members of `details` join the error's.
+  void refuse(const Error& error, const nlohmann::json& details = {}, net::Headers headers = {});
+  void send(net::HttpReply reply);
+
+  void begin_stream(std::string content_type);
+  bool write(std::string_view chunk) { return channel_->write(chunk); }
+
+  const net::HttpRequest request;
+  std::string parameter;  // What stood for the route's {placeholder}.
+  Clerk clerk;            // As of the call's arrival. Nameless on a route that is open to anyone.
+
+ private:
+  std::unique_ptr<Channel> channel_;
+};
+
+// Bytes that are not UTF-8 become U+FFFD.
+std::string to_text(const nlohmann::json& value);
+
+// Every code that the API gives, with its HTTP status.
+const std::map<std::string, unsigned, std::less<>>& error_statuses();
+
+}  // namespace pledger::service

@@ -1,0 +1,137 @@
+// An administrator's care of clerks, their roles, passwords and tokens.
+#include <set>
+
+#include "service/api/routes.h"
+#include "service/clerks/password.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+
+// What is absent stays as it is.
+struct Change {
+  std::optional<std::vector<Role>> roles;
+  std::optional<std::string> password;
+};
+
+json clerk_json(const Clerk& clerk) {
+  json roles = json::array();
+  for (const Role role : clerk.roles) roles.push_back(to_string(role));
+  return {{"name", clerk.name},
+          {"roles", std::move(roles)},
+          {"has_password", !clerk.password_hash.empty()},
+          {"has_token", clerk.token.has_value()}};
+}
+
+Result<Clerk> named(const Context& context, const Call& call) {
+  const Clerk* clerk = context.staff.find(normalise_clerk_name(call.parameter).value_or(""));
+  if (clerk == nullptr) return fail("not_found", "no clerk has this name");
+  return *clerk;
+}
+
+Result<Change> read_change(Input& body) {
+  const auto names = body.optional_texts("roles");
+  Change change{.password = body.optional_text("password")};
+  PLEDGER_TRY(body.check());
+  if (change.password) PLEDGER_TRY(check_new_password(*change.password));
+  if (!names) return change;
+  std::set<Role> roles;
+  for (const std::string& name : *names) {
+    const auto role = parse_role(name);
+    PLEDGER_TRY(role);
+    roles.insert(*role);
+  }
+  change.roles.emplace(roles.begin(), roles.end());
+  return change;
+}
+
+// Hashes the change's password, then calls `then(apply)`, where `apply(clerk)` makes the change.
+template <class Then>
+Result<> prepare(Context& context, const Call::Ptr& call, const Change& change, Then then) {
+  return context.offload(
+      context.setup.hashing, context.password_slots, call,
+      [change] { return change.password ? hash_password(*change.password) : ""; },
+      [change, then](const std::string& hash) {
+        return then([&](Clerk clerk) {
+          if (change.roles) clerk.roles = *change.roles;
+          if (change.password) clerk.password_hash = hash;
+          return clerk;
+        });
+      });
+}
+
+Result<> list(Context& context, const Call::Ptr& call) {
+  json clerks = json::array();
+  for (const auto& [name, clerk] : context.staff.all()) clerks.push_back(clerk_json(clerk));
+  call->reply({{"clerks", std::move(clerks)}});
+  return {};
+}
+
+Result<> add(Context& context, const Call::Ptr& call) {
+  Input body = Input::of_body(*call);
+  const auto name = normalise_clerk_name(body.text("name"));
+  const auto change = read_change(body);
+  PLEDGER_TRY(change);
+  PLEDGER_TRY(name);
+  return prepare(context, call, *change, [&context, call, name](auto apply) -> Result<> {
+    const Clerk clerk = apply(Clerk{.name = *name});
+    PLEDGER_TRY(context.staff.add(clerk));
+    context.reply_when_durable(call, clerk_json(clerk), 201);
+    return {};
+  });
+}
+
+Result<> update(Context& context, const Call::Ptr& call) {
+  Input body = Input::of_body(*call);
+  const auto change = read_change(body);
+  PLEDGER_TRY(change);
+  return prepare(context, call, *change, [&context, call](auto apply) -> Result<> {
+    const auto before = named(context, *call);
+    PLEDGER_TRY(before);
+    const Clerk clerk = apply(*before);
+    PLEDGER_TRY(context.staff.update(clerk));
+    if (clerk.password_hash != before->password_hash) context.sessions.end_all_of(clerk.name);
+    context.reply_when_durable(call, clerk_json(clerk));
+    return {};
+  });
+}
+
+Result<> remove(Context& context, const Call::Ptr& call) {
+  const auto clerk = named(context, *call);
+  PLEDGER_TRY(clerk);
+  PLEDGER_TRY(context.staff.remove(clerk->name));
+  context.sessions.end_all_of(clerk->name);
+  context.reply_when_durable(call, json::object());
+  return {};
+}
+
+Result<> set_token(Context& context, const Call::Ptr& call, std::optional<std::string> token) {
+  auto clerk = named(context, *call);
+  PLEDGER_TRY(clerk);
+  clerk->token = token ? std::optional(hash_token(*token)) : std::nullopt;
+  PLEDGER_TRY(context.staff.update(*clerk));
+  context.reply_when_durable(call, token ? json{{"token", *token}} : json::object());
+  return {};
+}
+
+Result<> issue_token(Context& context, const Call::Ptr& call) {
+  return set_token(context, call, random_token());
+}
+
+Result<> revoke_token(Context& context, const Call::Ptr& call) {
+  return set_token(context, call, std::nullopt);
+}
+
+}  // namespace
+
+Routes clerk_routes() {
+  return {{"GET", "/v1/clerks", Role::administer, list},
+          {"POST", "/v1/clerks", Role::administer, add},
+          {"PATCH", "/v1/clerks/{name}", Role::administer, update},
+          {"DELETE", "/v1/clerks/{name}", Role::administer, remove},
+          {"POST", "/v1/clerks/{name}/token", Role::administer, issue_token},
+          {"DELETE", "/v1/clerks/{name}/token", Role::administer, revoke_token}};
+}
+
+}  // namespace pledger::service

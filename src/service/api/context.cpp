@@ -1,0 +1,37 @@
+#include "service/api/context.h"
+
+#include "crypto/hash.h"
+
+namespace pledger::service {
+namespace {
+
+std::string cookie_tag(const notes::Seed& seed) {
+  return to_hex(crypto::hash<TokenHash>("pledger.cookie", seed.reveal())).substr(0, 8);
+}
+
+}  // namespace
+
+Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet)
+    : setup(std::move(setup)),
+      loop(loop),
+      wallet(wallet),
+      staff(wallet.store()),
+      sessions(loop),
+      throttle(loop),
+      gate(staff, sessions, cookie_tag(this->setup.seed)),
+      waiters(loop),
+      desk(loop, wallet, [this](const Ticket& ticket) { on_final(ticket); }),
+      imports(loop, desk, wallet.store()),
+      events(loop, wallet, gate) {}
+
+void Context::on_final(const Ticket& ticket) {
+  waiters.on_final(ticket);
+  imports.on_final(ticket);
+}
+
+void Context::reply_when_durable(Call::Ptr call, nlohmann::json body, unsigned status) {
+  wallet.store().when_durable(
+      [call = std::move(call), body = std::move(body), status] { call->reply(body, status); });
+}
+
+}  // namespace pledger::service

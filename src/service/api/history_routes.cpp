@@ -1,0 +1,123 @@
+// Balances, now and over time, and the lines that led to them.
+#include "service/api/routes.h"
+#include "service/desk/statement.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+using wallet::HistoryQuery;
+
+constexpr size_t kMaxPageEntries = 1'000;
+constexpr size_t kMaxPoints = 200;
+constexpr size_t kMaxSearchBytes = 256;
+
+Result<> show_balances(Context& context, const Call::Ptr& call) {
+  const auto standing = context.wallet.standing();
+  PLEDGER_TRY(standing);
+  json view = balances_json(standing->balances);
+  view["available"] = to_string(standing->available);
+  view["in_flight"] = to_string(standing->in_flight);
+  view["pending"] = standing->pending;
+  view["awaiting_approval"] = context.desk.approvals().waiting().size();
+  const pool::State::Ptr state = context.wallet.pool_state();
+  view["frozen"] = state && state->terms().frozen;
+  call->reply(view);
+  return {};
+}
+
+// One point at a time, so that a chart does not queue ahead of the wallet's own disk work.
+void add_points(Context& context, Call::Ptr call, std::vector<uint64_t> times, json points) {
+  if (points.size() == times.size()) return call->reply({{"points", std::move(points)}});
+  const uint64_t time = times[points.size()];
+  read_balances_at(context.wallet, time + 1,
+                   [&context, call = std::move(call), times = std::move(times),
+                    points = std::move(points), time](Result<pool::Balances> balances) mutable {
+                     if (!balances) return call->refuse(balances.error());
+                     points.push_back(balances_json(*balances));
+                     points.back()["time"] = time_text(time);
+                     add_points(context, std::move(call), std::move(times), std::move(points));
+                   });
+}
+
+Result<> show_series(Context& context, const Call::Ptr& call) {
+  Input query = Input::of_query(*call);
+  const std::optional<uint64_t> from = query.time_ms("from");
+  const uint64_t until = query.time_ms("until").value_or(context.loop.unix_time_ms());
+  const size_t count = query.number("points", 2, kMaxPoints).value_or(60);
+  PLEDGER_TRY(query.check());
+  if (from > until) return fail("bad_request", "`from` is after `until`");
+  context.wallet.history({.newest_first = false, .limit = 1}, [=, &context](auto first) {
+    if (!first) return call->refuse(first.error());
+    const uint64_t born = first->empty() ? until : first->front().unix_time_ms;
+    const uint64_t start = std::min(std::max(from.value_or(0), born), until);
+    std::vector<uint64_t> times(count);
+    for (size_t step = 0; step < count; ++step) {
+      times[step] = start + (until - start) * step / (count - 1);
+    }
+    add_points(context, call, std::move(times), json::array());
+  });
+  return {};
+}
+
+Result<uint32_t> labels_for(const std::optional<std::string>& operation,
+                            const std::optional<std::string>& status) {
+  if (status && status != "committed" && status != "refused") {
+    return fail("bad_request", "`status` is committed or refused");
+  }
+  uint32_t labels = 0;
+  if (status) labels = status == "committed" ? wallet::kCommittedLabel : wallet::kRefusedLabel;
+  if (!operation) return labels;
+  return pool::parse_operation(*operation).map([&](pool::Operation parsed) {
+    return labels | wallet::label_of(parsed);
+  });
+}
+
+Result<> show_history(Context& context, const Call::Ptr& call) {
+  Input input = Input::of_query(*call);
+  const size_t limit = input.number("limit", 1, kMaxPageEntries).value_or(50);
+  const std::string search = input.optional_text("search").value_or("");
+  const auto labels = labels_for(input.optional_text("operation"), input.optional_text("status"));
+  HistoryQuery query{
+      .until_sequence =
+          input.number("before", 0, HistoryQuery::kNoEnd).value_or(HistoryQuery::kNoEnd),
+      .from_time_ms = input.time_ms("from").value_or(0),
+      .until_time_ms = input.time_ms("until").value_or(HistoryQuery::kNoEnd),
+      .limit = limit + 1};
+  PLEDGER_TRY(input.check());
+  PLEDGER_TRY(labels);
+  if (search.size() > kMaxSearchBytes) return fail("bad_request", "`search` is too long");
+  query.with_labels = *labels;
+  query.containing = notes::normalise_ref(search).value_or(search);
+  context.wallet.history(query, [&context, call, limit](auto found) {
+    if (!found) return call->refuse(found.error());
+    const bool has_more = found->size() > limit;
+    if (has_more) found->pop_back();
+    json entries = json::array();
+    for (const auto& entry : *found) entries.push_back(context.views().entry(entry));
+    call->reply({{"entries", std::move(entries)},
+                 {"next_before", has_more ? json(found->back().sequence) : json()}});
+  });
+  return {};
+}
+
+Result<> stream_events(Context& context, const Call::Ptr& call) {
+  json given(call->request.query());
+  if (const auto id = net::find_header(call->request.headers, "Last-Event-ID"))
+    given["after"] = *id;
+  Input query(std::move(given));
+  const std::optional<uint64_t> after = query.number("after", 0, HistoryQuery::kNoEnd - 1);
+  PLEDGER_TRY(query.check());
+  return context.events.subscribe(call, after ? *after + 1 : 0);
+}
+
+}  // namespace
+
+Routes history_routes() {
+  return {{"GET", "/v1/balances", Role::view, show_balances},
+          {"GET", "/v1/balances/series", Role::view, show_series},
+          {"GET", "/v1/history", Role::view, show_history},
+          {"GET", "/v1/events", Role::view, stream_events}};
+}
+
+}  // namespace pledger::service

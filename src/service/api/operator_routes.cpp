@@ -1,0 +1,91 @@
+// Health, metrics and backups.
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include "base/files.h"
+#include "service/api/routes.h"
+#include "service/folder/vault.h"
+
+namespace pledger::service {
+namespace {
+
+Result<> show_live(Context&, const Call::Ptr& call) {
+  call->send(net::make_reply(200, "text/plain", "live\n"));
+  return {};
+}
+
+// Anyone may ask, so the answer names a fault by its code alone.
+Result<> show_ready(Context& context, const Call::Ptr& call) {
+  const std::optional<Error> fault = context.wallet.fault();
+  const bool is_ready = context.wallet.ready() && !fault;
+  const std::string word = is_ready ? "ready" : fault ? fault->code : "catching_up";
+  call->send(net::make_reply(is_ready ? 200 : 503, "text/plain", word + "\n"));
+  return {};
+}
+
+Result<> show_metrics(Context& context, const Call::Ptr& call) {
+  std::string text;
+  const auto add = [&](std::string_view name, auto value, std::string_view help) {
+    text += fmt::format(
+        "# HELP pledger_wallet_{0} {1}\n# TYPE pledger_wallet_{0} {2}\npledger_wallet_{0} {3}\n",
+        name, help, name.ends_with("_total") ? "counter" : "gauge", +value);
+  };
+  wallet::Wallet& wallet = context.wallet;
+  const wallet::Counters& counters = wallet.counters();
+  const wallet::Progress progress = wallet.follower().progress();
+  const auto standing = wallet.standing();
+  add("ready", wallet.ready(), "Whether it has caught up with the ledger.");
+  add("fault", wallet.fault().has_value(), "Whether it needs an operator.");
+  add("position", progress.reached, "The ledger records that it has read.");
+  add("confirmed_position", progress.confirmed, "The ledger records that a quorum confirmed.");
+  add("pending_requests", standing ? standing->pending : 0, "Requests with no answer yet.");
+  add("requests_awaiting_approval", context.desk.approvals().waiting().size(),
+      "Requests that wait for a second clerk.");
+  add("longest_call_seconds", std::chrono::duration<double>(wallet.client().longest_wait()).count(),
+      "How long the oldest open call to the validators has waited.");
+  add("answers_total", counters.committed + counters.refused, "Requests that got their answer.");
+  add("transactions_total", counters.transactions, "Transactions that committed.");
+  add("proofs_total", counters.proofs, "Proofs started.");
+  add("proofs_again_total", counters.proofs_again, "Proofs whose transaction did not commit.");
+  add("proof_faults_total", counters.faults, "Proofs that failed or were called invalid.");
+  add("envelopes_total", wallet.client().counts().envelopes,
+      "Calls sent, with hedges and retries.");
+  add("busy_answers_total", wallet.client().counts().busy, "Times that a validator was busy.");
+  call->send(net::make_reply(200, "text/plain; version=0.0.4", text));
+  return {};
+}
+
+Result<> copy_sealed_seed(const std::filesystem::path& data, const std::filesystem::path& folder) {
+  return read_file(data / kSeedFile)
+      .and_then([&](const Bytes& sealed) {
+        return write_file(folder / kSeedFile, sealed, Access::owner_only);
+      })
+      .map_error([](const Error& error) { return Error{"storage", error.message}; });
+}
+
+Result<> back_up(Context& context, const Call::Ptr& call) {
+  const std::filesystem::path folder =
+      context.setup.data / "backups" /
+      absl::FormatTime("%Y%m%dT%H%M%E3SZ", absl::FromUnixMillis(context.loop.unix_time_ms()),
+                       absl::UTCTimeZone());
+  const auto slot = context.backup_slots.take();
+  PLEDGER_TRY(slot);
+  PLEDGER_TRY(copy_sealed_seed(context.setup.data, folder));
+  context.wallet.store().back_up(folder / kStoreFile, [call, folder, slot](Result<> done) {
+    if (!done) return call->refuse(done.error());
+    call->reply({{"folder", folder.string()}}, 201);
+  });
+  return {};
+}
+
+}  // namespace
+
+Routes operator_routes() {
+  // Metrics show how busy the party is, so they need a token, though of a clerk with no role.
+  return {{"GET", "/livez", Anyone{}, show_live},
+          {"GET", "/readyz", Anyone{}, show_ready},
+          {"GET", "/metrics", AnyClerk{}, show_metrics},
+          {"POST", "/v1/backups", Role::administer, back_up}};
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,35 @@
+#include "service/api/orders.h"
+
+namespace pledger::service {
+
+Result<RequestKey> read_key(Input& input) {
+  const auto operation = pool::parse_operation(input.text("operation"));
+  const auto ref = notes::normalise_ref(input.text("ref"));
+  PLEDGER_TRY(input.check());
+  PLEDGER_TRY(operation);
+  PLEDGER_TRY(ref);
+  return RequestKey(*operation, *ref);
+}
+
+Result<pool::Request> read_request(const Context& context, Input& input) {
+  const auto amount = notes::parse_amount(input.text("amount"));
+  const std::optional<std::string> counterparty = input.optional_text("counterparty");
+  const auto key = read_key(input);
+  PLEDGER_TRY(key);
+  PLEDGER_TRY(amount);
+  pool::Request request{key->first, key->second, *amount};
+  if (!counterparty) return request;
+  const auto state = pool_state(context);
+  PLEDGER_TRY(state);
+  const notes::Member* member = (*state)->registry().find(*counterparty);
+  if (member == nullptr) return fail("bad_counterparty", "no member has this name");
+  request.to = member->id;
+  return request;
+}
+
+Result<pool::State::Ptr> pool_state(const Context& context) {
+  if (context.wallet.ready() && context.wallet.pool_state()) return context.wallet.pool_state();
+  return fail("catching_up", "the wallet is catching up with the ledger: try again in a moment");
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "service/api/context.h"
+#include "service/api/input.h"
+
+namespace pledger::service {
+
+// Reads `operation` and `ref`, and checks `input`: read its other values first.
+Result<RequestKey> read_key(Input& input);
+
+// The same, with `amount` and `counterparty`.
+Result<pool::Request> read_request(const Context& context, Input& input);
+
+// Fails with `catching_up` until the wallet knows the members.
+Result<pool::State::Ptr> pool_state(const Context& context);
+
+}  // namespace pledger::service

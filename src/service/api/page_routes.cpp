@@ -1,0 +1,29 @@
+// The clerks' page. Its files hold nothing of the party, so anyone may load them.
+#include "service/api/page_files.h"
+#include "service/api/routes.h"
+
+namespace pledger::service {
+namespace {
+
+std::string_view type_of(std::string_view name) {
+  if (name.ends_with(".js")) return "text/javascript; charset=utf-8";
+  if (name.ends_with(".css")) return "text/css; charset=utf-8";
+  if (name.ends_with(".svg")) return "image/svg+xml";
+  return "text/html; charset=utf-8";
+}
+
+Result<> serve(Context&, const Call::Ptr& call) {
+  const std::string name = call->parameter.empty() ? "index.html" : call->parameter;
+  const auto file = page_files().find(name);
+  if (file == page_files().end()) return fail("not_found", "the page has no such file");
+  call->send(net::make_reply(200, type_of(name), file->second));
+  return {};
+}
+
+}  // namespace
+
+Routes page_routes() {
+  return {{"GET", "/", Anyone{}, serve}, {"GET", "/web/{file}", Anyone{}, serve}};
+}
+
+}  // namespace pledger::service

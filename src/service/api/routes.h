@@ -1,0 +1,44 @@
+// The API's routes. Each group is a file <group>_routes.cpp, and each route is described in
+// docs/openapi.yaml.
+#pragma once
+
+#include "service/api/context.h"
+#include "service/api/input.h"
+
+namespace pledger::service {
+
+struct Anyone {};
+struct AnyClerk {};
+using Need = std::variant<Anyone, AnyClerk, Role>;
+
+inline constexpr size_t kMaxJsonBytes = 512 << 10;
+
+struct Route {
+  std::string method;
+  std::string path;  // One segment may be a {placeholder}.
+  Need need;
+  // Answers the call, now or later, or else returns the error that refuses it.
+  Result<> (*handle)(Context&, const Call::Ptr&);
+  size_t max_body_bytes = kMaxJsonBytes;
+};
+using Routes = std::vector<Route>;
+
+Routes approval_routes();
+Routes clerk_routes();
+Routes history_routes();
+Routes import_routes();
+Routes operator_routes();
+Routes page_routes();
+Routes request_routes();
+Routes session_routes();
+Routes statement_routes();
+
+const Routes& all_routes();
+
+// For refusing a body before it is read. Thread-safe.
+size_t body_limit_of(const net::HttpRequest& request);
+
+// Refuses the call if no route takes it, or its clerk may not use that route.
+void dispatch(Context& context, const Call::Ptr& call);
+
+}  // namespace pledger::service

@@ -1,0 +1,28 @@
+#include "service/api/service.h"
+
+#include "service/api/routes.h"
+
+namespace pledger::service {
+
+Result<std::unique_ptr<Service>> Service::open(Setup setup, wallet::Ports ports) {
+  std::unique_ptr<Service> service(new Service);
+  std::unique_ptr<Context>& context = service->context_;
+  Loop& loop = ports.loop;
+  auto wallet = wallet::Wallet::open(
+      setup.seed, wallet::Client::Validators::of(setup.charter), std::move(ports), {},
+      {.on_outcome = [&context](const wallet::RequestState& state) { context->on_final(state); },
+       .on_history = [&context](const wallet::HistoryEntry&) { context->events.on_history(); }});
+  PLEDGER_TRY(wallet);
+  service->wallet_ = std::move(*wallet);
+  context = std::make_unique<Context>(std::move(setup), loop, *service->wallet_);
+  PLEDGER_TRY(context->staff.load());
+  PLEDGER_TRY(context->desk.approvals().load());
+  PLEDGER_TRY(context->imports.load());
+  return service;
+}
+
+void Service::handle(net::HttpRequest request, std::unique_ptr<Channel> channel) {
+  dispatch(*context_, std::make_shared<Call>(std::move(request), std::move(channel)));
+}
+
+}  // namespace pledger::service

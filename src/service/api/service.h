@@ -1,0 +1,24 @@
+#pragma once
+
+#include "service/api/context.h"
+
+namespace pledger::service {
+
+// A wallet with its clerks' API and page. It opens no socket, so tests and fuzzers call `handle`
+// as the server does. Used from the loop of `ports`.
+class Service {
+ public:
+  static Result<std::unique_ptr<Service>> open(Setup setup, wallet::Ports ports);
+
+  void handle(net::HttpRequest request, std::unique_ptr<Channel> channel);
+
+  wallet::Wallet& wallet() { return *wallet_; }
+
+ private:
+  Service() = default;
+
+  std::unique_ptr<wallet::Wallet> wallet_;
+  std::unique_ptr<Context> context_;
+};
+
+}  // namespace pledger::service

@@ -1,0 +1,117 @@
+// Signing in and out, and a clerk's own password.
+#include <fmt/format.h>
+
+#include "service/api/routes.h"
+#include "service/clerks/password.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+
+const Error kWrongPassword{"bad_credentials", "the name or the password is wrong"};
+
+json party_json(const Context& context) {
+  const notes::Member* self = context.wallet.follower().self();
+  if (self == nullptr) return nullptr;
+  return {{"name", self->name}, {"role", to_string(self->role)}, {"suspended", self->suspended}};
+}
+
+json session_json(const Context& context, const Clerk& clerk,
+                  const std::optional<std::string>& secret) {
+  json roles = json::array();
+  for (const Role role : kAllRoles) {
+    if (clerk.may(role)) roles.push_back(to_string(role));
+  }
+  return {{"name", clerk.name},
+          {"roles", std::move(roles)},
+          {"party", party_json(context)},
+          {"ledger", {{"name", context.setup.charter.name}, {"test", context.setup.charter.test}}},
+          {"csrf_token", secret ? json(Sessions::csrf_token(*secret)) : json()}};
+}
+
+// Calls `then(clerk, hash of new_password)` if `password` is that clerk's.
+template <class Then>
+Result<> with_password(Context& context, const Call::Ptr& call, const std::string& name,
+                       std::string password, std::optional<std::string> new_password, Then then) {
+  PLEDGER_TRY(context.password_slots.take());  // An attempt that cannot be checked is not counted.
+  if (const auto pause = context.throttle.admit(name); pause.count() > 0) {
+    call->refuse({"throttled", fmt::format("too many attempts: wait {} s", pause.count())}, {},
+                 {{"Retry-After", std::to_string(pause.count())}});
+    return {};
+  }
+  const Clerk* clerk = context.staff.find(name);
+  const std::string hash = clerk == nullptr ? "" : clerk->password_hash;
+  const auto verify = [=]() -> std::optional<std::string> {
+    if (!password_matches(hash, password)) return std::nullopt;
+    return new_password ? hash_password(*new_password) : hash;
+  };
+  return context.offload(
+      context.setup.hashing, context.password_slots, call, verify,
+      [&context, name, hash, then](std::optional<std::string> new_hash) -> Result<> {
+        // The clerk may have been removed, or given another password, while it was checked.
+        const Clerk* clerk = context.staff.find(name);
+        if (!new_hash || !clerk || clerk->password_hash != hash) return fail(kWrongPassword);
+        context.throttle.on_success(name);
+        return then(*clerk, *new_hash);
+      });
+}
+
+Result<> sign_in(Context& context, const Call::Ptr& call) {
+  // A form on another site cannot send this type, so it cannot sign a browser in.
+  const auto type = net::find_header(call->request.headers, "Content-Type");
+  if (!type || !type->starts_with("application/json")) {
+    return fail("bad_request", "send `Content-Type: application/json`");
+  }
+  Input body = Input::of_body(*call);
+  const auto name = normalise_clerk_name(body.text("name"));
+  const std::string password = body.text("password");
+  PLEDGER_TRY(body.check());
+  if (!name) return fail(kWrongPassword);
+  return with_password(context, call, *name, password, std::nullopt,
+                       [&context, call](const Clerk& clerk, const std::string&) {
+                         const std::string secret = context.sessions.begin(clerk.name);
+                         call->reply(session_json(context, clerk, secret), 200,
+                                     context.gate.set_cookie(secret));
+                         return Result<>();
+                       });
+}
+
+Result<> show(Context& context, const Call::Ptr& call) {
+  call->reply(session_json(context, call->clerk, context.gate.session_secret(call->request)));
+  return {};
+}
+
+Result<> sign_out(Context& context, const Call::Ptr& call) {
+  if (const auto secret = context.gate.session_secret(call->request)) context.sessions.end(*secret);
+  call->reply(json::object(), 200, context.gate.set_cookie(""));
+  return {};
+}
+
+Result<> change_password(Context& context, const Call::Ptr& call) {
+  Input body = Input::of_body(*call);
+  const std::string password = body.text("password");
+  const std::string new_password = body.text("new_password");
+  PLEDGER_TRY(body.check());
+  PLEDGER_TRY(check_new_password(new_password));
+  return with_password(context, call, call->clerk.name, password, new_password,
+                       [&context, call](Clerk clerk, const std::string& new_hash) -> Result<> {
+                         clerk.password_hash = new_hash;
+                         PLEDGER_TRY(context.staff.update(clerk));
+                         context.sessions.end_all_of(clerk.name);
+                         context.reply_when_durable(call, json::object());
+                         return {};
+                       });
+}
+
+}  // namespace
+
+Routes session_routes() {
+  constexpr size_t kMaxSignInBytes = 4 << 10;
+  return {{"POST", "/v1/session", Anyone{}, sign_in, kMaxSignInBytes},
+          {"GET", "/v1/session", AnyClerk{}, show},
+          {"DELETE", "/v1/session", AnyClerk{}, sign_out},
+          {"PUT", "/v1/session/password", AnyClerk{}, change_password}};
+}
+
+}  // namespace pledger::service

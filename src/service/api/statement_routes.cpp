@@ -1,0 +1,117 @@
+// Statements, as JSON and as CSV.
+#include <fmt/format.h>
+
+#include "service/api/routes.h"
+#include "service/desk/statement.h"
+#include "sheets/csv.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+
+// Entry by entry, since a tree of a million entries would take gigabytes.
+std::string write_json(const Statement& statement, const Views& views) {
+  std::string text = to_text({{"from", time_text(statement.period.from_ms)},
+                              {"until", time_text(statement.period.until_ms)},
+                              {"opening", balances_json(statement.opening)},
+                              {"closing", balances_json(statement.closing)}});
+  text.back() = ',';
+  text += R"("entries":[)";
+  for (const wallet::HistoryEntry& entry : statement.entries) {
+    text += (&entry == statement.entries.data() ? "\n" : ",\n") + to_text(views.entry(entry));
+  }
+  return text + "]}\n";
+}
+
+struct Column {
+  std::string heading;
+  json::json_pointer value;
+  bool is_users_text = false;
+};
+
+const std::vector<Column>& columns() {
+  using Pointer = json::json_pointer;
+  static const std::vector<Column> kColumns = {{"time", Pointer("/time")},
+                                               {"entry", Pointer("/operation")},
+                                               {"reference", Pointer("/ref"), true},
+                                               {"counterparty", Pointer("/counterparty"), true},
+                                               {"amount", Pointer("/amount")},
+                                               {"limit change", Pointer("/change/limit")},
+                                               {"drawn change", Pointer("/change/drawn")},
+                                               {"cash change", Pointer("/change/cash")},
+                                               {"limit", Pointer("/balances/limit")},
+                                               {"drawn", Pointer("/balances/drawn")},
+                                               {"cash", Pointer("/balances/cash")},
+                                               {"entered by", Pointer("/entered_by"), true},
+                                               {"approved by", Pointer("/approved_by"), true},
+                                               {"receipt", Pointer("/receipt/position")}};
+  return kColumns;
+}
+
+std::string cell_of(const json& line, const Column& column) {
+  if (!line.contains(column.value) || line[column.value].is_null()) return "";
+  const json& value = line[column.value];
+  const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
+  return column.is_users_text ? sheets::as_text_cell(text) : text;
+}
+
+void append_line(std::string& text, const json& line) {
+  std::vector<std::string> cells;
+  for (const Column& column : columns()) cells.push_back(cell_of(line, column));
+  sheets::append_record(text, cells);
+}
+
+json balance_line(const char* name, uint64_t time_ms, const pool::Balances& balances) {
+  return {{"time", time_text(time_ms)}, {"operation", name}, {"balances", balances_json(balances)}};
+}
+
+std::string write_csv(const Statement& statement, const Views& views) {
+  std::string text = "\uFEFF";  // Without it, Excel reads the file in a local code page.
+  std::vector<std::string> headings;
+  for (const Column& column : columns()) headings.push_back(column.heading);
+  sheets::append_record(text, headings);
+  append_line(text, balance_line("opening balance", statement.period.from_ms, statement.opening));
+  for (const wallet::HistoryEntry& entry : statement.entries) {
+    json line = views.entry(entry);
+    if (line["received"] == true) line["operation"].get_ref<std::string&>() += " received";
+    append_line(text, line);
+  }
+  append_line(text, balance_line("closing balance", statement.period.until_ms, statement.closing));
+  return text;
+}
+
+net::HttpReply as_download(const Statement& statement, const Views& views, bool is_csv) {
+  net::HttpReply reply =
+      is_csv ? net::make_reply(200, "text/csv; charset=utf-8", write_csv(statement, views))
+             : net::make_reply(200, "application/json", write_json(statement, views));
+  reply.headers.emplace_back("Content-Disposition", fmt::format("attachment; filename=statement.{}",
+                                                                is_csv ? "csv" : "json"));
+  return reply;
+}
+
+Result<> show(Context& context, const Call::Ptr& call) {
+  Input query = Input::of_query(*call);
+  const Period period{query.time_ms("from").value_or(0),
+                      query.time_ms("until").value_or(context.loop.unix_time_ms() + 1)};
+  const std::string format = query.optional_text("format").value_or("json");
+  PLEDGER_TRY(query.check());
+  if (format != "json" && format != "csv") return fail("bad_request", "`format` is json or csv");
+  if (period.from_ms > period.until_ms) return fail("bad_request", "`from` is after `until`");
+  const auto slot = context.statement_slots.take();
+  PLEDGER_TRY(slot);
+  read_statement(context.wallet, period, [=, &context](Result<Statement> statement) {
+    if (!statement) return call->refuse(statement.error());
+    context.setup.workers.run(
+        [call, format, held = *slot, views = context.views(), statement = std::move(*statement)] {
+          call->send(as_download(statement, views, format == "csv"));
+        });
+  });
+  return {};
+}
+
+}  // namespace
+
+Routes statement_routes() { return {{"GET", "/v1/statement", Role::view, show}}; }
+
+}  // namespace pledger::service

@@ -1,0 +1,180 @@
+#include "service/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/files.h"
+#include "net/http_server.h"
+#include "net/worker_pool.h"
+#include "proof/mock.h"
+#include "service/api/routes.h"
+#include "service/api/service.h"
+#include "service/folder/vault.h"
+#include "wallet/link/https_transport.h"
+
+namespace pledger::service {
+namespace {
+
+constexpr size_t kMaxConnections = 8'000;
+constexpr std::chrono::seconds kBetweenReports{2};
+
+// What the configuration's files hold.
+struct Materials {
+  notes::Seed seed;
+  ledger::Charter charter;
+  net::Tls server_tls;
+  wallet::Endpoints endpoints;
+};
+
+Result<net::Tls> read_client_tls(const Config& config, const ledger::Charter& charter) {
+  net::TlsOptions options;
+  if (config.relays.empty()) {
+    if (config.validators.size() != charter.validators.size()) {
+      return fail("bad_config", fmt::format("set `relays`, or all {} of the charter's `validators`",
+                                            charter.validators.size()));
+    }
+    options.any_host = true;  // Each has an authority of its own, which the charter pins.
+    for (const auto& validator : charter.validators) {
+      options.roots_pem.push_back(validator.authority_pem);
+    }
+    return net::Tls::make(options);
+  }
+  if (config.relay_authority.empty()) return fail("bad_config", "`relays` needs `relay_authority`");
+  const auto authority = read_file(config.relay_authority);
+  PLEDGER_TRY(authority);
+  options.roots_pem.emplace_back(as_text(*authority));
+  if (!config.relay_certificate.empty()) {
+    const auto identity = net::read_identity(config.relay_certificate);
+    PLEDGER_TRY(identity);
+    options.identity = *identity;
+  }
+  return net::Tls::make(options);
+}
+
+Result<Materials> read_materials(const Config& config) {
+  const auto charter = read_file(config.charter).and_then(ledger::decode_charter);
+  PLEDGER_TRY(charter);
+  const auto client_tls = read_client_tls(config, *charter);
+  PLEDGER_TRY(client_tls);
+  const auto server_tls = net::read_identity(config.certificate).and_then([](const auto& identity) {
+    return net::Tls::make({.identity = identity});
+  });
+  PLEDGER_TRY(server_tls);
+  const auto seed = unseal_seed(config);
+  PLEDGER_TRY(seed);
+  return Materials{*seed, *charter, *server_tls, {config.relays, config.validators, *client_tls}};
+}
+
+class SocketChannel final : public Channel {
+ public:
+  explicit SocketChannel(net::Responder responder) : responder_(std::move(responder)) {}
+
+  void send(net::HttpReply reply) override { responder_.send(std::move(reply)); }
+  void begin_stream(net::Headers headers) override {
+    responder_.begin_stream(200, std::move(headers));
+  }
+  bool write(std::string_view chunk) override { return responder_.write(chunk); }
+
+ private:
+  net::Responder responder_;
+};
+
+class Process final : public Server {
+ public:
+  Process(const Config& config, unsigned provers)
+      : provers_("prover", provers + wallet::spare_slots(provers), net::Priority::low),
+        prover_(config.proving_time),
+        proving_(loop_, provers_, prover_, provers) {}
+
+  ~Process() override {
+    http_.reset();
+    loop_.stop();
+    for (net::WorkerPool* pool : {&provers_, &disk_, &scanning_, &hashing_, &workers_})
+      pool->stop();
+  }
+
+  Result<> open(const Config& config, const Materials& materials) {
+    const auto storage = open_storage(config, materials.seed);
+    PLEDGER_TRY(storage);
+    transport_ = wallet::open_https_transport(
+        loop_, std::make_shared<const wallet::Endpoints>(materials.endpoints));
+    Result<> opened;
+    loop_.call([&] {
+      opened = Service::open({materials.seed, materials.charter, config.data, hashing_, workers_},
+                             {loop_, disk_, scanning_, proving_, *transport_, *storage})
+                   .map([&](std::unique_ptr<Service> service) { service_ = std::move(service); });
+      if (opened) begin_reports();
+    });
+    PLEDGER_TRY(opened);
+    return listen(config.listen, materials.server_tls);
+  }
+
+ private:
+  Result<> listen(const net::Address& address, const net::Tls& tls) {
+    auto http = net::HttpServer::open(
+        {.listen = address,
+         .tls = tls,
+         .threads = 2,
+         .max_body_bytes = sheets::kMaxFileBytes,
+         .body_limit = body_limit_of,
+         .max_connections = kMaxConnections,
+         .idle_limit = std::chrono::seconds(90)},
+        [this](net::HttpRequest request, net::Responder responder) {
+          loop_.post([this, request = std::move(request), responder]() mutable {
+            service_->handle(std::move(request), std::make_unique<SocketChannel>(responder));
+          });
+        });
+    PLEDGER_TRY(http);
+    http_ = std::move(*http);
+    spdlog::info("serving clerks at https://{}/",
+                 to_string(net::Address{address.host, http_->port()}));
+    return {};
+  }
+
+  void begin_reports() {
+    service_->wallet().when_ready([] { spdlog::info("caught up with the ledger"); });
+    report_later();
+  }
+
+  void report_later() {
+    loop_.after(kBetweenReports, [this] {
+      if (service_->wallet().ready()) return;
+      const wallet::Progress progress = service_->wallet().follower().progress();
+      if (progress.confirmed == 0) {
+        spdlog::info("waiting for a quorum of validators");
+      } else {
+        spdlog::info("catching up: {} of {} records read", progress.reached, progress.confirmed);
+      }
+      report_later();
+    });
+  }
+
+  net::EventLoop loop_{"wallet"};
+  net::WorkerPool provers_;
+  net::WorkerPool disk_{"disk", 3};
+  net::WorkerPool scanning_{"scan", std::min(4U, std::thread::hardware_concurrency())};
+  net::WorkerPool hashing_{"password", 2};
+  net::WorkerPool workers_{"sheets", 2};
+  proof::MockProver prover_;
+  wallet::PooledProving proving_;
+  std::unique_ptr<wallet::Transport> transport_;
+  std::unique_ptr<Service> service_;
+  std::unique_ptr<net::HttpServer> http_;
+};
+
+}  // namespace
+
+Result<> Server::check(const Config& config) {
+  PLEDGER_TRY(read_materials(config));
+  return {};
+}
+
+Result<std::unique_ptr<Server>> Server::start(const Config& config) {
+  const auto materials = read_materials(config);
+  PLEDGER_TRY(materials);
+  auto process = std::make_unique<Process>(
+      config, config.provers > 0 ? config.provers : std::thread::hardware_concurrency());
+  PLEDGER_TRY(process->open(config, *materials));
+  return process;
+}
+
+}  // namespace pledger::service
