@@ -1,0 +1,124 @@
+// For the wallet's tests: a ledger on virtual time, and copies of one member's wallet.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "wallet/store/memory_storage.h"
+#include "wallet/testing/fake_network.h"
+#include "wallet/wallet.h"
+
+namespace pledger::wallet {
+
+using namespace std::chrono_literals;
+
+struct TestWorld {
+  explicit TestWorld(const consortium::TestConsortium& members = consortium::sample_consortium(),
+                     size_t slots = Proving::kUnlimited, Duration proving_time = 1s)
+      : ledger(members), proving(loop, loop, ledger.prover(), slots, proving_time) {}
+
+  void set_health(FakeNetwork::Health health) {
+    for (auto& validator : network.validators) validator.health = health;
+  }
+
+  testing::VirtualLoop loop;
+  consortium::TestLedger ledger;
+  FakeNetwork network{loop, ledger};
+  PooledProving proving;
+};
+
+// What a clerk has been told of one order.
+struct Told {
+  std::optional<Answer> saved;
+  std::optional<Answer> final;
+  Duration wait{};
+
+  std::optional<pool::Outcome> outcome() const {
+    return final ? final->state.outcome : std::nullopt;
+  }
+};
+using SharedTold = std::shared_ptr<const Told>;
+
+inline Order draw(std::string ref, int64_t cents, std::string clerk = "ana") {
+  return {.operation = Operation::draw, .ref = std::move(ref), .amount = {cents}, .clerk = clerk};
+}
+inline Order repay(std::string ref, int64_t cents) {
+  return {.operation = Operation::repay, .ref = std::move(ref), .amount = {cents}, .clerk = "ana"};
+}
+inline Order send(Operation operation, std::string ref, int64_t cents, MemberId to) {
+  return {.operation = operation, .ref = std::move(ref), .amount = {cents}, .to = to};
+}
+
+class TestParty {
+ public:
+  TestParty(TestWorld& world, MemberId member, Options options = {},
+            std::shared_ptr<MemoryStorage> from = std::make_shared<MemoryStorage>())
+      : storage(std::move(from)), world_(world), member_(member), options_(options) {
+    open();
+    wait_until_ready();
+  }
+
+  Wallet* operator->() { return wallet_.get(); }
+
+  void wait_until_ready() {
+    EXPECT_TRUE(world_.loop.run_until([&] { return wallet_->ready(); }, 60s));
+  }
+  // It is not ready yet when this returns.
+  void cut_power_and_restart() {
+    wallet_.reset();
+    storage = storage->after_power_cut();
+    open();
+  }
+
+  SharedTold enter(Order order) {
+    auto told = std::make_shared<Told>();
+    const auto entered =
+        wallet_->enter(std::move(order),
+                       {.saved = [told](const Answer& answer) { told->saved = answer; },
+                        .final =
+                            [told, &loop = world_.loop, at = world_.loop.now()](const Answer& a) {
+                              EXPECT_TRUE(told->saved && !told->final);
+                              told->final = a;
+                              told->wait = loop.now() - at;
+                            }});
+    EXPECT_TRUE(entered) << entered.error().message;
+    return told;
+  }
+  Told ask(Order order) {
+    const SharedTold told = enter(std::move(order));
+    EXPECT_TRUE(world_.loop.run_until([&] { return told->final.has_value(); }, 60s));
+    return *told;
+  }
+
+  // Runs until nothing is pending and the wallet has read its last seal.
+  void settle(Duration limit = 60s) {
+    EXPECT_TRUE(world_.loop.run_until([&] { return wallet_->pending(1).empty(); }, limit));
+    world_.loop.run_for(600ms);
+  }
+
+  pool::Balances balances() { return wallet_->standing().value().balances; }
+  pool::Balances on_ledger() const { return world_.ledger.restore(member_).balances; }
+
+  std::vector<HistoryEntry> history(HistoryQuery query = {.newest_first = false, .limit = 5000}) {
+    std::optional<Result<std::vector<HistoryEntry>>> entries;
+    wallet_->history(std::move(query), [&](auto result) { entries = std::move(result); });
+    world_.loop.run_until([&] { return entries.has_value(); }, 60s);
+    return entries.value().value();
+  }
+
+  std::shared_ptr<MemoryStorage> storage;
+
+ private:
+  void open() {
+    auto& loop = world_.loop;
+    wallet_ = Wallet::open(world_.ledger.genesis().seeds.at(member_), world_.network.directory(),
+                           {loop, loop, loop, world_.proving, world_.network, storage}, options_)
+                  .value();
+  }
+
+  TestWorld& world_;
+  MemberId member_;
+  Options options_;
+  std::unique_ptr<Wallet> wallet_;
+};
+
+}  // namespace pledger::wallet
