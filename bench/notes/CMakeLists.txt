@@ -1,0 +1,5 @@
+if(PLEDGER_TESTS)
+  find_package(benchmark REQUIRED)
+  add_executable(notes_bench notes_bench.cpp)
+  target_link_libraries(notes_bench PRIVATE pledger_consortium_testing benchmark::benchmark_main)
+endif()
