@@ -1,0 +1,146 @@
+#include "audit/audit.h"
+
+#include <gtest/gtest.h>
+
+#include "ledger/sample.h"
+#include "store/ageing.h"
+#include "store/filler.h"
+#include "store/memory_file_system.h"
+#include "store/stored_ledger.h"
+
+namespace pledger::audit {
+namespace {
+
+using store::MemoryFileSystem;
+
+// A proof holds if it is all zeros, as a sample transaction's is.
+struct ZeroVerifier final : proof::Verifier {
+  bool verify(const ledger::LedgerId&, const ledger::Transaction& transaction) const override {
+    return transaction.proof == ledger::Proof{};
+  }
+};
+
+struct ForgetfulSet final : ledger::SpentSet {
+  std::vector<std::optional<ledger::Spend>> find(std::span<const ledger::Nullifier> all) override {
+    return std::vector<std::optional<ledger::Spend>>(all.size());
+  }
+  void add(std::vector<ledger::SpentEntry>) override {}
+};
+
+class AuditTest : public ::testing::Test {
+ protected:
+  AuditTest() { EXPECT_TRUE(store::age(disk_, genesis_, 30)); }
+
+  ledger::Checkpoint checkpoint(MemoryFileSystem& disk) const {
+    return store::StoredLedger::open(disk, id_).value()->ledger().checkpoint();
+  }
+
+  ledger::Transaction transaction(uint64_t serial) {
+    const ledger::SealHeader head = checkpoint(disk_).header;
+    return ledger::sample::transaction(serial, {head.number, head.root});
+  }
+
+  // As validators that check no proof and remember no nullifier would seal them.
+  ledger::SealFiles seal(MemoryFileSystem& disk, const std::vector<ledger::Record>& records) const {
+    ForgetfulSet spent;
+    ledger::Ledger ledger(id_, spent, checkpoint(disk));
+    for (const ledger::Record& record : records) {
+      const ledger::Prepared prepared = ledger::prepare(id_, record).value();
+      ledger.apply({&prepared, 1});
+    }
+    return ledger.seal({7, 1}, 7)->files;
+  }
+
+  static void put(MemoryFileSystem& disk, const ledger::SealFiles& files) {
+    const auto archive = store::Archive::open(disk).value();
+    ASSERT_TRUE(archive->put(files));
+    ASSERT_TRUE(archive->sync());
+  }
+
+  void commit(const std::vector<ledger::Record>& records) { put(disk_, seal(disk_, records)); }
+
+  Result<Report> run(std::vector<Copy> copies = {}) {
+    copies.push_back({"first", &disk_});
+    MemoryFileSystem scratch;
+    return audit(genesis_, copies, ZeroVerifier(), scratch);
+  }
+
+  ledger::Genesis genesis_{{.test = true}, ledger::sample::founding()};
+  const ledger::LedgerId id_ = id_of(genesis_.charter);
+  MemoryFileSystem disk_;
+};
+
+TEST_F(AuditTest, ASoundLedgerPassesWithItsFillerAndRefusalsCounted) {
+  MemoryFileSystem lagging = disk_;
+  auto stale = transaction(0);
+  stale.statement.anchor.root = {};
+  commit({transaction(1), stale, transaction(2)});
+  commit({transaction(3)});
+
+  const Report report = run({{"lagging", &lagging}}).value();
+  EXPECT_EQ(report.digest, hash_of(checkpoint(disk_).header));
+  EXPECT_EQ(report.transactions, 3);
+  EXPECT_EQ(report.acts, 1);
+  EXPECT_EQ(report.filler_rows, 10);
+  EXPECT_EQ(report.carried_refusals, 1);
+  EXPECT_EQ(report.seals_in_copy, (std::vector<ledger::SealNumber>{2, 4}));
+}
+
+TEST_F(AuditTest, FindsOneBadProofAmongMany) {
+  std::vector<ledger::Record> records;
+  const ledger::Anchor anchor = transaction(0).statement.anchor;
+  for (uint64_t serial = 0; serial < 100; ++serial) {
+    records.emplace_back(ledger::sample::transaction(serial, anchor));
+  }
+  std::get<ledger::Transaction>(records.back()).proof.bytes[5] = 1;
+  commit(records);
+  EXPECT_EQ(run().error().code, "bad_proof");
+}
+
+TEST_F(AuditTest, FindsADoubleSpend) {
+  commit({transaction(1)});
+  auto second = transaction(2);
+  second.statement.nullifiers[3] = transaction(1).statement.nullifiers[4];
+  commit({second});
+  EXPECT_EQ(run().error().message, "seal 4 holds a record that the rules refuse, at position 12");
+}
+
+TEST_F(AuditTest, FindsAChangeThatNoRecordMade) {
+  ledger::Seal forged = ledger::read_seal(seal(disk_, {transaction(1)})).value();
+  forged.scan.changes.push_back({{ledger::sample::kContract, "capacity"}, Bytes{9}});
+  put(disk_, ledger::encode_seal(forged));
+  EXPECT_EQ(run().error().message, "seal 3 is not what its records give");
+}
+
+TEST_F(AuditTest, FindsANoteHiddenInFiller) {
+  ledger::Checkpoint before = checkpoint(disk_);
+  ledger::Seal forged = store::make_filler(id_, 3, 1).seal;
+  forged.scan.rows[0].leaf = {};
+  before.frontier.append({});
+  forged.header = {.number = 3,
+                   .previous = hash_of(before.header),
+                   .end = before.frontier.size,
+                   .root = before.frontier.root()};
+  put(disk_, ledger::encode_seal(forged));
+  ASSERT_EQ(checkpoint(disk_).header.number, 3);
+  EXPECT_EQ(run().error().code, "invalid_seal");
+}
+
+TEST_F(AuditTest, NamesCopiesThatDifferOrAreDamaged) {
+  MemoryFileSystem other = disk_;
+  put(other, seal(other, {transaction(2)}));
+  commit({transaction(1)});
+  EXPECT_EQ(run({{"other", &other}}).error().message, "other and first differ at seal 3");
+
+  other = disk_;
+  ASSERT_TRUE(other.damage(1, "seals-"));
+  EXPECT_EQ(run({{"other", &other}}).error().code, store::kDamaged);
+}
+
+TEST_F(AuditTest, RefusesAnotherLedgersGenesis) {
+  genesis_.charter.name = "another";
+  EXPECT_EQ(run().error().code, "wrong_ledger");
+}
+
+}  // namespace
+}  // namespace pledger::audit

@@ -1,0 +1,90 @@
+#include "store/ageing.h"
+
+#include <gtest/gtest.h>
+
+#include "ledger/sample.h"
+#include "store/filler.h"
+#include "store/memory_file_system.h"
+#include "store/stored_ledger.h"
+#include "testing/temp_dir.h"
+
+namespace pledger::store {
+namespace {
+
+constexpr uint64_t kRows = kFillerRows + 100;
+constexpr uint64_t kNotes = kRows * ledger::kNotesPerTx - 1;
+
+class AgeingTest : public ::testing::Test {
+ protected:
+  std::unique_ptr<StoredLedger> open(FileSystem& disk) const {
+    return StoredLedger::open(disk, id_).value();
+  }
+
+  void commit_one(FileSystem& disk, uint64_t serial) const {
+    const auto stored = open(disk);
+    const ledger::SealHeader head = stored->ledger().head();
+    const auto prepared =
+        ledger::prepare(id_, ledger::sample::transaction(serial, {head.number, head.root})).value();
+    EXPECT_EQ(stored->ledger().apply({&prepared, 1}).front().verdict, ledger::Verdict::committed);
+    ASSERT_TRUE(stored->keep(stored->ledger().seal({1, 1}, 1)->files));
+    ASSERT_TRUE(stored->save());
+  }
+
+  ledger::Genesis genesis_{{.test = true}, ledger::sample::founding()};
+  const ledger::LedgerId id_ = id_of(genesis_.charter);
+};
+
+TEST_F(AgeingTest, EveryMachineMakesTheSameLedgerEvenIfInterrupted) {
+  MemoryFileSystem straight;
+  ASSERT_TRUE(age(straight, genesis_, kNotes));
+  const ledger::SealHeader head = open(straight)->ledger().head();
+  EXPECT_EQ(head.end, 1 + kRows);
+
+  for (const uint64_t changes : {8, 12, 16, 20}) {
+    MemoryFileSystem interrupted;
+    interrupted.fail_after(changes);
+    ASSERT_FALSE(age(interrupted, genesis_, kNotes));
+    interrupted.cut_power(changes);
+    ASSERT_TRUE(age(interrupted, genesis_, kNotes));
+    EXPECT_EQ(open(interrupted)->ledger().head(), head);
+  }
+}
+
+TEST_F(AgeingTest, FillersNullifiersAreReallySpent) {
+  MemoryFileSystem disk;
+  ASSERT_TRUE(age(disk, genesis_, 30));
+  const auto nullifiers = make_filler(id_, 2, 10).seal.detail.rows.back().nullifiers;
+  for (const auto& spend : NullifierStore::open(disk).value()->find(nullifiers)) {
+    EXPECT_EQ(spend.value().position, 10);
+  }
+}
+
+TEST_F(AgeingTest, RefusesARealLedgerAUsedOneAndTooSmallADisk) {
+  MemoryFileSystem disk;
+  disk.set_capacity(1 << 20);
+  EXPECT_EQ(age(disk, genesis_, UINT64_MAX).error().code, kDiskFull);
+  ASSERT_TRUE(age(disk, genesis_, 0));
+  commit_one(disk, 1);
+  EXPECT_EQ(age(disk, genesis_, 30).error().code, "not_fresh");
+  genesis_.charter.test = false;
+  EXPECT_EQ(age(disk, genesis_, 30).error().code, "not_a_test");
+}
+
+TEST_F(AgeingTest, ValidatorsThatShareFilesDoNotDisturbOneAnother) {
+  const testing::TempDir temp;
+  ASSERT_TRUE(age(*open_folder(temp.path() / "aged").value(), genesis_, 300));
+  for (const char* name : {"one", "two"}) {
+    ASSERT_TRUE(share_history(temp.path() / "aged", temp.path() / name));
+  }
+  EXPECT_EQ(share_history(temp.path() / "aged", temp.path() / "one").error().code, "not_fresh");
+  const auto one = open_folder(temp.path() / "one").value();
+  for (uint64_t serial = 0; serial < 5; ++serial) commit_one(*one, serial);
+
+  const auto two = open_folder(temp.path() / "two").value();
+  EXPECT_EQ(open(*two)->ledger().end(), 101);
+  commit_one(*two, 0);
+  EXPECT_EQ(open(*one)->ledger().end(), 106);
+}
+
+}  // namespace
+}  // namespace pledger::store

@@ -1,0 +1,99 @@
+#include "store/archive.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "store/memory_file_system.h"
+#include "store/names.h"
+#include "store/sample_history.h"
+#include "testing/temp_dir.h"
+
+namespace pledger::store {
+namespace {
+
+class ArchiveTest : public ::testing::Test {
+ protected:
+  static constexpr ledger::SealNumber kSeals = 20;
+
+  static std::unique_ptr<Archive> open(FileSystem& disk) {
+    return Archive::open(disk, sample::kTinySizes.segment_bytes).value();
+  }
+
+  // Puts every seal, as a peer would supply it, and reads all back after a power cut.
+  void fill_and_check(MemoryFileSystem& disk) {
+    auto archive = open(disk);
+    for (const auto& seal : history_.seals) ASSERT_TRUE(archive->put(seal.files));
+    ASSERT_TRUE(archive->sync());
+    disk.cut_power(1);
+    archive = open(disk);
+    ASSERT_EQ(archive->last(), kSeals);
+    for (const auto& seal : history_.seals)
+      EXPECT_EQ(archive->read(seal.header.number), seal.files);
+  }
+
+  const sample::History history_{kSeals};
+};
+
+TEST_F(ArchiveTest, RefusesGapsAndOtherHistories) {
+  MemoryFileSystem disk;
+  const auto archive = open(disk);
+  EXPECT_EQ(archive->put(history_.files(2)).error().code, kNotFound);
+  ASSERT_TRUE(archive->put(history_.files(1)));
+  EXPECT_EQ(archive->read(0).error().code, kNotFound);
+  EXPECT_EQ(archive->read(2).error().code, kNotFound);
+  auto other = history_.files(1);
+  other.back().push_back(0);
+  EXPECT_EQ(archive->put(other).error().code, "diverged");
+  EXPECT_EQ(archive->read(1), history_.files(1));
+  EXPECT_EQ(archive->durable(), 0);
+}
+
+TEST_F(ArchiveTest, DamageIsNeverServedAndAPeersCopyRepairsIt) {
+  MemoryFileSystem sound;
+  fill_and_check(sound);
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    MemoryFileSystem disk = sound;
+    ASSERT_TRUE(disk.damage(seed));
+    const auto archive = open(disk);
+    size_t unreadable = 0;
+    for (const auto& seal : history_.seals) {
+      const auto files = archive->read(seal.header.number);
+      unreadable += !files;
+      EXPECT_EQ(files.value_or(seal.files), seal.files);
+    }
+    EXPECT_EQ(unreadable, 1);
+    fill_and_check(disk);
+  }
+}
+
+TEST_F(ArchiveTest, ALostFileIsRepairedToo) {
+  MemoryFileSystem sound;
+  fill_and_check(sound);
+  const auto names = sound.list("").value();
+  for (const std::string& name : names) {
+    MemoryFileSystem disk = sound;
+    ASSERT_TRUE(disk.remove(name));
+    fill_and_check(disk);
+  }
+}
+
+TEST_F(ArchiveTest, IsReadAndSyncedWhileItGrows) {
+  const testing::TempDir temp;
+  const auto disk = open_folder(temp.path()).value();
+  const auto archive = open(*disk);
+  const auto follow = [&] {
+    for (ledger::SealNumber next = 1; next <= kSeals; ++next) {
+      while (archive->last() < next) std::this_thread::yield();
+      EXPECT_EQ(archive->read(next), history_.files(next));
+      EXPECT_TRUE(archive->sync());
+      EXPECT_GE(archive->durable(), next);
+    }
+  };
+  const std::array readers{std::async(std::launch::async, follow),
+                           std::async(std::launch::async, follow)};
+  for (const auto& seal : history_.seals) EXPECT_TRUE(archive->put(seal.files));
+}
+
+}  // namespace
+}  // namespace pledger::store

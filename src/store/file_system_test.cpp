@@ -1,0 +1,117 @@
+#include "store/file_system.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+#include "store/checked_file.h"
+#include "store/identity.h"
+#include "store/memory_file_system.h"
+#include "testing/temp_dir.h"
+
+namespace pledger::store {
+namespace {
+
+void expect_the_contract(FileSystem& disk) {
+  EXPECT_EQ(disk.open("a", Open::update).error().code, kNotFound);
+  const auto file = disk.open("a", Open::create).value();
+  ASSERT_TRUE(file->write(0, as_bytes("hello")));
+  ASSERT_TRUE(file->write(3, as_bytes("met")));
+  EXPECT_EQ(as_text(file->read(0, 6).value()), "helmet");
+  EXPECT_EQ(file->read(1, 6).error().code, kDamaged);
+
+  ASSERT_TRUE(disk.rename("a", "b2"));
+  ASSERT_TRUE(replace_whole(disk, "b1", as_bytes("other")));
+  EXPECT_EQ(disk.list("b").value(), (std::vector<std::string>{"b1", "b2"}));
+  EXPECT_EQ(disk.open("b2", Open::create).value()->size(), 0);
+  EXPECT_EQ(file->size(), 6);
+  ASSERT_TRUE(disk.remove("b2"));
+  ASSERT_TRUE(disk.remove("b2"));
+  EXPECT_EQ(disk.list("").value().size(), 1);
+  EXPECT_GT(disk.free_bytes().value(), 0);
+}
+
+TEST(FileSystem, TheFakeAndTheRealOneAgree) {
+  MemoryFileSystem fake;
+  expect_the_contract(fake);
+  const testing::TempDir temp;
+  expect_the_contract(*open_folder(temp.path() / "new" / "folder/").value());
+}
+
+TEST(FileSystem, AFolderHasOneOwnerAndAnyNumberOfViewers) {
+  const testing::TempDir temp;
+  auto owner = open_folder(temp.path()).value();
+  EXPECT_EQ(open_folder(temp.path()).error().code, "folder_in_use");
+  EXPECT_EQ(view_folder(temp.path()).value()->open("a", Open::create).error().code, kIoError);
+  owner.reset();
+  EXPECT_TRUE(open_folder(temp.path()));
+}
+
+TEST(MemoryFileSystem, APowerCutKeepsLosesOrTearsOnlyWhatWasNotSynced) {
+  const Bytes synced(1000, 1);
+  const Bytes unsynced(4000, 2);
+  std::set<std::string> outcomes;
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    MemoryFileSystem disk;
+    ASSERT_TRUE(replace_whole(disk, "file", synced));
+    const auto file = disk.open("file", Open::update).value();
+    ASSERT_TRUE(file->write(synced.size(), unsynced));
+    ASSERT_TRUE(disk.open("new", Open::create));
+    disk.cut_power(seed);
+
+    EXPECT_FALSE(file->sync());
+    EXPECT_EQ(read_range(disk, "file", 0, synced.size()), synced);
+    const auto kept = std::ranges::count(read_whole(disk, "file").value(), 2);
+    outcomes.insert(kept == 0 ? "lost" : kept == 4000 ? "kept" : "torn");
+    outcomes.insert(disk.open("new", Open::read) ? "named" : "unnamed");
+  }
+  EXPECT_EQ(outcomes.size(), 5);
+}
+
+TEST(MemoryFileSystem, ACopyRollsTheDiskBack) {
+  MemoryFileSystem disk;
+  ASSERT_TRUE(replace_whole(disk, "file", as_bytes("old")));
+  const MemoryFileSystem image = disk;
+  ASSERT_TRUE(disk.open("file", Open::update).value()->write(0, as_bytes("new")));
+  disk = image;
+  EXPECT_EQ(as_text(read_whole(disk, "file").value()), "old");
+}
+
+TEST(Checksum, IsCrc32c) {
+  // RFC 3720, B.4: 32 zero bytes, of which the context is the first eight.
+  EXPECT_EQ(checksum_of(Bytes(24), 0), 0x8a9136aa);
+}
+
+const ledger::LedgerId kLedger{{1}};
+
+TEST(Identity, OnlyInitMakesAFreshDiskThatIsNotBlank) {
+  MemoryFileSystem disk;
+  ASSERT_TRUE(init_disk(disk, kLedger));
+  EXPECT_FALSE(load_identity(disk, kLedger).value().blank);
+  EXPECT_EQ(load_identity(disk, {}).error().code, "wrong_ledger");
+
+  disk = {};
+  EXPECT_TRUE(load_identity(disk, kLedger).value().blank);
+  disk.cut_power(1);
+  EXPECT_EQ(init_disk(disk, kLedger).error().code, "already_initialised");
+  EXPECT_TRUE(load_identity(disk, kLedger).value().blank);
+}
+
+TEST(Identity, ADamagedOneIsBlank) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    MemoryFileSystem disk;
+    ASSERT_TRUE(init_disk(disk, kLedger));
+    ASSERT_TRUE(disk.damage(seed));
+    EXPECT_TRUE(load_identity(disk, kLedger).value().blank);
+  }
+}
+
+TEST(Identity, ALaterVersionIsLeftAlone) {
+  MemoryFileSystem disk;
+  ASSERT_TRUE(save_checked(disk, "identity", 2, Identity{kLedger}));
+  EXPECT_EQ(load_identity(disk, kLedger).error().code, "unknown_version");
+}
+
+}  // namespace
+}  // namespace pledger::store

@@ -1,0 +1,148 @@
+#include "store/log.h"
+
+#include <gtest/gtest.h>
+
+#include "store/memory_file_system.h"
+#include "store/names.h"
+
+namespace pledger::store {
+namespace {
+
+using Records = std::vector<std::string>;
+
+struct Opened {
+  Records records;
+  Result<Log> log;
+
+  explicit Opened(FileSystem& disk)
+      : log(Log::open(disk,
+                      [&](SegmentNumber, ByteView one) { records.emplace_back(as_text(one)); })) {}
+};
+
+// Several sectors long, so that it can tear.
+Records group(size_t number) {
+  return {std::to_string(number), std::string(700 + 90 * number, 'a' + number)};
+}
+
+Records groups(size_t from, size_t to) {
+  Records all;
+  for (size_t number = from; number < to; ++number) {
+    std::ranges::copy(group(number), std::back_inserter(all));
+  }
+  return all;
+}
+
+constexpr size_t kGroups = 14;
+constexpr size_t kGroupsPerSegment = 3;
+
+Result<> write_group(Log& log, size_t number) {
+  const Records records = group(number);
+  const std::array views{as_bytes(records[0]), as_bytes(records[1])};
+  return number % kGroupsPerSegment == 0 ? log.write_in_new_segment(views) : log.write(views);
+}
+
+// Keeps two segments, so that files are reused. Returns how many groups were acknowledged.
+size_t write_until_failure(Log& log, size_t from) {
+  for (size_t number = from; number < kGroups; ++number) {
+    if (!write_group(log, number)) return number;
+    if (!log.drop_before(log.segment() - 1)) return number + 1;
+  }
+  return kGroups;
+}
+
+// The groups that a reopened log holds, which must be whole and consecutive.
+std::pair<size_t, size_t> held_groups(const Opened& opened) {
+  const size_t first = opened.records.empty() ? 0 : std::stoul(opened.records.front());
+  const size_t end = first + opened.records.size() / 2;
+  EXPECT_EQ(opened.records, groups(first, end));
+  return {first, end};
+}
+
+TEST(Log, APowerCutAtAnyWriteLosesNoAcknowledgedGroup) {
+  size_t acknowledged = 0;
+  for (uint64_t changes = 0; acknowledged < kGroups; ++changes) {
+    for (uint64_t seed = 1; seed <= 20; ++seed) {
+      SCOPED_TRACE(testing::Message() << changes << " changes, seed " << seed);
+      MemoryFileSystem disk;
+      Opened before(disk);
+      disk.fail_after(changes);
+      acknowledged = write_until_failure(before.log.value(), 0);
+      disk.cut_power(seed);
+
+      Opened after(disk);
+      ASSERT_TRUE(after.log) << after.log.error().message;
+      const auto [first, end] = held_groups(after);
+      EXPECT_TRUE(end == acknowledged || end == acknowledged + 1);
+      EXPECT_TRUE(first == 0 || first + kGroupsPerSegment < acknowledged);
+
+      ASSERT_EQ(write_until_failure(*after.log, end), kGroups);
+      disk.cut_power(seed);
+      EXPECT_EQ(held_groups(Opened(disk)), std::pair(size_t{9}, kGroups));
+    }
+  }
+}
+
+TEST(Log, GoesOnAfterAnyFailedWrite) {
+  size_t acknowledged = 0;
+  for (uint64_t changes = 0; acknowledged < kGroups; ++changes) {
+    MemoryFileSystem disk;
+    Opened opened(disk);
+    disk.fail_after(changes);
+    acknowledged = write_until_failure(opened.log.value(), 0);
+    disk.fail_after(UINT64_MAX);
+    ASSERT_EQ(write_until_failure(*opened.log, acknowledged), kGroups);
+    disk.cut_power(changes);
+    EXPECT_EQ(held_groups(Opened(disk)).second, kGroups);
+  }
+}
+
+TEST(Log, AFullDiskAcknowledgesNothingAndFreeingSpaceIsEnough) {
+  for (uint64_t capacity = 0; capacity < 8000; capacity += 131) {
+    MemoryFileSystem disk;
+    Opened opened(disk);
+    disk.set_capacity(capacity);
+    const size_t acknowledged = write_until_failure(opened.log.value(), 0);
+    ASSERT_LT(acknowledged, kGroups);
+    EXPECT_EQ(write_group(*opened.log, acknowledged).error().code, kDiskFull);
+
+    MemoryFileSystem restarted = disk;
+    restarted.cut_power(capacity);
+    EXPECT_EQ(held_groups(Opened(restarted)).second, acknowledged);
+
+    disk.set_capacity(1 << 20);
+    ASSERT_EQ(write_until_failure(*opened.log, acknowledged), kGroups);
+    EXPECT_EQ(held_groups(Opened(disk)).second, kGroups);
+  }
+}
+
+TEST(Log, DamageIsReportedUnlessItLooksLikeATornLastGroup) {
+  MemoryFileSystem sound;
+  Opened written(sound);
+  for (size_t number = 0; number < 9; ++number) ASSERT_TRUE(write_group(*written.log, number));
+  size_t reported = 0;
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    MemoryFileSystem disk = sound;
+    ASSERT_TRUE(disk.damage(seed, kLogPrefix));
+    const Opened opened(disk);
+    if (opened.log) {
+      EXPECT_EQ(opened.records, groups(0, 8));
+      continue;
+    }
+    ++reported;
+    EXPECT_EQ(opened.log.error().code, kDamaged);
+    ASSERT_TRUE(Log::erase(disk));
+    EXPECT_EQ(Opened(disk).log.value().segment(), 0);
+  }
+  EXPECT_GT(reported, 400);
+}
+
+TEST(Log, AMissingSegmentIsDamage) {
+  MemoryFileSystem disk;
+  Opened written(disk);
+  for (size_t number = 0; number < 9; ++number) ASSERT_TRUE(write_group(*written.log, number));
+  ASSERT_TRUE(disk.remove(disk.list(kLogPrefix)->at(1)));
+  EXPECT_EQ(Opened(disk).log.error().code, kDamaged);
+}
+
+}  // namespace
+}  // namespace pledger::store

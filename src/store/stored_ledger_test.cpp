@@ -1,0 +1,144 @@
+#include "store/stored_ledger.h"
+
+#include <gtest/gtest.h>
+
+#include "store/memory_file_system.h"
+#include "store/names.h"
+#include "store/sample_history.h"
+
+namespace pledger::store {
+namespace {
+
+using ledger::Receipt;
+using ledger::Verdict;
+
+class StoredLedgerTest : public ::testing::Test {
+ protected:
+  std::unique_ptr<StoredLedger> open(FileSystem& disk) const {
+    return StoredLedger::open(disk, history_.id, sample::kTinySizes).value();
+  }
+
+  Receipt submit(StoredLedger& stored, const ledger::Transaction& transaction) const {
+    const ledger::Prepared prepared = ledger::prepare(history_.id, transaction).value();
+    return stored.ledger().apply({&prepared, 1}).front();
+  }
+
+  // Every transaction gets its first receipt, and a second spend of its nullifiers is refused.
+  void expect_whole_history(StoredLedger& stored) const {
+    ASSERT_EQ(stored.ledger().head_hash(), history_.ledger.head_hash());
+    for (size_t at = 0; at < history_.transactions.size(); ++at) {
+      const ledger::Transaction& first = history_.transactions[at];
+      EXPECT_EQ(submit(stored, first), (Receipt{Verdict::committed, at + 1}));
+      auto second = ledger::sample::transaction(1000 + at, history_.anchor());
+      second.statement.nullifiers[0] = first.statement.nullifiers[at % ledger::kNullifiersPerTx];
+      EXPECT_EQ(submit(stored, second).verdict, Verdict::spent);
+    }
+  }
+
+  MemoryFileSystem full_history() const {
+    MemoryFileSystem disk;
+    EXPECT_TRUE(history_.feed(*open(disk)));
+    return disk;
+  }
+
+  const sample::History history_{14};
+};
+
+TEST_F(StoredLedgerTest, APowerCutAtAnyWriteKeepsEveryDurableSealAndItsNullifiers) {
+  bool finished = false;
+  for (uint64_t changes = 0; !finished; ++changes) {
+    for (uint64_t seed = 4 * changes; seed < 4 * changes + 4; ++seed) {
+      SCOPED_TRACE(testing::Message() << changes << " changes, seed " << seed);
+      MemoryFileSystem disk;
+      auto stored = open(disk);
+      disk.fail_after(changes);
+      finished = history_.feed(*stored).has_value();
+      const ledger::SealNumber durable = stored->archive().durable();
+      disk.cut_power(seed);
+
+      const bool had_checkpoint = disk.open(kCheckpointName, Open::read).has_value();
+      stored = open(disk);
+      EXPECT_EQ(disk.open(kCheckpointName, Open::read).has_value(), had_checkpoint);
+      EXPECT_GE(stored->ledger().head().number, durable);
+      ASSERT_TRUE(history_.feed(*stored));
+      expect_whole_history(*stored);
+    }
+  }
+}
+
+TEST_F(StoredLedgerTest, AFullDiskStillOpensAndFreeingSpaceIsEnough) {
+  const uint64_t needed = full_history().used_bytes();
+  for (uint64_t capacity = 0; capacity < needed; capacity += 257) {
+    SCOPED_TRACE(capacity);
+    MemoryFileSystem disk;
+    const auto stored = open(disk);
+    disk.set_capacity(capacity);
+    ASSERT_EQ(history_.feed(*stored).error().code, kDiskFull);
+
+    MemoryFileSystem restarted = disk;
+    restarted.cut_power(capacity);
+    EXPECT_GE(open(restarted)->ledger().head().number, stored->archive().durable());
+
+    disk.set_capacity(2 * needed);
+    ASSERT_TRUE(history_.feed(*stored));
+    expect_whole_history(*stored);
+    disk.cut_power(capacity);
+    expect_whole_history(*open(disk));
+  }
+}
+
+TEST_F(StoredLedgerTest, DamagedNullifiersAreNeverBelievedAndAreRebuiltFromTheArchive) {
+  const MemoryFileSystem sound = full_history();
+  size_t found_while_running = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(seed);
+    MemoryFileSystem disk = sound;
+    ASSERT_TRUE(disk.damage(seed, seed % 4 == 0 ? kCheckpointName : kRunPrefix));
+    try {
+      expect_whole_history(*open(disk));
+    } catch (const NullifiersUnreadable&) {
+      ++found_while_running;
+      expect_whole_history(*open(disk));
+    }
+  }
+  EXPECT_GT(found_while_running, 50);
+}
+
+TEST_F(StoredLedgerTest, ARebuildStopsAtADamagedSealAndGoesOnWithAPeersCopy) {
+  const MemoryFileSystem sound = full_history();
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    MemoryFileSystem disk = sound;
+    ASSERT_TRUE(disk.remove(kCheckpointName));
+    ASSERT_TRUE(disk.damage(seed, seed % 2 == 0 ? kSealsPrefix : kIndexPrefix));
+    const auto stored = open(disk);
+    EXPECT_LT(stored->ledger().head().number, history_.seals.size());
+    ASSERT_TRUE(history_.feed(*stored));
+    expect_whole_history(*open(disk));
+  }
+}
+
+TEST_F(StoredLedgerTest, ACheckpointBeyondTheArchiveIsDropped) {
+  MemoryFileSystem disk = full_history();
+  ASSERT_TRUE(open(disk)->save());
+  ASSERT_TRUE(disk.remove(disk.list(kIndexPrefix)->back()));
+  const auto stored = open(disk);
+  EXPECT_EQ(stored->ledger().head().number, stored->archive().last());
+  ASSERT_TRUE(history_.feed(*stored));
+  expect_whole_history(*stored);
+}
+
+TEST_F(StoredLedgerTest, ARestartReadsNoSealBeforeTheCheckpoint) {
+  MemoryFileSystem disk = full_history();
+  ASSERT_TRUE(open(disk)->save());
+  const auto segments = disk.list(kSealsPrefix).value();
+  for (const std::string& name : segments) ASSERT_TRUE(disk.remove(name));
+  expect_whole_history(*open(disk));
+}
+
+TEST_F(StoredLedgerTest, RefusesAnotherLedgersDisk) {
+  MemoryFileSystem disk = full_history();
+  EXPECT_EQ(StoredLedger::open(disk, {}).error().code, "wrong_ledger");
+}
+
+}  // namespace
+}  // namespace pledger::store
