@@ -5,6 +5,7 @@
 #include <deque>
 #include <future>
 
+#include "store/checked_file.h"
 #include "store/filler.h"
 #include "store/names.h"
 #include "store/stored_ledger.h"
@@ -17,6 +18,8 @@ using ledger::SealNumber;
 constexpr size_t kFillersAhead = 8;
 constexpr uint64_t kAgedBytesPerRow = 1250;  // Two rows and six nullifiers.
 constexpr Sizes kBulkSizes{.checkpoint_nullifiers = NullifierStore::kBulkEntries};
+constexpr std::array kHistoryPrefixes{kSealsPrefix, kRepairPrefix, kIndexPrefix, kRunPrefix,
+                                      kCheckpointName};
 
 class Ager {
  public:
@@ -146,13 +149,11 @@ Result<> share_history(const std::filesystem::path& from, const std::filesystem:
   PLEDGER_TRY(source);
   const auto target = open_folder(to);
   PLEDGER_TRY(target);
-  const auto held = (*target)->list(kIndexPrefix);
+  const auto held = Archive::open(**target);
   PLEDGER_TRY(held);
-  if (!held->empty()) return fail("not_fresh", to.string() + " already has seals");
-  for (const char* prefix :
-       {kSealsPrefix, kRepairPrefix, kIndexPrefix, kRunPrefix, kCheckpointName}) {
-    PLEDGER_TRY(link_all(**source, prefix, from, to));
-  }
+  if ((*held)->last() > 1) return fail("not_fresh", to.string() + " has seals beyond the genesis");
+  for (const char* prefix : kHistoryPrefixes) PLEDGER_TRY(remove_all(**target, prefix));
+  for (const char* prefix : kHistoryPrefixes) PLEDGER_TRY(link_all(**source, prefix, from, to));
   return (*target)->sync_names();
 }
 

@@ -17,8 +17,8 @@ using AgeingProgress = std::function<void(uint64_t notes_done)>;
 Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
              const AgeingProgress& progress = {});
 
-// Gives `to`, which has no seals, the seals and nullifiers of `from` as hard links, which take no
-// space and are never written again. Neither folder may be in use.
+// Gives `to`, which has no seal beyond the genesis, the seals and nullifiers of `from` as hard
+// links, which take no space and are never written again. Neither folder may be in use.
 Result<> share_history(const std::filesystem::path& from, const std::filesystem::path& to);
 
 }  // namespace pledger::store

@@ -73,6 +73,7 @@ TEST_F(AgeingTest, RefusesARealLedgerAUsedOneAndTooSmallADisk) {
 TEST_F(AgeingTest, ValidatorsThatShareFilesDoNotDisturbOneAnother) {
   const testing::TempDir temp;
   ASSERT_TRUE(age(*open_folder(temp.path() / "aged").value(), genesis_, 300));
+  ASSERT_TRUE(age(*open_folder(temp.path() / "one").value(), genesis_, 0));
   for (const char* name : {"one", "two"}) {
     ASSERT_TRUE(share_history(temp.path() / "aged", temp.path() / name));
   }

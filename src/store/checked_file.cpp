@@ -75,4 +75,11 @@ Result<> replace_whole(FileSystem& disk, const std::string& name, ByteView conte
   return disk.sync_names();
 }
 
+Result<> remove_all(FileSystem& disk, std::string_view prefix) {
+  const auto names = disk.list(prefix);
+  PLEDGER_TRY(names);
+  for (const std::string& name : *names) PLEDGER_TRY(disk.remove(name));
+  return disk.sync_names();
+}
+
 }  // namespace pledger::store

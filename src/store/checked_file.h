@@ -27,6 +27,8 @@ Result<Bytes> read_whole(FileSystem& disk, const std::string& name);
 Result<Bytes> read_range(FileSystem& disk, const std::string& name, uint64_t offset, size_t size);
 // Atomic and durable.
 Result<> replace_whole(FileSystem& disk, const std::string& name, ByteView content);
+// Durable.
+Result<> remove_all(FileSystem& disk, std::string_view prefix);
 
 template <class T>
 Result<> save_checked(FileSystem& disk, const std::string& name, uint8_t version, const T& value) {
