@@ -1,6 +1,13 @@
 #include "consortium/enrolment.h"
 
 namespace pledger::consortium {
+namespace {
+
+Bytes possession_context(const Enrolment& enrolment) {
+  return encode(as_bytes("possession"), enrolment.name, enrolment.keys, enrolment.bank->governor);
+}
+
+}  // namespace
 
 crypto::Signer governor_of(const notes::SpendingKey& key) {
   return crypto::Signer(notes::derive_key("governor", key));
@@ -15,8 +22,27 @@ Enrolment enrolment_of(const std::string& name, notes::Role role, const notes::S
   if (role == notes::Role::bank) {
     enrolment.bank = {governor_of(key).key(),
                       crypto::Point::generator_times(opener_secret(key)).encode()};
+    enrolment.bank->possession =
+        prove_equal_logs(opener_secret(key), crypto::Point(), possession_context(enrolment));
   }
   return enrolment;
+}
+
+Result<> check(const Enrolment& enrolment) {
+  PLEDGER_TRY(notes::check_name(enrolment.name));
+  if (!crypto::shared_key(crypto::random_key(), enrolment.keys.exchange)) {
+    return fail("bad_key", enrolment.name + " has an unusable key");
+  }
+  if (!enrolment.bank) return {};
+  const std::optional<crypto::Point> opener = crypto::Point::decode(enrolment.bank->opener);
+  const crypto::Point identity;  // As the second base, it leaves a plain proof of knowledge.
+  if (!opener || *opener == identity ||
+      !has_equal_logs(enrolment.bank->possession, *opener, identity, identity,
+                      possession_context(enrolment))) {
+    return fail("bad_key",
+                "the public file of " + enrolment.name + " does not prove that it holds its keys");
+  }
+  return {};
 }
 
 notes::Member member_of(const Enrolment& enrolment, notes::MemberId id) {

@@ -1,7 +1,7 @@
 // What a member publishes about itself in order to found the consortium or join it.
 #pragma once
 
-#include "crypto/group.h"
+#include "consortium/equal_logs.h"
 #include "notes/registry.h"
 
 namespace pledger::consortium {
@@ -10,6 +10,9 @@ struct BankKeys {
   crypto::SignerKey governor;
   crypto::PointBytes
       opener;  // The bank's part of the key that the pool's total is encrypted under.
+  // That the bank knows the secret of `opener`. Otherwise it could publish a key that cancels all
+  // the others, and open every amount alone.
+  EqualLogs possession;
   bool operator==(const BankKeys&) const = default;
 };
 
@@ -24,6 +27,8 @@ crypto::Signer governor_of(const notes::SpendingKey& key);
 crypto::Scalar opener_secret(const notes::SpendingKey& key);
 
 Enrolment enrolment_of(const std::string& name, notes::Role role, const notes::SpendingKey& key);
+// Refuses an unfit name, an unusable key, or a false proof of possession.
+Result<> check(const Enrolment& enrolment);
 notes::Member member_of(const Enrolment& enrolment, notes::MemberId id);
 
 }  // namespace pledger::consortium

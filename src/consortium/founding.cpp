@@ -59,11 +59,13 @@ pool::Intake founding_intake(const Founding& founding) {
           founding.capacity, founding.charter.test};
 }
 
-ledger::Genesis genesis_of(const Founding& founding, const pool::State& state,
-                           std::vector<ledger::Transaction> openings) {
-  std::vector<ledger::Step> steps = intake_steps(founding_intake(founding), std::move(openings));
-  steps.insert(steps.begin(), {system_script(founding), pool_script(founding, state)});
-  return {founding.charter, {0, "Found " + founding.charter.name, std::move(steps)}};
+Result<ledger::Genesis> genesis_of(const Founding& founding, const pool::State& state,
+                                   std::vector<ledger::Transaction> openings) {
+  auto steps = intake_steps(founding_intake(founding), std::move(openings));
+  PLEDGER_TRY(steps);
+  steps->insert(steps->begin(), {system_script(founding), pool_script(founding, state)});
+  return ledger::Genesis{founding.charter,
+                         {0, "Found " + founding.charter.name, std::move(*steps)}};
 }
 
 }  // namespace pledger::consortium

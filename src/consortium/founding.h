@@ -23,7 +23,7 @@ struct Founding {
 Result<pool::State::Ptr> founding_state(const Founding& founding);
 pool::Intake founding_intake(const Founding& founding);
 
-ledger::Genesis genesis_of(const Founding& founding, const pool::State& state,
-                           std::vector<ledger::Transaction> openings);
+Result<ledger::Genesis> genesis_of(const Founding& founding, const pool::State& state,
+                                   std::vector<ledger::Transaction> openings);
 
 }  // namespace pledger::consortium

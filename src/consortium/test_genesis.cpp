@@ -1,8 +1,6 @@
 #include "consortium/test_genesis.h"
 
-#include <atomic>
-#include <thread>
-
+#include "consortium/parallel.h"
 #include "contracts/pool/cut.h"
 #include "proof/mock.h"
 
@@ -11,17 +9,6 @@ namespace {
 
 using notes::Amount;
 using pool::Balances;
-
-template <class Work>
-void for_each_index(size_t count, size_t threads, const Work& work) {
-  std::atomic<size_t> next = 0;
-  const auto drain = [&] {
-    for (size_t index = next++; index < count; index = next++) work(index);
-  };
-  std::vector<std::jthread> others;
-  for (size_t i = 1; i < std::min(threads, count); ++i) others.emplace_back(drain);
-  drain();
-}
 
 Result<Amount> capacity_of(const TestConsortium& consortium) {
   Amount capacity;
@@ -121,7 +108,7 @@ Result<TestGenesis> make_test_genesis(const ledger::Charter& charter,
                                       const TestConsortium& consortium, size_t threads) {
   if (!charter.test)
     return fail("bad_consortium", "a test genesis needs a charter marked as a test");
-  if (threads == 0) threads = std::thread::hardware_concurrency();
+
   const Result<Amount> capacity = capacity_of(consortium);
   PLEDGER_TRY(capacity);
 
@@ -141,7 +128,9 @@ Result<TestGenesis> make_test_genesis(const ledger::Charter& charter,
   auto openings = prove_all(
       *state, seeds, plan_openings(consortium, *balances, founding_intake(founding)), threads);
   PLEDGER_TRY(openings);
-  return TestGenesis{genesis_of(founding, **state, std::move(*openings)), std::move(seeds)};
+  return genesis_of(founding, **state, std::move(*openings)).map([&](ledger::Genesis&& genesis) {
+    return TestGenesis{std::move(genesis), std::move(seeds)};
+  });
 }
 
 }  // namespace pledger::consortium

@@ -77,7 +77,7 @@ std::optional<OwnTransaction> open_own(const Scope& scope, const Registry& regis
   std::optional<Channel> peer = Channel::unheard(key);
   if (record->sent) {
     const Member* receiver = registry.find(record->sent->receiver);
-    peer = receiver ? Channel::to(key, *receiver) : std::nullopt;
+    peer = receiver ? Channel::to(key, self, *receiver) : std::nullopt;
   }
   if (!peer) return std::nullopt;
   MadeNotes made = make_notes(scope, self, own, *peer, salt, detail.nullifiers[0], *record);

@@ -10,20 +10,23 @@ Channel Channel::unheard(const ViewingKey& key) {
   return Channel(crypto::hash<crypto::KeyBytes>("unheard channel", key.own.reveal()));
 }
 
-std::optional<Channel> Channel::to(const ViewingKey& sender, const Member& receiver) {
-  return between(sender, receiver, receiver.id);
+std::optional<Channel> Channel::to(const ViewingKey& sender, MemberId sender_id,
+                                   const Member& receiver) {
+  return between(sender, receiver, sender_id, receiver.id);
 }
 
 std::optional<Channel> Channel::from(const Member& sender, const ViewingKey& receiver,
                                      MemberId receiver_id) {
-  return between(receiver, sender, receiver_id);
+  return between(receiver, sender, sender.id, receiver_id);
 }
 
 std::optional<Channel> Channel::between(const ViewingKey& mine, const Member& other,
-                                        MemberId receiver) {
+                                        MemberId sender, MemberId receiver) {
   const std::optional<crypto::Key> pair = crypto::shared_key(mine.exchange, other.keys.exchange);
   if (!pair) return std::nullopt;
-  return Channel(crypto::hash<crypto::KeyBytes>("pair channel", pair->reveal(), receiver));
+  // X25519 gives one secret for several spellings of a key. Without both ids, a member that
+  // registered another spelling of a rival's key would seem to have sent the rival's notes too.
+  return Channel(crypto::hash<crypto::KeyBytes>("pair channel", pair->reveal(), sender, receiver));
 }
 
 TagKey Channel::tag_key() const {

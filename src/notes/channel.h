@@ -12,7 +12,8 @@ class Channel {
   // Fills the counterparty's tag and box of a transaction that has none. Nobody listens to it.
   static Channel unheard(const ViewingKey& key);
   // The two ends of one direction. None if the other member's key is a weak point.
-  static std::optional<Channel> to(const ViewingKey& sender, const Member& receiver);
+  static std::optional<Channel> to(const ViewingKey& sender, MemberId sender_id,
+                                   const Member& receiver);
   static std::optional<Channel> from(const Member& sender, const ViewingKey& receiver,
                                      MemberId receiver_id);
 
@@ -22,7 +23,7 @@ class Channel {
 
  private:
   static std::optional<Channel> between(const ViewingKey& mine, const Member& other,
-                                        MemberId receiver);
+                                        MemberId sender, MemberId receiver);
   explicit Channel(const crypto::KeyBytes& secret) : secret_(secret) {}
 
   crypto::Key secret_;

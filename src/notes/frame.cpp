@@ -93,7 +93,8 @@ Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::An
   const ViewingKey key = viewing_key(frame.key);
   const Channel own = Channel::own(key);
   const std::optional<Channel> peer =
-      frame.parcel ? Channel::to(key, frame.parcel->receiver.member) : Channel::unheard(key);
+      frame.parcel ? Channel::to(key, frame.sender.member.id, frame.parcel->receiver.member)
+                   : Channel::unheard(key);
   if (!peer) return fail("bad_counterparty", "the counterparty's registered key is unusable");
 
   ledger::Statement statement{scope.contract, anchor, transcript, nullifiers_of(scope, key, frame)};

@@ -90,7 +90,7 @@ ledger::ScanRow row_between(MemberId sender, const Member& receiver) {
   const auto salt = crypto::random<ledger::Salt>();
   return {{},
           {salt, tag_of(Channel::own(key_of(sender)).tag_key(), salt),
-           tag_of(Channel::to(key_of(sender), receiver)->tag_key(), salt)}};
+           tag_of(Channel::to(key_of(sender), sender, receiver)->tag_key(), salt)}};
 }
 
 TEST(Scanner, FindsOwnRowsAndThoseOfMembersThatItHasMet) {
@@ -102,6 +102,15 @@ TEST(Scanner, FindsOwnRowsAndThoseOfMembersThatItHasMet) {
   EXPECT_THAT(scanner.find(rows), testing::ElementsAre(Match{0, 2}, Match{1, 0}));
   scanner.meet(Registry::of(all).value());
   EXPECT_THAT(scanner.find(rows), testing::ElementsAre(Match{0, 2}, Match{1, 0}, Match{4, 4}));
+}
+
+TEST(Scanner, IsNotFooledByAnotherSpellingOfASendersKey) {
+  std::vector<Member> all = members(4);
+  all[3].keys.exchange = all[2].keys.exchange;
+  all[3].keys.exchange.bytes.back() ^= 0x80;  // X25519 ignores this bit.
+  Scanner scanner(key_of(0), 0);
+  scanner.meet(Registry::of(all).value());
+  EXPECT_THAT(scanner.find(std::vector{row_between(2, all[0])}), testing::ElementsAre(Match{0, 2}));
 }
 
 }  // namespace

@@ -1,5 +1,8 @@
 #include "contracts/pool/opening.h"
 
+#include <algorithm>
+
+#include "contracts/pool/cut.h"
 #include "contracts/pool/memo.h"
 #include "contracts/pool/relation.h"
 #include "crypto/hash.h"
@@ -48,6 +51,32 @@ ledger::Transcript opening_transcript(const OpeningWitness& witness, const notes
   return transcript;
 }
 
+Result<Scalar> pairwise_blinding(const State& state, const notes::SpendingKey& key,
+                                 const Intake& intake, std::span<const MemberId> takers) {
+  const notes::ViewingKey view = notes::viewing_key(key);
+  const notes::Member* self = state.registry().find(address_of(view));
+  if (self == nullptr || std::ranges::count(takers, self->id) == 0) {
+    return fail("not_allowed", "these keys are not those of a bank that takes a share");
+  }
+  Scalar blinding;
+  for (const MemberId id : takers) {
+    if (id == self->id) continue;
+    const notes::Member& other = state.registry().members().at(id);
+    const std::optional<crypto::Key> pair = crypto::shared_key(view.exchange, other.keys.exchange);
+    if (!pair) return fail("bad_key", other.name + " has an unusable key");
+    const Scalar term = Scalar::reduce(crypto::hash<crypto::ScalarBytes>(
+        "intake blinding", pair->reveal(), state.scope(), intake));
+    blinding = self->id < id ? blinding + term : blinding - term;
+  }
+  return blinding;
+}
+
+bool is_opening(const ledger::Transaction& transaction, const Intake& intake) {
+  const ledger::Query gate = ledger::Equals{kIntakeField, encode(intake)};
+  return transaction.statement.contract == contract() &&
+         std::ranges::count(transaction.statement.transcript, gate) == 1;
+}
+
 }  // namespace
 
 Result<> OpeningWitness::satisfies(const ledger::LedgerId& ledger,
@@ -83,25 +112,21 @@ Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key,
   return Built{framed->statement, witness, {.notes = framed->kept, .opened = *total}};
 }
 
-Result<Scalar> pairwise_blinding(const State& state, const notes::SpendingKey& key,
-                                 const Intake& intake) {
-  const Result<notes::Membership> self = state.registry().membership(key);
-  PLEDGER_TRY(self);
-  const crypto::Key exchange = notes::viewing_key(key).exchange;
-  Scalar blinding;
-  for (const notes::Member& bank : state.registry().members()) {
-    if (bank.role != notes::Role::bank || bank.id == self->member.id) continue;
-    const std::optional<crypto::Key> pair = crypto::shared_key(exchange, bank.keys.exchange);
-    if (!pair) return fail("bad_key", bank.name + " has an unusable key");
-    const Scalar term = Scalar::reduce(crypto::hash<crypto::ScalarBytes>(
-        "intake blinding", pair->reveal(), state.scope(), intake));
-    blinding = self->member.id < bank.id ? blinding + term : blinding - term;
-  }
-  return blinding;
+Result<Built> build_share(const State::Ptr& state, const notes::SpendingKey& key,
+                          const Intake& intake, std::span<const MemberId> takers, Amount share) {
+  constexpr uint16_t kPiecesInThreeNotes = 4;
+  if (share > intake.amount) return fail("bad_amount", "the share is more than the whole");
+  return pairwise_blinding(*state, key, intake, takers).and_then([&](const Scalar& blinding) {
+    return build(state, key,
+                 Opening{intake, 0, cut(share, kPiecesInThreeNotes, as_room), blinding});
+  });
 }
 
-std::vector<ledger::Step> intake_steps(const Intake& intake,
-                                       std::vector<ledger::Transaction> openings) {
+Result<std::vector<ledger::Step>> intake_steps(const Intake& intake,
+                                               std::vector<ledger::Transaction> openings) {
+  if (!std::ranges::all_of(openings, [&](const auto& one) { return is_opening(one, intake); })) {
+    return fail("bad_opening", "an opening was made for another draft or proposal; make it again");
+  }
   std::vector<ledger::Step> steps;
   steps.reserve(openings.size() + 3);
   steps.emplace_back(ledger::Script{contract(), {ledger::Assign{kIntakeField, encode(intake)}}});

@@ -44,12 +44,14 @@ struct OpeningWitness final : proof::Witness {
 // It names no anchor, since an act checks none.
 Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, const Opening& opening);
 
-// A bank's blinding, from its secrets with each other bank. Those of all the banks add up to zero.
-Result<crypto::Scalar> pairwise_blinding(const State& state, const notes::SpendingKey& key,
-                                         const Intake& intake);
+// A bank's one opening, with its share as room. Its blinding comes from its secret with each other
+// taker, so that all add up to zero. The intake's nonce must depend on the list of takers.
+Result<Built> build_share(const State::Ptr& state, const notes::SpendingKey& key,
+                          const Intake& intake, std::span<const MemberId> takers, Amount share);
 
-// The steps of an act that takes the openings in.
-std::vector<ledger::Step> intake_steps(const Intake& intake,
-                                       std::vector<ledger::Transaction> openings);
+// The steps of an act that takes the openings in. Fails on anything that is not an opening of this
+// intake: an act checks no anchor, so a transaction with inputs could spend notes that never were.
+Result<std::vector<ledger::Step>> intake_steps(const Intake& intake,
+                                               std::vector<ledger::Transaction> openings);
 
 }  // namespace pledger::pool

@@ -14,9 +14,8 @@ using ledger::Verdict;
 class Openings : public testing::Test {
  protected:
   Result<ledger::Transaction> open(MemberId member, const Balances& balances) const {
-    const notes::SpendingKey key = ledger.key(member);
-    const crypto::Scalar blinding = pairwise_blinding(*ledger.state(), key, intake).value();
-    Built built = build(ledger.state(), key, Opening{intake, 99, {{balances}}, blinding}).value();
+    Built built =
+        build(ledger.state(), ledger.key(member), Opening{intake, 99, {{balances}}}).value();
     built.statement.anchor = ledger.anchor();
     return prove(ledger.prover(), *ledger.state(), built);
   }
@@ -24,9 +23,11 @@ class Openings : public testing::Test {
   Verdict enact(const std::array<int64_t, 3>& shares) {
     std::vector<ledger::Transaction> openings;
     for (const MemberId bank : {kAlder, kBirch, kCedar}) {
-      openings.push_back(open(bank, {.room = {shares.at(bank)}}).value());
+      const auto built = build_share(ledger.state(), ledger.key(bank), intake,
+                                     std::array{kAlder, kBirch, kCedar}, {shares.at(bank)});
+      openings.push_back(prove(ledger.prover(), *ledger.state(), built.value()).value());
     }
-    ledger::Act act{{1, "raise", intake_steps(intake, openings)}};
+    ledger::Act act{{1, "raise", intake_steps(intake, openings).value()}};
     for (const MemberId bank : {kAlder, kBirch}) {
       act.endorsements.push_back(endorse(ledger.id(), act.motion, governor_of(ledger.key(bank))));
     }
@@ -55,6 +56,10 @@ TEST_F(Openings, NeverHoldOutsideAnAct) {
   intake = decode<Intake>(std::get<ledger::Assign>(first_intake_step.transcript[0]).value).value();
   EXPECT_EQ(ledger.submit(open(kMill, as_debt({5})).value()).value().verdict,
             Verdict::transcript_failed);
+}
+
+TEST_F(Openings, AreAllThatAnIntakeCarries) {
+  EXPECT_FALSE(intake_steps(intake, {ledger.prove(kAlder, ledger.plan(kAlder, {})).value()}));
 }
 
 TEST_F(Openings, GiveOnlyBanksOnlyRoomInRange) {

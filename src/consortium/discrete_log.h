@@ -1,0 +1,17 @@
+#pragma once
+
+#include "crypto/group.h"
+#include "notes/amount.h"
+
+namespace pledger::consortium {
+
+// The search needs about the square root of the amount in time and memory: 128 MiB at this limit,
+// which is 2.8 trillion.
+inline constexpr notes::Amount kMaxFindable{(int64_t{1} << 48) - 1};
+
+// The amount whose cents times the generator give `point`. Blocks, on `threads` threads (0 for one
+// a core). Fails with `too_large` if there is none up to `most` and kMaxFindable.
+Result<notes::Amount> find_amount(const crypto::Point& point, notes::Amount most,
+                                  size_t threads = 0);
+
+}  // namespace pledger::consortium

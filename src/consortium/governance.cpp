@@ -1,0 +1,133 @@
+#include "consortium/governance.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "consortium/measures.h"
+#include "crypto/random.h"
+
+namespace pledger::consortium {
+namespace {
+
+Result<> check_turn(const PublicView& view, const Proposal& proposal) {
+  if (proposal.ledger != view.pool->scope().ledger) {
+    return fail("wrong_ledger", "this proposal is for another ledger");
+  }
+  const uint64_t next = next_sequence(view.fields);
+  if (proposal.sequence < next) {
+    return fail(
+        "out_of_turn",
+        fmt::format("the ledger has its act {} already, and an act counts only once. If that "
+                    "was another measure, propose this one again",
+                    proposal.sequence));
+  }
+  if (proposal.sequence > next) {
+    return fail("out_of_turn",
+                fmt::format("this would be act {}, but the next is {}", proposal.sequence, next));
+  }
+  return {};
+}
+
+std::vector<std::string> active_banks(const notes::Registry& registry) {
+  std::vector<std::string> names;
+  for (const notes::Member& member : registry.members()) {
+    if (member.role == notes::Role::bank && !member.suspended) names.push_back(member.name);
+  }
+  return names;
+}
+
+}  // namespace
+
+std::vector<Governor> governors_of(const ledger::Fields& fields) {
+  std::vector<Governor> governors;
+  for (const auto& [key, name] : fields.entries(ledger::kSystem, ledger::kGovernorsField)) {
+    if (const auto signer = decode<crypto::SignerKey>(key.item.value_or(Bytes{}))) {
+      governors.push_back({std::string(as_text(*name)), *signer});
+    }
+  }
+  std::ranges::sort(governors, {}, &Governor::name);
+  return governors;
+}
+
+uint64_t next_sequence(const ledger::Fields& fields) {
+  return fields.entries(ledger::kSystem, ledger::kActsField).size();
+}
+
+bool is_enacted(const PublicView& view, const ledger::Motion& motion) {
+  const Bytes* id =
+      view.fields.find({ledger::kSystem, ledger::kActsField, encode(motion.sequence)});
+  return id != nullptr && *id == encode(ledger::id_of(view.pool->scope().ledger, motion));
+}
+
+bool is_deployed(const ledger::Fields& fields, const ledger::ContractId& contract) {
+  return fields.contains(ledger::kSystem, ledger::kContractsField, contract);
+}
+
+Result<Proposal> propose(const PublicView& view, Measure measure) {
+  if (Raise* raise = std::get_if<Raise>(&measure)) {
+    raise->nonce = crypto::random<decltype(raise->nonce)>();
+    if (raise->takers.empty()) raise->takers = active_banks(view.pool->registry());
+    PLEDGER_TRY(takers_of(*view.pool, *raise));
+  } else {
+    PLEDGER_TRY(steps_of(view, measure));
+  }
+  return Proposal{view.pool->scope().ledger, next_sequence(view.fields), std::move(measure)};
+}
+
+Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposal) {
+  PLEDGER_TRY(check_turn(view, proposal));
+  return steps_of(view, proposal.measure).map([&](std::vector<ledger::Step>&& steps) {
+    return ledger::Motion{proposal.sequence, describe(proposal.measure), std::move(steps)};
+  });
+}
+
+Result<pool::Built> take_up(const PublicView& view, const Proposal& proposal,
+                            const notes::SpendingKey& key, notes::Amount share) {
+  PLEDGER_TRY(check_turn(view, proposal));
+  const Raise* raise = std::get_if<Raise>(&proposal.measure);
+  if (raise == nullptr) return fail("bad_proposal", "this proposal does not raise the capacity");
+  return takers_of(*view.pool, *raise).and_then([&](const std::vector<notes::MemberId>& takers) {
+    return build_share(view.pool, key, intake_of(*raise), takers, share);
+  });
+}
+
+Result<ledger::Endorsement> endorse(const PublicView& view, const Proposal& proposal,
+                                    const notes::SpendingKey& key) {
+  const crypto::Signer governor = governor_of(key);
+  if (!view.fields.contains(ledger::kSystem, ledger::kGovernorsField, governor.key())) {
+    return fail("not_allowed", "only a bank can sign a proposal");
+  }
+  return motion_of(view, proposal).map([&](const ledger::Motion& motion) {
+    return ledger::endorse(proposal.ledger, motion, governor);
+  });
+}
+
+Result<ledger::Act> act_of(const PublicView& view, const Proposal& proposal,
+                           const std::vector<ledger::Endorsement>& endorsements) {
+  Result<ledger::Motion> motion = motion_of(view, proposal);
+  PLEDGER_TRY(motion);
+  const ledger::RecordId id = ledger::id_of(proposal.ledger, *motion);
+  const std::vector<Governor> governors = governors_of(view.fields);
+  ledger::Act act{std::move(*motion)};
+  std::set<crypto::SignerKey> signers;
+  for (const ledger::Endorsement& endorsement : endorsements) {
+    const auto governor = std::ranges::find(governors, endorsement.governor, &Governor::key);
+    if (governor == governors.end()) {
+      return fail("bad_signature", "a signature is not that of any bank of this ledger");
+    }
+    if (!crypto::is_signed_by(endorsement.governor, id, endorsement.signature)) {
+      return fail("bad_signature",
+                  "the signature of " + governor->name + " is forged, or is for another proposal");
+    }
+    if (signers.insert(endorsement.governor).second) act.endorsements.push_back(endorsement);
+  }
+  if (signers.size() * 2 <= governors.size()) {
+    return fail("under_signed",
+                fmt::format("{} of the {} banks signed, and an act needs {}", signers.size(),
+                            governors.size(), governors.size() / 2 + 1));
+  }
+  return act;
+}
+
+}  // namespace pledger::consortium

@@ -1,0 +1,42 @@
+// Turns proposals into the motions that governors sign.
+#pragma once
+
+#include "consortium/proposal.h"
+
+namespace pledger::consortium {
+
+// The ledger as of one seal. `pool` must be that of `fields`.
+struct PublicView {
+  const ledger::Fields& fields;
+  const pool::State::Ptr& pool;
+};
+
+struct Governor {
+  std::string name;
+  crypto::SignerKey key;
+};
+
+std::vector<Governor> governors_of(const ledger::Fields& fields);
+uint64_t next_sequence(const ledger::Fields& fields);
+bool is_enacted(const PublicView& view, const ledger::Motion& motion);
+bool is_deployed(const ledger::Fields& fields, const ledger::ContractId& contract);
+
+// For the next act. A raise gets a fresh nonce and, if it names no takers, every active bank.
+Result<Proposal> propose(const PublicView& view, Measure measure);
+
+// Fails with `wrong_ledger`, `out_of_turn`, `no_change`, or the fault in the measure.
+Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposal);
+
+// A bank's opening for a raise, still to be proved.
+Result<pool::Built> take_up(const PublicView& view, const Proposal& proposal,
+                            const notes::SpendingKey& key, notes::Amount share);
+
+// Fails with `not_allowed` unless the key is a governor's.
+Result<ledger::Endorsement> endorse(const PublicView& view, const Proposal& proposal,
+                                    const notes::SpendingKey& key);
+
+// Fails with `bad_signature`, naming the bank, or `under_signed`. The ledger checks again.
+Result<ledger::Act> act_of(const PublicView& view, const Proposal& proposal,
+                           const std::vector<ledger::Endorsement>& endorsements);
+
+}  // namespace pledger::consortium

@@ -1,0 +1,144 @@
+#include "consortium/measures.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include "consortium/scripts.h"
+#include "consortium/total.h"
+#include "crypto/hash.h"
+
+namespace pledger::consortium {
+namespace {
+
+using Steps = Result<std::vector<ledger::Step>>;
+
+Steps on_pool(ledger::Transcript transcript) {
+  return std::vector<ledger::Step>{ledger::Script{pool::contract(), std::move(transcript)}};
+}
+
+ledger::Transcript replace(const char* field, const auto& before, const auto& after) {
+  return {ledger::Equals{field, encode(before)}, ledger::Assign{field, encode(after)}};
+}
+
+ledger::Query require_newest_registry(const pool::State& pool) {
+  return ledger::Equals{notes::kRegistriesField, encode(pool.registry().root())};
+}
+
+Result<> check_admission(const PublicView& view, const Enrolment& enrolment) {
+  PLEDGER_TRY(check(enrolment));
+  if (enrolment.bank &&
+      view.fields.contains(ledger::kSystem, ledger::kGovernorsField, enrolment.bank->governor)) {
+    return fail("bad_key", enrolment.name + " has another bank's voting key");
+  }
+  return {};
+}
+
+Steps carry_out(const PublicView& view, const Admit& admit) {
+  if (admit.members.empty() || admit.members.size() > kMaxAdmissions) {
+    return fail("bad_proposal", fmt::format("an act admits 1 to {} members", kMaxAdmissions));
+  }
+  std::vector<notes::Member> members = view.pool->registry().members();
+  ledger::Script records{pool::contract(), {require_newest_registry(*view.pool)}};
+  ledger::Script votes{ledger::kSystem};
+  for (const Enrolment& enrolment : admit.members) {
+    PLEDGER_TRY(check_admission(view, enrolment));
+    members.push_back(member_of(enrolment, static_cast<notes::MemberId>(members.size())));
+    records.transcript.push_back(record_member(members.back()));
+    if (enrolment.bank)
+      votes.transcript.push_back(appoint_governor(enrolment.name, *enrolment.bank));
+  }
+  const Result<notes::Registry> registry = notes::Registry::of(std::move(members));
+  PLEDGER_TRY(registry);
+  add_registry_root(records.transcript, registry->root());
+  return std::vector<ledger::Step>{records, votes};
+}
+
+// Reinstating drops the old roots too, or a refusal for being suspended could commit after it.
+Steps carry_out(const PublicView& view, const SetSuspended& set) {
+  const notes::Member* member = view.pool->registry().find(set.member);
+  if (member == nullptr) return fail("unknown_member", "no member is named " + set.member);
+  if (member->suspended == set.suspended) {
+    return fail("no_change",
+                set.member + (set.suspended ? " is suspended already" : " is not suspended"));
+  }
+  std::vector<notes::Member> members = view.pool->registry().members();
+  members[member->id].suspended = set.suspended;
+  ledger::Transcript transcript{require_newest_registry(*view.pool),
+                                record_member(members[member->id]),
+                                ledger::Clear{notes::kRegistriesField}};
+  const Result<notes::Registry> registry = notes::Registry::of(std::move(members));
+  PLEDGER_TRY(registry);
+  add_registry_root(transcript, registry->root());
+  return on_pool(std::move(transcript));
+}
+
+Steps carry_out(const PublicView& view, const SetFrozen& set) {
+  const pool::Terms& terms = view.pool->terms();
+  if (terms.frozen == set.frozen) {
+    return fail("no_change", set.frozen ? "the pool is frozen already" : "the pool is not frozen");
+  }
+  return on_pool(
+      replace(pool::kTermsField, terms, pool::Terms{terms.version + 1, set.frozen, terms.sum_key}));
+}
+
+Steps carry_out(const PublicView& view, const Raise& raise) {
+  PLEDGER_TRY(takers_of(*view.pool, raise));
+  if (raise.openings.size() != raise.takers.size()) {
+    return fail("bad_opening", fmt::format("the proposal has {} of its {} banks' openings",
+                                           raise.openings.size(), raise.takers.size()));
+  }
+  Steps steps = pool::intake_steps(intake_of(raise), raise.openings);
+  PLEDGER_TRY(steps);
+  const notes::Amount capacity = view.pool->capacity();
+  steps->emplace_back(ledger::Script{
+      pool::contract(), replace(pool::kCapacityField, capacity, capacity + raise.amount)});
+  return steps;
+}
+
+Steps carry_out(const PublicView& view, const Deploy& deployment) {
+  const std::string& relation = deployment.relation;
+  if (relation.empty() || relation.size() > notes::kMaxNameBytes ||
+      !std::ranges::all_of(relation, absl::ascii_isgraph)) {
+    return fail("bad_proposal", "name the contract by its relation, such as auction/1");
+  }
+  const ledger::ContractId contract = proof::contract_id(relation);
+  if (is_deployed(view.fields, contract))
+    return fail("no_change", relation + " is deployed already");
+  return std::vector<ledger::Step>{ledger::Script{ledger::kSystem, {deploy(contract, relation)}}};
+}
+
+Steps carry_out(const PublicView& view, const EndPeriod& end) {
+  const Naming naming{next_sequence(view.fields), end.unix_time_ms};
+  return on_pool({ledger::Assign{pool::kPeriodEndField, encode(naming)}});
+}
+
+}  // namespace
+
+Steps steps_of(const PublicView& view, const Measure& measure) {
+  return std::visit([&](const auto& chosen) { return carry_out(view, chosen); }, measure);
+}
+
+pool::Intake intake_of(const Raise& raise) {
+  return {crypto::hash<decltype(pool::Intake::nonce)>("raise intake", raise.nonce, raise.takers),
+          raise.amount};
+}
+
+Result<std::vector<notes::MemberId>> takers_of(const pool::State& pool, const Raise& raise) {
+  if (raise.amount <= notes::Amount{} || raise.amount > notes::kMaxAmount - pool.capacity()) {
+    return fail("bad_amount", "a raise is more than zero, and keeps the capacity within " +
+                                  to_string(notes::kMaxAmount));
+  }
+  std::vector<notes::MemberId> takers;
+  for (const std::string& name : raise.takers) {
+    const notes::Member* bank = pool.registry().find(name);
+    if (bank == nullptr || bank->role != notes::Role::bank ||
+        std::ranges::count(takers, bank->id) > 0) {
+      return fail("bad_proposal", name + " is not a bank, or is named twice");
+    }
+    takers.push_back(bank->id);
+  }
+  if (takers.empty()) return fail("bad_proposal", "no bank takes the raise up");
+  return takers;
+}
+
+}  // namespace pledger::consortium

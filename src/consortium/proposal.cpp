@@ -1,0 +1,39 @@
+#include "consortium/proposal.h"
+
+#include <fmt/format.h>
+
+#include "base/overloaded.h"
+#include "consortium/times.h"
+
+namespace pledger::consortium {
+
+std::string describe(const Measure& measure) {
+  const Overloaded words{
+      [](const Admit& admit) {
+        std::vector<std::string> members;
+        members.reserve(admit.members.size());
+        for (const Enrolment& member : admit.members) {
+          members.push_back(fmt::format("{} {}", member.bank ? "bank" : "exporter", member.name));
+        }
+        return fmt::format("Admit {}", fmt::join(members, ", "));
+      },
+      [](const SetSuspended& set) {
+        return (set.suspended ? "Suspend " : "Reinstate ") + set.member;
+      },
+      [](const SetFrozen& set) {
+        return std::string(set.frozen ? "Freeze the pool" : "Reopen the pool");
+      },
+      [](const Raise& raise) {
+        return fmt::format("Raise the capacity by {}, taken up by {}", to_string(raise.amount),
+                           fmt::join(raise.takers, ", "));
+      },
+      [](const Deploy& deploy) { return "Deploy the contract " + deploy.relation; },
+      [](const EndPeriod& end) {
+        return "Allow the pool's total to be opened at " +
+               (end.unix_time_ms == 0 ? "the seal of this act"
+                                      : "the first seal from " + format_time(end.unix_time_ms));
+      }};
+  return std::visit(words, measure);
+}
+
+}  // namespace pledger::consortium

@@ -1,0 +1,57 @@
+// A proposal says in plain terms what an act is to do. Governors never sign a script that someone
+// hands them: each rebuilds the motion from the proposal and its own copy of the public fields.
+#pragma once
+
+#include "consortium/enrolment.h"
+#include "contracts/pool/opening.h"
+
+namespace pledger::consortium {
+
+inline constexpr size_t kMaxAdmissions = 1000;  // In one act.
+
+// Proofs in flight stay valid. A bank also becomes a governor.
+struct Admit {
+  std::vector<Enrolment> members;
+};
+
+// Suspends or reinstates. Proofs in flight get `retry`.
+struct SetSuspended {
+  std::string member;
+  bool suspended = true;
+};
+
+// Freezes or reopens. Proofs in flight get `retry`.
+struct SetFrozen {
+  bool frozen = true;
+};
+
+// Each of `takers` adds an opening with its hidden share of `amount` before anyone signs.
+struct Raise {
+  notes::Amount amount;
+  Digest<struct RaiseNonceTag> nonce;
+  std::vector<std::string> takers;
+  std::vector<ledger::Transaction> openings;
+};
+
+struct Deploy {
+  std::string relation;  // Such as "auction/1".
+};
+
+// Names the first seal at or after this time, and no earlier than the act's own, as one at which
+// the pool's total may be opened.
+struct EndPeriod {
+  uint64_t unix_time_ms = 0;
+};
+
+using Measure = std::variant<Admit, SetSuspended, SetFrozen, Raise, Deploy, EndPeriod>;
+
+struct Proposal {
+  ledger::LedgerId ledger;
+  uint64_t sequence = 0;
+  Measure measure;
+};
+
+// One sentence, which is also the act's title on the ledger.
+std::string describe(const Measure& measure);
+
+}  // namespace pledger::consortium

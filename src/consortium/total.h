@@ -1,0 +1,48 @@
+// Opening `outstanding`, the sum of all that is drawn, with a share from every founding bank.
+#pragma once
+
+#include "consortium/governance.h"
+#include "ledger/seal.h"
+
+namespace pledger::consortium {
+
+// What an EndPeriod act writes in the pool's `period_end`.
+struct Naming {
+  uint64_t act = 0;
+  uint64_t unix_time_ms = 0;
+};
+
+// A seal that governance named. Each wallet takes the ciphertext from its own copy of the fields,
+// so no majority can pass a single transaction's addend off as the total.
+struct PeriodEnd {
+  uint64_t act = 0;
+  ledger::SealNumber seal = 0;
+  uint64_t unix_time_ms = 0;
+  crypto::CiphertextBytes outstanding;
+  // Two totals close together would show the deals between them.
+  bool too_soon = false;
+};
+
+// The period that this seal ends, if any. `earlier` are those that earlier seals ended, in order.
+std::optional<PeriodEnd> period_ended_by(const ledger::SealHeader& header,
+                                         const ledger::Fields& fields,
+                                         std::span<const PeriodEnd> earlier);
+
+struct Share {
+  ledger::SealNumber seal = 0;
+  std::string bank;
+  crypto::PointBytes point;  // The bank's secret times the ciphertext's ephemeral point.
+  EqualLogs proof;
+};
+
+// Fails with `too_soon`, or `not_allowed` for all but a founding bank. `now_ms` is the bank's own
+// clock: seal times are a leader's word, which could be set ahead to shorten the interval.
+Result<Share> give_share(const PublicView& view, const PeriodEnd& end,
+                         const notes::SpendingKey& key, uint64_t now_ms);
+
+// Checks every share, and returns the total times the generator. Fails with `bad_share` or
+// `missing_share`, naming the banks.
+Result<crypto::Point> combine_shares(const PublicView& view, const PeriodEnd& end,
+                                     std::span<const Share> shares);
+
+}  // namespace pledger::consortium
