@@ -6,6 +6,7 @@ pledger_part(cli DEPS
   pledger_config
   pledger_net
   pledger_service
+  pledger_validator_server
 )
 
 add_executable(pledger pledger_main.cpp)

@@ -32,6 +32,7 @@ void add_verbs([[maybe_unused]] CLI::App& app) {
   add_age_verb(app);
   add_audit_verb(app);
   add_import_verb(app);
+  add_validator_verb(app);
   add_wallet_verb(app);
 }
 

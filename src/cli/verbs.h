@@ -22,6 +22,7 @@ void on_run(CLI::App& verb, std::function<Result<>()> action);
 void add_age_verb(CLI::App& app);
 void add_audit_verb(CLI::App& app);
 void add_import_verb(CLI::App& app);
+void add_validator_verb(CLI::App& app);
 void add_wallet_verb(CLI::App& app);
 
 }  // namespace pledger::cli

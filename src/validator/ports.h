@@ -1,38 +1,46 @@
-// Everything through which a Node touches the world. A simulator may pass one virtual loop for
-// every loop and every set of workers.
+// Everything through which a Node touches the world.
 #pragma once
 
-#include <memory>
-
-#include "base/bytes.h"
 #include "base/loop.h"
+#include "net/shared_bytes.h"
+#include "order/types.h"
 #include "proof/proof.h"
+#include "store/file_system.h"
 
 namespace pledger::validator {
 
-using ValidatorId = uint32_t;  // An index into the charter's validators.
-using SharedBytes = std::shared_ptr<const Bytes>;
-
-// `bulk` carries seals for catching up, so that they never queue ahead of a vote.
-enum class Lane : uint8_t { prompt, bulk };
+using ValidatorId = order::NodeId;  // An index into the charter's validators.
+using net::SharedBytes;
 
 // Carries messages to the other validators, which learn truly who sent them. It may drop, delay,
 // repeat or reorder them. Called only on the node's loop.
 class Transport {
  public:
   virtual ~Transport() = default;
-  virtual void send(ValidatorId to, Lane lane, SharedBytes message) = 0;
+  virtual void send(ValidatorId to, SharedBytes message) = 0;
+  // Two hints, which may be wrong: whether there is a connection, and how much waits to leave.
+  virtual bool reaches(ValidatorId peer) const = 0;
+  virtual size_t queued_bytes(ValidatorId peer) const = 0;
 };
 
+// A simulator may pass one virtual loop for all of these. None may run a task of a node that has
+// been destroyed.
 struct Threads {
-  Loop& loop;          // Votes, and owns the node.
+  Loop& loop;          // Votes.
   Loop& feed_loop;     // Serves the feed.
-  Workers& helpers;    // Envelopes, signatures and decoding.
-  Workers& verifiers;  // Proofs, at a lower priority.
+  Workers& helpers;    // Check signatures and decode bodies.
+  Workers& verifiers;  // Check proofs, at a lower priority.
   Workers& log;        // One thread: writes the consensus log.
   Workers& replay;     // One thread: runs the ledger.
-  Workers& archive;    // One thread: writes seals and checkpoints.
-  Workers& readers;    // Reads old seals for the feed and for peers, at a lower priority.
+  Workers& archive;    // One thread: syncs seals and writes checkpoints.
+  Workers& readers;    // Read and check old seals, at a lower priority.
+};
+
+struct Ports {
+  Threads threads;
+  Transport& transport;
+  store::FileSystem& disk;
+  const proof::Verifier& verifier;
 };
 
 }  // namespace pledger::validator

@@ -9,10 +9,14 @@ namespace pledger::validator {
 // machine that replaces another: that one just runs, and fetches the ledger from its peers.
 Result<> init(const Config& config);
 
-// Checks that the genesis, the keys and the addresses belong together, and changes nothing.
-Result<> check(const Config& config);
+// Serves for as long as it lives.
+class Server {
+ public:
+  static Result<std::unique_ptr<Server>> start(const Config& config);
+  virtual ~Server() = default;
+};
 
-// Serves until SIGINT or SIGTERM.
-Result<> run(const Config& config);
+// Tells the running validator of this configuration that at most `count` disks are old or empty.
+Result<> lower_max_old_disks(const Config& config, uint16_t count);
 
 }  // namespace pledger::validator

@@ -1,0 +1,96 @@
+#include <fmt/format.h>
+
+#include "cli/stop_signal.h"
+#include "cli/verbs.h"
+#include "validator/server/keys.h"
+#include "validator/server/member.h"
+#include "validator/server/server.h"
+
+namespace pledger::cli {
+namespace {
+
+using validator::Config;
+
+CLI::App& add_with_config(CLI::App& parent, const std::string& name, const std::string& help,
+                          std::function<Result<>(const Config&)> action) {
+  auto file = std::make_shared<std::string>();
+  CLI::App* verb = parent.add_subcommand(name, help);
+  verb->add_option("--config", *file, "The validator's TOML file")->required();
+  on_run(*verb, [file, action = std::move(action)] {
+    return config::load<Config>(*file).and_then(action);
+  });
+  return *verb;
+}
+
+Result<> run(const Config& config) {
+  const StopSignal stop;
+  const auto server = validator::Server::start(config);
+  PLEDGER_TRY(server);
+  stop.wait();
+  return {};
+}
+
+Result<> check(const Config& config) {
+  return validator::load_member(config).map([](const validator::Member& member) {
+    const ledger::Charter& charter = member.setup.genesis->charter;
+    fmt::print("The configuration is good: {} is validator {} of {} in {}.\n",
+               charter.validators[member.setup.self].name, member.setup.self,
+               charter.validators.size(), charter.name);
+  });
+}
+
+void add_keys(CLI::App& parent) {
+  struct Options {
+    std::filesystem::path folder;
+    std::string name;
+    std::string operator_name;
+  };
+  auto options = std::make_shared<Options>();
+  CLI::App* verb = parent.add_subcommand("keys", "Make a validator's keys and its public file");
+  verb->add_option("--dir", options->folder, "A new folder for them")->required();
+  verb->add_option("--name", options->name, "The validator's name")->required();
+  verb->add_option("--operator", options->operator_name, "Who runs it")->required();
+  on_run(*verb, [options] {
+    return validator::make_keys(options->folder, options->name, options->operator_name)
+        .map([&](const ledger::ValidatorInfo&) {
+          fmt::print("Publish {}, and keep the other files secret.\n",
+                     (options->folder / validator::kPublicFile).string());
+        });
+  });
+}
+
+void add_max_old_disks(CLI::App& parent) {
+  auto count = std::make_shared<uint16_t>();
+  auto accepted = std::make_shared<bool>();
+  CLI::App& verb = add_with_config(
+      parent, "max-old-disks", "Let a cluster restart without waiting for nearly every validator",
+      [count, accepted](const Config& config) -> Result<> {
+        if (!*accepted) {
+          return fail("risk_not_accepted",
+                      fmt::format("if more than {} of the running validators have a disk that was "
+                                  "restored or replaced, confirmed transactions may be lost for "
+                                  "good; add --accept-risk once you have checked",
+                                  *count));
+        }
+        return validator::lower_max_old_disks(config, *count).map([] {
+          fmt::print("Done. It holds for this restart only. Run it on every running validator.\n");
+        });
+      });
+  verb.add_option("count", *count, "The most disks that may be old or empty")->required();
+  verb.add_flag("--accept-risk", *accepted, "If the count is too low, commits may be lost");
+}
+
+}  // namespace
+
+void add_validator_verb(CLI::App& app) {
+  CLI::App* verb = app.add_subcommand("validator", "Set up and run one validator");
+  verb->require_subcommand(1);
+  add_keys(*verb);
+  add_with_config(*verb, "check", "Check the configuration, the keys and the genesis", check);
+  add_with_config(*verb, "init", "Make the first disk of a new ledger; never for a replacement",
+                  validator::init);
+  add_with_config(*verb, "run", "Serve until SIGTERM or SIGINT", run);
+  add_max_old_disks(*verb);
+}
+
+}  // namespace pledger::cli

@@ -1,0 +1,109 @@
+#include "validator/batch.h"
+
+#include <algorithm>
+
+#include "crypto/hash.h"
+
+namespace pledger::validator {
+namespace {
+
+auto message_of(const BatchHash& batch, const Places& bad) {
+  return crypto::hash<Digest<struct AttestedTag>>("pledger.attestation", batch, bad);
+}
+
+}  // namespace
+
+BodyRules::BodyRules(const ledger::Charter& charter)
+    : charter_(charter), ledger_(ledger::id_of(charter)) {}
+
+bool BodyRules::everyone_verifies() const {
+  return charter_.verifiers == ledger::kEveryValidatorVerifies;
+}
+
+size_t BodyRules::signers_needed() const { return everyone_verifies() ? 1 : charter_.verifiers; }
+
+bool BodyRules::same_operator(ValidatorId first, ValidatorId second) const {
+  return charter_.validators[first].operator_name == charter_.validators[second].operator_name;
+}
+
+BatchHash BodyRules::hash_of(ByteView batch) const {
+  return crypto::hash<BatchHash>("pledger.batch", ledger_, batch);
+}
+
+Attestation BodyRules::attest(const BatchHash& batch, Places bad, ValidatorId self,
+                              const crypto::Signer& signer) const {
+  const crypto::Signature signature = signer.sign(message_of(batch, bad));
+  return {self, std::move(bad), signature};
+}
+
+bool BodyRules::holds(const BatchHash& batch, const Attestation& attestation) const {
+  return attestation.signer < charter_.validators.size() &&
+         attestation.bad.size() <= kMaxBatchRecords &&
+         crypto::is_signed_by(charter_.validators[attestation.signer].signer,
+                              message_of(batch, attestation.bad), attestation.signature);
+}
+
+Result<> BodyRules::check(const BodyId& id, const Body& body) const {
+  const std::vector<Attestation>& all = body.attestations;
+  const BatchHash batch = hash_of(body.batch);
+  if (id_of(batch, all) != id) return fail("bad_body", "its contents do not match its id");
+  if (all.size() != signers_needed()) return fail("bad_body", "it has too few or too many signers");
+  for (auto next = all.begin(); next != all.end(); ++next) {
+    if (!holds(batch, *next)) return fail("bad_body", "a signature is wrong");
+    const auto is_colleague = [&](const Attestation& earlier) {
+      return same_operator(earlier.signer, next->signer);
+    };
+    if (std::any_of(all.begin(), next, is_colleague)) {
+      return fail("bad_body", "one operator signed it twice");
+    }
+  }
+  return {};
+}
+
+std::vector<ledger::Prepared> BodyRules::prepare(Records records) const {
+  std::vector<ledger::Prepared> all;
+  all.reserve(records.size());
+  for (ledger::Record& record : records) {
+    if (auto prepared = ledger::prepare(ledger_, std::move(record))) {
+      all.push_back(std::move(*prepared));
+    }
+  }
+  return all;
+}
+
+BodyId id_of(const BatchHash& batch, const std::vector<Attestation>& attestations) {
+  return crypto::hash<BodyId>("pledger.body", batch, attestations);
+}
+
+Result<Records> decode_batch(ByteView batch) {
+  if (batch.size() > kMaxBatchBytes) return fail("bad_body", "the batch has too many bytes");
+  auto decoded = decode<Batch>(batch);
+  PLEDGER_TRY(decoded);
+  if (decoded->records.size() > kMaxBatchRecords) {
+    return fail("bad_body", "the batch has too many records");
+  }
+  return std::move(decoded->records);
+}
+
+Result<Records> admitted_records(const Body& body) {
+  Places bad;
+  for (const Attestation& attestation : body.attestations) {
+    bad.insert(bad.end(), attestation.bad.begin(), attestation.bad.end());
+  }
+  return decode_batch(body.batch).map([&](Records&& all) { return without(std::move(all), bad); });
+}
+
+bool is_named(const Places& places, size_t place) {
+  return std::ranges::find(places, place) != places.end();
+}
+
+Records without(Records records, const Places& places) {
+  if (places.empty()) return records;
+  Records rest;
+  for (size_t place = 0; place < records.size(); ++place) {
+    if (!is_named(places, place)) rest.push_back(std::move(records[place]));
+  }
+  return rest;
+}
+
+}  // namespace pledger::validator

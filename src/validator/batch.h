@@ -1,0 +1,72 @@
+// A batch is what one validator took in. With the signatures of those who checked its proofs it
+// becomes a body, which travels to everyone while the log orders only its id.
+#pragma once
+
+#include "ledger/genesis.h"
+#include "ledger/record.h"
+#include "validator/ports.h"
+
+namespace pledger::validator {
+
+using BatchHash = Digest<struct BatchHashTag>;
+using BodyId = Digest<struct BodyIdTag>;
+using Records = std::vector<ledger::Record>;
+using Places = std::vector<uint32_t>;  // Of records in a batch, rising.
+
+inline constexpr size_t kMaxBatchRecords = 64;
+inline constexpr size_t kMaxBatchBytes = ledger::kMaxActBytes + (256 << 10);
+
+struct Batch {
+  uint64_t salt = 0;  // Records that are sent again make a new body, and so get new receipts.
+  Records records;
+};
+
+// Says that every proof in a batch holds, except in the `bad` records.
+struct Attestation {
+  ValidatorId signer = 0;
+  Places bad;
+  crypto::Signature signature;
+};
+
+struct Body {
+  Bytes batch;  // An encoded Batch.
+  std::vector<Attestation> attestations;
+};
+using SharedBody = std::shared_ptr<const Body>;
+
+// The rules for bodies that all validators of one ledger share. Thread-safe.
+class BodyRules {
+ public:
+  explicit BodyRules(const ledger::Charter& charter);
+
+  const ledger::LedgerId& ledger() const { return ledger_; }
+  bool everyone_verifies() const;
+  size_t signers_needed() const;
+  bool same_operator(ValidatorId first, ValidatorId second) const;
+
+  BatchHash hash_of(ByteView batch) const;
+  Attestation attest(const BatchHash& batch, Places bad, ValidatorId self,
+                     const crypto::Signer& signer) const;
+  bool holds(const BatchHash& batch, const Attestation& attestation) const;
+  // Fails unless the body has this id, and the signatures of enough different operators.
+  Result<> check(const BodyId& id, const Body& body) const;
+
+  // Whether a record cannot be prepared is the same everywhere, so it is just left out.
+  std::vector<ledger::Prepared> prepare(Records records) const;
+
+ private:
+  const ledger::Charter& charter_;
+  ledger::LedgerId ledger_;
+};
+
+BodyId id_of(const BatchHash& batch, const std::vector<Attestation>& attestations);
+
+Result<Records> decode_batch(ByteView batch);
+
+// The records that no signer named as bad.
+Result<Records> admitted_records(const Body& body);
+
+bool is_named(const Places& places, size_t place);
+Records without(Records records, const Places& places);
+
+}  // namespace pledger::validator

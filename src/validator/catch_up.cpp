@@ -1,0 +1,168 @@
+#include "validator/catch_up.h"
+
+#include "validator/seal_server.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr size_t kMaxRequests = 6;
+constexpr size_t kMaxArrivedBytes = 64 << 20;
+// It doubles with each request that times out, so that a slow link still gets somewhere.
+constexpr Duration kLeastPatience = 500ms;
+constexpr Duration kMostPatience = 30s;
+constexpr Duration kShunAfterNothing = 200ms;
+
+}  // namespace
+
+CatchUp::CatchUp(Context& context, Replay& replay, const History& history, Leader leader)
+    : context_(context),
+      replay_(replay),
+      history_(history),
+      leader_(std::move(leader)),
+      patience_(kLeastPatience),
+      shunned_until_(context.size()) {}
+
+bool CatchUp::has_whole_history() const {
+  const ledger::SealHeader& head = replay_.head().seal;
+  const bool reaches_log =
+      !history_.blank || head.closed_at.index > 0 || (vouched_ && head.number >= *vouched_);
+  return reaches_log && head.number >= history_.archived &&
+         head.closed_at.index >= history_.log_base;
+}
+
+bool CatchUp::is_behind() const {
+  const Head& head = replay_.head();
+  return !has_whole_history() || head.applied < wanted_index_ || head.seal.number < newest_known_;
+}
+
+void CatchUp::want(order::Index index) {
+  wanted_index_ = std::max(wanted_index_, index);
+  advance();
+}
+
+void CatchUp::receive(ValidatorId from, SealCopies copies) {
+  if (!is_behind()) return;
+  newest_known_ = std::max(newest_known_, copies.last);
+  if (copies.whole_history && !vouched_) vouched_ = copies.last;
+  const ledger::SealNumber first = copies.first;
+  // A reply that comes late is as good as any other.
+  if (first + copies.seals.size() < next_ || first > newest_known_ + 1) return;
+  Request& request = requests_[first];
+  if (request.count != 0 && request.give_up_at == Instant::max()) return;
+  request = {std::max<uint32_t>(copies.seals.size(), 1), from};
+  offload(
+      context_.threads.readers, context_.threads.loop,
+      [copies = std::move(copies)]() mutable { return read_copies(std::move(copies)); },
+      lifetime_.guard(std::bind_front(&CatchUp::accept, this, from, first)));
+  advance();
+}
+
+void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
+                     Result<std::vector<FetchedSeal>> seals) {
+  requests_.erase(first);
+  if (!seals) context_.refuse(from, seals.error());
+  if (!seals || seals->empty()) {
+    shunned_until_[from] = context_.now() + kShunAfterNothing;
+    // The only peer that had the newest may have gone, and the log will bring them anyway.
+    newest_known_ = std::min(newest_known_, first - 1);
+    return advance();
+  }
+  size_t bytes = 0;
+  for (FetchedSeal& fetched : *seals) {
+    const size_t size = size_of(fetched.files);
+    bytes += size;
+    const ledger::SealNumber number = fetched.seal.header.number;
+    if (arrived_.try_emplace(number, std::move(fetched)).second) arrived_bytes_ += size;
+  }
+  context_.metrics.seals_fetched.Increment(seals->size());
+  run_length_ = std::clamp<size_t>(kSealRunBytes * seals->size() / bytes, 1, kMaxSealsInRun);
+  patience_ = std::max(kLeastPatience, patience_ - patience_ / 16);
+  advance();
+}
+
+void CatchUp::progressed(const Progress& progress) {
+  if (progress.mismatched) {
+    next_ = 0;
+    return;  // Until the next tick, so that a peer that differs is not asked without pause.
+  }
+  advance();
+}
+
+void CatchUp::tick() {
+  const Instant now = context_.now();
+  const size_t expired = std::erase_if(requests_, [&](const auto& entry) {
+    const Request& request = entry.second;
+    const bool unanswered = request.give_up_at != Instant::max();
+    if (unanswered && !context_.transport.reaches(request.peer)) return true;
+    if (request.give_up_at > now) return false;
+    shunned_until_[request.peer] = now + 2 * patience_;
+    return true;
+  });
+  if (expired > 0) patience_ = std::min(2 * patience_, kMostPatience);
+  advance();
+}
+
+void CatchUp::advance() {
+  absorb_arrived();
+  if (!is_behind()) {
+    patience_ = kLeastPatience;
+    return;
+  }
+  while (requests_.size() < kMaxRequests && !replay_.overloaded()) {
+    const std::optional<SealsWanted> gap = next_gap();
+    if (!gap || !ask(*gap)) return;
+  }
+}
+
+void CatchUp::absorb_arrived() {
+  next_ = std::max(next_, replay_.head().seal.number + 1);
+  while (!arrived_.empty() && arrived_.begin()->first <= next_ && !replay_.overloaded()) {
+    auto first = arrived_.extract(arrived_.begin());
+    arrived_bytes_ -= size_of(first.mapped().files);
+    if (first.key() < next_) continue;
+    ++next_;
+    replay_.absorb(std::move(first.mapped()));
+  }
+}
+
+// Beyond the newest known seal there is one request at most, which learns of newer ones.
+std::optional<SealsWanted> CatchUp::next_gap() const {
+  const auto is_covered = [&](ledger::SealNumber number) {
+    return arrived_.contains(number) || std::ranges::any_of(requests_, [&](const auto& request) {
+             return request.first <= number && number < request.first + request.second.count;
+           });
+  };
+  SealsWanted gap{next_, 1};
+  while (is_covered(gap.first)) ++gap.first;
+  const bool is_urgent = gap.first == next_;
+  if (!is_urgent && (gap.first > newest_known_ || arrived_bytes_ > kMaxArrivedBytes)) return {};
+  while (gap.count < run_length_ && !is_covered(gap.first + gap.count)) ++gap.count;
+  return gap;
+}
+
+bool CatchUp::ask(const SealsWanted& wanted) {
+  const Instant now = context_.now();
+  std::vector<ValidatorId> peers = context_.reachable_peers();
+  std::erase_if(peers, [&](ValidatorId peer) { return shunned_until_[peer] > now; });
+  if (peers.size() > 1) std::erase(peers, leader_());
+  if (peers.empty()) return false;
+  const ValidatorId peer = any_of(peers);
+  requests_[wanted.first] = {wanted.count, peer, now + patience_};
+  context_.send(peer, wanted);
+  return true;
+}
+
+Result<std::vector<FetchedSeal>> read_copies(SealCopies copies) {
+  std::vector<FetchedSeal> seals;
+  for (ledger::SealFiles& files : copies.seals) {
+    auto seal = ledger::read_seal(files);
+    PLEDGER_TRY(seal);
+    if (seal->header.number != copies.first + seals.size()) {
+      return fail("malformed", "a seal does not have the number that was given");
+    }
+    seals.push_back({std::move(*seal), std::move(files)});
+  }
+  return seals;
+}
+
+}  // namespace pledger::validator

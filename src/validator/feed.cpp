@@ -1,0 +1,168 @@
+#include "validator/feed.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr size_t kMaxRecentSeals = 256;
+constexpr size_t kMaxRecentBytes = 32 << 20;
+constexpr size_t kMaxHeld = 16'000;
+constexpr size_t kMaxBusyBytes = 256 << 20;
+constexpr size_t kBytesOfWaitingRead = 256 << 10;
+constexpr Duration kHold = std::chrono::milliseconds(protocol::kFeedHoldMs);
+constexpr Duration kExpiryGap = 20ms;
+
+net::HttpReply seals_reply(std::vector<SharedBytes> body, bool complete) {
+  return {200,
+          {{"Content-Type", "application/octet-stream"},
+           {"Cache-Control", complete ? "public, max-age=31536000, immutable" : "no-store"}},
+          std::move(body)};
+}
+
+net::HttpReply ask_another(std::string_view code, std::string_view reason) {
+  return net::error_reply(503, code, std::string(reason) + "; ask another validator");
+}
+
+struct Read {
+  Bytes body;
+  size_t seals = 0;
+  bool next_is_damaged = false;
+};
+
+Read read_range(const store::Archive& archive, const protocol::FeedRange& range,
+                ledger::SealNumber last) {
+  Read read;
+  for (; read.seals < range.count && range.first + read.seals <= last; ++read.seals) {
+    if (read.body.size() > protocol::kMaxFeedBytes) break;
+    const auto file = archive.read(range.first + read.seals, range.part);
+    if (!file) {
+      read.next_is_damaged = file.error().code == store::kDamaged;
+      break;
+    }
+    protocol::append_feed_file(read.body, *file);
+  }
+  return read;
+}
+
+// Counts the bytes until the last connection has sent them.
+SharedBytes share_counted(Bytes bytes, const std::shared_ptr<std::atomic<size_t>>& counter) {
+  *counter += bytes.size();
+  return {new Bytes(std::move(bytes)), [counter](const Bytes* sent) {
+            *counter -= sent->size();
+            delete sent;
+          }};
+}
+
+}  // namespace
+
+Feed::Feed(Context& context, Callback<ledger::SealNumber> on_damage)
+    : context_(context),
+      loop_(context.threads.feed_loop),
+      on_damage_(std::move(on_damage)),
+      alarm_(loop_, [this] { serve_held(); }) {}
+
+void Feed::reset(std::shared_ptr<const store::Archive> archive, ledger::SealNumber last) {
+  loop_.post([this, archive = std::move(archive), last] {
+    archive_ = archive;
+    last_ = last;
+    recent_.clear();
+    recent_bytes_ = 0;
+    state_ = State::closed;
+    serve_held();
+  });
+}
+
+void Feed::set_state(State state) {
+  loop_.post([this, state] {
+    state_ = state;
+    serve_held();
+  });
+}
+
+void Feed::publish(std::vector<SharedSealed> seals) {
+  loop_.post([this, seals = std::move(seals)] {
+    for (const SharedSealed& sealed : seals) remember(*sealed);
+    serve_held();
+  });
+}
+
+void Feed::get(const protocol::FeedRange& range, HttpRespond respond) {
+  loop_.post([this, range, respond = std::move(respond)]() mutable {
+    serve({range, std::move(respond), loop_.now() + kHold});
+  });
+}
+
+void Feed::remember(const ledger::Sealed& sealed) {
+  last_ = sealed.header.number;
+  Recent& recent = recent_.emplace_back();
+  for (size_t part = 0; part < recent.size(); ++part) {
+    Bytes framed;
+    protocol::append_feed_file(framed, sealed.files[part]);
+    recent_bytes_ += framed.size();
+    recent[part] = net::share(std::move(framed));
+  }
+  while (recent_.size() > kMaxRecentSeals ||
+         (recent_bytes_ > kMaxRecentBytes && recent_.size() > 1)) {
+    for (const SharedBytes& file : recent_.front()) recent_bytes_ -= file->size();
+    recent_.pop_front();
+  }
+}
+
+void Feed::serve(Held request) {
+  const protocol::FeedRange& range = request.range;
+  if (state_ == State::closed) {
+    return request.respond(ask_another("unavailable", "this validator is recovering"));
+  }
+  if (range.first <= last_) {
+    const bool is_recent =
+        range.first + recent_.size() > last_ && range.part != ledger::Part::evidence;
+    return is_recent ? request.respond(from_memory(range)) : serve_from_archive(std::move(request));
+  }
+  if (state_ == State::cut_off) {
+    return request.respond(ask_another("unavailable", "this validator is not in a quorum"));
+  }
+  if (request.until <= loop_.now()) return request.respond({204, {{"Cache-Control", "no-store"}}});
+  if (held_.size() >= kMaxHeld) return request.respond(ask_another("busy", "too many are waiting"));
+  alarm_.ring_by(std::max(request.until, loop_.now() + kExpiryGap));
+  held_.push_back(std::move(request));
+}
+
+void Feed::serve_held() {
+  for (Held& request : std::exchange(held_, {})) serve(std::move(request));
+}
+
+net::HttpReply Feed::from_memory(const protocol::FeedRange& range) const {
+  std::vector<SharedBytes> body;
+  size_t bytes = 0;
+  for (auto recent = recent_.end() - (last_ - range.first + 1); recent != recent_.end(); ++recent) {
+    if (body.size() == range.count || bytes > protocol::kMaxFeedBytes) break;
+    bytes += body.emplace_back((*recent)[static_cast<size_t>(range.part)])->size();
+  }
+  const bool complete = body.size() == range.count;
+  return seals_reply(std::move(body), complete);
+}
+
+void Feed::serve_from_archive(Held request) {
+  if (*busy_bytes_ > kMaxBusyBytes) {
+    return request.respond(ask_another("busy", "too many are reading old seals"));
+  }
+  *busy_bytes_ += kBytesOfWaitingRead;
+  context_.threads.readers.run(
+      [this, archive = archive_, last = last_, request = std::move(request)]() mutable {
+        *busy_bytes_ -= kBytesOfWaitingRead;
+        if (*busy_bytes_ > kMaxBusyBytes) {
+          return request.respond(ask_another("busy", "too many are reading old seals"));
+        }
+        Read read = read_range(*archive, request.range, last);
+        if (read.next_is_damaged) {
+          context_.threads.loop.post(
+              [this, number = request.range.first + read.seals] { on_damage_(number); });
+        }
+        if (read.seals == 0) {
+          return request.respond(ask_another("unavailable", "that seal cannot be read here"));
+        }
+        request.respond(seals_reply({share_counted(std::move(read.body), busy_bytes_)},
+                                    read.seals == request.range.count));
+      });
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+
+#include "net/http.h"
+#include "protocol/routes.h"
+#include "validator/replay.h"
+#include "validator/timing.h"
+
+namespace pledger::validator {
+
+using HttpRespond = Callback<net::HttpReply>;
+
+// Serves seals to wallets from a loop of its own: recent ones from memory, the rest from the
+// archive. Every method may be called from any thread.
+class Feed {
+ public:
+  enum class State {
+    closed,   // The validator is not trusted.
+    cut_off,  // Newer seals may exist, so a wallet that waits for one should ask elsewhere.
+    live,
+  };
+
+  // `on_damage` runs on the node's loop.
+  Feed(Context& context, Callback<ledger::SealNumber> on_damage);
+
+  // Starts afresh, closed. `archive` is null while the node has no storage open.
+  void reset(std::shared_ptr<const store::Archive> archive, ledger::SealNumber last);
+  void set_state(State state);
+  void publish(std::vector<SharedSealed> seals);
+
+  void get(const protocol::FeedRange& range, HttpRespond respond);
+
+ private:
+  struct Held {
+    protocol::FeedRange range;
+    HttpRespond respond;
+    Instant until;
+  };
+
+  // Ready to send, and indexed by Part. Wallets do not read the evidence, so it is not kept.
+  using Recent = std::array<SharedBytes, 2>;
+
+  void remember(const ledger::Sealed& sealed);
+  void serve(Held request);
+  void serve_held();
+  net::HttpReply from_memory(const protocol::FeedRange& range) const;
+  void serve_from_archive(Held request);
+
+  Context& context_;
+  Loop& loop_;
+  Callback<ledger::SealNumber> on_damage_;
+  std::shared_ptr<const store::Archive> archive_;
+  State state_ = State::closed;
+  ledger::SealNumber last_ = 0;
+  std::deque<Recent> recent_;
+  size_t recent_bytes_ = 0;
+  std::vector<Held> held_;
+  Alarm alarm_;
+  // Of replies from the archive that are being read or sent.
+  std::shared_ptr<std::atomic<size_t>> busy_bytes_ = std::make_shared<std::atomic<size_t>>();
+};
+
+}  // namespace pledger::validator

@@ -1,0 +1,80 @@
+// What validators send one another, and the commands that they order. Any message may be lost.
+#pragma once
+
+#include "ledger/seal.h"
+#include "order/message.h"
+#include "validator/batch.h"
+
+namespace pledger::validator {
+
+inline constexpr uint8_t kWireVersion = 1;
+inline constexpr size_t kMaxIdsInMessage = 1024;
+
+// Asks a validator of another operator to verify a batch's proofs.
+struct CheckRequest {
+  Bytes batch;
+};
+
+struct CheckReply {
+  BatchHash batch;
+  Attestation attestation;
+};
+
+// From a body's origin to everyone, or in reply to BodiesWanted. A leader orders what it gets.
+struct BodyCopy {
+  BodyId id;
+  SharedBody body;
+};
+
+struct BodiesWanted {
+  std::vector<BodyId> ids;
+};
+
+// Reminds the leader of the sender's bodies that have not committed.
+struct Proposal {
+  std::vector<BodyId> ids;
+};
+
+struct SealsWanted {
+  ledger::SealNumber first = 0;
+  uint32_t count = 0;
+};
+
+// Some of the seals that were asked for, or none.
+struct SealCopies {
+  ledger::SealNumber first = 0;
+  std::vector<ledger::SealFiles> seals;
+  ledger::SealNumber last = 0;  // The sender's newest.
+  bool whole_history = false;   // The sender lacks no seal from before the log began.
+};
+
+// The sender's hash of a seal.
+struct SealClaim {
+  ledger::SealNumber number = 0;
+  ledger::SealHash hash;
+  bool wants_reply = false;
+};
+
+using Message = std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted,
+                             Proposal, SealsWanted, SealCopies, SealClaim>;
+
+SharedBytes encode_message(const Message& message);
+Result<Message> decode_message(ByteView bytes);
+
+struct OrderBodies {
+  std::vector<BodyId> ids;
+};
+
+struct CloseSeal {
+  uint64_t unix_time_ms = 0;
+};
+
+using Command = std::variant<OrderBodies, CloseSeal>;
+
+Bytes encode_command(const Command& command);
+// Bytes that are no command order nothing, on every validator alike.
+Command decode_command(ByteView bytes);
+Command command_of(const order::Payload& payload);
+std::vector<BodyId> bodies_of(Command command);
+
+}  // namespace pledger::validator

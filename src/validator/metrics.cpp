@@ -1,0 +1,84 @@
+#include "validator/metrics.h"
+
+#include <prometheus/text_serializer.h>
+
+namespace pledger::validator {
+namespace {
+
+constexpr std::array kStageNames{"queue",    "check",  "order",  "total",   "commit",
+                                 "log_sync", "replay", "unpack", "loop_lag"};
+static_assert(kStageNames.size() == static_cast<size_t>(last_value(Stage{})) + 1);
+
+constexpr std::array kAnswerNames{"judged",      "confirmed", "invalid",
+                                  "unavailable", "busy",      "unknown"};
+static_assert(kAnswerNames.size() == static_cast<size_t>(last_value(protocol::Answer{})) + 1);
+
+constexpr std::array kBucketSeconds{0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.02,
+                                    0.03,   0.05,  0.075, 0.1,   0.15,  0.25,   0.5,  1.0,   2.0};
+
+}  // namespace
+
+Metrics::Metrics()
+    : batches(counter("batches", "Batches that this validator made")),
+      proofs_verified(counter("proofs_verified", "Proofs that this validator verified")),
+      hedges(counter("hedges", "Further signers asked because one was slow")),
+      bodies_fetched(counter("bodies_fetched", "Bodies asked for because they had not arrived")),
+      seals_fetched(counter("seals_fetched", "Seals taken from peers")),
+      bad_messages(counter("bad_messages", "Messages from peers that were refused")),
+      restarts(counter("restarts", "Times that a storage fault made the validator start again")),
+      pending_records(gauge("pending_records", "Records taken and not yet judged")),
+      body_bytes(gauge("body_bytes", "Bytes of batch bodies in memory")) {
+  auto& stages = prometheus::BuildHistogram()
+                     .Name("pledger_validator_stage_seconds")
+                     .Help("Time spent in each stage")
+                     .Register(registry_);
+  for (const char* name : kStageNames) {
+    stages_.push_back(&stages.Add(
+        {{"stage", name}},
+        prometheus::Histogram::BucketBoundaries(kBucketSeconds.begin(), kBucketSeconds.end())));
+  }
+  auto& answers = prometheus::BuildCounter()
+                      .Name("pledger_validator_answers_total")
+                      .Help("Answers to calls")
+                      .Register(registry_);
+  for (const char* name : kAnswerNames) answers_.push_back(&answers.Add({{"answer", name}}));
+}
+
+void Metrics::observe(Stage stage, Duration time) {
+  stages_[static_cast<size_t>(stage)]->Observe(std::chrono::duration<double>(time).count());
+}
+
+void Metrics::count(protocol::Answer answer) { answers_[static_cast<size_t>(answer)]->Increment(); }
+
+void Metrics::show(const Status& status) {
+  gauge("ready", "1 while it takes transactions").Set(status.ready);
+  gauge("leading", "1 on the leader").Set(status.order.role == order::Role::leader);
+  gauge("term", "The consensus term").Set(status.order.term);
+  gauge("may_fail", "How many more validators may fail with commits going on")
+      .Set(status.order.may_fail);
+  gauge("disk_free_bytes", "Free space in the data folder").Set(status.disk_free_bytes);
+  gauge("seal", "The newest seal").Set(status.seal);
+  gauge("position", "Committed records").Set(status.position);
+}
+
+std::string Metrics::text() const {
+  return prometheus::TextSerializer().Serialize(registry_.Collect());
+}
+
+prometheus::Counter& Metrics::counter(const std::string& name, const std::string& help) {
+  return prometheus::BuildCounter()
+      .Name("pledger_validator_" + name + "_total")
+      .Help(help)
+      .Register(registry_)
+      .Add({});
+}
+
+prometheus::Gauge& Metrics::gauge(const std::string& name, const std::string& help) {
+  return prometheus::BuildGauge()
+      .Name("pledger_validator_" + name)
+      .Help(help)
+      .Register(registry_)
+      .Add({});
+}
+
+}  // namespace pledger::validator

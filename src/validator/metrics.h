@@ -1,0 +1,59 @@
+// What /metrics shows. Nothing here depends on a private value. Thread-safe.
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include "base/loop.h"
+#include "protocol/call.h"
+#include "validator/status.h"
+
+namespace pledger::validator {
+
+// The first three follow one another, and add up to `total`.
+enum class Stage : uint8_t {
+  queue,     // A record waits for its batch.
+  check,     // A batch gets its signatures.
+  order,     // A body is sent, ordered and replayed.
+  total,     // From taking a record to its receipt.
+  commit,    // On the leader, from proposing an entry to its commit.
+  log_sync,  // One write of the log.
+  replay,    // From an entry's commit to its verdicts.
+  unpack,    // From a body's arrival until it is held.
+  loop_lag,  // How late a timer runs on the thread that votes.
+};
+constexpr Stage last_value(Stage) { return Stage::loop_lag; }
+
+class Metrics {
+  prometheus::Registry registry_;
+
+ public:
+  Metrics();
+
+  void observe(Stage stage, Duration time);
+  void count(protocol::Answer answer);
+  void show(const Status& status);
+  std::string text() const;
+
+  prometheus::Counter& batches;
+  prometheus::Counter& proofs_verified;
+  prometheus::Counter& hedges;
+  prometheus::Counter& bodies_fetched;
+  prometheus::Counter& seals_fetched;
+  prometheus::Counter& bad_messages;
+  prometheus::Counter& restarts;
+  prometheus::Gauge& pending_records;
+  prometheus::Gauge& body_bytes;
+
+ private:
+  // Each finds the metric of that name, or makes it.
+  prometheus::Counter& counter(const std::string& name, const std::string& help);
+  prometheus::Gauge& gauge(const std::string& name, const std::string& help);
+
+  std::vector<prometheus::Histogram*> stages_;
+  std::vector<prometheus::Counter*> answers_;
+};
+
+}  // namespace pledger::validator

@@ -1,0 +1,134 @@
+#include "validator/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include "crypto/random.h"
+#include "validator/calls.h"
+#include "validator/operator_command.h"
+
+namespace pledger::validator {
+namespace {
+
+net::HttpReply text_reply(std::string_view text) {
+  return net::make_reply(200, "text/plain; version=0.0.4", text);
+}
+
+net::HttpReply no_such_route() {
+  return net::error_reply(404, "not_found", "this validator has no such method and path");
+}
+
+}  // namespace
+
+struct Node::Parts {
+  Parts(Setup setup, const Ports& ports)
+      : context(std::move(setup), ports),
+        feed(context,
+             [this](ledger::SealNumber number) {
+               if (Replica* replica = supervisor.replica()) replica->report_damage(number);
+             }),
+        supervisor(context, feed) {}
+
+  Status status() const {
+    Status status = supervisor.status();
+    status.challenge = challenge;
+    return status;
+  }
+
+  net::HttpReply status_reply() const {
+    return net::make_reply(200, "application/json",
+                           to_json(status(), context.setup, context.rules.ledger()));
+  }
+
+  net::HttpReply readiness() const {
+    if (status().ready) return text_reply("ready\n");
+    return net::error_reply(503, "unavailable", "not taking transactions; /v1/status says why");
+  }
+
+  net::HttpReply lower_max_old_disks(ByteView body) {
+    const auto count =
+        read_max_old_disks(context.rules.ledger(), context.signer.key(), challenge, body);
+    if (!count) return net::error_reply(403, count.error().code, count.error().message);
+    if (supervisor.replica() == nullptr) return readiness();
+    challenge = crypto::random<uint64_t>();
+    spdlog::warn("the operator promises that at most {} disks are old or empty", *count);
+    supervisor.replica()->lower_max_old_disks(*count);
+    return status_reply();
+  }
+
+  template <class MakeReply>
+  void reply_from_loop(HttpRespond respond, MakeReply make_reply) const {
+    context.threads.loop.post(
+        [respond = std::move(respond), make_reply = std::move(make_reply)]() mutable {
+          respond(make_reply());
+        });
+  }
+
+  void serve_metrics(HttpRespond respond) {
+    context.threads.loop.post([this, respond = std::move(respond)]() mutable {
+      context.metrics.show(status());
+      context.threads.feed_loop.post([this, respond = std::move(respond)]() mutable {
+        respond(text_reply(context.metrics.text()));
+      });
+    });
+  }
+
+  void get(std::string_view path, HttpRespond respond) {
+    if (const auto range = protocol::parse_feed_path(path)) {
+      feed.get(*range, std::move(respond));
+    } else if (path == "/livez") {
+      reply_from_loop(std::move(respond), [] { return text_reply("live\n"); });
+    } else if (path == "/readyz") {
+      reply_from_loop(std::move(respond), [this] { return readiness(); });
+    } else if (path == "/v1/status") {
+      reply_from_loop(std::move(respond), [this] { return status_reply(); });
+    } else if (path == "/metrics") {
+      serve_metrics(std::move(respond));
+    } else {
+      respond(no_such_route());
+    }
+  }
+
+  void post(std::string_view path, const Bytes& body, HttpRespond respond) {
+    if (protocol::parse_call_path(path) == context.self()) {
+      serve_call(context, supervisor, body, std::move(respond));
+    } else if (path == kMaxOldDisksPath) {
+      reply_from_loop(std::move(respond), [this, body] { return lower_max_old_disks(body); });
+    } else {
+      respond(no_such_route());
+    }
+  }
+
+  Context context;
+  Feed feed;
+  uint64_t challenge = crypto::random<uint64_t>();
+  Supervisor supervisor;  // Last, since it starts at once.
+};
+
+Node::Node(Setup setup, const Ports& ports)
+    : parts_(std::make_unique<Parts>(std::move(setup), ports)) {}
+
+Node::~Node() = default;
+
+void Node::handle(const net::HttpRequest& request, Callback<net::HttpReply> respond) {
+  if (request.method == "GET") return parts_->get(request.path(), std::move(respond));
+  if (request.method == "POST")
+    return parts_->post(request.path(), request.body, std::move(respond));
+  respond(no_such_route());
+}
+
+void Node::receive(ValidatorId from, ByteView message) {
+  Context& context = parts_->context;
+  Replica* replica = parts_->supervisor.replica();
+  if (replica == nullptr || from >= context.size() || from == context.self()) return;
+  auto decoded = decode_message(message);
+  if (!decoded) return context.refuse(from, decoded.error());
+  replica->receive(from, std::move(*decoded));
+}
+
+void Node::connection_closed(ValidatorId peer) {
+  if (Replica* replica = parts_->supervisor.replica()) replica->connection_closed(peer);
+}
+
+Status Node::status() const { return parts_->status(); }
+
+}  // namespace pledger::validator

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "validator/ordering.h"
+
+namespace pledger::validator {
+
+// On the leader, puts the id of every body that it holds into the log, many to an entry.
+class Proposer {
+ public:
+  Proposer(Context& context, const BodyStore& bodies, BodyExchange& exchange, Ordering& ordering);
+
+  void offer(const BodyId& id);
+  void receive(ValidatorId from, const Proposal& proposal);
+  void leader_changed();
+  void committed(order::Index index);
+
+ private:
+  void propose();
+
+  Context& context_;
+  const BodyStore& bodies_;
+  BodyExchange& exchange_;
+  Ordering& ordering_;
+  std::set<BodyId> offered_;
+  std::deque<std::pair<order::Index, Instant>> uncommitted_;
+  Pace pace_;
+  Alarm alarm_;
+};
+
+}  // namespace pledger::validator

@@ -1,0 +1,178 @@
+#include "validator/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/overloaded.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr Duration kTickGap = 50ms;
+
+CatchUp::History history_of(const Storage& storage) {
+  const order::Saved& saved = storage.log_contents.saved;
+  return {saved.base.index, storage.archive()->last(), saved.hard_state.blank};
+}
+
+}  // namespace
+
+Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> on_fault)
+    : context_(context),
+      feed_(feed),
+      on_fault_(std::move(on_fault)),
+      tick_due_(context.now()),
+      checks_(context),
+      exchange_(context, bodies_, checks_, std::bind_front(&Replica::body_held, this)),
+      replay_(context, storage.ledger, std::bind_front(&Replica::progressed, this)),
+      catch_up_(context, replay_, history_of(storage),
+                [this] { return ordering_.core().leader(); }),
+      ordering_(context, bodies_, exchange_, replay_, storage.log, std::move(storage.log_contents),
+                ordering_events()),
+      proposer_(context, bodies_, exchange_, ordering_),
+      sealing_(context, ordering_, replay_),
+      signing_(context, checks_),
+      spreading_(context, signing_, exchange_, bodies_, ordering_, proposer_,
+                 std::bind_front(&Intake::settle, &intake_)),
+      intake_(
+          context,
+          [this] {
+            return Intake::Conditions{is_ready(), upkeep_.has_disk_space(), head().seal.number};
+          },
+          std::bind_front(&Spreading::add, &spreading_)),
+      confirmations_(context, ordering_, replay_),
+      upkeep_(context, storage.ledger, ordering_, std::bind_front(&Replica::fault, this)),
+      seal_server_(context, storage.archive(), std::bind_front(&Replica::report_damage, this)),
+      repair_(context, storage.archive()),
+      agreement_(context, replay_, storage.archive(), std::bind_front(&Replica::fault, this)),
+      ticker_(context.threads.loop, [this] { tick(); }) {
+  feed_.reset(storage.archive(), head().seal.number);
+  ticker_.ring_soon();
+}
+
+Ordering::Events Replica::ordering_events() {
+  return {.leader_changed =
+              [this] {
+                proposer_.leader_changed();
+                sealing_.leader_changed();
+                spreading_.leader_changed();
+              },
+          .committed = std::bind_front(&Proposer::committed, &proposer_),
+          .read_confirmed = std::bind_front(&Confirmations::read_confirmed, &confirmations_),
+          .seals_wanted = std::bind_front(&CatchUp::want, &catch_up_)};
+}
+
+void Replica::receive(ValidatorId from, Message message) {
+  std::visit(Overloaded{
+                 [&](order::Message& inner) { ordering_.receive(from, std::move(inner)); },
+                 [&](const CheckRequest& request) { checks_.serve(from, request); },
+                 [&](CheckReply& reply) { signing_.receive(from, std::move(reply)); },
+                 [&](BodyCopy& copy) {
+                   // Far behind, it would get the seal before the entry.
+                   if (ordering_.leads() || !catch_up_.is_behind())
+                     exchange_.receive(from, std::move(copy));
+                 },
+                 [&](const BodiesWanted& wanted) { exchange_.serve(from, wanted); },
+                 [&](const Proposal& proposal) { proposer_.receive(from, proposal); },
+                 [&](const SealsWanted& wanted) {
+                   seal_server_.serve(from, wanted, head().seal.number,
+                                      catch_up_.has_whole_history());
+                 },
+                 [&](SealCopies& copies) {
+                   repair_.awaits(copies) ? repair_.receive(std::move(copies))
+                                          : catch_up_.receive(from, std::move(copies));
+                 },
+                 [&](const SealClaim& claim) { agreement_.receive(from, claim); },
+             },
+             message);
+}
+
+void Replica::connection_closed(ValidatorId peer) {
+  ordering_.tell().connection_closed(peer, context_.now());
+}
+
+void Replica::submit(Submission submission, Respond respond) {
+  intake_.submit(std::move(submission), std::move(respond));
+}
+
+void Replica::confirm(Respond respond) {
+  if (!is_ready()) return respond({protocol::Answer::unavailable});
+  confirmations_.confirm(std::move(respond));
+}
+
+Status Replica::status() const {
+  return {.id = context_.self(),
+          .order = ordering_.core().status(context_.now()),
+          .ready = is_ready(),
+          .catching_up = catch_up_.is_behind(),
+          .has_disk_space = upkeep_.has_disk_space(),
+          .disk_free_bytes = upkeep_.disk_free_bytes(),
+          .seal = head().seal.number,
+          .seal_hash = head().seal_hash,
+          .position = head().end};
+}
+
+// The core trusts this node once its rejoin has committed, which replay reaches a little later.
+bool Replica::is_trusted() const {
+  return !faulted_ && commit_when_trusted_ && head().applied >= *commit_when_trusted_;
+}
+
+bool Replica::is_ready() const {
+  return is_trusted() && ordering_.core().available(context_.now()) && !catch_up_.is_behind();
+}
+
+void Replica::body_held(const BodyId& id) {
+  ordering_.unblock();
+  proposer_.offer(id);
+}
+
+void Replica::progressed(Result<Progress> progress) {
+  if (!progress) return fault(progress.error());
+  if (faulted_) return;
+  for (const Judged& judged : progress->judged) spreading_.judged(judged);
+  if (progress->absorbed) spreading_.give_up();
+  confirmations_.answer_due();
+  sealing_.progressed(*progress);
+  upkeep_.progressed(*progress);
+  agreement_.progressed(*progress);
+  catch_up_.progressed(*progress);
+  if (!progress->seals.empty()) {
+    feed_.publish(std::move(progress->seals));
+    intake_.seal_reached();
+  }
+  update_state();
+}
+
+void Replica::update_state() {
+  if (!ordering_.has_started() && catch_up_.has_whole_history()) ordering_.start();
+  if (!commit_when_trusted_) {
+    const order::Status order = ordering_.core().status(context_.now());
+    if (order.standing == order::Standing::trusted) commit_when_trusted_ = order.commit;
+  }
+  Feed::State state = Feed::State::closed;
+  if (is_trusted()) state = is_ready() ? Feed::State::live : Feed::State::cut_off;
+  if (std::exchange(feed_state_, state) == state) return;
+  feed_.set_state(state);
+  spdlog::info("{} at seal {}", state == Feed::State::live ? "ready" : "not ready",
+               head().seal.number);
+}
+
+void Replica::fault(Error error) {
+  if (!std::exchange(faulted_, true)) on_fault_(std::move(error));
+}
+
+void Replica::tick() {
+  const Instant now = context_.now();
+  context_.metrics.observe(Stage::loop_lag, now - std::exchange(tick_due_, now + kTickGap));
+  context_.metrics.body_bytes.Set(bodies_.bytes());
+  ticker_.ring_by(tick_due_);
+  catch_up_.tick();
+  update_state();
+  intake_.tick();
+  spreading_.tick();
+  confirmations_.answer_due();
+  upkeep_.tick();
+  repair_.tick();
+  agreement_.tick();
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "validator/agreement.h"
+#include "validator/catch_up.h"
+#include "validator/confirmations.h"
+#include "validator/feed.h"
+#include "validator/intake.h"
+#include "validator/seal_repair.h"
+#include "validator/seal_server.h"
+#include "validator/sealing.h"
+#include "validator/spreading.h"
+#include "validator/status.h"
+#include "validator/storage.h"
+#include "validator/upkeep.h"
+
+namespace pledger::validator {
+
+// One start of a validator on open storage. It holds the jobs and passes events between them, all
+// on the node's loop.
+class Replica {
+ public:
+  // After `on_fault` it answers nobody, and should be destroyed by a later task.
+  Replica(Context& context, Storage storage, Feed& feed, Callback<Error> on_fault);
+
+  void receive(ValidatorId from, Message message);
+  void connection_closed(ValidatorId peer);
+  void submit(Submission submission, Respond respond);
+  void confirm(Respond respond);
+  void report_damage(ledger::SealNumber number) { repair_.report(number); }
+  void lower_max_old_disks(ValidatorId count) { ordering_.tell().lower_max_old_disks(count); }
+
+  const Head& head() const { return replay_.head(); }
+  Status status() const;
+
+ private:
+  Ordering::Events ordering_events();
+  bool is_trusted() const;
+  bool is_ready() const;
+  void body_held(const BodyId& id);
+  void progressed(Result<Progress> progress);
+  void update_state();
+  void fault(Error error);
+  void tick();
+
+  Context& context_;
+  Feed& feed_;
+  Callback<Error> on_fault_;
+  bool faulted_ = false;
+  std::optional<order::Index> commit_when_trusted_;
+  Feed::State feed_state_ = Feed::State::closed;
+  Instant tick_due_;
+
+  BodyStore bodies_;
+  ProofChecks checks_;
+  BodyExchange exchange_;
+  Replay replay_;
+  CatchUp catch_up_;
+  Ordering ordering_;
+  Proposer proposer_;
+  Sealing sealing_;
+  Signing signing_;
+  Spreading spreading_;
+  Intake intake_;
+  Confirmations confirmations_;
+  Upkeep upkeep_;
+  SealServer seal_server_;
+  SealRepair repair_;
+  Agreement agreement_;
+  Alarm ticker_;
+};
+
+}  // namespace pledger::validator

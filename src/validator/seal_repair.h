@@ -1,0 +1,28 @@
+#pragma once
+
+#include <set>
+
+#include "validator/context.h"
+
+namespace pledger::validator {
+
+// Replaces old seals whose stored bytes turn out to be damaged with a peer's copies.
+class SealRepair {
+ public:
+  SealRepair(Context& context, std::shared_ptr<store::Archive> archive)
+      : context_(context), archive_(std::move(archive)) {}
+
+  void report(ledger::SealNumber number);
+  bool awaits(const SealCopies& copies) const { return damaged_.contains(copies.first); }
+  void receive(SealCopies copies);
+  void tick();
+
+ private:
+  Context& context_;
+  std::shared_ptr<store::Archive> archive_;
+  std::set<ledger::SealNumber> damaged_;
+  Instant ask_at_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::validator

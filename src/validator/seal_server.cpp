@@ -1,0 +1,52 @@
+#include "validator/seal_server.h"
+
+#include "validator/replay.h"
+
+namespace pledger::validator {
+namespace {
+
+// Past these a request gets no reply, and its sender asks another.
+constexpr size_t kMaxReading = 32;
+constexpr size_t kMaxQueuedBytes = 16 << 20;
+
+struct Read {
+  SharedBytes reply;
+  std::optional<ledger::SealNumber> damaged;
+};
+
+Read read_run(const store::Archive& archive, SealCopies copies, size_t count) {
+  std::optional<ledger::SealNumber> damaged;
+  size_t bytes = 0;
+  for (auto number = copies.first; number <= copies.last; ++number) {
+    if (copies.seals.size() == count || bytes >= 2 * kSealRunBytes) break;
+    auto files = archive.read(number);
+    if (!files) {
+      if (files.error().code == store::kDamaged) damaged = number;
+      break;
+    }
+    bytes += size_of(*files);
+    copies.seals.push_back(std::move(*files));
+  }
+  return {encode_message(std::move(copies)), damaged};
+}
+
+}  // namespace
+
+void SealServer::serve(ValidatorId from, const SealsWanted& wanted, ledger::SealNumber last,
+                       bool whole_history) {
+  if (reading_ >= kMaxReading || context_.transport.queued_bytes(from) > kMaxQueuedBytes) return;
+  ++reading_;
+  offload(
+      context_.threads.readers, context_.threads.loop,
+      [archive = archive_, wanted, last, whole_history] {
+        return read_run(*archive, {wanted.first, {}, last, whole_history},
+                        std::min<size_t>(wanted.count, kMaxSealsInRun));
+      },
+      lifetime_.guard([this, from](Read read) {
+        --reading_;
+        context_.transport.send(from, std::move(read.reply));
+        if (read.damaged) on_damage_(*read.damaged);
+      }));
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,54 @@
+#include "validator/server/member.h"
+
+#include <fmt/format.h>
+
+#include "base/files.h"
+#include "validator/server/keys.h"
+
+namespace pledger::validator {
+namespace {
+
+Result<ledger::Genesis> read_genesis(const std::filesystem::path& file) {
+  const auto bytes = read_file(file);
+  PLEDGER_TRY(bytes);
+  return ledger::decode_genesis(*bytes).map_error([&](const Error& error) {
+    return Error{error.code, file.string() + " is not a genesis: " + error.message};
+  });
+}
+
+Result<order::NodeId> find_self(const ledger::Charter& charter, const Secrets& secrets) {
+  const auto& validators = charter.validators;
+  const auto self = std::ranges::find(validators, crypto::Signer(secrets.signer).key(),
+                                      &ledger::ValidatorInfo::signer);
+  if (self == validators.end() || self->envelope != crypto::exchange_key(secrets.envelope)) {
+    return fail("not_a_validator", "the genesis names no validator with these keys");
+  }
+  return self - validators.begin();
+}
+
+}  // namespace
+
+Result<Member> load_member(const Config& config) {
+  auto genesis = read_genesis(config.genesis);
+  PLEDGER_TRY(genesis);
+  const auto keys = read_keys(config.keys);
+  PLEDGER_TRY(keys);
+  const auto self = find_self(genesis->charter, keys->secrets);
+  PLEDGER_TRY(self);
+  if (const size_t count = genesis->charter.validators.size(); config.peers.size() != count) {
+    return fail("bad_config",
+                fmt::format("`peers` has {} addresses, but the genesis has {} validators",
+                            config.peers.size(), count));
+  }
+  const auto expiry = net::expiry_of(keys->certificate.certificate_pem);
+  PLEDGER_TRY(expiry);
+  if (*expiry < std::chrono::system_clock::now()) {
+    return fail("certificate_expired",
+                "the certificate has expired; run `pledger certificate renew`");
+  }
+  return Member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
+                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20}, *expiry},
+                keys->certificate};
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "net/identity.h"
+#include "validator/server/config.h"
+#include "validator/setup.h"
+
+namespace pledger::validator {
+
+// What a configuration's files say about this validator.
+struct Member {
+  Setup setup;
+  net::Identity certificate;
+};
+
+// Checks that the genesis, the keys and the addresses belong together, and changes nothing.
+Result<Member> load_member(const Config& config);
+
+}  // namespace pledger::validator

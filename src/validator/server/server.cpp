@@ -1,0 +1,151 @@
+#include "validator/server/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "net/http_server.h"
+#include "net/mesh.h"
+#include "net/worker_pool.h"
+#include "proof/mock.h"
+#include "protocol/envelope.h"
+#include "store/identity.h"
+#include "validator/node.h"
+#include "validator/server/member.h"
+#include "validator/storage.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr size_t kMaxFrameBytes = 256 << 20;  // A seal travels whole.
+
+unsigned cores_of(const Config& config) {
+  return config.cores != 0 ? config.cores : std::max(1U, std::thread::hardware_concurrency());
+}
+
+unsigned half_of(unsigned cores) { return std::clamp(cores / 2, 1U, 4U); }
+
+struct RealThreads {
+  explicit RealThreads(unsigned cores)
+      : helpers("helper", half_of(cores)),
+        verifiers("verifier", cores, net::Priority::low),
+        readers("reader", half_of(cores), net::Priority::low) {}
+
+  Threads ports() { return {loop, feed_loop, helpers, verifiers, log, replay, archive, readers}; }
+
+  void stop() {
+    loop.stop();
+    feed_loop.stop();
+    for (net::WorkerPool* pool : {&helpers, &verifiers, &readers, &log, &archive, &replay}) {
+      pool->stop();
+    }
+  }
+
+  net::EventLoop loop{"vote"};
+  net::EventLoop feed_loop{"feed"};
+  net::WorkerPool helpers;
+  net::WorkerPool verifiers;
+  net::WorkerPool readers;
+  net::WorkerPool log{"log", 1};
+  net::WorkerPool archive{"archive", 1};
+  net::WorkerPool replay{"replay", 1};
+};
+
+net::MeshOptions mesh_options(const Config& config, const Member& member) {
+  const ledger::Charter& charter = member.setup.genesis->charter;
+  net::MeshOptions options{.name = "validators",
+                           .self = member.setup.self,
+                           .listen = config.peer_listen,
+                           .identity = member.certificate,
+                           .digest = to_bytes(ledger::id_of(charter)),
+                           .max_frame_bytes = kMaxFrameBytes,
+                           .max_queue_bytes = kMaxFrameBytes};
+  for (size_t id = 0; id < config.peers.size(); ++id) {
+    options.peers.push_back({config.peers[id], charter.validators[id].authority_pem});
+  }
+  return options;
+}
+
+class RunningServer final : public Server, public Transport {
+ public:
+  RunningServer(std::unique_ptr<store::FileSystem> disk, unsigned cores)
+      : disk_(std::move(disk)), threads_(cores) {}
+
+  ~RunningServer() override {
+    https_.reset();
+    threads_.stop();
+  }
+
+  // One task of the loop, so that neither the mesh nor the node runs before the other exists.
+  Result<> join(const Config& config, const Member& member) {
+    Result<> joined;
+    threads_.loop.call([&] {
+      net::MeshHandlers handlers{
+          .on_frame = [this](net::PeerId from, ByteView frame) { node_->receive(from, frame); },
+          .on_closed = [this](net::PeerId peer) { node_->connection_closed(peer); }};
+      joined = net::Mesh::open(threads_.loop, mesh_options(config, member), std::move(handlers))
+                   .map([&](std::unique_ptr<net::Mesh>&& mesh) {
+                     mesh_ = std::move(mesh);
+                     node_.emplace(member.setup, Ports{threads_.ports(), *this, *disk_, verifier_});
+                   });
+    });
+    return joined;
+  }
+
+  Result<> listen(const Config& config, const Member& member) {
+    const auto tls = net::Tls::make({.identity = member.certificate});
+    PLEDGER_TRY(tls);
+    auto https = net::HttpServer::open(
+        {.listen = config.client_listen,
+         .tls = *tls,
+         .threads = half_of(cores_of(config)),
+         .max_body_bytes = protocol::kMaxEnvelopeBytes},
+        [this](const net::HttpRequest& request, const net::Responder& responder) {
+          node_->handle(request,
+                        [responder](net::HttpReply reply) { responder.send(std::move(reply)); });
+        });
+    PLEDGER_TRY(https);
+    https_ = std::move(*https);
+    return {};
+  }
+
+  void send(ValidatorId to, SharedBytes message) override { mesh_->send(to, std::move(message)); }
+  bool reaches(ValidatorId peer) const override { return mesh_->is_connected(peer); }
+  size_t queued_bytes(ValidatorId peer) const override { return mesh_->queued_bytes(peer); }
+
+ private:
+  std::unique_ptr<store::FileSystem> disk_;
+  proof::MockVerifier verifier_;
+  RealThreads threads_;
+  std::unique_ptr<net::Mesh> mesh_;
+  std::optional<Node> node_;
+  std::unique_ptr<net::HttpServer> https_;
+};
+
+}  // namespace
+
+Result<> init(const Config& config) {
+  const auto member = load_member(config);
+  PLEDGER_TRY(member);
+  const auto disk = store::open_folder(config.data);
+  PLEDGER_TRY(disk);
+  return init_storage(**disk, *member->setup.genesis, proof::MockVerifier());
+}
+
+Result<std::unique_ptr<Server>> Server::start(const Config& config) {
+  const auto member = load_member(config);
+  PLEDGER_TRY(member);
+  const ledger::Charter& charter = member->setup.genesis->charter;
+  auto disk = store::open_folder(config.data);
+  PLEDGER_TRY(disk);
+  // Another ledger's folder is a mistake to report at once, where a node would keep trying.
+  const auto identity = store::load_identity(**disk, ledger::id_of(charter));
+  if (!identity && identity.error().code != store::kDiskFull) return fail(identity.error());
+
+  auto server = std::make_unique<RunningServer>(std::move(*disk), cores_of(config));
+  PLEDGER_TRY(server->join(config, *member));
+  PLEDGER_TRY(server->listen(config, *member));
+  spdlog::info("validator {} of {} listens on {}", member->setup.self, charter.validators.size(),
+               net::to_string(config.client_listen));
+  return server;
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "ledger/genesis.h"
+#include "order/config.h"
+#include "store/stored_ledger.h"
+
+namespace pledger::validator {
+
+struct Secrets {
+  crypto::Key signer;    // The seed of ValidatorInfo::signer.
+  crypto::Key envelope;  // The secret half of ValidatorInfo::envelope.
+};
+
+// Local policy. Tests lower the sizes, to reach every path with a few seals.
+struct Policy {
+  order::Config order;  // The node fills in `self` and `voters`.
+  store::Sizes sizes;
+  uint64_t log_segment_bytes = 16 << 20;
+  size_t seals_in_log = 12;  // A follower that lags by more must fetch seals.
+  uint64_t disk_reserve_bytes = 0;
+};
+
+// What a Node is started with.
+struct Setup {
+  std::shared_ptr<const ledger::Genesis> genesis;
+  order::NodeId self = 0;
+  Secrets secrets;
+  Policy policy;
+  std::chrono::sys_seconds certificate_expiry;  // Only shown.
+};
+
+}  // namespace pledger::validator

@@ -1,0 +1,49 @@
+#include "validator/status.h"
+
+#include <nlohmann/json.hpp>
+
+namespace pledger::validator {
+namespace {
+
+constexpr std::array kRoleNames{"follower", "candidate", "leader"};
+constexpr std::array kStandingNames{"trusted", "recovering", "blank"};
+
+template <class T>
+nlohmann::ordered_json or_null(const std::optional<T>& value) {
+  return value ? nlohmann::ordered_json(*value) : nullptr;
+}
+
+}  // namespace
+
+std::string to_json(const Status& status, const Setup& setup, const ledger::LedgerId& ledger) {
+  const ledger::Charter& charter = setup.genesis->charter;
+  const order::Status& order = status.order;
+  const nlohmann::ordered_json json{
+      {"id", status.id},
+      {"name", charter.validators[status.id].name},
+      {"ledger", to_hex(ledger)},
+      {"validators", charter.validators.size()},
+      {"role", kRoleNames[static_cast<size_t>(order.role)]},
+      {"leader", or_null(order.leader)},
+      {"term", order.term},
+      {"ready", status.ready},
+      {"trusted", status.trusted()},
+      {"standing", kStandingNames[static_cast<size_t>(order.standing)]},
+      {"in_quorum", order.in_quorum},
+      {"catching_up", status.catching_up},
+      {"disk_low", !status.has_disk_space || order.write_failed},
+      {"disk_free_bytes", status.disk_free_bytes},
+      {"certificate_expiry", setup.certificate_expiry.time_since_epoch().count()},
+      {"problem", or_null(status.problem)},
+      {"seal", status.seal},
+      {"seal_hash", to_hex(status.seal_hash)},
+      {"position", status.position},
+      {"may_fail", order.may_fail},
+      {"waiting_for", order.waiting_for},
+      {"max_old_disks", order.max_old_disks},
+      {"challenge", std::to_string(status.challenge)},
+  };
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,65 @@
+#include "validator/storage.h"
+
+#include "store/identity.h"
+
+namespace pledger::validator {
+namespace {
+
+// The tool that made a test genesis holds every key, so its many proofs would show nothing.
+Result<> verify_proofs(const ledger::Genesis& genesis, const proof::Verifier& verifier) {
+  if (genesis.charter.test) return {};
+  if (verifier.verify_all(ledger::id_of(genesis.charter), ledger::Act{genesis.founding})) return {};
+  return fail("bad_genesis", "a proof in the genesis does not hold; do not run this ledger");
+}
+
+Result<std::unique_ptr<store::StoredLedger>> open_founded(store::FileSystem& disk,
+                                                          const ledger::Genesis& genesis,
+                                                          const store::Sizes& sizes,
+                                                          const proof::Verifier& verifier) {
+  auto stored = store::StoredLedger::open(disk, ledger::id_of(genesis.charter), sizes);
+  PLEDGER_TRY(stored);
+  ledger::Ledger& ledger = (*stored)->ledger();
+  if (ledger.head().number == 0) {
+    PLEDGER_TRY(verify_proofs(genesis, verifier));
+    const auto sealed = ledger.found(genesis.founding, genesis.charter.founded_unix_ms);
+    PLEDGER_TRY(sealed);
+    PLEDGER_TRY((*stored)->keep(sealed->files));
+  }
+  PLEDGER_TRY((*stored)->archive().sync());
+  return stored;
+}
+
+}  // namespace
+
+Result<> init_storage(store::FileSystem& disk, const ledger::Genesis& genesis,
+                      const proof::Verifier& verifier) {
+  PLEDGER_TRY(store::init_disk(disk, ledger::id_of(genesis.charter)));
+  const auto stored = open_founded(disk, genesis, {}, verifier);
+  PLEDGER_TRY(stored);
+  return (*stored)->save();
+}
+
+Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
+                             const proof::Verifier& verifier) {
+  const ledger::Genesis& genesis = *setup.genesis;
+  Storage storage;
+  auto log = OrderLog::open(disk, ledger::id_of(genesis.charter), setup.policy.log_segment_bytes,
+                            storage.log_contents);
+  PLEDGER_TRY(log);
+  storage.log = std::make_shared<OrderLog>(std::move(*log));
+  auto stored = open_founded(disk, genesis, setup.policy.sizes, verifier);
+  PLEDGER_TRY(stored);
+  storage.ledger = std::move(*stored);
+  return storage;
+}
+
+// Marked first, so that a crash midway leaves nothing that passes for a whole disk.
+Result<> erase_storage(store::FileSystem& disk, const ledger::LedgerId& ledger) {
+  PLEDGER_TRY(store::save_identity(disk, {ledger, true}));
+  const auto names = disk.list("");
+  PLEDGER_TRY(names);
+  for (const std::string& name : *names) PLEDGER_TRY(disk.remove(name));
+  return disk.sync_names();
+}
+
+}  // namespace pledger::validator
