@@ -1,0 +1,210 @@
+#include <gtest/gtest.h>
+
+#include "ledger/sample.h"
+#include "protocol/routes.h"
+#include "store/ageing.h"
+#include "validator/operator_command.h"
+#include "validator/testing/story.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Answer;
+
+void cut_power(Story& story, ValidatorId id, uint64_t seed = 1) {
+  story.cluster.kill(id);
+  story.cluster.disk(id).cut_power(seed);
+}
+
+Bytes whole_feed(Story& story, ValidatorId id, ledger::Part part = ledger::Part::scan) {
+  return story.get(id, protocol::feed_path({1, protocol::kMaxFeedSeals, part})).body;
+}
+
+TEST(Recovery, APendingRecordCommitsOnceAcrossAChangeOfLeader) {
+  for (const bool is_paused : {false, true}) {
+    Story story(5);
+    const ValidatorId origin = story.follower();
+    const ledger::Position before = story.status(origin).position;
+    const Instant failed_at = story.loop.now();
+    is_paused ? story.cluster.pause(story.leader()) : story.cluster.kill(story.leader());
+
+    EXPECT_TRUE(is_committed(story.call(origin, story.transaction())));
+    EXPECT_LT(story.loop.now() - failed_at, 1s);
+    story.loop.run_for(1s);
+    EXPECT_EQ(story.status(origin).position, before + 1);
+  }
+}
+
+TEST(Recovery, APowerCutOfAllLosesNoReceiptSealedOrNot) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    Story story(3, seed % 2 == 0 ? 2 : ledger::kEveryValidatorVerifies);
+    ASSERT_TRUE(story.fill_seals(0, seed));
+    ASSERT_TRUE(is_committed(story.call(0, story.transaction(story.newest_anchor(0)))));
+    const protocol::Reply last = story.call(1, story.transaction());
+    ASSERT_TRUE(is_committed(last));
+    for (ValidatorId id = 0; id < 3; ++id) cut_power(story, id, seed + id);
+    for (ValidatorId id = 0; id < 3; ++id) story.cluster.start(id);
+
+    ASSERT_TRUE(story.settle());
+    EXPECT_EQ(story.status(2).position, last.receipt.position + 1);
+  }
+}
+
+TEST(Recovery, AValidatorThatMissedMoreThanTheLogFetchesSeals) {
+  Story story(3);
+  const ValidatorId absent = story.follower();
+  story.cluster.kill(absent);
+  ASSERT_TRUE(story.fill_seals(story.leader(), 10));
+  story.cluster.start(absent);
+  EXPECT_EQ(story.get(absent, protocol::feed_path({1})).status, 503);
+  EXPECT_EQ(story.call(absent, story.transaction()).answer, Answer::unavailable);
+
+  ASSERT_TRUE(story.settle());
+  EXPECT_GE(story.metric(absent, "seals_fetched_total"), 10);
+  EXPECT_TRUE(story.fill_seals(absent, 2));
+}
+
+TEST(Recovery, ABlankValidatorFetchesAHistoryThatPrecedesTheLog) {
+  Story story(3);
+  for (ValidatorId id = 0; id < 3; ++id) {
+    story.cluster.kill(id);
+    ASSERT_TRUE(store::age(story.cluster.disk(id), story.cluster.genesis(), 300));
+  }
+  story.cluster.disk(2) = {};
+  for (ValidatorId id = 0; id < 3; ++id) story.cluster.start(id);
+
+  ASSERT_TRUE(story.settle());
+  EXPECT_GT(story.status(2).position, 100);
+  EXPECT_TRUE(is_committed(story.call(2, story.transaction(story.newest_anchor(2)))));
+}
+
+TEST(Recovery, ATransferOverASlowLinkOutlastsARestartAndAChangeOfLeader) {
+  Story story(5);
+  const ValidatorId joiner = story.follower();
+  const ValidatorId writer = story.follower(1);
+  story.cluster.kill(joiner);
+  story.cluster.disk(joiner) = {};
+  ASSERT_TRUE(story.fill_seals(writer, 20));
+  story.cluster.set_network([&](ValidatorId, ValidatorId to, ByteView bytes) {
+    return to == joiner ? 1ms + bytes.size() * 300us : 1ms;
+  });
+  story.cluster.start(joiner);
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(joiner).seal > 1; }, 10s));
+  story.loop.run_for(100ms);
+  ASSERT_LT(story.status(joiner).seal, story.status(writer).seal);
+  story.cluster.kill(joiner);
+  story.cluster.kill(story.leader());
+  story.cluster.start(joiner);
+  story.loop.run_for(1ms);
+  EXPECT_GT(story.status(joiner).seal, 1);
+
+  EXPECT_TRUE(story.fill_seals(writer, 5));
+  ASSERT_TRUE(story.settle(60s));
+  EXPECT_EQ(whole_feed(story, joiner), whole_feed(story, writer));
+}
+
+TEST(Recovery, DamageAnywhereIsRepairedFromPeers) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    Story story(3);
+    const ledger::Transaction first = story.transaction();
+    const protocol::Reply receipt = story.call(0, first);
+    ASSERT_TRUE(story.fill_seals(0, 8));
+    story.cluster.kill(1);
+    ASSERT_TRUE(story.cluster.disk(1).damage(seed));
+    story.cluster.start(1);
+    ASSERT_TRUE(story.settle()) << seed;
+
+    for (const ledger::Part part : ledger::kParts) whole_feed(story, 1, part);
+    story.call(1, first);
+    ASSERT_TRUE(story.settle()) << seed;
+    story.loop.run_for(1s);
+    for (const ledger::Part part : ledger::kParts) {
+      EXPECT_EQ(whole_feed(story, 1, part), whole_feed(story, 0, part)) << seed;
+    }
+    EXPECT_EQ(story.call(1, first).receipt, receipt.receipt) << seed;
+  }
+}
+
+TEST(Recovery, AFullDiskAcknowledgesNothingAndFreeingSpaceIsEnough) {
+  Story story(3);
+  const ValidatorId origin = story.leader();
+  const ValidatorId full = story.follower();
+  story.cluster.kill(story.follower(1));
+  story.cluster.disk(full).fail_after(0);
+  const ledger::Transaction transaction = story.transaction();
+  EXPECT_EQ(story.call(origin, transaction).answer, Answer::unknown);
+
+  story.cluster.disk(full).fail_after(UINT64_MAX);
+  ASSERT_TRUE(story.settle());
+  EXPECT_TRUE(is_committed(story.call(origin, transaction)));
+}
+
+TEST(Recovery, AValidatorWhoseDiskFillsCatchesUpOnceThereIsSpace) {
+  Story story(3);
+  const ValidatorId full = story.follower();
+  for (const uint64_t spare : {0, 1000, 3000, 6000}) {
+    story.cluster.disk(full).set_capacity(story.cluster.disk(full).used_bytes() + spare);
+    ASSERT_TRUE(story.fill_seals(story.leader(), 8));
+    story.cluster.disk(full).set_capacity(1 << 30);
+    ASSERT_TRUE(story.settle()) << spare;
+  }
+}
+
+ledger::Act sample_act(const Story& story) {
+  ledger::Act act{{1, "nothing", {ledger::Script{ledger::sample::kContract}}}};
+  for (uint32_t index = 0; index < 2; ++index) {
+    act.endorsements.push_back(
+        ledger::endorse(story.cluster.ledger(), act.motion, ledger::sample::governor(index)));
+  }
+  return act;
+}
+
+class RejectsEverything final : public proof::Verifier {
+ public:
+  bool verify(const ledger::LedgerId&, const ledger::Transaction&) const override { return false; }
+};
+
+TEST(Recovery, AValidatorThatDiffersFromTheMajorityStopsAndTakesTheirLedger) {
+  const RejectsEverything faulty;
+  Story story(3, ledger::kEveryValidatorVerifies);
+  const ValidatorId odd = story.follower();
+  story.cluster.kill(odd);
+  story.cluster.set_verifier(odd, faulty);
+  story.cluster.start(odd);
+  ASSERT_TRUE(story.settle());
+  // The odd one skips the first and keeps the act, which has no proof.
+  story.cluster.call(story.leader(), story.transaction(), [](protocol::Reply) {});
+  ASSERT_TRUE(is_committed(story.call(story.leader(), sample_act(story))));
+
+  EXPECT_TRUE(story.loop.run_until([&] { return !story.status(odd).ready; }, 2s));
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.metric(odd, "restarts_total"), 1);
+  EXPECT_EQ(story.metric(story.leader(), "restarts_total"), 0);
+}
+
+TEST(Recovery, TheOperatorsPromiseLetsAClusterRestartWithoutEveryValidator) {
+  Story story(5);
+  ASSERT_TRUE(story.fill_seals(0, 1));
+  for (ValidatorId id = 0; id < 5; ++id) cut_power(story, id);
+  for (ValidatorId id = 0; id < 4; ++id) story.cluster.start(id);
+  ASSERT_FALSE(story.cluster.run_until_ready(5s));
+  EXPECT_EQ(story.status(0).order.waiting_for, std::vector<ValidatorId>{4});
+
+  const auto command = [&](ValidatorId id, ValidatorId signer) {
+    return lower_max_old_disks_request(story.cluster.ledger(),
+                                       crypto::Signer(story.cluster.secrets(signer).signer),
+                                       story.status(id).challenge, 1);
+  };
+  EXPECT_EQ(story.request(0, command(0, 1)).status, 403);
+  for (ValidatorId id = 0; id < 4; ++id) {
+    const net::HttpRequest request = command(id, id);
+    EXPECT_EQ(story.request(id, request).status, 200);
+    EXPECT_EQ(story.request(id, request).status, 403);
+  }
+  ASSERT_TRUE(story.settle());
+  EXPECT_TRUE(story.fill_seals(0, 1));
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing

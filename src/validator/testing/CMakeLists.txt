@@ -1,0 +1,1 @@
+pledger_part(validator_testing DEPS pledger_testing pledger_validator)

@@ -1,0 +1,109 @@
+#include "validator/testing/story.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "ledger/sample.h"
+#include "protocol/routes.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+class NoRules final : public proof::Witness {
+ public:
+  ledger::ContractId contract() const override { return ledger::sample::kContract; }
+  Result<> satisfies(const ledger::LedgerId&, const ledger::Statement&) const override {
+    return {};
+  }
+};
+
+template <class Answer, class Ask>
+Answer await(pledger::testing::VirtualLoop& loop, Ask ask) {
+  auto answer = std::make_shared<std::optional<Answer>>();
+  ask([answer](Answer given) { *answer = std::move(given); });
+  loop.run_until([&] { return answer->has_value(); }, 5s);
+  return answer->value_or(Answer{});
+}
+
+}  // namespace
+
+Policy tiny_policy() {
+  return {.sizes = {.segment_bytes = 8 << 10, .checkpoint_nullifiers = 32},
+          .log_segment_bytes = 4 << 10,
+          .seals_in_log = 2};
+}
+
+Story::Story(size_t validators, uint32_t verifiers, const Policy& policy)
+    : cluster(loop, make_operators(validators, verifiers), ledger::sample::founding(), policy) {
+  spdlog::set_level(spdlog::level::off);
+  PLEDGER_CHECK(cluster.run_until_ready());
+  first_anchor_ = newest_anchor(0);
+}
+
+ledger::Transaction Story::transaction(const std::optional<ledger::Anchor>& anchor) {
+  auto transaction = ledger::sample::transaction(++serial_, anchor.value_or(first_anchor_));
+  transaction.proof = proof::MockProver(proof::CpuCost{})
+                          .prove(cluster.ledger(), transaction.statement, NoRules())
+                          .value();
+  return transaction;
+}
+
+ledger::Anchor Story::newest_anchor(ValidatorId id) {
+  const Bytes body = get(id, protocol::feed_path({status(id).seal})).body;
+  const auto header = ledger::read_header(protocol::split_feed_files(body).value().at(0)).value();
+  return {header.number, header.root};
+}
+
+protocol::Reply Story::call(ValidatorId id, const protocol::Call& call) {
+  return await<protocol::Reply>(loop, [&](auto done) { cluster.call(id, call, done); });
+}
+
+net::HttpResponse Story::request(ValidatorId id, const net::HttpRequest& request) {
+  return await<net::HttpResponse>(loop, [&](auto done) { cluster.request(id, request, done); });
+}
+
+net::HttpResponse Story::get(ValidatorId id, const std::string& path) {
+  return request(id, {.target = path});
+}
+
+bool Story::fill_seals(ValidatorId id, size_t count) {
+  for (size_t made = 0; made < count; ++made) {
+    if (!is_committed(call(id, transaction(newest_anchor(id))))) return false;
+    loop.run_for(300ms);
+  }
+  return true;
+}
+
+bool Story::settle(Duration limit) {
+  const auto is_settled = [&] {
+    const Status wanted = status(leader());
+    for (ValidatorId id = 0; id < cluster.size(); ++id) {
+      if (!cluster.is_up(id)) continue;
+      const Status own = status(id);
+      if (own.seal_hash != wanted.seal_hash || own.position != wanted.position) return false;
+    }
+    return true;
+  };
+  for (const Instant deadline = loop.now() + limit; loop.now() < deadline;) {
+    loop.run_for(300ms);
+    if (cluster.run_until_ready(10ms) && is_settled()) return true;
+  }
+  return false;
+}
+
+double Story::metric(ValidatorId id, const std::string& name) {
+  const std::string text(as_text(get(id, "/metrics").body));
+  const std::string start = "\npledger_validator_" + name + " ";
+  const size_t at = text.find(start);
+  PLEDGER_CHECK(at != std::string::npos);
+  return std::stod(text.substr(at + start.size()));
+}
+
+bool is_committed(const protocol::Reply& reply) {
+  return reply.answer == protocol::Answer::judged &&
+         reply.receipt.verdict == ledger::Verdict::committed;
+}
+
+}  // namespace pledger::validator::testing

@@ -1,0 +1,46 @@
+// The cast of the validator's own tests: a cluster, a contract with no rules, and a patient client.
+#pragma once
+
+#include "ledger/seal.h"
+#include "validator/testing/cluster.h"
+
+namespace pledger::validator::testing {
+
+// Small enough that a few seals reach compaction, new segments and checkpoints.
+Policy tiny_policy();
+
+class Story {
+ public:
+  explicit Story(size_t validators, uint32_t verifiers = 2, const Policy& policy = tiny_policy());
+
+  // A new transaction with a good proof, anchored at the genesis unless told otherwise.
+  ledger::Transaction transaction(const std::optional<ledger::Anchor>& anchor = {});
+  ledger::Anchor newest_anchor(ValidatorId id);
+
+  // Each runs the loop until the answer comes. A validator that never answers gives `unknown`, or
+  // status 0.
+  protocol::Reply call(ValidatorId id, const protocol::Call& call);
+  net::HttpResponse request(ValidatorId id, const net::HttpRequest& request);
+  net::HttpResponse get(ValidatorId id, const std::string& path);
+
+  // Commits one transaction a seal, and says whether they all committed.
+  [[nodiscard]] bool fill_seals(ValidatorId id, size_t count);
+  // Runs until all that are up are ready, with everything sealed under one hash.
+  [[nodiscard]] bool settle(Duration limit = std::chrono::seconds(20));
+
+  Status status(ValidatorId id) { return cluster.node(id).status(); }
+  ValidatorId leader() const { return cluster.leader().value(); }
+  ValidatorId follower(size_t which = 0) const { return (leader() + 1 + which) % cluster.size(); }
+  double metric(ValidatorId id, const std::string& name);
+
+  pledger::testing::VirtualLoop loop;
+  Cluster cluster;
+
+ private:
+  ledger::Anchor first_anchor_;
+  uint64_t serial_ = 0;
+};
+
+bool is_committed(const protocol::Reply& reply);
+
+}  // namespace pledger::validator::testing
