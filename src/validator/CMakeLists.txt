@@ -1,9 +1,5 @@
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 pledger_part(validator
   DEPS pledger_net pledger_order pledger_proof pledger_protocol pledger_store
-<<<<<<< Updated upstream
-       nlohmann_json::nlohmann_json PkgConfig::prometheus spdlog::spdlog)
-=======
        nlohmann_json::nlohmann_json PkgConfig::prometheus spdlog::spdlog
   TEST_DEPS pledger_validator_testing)
->>>>>>> Stashed changes
