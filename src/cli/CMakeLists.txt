@@ -4,6 +4,7 @@ pledger_part(cli DEPS
   CLI11::CLI11
   pledger_audit
   pledger_config
+  pledger_demo
   pledger_net
   pledger_service
   pledger_validator_server

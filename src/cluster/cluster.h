@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/layout.h"
+#include "status/survey.h"
 
 namespace pledger::cluster {
 
@@ -39,12 +40,11 @@ class Cluster {
 
   std::optional<int> pid_of(Part part) const;  // If it is running or paused.
 
+  status::Survey survey() const;
   // Waits for a validator that leads and is ready.
   Result<Part> leader(std::chrono::seconds limit = std::chrono::seconds(30)) const;
 
  private:
-  bool is_ready(Part part) const;
-
   Layout layout_;
   RunOptions options_;
 };

@@ -18,8 +18,8 @@
 
 namespace pledger::cluster {
 
-// From its first port on, a validator takes three for its peers and then one for HTTPS.
-inline constexpr unsigned kPortsOfValidator = 4;
+// A validator takes one port for its peers and the next for HTTPS.
+inline constexpr unsigned kPortsOfValidator = 2;
 // A relay takes one for members and then one for its metrics.
 inline constexpr unsigned kPortsOfRelay = 2;
 
@@ -43,14 +43,18 @@ struct Plan {
   std::function<void(uint32_t id, relay::Config&)> adjust_relay;
 };
 
+enum class Kind : uint8_t { validator, relay, wallet };
+inline constexpr std::array kKinds{Kind::validator, Kind::relay, Kind::wallet};
+std::string_view to_string(Kind kind);
+
 struct Addresses {
   std::vector<net::Address> validators;  // For HTTPS.
   std::vector<net::Address> relays;
   std::vector<std::string> wallet_names;
   std::vector<net::Address> wallets;
-};
 
-enum class Kind : uint8_t { validator, relay, wallet };
+  const std::vector<net::Address>& of(Kind kind) const;
+};
 
 // One process of a cluster. `index` is its place in Addresses.
 struct Part {
@@ -71,11 +75,14 @@ class Layout {
   const Addresses& addresses() const { return addresses_; }
 
   std::vector<Part> parts() const;
+  std::vector<Part> parts(Kind kind) const;
   std::string name_of(Part part) const;  // Such as validators/03 or wallets/bank-01.
   std::filesystem::path folder_of(Part part) const { return folder_ / name_of(part); }
   std::filesystem::path config_of(Part part) const;
   std::filesystem::path log_of(Part part) const { return folder_of(part) / "log"; }
-  std::filesystem::path wallet_folder(const std::string& member) const;
+  std::filesystem::path wallet_folder(const std::string& member) const {
+    return folder_ / wallet_path(member);
+  }
 
   Result<std::vector<notes::Seed>> read_seeds() const;  // By member id.
 
@@ -87,6 +94,8 @@ class Layout {
  private:
   friend class Builder;
   Layout() = default;
+  static std::string wallet_path(const std::string& member);
+  Result<net::Identity> issue_to_member(const std::string& member) const;
 
   std::filesystem::path folder_;
   ledger::Charter charter_;

@@ -1,5 +1,7 @@
 #include "relay/config.h"
 
+#include <fmt/format.h>
+
 namespace pledger::relay {
 
 config::Settings settings_of(Config& config) {
@@ -25,6 +27,12 @@ config::Settings settings_of(Config& config) {
        "Names of certificates to refuse, such as a stolen one's. Issue its successor under a new "
        "name."},
       {"threads", &config.threads, "0 is one for each core."}};
+}
+
+Result<> check_count(const ledger::Charter& charter, const std::vector<net::Address>& validators) {
+  if (charter.validators.size() == validators.size()) return {};
+  return fail("bad_config", fmt::format("the charter has {} validators, but {} addresses are given",
+                                        charter.validators.size(), validators.size()));
 }
 
 }  // namespace pledger::relay

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/settings.h"
+#include "ledger/genesis.h"
 
 namespace pledger::relay {
 
@@ -19,5 +20,8 @@ struct Config {
 };
 
 config::Settings settings_of(Config& config);
+
+// There must be one address for each validator.
+Result<> check_count(const ledger::Charter& charter, const std::vector<net::Address>& validators);
 
 }  // namespace pledger::relay

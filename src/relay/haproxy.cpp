@@ -1,10 +1,7 @@
 #include "relay/haproxy.h"
 
-#include <fmt/format.h>
-
 #include "base/files.h"
 #include "base/temp_dir.h"
-#include "ledger/genesis.h"
 #include "net/identity.h"
 #include "process/process.h"
 #include "relay/haproxy_text.h"
@@ -17,11 +14,7 @@ namespace fs = std::filesystem;
 Result<> write_authorities(const Config& config) {
   const auto charter = read_file(config.charter).and_then(ledger::decode_charter);
   PLEDGER_TRY(charter);
-  if (charter->validators.size() != config.validators.size()) {
-    return fail("bad_config",
-                fmt::format("the charter has {} validators, but {} addresses are given",
-                            charter->validators.size(), config.validators.size()));
-  }
+  PLEDGER_TRY(check_count(*charter, config.validators));
   for (size_t id = 0; id < charter->validators.size(); ++id) {
     PLEDGER_TRY(write_file(config.scratch / authority_file(id),
                            as_bytes(charter->validators[id].authority_pem)));

@@ -43,7 +43,8 @@ frontend members
   stick-table type string len 256 size 1m expire 10s store http_req_rate(1s)
   acl is_call path_reg ^/v1/call/[0-9]+$
   acl is_feed path_reg ^/v1/seals/[0-9]+/[0-9]+/[a-z]+$
-{barred}  http-request return {not_found} unless is_call METH_POST or is_feed METH_GET
+{barred}{readiness}
+  http-request return {not_found} unless is_call METH_POST or is_feed METH_GET
   http-request return {too_large} if {{ req.body_size gt {max_body} }} or {{ req.hdr(transfer-encoding) -m found }}
   http-request track-sc0 ssl_c_s_dn(CN) if is_call
   http-request return {too_fast} if is_call {{ sc_http_req_rate(0) gt {calls_per_second} }}
@@ -61,9 +62,7 @@ backend nowhere
 frontend metrics
   bind {metrics_listen}
   http-request use-service prometheus-exporter if {{ path /metrics }}
-  http-request return status 200 if {{ path /livez }}
-  http-request return status 200 if {{ path /readyz }} {{ nbsrv(feed) gt 0 }}
-  http-request return status 503 if {{ path /readyz }}
+{readiness}
   http-request return {not_found}
 
 # Any ready validator has the feed. Three failed checks outlast an election, during which none is
@@ -81,6 +80,10 @@ backend feed
 {feed_servers}
 # A call is never sent twice: the answer to a second copy could deny that the first was taken.
 {call_backends})";
+
+constexpr std::string_view kReadiness = R"(  http-request return status 200 if { path /livez }
+  http-request return status 200 if { path /readyz } { nbsrv(feed) gt 0 }
+  http-request return status 503 if { path /readyz })";
 
 // HAProxy reads \xHH inside double quotes, so no text can end the word or name a variable.
 std::string quote(const std::string& text) {
@@ -134,7 +137,8 @@ std::string haproxy_text(const Config& config) {
   return fmt::format(
       kTemplate,
       arg("threads", config.threads > 0 ? fmt::format("nbthread {}", config.threads) : ""),
-      arg("listen", spell(config.listen)), arg("metrics_listen", spell(config.metrics_listen)),
+      arg("readiness", kReadiness), arg("listen", spell(config.listen)),
+      arg("metrics_listen", spell(config.metrics_listen)),
       arg("certificate", quote(config.certificate)),
       arg("member_authority", quote(config.member_authority)),
       arg("barred", barring_rules(config.barred)), arg("max_body", protocol::kMaxEnvelopeBytes),

@@ -1,0 +1,98 @@
+#include <fmt/chrono.h>
+
+#include "base/files.h"
+#include "cli/verbs.h"
+#include "net/identity.h"
+
+namespace pledger::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct CertificateOptions {
+  fs::path file;
+  fs::path authority;
+  fs::path public_file;
+  std::string name;
+  std::vector<std::string> hosts;
+  uint32_t days = 0;
+};
+
+Result<> write_new(const fs::path& file, const net::Identity& identity) {
+  if (exists(file)) return fail("exists", file.string() + " exists, and may hold a key in use");
+  return net::write_identity(file, identity);
+}
+
+Result<> make_authority(const CertificateOptions& options) {
+  if (exists(options.public_file) || options.public_file == options.file) {
+    return fail("exists", options.public_file.string() + " is taken; choose another name");
+  }
+  const net::Identity authority = net::make_authority(options.name);
+  PLEDGER_TRY(write_new(options.file, authority));
+  return write_file(options.public_file, as_bytes(authority.certificate_pem));
+}
+
+Result<> issue(const CertificateOptions& options) {
+  const auto purpose =
+      options.hosts.empty() ? net::Purpose::client_only : net::Purpose::server_and_client;
+  const auto authority = net::read_identity(options.authority);
+  PLEDGER_TRY(authority);
+  const auto issued = net::issue(*authority, {options.name, options.hosts, purpose});
+  PLEDGER_TRY(issued);
+  return write_new(options.file, *issued);
+}
+
+Result<> show_expiry(const CertificateOptions& options) {
+  const auto file = read_file(options.file);
+  PLEDGER_TRY(file);
+  const auto expiry = net::expiry_of(std::string(as_text(*file)));
+  PLEDGER_TRY(expiry);
+  fmt::print("{} is valid until {:%F}.\n", options.file.string(),
+             fmt::gmtime(expiry->time_since_epoch().count()));
+  if (*expiry > std::chrono::system_clock::now() + std::chrono::days(options.days)) return {};
+  return fail("expiring", fmt::format("fewer than {} days are left; renew it", options.days));
+}
+
+Result<> renew(const CertificateOptions& options) {
+  const auto authority = net::read_identity(options.authority);
+  PLEDGER_TRY(authority);
+  const auto renewed = net::read_identity(options.file).and_then([&](const net::Identity& old) {
+    return net::renew(*authority, old);
+  });
+  PLEDGER_TRY(renewed);
+  PLEDGER_TRY(net::write_identity(options.file, *renewed));
+  return show_expiry(options);
+}
+
+}  // namespace
+
+void add_certificate_verb(CLI::App& app) {
+  auto options = std::make_shared<CertificateOptions>();
+  CLI::App* verb = app.add_subcommand("certificate", "Make and renew TLS certificates");
+  verb->require_subcommand(1);
+  const auto add = [&](const char* name, const char* purpose, auto run) {
+    CLI::App* action = verb->add_subcommand(name, purpose);
+    action->add_option("file", options->file, "The certificate and its key")->required();
+    on_run(*action, [options, run] { return run(*options); });
+    return action;
+  };
+
+  CLI::App* making = add("authority", "Make an authority, such as the office's", make_authority);
+  making->add_option("--public", options->public_file, "A copy with no key, for others")
+      ->required();
+  CLI::App* issuing = add("issue", "Issue a relay's or a member's certificate", issue);
+  issuing->add_option("--host", options->hosts, "A server's names; a member has none")
+      ->delimiter(',');
+  CLI::App* renewing = add("renew", "Replace a certificate and its key", renew);
+  add("expiry", "Show when a certificate expires", show_expiry)
+      ->add_option("--days", options->days, "Exit 1 if fewer are left")
+      ->check(CLI::Range(0, 36'500));
+
+  for (CLI::App* action : {making, issuing})
+    action->add_option("--name", options->name, "Whose it is")->required();
+  for (CLI::App* action : {issuing, renewing}) {
+    action->add_option("--authority", options->authority, "The issuer, with its key")->required();
+  }
+}
+
+}  // namespace pledger::cli

@@ -1,0 +1,179 @@
+#include <fmt/format.h>
+
+#include "cli/options.h"
+#include "cli/verbs.h"
+#include "cluster/cluster.h"
+#include "cluster/files.h"
+#include "service/folder/folder.h"
+
+namespace pledger::cli {
+namespace {
+
+using cluster::Cluster;
+using cluster::Kind;
+using cluster::Layout;
+using cluster::Part;
+
+struct ClusterOptions {
+  std::filesystem::path folder = "run";
+  cluster::Plan plan;
+  uint32_t banks = 2;
+  uint32_t exporters = 3;
+  uint32_t wallets = 10;
+  uint32_t proving_ms = 1000;
+  std::vector<std::string> only;
+  bool json = false;
+};
+
+Result<Layout> lay_out(const ClusterOptions& options) {
+  cluster::Plan plan = options.plan;
+  plan.consortium = cluster::sample_consortium(options.banks, options.exporters);
+  plan.proving_time = std::chrono::milliseconds(options.proving_ms);
+  for (const auto& member : plan.consortium.members) {
+    if (plan.wallets.size() < options.wallets) plan.wallets.push_back(member.name);
+  }
+  return Layout::create(options.folder, plan);
+}
+
+Result<std::vector<Part>> find_parts(const Layout& layout, const std::vector<std::string>& names) {
+  const std::vector<Part> all = layout.parts();
+  std::vector<Part> parts;
+  for (const std::string& name : names) {
+    const auto found =
+        std::ranges::find(all, name, [&](Part part) { return layout.name_of(part); });
+    if (found == all.end()) {
+      return fail("no_part",
+                  fmt::format("there is no '{}'; a part is named like validators/00", name));
+    }
+    parts.push_back(*found);
+  }
+  return parts;
+}
+
+nlohmann::json describe(const Cluster& cluster, const status::Survey& survey) {
+  const Layout& layout = cluster.layout();
+  nlohmann::json all = to_json(survey);
+  all["relays"] = all["wallets"] = nlohmann::json::array();
+  for (const Part part : layout.parts()) {
+    nlohmann::json& entry = all[fmt::format("{}s", to_string(part.kind))][part.index];
+    entry["folder"] = layout.folder_of(part);
+    entry["url"] = "https://" + to_string(layout.addresses().of(part.kind)[part.index]);
+    entry["pid"] = nullptr;
+    if (const auto pid = cluster.pid_of(part)) entry["pid"] = *pid;
+    if (part.kind == Kind::wallet) entry["name"] = layout.addresses().wallet_names[part.index];
+  }
+  return all;
+}
+
+Result<> show(const Cluster& cluster, bool json) {
+  const status::Survey survey = cluster.survey();
+  if (json) {
+    fmt::print("{}\n", describe(cluster, survey).dump(2));
+    return {};
+  }
+  fmt::print("{}\n", to_text(survey));
+  const Layout& layout = cluster.layout();
+  for (const Part part : layout.parts()) {
+    if (part.kind == Kind::validator) continue;
+    fmt::print("{:<24} https://{}  {}\n", layout.name_of(part),
+               to_string(layout.addresses().of(part.kind)[part.index]),
+               cluster.pid_of(part) ? "running" : "stopped");
+  }
+  if (!layout.addresses().wallets.empty()) {
+    fmt::print("Each wallet's sign-in is in {}.\n",
+               (layout.folder() / "wallets/NAME" / service::kAdminLoginFile).string());
+  }
+  return {};
+}
+
+Result<> start(const ClusterOptions& options, bool has_plan) {
+  const bool laid_out = exists(options.folder / cluster::kAddressesFile);
+  if (laid_out && has_plan) {
+    return fail("exists", fmt::format("{} already holds a cluster: start it with no options, or "
+                                      "choose another folder",
+                                      options.folder.string()));
+  }
+  const auto layout =
+      laid_out || !options.only.empty() ? Layout::open(options.folder) : lay_out(options);
+  PLEDGER_TRY(layout);
+  const auto parts = find_parts(*layout, options.only);
+  PLEDGER_TRY(parts);
+  Cluster cluster(*layout, {.detached = true});
+  for (const Part part : *parts) PLEDGER_TRY(cluster.start(part));
+  for (const Part part : *parts) PLEDGER_TRY(cluster.await_ready(part));
+  if (parts->empty()) {
+    PLEDGER_TRY(cluster.start().or_else([&](const Error&) {
+      if (!laid_out) cluster.stop();
+    }));
+  }
+  return show(cluster, options.json);
+}
+
+Result<> stop(const ClusterOptions& options) {
+  const auto layout = Layout::open(options.folder);
+  PLEDGER_TRY(layout);
+  const auto parts = find_parts(*layout, options.only);
+  PLEDGER_TRY(parts);
+  Cluster cluster(*layout, {.detached = true});
+  for (const Part part : *parts) cluster.stop(part);
+  if (parts->empty()) cluster.stop();
+  return {};
+}
+
+CLI::App* add_plan_options(CLI::App& verb, ClusterOptions& options) {
+  CLI::App* group = verb.add_option_group("A new cluster");
+  group->option_defaults()->always_capture_default();
+  group->add_option("--validators", options.plan.validators)->check(CLI::Range(1, 1000));
+  group->add_option("--relays", options.plan.relays)->check(CLI::Range(0, 100));
+  group->add_option("--banks", options.banks)->check(CLI::Range(1, 1000));
+  group->add_option("--exporters", options.exporters)->check(CLI::Range(0, 100'000));
+  group->add_option("--wallets", options.wallets, "How many members get a wallet, banks first");
+  group->add_option("--proving-ms", options.proving_ms, "The CPU time of a proof");
+  group->add_option("--history-notes", options.plan.history_notes, "Age the ledger first");
+  group->add_option("--verifiers", options.plan.verifiers,
+                    "Of each proof: 2 by default, 0 for all");
+  return group;
+}
+
+}  // namespace
+
+void add_cluster_verb(CLI::App& app) {
+  auto options = std::make_shared<ClusterOptions>();
+  CLI::App* verb = app.add_subcommand("cluster", "Run a test cluster on this machine");
+  verb->require_subcommand(1);
+  const auto add = [&](const char* name, const char* purpose) {
+    CLI::App* action = verb->add_subcommand(name, purpose);
+    action->add_option("folder", options->folder, "The cluster's folder")->capture_default_str();
+    return action;
+  };
+
+  CLI::App* starting = add("start", "Make a cluster if the folder has none, and start it");
+  const CLI::App* plan = add_plan_options(*starting, *options);
+  on_run(*starting, [options, plan] { return start(*options, plan->count_all() > 0); });
+
+  CLI::App* showing = add("status", "Show each part");
+  on_run(*showing, [options] {
+    return Layout::open(options->folder).and_then([&](const Layout& layout) {
+      return show(Cluster(layout, {.detached = true}), options->json);
+    });
+  });
+
+  CLI::App* stopping = add("stop", "Stop the cluster, and keep its folder");
+  on_run(*stopping, [options] { return stop(*options); });
+
+  CLI::App* laying = add("lay-out", "Only make the folders, which may run on other machines");
+  add_plan_options(*laying, *options);
+  add_addresses(*laying, "--validator-hosts", options->plan.validator_hosts,
+                "The first of each one's two ports");
+  add_addresses(*laying, "--relay-hosts", options->plan.relay_hosts,
+                "The first of each one's two ports");
+  on_run(*laying, [options] { return lay_out(*options).map([](const Layout&) {}); });
+
+  for (CLI::App* action : {starting, showing})
+    action->add_flag("--json", options->json, "Print JSON");
+  for (CLI::App* action : {starting, stopping}) {
+    action->add_option("--only", options->only, "Just these parts, such as validators/02");
+  }
+}
+
+}  // namespace pledger::cli

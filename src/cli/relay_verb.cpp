@@ -1,0 +1,32 @@
+#include <fmt/format.h>
+
+#include "cli/verbs.h"
+#include "relay/haproxy.h"
+
+namespace pledger::cli {
+namespace {
+
+struct RelayOptions {
+  std::filesystem::path config;
+  bool check = false;
+};
+
+Result<> run_relay(const RelayOptions& options) {
+  const auto config = config::load<relay::Config>(options.config);
+  PLEDGER_TRY(config);
+  if (!options.check) return relay::run(*config);
+  return relay::check(*config).map([&] { fmt::print("{} is sound.\n", options.config.string()); });
+}
+
+}  // namespace
+
+void add_relay_verb(CLI::App& app) {
+  auto options = std::make_shared<RelayOptions>();
+  CLI::App* verb = app.add_subcommand("relay", "The proxy that hides members from validators");
+  CLI::App* run = verb->require_subcommand(1)->add_subcommand("run", "Run HAProxy as a relay");
+  run->add_option("--config", options->config, "relay.toml")->required();
+  run->add_flag("--check", options->check, "Only check the configuration");
+  on_run(*run, [options] { return run_relay(*options); });
+}
+
+}  // namespace pledger::cli

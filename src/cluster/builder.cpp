@@ -1,0 +1,223 @@
+// Layout::create: makes the keys, the genesis and each part's folder.
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/files.h"
+#include "cluster/files.h"
+#include "crypto/random.h"
+#include "service/folder/folder.h"
+#include "status/survey.h"
+#include "store/ageing.h"
+#include "store/identity.h"
+#include "validator/server/keys.h"
+#include "validator/server/server.h"
+
+namespace pledger::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kLoopback = "127.0.0.1";
+constexpr const char* kOfficeCertificateFile = "office-certificate.pem";
+
+Result<> make_empty_folder(const fs::path& folder) {
+  std::error_code error;
+  create_directories(folder, error);
+  if (!error && is_empty(folder, error)) return {};
+  return fail("bad_folder", fmt::format("{}: {}", folder.string(),
+                                        error ? error.message() : "choose an empty folder"));
+}
+
+net::Address listen_address(const net::Address& address, bool on_other_machines) {
+  return {on_other_machines ? "0.0.0.0" : address.host, address.port};
+}
+
+}  // namespace
+
+class Builder {
+ public:
+  Builder(const fs::path& folder, const Plan& plan) : plan_(plan) {
+    layout_.folder_ = fs::absolute(folder);
+    layout_.office_ = net::make_authority("office");
+  }
+
+  Result<Layout> build() {
+    PLEDGER_TRY(choose_addresses());
+    PLEDGER_TRY(make_empty_folder(layout_.folder()));
+    PLEDGER_TRY(make_charter());
+    PLEDGER_TRY(make_genesis());
+    for (const Part part : layout_.parts()) PLEDGER_TRY(make_part(part));
+    PLEDGER_TRY(make_ledgers());
+    PLEDGER_TRY(net::write_identity(layout_.folder() / kOfficeFile, layout_.office_));
+    // Last, since it marks the folder as complete.
+    PLEDGER_TRY(
+        write_text(layout_.folder() / kAddressesFile, config::to_toml(layout_.addresses())));
+    return layout_;
+  }
+
+ private:
+  static Result<> write_text(const fs::path& file, const std::string& text) {
+    return write_file(file, as_bytes(text));
+  }
+
+  Result<> choose_addresses() {
+    const size_t validators = plan_.validator_hosts.empty() ? plan_.validators : 0;
+    const size_t relays = plan_.relay_hosts.empty() ? plan_.relays : 0;
+    auto ports = net::ReservedPorts::reserve(validators * kPortsOfValidator +
+                                             relays * kPortsOfRelay + plan_.wallets.size());
+    PLEDGER_TRY(ports);
+    net::Address next{kLoopback, ports->first()};
+    const auto extend = [&](std::vector<net::Address> list, size_t count, unsigned ports_each) {
+      for (; count > 0; --count) list.push_back(std::exchange(next, next.plus(ports_each)));
+      return list;
+    };
+    peers_ = extend(plan_.validator_hosts, validators, kPortsOfValidator);
+    layout_.addresses_ = {.relays = extend(plan_.relay_hosts, relays, kPortsOfRelay),
+                          .wallet_names = plan_.wallets,
+                          .wallets = extend({}, plan_.wallets.size(), 1)};
+    for (const net::Address& peer : peers_) {
+      layout_.addresses_.validators.push_back(peer.plus(kPortsOfValidator - 1));
+    }
+    layout_.ports_ = std::make_shared<net::ReservedPorts>(std::move(*ports));
+    return {};
+  }
+
+  Result<> make_charter() {
+    ledger::Charter& charter = layout_.charter_;
+    charter.name = "test cluster";
+    charter.test = true;
+    charter.nonce = crypto::random<decltype(charter.nonce)>();
+    charter.founded_unix_ms =
+        std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+    charter.verifiers = plan_.verifiers.value_or(peers_.size() > 1 ? 2 : 1);
+    for (uint32_t id = 0; id < peers_.size(); ++id) {
+      const auto info = validator::make_keys(
+          layout_.folder_of({Kind::validator, id}) / validator::Config{}.keys,
+          fmt::format("validator-{:02}", id), fmt::format("operator-{:02}", id));
+      PLEDGER_TRY(info);
+      charter.validators.push_back(*info);
+    }
+    PLEDGER_TRY(ledger::check(charter));
+    PLEDGER_TRY(write_charter(layout_.folder()));
+    return status::trust_validators(charter).map(
+        [&](const net::Tls& tls) { layout_.validator_tls_ = tls; });
+  }
+
+  Result<> write_charter(const fs::path& folder) const {
+    return write_file(folder / kCharterFile, ledger::encode_charter(layout_.charter()));
+  }
+
+  Result<> make_genesis() {
+    auto made = consortium::make_test_genesis(layout_.charter(), plan_.consortium);
+    PLEDGER_TRY(made);
+    made_ = std::move(*made);
+    std::string seeds;
+    for (const notes::Seed& seed : made_.seeds) seeds += notes::export_seed(seed) + "\n";
+    PLEDGER_TRY(write_file(layout_.folder() / kSeedsFile, as_bytes(seeds), Access::owner_only));
+    return write_file(layout_.folder() / kGenesisFile, ledger::encode_genesis(made_.genesis));
+  }
+
+  Result<> make_part(Part part) const {
+    if (part.kind == Kind::validator) return make_validator(part);
+    const fs::path folder = layout_.folder_of(part);
+    PLEDGER_TRY(write_charter(folder));
+    PLEDGER_TRY(write_text(folder / kOfficeCertificateFile, layout_.office_.certificate_pem));
+    return part.kind == Kind::relay ? make_relay(part) : make_wallet(part);
+  }
+
+  Result<> make_validator(Part part) const {
+    const bool remote = !plan_.validator_hosts.empty();
+    validator::Config config;
+    config.genesis = kGenesisFile;
+    config.peer_listen = listen_address(peers_[part.index], remote);
+    config.client_listen = listen_address(layout_.addresses().validators[part.index], remote);
+    config.peers = peers_;
+    // They share this machine's cores.
+    if (!remote)
+      config.cores = std::max<uint32_t>(2, std::thread::hardware_concurrency() / peers_.size());
+    if (plan_.adjust_validator) plan_.adjust_validator(part.index, config);
+
+    std::error_code error;
+    create_hard_link(layout_.folder() / kGenesisFile, layout_.folder_of(part) / kGenesisFile,
+                     error);
+    if (error) return fail("bad_folder", "cannot link the genesis: " + error.message());
+    return write_text(layout_.config_of(part), config::to_toml(config));
+  }
+
+  Result<> make_relay(Part part) const {
+    constexpr uint32_t kMostLocalThreads = 4;
+    const bool remote = !plan_.relay_hosts.empty();
+    const net::Address& address = layout_.addresses().relays[part.index];
+    relay::Config config{.listen = listen_address(address, remote),
+                         .metrics_listen = listen_address(address.plus(1), remote),
+                         .member_authority = kOfficeCertificateFile,
+                         .charter = kCharterFile,
+                         .validators = layout_.addresses().validators};
+    if (!remote) config.threads = std::min(kMostLocalThreads, std::thread::hardware_concurrency());
+    if (plan_.adjust_relay) plan_.adjust_relay(part.index, config);
+
+    const auto identity = net::issue(layout_.office_, {.name = "relay", .hosts = {address.host}});
+    PLEDGER_TRY(identity);
+    PLEDGER_TRY(net::write_identity(layout_.folder_of(part) / config.certificate, *identity));
+    return write_text(layout_.config_of(part), config::to_toml(config));
+  }
+
+  Result<> make_wallet(Part part) const {
+    const std::string& name = plan_.wallets[part.index];
+    const auto& members = plan_.consortium.members;
+    const auto member = std::ranges::find(members, name, &consortium::TestMember::name);
+    if (member == members.end())
+      return fail("no_member", fmt::format("'{}' is not a member", name));
+
+    const Addresses& addresses = layout_.addresses();
+    service::Config config{.listen = addresses.wallets[part.index],
+                           .passphrase_file = "passphrase",
+                           .charter = kCharterFile,
+                           .relays = addresses.relays,
+                           .proving_time = plan_.proving_time};
+    if (addresses.relays.empty()) {
+      config.validators = addresses.validators;
+    } else {
+      config.relay_authority = kOfficeCertificateFile;
+      config.relay_certificate = "member.pem";
+      PLEDGER_TRY(layout_.issue_to_member(name).and_then([&](const net::Identity& identity) {
+        return net::write_identity(layout_.folder_of(part) / config.relay_certificate, identity);
+      }));
+    }
+    return service::create_folder(layout_.folder_of(part),
+                                  {config, made_.seeds[member - members.begin()]});
+  }
+
+  // The first validator checks the genesis and makes the history. The others share its files.
+  Result<> make_ledgers() const {
+    const auto first = config::load<validator::Config>(layout_.config_of({Kind::validator, 0}));
+    PLEDGER_TRY(first);
+    PLEDGER_TRY(validator::init(*first));
+    if (plan_.history_notes > 0) {
+      PLEDGER_TRY(store::open_folder(first->data).and_then([&](const auto& disk) {
+        return store::age(*disk, made_.genesis, plan_.history_notes);
+      }));
+    }
+    for (uint32_t id = 1; id < peers_.size(); ++id) {
+      const auto config = config::load<validator::Config>(layout_.config_of({Kind::validator, id}));
+      PLEDGER_TRY(config);
+      PLEDGER_TRY(store::share_history(first->data, config->data));
+      PLEDGER_TRY(store::open_folder(config->data).and_then([&](const auto& disk) {
+        return store::init_disk(*disk, ledger::id_of(layout_.charter()));
+      }));
+    }
+    return {};
+  }
+
+  const Plan& plan_;
+  Layout layout_;
+  std::vector<net::Address> peers_;
+  consortium::TestGenesis made_;
+};
+
+Result<Layout> Layout::create(const fs::path& folder, const Plan& plan) {
+  return Builder(folder, plan).build();
+}
+
+}  // namespace pledger::cluster

@@ -1,0 +1,141 @@
+#include "cluster/cluster.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <ranges>
+
+#include "base/files.h"
+#include "net/http_client.h"
+#include "process/process.h"
+#include "service/folder/folder.h"
+
+namespace pledger::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using process::Process;
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kTimeToStop = 20s;
+
+std::filesystem::path pid_file(const Layout& layout, Part part) {
+  return layout.folder_of(part) / "pid";
+}
+
+std::optional<Process> find_process(const Layout& layout, Part part) {
+  auto process = Process::load(pid_file(layout, part));
+  return process && process->is_alive() ? process : std::nullopt;
+}
+
+void send_signal(const Layout& layout, Part part, int number) {
+  if (const auto process = find_process(layout, part)) process->signal(number);
+}
+
+void stop_together(const Layout& layout, const std::vector<Part>& parts) {
+  const auto deadline = Clock::now() + kTimeToStop;
+  for (const Part part : parts) {
+    send_signal(layout, part, SIGTERM);
+    send_signal(layout, part, SIGCONT);
+  }
+  for (const Part part : parts) {
+    const auto process = find_process(layout, part);
+    if (process && !process->await_end(deadline)) process->kill();
+  }
+}
+
+Result<net::Tls> tls_for(const Layout& layout, Part part) {
+  if (part.kind == Kind::validator) return layout.validator_tls();
+  if (part.kind == Kind::relay) return layout.member_tls("office");
+  return read_file(layout.folder_of(part) / service::kAuthorityFile)
+      .and_then([](const Bytes& root) {
+        return net::Tls::make({.roots_pem = {std::string(as_text(root))}});
+      });
+}
+
+}  // namespace
+
+Cluster::Cluster(Layout layout, RunOptions options)
+    : layout_(std::move(layout)), options_(std::move(options)) {
+  if (!options_.program.empty()) return;
+  const auto self = std::filesystem::read_symlink("/proc/self/exe");
+  const auto beside = self.parent_path() / "pledger";
+  options_.program = exists(beside) ? beside : self;
+}
+
+Cluster::~Cluster() {
+  if (!options_.detached) stop();
+}
+
+// One kind at a time, so that each finds what it depends on at its first try.
+Result<> Cluster::start(std::chrono::seconds limit) {
+  for (const Kind kind : kKinds) {
+    for (const Part part : layout_.parts(kind)) PLEDGER_TRY(start(part));
+    for (const Part part : layout_.parts(kind)) PLEDGER_TRY(await_ready(part, limit));
+  }
+  return {};
+}
+
+void Cluster::stop() {
+  for (const Kind kind : kKinds | std::views::reverse) stop_together(layout_, layout_.parts(kind));
+}
+
+Result<> Cluster::start(Part part) {
+  if (pid_of(part)) return {};
+  std::vector<std::string> command =
+      options_.prefix ? options_.prefix(part) : std::vector<std::string>();
+  command.insert(command.end(), {options_.program, std::string(to_string(part.kind)), "run",
+                                 "--config", layout_.config_of(part)});
+  const auto process =
+      Process::spawn(command, layout_.log_of(part),
+                     options_.detached ? process::Tie::detached : process::Tie::dies_with_us);
+  PLEDGER_TRY(process);
+  return process->save(pid_file(layout_, part)).or_else([&](const Error&) { process->kill(); });
+}
+
+Result<> Cluster::await_ready(Part part, std::chrono::seconds limit) const {
+  const auto tls = tls_for(layout_, part);
+  PLEDGER_TRY(tls);
+  const auto failed = [&](Part which, std::string_view how) {
+    return fail("not_ready", fmt::format("{} {}. Its log ends:\n{}", layout_.name_of(which), how,
+                                         process::end_of_log(layout_.log_of(which))));
+  };
+  const net::Address& address = layout_.addresses().of(part.kind).at(part.index);
+  for (const auto deadline = Clock::now() + limit; Clock::now() < deadline;) {
+    if (!pid_of(part)) return failed(part, "is not running");
+    const auto response = net::fetch(address, *tls, {.target = "/readyz"}, 2s);
+    if (response && response->status == 200) return {};
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return failed(part, "is still not ready");
+}
+
+void Cluster::stop(Part part) { stop_together(layout_, {part}); }
+
+void Cluster::kill(Part part) {
+  if (const auto process = find_process(layout_, part)) process->kill();
+}
+
+void Cluster::pause(Part part) { send_signal(layout_, part, SIGSTOP); }
+
+void Cluster::resume(Part part) { send_signal(layout_, part, SIGCONT); }
+
+std::optional<int> Cluster::pid_of(Part part) const {
+  const auto process = find_process(layout_, part);
+  return process ? std::optional(process->id()) : std::nullopt;
+}
+
+status::Survey Cluster::survey() const {
+  return status::take_survey(layout_.addresses().validators, layout_.validator_tls());
+}
+
+Result<Part> Cluster::leader(std::chrono::seconds limit) const {
+  for (const auto deadline = Clock::now() + limit;; std::this_thread::sleep_for(kPollInterval)) {
+    const status::Survey found = survey();
+    if (const auto* leading = found.leader()) return Part{Kind::validator, leading->id};
+    if (Clock::now() > deadline) return fail("no_leader", "nobody leads:\n" + to_text(found));
+  }
+}
+
+}  // namespace pledger::cluster

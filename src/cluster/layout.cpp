@@ -1,0 +1,121 @@
+#include "cluster/layout.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "base/files.h"
+#include "cluster/files.h"
+#include "net/http.h"
+#include "status/survey.h"
+
+namespace pledger::cluster {
+
+namespace fs = std::filesystem;
+
+config::Settings settings_of(Addresses& addresses) {
+  return {
+      {"validators", &addresses.validators, "Each validator's HTTPS address.", config::kRequired},
+      {"relays", &addresses.relays, "Each relay's address."},
+      {"wallet_names", &addresses.wallet_names, "The members that have a wallet here."},
+      {"wallets", &addresses.wallets, "The address of each of those wallets."}};
+}
+
+std::string_view to_string(Kind kind) {
+  return std::array{"validator", "relay", "wallet"}[static_cast<size_t>(kind)];
+}
+
+Result<Layout> Layout::open(const fs::path& folder) {
+  Layout layout;
+  layout.folder_ = fs::absolute(folder);
+  if (!exists(folder / kAddressesFile)) {
+    return fail("no_cluster", fmt::format("{} holds no cluster", folder.string()));
+  }
+  PLEDGER_TRY(config::read_settings(folder / kAddressesFile, settings_of(layout.addresses_)));
+  const auto charter = read_file(folder / kCharterFile).and_then(ledger::decode_charter);
+  PLEDGER_TRY(charter);
+  const auto office = net::read_identity(folder / kOfficeFile);
+  PLEDGER_TRY(office);
+  const auto tls = status::trust_validators(*charter);
+  PLEDGER_TRY(tls);
+  if (layout.addresses_.wallets.size() != layout.addresses_.wallet_names.size()) {
+    return fail("bad_config", fmt::format("{}: give one address for each wallet", kAddressesFile));
+  }
+  layout.charter_ = *charter;
+  layout.office_ = *office;
+  layout.validator_tls_ = *tls;
+  return layout;
+}
+
+std::vector<Part> Layout::parts() const {
+  std::vector<Part> parts;
+  for (const Kind kind : kKinds) std::ranges::copy(this->parts(kind), std::back_inserter(parts));
+  return parts;
+}
+
+std::vector<Part> Layout::parts(Kind kind) const {
+  std::vector<Part> parts;
+  for (uint32_t index = 0; index < addresses_.of(kind).size(); ++index)
+    parts.push_back({kind, index});
+  return parts;
+}
+
+const std::vector<net::Address>& Addresses::of(Kind kind) const {
+  if (kind == Kind::validator) return validators;
+  return kind == Kind::relay ? relays : wallets;
+}
+
+std::string Layout::name_of(Part part) const {
+  if (part.kind == Kind::wallet) return wallet_path(addresses_.wallet_names.at(part.index));
+  return fmt::format("{}s/{:02}", to_string(part.kind), part.index);
+}
+
+fs::path Layout::config_of(Part part) const {
+  return folder_of(part) / fmt::format("{}.toml", to_string(part.kind));
+}
+
+// A member's name may be any text, and must not lead out of the folder.
+std::string Layout::wallet_path(const std::string& member) {
+  const std::string encoded = net::percent_encode(member);
+  return "wallets/" + (encoded.starts_with('.') ? "%2E" + encoded.substr(1) : encoded);
+}
+
+Result<std::vector<notes::Seed>> Layout::read_seeds() const {
+  const auto file = read_file(folder_ / kSeedsFile);
+  PLEDGER_TRY(file);
+  const std::vector<std::string> lines =
+      absl::StrSplit(std::string(as_text(*file)), '\n', absl::SkipEmpty());
+  std::vector<notes::Seed> seeds;
+  for (const std::string& line : lines) {
+    PLEDGER_TRY(notes::import_seed(line).map([&](const auto& seed) { seeds.push_back(seed); }));
+  }
+  return seeds;
+}
+
+Result<net::Identity> Layout::issue_to_member(const std::string& member) const {
+  return net::issue(office_, {.name = member, .hosts = {}, .purpose = net::Purpose::client_only});
+}
+
+Result<net::Tls> Layout::member_tls(const std::string& member) const {
+  return issue_to_member(member).and_then([&](const net::Identity& identity) {
+    return net::Tls::make({identity, {office_.certificate_pem}});
+  });
+}
+
+consortium::TestConsortium sample_consortium(uint32_t banks, uint32_t exporters) {
+  constexpr notes::Amount kLimit{100'000'000};
+  constexpr int64_t kSpareLimits = 100;  // That each bank can still grant.
+  consortium::TestConsortium sample;
+  for (uint32_t bank = 1; bank <= banks; ++bank) {
+    sample.members.push_back({fmt::format("bank-{:02}", bank),
+                              notes::Role::bank,
+                              {kLimit.cents * (kSpareLimits + (exporters + banks - 1) / banks)}});
+  }
+  for (uint32_t exporter = 0; banks > 0 && exporter < exporters; ++exporter) {
+    const std::string name = fmt::format("exporter-{:04}", exporter + 1);
+    sample.limits.push_back({name, sample.members[exporter % banks].name, kLimit, {}});
+    sample.members.push_back({name, notes::Role::exporter});
+  }
+  return sample;
+}
+
+}  // namespace pledger::cluster

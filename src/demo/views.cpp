@@ -1,0 +1,118 @@
+#include "demo/views.h"
+
+#include <fmt/format.h>
+
+#include "base/codec.h"
+#include "base/files.h"
+#include "protocol/routes.h"
+
+namespace pledger::demo {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A counterparty's wallet learns of a transfer from the next seal.
+Result<nlohmann::json> await_balances(const Clerks& clerks, const Expected& expected) {
+  for (int attempt = 0; attempt < 300; ++attempt) {
+    auto balances = clerks.balances(expected.party);
+    if (balances && balances->value("limit", "") == expected.limit &&
+        balances->value("drawn", "") == expected.drawn) {
+      return balances;
+    }
+    std::this_thread::sleep_for(100ms);
+  }
+  return fail("wrong_balance", fmt::format("{} should have a limit of {} with {} drawn",
+                                           expected.party, expected.limit, expected.drawn));
+}
+
+Result<ledger::Seal> fetch_seal(const cluster::Layout& layout, cluster::Part from,
+                                ledger::SealNumber number) {
+  ledger::SealFiles files;
+  for (const ledger::Part part : ledger::kParts) {
+    const auto response =
+        net::fetch(layout.addresses().validators[from.index], layout.validator_tls(),
+                   {.target = protocol::feed_path({number, 1, part})});
+    PLEDGER_TRY(response);
+    const auto found = protocol::split_feed_files(response->body);
+    if (response->status != 200 || !found || found->size() != 1) {
+      return fail("no_seal", fmt::format("the leader did not serve seal {}", number));
+    }
+    files[static_cast<size_t>(part)] = to_bytes(found->front());
+  }
+  return ledger::read_seal(files);
+}
+
+std::string glimpse(ByteView bytes) { return to_hex(bytes.first(4)) + ".."; }
+
+std::string describe_row(const ledger::Seal& seal, size_t row) {
+  const ledger::DetailRow& detail = seal.detail.rows[row];
+  return fmt::format("{} {} {} {:>5}", glimpse(detail.nullifiers.front()),
+                     glimpse(seal.scan.rows[row].leaf), glimpse(encode(detail.own_box)),
+                     encoded_size(seal.scan.rows[row], detail, seal.evidence.records[row]));
+}
+
+Result<size_t> search_file(const std::filesystem::path& path,
+                           const std::vector<std::string>& secrets) {
+  const auto file = read_file(path);
+  PLEDGER_TRY(file);
+  for (const std::string& secret : secrets) {
+    if (::memmem(file->data(), file->size(), secret.data(), secret.size()) != nullptr) {
+      return fail("leak", fmt::format("{} holds a private value", path.string()));
+    }
+  }
+  return file->size();
+}
+
+}  // namespace
+
+Result<> show_balances(const Clerks& clerks, const std::vector<Expected>& expected) {
+  constexpr std::string_view kRow = "   {:<13} {:>14} {:>12} {:>14} {:>12}\n";
+  fmt::print(kRow, "", "limit", "drawn", "available", "cash");
+  for (const Expected& one : expected) {
+    const auto balances = await_balances(clerks, one);
+    PLEDGER_TRY(balances);
+    fmt::print(kRow, one.party, balances->value("limit", ""), balances->value("drawn", ""),
+               balances->value("available", ""), balances->value("cash", ""));
+  }
+  return {};
+}
+
+Result<> show_ledger(const cluster::Cluster& cluster, std::vector<Committed> committed) {
+  constexpr std::string_view kRow = "   {:<41} | {:>8} {}\n";
+  const auto leader = cluster.leader();
+  PLEDGER_TRY(leader);
+  std::ranges::sort(committed, {}, &Committed::position);
+  fmt::print(kRow, "only the party sees", "position", "nullifier  leaf       sealed box bytes");
+  Result<ledger::Seal> seal = fetch_seal(cluster.layout(), *leader, 1);
+  for (const Committed& one : committed) {
+    while (seal && seal->header.end <= one.position) {
+      seal = fetch_seal(cluster.layout(), *leader, seal->header.number + 1);
+    }
+    PLEDGER_TRY(seal);
+    const size_t row = one.position - (seal->header.end - seal->scan.rows.size());
+    fmt::print(kRow, describe(one.order), one.position, describe_row(*seal, row));
+  }
+  return {};
+}
+
+Result<> search_for_leaks(const cluster::Layout& layout, const std::vector<Committed>& committed) {
+  std::vector<std::string> secrets;
+  for (const Committed& one : committed) {
+    secrets.insert(secrets.end(), {one.order.ref, one.order.amount});
+  }
+  size_t bytes = 0;
+  for (const cluster::Part part : layout.parts()) {
+    if (part.kind == cluster::Kind::wallet) continue;
+    for (const auto& entry :
+         std::filesystem::recursive_directory_iterator(layout.folder_of(part))) {
+      if (!entry.is_regular_file()) continue;
+      PLEDGER_TRY(search_file(entry.path(), secrets).map([&](size_t size) { bytes += size; }));
+    }
+  }
+  fmt::print(
+      "   The validators and relays hold {} bytes. No reference or amount is spelled there.\n",
+      bytes);
+  return {};
+}
+
+}  // namespace pledger::demo

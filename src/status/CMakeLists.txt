@@ -1,0 +1,1 @@
+pledger_part(status DEPS nlohmann_json::nlohmann_json pledger_ledger pledger_net)

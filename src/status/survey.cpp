@@ -1,0 +1,140 @@
+#include "status/survey.h"
+
+#include <fmt/format.h>
+
+#include <latch>
+
+#include "net/http_client.h"
+
+namespace pledger::status {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, seal, position,
+                                   may_fail, waiting_for, disk_low, certificate_expiry, problem)
+
+namespace {
+
+constexpr Duration kPatience = std::chrono::seconds(2);
+
+Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t id) {
+  PLEDGER_TRY(response);
+  try {
+    auto json = nlohmann::json::parse(response->body);
+    if (json["problem"].is_null()) json["problem"] = "";
+    auto standing = json.get<Standing>();
+    if (standing.id == id) return standing;
+    return fail("wrong_validator",
+                fmt::format("validator {} answers at this address", standing.id));
+  } catch (const nlohmann::json::exception&) {
+    return fail("bad_status", fmt::format("it gave no status (HTTP {})", response->status));
+  }
+}
+
+std::string state_of(const Standing& standing) {
+  if (!standing.trusted) return "recovering";
+  return standing.ready ? standing.role : "no leader";
+}
+
+std::string warnings_of(const Standing& standing) {
+  constexpr std::chrono::days kNotice{30};
+  const auto soon =
+      std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + kNotice);
+  std::string warnings;
+  if (standing.disk_low) warnings += "  its disk is nearly full";
+  if (standing.certificate_expiry < soon) warnings += "  renew its certificate";
+  return standing.problem.empty() ? warnings : warnings + "  " + standing.problem;
+}
+
+std::string verdict(const Survey& survey) {
+  const auto answering = std::ranges::count_if(survey.validators, [](auto& one) { return !!one; });
+  const std::string count =
+      fmt::format("{} of {} validators answer", answering, survey.validators.size());
+  if (survey.leader() != nullptr) {
+    return fmt::format("The cluster can commit. {}, and {} more may fail.", count,
+                       survey.may_fail());
+  }
+  const auto waiting = std::ranges::find_if(
+      survey.validators, [](auto& one) { return one && !one->waiting_for.empty(); });
+  if (waiting == survey.validators.end())
+    return fmt::format("The cluster cannot commit. {}.", count);
+  return fmt::format("The cluster cannot commit. {}, and they wait for {}.", count,
+                     fmt::join((*waiting)->waiting_for, ", "));
+}
+
+}  // namespace
+
+const Standing* Survey::leader() const {
+  const Standing* latest = nullptr;
+  for (const Result<Standing>& one : validators) {
+    if (!one || one->role != "leader") continue;
+    if (latest == nullptr || one->term > latest->term) latest = &*one;
+  }
+  return latest != nullptr && latest->ready ? latest : nullptr;
+}
+
+// The leader takes a moment to miss a validator, so one that did not answer us counts as failed.
+uint32_t Survey::may_fail() const {
+  const Standing* leading = leader();
+  const size_t majority = validators.size() / 2 + 1;
+  const size_t trusted =
+      std::ranges::count_if(validators, [](auto& one) { return one && one->trusted; });
+  if (leading == nullptr || trusted < majority) return 0;
+  return std::min(leading->may_fail, static_cast<uint32_t>(trusted - majority));
+}
+
+Result<net::Tls> trust_validators(const ledger::Charter& charter) {
+  net::TlsOptions options{.any_host = true};
+  for (const auto& validator : charter.validators)
+    options.roots_pem.push_back(validator.authority_pem);
+  return net::Tls::make(options);
+}
+
+Survey take_survey(const std::vector<net::Address>& addresses, const net::Tls& tls) {
+  Survey survey{addresses, std::vector<Result<Standing>>(addresses.size())};
+  std::latch unanswered(static_cast<std::ptrdiff_t>(addresses.size()));
+  net::EventLoop loop("survey");
+  std::vector<std::unique_ptr<net::HttpClient>> clients;
+  loop.call([&] {
+    for (size_t id = 0; id < addresses.size(); ++id) {
+      clients.emplace_back(net::HttpClient::open(loop, {addresses[id], tls}))
+          ->request({.target = "/v1/status"}, kPatience, [&, id](const auto& response) {
+            survey.validators[id] = read_standing(response, id);
+            unanswered.count_down();
+          });
+    }
+  });
+  unanswered.wait();
+  return survey;
+}
+
+std::string to_text(const Survey& survey) {
+  constexpr std::string_view kRow = "{:>3}  {:<24} {:<11} {:>6} {:>10} {:>12}{}\n";
+  std::string text = fmt::format(kRow, "id", "address", "state", "term", "seal", "position", "");
+  for (size_t id = 0; id < survey.validators.size(); ++id) {
+    const Result<Standing>& one = survey.validators[id];
+    const std::string address = to_string(survey.addresses[id]);
+    text += one ? fmt::format(kRow, id, address, state_of(*one), one->term, one->seal,
+                              one->position, warnings_of(*one))
+                : fmt::format("{:>3}  {:<24} down ({})\n", id, address, one.error().message);
+  }
+  return text + verdict(survey) + "\n";
+}
+
+nlohmann::json to_json(const Survey& survey) {
+  nlohmann::json validators = nlohmann::json::array();
+  for (size_t id = 0; id < survey.validators.size(); ++id) {
+    const Result<Standing>& one = survey.validators[id];
+    nlohmann::json entry =
+        one ? nlohmann::json(*one)
+            : nlohmann::json{
+                  {"id", id}, {"role", "down"}, {"ready", false}, {"error", one.error().message}};
+    entry["address"] = to_string(survey.addresses[id]);
+    validators.push_back(std::move(entry));
+  }
+  const Standing* leader = survey.leader();
+  return {{"can_commit", leader != nullptr},
+          {"leader", leader != nullptr ? nlohmann::json(leader->id) : nlohmann::json()},
+          {"may_fail", survey.may_fail()},
+          {"validators", validators}};
+}
+
+}  // namespace pledger::status

@@ -1,0 +1,47 @@
+// Asks every validator how it is, and says what that means for the cluster.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "ledger/genesis.h"
+#include "net/address.h"
+#include "net/tls.h"
+
+namespace pledger::status {
+
+// What a validator says at /v1/status.
+struct Standing {
+  uint32_t id = 0;
+  std::string role;
+  uint64_t term = 0;
+  bool trusted = false;
+  bool ready = false;
+  uint64_t seal = 0;
+  uint64_t position = 0;
+  uint32_t may_fail = 0;              // Known only to a leader.
+  std::vector<uint32_t> waiting_for;  // The validators without which it has no quorum.
+  bool disk_low = false;
+  int64_t certificate_expiry = INT64_MAX;  // In Unix seconds.
+  std::string problem;
+};
+
+struct Survey {
+  std::vector<net::Address> addresses;
+  std::vector<Result<Standing>> validators;  // By id.
+
+  // The validator that can commit. A deposed one may not know yet, so the latest term counts.
+  const Standing* leader() const;
+  // How many more may fail with commits going on.
+  uint32_t may_fail() const;
+};
+
+// Trusts each validator by its root in the charter, wherever it runs.
+Result<net::Tls> trust_validators(const ledger::Charter& charter);
+
+// Asks all at once, and blocks for two seconds at most.
+Survey take_survey(const std::vector<net::Address>& addresses, const net::Tls& tls);
+
+std::string to_text(const Survey& survey);
+nlohmann::json to_json(const Survey& survey);
+
+}  // namespace pledger::status

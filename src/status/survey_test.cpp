@@ -1,0 +1,45 @@
+#include "status/survey.h"
+
+#include <gmock/gmock.h>
+
+namespace pledger::status {
+namespace {
+
+using ::testing::HasSubstr;
+
+Survey five_healthy() {
+  Survey survey;
+  for (uint32_t id = 0; id < 5; ++id) {
+    survey.addresses.push_back({"localhost", 1});
+    survey.validators.emplace_back(Standing{.id = id,
+                                            .role = id == 0 ? "leader" : "follower",
+                                            .term = 1,
+                                            .trusted = true,
+                                            .ready = true,
+                                            .may_fail = 2});
+  }
+  return survey;
+}
+
+TEST(Survey, SilentAndRecoveringValidatorsUseUpTheMargin) {
+  Survey survey = five_healthy();
+  EXPECT_THAT(to_text(survey),
+              HasSubstr("can commit. 5 of 5 validators answer, and 2 more may fail"));
+  survey.validators[3] = fail("timeout", "no answer");
+  EXPECT_EQ(survey.may_fail(), 1);
+  survey.validators[4]->trusted = false;
+  EXPECT_EQ(to_json(survey)["may_fail"], 0);
+  EXPECT_EQ(to_json(survey)["can_commit"], true);
+}
+
+TEST(Survey, ADeposedLeaderDoesNotCount) {
+  Survey survey = five_healthy();
+  survey.validators[2] = Standing{.id = 2, .role = "leader", .term = 2, .waiting_for = {3, 4}};
+  EXPECT_THAT(to_text(survey),
+              HasSubstr("cannot commit. 5 of 5 validators answer, and they wait for 3, 4"));
+  survey.validators[2]->ready = true;
+  EXPECT_EQ(to_json(survey)["leader"], 2);
+}
+
+}  // namespace
+}  // namespace pledger::status
