@@ -10,15 +10,18 @@ constexpr uint8_t kVersion = 1;
 constexpr std::string_view kCursor = "sync.cursor";
 constexpr std::string_view kFields = "sync.fields";
 
-// About a minute at the peak, and a fraction of a second to read again.
-constexpr uint32_t kLeastRowsBetweenSaves = 250'000;
+// About 15 s at the peak, and a fraction of a second for a bank to read again.
+constexpr uint32_t kRowsBetweenSaves = 100'000;
+// Thousands of wallets that share a feed also share a disk.
+constexpr uint32_t kRowsBetweenSharedSaves = 10 * kRowsBetweenSaves;
 constexpr uint64_t kRowsForEachSeal = 1000;
 
 }  // namespace
 
 Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
   // It differs between wallets, so that those on one disk do not all write at the same seal.
-  rows_between_saves_ = kLeastRowsBetweenSaves + crypto::random_below(2 * kLeastRowsBetweenSaves);
+  const uint32_t mean = fields_ == Fields::keep ? kRowsBetweenSaves : kRowsBetweenSharedSaves;
+  rows_between_saves_ = mean / 2 + crypto::random_below(mean);
   cursor_.ledger = ledger;
   const auto saved = store_.get(kCursor, {});
   PLEDGER_TRY(saved);

@@ -205,7 +205,7 @@ TEST_F(FollowerTest, ASealWithNothingForTheWalletWritesNothing) {
   const auto viewer = open(kMill);
   expect_complete(*viewer, kMill);
   const size_t syncs = viewer->storage->syncs();
-  add_strangers(100, 2);
+  add_strangers(40, 2);
   expect_complete(*viewer, kMill);
   EXPECT_EQ(viewer->storage->syncs(), syncs);
 }
@@ -222,7 +222,7 @@ TEST_F(FollowerTest, SizeAndStartDoNotFollowTheLedger) {
   viewer.reset();
   viewer = open(kMill, storage);
   expect_complete(*viewer, kMill);
-  EXPECT_LT(viewer->seals_seen, 750U);
+  EXPECT_LT(viewer->seals_seen, 150U);
 }
 
 TEST(FollowerPrivacy, WhatIsFetchedDoesNotDependOnPartyOperationOrAmount) {

@@ -1,0 +1,53 @@
+// The cases of `wallet_bench`. Each is a process of its own, so that its CPU and memory are its
+// own.
+#pragma once
+
+#include <filesystem>
+
+#include "contracts/pool/request.h"
+#include "ledger/genesis.h"
+#include "net/address.h"
+
+namespace pledger::wallet_bench {
+
+// What a member's wallet should end up with.
+struct Party {
+  std::string seed;
+  pool::Balances balances;
+  uint64_t history_lines = 0;
+};
+
+// What the server leaves in its folder for the wallets.
+struct Ticket {
+  ledger::Charter charter;
+  net::Address server;
+  std::string authority_pem;
+  Party bank;
+  Party exporter;
+};
+inline constexpr const char* kTicketFile = "ticket";
+
+// Makes a ledger in memory, and serves it while it grows by 2,000 transactions a second.
+Result<> serve(const std::filesystem::path& folder, uint64_t notes, uint64_t requests);
+
+// Opens a real wallet on its store in `folder`, which is a restore if there is none. Checks its
+// balances and history, and then follows the ledger.
+Result<> run_wallet(const std::filesystem::path& folder, bool is_bank, unsigned follow_seconds);
+
+Result<> time_history(const std::filesystem::path& folder, uint64_t entries);
+Result<> time_many_stores(const std::filesystem::path& folder, size_t stores);
+
+class Stopwatch {
+ public:
+  double seconds() const {
+    return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_).count();
+  }
+  // Of the whole process.
+  double cpu_seconds() const { return 1.0 * (std::clock() - cpu_start_) / CLOCKS_PER_SEC; }
+
+ private:
+  std::chrono::steady_clock::time_point start_ = std::chrono::steady_clock::now();
+  std::clock_t cpu_start_ = std::clock();
+};
+
+}  // namespace pledger::wallet_bench

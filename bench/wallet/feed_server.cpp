@@ -1,0 +1,103 @@
+// Stands in for a relay and its validators: it serves the feed over HTTPS, and answers Confirm.
+#include <thread>
+
+#include "base/files.h"
+#include "long_ledger.h"
+#include "net/http_server.h"
+#include "protocol/envelope.h"
+#include "protocol/routes.h"
+
+namespace pledger::wallet_bench {
+namespace {
+
+class FeedServer {
+ public:
+  FeedServer(const ledger::Charter& charter, const crypto::Key& key)
+      : id_(ledger::id_of(charter)), key_(key), ledger_(charter) {}
+
+  LongLedger& ledger() { return ledger_; }
+
+  void handle(const net::HttpRequest& request, const net::Responder& responder) {
+    const auto range = protocol::parse_feed_path(request.path());
+    if (!range) return responder.send(confirm(request.body));
+    std::unique_lock lock(mutex_);
+    if (range->first > ledger_.head().number) return polls_.push_back({*range, responder});
+    lock.unlock();
+    responder.send(files_in(*range));
+  }
+
+  void seal() {
+    const std::scoped_lock lock(mutex_);
+    ledger_.grow(1, 0);
+    for (const auto& [range, responder] : std::exchange(polls_, {}))
+      responder.send(files_in(range));
+  }
+
+ private:
+  net::HttpReply files_in(const protocol::FeedRange& range) const {
+    net::HttpReply reply;
+    size_t bytes = 0;
+    for (uint32_t step = 0; step < range.count && bytes < protocol::kMaxFeedBytes; ++step) {
+      const net::SharedBytes file = ledger_.file(range.first + step, range.part);
+      if (!file) break;
+      reply.body.push_back(net::share(encode(static_cast<uint32_t>(file->size()))));
+      reply.body.push_back(file);
+      bytes += file->size();
+    }
+    if (bytes == 0) reply.status = 204;
+    return reply;
+  }
+
+  net::HttpReply confirm(ByteView envelope) const {
+    const auto opened = protocol::open_call(id_, key_, envelope).value();
+    const ledger::SealHeader head = ledger_.head();
+    const bool is_confirm = std::holds_alternative<protocol::Confirm>(opened.call.value());
+    const protocol::Reply reply{
+        is_confirm ? protocol::Answer::confirmed : protocol::Answer::unavailable,
+        {.position = head.end},
+        head.number,
+        ledger::hash_of(head)};
+    return {.body = {net::share(protocol::seal_reply(opened.reply_key, reply))}};
+  }
+
+  ledger::LedgerId id_;
+  crypto::Key key_;
+  LongLedger ledger_;
+  std::mutex mutex_;
+  std::vector<std::pair<protocol::FeedRange, net::Responder>> polls_;
+};
+
+}  // namespace
+
+Result<> serve(const std::filesystem::path& folder, uint64_t notes, uint64_t requests) {
+  const crypto::Key key = crypto::random_key();
+  ledger::Charter charter = consortium::sample_charter();
+  charter.validators.push_back({.envelope = crypto::exchange_key(key)});
+  FeedServer feed(charter, key);
+  feed.ledger().grow(notes / ledger::kNotesPerTx / LongLedger::kRowsPerSeal + 1, requests);
+
+  const net::Identity authority = net::make_authority("wallet_bench");
+  const auto tls = net::issue(authority, {"feed"}).and_then([](const net::Identity& identity) {
+    return net::Tls::make({.identity = identity});
+  });
+  PLEDGER_TRY(tls);
+  const auto server = net::HttpServer::open(
+      {.listen = {"127.0.0.1", 0}, .tls = *tls, .threads = 4},
+      [&](const net::HttpRequest& request, const net::Responder& to) { feed.handle(request, to); });
+  PLEDGER_TRY(server);
+  const Ticket ticket{charter,
+                      {"127.0.0.1", (*server)->port()},
+                      authority.certificate_pem,
+                      feed.ledger().bank(),
+                      feed.ledger().exporter()};
+  PLEDGER_TRY(write_file(folder / kTicketFile, encode(ticket), Access::owner_only));
+
+  for (auto next = std::chrono::steady_clock::now();
+       std::filesystem::exists(folder / kTicketFile);) {
+    std::this_thread::sleep_until(next += std::chrono::milliseconds(250));
+    feed.seal();
+  }
+  return {};
+}
+
+}  // namespace pledger::wallet_bench

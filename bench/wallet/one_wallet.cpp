@@ -1,0 +1,150 @@
+#include <fmt/format.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <future>
+
+#include "base/files.h"
+#include "cases.h"
+#include "net/worker_pool.h"
+#include "wallet/link/https_transport.h"
+#include "wallet/store/database.h"
+#include "wallet/wallet.h"
+
+namespace pledger::wallet_bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  sched_getaffinity(0, sizeof cores, &cores);
+  return CPU_COUNT(&cores);
+}
+
+double peak_megabytes() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return 1024e-6 * usage.ru_maxrss;
+}
+
+// Both ways on every open socket, with HTTP and TLS, without the headers of TCP and IP.
+uint64_t traffic_bytes() {
+  uint64_t total = 0;
+  for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd")) {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    getsockopt(std::stoi(descriptor.path().filename()), IPPROTO_TCP, TCP_INFO, &info, &size);
+    total += info.tcpi_bytes_received + info.tcpi_bytes_acked;
+  }
+  return total;
+}
+
+// It never finishes a proof, so the wallet cannot merge away the notes that are being measured.
+class NoProving final : public wallet::Proving {
+  size_t slots() const override { return 1; }
+  void prove(pool::State::Ptr, pool::Built, Callback<Result<ledger::Transaction>>) override {}
+};
+
+class Rig {
+ public:
+  ~Rig() {
+    loop_.call([this] { wallet_.reset(); });
+    disk_.stop();
+    scanning_.stop();
+    loop_.stop();
+  }
+
+  Result<> open(const Ticket& ticket, const Party& party, const std::filesystem::path& file) {
+    const auto tls = net::Tls::make({.roots_pem = {ticket.authority_pem}});
+    PLEDGER_TRY(tls);
+    transport_ = wallet::open_https_transport(
+        loop_, std::make_shared<wallet::Endpoints>(wallet::Endpoints{{ticket.server}, {}, *tls}));
+    const auto storage = wallet::open_database(file, crypto::Key());
+    PLEDGER_TRY(storage);
+    Result<> opened;
+    loop_.call([&] {
+      opened = wallet::Wallet::open(notes::import_seed(party.seed).value(),
+                                    wallet::Client::Validators::of(ticket.charter),
+                                    {loop_, disk_, scanning_, proving_, *transport_, *storage})
+                   .map([&](auto wallet) { wallet_ = std::move(wallet); });
+    });
+    return opened;
+  }
+
+  void await_ready() {
+    std::promise<void> ready;
+    loop_.call([&] {
+      wallet_->when_ready([&] { wallet_->store().when_durable([&] { ready.set_value(); }); });
+    });
+    for (const auto future = ready.get_future();
+         future.wait_for(5s) != std::future_status::ready;) {
+      const wallet::Progress now = progress();
+      fmt::print(stderr, "  {} of {} transactions\n", now.reached, now.confirmed);
+    }
+  }
+
+  Result<> check(const Party& party) {
+    std::promise<bool> is_right;
+    loop_.call([&] {
+      wallet_->history({.limit = party.history_lines + 1}, [&](auto lines) {
+        is_right.set_value(lines.value().size() == party.history_lines &&
+                           lines->front().after == party.balances &&
+                           wallet_->standing().value().balances == party.balances);
+      });
+    });
+    if (!is_right.get_future().get()) return fail("wrong", "the balances or the history differ");
+    return {};
+  }
+
+  wallet::Progress progress() {
+    wallet::Progress now;
+    loop_.call([&] { now = wallet_->follower().progress(); });
+    return now;
+  }
+
+ private:
+  net::EventLoop loop_{"wallet"};
+  net::WorkerPool disk_{"disk", 1};
+  net::WorkerPool scanning_{"scan", usable_cores()};
+  NoProving proving_;
+  std::unique_ptr<wallet::Transport> transport_;
+  std::unique_ptr<wallet::Wallet> wallet_;
+};
+
+void follow(Rig& rig, std::chrono::seconds span) {
+  const wallet::Progress before = rig.progress();
+  const uint64_t bytes_before = traffic_bytes();
+  const Stopwatch watch;
+  std::this_thread::sleep_for(span);
+  const auto rows = static_cast<double>(rig.progress().reached - before.reached);
+  fmt::print("  following {:.0f} tx/s, {} detail files: {:.2f}% of a core, {:.1f} bytes each\n",
+             rows / watch.seconds(), before.reads_details ? "with" : "without",
+             100 * watch.cpu_seconds() / watch.seconds(), (traffic_bytes() - bytes_before) / rows);
+}
+
+}  // namespace
+
+Result<> run_wallet(const std::filesystem::path& folder, bool is_bank, unsigned follow_seconds) {
+  const auto ticket = read_file(folder / kTicketFile).and_then(decode<Ticket>);
+  PLEDGER_TRY(ticket);
+  const Party& party = is_bank ? ticket->bank : ticket->exporter;
+  const std::string name = is_bank ? "bank" : "exporter";
+  const char* what = std::filesystem::exists(folder / name) ? "started" : "restored";
+
+  const Stopwatch watch;
+  Rig rig;
+  PLEDGER_TRY(rig.open(*ticket, party, folder / name));
+  rig.await_ready();
+  fmt::print(
+      "{} {} in {:.2f} s ({:.1f} s of CPU on {} cores, {:.0f} MB at most): {} transactions\n", name,
+      what, watch.seconds(), watch.cpu_seconds(), usable_cores(), peak_megabytes(),
+      rig.progress().reached);
+  PLEDGER_TRY(rig.check(party));
+  if (follow_seconds > 0) follow(rig, std::chrono::seconds(follow_seconds));
+  return {};
+}
+
+}  // namespace pledger::wallet_bench

@@ -1,0 +1,104 @@
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <thread>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "cases.h"
+#include "wallet/history.h"
+#include "wallet/store/database.h"
+
+namespace pledger::wallet_bench {
+namespace {
+
+using wallet::HistoryQuery;
+
+constexpr uint64_t kMsPerEntry = 1000;
+
+wallet::HistoryRow line(uint64_t index) {
+  static const auto registry = notes::Registry::of({{.name = "bank"}}).value();
+  const pool::Operation operation = index % 2 == 0 ? pool::Operation::draw : pool::Operation::repay;
+  const pool::Decision decision{{operation, fmt::format("INV-2027-{:07}", index), {125'000}},
+                                index == 0 ? pool::Outcome::no_room : pool::Outcome::committed};
+  return wallet::to_row({.sequence = index * 400,
+                         .unix_time_ms = index * kMsPerEntry,
+                         .what = decision,
+                         .clerk = "clerk-7"},
+                        registry);
+}
+
+template <class Work>
+void in_parallel(const char* what, size_t count, Work work) {
+  constexpr size_t kThreads = 16;
+  const Stopwatch watch;
+  std::vector<std::jthread> threads;
+  for (size_t first = 0; first < kThreads; ++first) {
+    threads.emplace_back([&, first] {
+      for (size_t index = first; index < count; index += kThreads) work(index);
+    });
+  }
+  threads.clear();
+  fmt::print("{}: {} in {:.2f} s on {} threads, {:.0f} µs of CPU each\n", what, count,
+             watch.seconds(), kThreads, 1e6 * watch.cpu_seconds() / count);
+}
+
+}  // namespace
+
+Result<> time_history(const std::filesystem::path& folder, uint64_t entries) {
+  const auto file = folder / "history";
+  auto storage = wallet::open_database(file, crypto::Key());
+  PLEDGER_TRY(storage);
+  for (uint64_t index = 0; index < entries;) {
+    wallet::Batch batch;
+    while (batch.history.size() < 10'000 && index < entries) batch.history.push_back(line(index++));
+    PLEDGER_TRY((*storage)->apply(batch));
+  }
+  const uint64_t middle_ms = entries / 2 * kMsPerEntry;
+  const std::vector<std::pair<const char*, HistoryQuery>> queries{
+      {"the newest page", {}},
+      {"a page in the middle", {.until_sequence = line(entries / 2).sequence}},
+      {"a period", {.from_time_ms = middle_ms / 2, .until_time_ms = middle_ms}},
+      {"the balance at a time", {.until_time_ms = middle_ms, .limit = 1}},
+      {"repayments", {.with_labels = wallet::label_of(pool::Operation::repay)}},
+      {"a common text", {.containing = "inv-2027"}},
+      {"the one refusal, which is oldest", {.with_labels = wallet::kRefusedLabel}},
+      {"one old reference", {.containing = "0000077"}}};
+  for (const auto& [what, query] : queries) {
+    storage->reset();  // So that nothing is decrypted yet.
+    storage = wallet::open_database(file, crypto::Key());
+    PLEDGER_TRY(storage);
+    const Stopwatch watch;
+    const auto rows = (*storage)->history(query);
+    PLEDGER_TRY(rows);
+    fmt::print("{}: {} rows in {:.2f} ms\n", what, rows->size(), 1e3 * watch.seconds());
+  }
+  fmt::print("{} entries take {:.0f} MB\n", entries, 1e-6 * std::filesystem::file_size(file));
+  return {};
+}
+
+Result<> time_many_stores(const std::filesystem::path& folder, size_t stores) {
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  descriptors.rlim_cur = descriptors.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptors);
+
+  std::vector<std::shared_ptr<wallet::Storage>> all(stores);
+  in_parallel("making stores", stores, [&](size_t index) {
+    all[index] = wallet::open_database(folder / fmt::format("store-{}", index), {}).value();
+  });
+  in_parallel("synced batches", 10 * stores, [&](size_t index) {
+    wallet::Batch batch{.history = {line(index)}};
+    for (const char* table : {"notes", "requests", "tree"}) {
+      batch.tables[table][encode(index)] = Bytes(300);
+    }
+    wallet::Storage& storage = *all[index % stores];
+    PLEDGER_CHECK(storage.apply(batch) && storage.sync());
+  });
+  fmt::print("{} descriptors are open\n",
+             std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")));
+  in_parallel("closing stores", stores, [&](size_t index) { all[index].reset(); });
+  return {};
+}
+
+}  // namespace pledger::wallet_bench
