@@ -1,1 +1,1 @@
-pledger_part(bench DEPS pledger_consortium nlohmann_json::nlohmann_json)
+pledger_part(bench DEPS pledger_cluster pledger_store pledger_wallet nlohmann_json::nlohmann_json)

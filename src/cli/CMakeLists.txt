@@ -3,6 +3,7 @@ find_package(CLI11 REQUIRED)
 pledger_part(cli DEPS
   CLI11::CLI11
   pledger_audit
+  pledger_bench
   pledger_config
   pledger_demo
   pledger_net

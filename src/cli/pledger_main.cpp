@@ -34,6 +34,7 @@ void add_verbs(CLI::App& app) {
   add_certificate_verb(app);
   add_cluster_verb(app);
   add_demo_verb(app);
+  add_bench_verb(app);
   add_import_verb(app);
   add_relay_verb(app);
   add_status_verb(app);

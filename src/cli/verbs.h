@@ -24,6 +24,7 @@ void add_audit_verb(CLI::App& app);
 void add_certificate_verb(CLI::App& app);
 void add_cluster_verb(CLI::App& app);
 void add_demo_verb(CLI::App& app);
+void add_bench_verb(CLI::App& app);
 void add_import_verb(CLI::App& app);
 void add_relay_verb(CLI::App& app);
 void add_status_verb(CLI::App& app);

@@ -1,0 +1,179 @@
+#include "bench/driver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <numeric>
+#include <set>
+
+#include "bench/lane.h"
+#include "bench/shares.h"
+#include "net/worker_pool.h"
+#include "store/filler.h"
+#include "wallet/sync/feed.h"
+
+namespace pledger::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Syncs mostly wait, so there are many more threads than cores.
+constexpr unsigned kDiskThreads = 64;
+constexpr auto kPatienceForReady = 15min;
+
+unsigned cores() { return std::max(1U, std::thread::hardware_concurrency()); }
+
+std::vector<MemberId> share_of(const std::vector<size_t>& traffic, const PlayOptions& options) {
+  std::vector<MemberId> everyone(traffic.size());
+  std::iota(everyone.begin(), everyone.end(), 0);
+  return split(everyone, traffic, options.drivers).at(options.driver);
+}
+
+class Driver {
+ public:
+  Driver(const cluster::Layout& layout, const Workload& workload, const PlayOptions& options)
+      : layout_(layout), workload_(workload), options_(options) {}
+
+  ~Driver() { stop(); }
+
+  Result<> open() {
+    const auto seeds = layout_.read_seeds();
+    PLEDGER_TRY(seeds);
+    if (seeds->size() != traffic_.size()) {
+      return fail("bad_workload", "the cluster was laid out for a workload with other members");
+    }
+    PLEDGER_TRY(open_feed());
+    stage_.reset(new Stage{layout_, workload_, options_, *seeds, validators_, disk_, scanning_,
+                           cpu_provers_, delay_provers_, prover_cores_, *feed_, results_});
+    stage_->steps_left = parties_.size();
+    PLEDGER_TRY(open_wallets());
+    feed_loop_.call([this] { feed_->start(); });
+    if (!finish_steps(kPatienceForReady)) return fail("not_ready", "the wallets did not catch up");
+    return {};
+  }
+
+  void play(Instant start) {
+    stage_->steps_left = std::transform_reduce(parties_.begin(), parties_.end(), size_t{0},
+                                               std::plus{}, [&](auto id) { return traffic_[id]; });
+    for (auto& lane : lanes_) lane->loop().post([&lane, start] { lane->play(start); });
+    const std::chrono::seconds patience(options_.patience_s);
+    const auto& requests = workload_.requests;
+    const std::chrono::duration<double> span(requests.empty() ? 0 : requests.back().at_s);
+    std::this_thread::sleep_for(start + span - feed_loop_.now());
+    if (!finish_steps(patience)) return;
+    // Other drivers' last grants may still be on their way.
+    if (options_.drivers > 1) std::this_thread::sleep_for(5s);
+    stage_->steps_left = parties_.size();
+    for (auto& lane : lanes_) lane->loop().post([&lane] { lane->read_closings(); });
+    finish_steps(patience);
+  }
+
+  Played finish() {
+    stop();
+    Played played{std::move(results_), {}};
+    for (const auto& lane : lanes_) played.measures.add(lane->measures());
+    return played;
+  }
+
+  Result<Instant> start_time() const {
+    if (options_.start_unix_s == 0) return feed_loop_.now() + 100ms;
+    const Duration wait(int64_t(options_.start_unix_s * 1e6) -
+                        int64_t(feed_loop_.unix_time_ms()) * 1000);
+    if (wait < 0s) return fail("late", "the wallets were not ready by the time to start");
+    return feed_loop_.now() + wait;
+  }
+
+ private:
+  Result<> open_feed() {
+    auto transport = open_transport(feed_loop_, layout_, workload_.name_of(parties_.front()));
+    PLEDGER_TRY(transport);
+    feed_transport_ = std::move(*transport);
+    feed_loop_.call([this] {
+      const uint64_t filler = store::filler_seals(options_.history_notes);
+      feed_client_.emplace(feed_loop_, *feed_transport_, validators_);
+      feed_.emplace(feed_loop_, scanning_, *feed_transport_, *feed_client_, validators_->ledger,
+                    wallet::SealRange{2, 1 + filler});
+    });
+    return {};
+  }
+
+  Result<> open_wallets() {
+    const auto middle = parties_.begin() + parties_.size() / 10;
+    const std::set<MemberId> on_cpu(
+        middle, std::ranges::next(middle, options_.cpu_prover_wallets, parties_.end()));
+    const auto open_group = [&](Lane& lane, const std::vector<MemberId>& group) -> Result<> {
+      for (const MemberId party : group) {
+        Result<> opened;
+        const bool cpu_prover = !options_.delay_prover || on_cpu.contains(party);
+        lane.loop().call([&] { opened = lane.open(party, cpu_prover); });
+        PLEDGER_TRY(opened);
+      }
+      return {};
+    };
+    std::vector<std::future<Result<>>> openings;
+    for (auto& group : split(parties_, traffic_, std::min<size_t>(cores(), parties_.size()))) {
+      Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>(*stage_));
+      openings.push_back(std::async(std::launch::async, open_group, std::ref(lane), group));
+    }
+    for (auto& opening : openings) PLEDGER_TRY(opening.get());
+    return {};
+  }
+
+  // Gives up once no step has been taken for `patience`.
+  bool finish_steps(Duration patience) const {
+    size_t seen = stage_->steps_left;
+    Instant deadline = feed_loop_.now() + patience;
+    while (seen > 0 && feed_loop_.now() < deadline) {
+      std::this_thread::sleep_for(20ms);
+      if (std::exchange(seen, stage_->steps_left) != seen) deadline = feed_loop_.now() + patience;
+    }
+    if (seen > 0) spdlog::error("gave up on {} wallets or requests", seen);
+    return seen == 0;
+  }
+
+  void stop() {
+    for (auto& lane : lanes_) lane->loop().stop();
+    feed_loop_.stop();
+    for (auto* pool : {&disk_, &scanning_, &cpu_provers_, &delay_provers_}) pool->stop();
+  }
+
+  const cluster::Layout& layout_;
+  const Workload& workload_;
+  const PlayOptions& options_;
+  const std::vector<size_t> traffic_ = traffic_of(workload_);
+  const std::vector<MemberId> parties_ = share_of(traffic_, options_);
+  const unsigned prover_cores_ = options_.prover_cores == 0 ? cores() : options_.prover_cores;
+  const std::shared_ptr<const wallet::Client::Validators> validators_ =
+      wallet::Client::Validators::of(layout_.charter());
+  Results results_{workload_};
+  net::WorkerPool disk_{"disk", kDiskThreads};
+  net::WorkerPool scanning_{"scan", cores(), net::Priority::low};
+  net::WorkerPool cpu_provers_{
+      "prove", unsigned(prover_cores_ + wallet::spare_slots(prover_cores_)), net::Priority::low};
+  net::WorkerPool delay_provers_{"prove-delay", cores(), net::Priority::low};
+  net::EventLoop feed_loop_{"feed"};
+  std::unique_ptr<wallet::Transport> feed_transport_;
+  std::optional<wallet::Client> feed_client_;
+  std::optional<wallet::Feed> feed_;
+  std::unique_ptr<Stage> stage_;
+  std::vector<std::unique_ptr<Lane>> lanes_;
+};
+
+}  // namespace
+
+Result<Played> play(const cluster::Layout& layout, const Workload& workload,
+                    const PlayOptions& options, const std::function<void(Instant)>& on_start) {
+  if (options.driver >= options.drivers || options.drivers > workload.opening.members.size()) {
+    return fail("bad_option", "drivers count from 0, and each needs a party to play");
+  }
+  Driver driver(layout, workload, options);
+  PLEDGER_TRY(driver.open());
+  const auto start = driver.start_time();
+  PLEDGER_TRY(start);
+  spdlog::info("the wallets are ready");
+  if (on_start) on_start(*start);
+  driver.play(*start);
+  return driver.finish();
+}
+
+}  // namespace pledger::bench

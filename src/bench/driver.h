@@ -1,0 +1,36 @@
+// Plays a workload through real wallets, each with its own store, keys and connections.
+#pragma once
+
+#include "base/loop.h"
+#include "bench/measures.h"
+#include "bench/results.h"
+#include "cluster/layout.h"
+
+namespace pledger::bench {
+
+struct PlayOptions {
+  bool delay_prover = false;
+  // With the delay prover, this many wallets of middling traffic still use the real one.
+  uint32_t cpu_prover_wallets = 0;
+  uint32_t prover_cores = 0;  // 0 means all.
+  bool share_transactions = true;
+  uint64_t history_notes = 0;  // As the ledger was aged. Wallets hash those seals and skip them.
+
+  // This driver plays one of `drivers` shares of the parties, of about equal traffic.
+  uint32_t driver = 0;
+  uint32_t drivers = 1;
+  double start_unix_s = 0;  // For drivers that must start together. 0 means once wallets are ready.
+
+  uint32_t patience_s = 120;  // It gives up after this long with no answer at all.
+};
+
+struct Played {
+  Results results;
+  Measures measures;
+};
+
+// `on_start` is told when the workload's clock starts, and must return at once.
+Result<Played> play(const cluster::Layout& layout, const Workload& workload,
+                    const PlayOptions& options, const std::function<void(Instant)>& on_start = {});
+
+}  // namespace pledger::bench

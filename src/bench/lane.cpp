@@ -1,0 +1,139 @@
+#include "bench/lane.h"
+
+#include <spdlog/spdlog.h>
+
+#include "crypto/hash.h"
+#include "proof/mock.h"
+#include "wallet/link/https_transport.h"
+#include "wallet/store/database.h"
+
+namespace pledger::bench {
+namespace {
+
+const proof::MockProver kCpuProver;
+const proof::MockProver kInstantProver(proof::CpuCost::zero());
+
+Outcome outcome_of(const wallet::Answer& answer) {
+  if (answer.is_conflict()) return Outcome::conflict;
+  return answer.is_committed() ? Outcome::committed : Outcome::refused;
+}
+
+Result<std::shared_ptr<wallet::Storage>> open_storage(const std::filesystem::path& folder,
+                                                      const notes::Seed& seed) {
+  std::error_code reported_by_open;
+  std::filesystem::create_directories(folder, reported_by_open);
+  const crypto::Key key(crypto::hash<crypto::KeyBytes>("pledger.bench-store", seed.reveal()));
+  return wallet::open_database(folder / "wallet.db", key);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<wallet::Transport>> open_transport(net::EventLoop& loop,
+                                                          const cluster::Layout& layout,
+                                                          const std::string& member) {
+  const auto& addresses = layout.addresses();
+  const auto tls = addresses.relays.empty() ? layout.validator_tls() : layout.member_tls(member);
+  PLEDGER_TRY(tls);
+  return wallet::open_https_transport(
+      loop, std::make_shared<wallet::Endpoints>(addresses.relays, addresses.validators, *tls));
+}
+
+Lane::Lane(Stage& stage)
+    : stage_(stage),
+      cpu_proving_(loop_, stage.cpu_provers, kCpuProver, stage.prover_cores),
+      delay_proving_(loop_, stage.delay_provers, kInstantProver, wallet::Proving::kUnlimited,
+                     proof::kProvingCost) {}
+
+Result<> Lane::open(MemberId party, bool cpu_prover) {
+  const std::string& name = stage_.workload.name_of(party);
+  auto transport = open_transport(loop_, stage_.layout, name);
+  PLEDGER_TRY(transport);
+  auto storage = open_storage(stage_.layout.wallet_folder(name), stage_.seeds[party]);
+  PLEDGER_TRY(storage);
+  const auto on_commit = [this](Duration wait) {
+    measures_.commits.push_back({uint32_t(elapsed_s() * 1000), uint32_t(wait.count())});
+  };
+  auto wallet = wallet::Wallet::open(
+      stage_.seeds[party], stage_.validators,
+      {loop_, stage_.disk, stage_.scanning, cpu_prover ? cpu_proving_ : delay_proving_, **transport,
+       *storage, &stage_.feed},
+      {.share_transactions = stage_.options.share_transactions}, {.on_commit = on_commit});
+  PLEDGER_TRY(wallet);
+  (*wallet)->when_ready([this] { --stage_.steps_left; });
+  parties_[party] = {std::move(*transport), std::move(*wallet)};
+  ++(cpu_prover ? measures_.cpu_prover_wallets : measures_.delay_prover_wallets);
+  return {};
+}
+
+void Lane::play(Instant start) {
+  start_ = start;
+  measures_.commits.clear();
+  for (size_t index = 0; index < stage_.workload.requests.size(); ++index) {
+    if (parties_.contains(stage_.workload.requests[index].party)) requests_.push_back(index);
+  }
+  enter_due();
+}
+
+double Lane::elapsed_s() const {
+  return std::chrono::duration<double>(loop_.now() - start_).count();
+}
+
+void Lane::enter_due() {
+  const double now_s = elapsed_s();
+  for (; entered_ < requests_.size(); ++entered_) {
+    const double at_s = stage_.workload.requests[requests_[entered_]].at_s;
+    if (at_s > now_s) {
+      const auto wait = std::chrono::duration<double>(at_s - elapsed_s());
+      return loop_.after(std::chrono::ceil<Duration>(wait), [this] { enter_due(); });
+    }
+    enter(requests_[entered_]);
+  }
+}
+
+void Lane::enter(size_t index) {
+  const Request& request = stage_.workload.requests[index];
+  const auto on_answer = [this, index, entered_s = elapsed_s()](const wallet::Answer& answer) {
+    stage_.results.answers[index] = Answered{outcome_of(answer), entered_s, elapsed_s()};
+    --stage_.steps_left;
+  };
+  const auto entered = parties_.at(request.party)
+                           .wallet->enter({request.operation, request.ref, request.amount,
+                                           request.to, request.clerk},
+                                          {.final = on_answer});
+  if (entered) return;
+  if (entered.error().code == "too_many_pending") {  // As a clerk would, it asks again.
+    return loop_.after(std::chrono::seconds(1), [this, index] { enter(index); });
+  }
+  spdlog::error("request {} was not entered: {}", index + 1, entered.error().code);
+  --stage_.steps_left;
+}
+
+void Lane::read_closings() {
+  for (const auto& [id, party] : parties_) {
+    party.wallet->catch_up([this, id, &wallet = *party.wallet] {
+      const auto standing = wallet.standing();
+      if (standing && !stage_.workload.is_bank(id)) {
+        stage_.results.closings[id] = Closing{standing->balances.limit(), standing->balances.drawn};
+      }
+      --stage_.steps_left;
+    });
+  }
+}
+
+Measures Lane::measures() const {
+  Measures total = measures_;
+  for (const auto& [id, party] : parties_) {
+    const wallet::Counters& counters = party.wallet->counters();
+    const wallet::Client::Counts& calls = party.wallet->client().counts();
+    total.add({.proofs = counters.proofs,
+               .proofs_again = counters.proofs_again,
+               .housekeeping_proofs = counters.housekeeping_proofs,
+               .calls = calls.calls,
+               .envelopes = calls.envelopes,
+               .busy_answers = calls.busy,
+               .most_proofs_at_once = counters.most_proofs_at_once});
+  }
+  return total;
+}
+
+}  // namespace pledger::bench

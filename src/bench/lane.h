@@ -1,0 +1,69 @@
+// One thread of a driver, with the wallets that live on it.
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "bench/driver.h"
+#include "net/event_loop.h"
+#include "wallet/wallet.h"
+
+namespace pledger::bench {
+
+// What the lanes of one driver share. Each writes only its own parties' entries in `results`.
+struct Stage {
+  const cluster::Layout& layout;
+  const Workload& workload;
+  const PlayOptions& options;
+  std::vector<notes::Seed> seeds;
+  std::shared_ptr<const wallet::Client::Validators> validators;
+  Workers& disk;
+  Workers& scanning;
+  Workers& cpu_provers;
+  Workers& delay_provers;
+  size_t prover_cores;
+  wallet::Feed& feed;
+  Results& results;
+  std::atomic<size_t> steps_left = 0;  // Of the phase at hand: wallets or requests.
+};
+
+// Apart from `loop`, used only on that loop, or once it has stopped.
+class Lane {
+ public:
+  explicit Lane(Stage& stage);
+  net::EventLoop& loop() { return loop_; }
+
+  // Each of these takes one step for each wallet or request.
+  Result<> open(MemberId party, bool cpu_prover);
+  void play(Instant start);
+  void read_closings();
+
+  Measures measures() const;
+
+ private:
+  struct Party {
+    std::unique_ptr<wallet::Transport> transport;
+    std::unique_ptr<wallet::Wallet> wallet;
+  };
+
+  double elapsed_s() const;
+  void enter_due();
+  void enter(size_t index);
+
+  Stage& stage_;
+  net::EventLoop loop_{"lane"};
+  wallet::PooledProving cpu_proving_;
+  wallet::PooledProving delay_proving_;
+  std::map<MemberId, Party> parties_;
+  Instant start_;
+  std::vector<size_t> requests_;
+  size_t entered_ = 0;
+  Measures measures_;
+};
+
+// A member's own way to the ledger: through the relays, if the cluster has any.
+Result<std::unique_ptr<wallet::Transport>> open_transport(net::EventLoop& loop,
+                                                          const cluster::Layout& layout,
+                                                          const std::string& member);
+
+}  // namespace pledger::bench

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "bench/driver.h"
+
+namespace pledger::bench {
+
+struct LocalOptions {
+  std::filesystem::path folder;  // Kept. If empty, a temporary one is used.
+  std::optional<double> kill_leader_at_s;
+  std::optional<double> pause_leader_at_s;
+};
+
+// Lays out and starts a cluster on this machine, plays the workload, and stops the cluster.
+Result<Played> run_locally(const cluster::Plan& plan, const Workload& workload,
+                           const PlayOptions& play_options, const LocalOptions& options);
+
+}  // namespace pledger::bench

@@ -1,0 +1,29 @@
+#include "bench/shares.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace pledger::bench {
+
+std::vector<size_t> traffic_of(const Workload& workload) {
+  std::vector<size_t> traffic(workload.opening.members.size());
+  for (const Request& request : workload.requests) ++traffic[request.party];
+  return traffic;
+}
+
+std::vector<std::vector<MemberId>> split(std::vector<MemberId> parties,
+                                         const std::vector<size_t>& traffic, size_t count) {
+  // An idle wallet still scans every seal, which costs about a quarter of an average one's work.
+  const size_t idle_work = 1 + std::reduce(traffic.begin(), traffic.end()) / traffic.size() / 4;
+  std::ranges::stable_sort(parties, std::greater{}, [&](MemberId party) { return traffic[party]; });
+  std::vector<std::vector<MemberId>> groups(count);
+  std::vector<size_t> work(count);
+  for (const MemberId party : parties) {
+    const auto lightest = std::ranges::min_element(work);
+    *lightest += idle_work + traffic[party];
+    groups[lightest - work.begin()].push_back(party);
+  }
+  return groups;
+}
+
+}  // namespace pledger::bench

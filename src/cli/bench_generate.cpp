@@ -1,0 +1,54 @@
+#include "cli/bench_generate.h"
+
+#include "bench/generate.h"
+#include "cli/verbs.h"
+
+namespace pledger::cli {
+namespace {
+
+struct Options {
+  std::filesystem::path workload;
+  std::filesystem::path opening_from;
+  bench::Traffic traffic;
+};
+
+Result<> generate(const Options& options) {
+  bench::Workload workload = bench::generate(options.traffic);
+  if (!options.opening_from.empty()) {
+    const auto other = bench::read_workload(options.opening_from);
+    PLEDGER_TRY(other);
+    if (other->opening.members.size() != workload.opening.members.size()) {
+      return fail("bad_option", "--opening-from names a workload with other members");
+    }
+    workload.opening = other->opening;
+  }
+  return bench::write_workload(options.workload, workload);
+}
+
+}  // namespace
+
+void add_bench_generate(CLI::App& bench_verb) {
+  auto options = std::make_shared<Options>();
+  bench::Traffic& traffic = options->traffic;
+  CLI::App* verb = bench_verb.add_subcommand("generate", "Write a workload of uneven traffic");
+  verb->option_defaults()->always_capture_default();
+  verb->add_option("--workload", options->workload, "The file to write")->required();
+  verb->add_option("--opening-from", options->opening_from,
+                   "Keep this workload's opening state, so that one genesis serves both");
+  verb->add_option("--seed", traffic.seed);
+  verb->add_option("--banks", traffic.banks)->check(CLI::PositiveNumber);
+  verb->add_option("--exporters", traffic.exporters)->check(CLI::PositiveNumber);
+  verb->add_option("--clerks", traffic.clerks);
+  verb->add_option("--rate", traffic.rate, "Requests a second")->check(CLI::PositiveNumber);
+  verb->add_option("--seconds", traffic.seconds);
+  verb->add_option("--zipf", traffic.zipf, "The k-th exporter's share falls like 1/k^zipf");
+  verb->add_option("--amount-spread", traffic.amount_spread, "The sigma of log-normal amounts");
+  verb->add_option("--headroom", traffic.headroom, "Balances over need; 1.2 is tight");
+  verb->add_option("--grants", traffic.grant_share, "Share of lines")->check(CLI::Range(0., 1.));
+  verb->add_option("--refusals", traffic.refusal_share, "Share of lines")
+      ->check(CLI::Range(0., 1.));
+  verb->add_option("--repeats", traffic.repeat_share, "Share of lines")->check(CLI::Range(0., 1.));
+  on_run(*verb, [options] { return generate(*options); });
+}
+
+}  // namespace pledger::cli

@@ -1,0 +1,166 @@
+#include <fmt/format.h>
+
+#include "bench/local_run.h"
+#include "bench/report.h"
+#include "bench/subscribers.h"
+#include "cli/bench_generate.h"
+#include "cli/verbs.h"
+
+namespace pledger::cli {
+namespace {
+
+using std::filesystem::path;
+
+struct Options {
+  path workload;
+  path results;
+  std::vector<path> all_results;
+  cluster::Plan plan;
+  std::vector<std::string> validator_hosts;
+  std::vector<std::string> relay_hosts;
+  std::string prover = "cpu";
+  bench::PlayOptions play;
+  bench::LocalOptions local;
+  double step_s = 0;
+  uint32_t subscribers = 1;
+  uint32_t seconds = 60;
+};
+
+path measures_beside(const path& results) { return results.string() + ".measures"; }
+
+Result<bench::Workload> prepare(Options& options) {
+  auto workload = bench::read_workload(options.workload);
+  if (workload) options.plan.consortium = workload->opening;
+  options.plan.history_notes = options.play.history_notes;
+  options.play.delay_prover = options.prover == "delay";
+  return workload;
+}
+
+Result<> run_all(Options& options) {
+  if (options.workload.empty() || options.results.empty()) {
+    return fail("bad_option", "give --workload and --results; see pledger bench --help");
+  }
+  const auto workload = prepare(options);
+  PLEDGER_TRY(workload);
+  const auto played = bench::run_locally(options.plan, *workload, options.play, options.local);
+  PLEDGER_TRY(played);
+  PLEDGER_TRY(bench::write_results(options.results, *workload, played->results));
+  return bench::report(*workload, played->results, played->measures, options.step_s);
+}
+
+Result<> lay_out(Options& options) {
+  PLEDGER_TRY(prepare(options));
+  for (const auto& [texts, hosts] :
+       {std::tie(options.validator_hosts, options.plan.validator_hosts),
+        std::tie(options.relay_hosts, options.plan.relay_hosts)}) {
+    for (const std::string& text : texts) {
+      const auto address = net::parse_address(text);
+      PLEDGER_TRY(address);
+      hosts.push_back(*address);
+    }
+  }
+  PLEDGER_TRY(cluster::Layout::create(options.local.folder, options.plan));
+  return {};
+}
+
+Result<> play(Options& options) {
+  const auto workload = prepare(options);
+  PLEDGER_TRY(workload);
+  const auto layout = cluster::Layout::open(options.local.folder);
+  PLEDGER_TRY(layout);
+  const auto played = bench::play(*layout, *workload, options.play);
+  PLEDGER_TRY(played);
+  PLEDGER_TRY(bench::write_results(options.results, *workload, played->results));
+  return bench::write_measures(measures_beside(options.results), played->measures);
+}
+
+Result<> check(Options& options) {
+  const auto workload = prepare(options);
+  PLEDGER_TRY(workload);
+  const auto results = bench::read_results(options.all_results, *workload);
+  PLEDGER_TRY(results);
+  bench::Measures measures;
+  for (const path& file : options.all_results) {
+    const auto part = bench::read_measures(measures_beside(file));
+    PLEDGER_TRY(part);
+    measures.add(*part);
+  }
+  return bench::report(*workload, *results, measures, options.step_s);
+}
+
+Result<> subscribe(Options& options) {
+  const auto layout = cluster::Layout::open(options.local.folder);
+  PLEDGER_TRY(layout);
+  const auto lags_s = bench::measure_feed_lag(*layout, options.subscribers, options.seconds);
+  PLEDGER_TRY(lags_s);
+  fmt::print("seal to subscriber    {}\n", bench::describe_spread(*lags_s, 1, "s"));
+  return {};
+}
+
+void add_play_options(CLI::App& verb, Options& options) {
+  verb.add_option("--results", options.results, "Where to write the answers, as JSON Lines");
+  verb.add_option("--prover", options.prover, "cpu burns 1 s a proof; delay waits it out")
+      ->check(CLI::IsMember({"cpu", "delay"}));
+  verb.add_option("--cpu-prover-wallets", options.play.cpu_prover_wallets,
+                  "With --prover delay, wallets that still use the real prover");
+  verb.add_option("--prover-cores", options.play.prover_cores, "For the real prover; default all");
+  verb.add_flag("!--no-sharing", options.play.share_transactions,
+                "One transaction for each request, to measure the ledger's rate");
+  verb.add_option("--history-notes", options.play.history_notes, "Notes that age the ledger");
+  verb.add_option("--patience", options.play.patience_s, "Seconds with no answer to give up after");
+}
+
+void add_plan_options(CLI::App& verb, Options& options) {
+  verb.add_option("--validators", options.plan.validators, "How many; default 5")
+      ->check(CLI::Range(1, 200));
+  verb.add_option("--relays", options.plan.relays, "How many; default 2");
+  verb.add_option("--verifiers", options.plan.verifiers, "Of each proof; 0 means every validator");
+}
+
+}  // namespace
+
+void add_bench_verb(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  CLI::App* verb = app.add_subcommand("bench", "Play a workload on a cluster, and check it");
+  verb->require_subcommand(0, 1);
+  verb->add_option("--workload", options->workload, "The members and requests, as JSON Lines");
+  verb->add_option("--dir", options->local.folder, "Keeps the run's data and logs here");
+  verb->add_option("--kill-leader-at", options->local.kill_leader_at_s, "Seconds from the start");
+  verb->add_option("--pause-leader-at", options->local.pause_leader_at_s, "Seconds from the start");
+  verb->add_option("--step", options->step_s, "Also report each span of this many seconds");
+  add_plan_options(*verb, *options);
+  add_play_options(*verb, *options);
+  on_run(*verb, [verb, options] {
+    return verb->get_subcommands().empty() ? run_all(*options) : Result<>();
+  });
+  add_bench_generate(*verb);
+
+  const auto add_step = [&](const char* name, const char* help, Result<> (*run)(Options&)) {
+    CLI::App* step = verb->add_subcommand(name, help);
+    on_run(*step, [options, run] { return run(*options); });
+    if (run != subscribe) step->add_option("--workload", options->workload)->required();
+    if (run != check) step->add_option("--dir", options->local.folder, "The layout")->required();
+    return step;
+  };
+  CLI::App* step = add_step("lay-out", "Make the folders of a cluster on other machines", lay_out);
+  add_plan_options(*step, *options);
+  step->add_option("--validator-hosts", options->validator_hosts, "HOST:PORT,...")->delimiter(',');
+  step->add_option("--relay-hosts", options->relay_hosts, "HOST:PORT,...")->delimiter(',');
+
+  step = add_step("play", "Play one driver's share on a running cluster", play);
+  add_play_options(*step, *options);
+  step->get_option("--results")->required();
+  step->add_option("--drivers", options->play.drivers, "How many share the workload");
+  step->add_option("--driver", options->play.driver, "Which this is, from 0");
+  step->add_option("--start-at", options->play.start_unix_s, "The Unix time at which all start");
+
+  step = add_step("check", "Join the drivers' results, report them and check them", check);
+  step->add_option("--results", options->all_results, "Each driver's file")->required();
+  step->add_option("--step", options->step_s, "Also report each span of this many seconds");
+
+  step = add_step("subscribe", "Time the feed for many separate readers", subscribe);
+  step->add_option("--subscribers", options->subscribers, "How many")->check(CLI::PositiveNumber);
+  step->add_option("--seconds", options->seconds, "For how long");
+}
+
+}  // namespace pledger::cli
