@@ -63,6 +63,12 @@ std::string_view flaw_in(const Record& record, const Layout& layout) {
   return std::all_of(record.cells.begin() + named, record.cells.end(), is_blank) ? "" : kTooWide;
 }
 
+// A remark in another column does not make a row a request.
+bool is_empty(const Line& line) {
+  return line.flaw.empty() && is_blank(line.reference) && is_blank(line.operation) &&
+         is_blank(line.amount);
+}
+
 }  // namespace
 
 std::vector<Line> read_lines(std::string_view text, const Layout& layout, size_t max_rows) {
@@ -70,13 +76,14 @@ std::vector<Line> read_lines(std::string_view text, const Layout& layout, size_t
   SplitFinder splits(layout);
   read_records(text, layout.separator, [&](const Record& record) {
     if (record.row <= layout.heading_row) return true;
-    if (!record.misquoted && std::ranges::all_of(record.cells, is_blank)) return true;
+    Line line{.number = static_cast<uint32_t>(record.row),
+              .reference = cell_at(record.cells, *layout.reference),
+              .operation = cell_at(record.cells, *layout.operation),
+              .amount = cell_at(record.cells, *layout.amount),
+              .flaw = flaw_in(record, layout)};
+    if (is_empty(line)) return true;
     splits.look_at(record, lines.size());
-    lines.push_back({.number = static_cast<uint32_t>(record.row),
-                     .reference = cell_at(record.cells, *layout.reference),
-                     .operation = cell_at(record.cells, *layout.operation),
-                     .amount = cell_at(record.cells, *layout.amount),
-                     .flaw = flaw_in(record, layout)});
+    lines.push_back(std::move(line));
     return lines.size() <= max_rows;
   });
   splits.mark(lines);

@@ -45,7 +45,7 @@ auto is_bad(uint32_t row, const std::string& why) {
 
 TEST(Sheet, ReadsCurrencyFormatsQuotesAndEmptyRowsUnderATitle) {
   EXPECT_THAT(read("\xEF\xBB\xBFQuarter 4,,\r\n\r\nBuyer,Amount (USD),Type,Ref. No,\r\n"
-                   "\"A, \"\"B\"\"\",\"$1,200.50 \",Drawdown,00417,\r\n,,,,\r\n"
+                   "\"A, \"\"B\"\"\",\"$1,200.50 \",Drawdown,00417,\r\n,,,,\r\nchecked,,,,\r\n"
                    "\"two\nlines\",75,REPAY , x-1 ,"),
               ElementsAre("draw 00417 1200.50", "repay X-1 75.00"));
 }

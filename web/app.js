@@ -1,0 +1,95 @@
+// The frame around the screens, and the choice between them.
+import { accountScreen, signInScreen } from "./account.js";
+import { announcements, call, get, keepFresh } from "./api.js";
+import { approvalsScreen } from "./approvals.js";
+import { clerksScreen } from "./clerks.js";
+import { button, h, problemBox, show } from "./dom.js";
+import { count } from "./format.js";
+import { historyScreen } from "./history.js";
+import { overviewScreen } from "./overview.js";
+import { statementsScreen } from "./statements.js";
+import { uploadScreen } from "./upload.js";
+
+// `draw(session, signal)` returns a screen's content. The signal aborts when the clerk leaves it.
+const screens = [
+  { id: "overview", title: "Overview", role: "view", draw: overviewScreen },
+  { id: "approvals", title: "Approvals", role: "view", draw: approvalsScreen },
+  { id: "upload", title: "Upload", role: "enter", draw: uploadScreen },
+  { id: "history", title: "History", role: "view", draw: historyScreen },
+  { id: "statements", title: "Statements", role: "view", draw: statementsScreen },
+  { id: "clerks", title: "Clerks", role: "administer", draw: clerksScreen },
+  { id: "account", title: "Account", draw: accountScreen },
+];
+
+const trouble = h("p", { class: "banner trouble", role: "status" });
+let session = null;
+let visit = new AbortController();
+
+function beginVisit() {
+  visit.abort();
+  visit = new AbortController();
+  return visit.signal;
+}
+
+function waitingCount(signal) {
+  const badge = h("span", { class: "count" });
+  keepFresh(signal, async () => {
+    const waiting = await get("/v1/approvals", { limit: 1 });
+    show(badge, waiting.count > 0 && count(waiting.count));
+  });
+  return badge;
+}
+
+function header(allowed, current, signal) {
+  const link = (screen) =>
+    h("a", { href: `#${screen.id}`, "aria-current": screen === current && "page" },
+      screen.title, screen.id === "approvals" && waitingCount(signal));
+  const problem = problemBox();
+  const signOut = () => problem.attempt(() => call("DELETE", "/v1/session").then(showSignIn));
+  return [
+    h("header", {},
+      h("div", { class: "party" },
+        h("img", { src: "/web/icon.svg", alt: "" }), session.party?.name ?? "pledger"),
+      h("nav", { "aria-label": "Screens" }, allowed.map(link)),
+      h("div", { class: "who" }, session.name, button("Sign out", signOut))),
+    problem.element,
+  ];
+}
+
+function showScreen() {
+  if (!session) return;
+  const signal = beginVisit();
+  const allowed = screens.filter(({ role }) => !role || session.roles.includes(role));
+  const screen = allowed.find(({ id }) => location.hash === `#${id}`) ?? allowed[0];
+  const title = h("h1", { tabindex: "-1" }, screen.title);
+  document.title = `${screen.title} · pledger`;
+  show(document.body,
+    header(allowed, screen, signal),
+    session.ledger.test && h("p", { class: "banner" }, "This is a test ledger: no real money."),
+    session.party?.suspended &&
+      h("p", { class: "banner trouble" }, "This party is suspended: it cannot draw or grant."),
+    trouble,
+    h("main", {}, title, screen.draw(session, signal)));
+  (document.querySelector("[data-first]") ?? title).focus();
+}
+
+function enter(newSession) {
+  session = newSession;
+  showScreen();
+}
+
+function showSignIn() {
+  session = null;
+  beginVisit();
+  show(trouble);
+  document.title = "Sign in · pledger";
+  show(document.body, signInScreen(enter));
+  document.querySelector("input").focus();
+}
+
+announcements.addEventListener("signed-out", () => session && showSignIn());
+announcements.addEventListener("trouble", ({ detail }) => {
+  if (session) show(trouble, detail && `What is shown may be out of date. ${detail}`);
+});
+addEventListener("hashchange", showScreen);
+get("/v1/session").then(enter, showSignIn);

@@ -1,0 +1,107 @@
+// Building elements. Strings only ever become text, so nothing that a user wrote is read as markup.
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
+    else if (value === true) element.setAttribute(name, "");
+    else if (value !== false && value !== undefined) element.setAttribute(name, value);
+  }
+  show(element, children);
+  return element;
+}
+
+export function h(tag, attributes = {}, ...children) {
+  return fill(document.createElement(tag), attributes, children);
+}
+
+export function svg(tag, attributes = {}, ...children) {
+  return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+// Replaces an element's children. Lists are flattened, and empty values are left out.
+export function show(element, ...children) {
+  element.replaceChildren(...children.flat(Infinity).filter((child) => child));
+}
+
+// An element that is redrawn only when its data changes, so that polling disturbs no one's focus.
+export function live(draw, attributes = {}) {
+  const element = h("div", attributes);
+  let shown;
+  const update = (data) => {
+    const text = JSON.stringify(data);
+    if (text !== shown) show(element, draw(data));
+    shown = text;
+  };
+  return { element, update };
+}
+
+export function card(title, ...children) {
+  return h("section", { class: "card" }, h("h2", {}, title), children);
+}
+
+export function hint(text) {
+  return h("p", { class: "hint" }, text);
+}
+
+export function button(label, onclick, attributes = {}) {
+  return h("button", { type: "button", onclick, ...attributes }, label);
+}
+
+export function field(label, control) {
+  return h("label", { class: "field" }, h("span", {}, label), control);
+}
+
+export function input(name, attributes = {}) {
+  return h("input", { name, autocomplete: "off", spellcheck: "false", ...attributes });
+}
+
+// `choices` are pairs of a value and its label.
+export function select(name, choices, attributes = {}) {
+  const options = choices.map(([value, label]) => h("option", { value }, label));
+  return h("select", { name, ...attributes }, options);
+}
+
+// Each column is {title, cell(row), class}.
+export function table(columns, rows, whenEmpty) {
+  if (rows.length === 0) return h("p", { class: "empty" }, whenEmpty);
+  const heading = (column) => h("th", { scope: "col", class: column.class }, column.title);
+  const line = (row) =>
+    h("tr", {}, columns.map((column) => h("td", { class: column.class }, column.cell(row))));
+  return h("div", { class: "scrolls" },
+    h("table", {},
+      h("thead", {}, h("tr", {}, columns.map(heading))),
+      h("tbody", {}, rows.map(line))));
+}
+
+// A place for what went wrong. `attempt(action)` runs an action and shows its error there.
+export function problemBox() {
+  const element = h("p", { class: "problem", role: "alert" });
+  const attempt = async (action) => {
+    try {
+      await action();
+      show(element);
+    } catch (error) {
+      show(element, error.message.charAt(0).toUpperCase() + error.message.slice(1));
+    }
+  };
+  return { element, attempt };
+}
+
+// Calls `submit(values, form)`, one submission at a time, and shows its error below the form.
+export function form(attributes, submit, ...children) {
+  const problem = problemBox();
+  let busy = false;
+  const onsubmit = async (event) => {
+    event.preventDefault();
+    if (busy) return;
+    busy = true;
+    await problem.attempt(() => submit(Object.fromEntries(new FormData(element)), element));
+    busy = false;
+  };
+  const element = h("form", { ...attributes, onsubmit }, children, problem.element);
+  return element;
+}
+
+export function submitButton(label) {
+  return h("button", { type: "submit", class: "primary" }, label);
+}

@@ -1,0 +1,66 @@
+// A period's statement, on the screen and as a file.
+import { get, withQuery } from "./api.js";
+import { column, moneyColumn } from "./columns.js";
+import { button, field, form, h, hint, input, show, submitButton, table } from "./dom.js";
+import { count, periodOf } from "./format.js";
+
+const maxShown = 200;
+
+function dayOf(date) {
+  return new Date(date - date.getTimezoneOffset() * 60000).toISOString().slice(0, 10);
+}
+
+// The first and last day of a span of months that starts `back` such spans ago.
+function span(months, back) {
+  const now = new Date();
+  const first = now.getMonth() - (now.getMonth() % months) - back * months;
+  return [new Date(now.getFullYear(), first, 1), new Date(now.getFullYear(), first + months, 0)]
+    .map(dayOf);
+}
+
+function drawStatement({ opening, entries, closing }) {
+  const balance = (name) => moneyColumn(name, (line) => line.balances[name.toLowerCase()]);
+  const orLabel = (shared, label) => ({
+    ...shared, cell: (line) => (line.label ? label?.(line) : shared.cell(line)),
+  });
+  const lines = [
+    { label: "Opening balance", balances: opening },
+    ...entries.slice(0, maxShown),
+    { label: "Closing balance", balances: closing },
+  ];
+  return [
+    table([orLabel(column.time), orLabel(column.operation, ({ label }) => h("strong", {}, label)),
+      column.ref, column.amount, balance("Limit"), balance("Drawn"), balance("Cash")], lines),
+    entries.length > maxShown &&
+      hint(`Only ${maxShown} of ${count(entries.length)} entries are shown. The files have them all.`),
+  ];
+}
+
+export function statementsScreen() {
+  const result = h("div", { id: "statement" });
+  const [first, last] = ["first", "last"].map((name) => input(name, { type: "date" }));
+  const links = h("span", { class: "downloads" });
+  const period = () => periodOf(first.value, last.value);
+  const link = (format) =>
+    h("a", { class: "button", download: true, href: withQuery("/v1/statement", { ...period(), format }) },
+      `Download ${format.toUpperCase()}`);
+  const onPeriod = () => {
+    show(links, link("csv"), link("json"));
+    show(result);
+  };
+  const choose = (months, back) => {
+    [first.value, last.value] = span(months, back);
+    onPeriod();
+  };
+  const preset = (label, months, back) => button(label, () => choose(months, back), { class: "link" });
+  const display = async () => show(result, drawStatement(await get("/v1/statement", period())));
+  choose(3, 0);
+  return h("section", { class: "card" },
+    form({ class: "stack", oninput: onPeriod }, display,
+      h("div", { class: "fields" },
+        field("From", first), field("To", last), submitButton("Show"), links),
+      h("div", {},
+        preset("This quarter", 3, 0), preset("Last quarter", 3, 1),
+        preset("This month", 1, 0), preset("Last month", 1, 1))),
+    result);
+}
