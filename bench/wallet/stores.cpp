@@ -16,10 +16,15 @@ using wallet::HistoryQuery;
 
 constexpr uint64_t kMsPerEntry = 1000;
 
+// In no order, which is the harder case for a search.
+std::string reference(uint64_t index) {
+  return fmt::format("INV-2027-{:07}", index * 6'180'339 % 10'000'000);
+}
+
 wallet::HistoryRow line(uint64_t index) {
   static const auto registry = notes::Registry::of({{.name = "bank"}}).value();
   const pool::Operation operation = index % 2 == 0 ? pool::Operation::draw : pool::Operation::repay;
-  const pool::Decision decision{{operation, fmt::format("INV-2027-{:07}", index), {125'000}},
+  const pool::Decision decision{{operation, reference(index), {125'000}},
                                 index == 0 ? pool::Outcome::no_room : pool::Outcome::committed};
   return wallet::to_row({.sequence = index * 400,
                          .unix_time_ms = index * kMsPerEntry,
@@ -63,7 +68,8 @@ Result<> time_history(const std::filesystem::path& folder, uint64_t entries) {
       {"repayments", {.with_labels = wallet::label_of(pool::Operation::repay)}},
       {"a common text", {.containing = "inv-2027"}},
       {"the one refusal, which is oldest", {.with_labels = wallet::kRefusedLabel}},
-      {"one old reference", {.containing = "0000077"}}};
+      {"one old reference", {.containing = reference(77)}},
+      {"three letters that no row has", {.containing = "xyz"}}};
   for (const auto& [what, query] : queries) {
     storage->reset();  // So that nothing is decrypted yet.
     storage = wallet::open_database(file, crypto::Key());

@@ -1,16 +1,16 @@
 #include "wallet/store/database.h"
 
+#include <fmt/format.h>
+
 #include <mutex>
 
 #include "base/files.h"
-#include "wallet/store/sql.h"
+#include "wallet/store/history_table.h"
 
 namespace pledger::wallet {
 namespace {
 
 constexpr uint64_t kFormatVersion = 1;
-// A search gives up the connection after this many rows, so that look-ups are not kept waiting.
-constexpr size_t kRowsPerTurn = 1024;
 
 // An exclusive lock keeps a second wallet out, and saves the log's index file. NORMAL leaves the
 // sync of each commit to `Database::sync`, which does not hold up readers.
@@ -23,19 +23,8 @@ constexpr const char* kSettings = R"(
   PRAGMA cache_size = 512;
   PRAGMA journal_size_limit = 4194304;)";
 constexpr const char* kCheckpointsOn = "PRAGMA wal_autocheckpoint = 500";
-constexpr const char* kSchema = R"(
-  BEGIN;
-  CREATE TABLE rows(name BLOB, key BLOB, value BLOB, PRIMARY KEY(name, key)) WITHOUT ROWID;
-  CREATE TABLE history(sequence INTEGER PRIMARY KEY, time INTEGER, labels INTEGER, text BLOB,
-                       body BLOB);
-  PRAGMA user_version = 1;
-  COMMIT;)";
-
-// Sequence numbers from `from` until `until`.
-struct Span {
-  uint64_t from = 0;
-  uint64_t until = 0;
-};
+constexpr const char* kRowsSchema =
+    "CREATE TABLE rows(name BLOB, key BLOB, value BLOB, PRIMARY KEY(name, key)) WITHOUT ROWID;";
 
 class Database final : public Storage {
  public:
@@ -82,11 +71,14 @@ class Database final : public Storage {
   }
 
   Result<std::vector<HistoryRow>> history(const HistoryQuery& query) override {
-    auto span = span_of(query);
-    if (!span) return fail(span.error());
+    auto spans = in_turn([&] { return history_table::spans_for(connection_, query); });
+    PLEDGER_TRY(spans);
     std::vector<HistoryRow> rows;
-    while (span->from < span->until && rows.size() < query.limit) {
-      PLEDGER_TRY(read_some(query, *span, rows));
+    for (history_table::Span& span : *spans) {
+      while (!span.empty() && rows.size() < query.limit) {
+        PLEDGER_TRY(
+            in_turn([&] { return history_table::read_some(connection_, query, span, rows); }));
+      }
     }
     return rows;
   }
@@ -110,9 +102,14 @@ class Database final : public Storage {
     return std::unique_lock(mutex_);
   }
 
-  Result<> locked_script(const char* text) {
+  template <class Use>
+  std::invoke_result_t<Use> in_turn(Use use) {
     const auto lock = take_turn();
-    return connection_.script(text);
+    return use();
+  }
+
+  Result<> locked_script(const char* text) {
+    return in_turn([&] { return connection_.script(text); });
   }
 
   Result<> write(const Batch& batch) {
@@ -125,61 +122,8 @@ class Database final : public Storage {
                                             as_bytes(table), key));
       }
     }
-    for (const HistoryRow& row : batch.history) {
-      PLEDGER_TRY(connection_.run("INSERT INTO history VALUES(?, ?, ?, ?, ?)", row.sequence,
-                                  row.unix_time_ms, row.labels, as_bytes(row.text), row.body));
-    }
+    PLEDGER_TRY(history_table::append(connection_, batch.history));
     return connection_.run("COMMIT");
-  }
-
-  // Times never fall as sequence numbers rise, so bisection does the work of an index.
-  Result<uint64_t> first_at(uint64_t unix_time_ms, Span span) {
-    while (span.from < span.until) {
-      const uint64_t middle = span.from + (span.until - span.from) / 2;
-      const auto time = connection_.number(
-          "SELECT time FROM history WHERE sequence >= ? ORDER BY sequence LIMIT 1", middle);
-      if (!time) return fail(time.error());
-      span = *time >= unix_time_ms ? Span{span.from, middle} : Span{middle + 1, span.until};
-    }
-    return span.from;
-  }
-
-  Result<Span> span_of(const HistoryQuery& query) {
-    const auto lock = take_turn();
-    const auto end = connection_.number("SELECT ifnull(max(sequence) + 1, 0) FROM history");
-    if (!end) return fail(end.error());
-    const Span all{query.from_sequence, std::min(query.until_sequence, **end)};
-    const auto from = query.from_time_ms == 0 ? all.from : first_at(query.from_time_ms, all);
-    const auto until = query.until_time_ms >= HistoryQuery::kNoEnd
-                           ? all.until
-                           : first_at(query.until_time_ms, all);
-    PLEDGER_TRY(from);
-    PLEDGER_TRY(until);
-    return Span{*from, std::min(*until, all.until)};
-  }
-
-  // Reads one turn's rows, and narrows `span` to what is left.
-  Result<> read_some(const HistoryQuery& query, Span& span, std::vector<HistoryRow>& rows) {
-    const Span asked = std::exchange(span, {});
-    size_t seen = 0;
-    const auto take = [&](sql::Columns row) {
-      const uint64_t sequence = row.number(0);
-      const auto labels = static_cast<uint32_t>(row.number(2));
-      const std::string_view text = as_text(row.bytes(3));
-      if (query.accepts(labels, text)) {
-        rows.push_back(
-            {sequence, row.number(1), labels, std::string(text), to_bytes(row.bytes(4))});
-      }
-      if (++seen < kRowsPerTurn) return rows.size() < query.limit;
-      span = query.newest_first ? Span{asked.from, sequence} : Span{sequence + 1, asked.until};
-      return false;
-    };
-    const auto lock = take_turn();
-    return connection_.query(
-        query.newest_first
-            ? "SELECT * FROM history WHERE sequence >= ? AND sequence < ? ORDER BY sequence DESC"
-            : "SELECT * FROM history WHERE sequence >= ? AND sequence < ? ORDER BY sequence",
-        take, asked.from, asked.until);
   }
 
   Result<Bytes> read_main_file() {
@@ -212,7 +156,10 @@ Result<> set_up(sql::Connection& connection, const crypto::Key& key) {
   PLEDGER_TRY(connection.script(kCheckpointsOn));
   const auto version = connection.number("PRAGMA user_version");
   if (!version) return fail(version.error());
-  if (*version == 0U) return connection.script(kSchema);
+  if (*version == 0U) {
+    return connection.script(fmt::format("BEGIN; {} {} PRAGMA user_version = {}; COMMIT;",
+                                         kRowsSchema, history_table::kSchema, kFormatVersion));
+  }
   if (*version == kFormatVersion) return {};
   return fail("unknown_version", "the wallet's store was written by a later release");
 }

@@ -67,6 +67,24 @@ TEST_F(DatabaseTest, AgreesWithTheFakeOnRandomWritesAndQueries) {
   }
 }
 
+TEST_F(DatabaseTest, ASearchFindsEveryRareRowAmongMany) {
+  const auto database = open();
+  Batch batch;
+  for (uint64_t index = 0; index < 2000; ++index) {
+    const uint32_t labels = index % 700 == 0 ? 3 : 1;
+    batch.history.push_back(
+        {3 * index, index, labels, "Inv-" + std::to_string(index * 7919) + "."});
+  }
+  ASSERT_TRUE(database->apply(batch));
+  for (const HistoryRow& row : batch.history) {
+    const HistoryQuery query{.containing = "iNV" + row.text.substr(3),
+                             .newest_first = row.sequence % 2 == 0};
+    ASSERT_EQ(database->history(query).value(), std::vector{row});
+  }
+  EXPECT_EQ(database->history({.from_sequence = 1, .with_labels = 2}).value(),
+            (std::vector{batch.history[1400], batch.history[700]}));
+}
+
 TEST(HistoryQuery, SearchesForPlainTextInEitherCase) {
   EXPECT_TRUE(HistoryQuery{.containing = "nv-7"}.accepts(0, "INV-77"));
   EXPECT_FALSE(HistoryQuery{.containing = "I%7"}.accepts(0, "INV-77"));

@@ -1,0 +1,34 @@
+// A wallet's history in SQL. The caller holds the connection for each call, and none takes long.
+#pragma once
+
+#include "wallet/store/sql.h"
+#include "wallet/store/storage.h"
+
+namespace pledger::wallet::history_table {
+
+// Each full block of rows has a summary of its labels and its text, by which a search passes over
+// it. A summary is written once, so it costs a commit almost nothing.
+inline constexpr const char* kSchema = R"(
+  CREATE TABLE history(sequence INTEGER PRIMARY KEY, time INTEGER, labels INTEGER, text BLOB,
+                       body BLOB);
+  CREATE TABLE blocks(until INTEGER PRIMARY KEY, start INTEGER, labels INTEGER, grams BLOB);)";
+
+// Sequence numbers from `from` until `until`.
+struct Span {
+  uint64_t from = 0;
+  uint64_t until = 0;
+
+  bool empty() const { return from >= until; }
+};
+
+// Within a transaction.
+Result<> append(sql::Connection& connection, std::span<const HistoryRow> rows);
+
+// Where the rows that the query wants may be, in the query's order.
+Result<std::vector<Span>> spans_for(sql::Connection& connection, const HistoryQuery& query);
+
+// Adds the wanted rows among the next thousand or so, and narrows `span` to what is left.
+Result<> read_some(sql::Connection& connection, const HistoryQuery& query, Span& span,
+                   std::vector<HistoryRow>& rows);
+
+}  // namespace pledger::wallet::history_table
