@@ -72,7 +72,7 @@ void Cluster::isolate(const Nodes& side) {
 }
 
 std::optional<Bytes> Cluster::propose(NodeId id) {
-  const Bytes command = encode(++commands_);
+  Bytes command = encode(++commands_);
   nodes_[id].disk.bodies.insert(command);
   if (!touch(id).propose(command)) return std::nullopt;
   return command;

@@ -58,8 +58,9 @@ void Cluster::send(NodeId from, Outgoing outgoing) {
     const Duration spread = random(100) < conditions.straggler_percent ? 2s : conditions.jitter;
     // It reaches whichever start of the receiver is running when it arrives.
     loop_.after(conditions.delay + Duration(random(spread.count() + 1)), [=, this]() mutable {
-      later(outgoing.to, {}, [this, from, outgoing = std::move(outgoing)]() mutable {
-        touch(outgoing.to).receive(from, std::move(outgoing.message), now());
+      const NodeId to = outgoing.to;
+      later(to, {}, [this, from, to, message = std::move(outgoing.message)]() mutable {
+        touch(to).receive(from, std::move(message), now());
       });
     });
   }

@@ -1,0 +1,10 @@
+if(NOT PLEDGER_TESTS)
+  return()
+endif()
+
+pledger_part(simulator DEPS pledger_consortium pledger_validator pledger_wallet)
+target_include_directories(pledger_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+find_package(CLI11 REQUIRED)
+add_executable(pledger_sim sim_main.cpp)
+target_link_libraries(pledger_sim PRIVATE pledger_simulator CLI11::CLI11)

@@ -1,0 +1,168 @@
+// When faults strike and end, and those of the network and the wallets.
+#include "sim/faults.h"
+
+namespace pledger::sim {
+namespace {
+
+constexpr size_t kLeastFaults = 5;
+constexpr size_t kMostExtraFaults = 12;
+constexpr size_t kBackups = 2;
+
+}  // namespace
+
+void Faults::schedule(Duration span) {
+  static constexpr std::array kAll{&Faults::crash,
+                                   &Faults::crash_while_writing,
+                                   &Faults::crash_everyone,
+                                   &Faults::pause,
+                                   &Faults::split,
+                                   &Faults::split,
+                                   &Faults::cut_one_way,
+                                   &Faults::spoil_disks,
+                                   &Faults::spoil_disks,
+                                   &Faults::fill_disk,
+                                   &Faults::slow_machine,
+                                   &Faults::jump_calendar,
+                                   &Faults::bad_weather,
+                                   &Faults::lose_relay,
+                                   &Faults::replay_envelopes,
+                                   &Faults::crash_wallet,
+                                   &Faults::restore_wallet,
+                                   &Faults::hinder_wallet};
+  // A few kinds, met often, go deeper than all kinds met now and then.
+  std::vector<Fault> kinds(2 + dice_.below(10));
+  for (Fault& kind : kinds) kind = dice_.pick(kAll);
+
+  Duration at{};
+  for (size_t count = kLeastFaults + dice_.below(kMostExtraFaults); count > 0; --count) {
+    at = dice_.one_in(3) ? std::min(at + dice_.up_to(500ms), span) : dice_.up_to(span);
+    world_.scheduler.after(at, [this, fault = dice_.pick(kinds), count] {
+      if (count > kLeastFaults && dice_.one_in(2)) return at_next_commit(calls_.told_end(), fault);
+      ++world_.report[Count::faults];
+      (this->*fault)();
+    });
+  }
+  back_up();
+  for (size_t count = 0; count < kBackups; ++count) {
+    world_.scheduler.after(dice_.up_to(span), [this] { back_up(); });
+  }
+}
+
+// The moment after a receipt is when a promise is newest, and so easiest to break.
+void Faults::at_next_commit(ledger::Position told_end, Fault fault) {
+  if (world_.is_calm) return;
+  if (calls_.told_end() == told_end) {
+    return world_.scheduler.after(2ms, [=, this] { at_next_commit(told_end, fault); });
+  }
+  ++world_.report[Count::faults];
+  (this->*fault)();
+}
+
+void Faults::back_up() {
+  for (const ValidatorId id : validators_.all()) {
+    disk_images_[id] = {validators_[id].disk, validators_[id].has_damaged_seals};
+  }
+  for (Office& office : offices_) {
+    wallet_backups_[office.name()] = office.storage().after_power_cut();
+  }
+}
+
+Duration Faults::outage() { return dice_.up_to(dice_.any_of<Duration>({50ms, 1s, 1s, 5s})); }
+
+void Faults::undo_after(Duration delay, Task undo) {
+  undos_[next_undo_] = std::move(undo);
+  world_.scheduler.after(delay, [this, id = next_undo_++] {
+    if (auto due = undos_.extract(id)) due.mapped()();
+  });
+}
+
+void Faults::calm() {
+  world_.trace("calm");
+  world_.is_calm = true;
+  while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
+  for (Office& office : offices_) office.start();
+}
+
+ValidatorId Faults::victim() {
+  const ValidatorId anyone = dice_.below(validators_.size());
+  return dice_.one_in(2) ? validators_.leader().value_or(anyone) : anyone;
+}
+
+ValidatorIds Faults::victims(size_t most) {
+  std::set<ValidatorId> chosen{victim()};
+  for (const size_t count = 1 + dice_.below(std::max<size_t>(most, 1)); chosen.size() < count;) {
+    chosen.insert(dice_.below(validators_.size()));
+  }
+  return {chosen.begin(), chosen.end()};
+}
+
+void Faults::split() {
+  validators_.split(victims(validators_.size() / 2));
+  undo_later([this] { validators_.heal(); });
+}
+
+void Faults::cut_one_way() {
+  const ValidatorIds few = victims(validators_.size() / 2);
+  const ValidatorIds others = dice_.one_in(2) ? validators_.all() : victims(validators_.size());
+  dice_.one_in(2) ? validators_.cut(few, others) : validators_.cut(others, few);
+  undo_later([this] { validators_.heal(); });
+}
+
+void Faults::bad_weather() {
+  const bool hits_wallets = dice_.one_in(2);
+  world_.trace("bad weather for {}", hits_wallets ? "wallets" : "validators");
+  Weather& weather = hits_wallets ? world_.to_wallets : world_.between_validators;
+  weather = {.delay = dice_.any_of<Duration>({500us, 40ms}),
+             .jitter = dice_.any_of<Duration>({1ms, 20ms, 100ms}),
+             .loss_percent = dice_.any_of({0U, 5U, 30U}),
+             .duplicate_percent = dice_.any_of({0U, 20U}),
+             .straggler_percent = dice_.any_of({0U, 10U}),
+             .longest_straggle = dice_.any_of<Duration>({1s, 8s})};
+  undo_after(dice_.up_to(8s), [&weather] { weather = {}; });
+}
+
+void Faults::lose_relay() {
+  bool& is_down = dice_.pick(relays_.is_down);
+  world_.trace("a relay is down");
+  is_down = true;
+  undo_later([&is_down] { is_down = false; });
+}
+
+void Faults::replay_envelopes() {
+  for (int count = 0; count < 5; ++count) relays_.replay_any();
+}
+
+void Faults::crash_wallet() {
+  Office& office = dice_.pick(offices_);
+  office.stop(dice_.one_in(2));
+  undo_later([&office] { office.start(); });
+}
+
+void Faults::restore_wallet() {
+  Office& office = dice_.pick(offices_);
+  const bool has_backup = dice_.one_in(2);
+  world_.trace("restore {} from {}", office.name(), has_backup ? "a backup" : "its seed");
+  office.replace_storage(has_backup ? wallet_backups_.at(office.name())->after_power_cut()
+                                    : std::make_shared<wallet::MemoryStorage>());
+  undo_later([&office] { office.start(); });
+}
+
+void Faults::hinder_wallet() {
+  Office& office = dice_.pick(offices_);
+  const uint64_t kind = dice_.below(4);
+  world_.trace("hinder {} in way {}", office.name(), kind);
+  if (kind == 0) {
+    if (Process* process = office.process()) process->pause(outage());
+  } else if (kind == 1) {
+    office.storage().set_full(true);
+    undo_later([&office] { office.storage().set_full(false); });
+  } else if (kind == 2) {
+    office.slowest_sync = 300ms;
+    undo_later([&office] { office.slowest_sync = 3ms; });
+  } else {
+    office.slowest_proof = 30s;  // Long enough for a root to leave the window.
+    undo_after(1s, [&office] { office.slowest_proof = 300ms; });
+  }
+}
+
+}  // namespace pledger::sim

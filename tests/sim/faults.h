@@ -1,0 +1,75 @@
+// Everything that goes wrong in a seed. Each fault ends by itself after a while.
+#pragma once
+
+#include <set>
+
+#include "sim/office.h"
+
+namespace pledger::sim {
+
+class Faults {
+ public:
+  Faults(World& world, Validators& validators, Relays& relays, const CallCheck& calls,
+         std::deque<Office>& offices)
+      : world_(world),
+        dice_(world.dice),
+        validators_(validators),
+        relays_(relays),
+        calls_(calls),
+        offices_(offices) {}
+
+  // Schedules at least five over `span`.
+  void schedule(Duration span);
+  // Ends those that have not ended.
+  void calm();
+
+ private:
+  using Fault = void (Faults::*)();
+  struct DiskImage {
+    store::MemoryFileSystem disk;
+    bool has_damaged_seals = false;
+  };
+
+  void crash();
+  void crash_while_writing();
+  void crash_everyone();
+  void pause();
+  void split();
+  void cut_one_way();
+  void spoil_disks();
+  void fill_disk();
+  void slow_machine();
+  void jump_calendar();
+  void bad_weather();
+  void lose_relay();
+  void replay_envelopes();
+  void crash_wallet();
+  void restore_wallet();
+  void hinder_wallet();
+
+  void undo_later(Task undo) { undo_after(outage(), std::move(undo)); }
+  void undo_after(Duration delay, Task undo);
+  Duration outage();
+  ValidatorId victim();
+  ValidatorIds victims(size_t most);
+  void take_down(ValidatorId id, bool cuts_power);
+  void at_next_commit(ledger::Position told_end, Fault fault);
+  void spoil(ValidatorId id);
+  bool may_spoil(ValidatorId id);
+  void back_up();
+
+  World& world_;
+  Dice& dice_;
+  Validators& validators_;
+  Relays& relays_;
+  const CallCheck& calls_;
+  std::deque<Office>& offices_;
+
+  std::map<uint64_t, Task> undos_;
+  uint64_t next_undo_ = 0;
+  std::set<ValidatorId> spoiled_;
+  std::map<ValidatorId, DiskImage> disk_images_;
+  std::map<std::string, Office::Storage> wallet_backups_;
+};
+
+}  // namespace pledger::sim

@@ -1,0 +1,52 @@
+#include "sim/founding.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "testing/seeded_random.h"
+
+namespace pledger::sim {
+namespace {
+
+constexpr notes::Amount units(int64_t count) { return {count * kUnit}; }
+
+Founding found(size_t validators, bool everyone_verifies, uint16_t pieces) {
+  const testing::SeededRandom seeded(0);
+  Founding founding;
+  ledger::Charter charter{.name = "simulated", .test = true};
+  if (everyone_verifies) charter.verifiers = ledger::kEveryValidatorVerifies;
+  for (size_t id = 0; id < validators; ++id) {
+    const validator::Secrets& secrets = founding.validators.emplace_back(
+        validator::Secrets{crypto::random_key(), crypto::random_key()});
+    const std::string name = fmt::format("v{}", id);
+    charter.validators.push_back(
+        {name, name, crypto::Signer(secrets.signer).key(), crypto::exchange_key(secrets.envelope)});
+  }
+  using enum notes::Role;
+  const consortium::TestConsortium members{
+      .members = {{"alder", bank, units(300)},
+                  {"birch", bank, units(200)},
+                  {"mill", exporter},
+                  {"press", exporter}},
+      .limits = {{"mill", "alder", units(100), units(30)}, {"press", "birch", units(40)}},
+      .pieces = pieces};
+  founding.opening = {{{units(200)}, {units(160)}, {units(70), units(30), units(30)}, {units(40)}}};
+
+  auto made = consortium::make_test_genesis(charter, members, 1).value();
+  founding.id = ledger::id_of(made.genesis.charter);
+  founding.genesis = std::make_shared<const ledger::Genesis>(std::move(made.genesis));
+  founding.seeds = std::move(made.seeds);
+  return founding;
+}
+
+}  // namespace
+
+const Founding& founding_for(size_t validators, bool everyone_verifies, uint16_t pieces) {
+  static std::map<std::tuple<size_t, bool, uint16_t>, Founding> made;
+  const auto [at, is_new] = made.try_emplace({validators, everyone_verifies, pieces});
+  if (is_new) at->second = found(validators, everyone_verifies, pieces);
+  return at->second;
+}
+
+}  // namespace pledger::sim

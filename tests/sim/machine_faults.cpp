@@ -1,0 +1,113 @@
+// The faults of validators' processes and disks.
+#include "sim/faults.h"
+#include "store/identity.h"
+
+namespace pledger::sim {
+namespace {
+
+constexpr uint64_t kAmpleBytes = uint64_t{1} << 40;
+
+}  // namespace
+
+void Faults::take_down(ValidatorId id, bool cuts_power) {
+  validators_.stop(id, cuts_power);
+  undo_later([this, id] { validators_.start(id); });
+}
+
+void Faults::crash() {
+  const bool cuts_power = dice_.one_in(2);
+  for (const ValidatorId id : victims(validators_.size() / 2)) take_down(id, cuts_power);
+}
+
+// Tasks are atomic here, so it takes a failing disk to stop one between its writes.
+void Faults::crash_while_writing() {
+  const ValidatorId id = victim();
+  world_.trace("the disk of v{} is failing", id);
+  validators_[id].disk.fail_after(dice_.below(12));
+  undo_later([this, id] { take_down(id, true); });
+}
+
+void Faults::crash_everyone() {
+  const bool cuts_power = !dice_.one_in(4);
+  for (const ValidatorId id : validators_.all()) validators_.stop(id, cuts_power);
+  const Duration longest = outage();
+  for (const ValidatorId id : validators_.all()) {
+    undo_after(dice_.up_to(longest), [this, id] { validators_.start(id); });
+  }
+}
+
+void Faults::pause() {
+  for (const ValidatorId id : victims(validators_.size() / 2)) {
+    const Duration span = outage();
+    world_.trace("pause v{} for {} ms", id, span / 1ms);
+    if (validators_.is_up(id)) validators_[id].process->pause(span);
+  }
+}
+
+// The promises hold while a minority of disks is spoiled. One stays so until its node is trusted,
+// or for good if its damage may not have been noticed.
+bool Faults::may_spoil(ValidatorId id) {
+  std::erase_if(spoiled_, [&](ValidatorId other) {
+    if (!validators_.is_up(other) || validators_[other].has_damaged_seals) return false;
+    const validator::Status status = validators_.status(other);
+    const auto identity = [&] {
+      store::MemoryFileSystem after_crash = validators_[other].disk;
+      after_crash.cut_power(0);
+      return store::load_identity(after_crash, world_.founding.id);
+    };
+    return status.trusted() && !identity().value_or(store::Identity{}).blank;
+  });
+  return spoiled_.contains(id) || spoiled_.size() < (validators_.size() - 1U) / 2;
+}
+
+void Faults::spoil_disks() {
+  for (const ValidatorId id : victims((validators_.size() - 1) / 2)) {
+    may_spoil(id) ? spoil(id) : take_down(id, true);
+  }
+}
+
+void Faults::spoil(ValidatorId id) {
+  spoiled_.insert(id);
+  ++world_.report[Count::spoiled_disks];
+  take_down(id, true);
+  Machine& machine = validators_[id];
+  const uint64_t kind = dice_.below(3);
+  world_.trace("{} the disk of v{}", std::array{"wipe", "roll back", "damage"}[kind], id);
+  if (kind == 2) {
+    machine.has_damaged_seals = true;
+    for (uint64_t bits = 1 + dice_.below(3); bits > 0; --bits) machine.disk.damage(dice_.next());
+    return;
+  }
+  const DiskImage image = kind == 0 ? DiskImage{} : disk_images_.at(id);
+  machine.disk = image.disk;
+  machine.disk.cut_power(dice_.next());
+  machine.disk.set_capacity(kAmpleBytes);
+  machine.has_damaged_seals = image.has_damaged_seals;
+}
+
+void Faults::fill_disk() {
+  const size_t spare = dice_.below(20'000);
+  for (const ValidatorId id : dice_.one_in(3) ? validators_.all() : victims(1)) {
+    world_.trace("fill the disk of v{}", id);
+    store::MemoryFileSystem& disk = validators_[id].disk;
+    disk.set_capacity(disk.used_bytes() + spare);
+    undo_later([&disk] { disk.set_capacity(kAmpleBytes); });
+  }
+}
+
+void Faults::slow_machine() {
+  const bool is_disk = !dice_.one_in(3);
+  for (const ValidatorId id : dice_.one_in(2) ? validators_.all() : victims(validators_.size())) {
+    world_.trace("slow the {} of v{}", is_disk ? "disk" : "workers", id);
+    Duration& slowest = is_disk ? validators_[id].slowest_sync : validators_[id].slowest_work;
+    slowest = dice_.any_of<Duration>({30ms, 400ms});
+    undo_after(dice_.up_to(8s), [&slowest] { slowest = 1ms; });
+  }
+}
+
+void Faults::jump_calendar() {
+  const ValidatorId id = victim();
+  if (validators_.is_up(id)) validators_[id].process->jump_calendar(dice_.one_in(2) ? 30h : -30h);
+}
+
+}  // namespace pledger::sim

@@ -1,0 +1,79 @@
+// One copy of a party's real wallet, and the clerks who see each of their orders through.
+#pragma once
+
+#include "sim/books.h"
+#include "sim/relay.h"
+#include "wallet/store/memory_storage.h"
+#include "wallet/wallet.h"
+
+namespace pledger::sim {
+
+class Office {
+ public:
+  using Storage = std::shared_ptr<wallet::MemoryStorage>;
+
+  Office(World& world, Relays& relays, const CallCheck& calls, Books& books, MemberId member,
+         std::string name);
+  ~Office();
+
+  MemberId member() const { return member_; }
+  const std::string& name() const { return name_; }
+  Process* process() const { return wallet_ ? process_ : nullptr; }
+  wallet::MemoryStorage& storage() { return *storage_; }
+  std::optional<pool::Balances> balances() const;
+
+  // As one file, if there are several. Clerks keep trying until the wallet takes them.
+  void enter(const std::vector<wallet::Order>& orders);
+  void look_at_history();
+
+  void start();
+  void stop(bool cuts_power);
+  // From a backup, or from the seed alone. Clerks enter again whatever is unanswered.
+  void replace_storage(Storage storage);
+
+  bool has_answered_all() const;
+  std::string describe_wait() const;
+  // Shows the books what the wallet holds once it has caught up.
+  void close_books();
+  bool has_closed_books() const { return has_closed_books_; }
+
+  Duration slowest_sync = 3ms;
+  Duration slowest_proof;
+
+ private:
+  struct Ticket {
+    wallet::Order order;
+    bool is_entered = false;  // In the wallet that is running.
+    bool is_saved = false;
+  };
+
+  void attend();
+  void keep_attending();
+  void enter_one(uint64_t id);
+  void enter_file(const std::vector<uint64_t>& ids);
+  void ask_after(uint64_t id);
+  void answer(uint64_t id, const wallet::Answer& answer);
+  void read_history(Callback<const History&> done);
+
+  World& world_;
+  Relays& relays_;
+  const CallCheck& calls_;
+  Books& books_;
+  MemberId member_;
+  std::string name_;
+  const proof::MockProver prover_{proof::CpuCost::zero()};
+  const Duration slowest_scan_ = 500us;
+  Storage storage_ = std::make_shared<wallet::MemoryStorage>();
+
+  uint64_t next_ticket_ = 0;
+  std::map<uint64_t, Ticket> tickets_;
+  std::vector<wallet::RequestState> answered_;
+  bool has_closed_books_ = false;
+
+  Process* process_ = nullptr;
+  std::unique_ptr<wallet::Transport> transport_;
+  std::unique_ptr<wallet::Proving> proving_;
+  std::unique_ptr<wallet::Wallet> wallet_;
+};
+
+}  // namespace pledger::sim

@@ -1,0 +1,57 @@
+#include "sim/read_ledger.h"
+
+#include "sim/relay.h"
+
+namespace pledger::sim {
+namespace {
+
+Bytes fetch(World& world, Machine& machine, const protocol::FeedRange& range) {
+  const auto response = std::make_shared<wallet::Response>();
+  machine.node->handle({.target = protocol::feed_path(range)},
+                       [response](const net::HttpReply& reply) { *response = response_of(reply); });
+  while (response->status == wallet::Response::kNone && world.scheduler.run_for(1ms)) {
+  }
+  return response->status == wallet::Response::kOk ? std::move(response->body) : Bytes{};
+}
+
+void read_part(World& world, Machine& machine, ledger::Part part,
+               std::vector<ledger::SealFiles>& agreed) {
+  for (size_t read = 0; read < agreed.size();) {
+    const Bytes body = fetch(world, machine, {read + 1, uint32_t(agreed.size() - read), part});
+    if (body.empty()) {
+      world.report.require(machine.has_damaged_seals, Promise::commit_survives,
+                           "a validator that was never damaged cannot serve a seal");
+      ++read;
+      continue;
+    }
+    const std::vector<ByteView> files = protocol::split_feed_files(body).value();
+    for (const ByteView file : files) {
+      Bytes& known = agreed.at(read++)[static_cast<size_t>(part)];
+      if (known.empty()) known = to_bytes(file);
+      world.report.require(std::ranges::equal(known, file), Promise::one_history,
+                           "two validators serve different seals");
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<ledger::Seal> read_ledger(World& world, Validators& validators) {
+  ledger::SealNumber last = UINT64_MAX;
+  for (const ValidatorId id : validators.all()) last = std::min(last, validators.status(id).seal);
+  std::vector<ledger::SealFiles> agreed(last);
+  for (const ValidatorId id : validators.all()) {
+    for (const ledger::Part part : ledger::kParts) read_part(world, validators[id], part, agreed);
+  }
+  std::vector<ledger::Seal> seals;
+  for (const ledger::SealFiles& files : agreed) {
+    auto seal = ledger::read_seal(files);
+    if (!seal) break;
+    seals.push_back(std::move(*seal));
+  }
+  const bool is_whole = last > 0 && seals.size() == last;
+  world.report.require(is_whole, Promise::commit_survives, "no validator can serve some seal");
+  return is_whole ? seals : std::vector<ledger::Seal>{};
+}
+
+}  // namespace pledger::sim

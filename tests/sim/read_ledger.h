@@ -1,0 +1,12 @@
+#pragma once
+
+#include "ledger/seal.h"
+#include "sim/validators.h"
+
+namespace pledger::sim {
+
+// Reads every validator's feed from the genesis. Each must give the same bytes, and all of them
+// unless its disk was damaged. Empty if some seal is nowhere to be had.
+std::vector<ledger::Seal> read_ledger(World& world, Validators& validators);
+
+}  // namespace pledger::sim

@@ -1,0 +1,66 @@
+// What a seed did, and which promises it broke.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace pledger::sim {
+
+enum class Promise : uint8_t {
+  commit_survives,   // What a client was told is committed stays so, at that position.
+  one_history,       // Every copy of a seal is the same.
+  nullifier_once,    // No nullifier is accepted twice.
+  verdict_is_right,  // A transaction is refused only for its stated reason, and for good.
+  root_window,       // The last 64 roots are accepted, and no older one.
+  reads_are_fresh,   // A confirmed position covers every commit told before the call.
+  minority_refuses,  // A minority judges and confirms nothing, and soon says so.
+  exactly_once,      // A request takes effect once, as entered, with one answer for ever.
+  refusal_is_true,   // A request is refused only if its party was short.
+  saved_is_kept,     // A request that a wallet called saved outlasts a crash.
+  reads_own_writes,  // A wallet shows a prefix of its history, with all that it has answered.
+  books_balance,     // Each wallet ends with the balances that the ledger implies.
+  nothing_leaks,     // No amount or reference is in a log, a message or a validator's disk.
+  all_are_answered,  // In the calm, every request gets its answer and every validator recovers.
+};
+
+inline constexpr std::array kPromiseNames{
+    "commit_survives",  "one_history",      "nullifier_once", "verdict_is_right", "root_window",
+    "reads_are_fresh",  "minority_refuses", "exactly_once",   "refusal_is_true",  "saved_is_kept",
+    "reads_own_writes", "books_balance",    "nothing_leaks",  "all_are_answered"};
+
+// Counts that show what the seeds reached.
+enum class Count : uint8_t {
+  requests,
+  refusals,
+  conflicts,
+  faults,
+  transactions,
+  seals,
+  spent,
+  stale_roots,
+  terms,
+  spoiled_disks,
+  wallet_restores,
+  virtual_seconds,
+  steps,
+};
+
+inline constexpr std::array kCountNames{
+    "requests",        "refusals",        "conflicts",   "faults", "transactions",
+    "seals",           "spent",           "stale_roots", "terms",  "spoiled_disks",
+    "wallet_restores", "virtual_seconds", "steps"};
+
+struct Report {
+  std::map<Promise, std::string> violations;  // The first of each.
+  std::array<uint64_t, kCountNames.size()> counts{};
+
+  void require(bool holds, Promise promise, std::string_view otherwise) {
+    if (!holds) violations.try_emplace(promise, otherwise);
+  }
+  uint64_t& operator[](Count count) { return counts[static_cast<size_t>(count)]; }
+  bool operator==(const Report&) const = default;
+};
+
+}  // namespace pledger::sim

@@ -1,0 +1,132 @@
+#include "sim/simulation.h"
+
+#include <algorithm>
+
+#include "sim/clerks.h"
+#include "sim/faults.h"
+#include "sim/read_ledger.h"
+#include "testing/seeded_random.h"
+
+namespace pledger::sim {
+namespace {
+
+// The slowest proof that a fault starts takes 30 s, and a burst may wait on one prover.
+constexpr Duration kLongestCalm = 180s;
+constexpr Duration kLookGap = 100ms;
+
+class Simulation {
+ public:
+  Simulation(const Founding& founding, uint64_t seed, bool is_traced)
+      : world_(seed, founding, is_traced) {
+    for (MemberId member = 0; member < kMembers; ++member) open_office(member);
+    // A second copy of a wallet competes for the same notes and references.
+    if (world_.dice.one_in(2)) open_office(world_.dice.below(kMembers));
+  }
+
+  Report run() {
+    const Duration storm = world_.dice.any_of<Duration>({3s, 6s, 6s, 12s, 30s});
+    schedule_orders(world_, offices_, storm);
+    faults_.schedule(storm);
+    pass(storm);
+    faults_.calm();
+    if (settle()) check_ledger();
+    report_[Count::virtual_seconds] = world_.now() / 1s;
+    report_[Count::steps] = world_.scheduler.steps();
+    return report_;
+  }
+
+ private:
+  void open_office(MemberId member) {
+    offices_.emplace_back(world_, relays_, calls_, books_, member,
+                          fmt::format("w{}{}", member, offices_.size() < kMembers ? "" : "b"));
+  }
+
+  void pass(Duration span) {
+    for (const Duration end = world_.now() + span; world_.now() < end && !is_stuck_;) {
+      is_stuck_ = !world_.scheduler.run_for(kLookGap);
+    }
+    report_.require(!is_stuck_, Promise::all_are_answered, "tasks ran on with no time passing");
+  }
+
+  template <class Done>
+  bool wait_until(Done done, std::string_view what) {
+    for (const Duration end = world_.now() + kLongestCalm; !done(); pass(kLookGap)) {
+      if (world_.now() < end && !is_stuck_) continue;
+      report_.require(false, Promise::all_are_answered, fmt::format("{}:{}", what, describe()));
+      return false;
+    }
+    return true;
+  }
+
+  bool settle() {
+    const auto all_offices = [&](auto is_done) {
+      return [=, this] { return std::ranges::all_of(offices_, is_done); };
+    };
+    if (!wait_until(all_offices(&Office::has_answered_all), "requests wait") ||
+        !wait_until([&] { return validators_agree(); }, "validators do not settle")) {
+      return false;
+    }
+    for (Office& office : offices_) office.close_books();
+    return wait_until(all_offices(&Office::has_closed_books), "wallets do not catch up");
+  }
+
+  bool validators_agree() const {
+    const ledger::SealHash first = validators_.status(0).seal_hash;
+    return std::ranges::all_of(validators_.all(), [&](ValidatorId id) {
+      const validator::Status status = validators_.status(id);
+      return status.ready && status.seal_hash == first;
+    });
+  }
+
+  std::string describe() const {
+    std::string text;
+    for (const ValidatorId id : validators_.all()) {
+      const validator::Status status = validators_.status(id);
+      text += fmt::format("\n  v{} ready {} trusted {} role {} term {} log {}/{}/{} seal {} {}", id,
+                          status.ready, status.trusted(), int(status.order.role), status.order.term,
+                          status.order.base, status.order.commit, status.order.last, status.seal,
+                          status.problem.value_or(""));
+    }
+    for (const Office& office : offices_) text += "\n  " + office.describe_wait();
+    return text;
+  }
+
+  void check_ledger() {
+    for (Office& office : offices_) office.stop(false);
+    std::vector<ledger::Seal> seals = read_ledger(world_, validators_);
+    // Wallets' housekeeping may still have been on its way.
+    for (int tries = 0; tries < 5 && !seals.empty() && !calls_.is_covered_by(seals); ++tries) {
+      pass(500ms);
+      seals = read_ledger(world_, validators_);
+    }
+    if (seals.empty()) return;
+    calls_.check_against(seals);
+    books_.check_against(seals);
+    world_.leaks.scan_disk(validators_[world_.dice.below(validators_.size())].disk);
+    report_[Count::seals] = seals.size();
+    report_[Count::transactions] = seals.back().header.end - seals.front().header.end;
+    report_[Count::terms] = validators_.status(0).order.term;
+  }
+
+  World world_;
+  Report& report_ = world_.report;
+  Validators validators_{world_};
+  CallCheck calls_{world_};
+  Relays relays_{world_, validators_, calls_};
+  Books books_{world_};
+  std::deque<Office> offices_;
+  Faults faults_{world_, validators_, relays_, calls_, offices_};
+  bool is_stuck_ = false;
+};
+
+}  // namespace
+
+Report simulate(size_t validators, uint64_t seed, bool is_traced) {
+  Dice dice(~seed);
+  const bool everyone_verifies = dice.one_in(4) || validators < 2;
+  const Founding& founding = founding_for(validators, everyone_verifies, dice.any_of({1, 8}));
+  const testing::SeededRandom seeded(dice.next());
+  return Simulation(founding, seed, is_traced).run();
+}
+
+}  // namespace pledger::sim

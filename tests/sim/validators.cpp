@@ -1,0 +1,157 @@
+#include "sim/validators.h"
+
+#include <numeric>
+
+#include "base/check.h"
+#include "validator/storage.h"
+
+namespace pledger::sim {
+namespace {
+
+// Mostly tiny, so that a few dozen seals reach compaction, checkpoints and merges.
+validator::Policy draw_policy(Dice& dice) {
+  validator::Policy policy;
+  if (dice.one_in(8)) return policy;
+  policy.seals_in_log = dice.any_of({1, 2, 4, 12});
+  policy.log_segment_bytes = dice.any_of({4'000, 20'000, 100'000});
+  policy.disk_reserve_bytes = dice.any_of({0, 10'000});
+  policy.sizes.segment_bytes = dice.any_of({10'000, 100'000});
+  policy.sizes.checkpoint_seals = dice.any_of({4, 16, 64});
+  policy.sizes.run_nullifiers = dice.any_of({100, 1000});
+  policy.order.max_in_flight = dice.any_of({4, 4096});
+  return policy;
+}
+
+}  // namespace
+
+class Validators::Link final : public validator::Transport {
+ public:
+  Link(Validators& validators, ValidatorId self) : validators_(validators), self_(self) {}
+
+  void send(ValidatorId to, validator::SharedBytes message) override {
+    validators_.send(self_, to, std::move(message));
+  }
+  bool reaches(ValidatorId peer) const override {
+    return !validators_.cuts_are_seen_ ||
+           (validators_.is_up(peer) && !validators_.is_cut(self_, peer));
+  }
+  size_t queued_bytes(ValidatorId) const override { return 0; }
+
+ private:
+  Validators& validators_;
+  ValidatorId self_;
+};
+
+Validators::Validators(World& world)
+    : world_(world),
+      policy_(draw_policy(world.dice)),
+      cuts_are_seen_(world.dice.one_in(2)),
+      machines_(world.founding.validators.size()) {
+  heal();
+  for (const ValidatorId id : all()) {
+    PLEDGER_CHECK(validator::init_storage(machines_[id].disk, *world.founding.genesis, verifier_));
+    start(id);
+  }
+}
+
+Validators::~Validators() {
+  for (Machine& machine : machines_) {
+    if (machine.node) machine.process->kill();
+  }
+}
+
+ValidatorIds Validators::all() const {
+  ValidatorIds ids(size());
+  std::iota(ids.begin(), ids.end(), 0);
+  return ids;
+}
+
+std::optional<ValidatorId> Validators::leader() const {
+  std::optional<ValidatorId> newest;
+  order::Term newest_term = 0;
+  for (const ValidatorId id : all()) {
+    if (!is_up(id)) continue;
+    const order::Status order = status(id).order;
+    if (order.role != order::Role::leader || order.term < newest_term) continue;
+    newest = id;
+    newest_term = order.term;
+  }
+  return newest;
+}
+
+void Validators::start(ValidatorId id) {
+  if (is_up(id)) return;
+  world_.trace("start v{}", id);
+  Machine& machine = machines_[id];
+  Process& process = world_.start_process(fmt::format("v{}", id));
+  const Duration* work = &machine.slowest_work;
+  const Duration* sync = &machine.slowest_sync;
+  const validator::Threads threads{.loop = process,
+                                   .feed_loop = process,
+                                   .helpers = process.add_pool(work),
+                                   .verifiers = process.add_pool(work),
+                                   .log = process.add_thread(sync),
+                                   .replay = process.add_thread(work),
+                                   .archive = process.add_thread(sync),
+                                   .readers = process.add_pool(sync)};
+  machine.process = &process;
+  machine.transport = std::make_unique<Link>(*this, id);
+  machine.node = std::make_unique<validator::Node>(
+      validator::Setup{world_.founding.genesis, id, world_.founding.validators[id], policy_},
+      validator::Ports{threads, *machine.transport, machine.disk, verifier_});
+}
+
+void Validators::stop(ValidatorId id, bool cuts_power) {
+  Machine& machine = machines_[id];
+  if (is_up(id)) {
+    world_.trace("{} v{}", cuts_power ? "cut the power of" : "kill", id);
+    machine.process->kill();
+    machine.node.reset();
+  }
+  if (cuts_power) return machine.disk.cut_power(world_.dice.next());
+  for (Machine& peer : machines_) {
+    if (peer.node)
+      peer.process->post([node = peer.node.get(), id] { node->connection_closed(id); });
+  }
+}
+
+void Validators::send(ValidatorId from, ValidatorId to, validator::SharedBytes message) {
+  if (message != last_scanned_) world_.leaks.scan_bytes(*message, "a message between validators");
+  last_scanned_ = message;
+  if (is_cut(from, to)) return;
+  world_.carry(world_.between_validators, [this, from, to, message = std::move(message)]() mutable {
+    if (is_cut(from, to) || !is_up(to)) return;
+    const Machine& machine = machines_[to];
+    machine.process->post([node = machine.node.get(), from, message = std::move(message)] {
+      node->receive(from, *message);
+    });
+  });
+}
+
+void Validators::cut(const ValidatorIds& from, const ValidatorIds& to) {
+  world_.trace("cut {} off from {}", fmt::join(from, ","), fmt::join(to, ","));
+  for (const ValidatorId sender : from) {
+    for (const ValidatorId receiver : to) cuts_[sender * size() + receiver] = true;
+  }
+}
+
+void Validators::split(const ValidatorIds& side) {
+  ValidatorIds rest = all();
+  for (const ValidatorId id : side) std::erase(rest, id);
+  cut(side, rest);
+  cut(rest, side);
+  for (const ValidatorIds& part : {side, rest}) {
+    if (part.size() > size() / 2U) continue;
+    for (const ValidatorId id : part) {
+      minority_since_[id] = minority_since_[id].value_or(world_.now());
+    }
+  }
+}
+
+void Validators::heal() {
+  world_.trace("heal");
+  cuts_.assign(size_t{size()} * size(), false);
+  minority_since_.assign(size(), std::nullopt);
+}
+
+}  // namespace pledger::sim
