@@ -11,6 +11,11 @@
 namespace pledger::net {
 namespace {
 
+// A handshake costs as much as fifty requests, so a client that dials for every waiting request, or
+// hangs up at every timeout, turns a short stall into a lasting one. Here a request takes whichever
+// connection is free first, few are dialled at once, and a connection outlives a timeout.
+constexpr size_t kLeastDialsAtOnce = 4;
+
 class PooledClient final : public HttpClient, ClientSession::Owner {
  public:
   PooledClient(EventLoop& loop, HttpClientOptions options)
@@ -29,7 +34,7 @@ class PooledClient final : public HttpClient, ClientSession::Owner {
   }
 
   void request(const HttpRequest& request, Duration timeout, HttpDone done) override {
-    if (!has_room() && waiting_.size() >= options_.max_waiting) {
+    if (waiting_.size() >= options_.max_waiting) {
       return loop_.post(lifetime_->guard([this, done = std::move(done)]() mutable {
         done(fail("busy", fmt::format("{}: too many requests are waiting", host_)));
       }));
@@ -49,35 +54,55 @@ class PooledClient final : public HttpClient, ClientSession::Owner {
   using Session = std::shared_ptr<ClientSession>;
   using Pending = std::unique_ptr<PendingRequest>;
 
-  bool has_room() const { return !idle_.empty() || sessions_.size() < options_.max_connections; }
-
   void assign_waiting() {
-    while (!waiting_.empty() && has_room()) {
-      take_session().carry(std::move(waiting_.front()));
-      waiting_.pop_front();
-    }
-  }
-
-  // The most recently used, so that the pool shrinks again after a burst.
-  ClientSession& take_session() {
     while (!idle_.empty() && loop_.now() - idle_.front()->idle_since() > options_.idle_limit) {
       discard(*idle_.front());
     }
-    if (!idle_.empty()) {
-      ClientSession* session = idle_.back();
+    // The most recently used, so that the pool shrinks again after a burst.
+    while (!waiting_.empty() && !idle_.empty()) {
+      idle_.back()->carry(take_oldest());
       idle_.pop_back();
-      return *session;
     }
-    const Session& session = sessions_.emplace_back(
-        std::make_shared<ClientSession>(loop_, options_, static_cast<Owner&>(*this)));
-    session->connect(options_.server, options_.tls.accepts_any_host() ? "" : options_.server.host);
-    return *session;
+    const size_t most_dialling = std::max(kLeastDialsAtOnce, sessions_.size() / 4);
+    while (dialling_ < std::min(waiting_.size(), most_dialling) && make_room()) {
+      ++dialling_;
+      sessions_
+          .emplace_back(
+              std::make_shared<ClientSession>(loop_, options_, static_cast<Owner&>(*this)))
+          ->dial();
+    }
+  }
+
+  Pending take_oldest() {
+    Pending oldest = std::move(waiting_.front());
+    waiting_.pop_front();
+    return oldest;
+  }
+
+  bool make_room() {
+    if (sessions_.size() < options_.max_connections) return true;
+    const auto abandoned = std::ranges::find_if(sessions_, &ClientSession::is_abandoned);
+    if (abandoned == sessions_.end()) return false;
+    discard(**abandoned);
+    return true;
   }
 
   void discard(ClientSession& session) {
     session.close();
     std::erase(idle_, &session);
     std::erase_if(sessions_, [&](const Session& each) { return each.get() == &session; });
+  }
+
+  void on_dialled(ClientSession& session, Result<> outcome) override {
+    --dialling_;
+    if (outcome) {
+      idle_.push_back(&session);
+      return assign_waiting();
+    }
+    discard(session);
+    if (waiting_.empty()) return;
+    if (waiting_.front()->sent) outcome.error().code = "connection_lost";  // On its first try.
+    finish(take_oldest(), fail(outcome.error()));
   }
 
   void on_finished(ClientSession& session, Result<HttpResponse> outcome) override {
@@ -101,9 +126,7 @@ class PooledClient final : public HttpClient, ClientSession::Owner {
       pending = std::move(*waiting);
       waiting_.erase(waiting);
     } else {
-      ClientSession& session = **std::ranges::find(sessions_, overdue, &ClientSession::request);
-      pending = session.take_request();
-      discard(session);
+      pending = (*std::ranges::find(sessions_, overdue, &ClientSession::request))->take_request();
     }
     finish(std::move(pending), fail("timeout", fmt::format("{}: no answer in time", host_)));
   }
@@ -120,6 +143,7 @@ class PooledClient final : public HttpClient, ClientSession::Owner {
   const std::string host_;
   std::vector<Session> sessions_;
   std::vector<ClientSession*> idle_;
+  size_t dialling_ = 0;
   std::list<Pending> waiting_;
   std::optional<Lifetime> lifetime_{std::in_place};
 };

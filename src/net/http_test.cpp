@@ -142,7 +142,7 @@ TEST_F(HttpTest, AStreamThatNobodyReadsIsCutOff) {
   EXPECT_TRUE(eventually([&] { return !stream.write(std::string(1 << 20, 'x')); }));
 }
 
-TEST_F(HttpTest, ATimeoutFreesTheConnectionAndTheServerNotices) {
+TEST_F(HttpTest, ATimeoutMakesRoomInAFullPoolAndTheServerNotices) {
   serve();
   const auto client = HttpClient::open(
       loop, {.server = address, .tls = trust, .max_connections = 1, .max_waiting = 1});
@@ -154,6 +154,20 @@ TEST_F(HttpTest, ATimeoutFreesTheConnectionAndTheServerNotices) {
   EXPECT_EQ(abandoned.get().error().code, "timeout");
   EXPECT_EQ(queued.get().value().status, 200);
   EXPECT_TRUE(eventually([&] { return !responder.is_open(); }));
+}
+
+TEST_F(HttpTest, ALateReplyGoesToNobodyAndItsConnectionIsUsedAgain) {
+  options.max_connections = 1;
+  serve();
+  const auto client = HttpClient::open(loop, {address, trust});
+  ASSERT_TRUE(begin(*client, post(1)).get());
+  EXPECT_EQ(begin(*client, {.target = "/hold"}, 100ms).get().error().code, "timeout");
+  const Responder late = await_held(1).at(0);
+  late.send(make_reply(200, "text/plain", "late"));
+  Result<HttpResponse> next;
+  EXPECT_TRUE(
+      eventually([&] { return (next = begin(*client, post(2)).get()) && next->status == 200; }));
+  EXPECT_EQ(as_text(next.value().body), "/xx");
 }
 
 TEST_F(HttpTest, OnlyARepeatableRequestIsSentAgainAfterItsPooledConnectionDies) {

@@ -1,15 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "base/files.h"
-#include "ledger/genesis.h"
-#include "net/http_client.h"
-#include "net/http_server.h"
-#include "net/ports.h"
-#include "process/process.h"
 #include "protocol/envelope.h"
-#include "relay/haproxy.h"
-#include "testing/eventually.h"
-#include "testing/temp_dir.h"
+#include "relay/test_rig.h"
 
 namespace pledger::relay {
 namespace {
@@ -18,61 +10,21 @@ using testing::eventually;
 using ::testing::HasSubstr;
 using ::testing::Not;
 
-// The real HAProxy, in front of three servers that answer with their id and all that they saw.
-class RelayTest : public ::testing::Test {
+// Each of three validators answers with its id and all that it saw.
+class RelayTest : public ::testing::Test, public TestRig {
  protected:
-  static constexpr uint32_t kValidators = 3;
+  RelayTest() : TestRig(3, std::bind_front(&RelayTest::echo, this)) {}
 
-  RelayTest() {
-    ledger::Charter charter{.name = "test", .verifiers = 1};
-    for (uint32_t id = 0; id < kValidators; ++id) {
-      const net::Identity authority = net::make_authority("validator");
-      ledger::ValidatorInfo& info = charter.validators.emplace_back();
-      info.name = info.operator_name = std::to_string(id);
-      info.signer.bytes[0] = info.envelope.bytes[0] = static_cast<uint8_t>(id);
-      info.authority_pem = authority.certificate_pem;
-      config.validators.push_back(first.plus(2 + id));
-      serve(id, authority);
+  void echo(uint32_t id, const net::HttpRequest& request, const net::Responder& responder) const {
+    std::string seen = std::to_string(id) + " " + request.target + request.client_name;
+    for (const auto& [name, value] : request.headers) {
+      seen.append(" ").append(name).append("=").append(value);
     }
-    EXPECT_TRUE(write_file(config.charter, ledger::encode_charter(charter)));
-    EXPECT_TRUE(write_file(config.member_authority, as_bytes(office.certificate_pem)));
-    EXPECT_TRUE(
-        net::write_identity(config.certificate, net::issue(office, {.name = "relay"}).value()));
+    responder.send(
+        {id == unready ? 503U : 200U, {}, {net::share(seen + " "), net::share(request.body)}});
   }
 
-  ~RelayTest() override {
-    if (relay) relay->kill();
-  }
-
-  void serve(uint32_t id, const net::Identity& authority) {
-    const auto tls = net::Tls::make({net::issue(authority, {.name = "v", .hosts = {}}).value()});
-    validators[id].reset();
-    validators[id] =
-        net::HttpServer::open(
-            {.listen = config.validators[id], .tls = tls.value()},
-            [this, id](const net::HttpRequest& request, const net::Responder& responder) {
-              std::string seen = std::to_string(id) + " " + request.target + request.client_name;
-              for (const auto& [name, value] : request.headers)
-                seen.append(" ").append(name).append("=").append(value);
-              responder.send({id == unready ? 503U : 200U,
-                              {},
-                              {net::share(seen + " "), net::share(request.body)}});
-            })
-            .value();
-  }
-
-  void start() {
-    relay =
-        process::Process::spawn(prepare(config).value(), log, process::Tie::dies_with_us).value();
-    ASSERT_TRUE(eventually([&] { return !relay->is_alive() || send(member("office"), kFeed); }));
-    ASSERT_TRUE(relay->is_alive()) << process::end_of_log(log);
-  }
-
-  net::Tls member(const std::string& name) const { return member(name, office); }
-  net::Tls member(const std::string& name, const net::Identity& issuer) const {
-    const auto identity = net::issue(issuer, {.name = name, .purpose = net::Purpose::client_only});
-    return net::Tls::make({identity.value(), {office.certificate_pem}}).value();
-  }
+  void TearDown() override { validators.clear(); }
 
   Result<net::HttpResponse> send(const net::Tls& as, const net::HttpRequest& request) const {
     return net::fetch(config.listen, as, request);
@@ -83,26 +35,11 @@ class RelayTest : public ::testing::Test {
   }
 
   const net::HttpRequest kFeed{.target = "/v1/seals/1/1/scan"};
-  testing::TempDir temp;
-  std::filesystem::path folder = temp.path() / "a '$b\" #é";
-  std::filesystem::path log = temp.path() / "log";
-  net::ReservedPorts ports = net::ReservedPorts::reserve(2 + kValidators).value();
-  net::Address first{"127.0.0.1", ports.first()};
-  net::Identity office = net::make_authority("office");
-  Config config{.listen = first,
-                .metrics_listen = first.plus(1),
-                .certificate = folder / "relay.pem",
-                .member_authority = folder / "members.pem",
-                .charter = folder / "charter",
-                .scratch = folder / "scratch",
-                .threads = 2};
-  std::atomic<uint32_t> unready = kValidators;
-  std::array<std::unique_ptr<net::HttpServer>, kValidators> validators;
-  std::optional<process::Process> relay;
+  std::atomic<uint32_t> unready = UINT32_MAX;
 };
 
 TEST_F(RelayTest, ACallReachesItsValidatorWithNothingThatNamesTheMember) {
-  ASSERT_NO_FATAL_FAILURE(start());
+  ASSERT_TRUE(start()) << process::end_of_log(log);
   net::HttpRequest request = call("2?from=bank-01");
   request.headers = {
       {"User-Agent", "bank-01"}, {"X-Forwarded-For", "bank-01"}, {"Cookie", "bank-01"}};
@@ -114,7 +51,7 @@ TEST_F(RelayTest, ACallReachesItsValidatorWithNothingThatNamesTheMember) {
 
 TEST_F(RelayTest, RefusesStrangersAndAllButCallsAndSeals) {
   config.barred = {"stolen #1"};
-  ASSERT_NO_FATAL_FAILURE(start());
+  ASSERT_TRUE(start()) << process::end_of_log(log);
   EXPECT_FALSE(send(net::Tls::make({{}, {office.certificate_pem}}).value(), call("0")));
   EXPECT_FALSE(send(member("bank-01", net::make_authority("office")), call("0")));
   EXPECT_EQ(send(member("stolen #1"), call("0")).value().status, 403);
@@ -127,7 +64,7 @@ TEST_F(RelayTest, RefusesStrangersAndAllButCallsAndSeals) {
 
 TEST_F(RelayTest, LimitsEachMemberApart) {
   config.calls_per_second = 1;
-  ASSERT_NO_FATAL_FAILURE(start());
+  ASSERT_TRUE(start()) << process::end_of_log(log);
   const net::Tls eager = member("bank-01");
   EXPECT_TRUE(eventually([&] { return send(eager, call("0")).value().status == 429; }));
   EXPECT_EQ(send(eager, kFeed).value().status, 200);
@@ -135,7 +72,7 @@ TEST_F(RelayTest, LimitsEachMemberApart) {
 }
 
 TEST_F(RelayTest, TheFeedComesFromWhicheverValidatorIsReady) {
-  ASSERT_NO_FATAL_FAILURE(start());
+  ASSERT_TRUE(start()) << process::end_of_log(log);
   validators[0].reset();
   unready = 1;
   const net::Tls bank = member("bank-01");
@@ -147,7 +84,7 @@ TEST_F(RelayTest, TheFeedComesFromWhicheverValidatorIsReady) {
 
 TEST_F(RelayTest, PassesNothingToAServerThatTheCharterDoesNotVouchFor) {
   serve(1, net::make_authority("validator"));
-  ASSERT_NO_FATAL_FAILURE(start());
+  ASSERT_TRUE(start()) << process::end_of_log(log);
   EXPECT_EQ(send(member("bank-01"), call("1")).value().status, 503);
 }
 

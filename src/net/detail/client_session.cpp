@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kReadBytes = 2 << 10;
 constexpr size_t kMaxHeaderBytes = 64 << 10;
+// For a handshake, or for a reply that nobody wants any more.
+constexpr Duration kPatience = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -15,24 +17,32 @@ ClientSession::ClientSession(EventLoop& loop, const HttpClientOptions& options, 
       options_(options),
       owner_(owner) {}
 
+void ClientSession::dial() {
+  begin_patience();
+  connect(options_.server, options_.tls.accepts_any_host() ? "" : options_.server.host);
+}
+
+void ClientSession::begin_patience() {
+  patience_.emplace(loop()).start(kPatience, [this] { abort({"silent", "no answer in time"}); });
+}
+
+void ClientSession::on_established() {
+  patience_.reset();
+  idle_since_ = loop().now();
+  owner_.on_dialled(*this, {});
+}
+
 void ClientSession::carry(std::unique_ptr<PendingRequest> request) {
   request_ = std::move(request);
+  request_->sent = true;
   reply_begun_ = false;
-  if (is_established()) send_request();
+  parser_ = HttpParser::make(request_->expect, kMaxHeaderBytes, options_.max_body_bytes);
+  send(request_->head, request_->body);
 }
 
 std::unique_ptr<PendingRequest> ClientSession::take_request() {
-  parser_.reset();
-  idle_since_ = loop().now();
+  if (parser_ && !is_closed()) begin_patience();
   return std::move(request_);
-}
-
-void ClientSession::on_established() { send_request(); }
-
-void ClientSession::send_request() {
-  parser_ = HttpParser::make(request_->expect, kMaxHeaderBytes, options_.max_body_bytes);
-  request_->sent = true;
-  send(request_->head, request_->body);
 }
 
 size_t ClientSession::on_data(ByteView bytes) {
@@ -45,8 +55,10 @@ size_t ClientSession::on_data(ByteView bytes) {
   }
   if (!parser_->is_done()) return *used;
 
-  HttpMessage message = std::move(parser_->message);
+  HttpMessage message = std::move(std::exchange(parser_, nullptr)->message);
+  patience_.reset();
   answered_before_ = true;
+  idle_since_ = loop().now();
   if (!message.keep_alive || *used < bytes.size() || queued_bytes() > 0) close();
   owner_.on_finished(
       *this, HttpResponse{message.status, std::move(message.headers), std::move(message.body)});
@@ -54,10 +66,10 @@ size_t ClientSession::on_data(ByteView bytes) {
 }
 
 void ClientSession::on_closed(const Error& reason) {
-  std::string code = request_ && request_->sent ? "connection_lost" : "unreachable";
-  if (reason.code == "bad_response") code = reason.code;
-  owner_.on_finished(*this,
-                     fail(code, fmt::format("{}: {}", to_string(options_.server), reason.message)));
+  const std::string message = fmt::format("{}: {}", to_string(options_.server), reason.message);
+  if (!is_established()) return owner_.on_dialled(*this, fail("unreachable", message));
+  owner_.on_finished(
+      *this, fail(reason.code == "bad_response" ? reason.code : "connection_lost", message));
 }
 
 }  // namespace pledger::net

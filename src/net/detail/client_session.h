@@ -23,19 +23,23 @@ struct PendingRequest {
 // One pooled connection of an HttpClient. It carries one request at a time.
 class ClientSession final : public Channel {
  public:
+  // Each call is the last thing that the session does, since the owner may not survive it.
   class Owner {
    public:
     virtual ~Owner() = default;
-    // The last thing that the session does in a task, since a request's callback may destroy the
-    // client. The session is closed unless it can carry another request.
+    virtual void on_dialled(ClientSession& session, Result<> outcome) = 0;
+    // The session is closed unless it can carry another request.
     virtual void on_finished(ClientSession& session, Result<HttpResponse> outcome) = 0;
   };
 
   ClientSession(EventLoop& loop, const HttpClientOptions& options, Owner& owner);
 
+  void dial();
   void carry(std::unique_ptr<PendingRequest> request);
   const PendingRequest* request() const { return request_.get(); }
+  // If the reply is still due, the session waits a little longer for it, to be of use again.
   std::unique_ptr<PendingRequest> take_request();
+  bool is_abandoned() const { return parser_ && !request_; }
 
   // It had been used before, and nothing of this reply came: the server closed it while it idled.
   bool was_stale() const { return answered_before_ && !reply_begun_; }
@@ -45,12 +49,13 @@ class ClientSession final : public Channel {
   void on_established() override;
   size_t on_data(ByteView bytes) override;
   void on_closed(const Error& reason) override;
-  void send_request();
+  void begin_patience();
 
   const HttpClientOptions& options_;
   Owner& owner_;
   std::unique_ptr<PendingRequest> request_;
-  std::unique_ptr<HttpParser> parser_;
+  std::unique_ptr<HttpParser> parser_;  // While a reply is due.
+  std::optional<Timer> patience_;
   bool answered_before_ = false;
   bool reply_begun_ = false;
   Instant idle_since_;

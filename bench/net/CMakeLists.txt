@@ -1,0 +1,7 @@
+if(PLEDGER_TESTS)
+  find_package(CLI11 REQUIRED)
+  add_executable(mesh_bench mesh_main.cpp)
+  target_link_libraries(mesh_bench PRIVATE pledger_net CLI11::CLI11)
+  add_executable(relay_bench relay_main.cpp)
+  target_link_libraries(relay_bench PRIVATE pledger_relay CLI11::CLI11)
+endif()
