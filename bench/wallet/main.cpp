@@ -33,6 +33,8 @@ int main(int argc, char** argv) {
     result = time_many_stores(folder, 3040);
   });
 
+  app.add_subcommand("hedging", "Model calls to failing validators")->callback(compare_troubles);
+
   CLI11_PARSE(app, argc, argv);
   if (!result) fmt::print(stderr, "{}\n", result.error().message);
   return result ? 0 : 1;

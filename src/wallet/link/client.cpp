@@ -104,21 +104,23 @@ void Client::on_response(const Copy& copy, const Response& response) {
   if (reply && is_final(copy.kind, reply->answer)) {
     on_answer(copy, *reply);
   } else {
-    on_setback(copy, reply && reply->answer == Answer::busy);
+    on_setback(copy,
+               reply ? reply->answer == Answer::busy : response.status == Response::kTooManyCalls);
   }
 }
 
 void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
   const Instant now = loop_.now();
-  if (copy.kind == CallKind::confirm) roster_.on_confirm(copy.validator, now, now - copy.sent);
   auto call = calls_.extract(copy.call);
+  // A late copy of a record may have found it committed already, so its time says nothing.
+  if (call || copy.kind == CallKind::confirm) pace_.on_answer(copy.kind, now, now - copy.sent);
+  if (copy.kind == CallKind::confirm) roster_.on_confirm(copy.validator, now, now - copy.sent);
   if (!call) return;
   for (const uint32_t earlier : call.mapped().waiting_on) {
     if (earlier == copy.validator) break;
     roster_.on_setback(earlier, now);
   }
   roster_.on_answer(copy.validator, now);
-  pace_.on_answer(copy.kind, now, now - copy.sent);
   call.mapped().done(reply);
 }
 

@@ -106,6 +106,16 @@ TEST_F(ClientTest, ASlowClusterIsNotSentMore) {
   EXPECT_LE(client.counts().hedges, 2U);
 }
 
+TEST_F(ClientTest, AQuietWalletLearnsFromItsConfirmThatAllAreSlow) {
+  set_first(60, {up, 300ms});
+  client.confirm([](const protocol::Reply&) {});
+  loop.run_for(1s);
+  const uint64_t hedges = client.counts().hedges;
+  submit();
+  EXPECT_TRUE(answered_within(1s));
+  EXPECT_EQ(client.counts().hedges, hedges);
+}
+
 TEST_F(ClientTest, ALostReplyEndsInTheFirstReceipt) {
   const ledger::Position next = ledger.seals().back().header.end;
   set_first(60, {losing_replies});

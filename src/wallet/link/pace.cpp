@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kSamples = 15;
+constexpr size_t kWitnessesOfSlowness = 3;
 constexpr Duration kSampleLife = 10s;
 constexpr Duration kOverloadMemory = 1s;
 constexpr Duration kLongestDelay = 1s;
@@ -38,17 +39,27 @@ bool Pace::overloaded(Instant now) const {
   return last_busy_ && now - *last_busy_ < kOverloadMemory;
 }
 
-Duration Pace::first_hedge(CallKind kind, Instant now) const {
-  if (overloaded(now)) return kLongestDelay;
+std::vector<Duration> Pace::sorted_latencies(CallKind kind, Instant now) const {
   std::vector<Duration> latencies;
   for (const Sample& sample : samples_[static_cast<size_t>(kind)]) {
     if (now - sample.at < kSampleLife) latencies.push_back(sample.latency);
   }
+  std::ranges::sort(latencies);
+  return latencies;
+}
+
+Duration Pace::usual_latency(CallKind kind, Instant now) const {
+  const std::vector<Duration> latencies = sorted_latencies(kind, now);
+  if (!latencies.empty()) return latencies[(latencies.size() - 1) / 2];
+  // A quiet wallet has only its Confirm to go by. One slow answer may be one slow validator.
+  const std::vector<Duration> confirms = sorted_latencies(CallKind::confirm, now);
+  return confirms.size() >= kWitnessesOfSlowness ? confirms.front() : Duration{};
+}
+
+Duration Pace::first_hedge(CallKind kind, Instant now) const {
+  if (overloaded(now)) return kLongestDelay;
   const Duration least = kind == CallKind::record ? kLeastRecordHedge : kLeastConfirmHedge;
-  if (latencies.empty()) return least;
-  const auto median = latencies.begin() + (std::ssize(latencies) - 1) / 2;
-  std::ranges::nth_element(latencies, median);
-  return std::clamp(2 * *median, least, kLongestDelay);
+  return std::clamp(2 * usual_latency(kind, now), least, kLongestDelay);
 }
 
 Duration Pace::hedge_delay(CallKind kind, Instant now, size_t copies) const {

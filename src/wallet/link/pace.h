@@ -35,6 +35,8 @@ class Pace {
     Instant at;
     Duration latency;
   };
+  std::vector<Duration> sorted_latencies(CallKind kind, Instant now) const;
+  Duration usual_latency(CallKind kind, Instant now) const;
   Duration first_hedge(CallKind kind, Instant now) const;
 
   std::array<std::vector<Sample>, 2> samples_;  // By kind, oldest first.

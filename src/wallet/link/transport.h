@@ -10,6 +10,7 @@ struct Response {
   static constexpr int kNone = 0;  // The connection failed, or the time ran out.
   static constexpr int kOk = 200;
   static constexpr int kNotYet = 204;
+  static constexpr int kTooManyCalls = 429;
 
   int status = kNone;
   Bytes body;
