@@ -59,7 +59,7 @@ Duration Pace::usual_latency(CallKind kind, Instant now) const {
 Duration Pace::first_hedge(CallKind kind, Instant now) const {
   if (overloaded(now)) return kLongestDelay;
   const Duration least = kind == CallKind::record ? kLeastRecordHedge : kLeastConfirmHedge;
-  return std::max(least, kLongestDelay);
+  return std::clamp(2 * usual_latency(kind, now), least, kLongestDelay);
 }
 
 Duration Pace::hedge_delay(CallKind kind, Instant now, size_t copies) const {
