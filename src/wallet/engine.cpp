@@ -146,11 +146,12 @@ Outbox::Refusal Engine::review(const Attempt& refusal) {
     const auto now = obstacle(decision.request, balances());
     const auto later = obstacle(decision.request, planner_.projected());
     const plan::Ticket ticket = parts_.book.with_marker(decision.request)->saved.ticket;
-    if (!now && !later) return Outbox::Refusal::is_void;
-    if (!now || (!later && parts_.book.has_covered_before(ticket))) {
+    if (now != decision.outcome && later != decision.outcome) return Outbox::Refusal::is_void;
+    // Receipts run ahead of the feed, so `now` may count a draw and miss the grant before it.
+    const auto sealed = obstacle(decision.request, holdings_.total());
+    if (now != decision.outcome || sealed != decision.outcome ||
+        (!later && parts_.book.has_covered_before(ticket))) {
       review = Outbox::Refusal::undecided;
-    } else if (now != decision.outcome && later && later != decision.outcome) {
-      return Outbox::Refusal::is_void;  // It would give a reason that is no longer true.
     }
   }
   return review;
