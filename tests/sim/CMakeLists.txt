@@ -6,5 +6,7 @@ pledger_part(simulator DEPS pledger_consortium pledger_validator pledger_wallet)
 target_include_directories(pledger_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 find_package(CLI11 REQUIRED)
-add_executable(pledger_sim sim_main.cpp)
+add_executable(pledger_sim sim_main.cpp cheap/curves.cpp)
 target_link_libraries(pledger_sim PRIVATE pledger_simulator CLI11::CLI11)
+add_test(NAME Simulator.FixedSeedsKeepEveryPromise
+         COMMAND pledger_sim --validators 3-6 --seeds 1-60 --threads 4)
