@@ -22,12 +22,13 @@ CatchUp::CatchUp(Context& context, Replay& replay, const History& history, Leade
       patience_(kLeastPatience),
       shunned_until_(context.size()) {}
 
+// An aged ledger has seals from before the log began, which no entry would bring.
 bool CatchUp::has_whole_history() const {
   const ledger::SealHeader& head = replay_.head().seal;
-  const bool reaches_log =
-      !history_.blank || head.closed_at.index > 0 || (vouched_ && head.number >= *vouched_);
-  return reaches_log && head.number >= history_.archived &&
-         head.closed_at.index >= history_.log_base;
+  if (head.closed_at.index < history_.log_base) return false;
+  if (head.closed_at.index > 0) return true;
+  return (!history_.blank && head.number >= history_.archived) ||
+         (vouched_ && head.number >= *vouched_);
 }
 
 bool CatchUp::is_behind() const {

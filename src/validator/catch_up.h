@@ -14,7 +14,7 @@ class CatchUp {
   struct History {
     order::Index log_base = 0;
     ledger::SealNumber archived = 0;  // Above the ledger's head if a seal is damaged.
-    bool blank = false;               // Then only a peer can say how many seals precede the log.
+    bool blank = false;
   };
 
   using Leader = std::function<std::optional<ValidatorId>()>;

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kFirstWait = 15ms;
 constexpr Duration kRetryWait = 100ms;
-constexpr unsigned kMaxDoublings = 3;
+constexpr unsigned kMaxDoublings = 2;
 // The leader surely holds a body, but a follower that lacks many should burden another first.
 constexpr size_t kFewEnoughForLeader = 32;
 

@@ -29,6 +29,7 @@ class Ordering {
   const order::Core& core() const { return core_; }
   // For telling the core something. Its output follows in a later task, shared with other events.
   order::Core& tell();
+  bool waits_for_bodies() const { return waiting_for_bodies_; }
   bool leads() const { return core_.leader() == context_.self(); }
 
   void receive(ValidatorId from, order::Message message);

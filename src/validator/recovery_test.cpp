@@ -160,19 +160,11 @@ ledger::Act sample_act(const Story& story) {
   return act;
 }
 
-class RejectsEverything final : public proof::Verifier {
- public:
-  bool verify(const ledger::LedgerId&, const ledger::Transaction&) const override { return false; }
-};
-
 TEST(Recovery, AValidatorThatDiffersFromTheMajorityStopsAndTakesTheirLedger) {
-  const RejectsEverything faulty;
+  const FixedVerdict faulty(false);
   Story story(3, ledger::kEveryValidatorVerifies);
   const ValidatorId odd = story.follower();
-  story.cluster.kill(odd);
-  story.cluster.set_verifier(odd, faulty);
-  story.cluster.start(odd);
-  ASSERT_TRUE(story.settle());
+  story.restart_with(odd, faulty);
   // The odd one skips the first and keeps the act, which has no proof.
   story.cluster.call(story.leader(), story.transaction(), [](protocol::Reply) {});
   ASSERT_TRUE(is_committed(story.call(story.leader(), sample_act(story))));

@@ -67,9 +67,7 @@ void Replica::receive(ValidatorId from, Message message) {
                  [&](const CheckRequest& request) { checks_.serve(from, request); },
                  [&](CheckReply& reply) { signing_.receive(from, std::move(reply)); },
                  [&](BodyCopy& copy) {
-                   // Far behind, it would get the seal before the entry.
-                   if (ordering_.leads() || !catch_up_.is_behind())
-                     exchange_.receive(from, std::move(copy));
+                   if (wants_bodies()) exchange_.receive(from, std::move(copy));
                  },
                  [&](const BodiesWanted& wanted) { exchange_.serve(from, wanted); },
                  [&](const Proposal& proposal) { proposer_.receive(from, proposal); },
@@ -118,6 +116,11 @@ bool Replica::is_trusted() const {
 
 bool Replica::is_ready() const {
   return is_trusted() && ordering_.core().available(context_.now()) && !catch_up_.is_behind();
+}
+
+// While it fetches seals, a new body would reach it in one of them before any entry named it.
+bool Replica::wants_bodies() const {
+  return !catch_up_.is_behind() || ordering_.leads() || ordering_.waits_for_bodies();
 }
 
 void Replica::body_held(const BodyId& id) {

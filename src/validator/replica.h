@@ -36,6 +36,7 @@ class Replica {
   Ordering::Events ordering_events();
   bool is_trusted() const;
   bool is_ready() const;
+  bool wants_bodies() const;
   void body_held(const BodyId& id);
   void progressed(Result<Progress> progress);
   void update_state();

@@ -15,15 +15,15 @@ ValidatorId SignerChoice::choose(std::vector<ValidatorId> candidates, Instant no
   std::vector<Duration> delays;
   delays.reserve(candidates.size());
   for (const ValidatorId peer : candidates) delays.push_back(expected(peer, now));
-  const auto quartile = delays.begin() + std::ssize(delays) / 4;
-  std::ranges::nth_element(delays, quartile);
-  const Duration limit = 2 * *quartile + kNoise;
+  const auto among_best = delays.begin() + std::ssize(delays) / 10;
+  std::ranges::nth_element(delays, among_best);
+  const Duration limit = 2 * *among_best + kNoise;
   std::erase_if(candidates, [&](ValidatorId peer) { return expected(peer, now) > limit; });
   return any_of(candidates);
 }
 
 void SignerChoice::observe(ValidatorId peer, Duration lateness, Instant now) {
-  delays_[peer] = {(expected(peer, now) + std::max(lateness, Duration{})) / 2, now};
+  delays_[peer] = {(expected(peer, now) + lateness) / 2, now};
 }
 
 Duration SignerChoice::expected(ValidatorId peer, Instant now) const {

@@ -27,13 +27,15 @@ void Signing::receive(ValidatorId from, CheckReply reply) {
   const auto found = rounds_.find(reply.batch);
   if (found == rounds_.end()) return;
   Round& round = found->second;
-  if (cosigners_missing(round) == 0 || !could_sign(round, from)) return;
+  if (!round.awaited.contains(from) || cosigners_missing(round) == 0 || !could_sign(round, from)) {
+    return;
+  }
   if (reply.attestation.signer != from || !context_.rules.holds(reply.batch, reply.attestation)) {
     return context_.refuse(from, {"bad_signature", "its signature of a batch is wrong"});
   }
-  std::erase(round.awaited, from);
-  choice_.observe(from, lateness(round), context_.now());
-  typical_lateness_.add(lateness(round));
+  const Duration late = lateness(round, round.awaited.extract(from).mapped());
+  choice_.observe(from, late, context_.now());
+  typical_lateness_.add(late);
   round.attestations.push_back(std::move(reply.attestation));
   finish_if_signed(reply.batch);
 }
@@ -68,9 +70,9 @@ void Signing::ask_more(Round& round) {
   std::erase_if(eligible, [&](ValidatorId peer) { return !could_sign(round, peer); });
   for (size_t wanted = cosigners_missing(round); wanted > 0 && !eligible.empty(); --wanted) {
     std::vector<ValidatorId> unasked = eligible;
-    for (const ValidatorId asked : round.awaited) std::erase(unasked, asked);
+    std::erase_if(unasked, [&](ValidatorId peer) { return round.awaited.contains(peer); });
     const ValidatorId peer = choice_.choose(unasked.empty() ? eligible : unasked, context_.now());
-    if (!unasked.empty()) round.awaited.push_back(peer);
+    round.awaited.try_emplace(peer, context_.now());
     context_.send(peer, CheckRequest{round.batch});
     std::erase_if(eligible,
                   [&](ValidatorId other) { return context_.rules.same_operator(peer, other); });
@@ -89,15 +91,17 @@ bool Signing::could_sign(const Round& round, ValidatorId peer) const {
          });
 }
 
-Duration Signing::lateness(const Round& round) const {
-  return round.checked ? context_.now() - *round.checked : Duration{};
+// How much longer a peer has taken than this validator took.
+Duration Signing::lateness(const Round& round, Instant asked_at) const {
+  if (!round.checked) return {};
+  return std::max(context_.now() - asked_at - (*round.checked - round.started), Duration{});
 }
 
 void Signing::finish_if_signed(const BatchHash& hash) {
   if (rounds_.at(hash).attestations.size() < context_.rules.signers_needed()) return;
   Round round = std::move(rounds_.extract(hash).mapped());
-  for (const ValidatorId peer : round.awaited) {
-    choice_.observe(peer, kOvertakenPenalty * lateness(round), context_.now());
+  for (const auto& [peer, asked_at] : round.awaited) {
+    choice_.observe(peer, kOvertakenPenalty * lateness(round, asked_at), context_.now());
   }
   const BodyId id = id_of(hash, round.attestations);
   round.done(

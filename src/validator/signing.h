@@ -29,7 +29,7 @@ class Signing {
     Instant started;
     std::optional<Instant> checked;  // By this validator.
     std::vector<Attestation> attestations;
-    std::vector<ValidatorId> awaited;
+    std::map<ValidatorId, Instant> awaited;  // When each was first asked.
   };
 
   void checked_here(const BatchHash& hash, Places bad);
@@ -37,7 +37,7 @@ class Signing {
   void ask_more(Round& round);
   size_t cosigners_missing(const Round& round) const;
   bool could_sign(const Round& round, ValidatorId peer) const;
-  Duration lateness(const Round& round) const;
+  Duration lateness(const Round& round, Instant asked_at) const;
   void finish_if_signed(const BatchHash& hash);
 
   Context& context_;

@@ -93,6 +93,13 @@ bool Story::settle(Duration limit) {
   return false;
 }
 
+void Story::restart_with(ValidatorId id, const proof::Verifier& verifier) {
+  cluster.kill(id);
+  cluster.set_verifier(id, verifier);
+  cluster.start(id);
+  PLEDGER_CHECK(settle());
+}
+
 double Story::metric(ValidatorId id, const std::string& name) {
   const std::string text(as_text(get(id, "/metrics").body));
   const std::string start = "\npledger_validator_" + name + " ";

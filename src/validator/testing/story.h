@@ -2,6 +2,8 @@
 #pragma once
 
 #include "ledger/seal.h"
+#include "testing/seeded_random.h"
+#include "validator/messages.h"
 #include "validator/testing/cluster.h"
 
 namespace pledger::validator::testing {
@@ -10,6 +12,8 @@ namespace pledger::validator::testing {
 Policy tiny_policy();
 
 class Story {
+  pledger::testing::SeededRandom random_{1};
+
  public:
   explicit Story(size_t validators, uint32_t verifiers = 2, const Policy& policy = tiny_policy());
 
@@ -28,6 +32,8 @@ class Story {
   // Runs until all that are up are ready, with everything sealed under one hash.
   [[nodiscard]] bool settle(Duration limit = std::chrono::seconds(20));
 
+  void restart_with(ValidatorId id, const proof::Verifier& verifier);
+
   Status status(ValidatorId id) { return cluster.node(id).status(); }
   ValidatorId leader() const { return cluster.leader().value(); }
   ValidatorId follower(size_t which = 0) const { return (leader() + 1 + which) % cluster.size(); }
@@ -39,6 +45,23 @@ class Story {
  private:
   ledger::Anchor first_anchor_;
   uint64_t serial_ = 0;
+};
+
+// Whether these bytes between validators are a message of this kind.
+template <class Kind>
+bool is_a(ByteView bytes) {
+  return std::holds_alternative<Kind>(decode_message(bytes).value());
+}
+
+class FixedVerdict final : public proof::Verifier {
+ public:
+  explicit FixedVerdict(bool verdict) : verdict_(verdict) {}
+  bool verify(const ledger::LedgerId&, const ledger::Transaction&) const override {
+    return verdict_;
+  }
+
+ private:
+  bool verdict_;
 };
 
 bool is_committed(const protocol::Reply& reply);

@@ -1,0 +1,90 @@
+#include "validator/server/server.h"
+
+#include <gtest/gtest.h>
+
+#include "base/files.h"
+#include "ledger/sample.h"
+#include "net/http_client.h"
+#include "net/ports.h"
+#include "testing/eventually.h"
+#include "testing/temp_dir.h"
+#include "validator/server/keys.h"
+#include "validator/server/member.h"
+
+namespace pledger::validator {
+namespace {
+
+// Three validators on real sockets and files, in this process.
+class ServerTest : public ::testing::Test {
+ protected:
+  ServerTest() {
+    for (unsigned id = 0; id < configs_.size(); ++id) {
+      const std::string name = "v" + std::to_string(id);
+      Config& config = configs_[id] = {.genesis = dir_.path() / "genesis",
+                                       .keys = dir_.path() / name / "keys",
+                                       .data = dir_.path() / name / "data",
+                                       .peer_listen = first_.plus(id),
+                                       .client_listen = first_.plus(3 + id),
+                                       .peers = {first_, first_.plus(1), first_.plus(2)},
+                                       .cores = 1};
+      genesis_.charter.validators.push_back(make_keys(config.keys, name, name).value());
+    }
+    EXPECT_TRUE(write_file(configs_[0].genesis, ledger::encode_genesis(genesis_)));
+  }
+
+  bool is_ready(unsigned id) const {
+    const auto tls = net::Tls::make({.roots_pem = {genesis_.charter.validators[id].authority_pem}});
+    const auto response = net::fetch(configs_[id].client_listen, *tls, {.target = "/readyz"});
+    return response && response->status == 200;
+  }
+
+  testing::TempDir dir_;
+  net::ReservedPorts ports_ = net::ReservedPorts::reserve(6).value();
+  net::Address first_{"127.0.0.1", ports_.first()};
+  ledger::Genesis genesis_{{.name = "test"}, ledger::sample::founding()};
+  std::array<Config, 3> configs_;
+};
+
+TEST_F(ServerTest, TwoOfThreeStartOnTheOperatorsWordAndABlankThirdJoins) {
+  std::vector<std::unique_ptr<Server>> servers;
+  for (unsigned id = 0; id < 2; ++id) {
+    ASSERT_TRUE(init(configs_[id]));
+    servers.push_back(Server::start(configs_[id]).value());
+    ASSERT_TRUE(
+        testing::eventually([&] { return lower_max_old_disks(configs_[id], 0).has_value(); }));
+  }
+  EXPECT_TRUE(testing::eventually([&] { return is_ready(0) && is_ready(1); }));
+  EXPECT_EQ(Server::start(configs_[0]).error().code, "folder_in_use");
+
+  servers.push_back(Server::start(configs_[2]).value());
+  EXPECT_TRUE(testing::eventually([&] { return is_ready(2); }));
+}
+
+TEST_F(ServerTest, NeitherKeysNorADiskAreMadeTwice) {
+  EXPECT_EQ(make_keys(configs_[0].keys, "v0", "v0").error().code, "keys_exist");
+  ASSERT_TRUE(init(configs_[0]));
+  EXPECT_EQ(init(configs_[0]).error().code, "already_initialised");
+}
+
+TEST_F(ServerTest, ThePublicFileHoldsWhatTheCharterNeeds) {
+  const auto info = read_public_file(configs_[1].keys / kPublicFile);
+  EXPECT_EQ(encode(info.value()), encode(genesis_.charter.validators[1]));
+  EXPECT_EQ(read_public_file(configs_[1].keys / kCertificateFile).error().code, "malformed");
+}
+
+TEST_F(ServerTest, FilesThatDoNotBelongTogetherAreRefused) {
+  EXPECT_EQ(load_member(configs_[2]).value().setup.self, 2);
+  configs_[2].peers.pop_back();
+  EXPECT_EQ(load_member(configs_[2]).error().code, "bad_config");
+  configs_[1].keys = dir_.path() / "stranger";
+  ASSERT_TRUE(make_keys(configs_[1].keys, "v1", "v1"));
+  EXPECT_EQ(load_member(configs_[1]).error().code, "not_a_validator");
+
+  ASSERT_TRUE(init(configs_[0]));
+  genesis_.charter.name = "another";
+  ASSERT_TRUE(write_file(configs_[0].genesis, ledger::encode_genesis(genesis_)));
+  EXPECT_EQ(Server::start(configs_[0]).error().code, "wrong_ledger");
+}
+
+}  // namespace
+}  // namespace pledger::validator
