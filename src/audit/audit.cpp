@@ -32,6 +32,7 @@ class Sources {
 
   std::vector<SealNumber> lengths() const {
     std::vector<SealNumber> lengths;
+    lengths.reserve(archives_.size());
     for (const auto& [name, archive] : archives_) lengths.push_back(archive->last());
     return lengths;
   }

@@ -88,6 +88,7 @@ TEST_F(AuditTest, ASoundLedgerPassesWithItsFillerAndRefusalsCounted) {
 
 TEST_F(AuditTest, FindsOneBadProofAmongMany) {
   std::vector<ledger::Record> records;
+  records.reserve(100);
   const ledger::Anchor anchor = transaction(0).statement.anchor;
   for (uint64_t serial = 0; serial < 100; ++serial) {
     records.emplace_back(ledger::sample::transaction(serial, anchor));

@@ -36,7 +36,7 @@ void add_age_verb(CLI::App& app) {
   verb->add_option("--genesis", options->genesis, "The test ledger's genesis file")->required();
   verb->add_option("--history-notes", options->notes, "The same number on every validator")
       ->required()
-      ->check(CLI::NonNegativeNumber);
+      ->check(CLI::Range(int64_t{0}, int64_t{1'000'000'000'000}));
   on_run(*verb, [options] { return run_age(*options); });
 }
 

@@ -19,7 +19,7 @@ class File {
  public:
   virtual ~File() = default;
   virtual Result<uint64_t> size() const = 0;
-  // kDamaged if the file ends first.
+  // kDamaged if the file ends first, or the disk cannot read that part.
   virtual Result<Bytes> read(uint64_t offset, size_t size) const = 0;
   // Until `sync`, a power cut may keep any part of it. So may a failure.
   virtual Result<> write(uint64_t offset, ByteView bytes) = 0;

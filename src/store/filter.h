@@ -3,7 +3,6 @@
 
 #include <array>
 #include <cstdint>
-#include <cstdlib>
 #include <memory>
 #include <span>
 
@@ -41,15 +40,11 @@ struct alignas(32) FilterBlock {
 class Filter {
  public:
   explicit Filter(size_t entries);
-  std::span<FilterBlock> blocks() const { return {blocks_.get(), size_}; }
+  std::span<FilterBlock> blocks() const { return blocks_; }
 
  private:
-  struct Free {
-    void operator()(FilterBlock* blocks) const { std::free(blocks); }
-  };
-
-  size_t size_;
-  std::unique_ptr<FilterBlock, Free> blocks_;
+  std::shared_ptr<void> memory_;
+  std::span<FilterBlock> blocks_;
 };
 
 }  // namespace pledger::store

@@ -40,16 +40,12 @@ Result<> NullifierStore::erase(FileSystem& disk) { return disk.remove(kCheckpoin
 Result<> NullifierStore::load() {
   auto file = load_checked<CheckpointFile>(disk_, kCheckpointName, kVersion);
   PLEDGER_TRY(file);
-  RunTree tree;
-  for (const RunLabel& label : file->runs) {
-    auto run = Run::load(disk_, label);
-    PLEDGER_TRY(run);
-    tree.insert(std::move(*run));
-    next_run_ = std::max(next_run_, label.number + 1);
-  }
+  auto tree = RunTree::load(disk_, file->runs);
+  PLEDGER_TRY(tree);
+  for (const RunLabel& label : file->runs) next_run_ = std::max(next_run_, label.number + 1);
   key_ = file->key;
   saved_state_ = std::move(file->state);
-  tree_ = std::move(tree);
+  tree_ = std::move(*tree);
   has_merge_ = tree_.most_crowded().size() >= RunTree::kRunsPerMerge;
   return {};
 }

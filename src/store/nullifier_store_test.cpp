@@ -97,6 +97,16 @@ TEST(NullifierStore, ANewNullifierAlmostNeverCostsARead) {
   EXPECT_LT(reads, 30);
 }
 
+TEST(NullifierStore, AFullSizeRunIsLoadedAgain) {
+  constexpr uint64_t kHeld = NullifierStore::kRunEntries;
+  MemoryFileSystem disk;
+  const auto store = NullifierStore::open(disk).value();
+  store->add(entries(0, kHeld));
+  store->freeze({});
+  settle(*store);
+  expect_holds(*NullifierStore::open(disk).value(), kHeld, kHeld - 5000, kHeld + 5000);
+}
+
 TEST(NullifierStore, AMergeDoesNotPassDamageOn) {
   MemoryFileSystem disk;
   const auto store = NullifierStore::open(disk, kRunEntries).value();

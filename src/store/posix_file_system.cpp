@@ -53,6 +53,7 @@ class PosixFile final : public File {
     for (size_t done = 0; done < size;) {
       const ssize_t count = ::pread(descriptor_, bytes.data() + done, size - done, offset + done);
       if (count == 0) return fail(kDamaged, path_.string() + " is cut short");
+      if (count < 0 && errno == EIO) return fail(kDamaged, path_.string() + " has a bad sector");
       if (count < 0 && errno != EINTR) return failure("read", path_);
       done += std::max<ssize_t>(count, 0);
     }

@@ -1,8 +1,29 @@
 #include "store/run_tree.h"
 
 #include <algorithm>
+#include <future>
 
 namespace pledger::store {
+
+// Most of a restart is reading filters into fresh memory, so large ones load side by side.
+Result<RunTree> RunTree::load(FileSystem& disk, std::span<const RunLabel> labels) {
+  constexpr size_t kLoadsAtOnce = 8;
+  constexpr uint32_t kEntriesWorthAThread = 100'000;
+  RunTree tree;
+  std::vector<std::future<Result<Run>>> loads;
+  for (size_t at = 0; at < labels.size(); ++at) {
+    while (loads.size() < std::min(at + kLoadsAtOnce, labels.size())) {
+      const RunLabel& label = labels[loads.size()];
+      const bool is_large = label.entries >= kEntriesWorthAThread;
+      loads.push_back(std::async(is_large ? std::launch::async : std::launch::deferred, Run::load,
+                                 std::ref(disk), label));
+    }
+    auto run = loads[at].get();
+    PLEDGER_TRY(run);
+    tree.insert(std::move(*run));
+  }
+  return tree;
+}
 
 void RunTree::insert(Run run) {
   const size_t index = run.label().range.index();

@@ -13,6 +13,8 @@ class RunTree {
   using Runs = std::vector<std::shared_ptr<const Run>>;
   static constexpr size_t kRunsPerMerge = 4;
 
+  static Result<RunTree> load(FileSystem& disk, std::span<const RunLabel> labels);
+
   void insert(Run run);
   void erase(const Run& run);
   std::vector<RunLabel> labels() const;

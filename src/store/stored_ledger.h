@@ -16,7 +16,7 @@ struct Sizes {
   size_t run_nullifiers = NullifierStore::kRunEntries;
 };
 
-// It starts no thread. One thread uses `ledger` and `keep`; another calls `maintain`.
+// It keeps no thread. One thread uses `ledger` and `keep`; another calls `maintain`.
 class StoredLedger {
  public:
   // Loads the checkpoint and absorbs the seals after it, from the first if the checkpoint or the
