@@ -44,18 +44,26 @@ notes::SpendingKey TestLedger::key(notes::MemberId member) const {
   return notes::spending_key(genesis_.seeds.at(member));
 }
 
-Restored TestLedger::restore(notes::MemberId member) const {
-  const notes::ViewingKey view = notes::viewing_key(key(member));
-  notes::Scanner scanner(view, member);
+std::vector<Sighting> TestLedger::scan(notes::MemberId member) const {
+  notes::Scanner scanner(notes::viewing_key(key(member)), member);
   scanner.meet(state_->registry());
-  Restored restored;
+  std::vector<Sighting> sightings;
   for (const auto& [header, scan, detail, evidence] : seals_) {
     for (const auto [row, sender] : scanner.find(scan.rows)) {
-      const auto effects = sender == member
-                               ? read_own(*state_, view, member, scan.rows[row], detail.rows[row])
-                               : read_received(*state_, view, member, sender, scan.rows[row]);
-      if (effects) take_in(restored, header.end - scan.rows.size() + row, *effects);
+      sightings.push_back(
+          {header.end - scan.rows.size() + row, sender, &scan.rows[row], &detail.rows[row]});
     }
+  }
+  return sightings;
+}
+
+Restored TestLedger::restore(notes::MemberId member) const {
+  const notes::ViewingKey view = notes::viewing_key(key(member));
+  Restored restored;
+  for (const auto& [position, sender, row, detail] : scan(member)) {
+    const auto effects = sender == member ? read_own(*state_, view, member, *row, *detail)
+                                          : read_received(*state_, view, member, sender, *row);
+    if (effects) take_in(restored, position, *effects);
   }
   return restored;
 }
@@ -105,12 +113,23 @@ Result<ledger::Receipt> TestLedger::apply(ledger::Record record) {
   });
 }
 
-void TestLedger::seal(uint64_t unix_time_ms) {
-  if (const auto sealed = ledger_.seal({seals_.size(), 1}, unix_time_ms)) keep(*sealed);
+void TestLedger::seal() {
+  if (const auto sealed = ledger_.seal({seals_.size(), 1}, unix_time_ms_)) keep(*sealed);
 }
 
 void TestLedger::commit(notes::MemberId member, const pool::Request& request) {
   const auto receipt = submit(prove(member, plan(member, {{request}})).value());
+  PLEDGER_CHECK(receipt.value().verdict == ledger::Verdict::committed);
+  seal();
+}
+
+void TestLedger::enact(const Proposal& proposal) {
+  std::vector<ledger::Endorsement> endorsements;
+  for (const notes::Member& member : state_->registry().members()) {
+    if (member.role == notes::Role::bank)
+      endorsements.push_back(endorse(view(), proposal, key(member.id)).value());
+  }
+  const auto receipt = submit(act_of(view(), proposal, endorsements).value());
   PLEDGER_CHECK(receipt.value().verdict == ledger::Verdict::committed);
   seal();
 }

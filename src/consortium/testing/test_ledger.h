@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "consortium/governance.h"
 #include "consortium/test_genesis.h"
 #include "ledger/ledger.h"
 #include "proof/mock.h"
@@ -30,6 +31,14 @@ struct Restored {
   std::vector<pool::Effects> history;
 };
 
+// A row whose tag names a member.
+struct Sighting {
+  ledger::Position position = 0;
+  notes::MemberId sender = 0;
+  const ledger::ScanRow* row = nullptr;
+  const ledger::DetailRow* detail = nullptr;
+};
+
 class TestLedger {
  public:
   explicit TestLedger(const TestConsortium& consortium = sample_consortium());
@@ -40,11 +49,13 @@ class TestLedger {
   const std::vector<ledger::Seal>& seals() const { return seals_; }
   const ledger::Fields& fields() const { return ledger_.sealed_fields(); }
   const pool::State::Ptr& state() const { return state_; }
+  PublicView view() const { return {fields(), state_}; }
   const proof::Prover& prover() const { return prover_; }
   ledger::Anchor anchor() const { return {ledger_.head().number, ledger_.head().root}; }
 
   notes::SpendingKey key(notes::MemberId member) const;
   void add_seed(const notes::Seed& seed) { genesis_.seeds.push_back(seed); }
+  std::vector<Sighting> scan(notes::MemberId member) const;
   Restored restore(notes::MemberId member) const;
   // With its path under anchor().
   notes::Input input(const notes::HeldNote& held, ledger::Position position, uint16_t index) const;
@@ -57,9 +68,13 @@ class TestLedger {
   Result<ledger::Receipt> submit(ledger::Record record);
   // The same, without looking at proofs.
   Result<ledger::Receipt> apply(ledger::Record record);
-  void seal(uint64_t unix_time_ms = 0);
+  void seal();
+  void set_time(uint64_t unix_time_ms) { unix_time_ms_ = unix_time_ms; }
   // Plans, proves, submits and seals a request that must commit.
   void commit(notes::MemberId member, const pool::Request& request);
+  // Likewise for an act, which every bank signs.
+  void enact(const Proposal& proposal);
+  void enact(const Measure& measure) { enact(propose(view(), measure).value()); }
 
  private:
   void keep(const ledger::Sealed& sealed);
@@ -72,6 +87,7 @@ class TestLedger {
   std::vector<ledger::Seal> seals_;
   std::vector<ledger::TreeHash> leaves_;
   pool::State::Ptr state_;
+  uint64_t unix_time_ms_ = 0;
 };
 
 }  // namespace pledger::consortium

@@ -1,0 +1,154 @@
+#include <gmock/gmock.h>
+
+#include "consortium/documents.h"
+#include "consortium/testing/test_ledger.h"
+
+namespace pledger::consortium {
+namespace {
+
+using enum pool::Operation;
+using ledger::Verdict;
+using notes::Amount;
+using notes::MemberId;
+
+class Governance : public testing::Test {
+ protected:
+  ledger::Transaction prove(MemberId member, const pool::Request& request) const {
+    return ledger.prove(member, ledger.plan(member, {{request}})).value();
+  }
+  bool can_prove(MemberId member, const pool::Request& request) const {
+    return ledger.prove(member, ledger.plan(member, {{request}})).has_value();
+  }
+  Verdict verdict_of(const ledger::Record& record) { return ledger.submit(record).value().verdict; }
+  Enrolment newcomer(const std::string& name, notes::Role role) {
+    const notes::Seed seed = notes::random_seed();
+    ledger.add_seed(seed);
+    return enrolment_of(name, role, notes::spending_key(seed));
+  }
+  ledger::Endorsement signature(MemberId bank, const Proposal& proposal) const {
+    return endorse(ledger.view(), proposal, ledger.key(bank)).value();
+  }
+  std::string refusal(const Proposal& proposal,
+                      const std::vector<ledger::Endorsement>& signatures) const {
+    const auto act = act_of(ledger.view(), proposal, signatures);
+    return act ? "none" : act.error().code;
+  }
+
+  TestLedger ledger;
+};
+
+TEST_F(Governance, AdmittingMakesNobodyProveAgain) {
+  const ledger::Transaction in_flight = prove(kMill, {draw, "D", {5}});
+  ledger.enact(
+      Admit{{newcomer("loom", notes::Role::exporter), newcomer("dogwood", notes::Role::bank)}});
+  EXPECT_EQ(verdict_of(in_flight), Verdict::committed);
+
+  const MemberId loom = 5;
+  ledger.commit(kAlder, {grant, "G", {700}, loom});
+  ledger.commit(loom, {draw, "D", {200}});
+  EXPECT_EQ(ledger.restore(loom).balances, (pool::Balances{{500}, {200}, {200}}));
+
+  const Proposal freeze = propose(ledger.view(), SetFrozen{}).value();
+  EXPECT_EQ(refusal(freeze, {signature(kAlder, freeze), signature(6, freeze)}), "under_signed");
+}
+
+TEST_F(Governance, AdmissionNeedsNewNamesAndKeysThatTheMemberHolds) {
+  Enrolment rogue = newcomer("dogwood", notes::Role::bank);
+  rogue.bank->opener = enrolment_of("alder", notes::Role::bank, ledger.key(kAlder)).bank->opener;
+  Enrolment deaf = newcomer("loom", notes::Role::exporter);
+  deaf.keys.exchange = {};
+  for (const Enrolment& unfit :
+       {rogue, deaf, newcomer("mill", notes::Role::exporter),
+        enrolment_of("mill-2", notes::Role::exporter, ledger.key(kMill))}) {
+    EXPECT_FALSE(propose(ledger.view(), Admit{{unfit}})) << unfit.name;
+  }
+}
+
+TEST_F(Governance, FreezingAndSuspendingBarOnlyDrawsAndGrantsFromTheirOwnCommit) {
+  ledger.commit(kAlder, {draw, "DEBT", {100}});
+  const std::array<std::pair<Measure, Measure>, 2> bars{
+      {{SetFrozen{true}, SetFrozen{false}},
+       {SetSuspended{"alder", true}, SetSuspended{"alder", false}}}};
+  for (const auto& [bar, lift] : bars) {
+    const std::string ref = std::to_string(bar.index());
+    const ledger::Transaction in_flight = prove(kAlder, {draw, ref, {5}});
+    ledger.enact(bar);
+    EXPECT_EQ(verdict_of(in_flight), Verdict::transcript_failed);
+    EXPECT_FALSE(can_prove(kAlder, {draw, ref, {5}}));
+    EXPECT_FALSE(can_prove(kAlder, {grant, ref, {5}, kMill}));
+    ledger.commit(kAlder, {repay, ref, {5}});
+    ledger.commit(kAlder, {release, ref, {5}, kBirch});
+    ledger.commit(kAlder, {pay, ref, {5}, kMill});
+    ledger.enact(lift);
+    ledger.commit(kAlder, {draw, ref, {5}});
+  }
+}
+
+TEST_F(Governance, ARaiseGivesEachBankItsHiddenShare) {
+  Proposal proposal = propose(ledger.view(), Raise{{1'000}}).value();
+  EXPECT_EQ(motion_of(ledger.view(), proposal).error().code, "bad_opening");
+  EXPECT_EQ(take_up(ledger.view(), proposal, ledger.key(kMill), {1}).error().code, "not_allowed");
+  for (const auto& [bank, cents] : {std::pair{kAlder, 0}, {kBirch, 999}, {kCedar, 1}}) {
+    const pool::Built built = take_up(ledger.view(), proposal, ledger.key(bank), {cents}).value();
+    std::get<Raise>(proposal.measure)
+        .openings.push_back(pool::prove(ledger.prover(), *ledger.state(), built).value());
+  }
+  const ledger::Transaction in_flight = prove(kMill, {draw, "D", {5}});
+  ledger.enact(read_proposal(to_document(proposal)).value());
+
+  EXPECT_EQ(verdict_of(in_flight), Verdict::committed);
+  EXPECT_EQ(ledger.state()->capacity(), Amount{1'751'000});
+  EXPECT_EQ(ledger.restore(kBirch).balances.room, Amount{450'999});
+}
+
+TEST_F(Governance, ForgedReplayedAndUnderSignedActsAreRefusedByTheToolAndTheLedger) {
+  const Proposal freeze = propose(ledger.view(), SetFrozen{}).value();
+  const Proposal other = propose(ledger.view(), SetSuspended{"mill"}).value();
+  const ledger::Motion motion = motion_of(ledger.view(), freeze).value();
+  const ledger::Endorsement alder = signature(kAlder, freeze);
+  const ledger::Endorsement stranger =
+      ledger::endorse(ledger.id(), motion, governor_of(ledger.key(kMill)));
+  const std::vector<std::pair<std::vector<ledger::Endorsement>, std::string>> cases{
+      {{}, "under_signed"},
+      {{alder, alder}, "under_signed"},
+      {{alder, stranger}, "bad_signature"},
+      {{alder, signature(kBirch, other)}, "bad_signature"}};
+  for (const auto& [signatures, code] : cases) {
+    EXPECT_EQ(refusal(freeze, signatures), code);
+    const auto receipt = ledger.submit(ledger::Act{motion, signatures});
+    EXPECT_TRUE(!receipt || receipt->verdict == Verdict::under_signed);
+  }
+  EXPECT_EQ(endorse(ledger.view(), freeze, ledger.key(kMill)).error().code, "not_allowed");
+
+  const ledger::Act act = act_of(ledger.view(), freeze, {alder, signature(kBirch, freeze)}).value();
+  ASSERT_EQ(verdict_of(act), Verdict::committed);
+  ledger.seal();
+  EXPECT_TRUE(is_enacted(ledger.view(), motion));
+  ledger.enact(SetFrozen{false});
+  EXPECT_EQ(refusal(freeze, act.endorsements), "out_of_turn");
+  EXPECT_EQ(verdict_of(act), Verdict::out_of_turn);
+
+  Proposal foreign = propose(ledger.view(), SetFrozen{}).value();
+  foreign.ledger = {};
+  EXPECT_EQ(refusal(foreign, {}), "wrong_ledger");
+}
+
+TEST_F(Governance, EveryProposalSurvivesItsFileAndNoDamagedFileIsRead) {
+  for (const Measure& measure :
+       std::vector<Measure>{Admit{{newcomer("dogwood", notes::Role::bank)}},
+                            SetSuspended{"mill", false}, SetFrozen{}, Raise{{5}, {}, {"alder"}},
+                            Deploy{"auction/1"}, EndPeriod{}, EndPeriod{1'806'537'600'001}}) {
+    const Proposal proposal{ledger.id(), 1, measure};
+    const Json document = to_document(proposal);
+    EXPECT_EQ(encode(read_proposal(Json::parse(document.dump())).value()), encode(proposal));
+    for (const auto& [key, value] : document.items()) {
+      Json damaged = document;
+      damaged[key] = -1;
+      EXPECT_EQ(read_proposal(damaged).error().code, "bad_document") << key;
+    }
+  }
+  EXPECT_FALSE(read_proposal(Json::array()));
+}
+
+}  // namespace
+}  // namespace pledger::consortium

@@ -1,0 +1,94 @@
+#include "consortium/total.h"
+
+#include <gmock/gmock.h>
+
+#include "consortium/discrete_log.h"
+#include "consortium/testing/test_ledger.h"
+
+namespace pledger::consortium {
+namespace {
+
+using enum pool::Operation;
+using notes::Amount;
+
+class Total : public testing::Test {
+ protected:
+  void observe() {
+    if (auto end = period_ended_by(ledger.seals().back().header, ledger.fields(), ends))
+      ends.push_back(*end);
+  }
+  void end_period_on(uint64_t day) {
+    ledger.set_time(day * kDayMs);
+    ledger.enact(EndPeriod{});
+    observe();
+  }
+  Result<Share> share_of(notes::MemberId bank, uint64_t today = 1000) const {
+    return give_share(ledger.view(), ends.back(), ledger.key(bank), today * kDayMs);
+  }
+  std::vector<Share> all_shares() const {
+    return {share_of(kAlder).value(), share_of(kBirch).value(), share_of(kCedar).value()};
+  }
+  Result<Amount> open(const std::vector<Share>& shares) const {
+    return combine_shares(ledger.view(), ends.back(), shares)
+        .and_then([&](const crypto::Point& point) {
+          return find_amount(point, ledger.state()->capacity(), 1);
+        });
+  }
+
+  TestLedger ledger;
+  std::vector<PeriodEnd> ends;
+};
+
+TEST_F(Total, IsTheSumOfAllDrawnAtTheNamedSeal) {
+  ledger.enact(EndPeriod{5 * kDayMs});
+  ledger.commit(kPress, {draw, "A", {12'345}});
+  observe();
+  EXPECT_TRUE(ends.empty());
+  ledger.set_time(5 * kDayMs);
+  ledger.commit(kMill, {repay, "B", {45}});
+  observe();
+  ledger.commit(kMill, {draw, "LATER", {1}});
+  observe();
+
+  ASSERT_EQ(ends.size(), 1U);
+  EXPECT_EQ(open(all_shares()), Amount{30'000 + 12'345 - 45});
+}
+
+TEST_F(Total, StaysClosedWithOneShareMissingOrFalse) {
+  end_period_on(1);
+  std::vector<Share> shares = all_shares();
+  shares[2].point = shares[1].point;
+  EXPECT_THAT(open(shares).error().message, testing::HasSubstr("share of cedar is false"));
+  shares[2] = shares[1];
+  EXPECT_THAT(open(shares).error().message, testing::HasSubstr("without the share of cedar"));
+
+  // Not only by that check: the other two shares leave a point that is no possible total.
+  crypto::Point rest = crypto::Point::decode(ends[0].outstanding.masked).value();
+  for (const size_t bank : {0, 1}) rest = rest - crypto::Point::decode(shares[bank].point).value();
+  EXPECT_FALSE(find_amount(rest, ledger.state()->capacity(), 1));
+  EXPECT_EQ(share_of(kMill).error().code, "not_allowed");
+}
+
+TEST_F(Total, IsNotOpenedTwiceWithinTheInterval) {
+  end_period_on(1);
+  const std::vector<Share> first = all_shares();
+  end_period_on(28);
+  EXPECT_EQ(share_of(kAlder).error().code, "too_soon");
+  ledger.commit(kPress, {draw, "A", {1}});
+  end_period_on(29);
+  EXPECT_EQ(share_of(kAlder, 28).error().code, "too_soon");  // The leader's clock is ahead.
+  EXPECT_EQ(open(first).error().code, "bad_share");
+  EXPECT_EQ(open(all_shares()), Amount{30'001});
+}
+
+TEST(FindAmount, FindsEveryAmountAroundTheEdgesOfItsTables) {
+  for (const int64_t cents :
+       {0, 1, 255, 256, 65'535, 65'536, 65'537, 262'143, 262'144, 20'000'001}) {
+    const crypto::Point point = crypto::Point::generator_times(crypto::Scalar::of(cents));
+    EXPECT_EQ(find_amount(point, {cents}, 2), Amount{cents});
+    EXPECT_EQ(find_amount(point, notes::kMaxAmount, 2), Amount{cents});
+  }
+}
+
+}  // namespace
+}  // namespace pledger::consortium

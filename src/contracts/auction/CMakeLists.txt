@@ -1,0 +1,1 @@
+pledger_part(auction DEPS pledger_pool TEST_DEPS pledger_consortium_testing)
