@@ -1,5 +1,5 @@
 // Calls at a fixed rate through one relay, to stand-in validators that answer after a delay.
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
 #include <random>
@@ -45,7 +45,7 @@ class Driver {
   void stop() { loop_.stop(); }
 
   std::vector<Duration> waits;
-  size_t failures = 0;
+  std::map<std::string, size_t> outcomes;
 
  private:
   void send_due() {
@@ -66,7 +66,7 @@ class Driver {
     clients_[random_() % clients_.size()]->request(call, 2s, [this, due](const auto& response) {
       if (due < counted_from_) return;
       waits.push_back(loop_.now() - due);
-      if (!response || response->status != 200) ++failures;
+      ++outcomes[response ? std::to_string(response->status) : response.error().code];
     });
   }
 
@@ -81,20 +81,21 @@ class Driver {
 void report(const Options& options, const std::vector<std::unique_ptr<Driver>>& drivers,
             double relay_cpu_s) {
   std::vector<Duration> waits;
-  size_t failures = 0;
+  std::map<std::string, size_t> outcomes;
   for (const auto& driver : drivers) {
     driver->stop();
     waits.insert(waits.end(), driver->waits.begin(), driver->waits.end());
-    failures += driver->failures;
+    for (const auto& [outcome, count] : driver->outcomes) outcomes[outcome] += count;
   }
   PLEDGER_CHECK(!waits.empty());
   std::ranges::sort(waits);
   const auto added_ms = [&](size_t percent) {
     return waits[waits.size() * percent / 100] / 1.0ms - options.hold_ms;
   };
-  fmt::print("{} calls/s, {} failed; added wait p50 {:.2f} ms, p99 {:.2f} ms; relay {:.2f} cores\n",
-             waits.size() / options.seconds, failures, added_ms(50), added_ms(99),
-             relay_cpu_s / options.seconds);
+  fmt::print(
+      "{} calls/s, outcomes {}; added wait p50 {:.2f} ms, p99 {:.2f} ms; relay {:.2f} cores\n",
+      waits.size() / options.seconds, outcomes, added_ms(50), added_ms(99),
+      relay_cpu_s / options.seconds);
 }
 
 void run(const Options& options) {
@@ -132,6 +133,7 @@ int main(int argc, char** argv) {
   app.add_option("--members", options.members);
   app.add_option("--rate", options.rate);
   app.add_option("--seconds", options.seconds);
+  app.add_option("--warm-up-seconds", options.warm_up_seconds);
   app.add_option("--hold-ms", options.hold_ms);
   app.add_option("--relay-threads", options.relay_threads);
   CLI11_PARSE(app, argc, argv);

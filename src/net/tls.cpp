@@ -38,6 +38,8 @@ Result<Tls> Tls::make(const TlsOptions& options) {
   PLEDGER_CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   SSL_CTX_set_ciphersuites(
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  // Every TLS 1.3 peer has one of these. P-384, which some systems put first, is many times slower.
+  SSL_CTX_set1_groups_list(context, "X25519:P-256");
   // An idle connection then holds no record buffers.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   // Connections last long, and a resumed one would skip the check of its certificate.

@@ -16,6 +16,7 @@ global
   fd-hard-limit 262144
   {threads}
   ssl-default-bind-options ssl-min-ver TLSv1.3 no-tls-tickets
+  ssl-default-bind-curves X25519:P-256
   ssl-default-server-options ssl-min-ver TLSv1.3 no-tls-tickets
   ssl-default-server-ciphersuites TLS_AES_128_GCM_SHA256
   tune.ssl.cachesize 0
@@ -25,14 +26,16 @@ global
 
 defaults
   mode http
-  timeout connect 1s
+  # It covers the handshake, and giving up on those under load only makes more of them.
+  timeout connect 5s
+  timeout queue 2s
   timeout client 60s
   timeout http-request 10s
   timeout http-keep-alive 60s
   timeout server 30s
   # All members share the connections to a validator, so a connection says nothing of the sender.
   http-reuse always
-  default-server ssl verify required pool-purge-delay 30s init-addr libc,none
+  default-server ssl verify required pool-purge-delay 2m init-addr libc,none
 
 # It logs no request: a record of who called when is what the relay exists to avoid.
 frontend members
@@ -75,8 +78,9 @@ backend feed
   retries 3
   retry-on conn-failure empty-response response-timeout 503
   timeout server {feed_timeout_ms}ms
+  timeout connect 2s
   timeout check 1s
-  default-server check inter 1s downinter 250ms fall 3 rise 1 observe layer7 error-limit 3 on-error mark-down
+  default-server check inter 3s fastinter 1s downinter 500ms fall 3 rise 1 observe layer7 error-limit 3 on-error mark-down
 {feed_servers}
 # A call is never sent twice: the answer to a second copy could deny that the first was taken.
 {call_backends})";
@@ -128,11 +132,15 @@ std::string authority_file(size_t validator) { return fmt::format("validator-{}.
 
 std::string haproxy_text(const Config& config) {
   using fmt::arg;
+  // Past this, calls wait for a connection instead of each starting a handshake.
+  constexpr size_t kCallsAtOnce = 6000;
+  const size_t calls_each = std::max<size_t>(64, kCallsAtOnce / config.validators.size());
   std::string feed_servers;
   std::string call_backends;
   for (size_t id = 0; id < config.validators.size(); ++id) {
     feed_servers += server_line(config, id);
-    call_backends += fmt::format("backend call-{}\n  retries 0\n{}", id, server_line(config, id));
+    call_backends += fmt::format("backend call-{}\n  retries 0\n  default-server maxconn {}\n{}",
+                                 id, calls_each, server_line(config, id));
   }
   return fmt::format(
       kTemplate,
