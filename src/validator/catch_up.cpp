@@ -11,6 +11,7 @@ constexpr size_t kMaxArrivedBytes = 64 << 20;
 constexpr Duration kLeastPatience = 500ms;
 constexpr Duration kMostPatience = 30s;
 constexpr Duration kShunAfterNothing = 200ms;
+constexpr Duration kStrandedAfter = 5s;
 
 }  // namespace
 
@@ -20,6 +21,7 @@ CatchUp::CatchUp(Context& context, Replay& replay, const History& history, Leade
       history_(history),
       leader_(std::move(leader)),
       patience_(kLeastPatience),
+      absorbed_at_(context.now()),
       shunned_until_(context.size()) {}
 
 // An aged ledger has seals from before the log began, which no entry would bring.
@@ -43,6 +45,9 @@ void CatchUp::want(order::Index index) {
 
 void CatchUp::receive(ValidatorId from, SealCopies copies) {
   if (!is_behind()) return;
+  const ledger::SealHeader& head = replay_.head().seal;
+  is_stranded_ = head.closed_at.index < history_.log_base && copies.last <= head.number &&
+                 context_.now() - absorbed_at_ > kStrandedAfter;
   newest_known_ = std::max(newest_known_, copies.last);
   if (copies.whole_history && !vouched_) vouched_ = copies.last;
   const ledger::SealNumber first = copies.first;
@@ -82,6 +87,7 @@ void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
 }
 
 void CatchUp::progressed(const Progress& progress) {
+  if (progress.absorbed) absorbed_at_ = context_.now();
   if (progress.mismatched) {
     next_ = 0;
     return;  // Until the next tick, so that a peer that differs is not asked without pause.

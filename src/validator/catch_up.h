@@ -6,6 +6,8 @@
 
 namespace pledger::validator {
 
+inline constexpr const char* kStranded = "stranded";
+
 // Fetches the seals that this validator lacks, several runs at a time from any peers, and has
 // replay absorb them. All of its progress is in the archive, so it resumes after a restart.
 class CatchUp {
@@ -23,6 +25,9 @@ class CatchUp {
 
   bool has_whole_history() const;
   bool is_behind() const;
+  // Seals from before its log are lost, and no peer has them. Peers may hold them only as entries,
+  // which cannot commit again without this validator's vote, so it must give up its log.
+  bool is_stranded() const { return is_stranded_; }
 
   // The leader's log now starts after this entry.
   void want(order::Index index);
@@ -56,6 +61,8 @@ class CatchUp {
   size_t arrived_bytes_ = 0;
   uint32_t run_length_ = 1;
   Duration patience_;
+  Instant absorbed_at_;
+  bool is_stranded_ = false;
   std::vector<Instant> shunned_until_;
   Lifetime lifetime_;
 };

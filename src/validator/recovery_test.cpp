@@ -126,6 +126,26 @@ TEST(Recovery, DamageAnywhereIsRepairedFromPeers) {
   }
 }
 
+TEST(Recovery, AllRestartThoughTheOnlySyncedCopyOfSomeSealsIsLost) {
+  Story story(3, 2, Policy{});
+  ASSERT_TRUE(story.fill_seals(0, 3));
+  // From a blank disk it fetches and syncs the seals, which the others have synced only as entries.
+  story.cluster.kill(2);
+  story.cluster.disk(2) = {};
+  story.cluster.start(2);
+  ASSERT_TRUE(story.settle());
+  const ledger::SealHash before = story.status(0).seal_hash;
+
+  for (const ValidatorId id : {0, 1, 2}) cut_power(story, id);
+  store::FileSystem& disk = story.cluster.disk(2);
+  const std::vector<std::string> indexes = disk.list("index-").value();
+  for (const std::string& name : indexes) ASSERT_TRUE(disk.remove(name));
+  for (const ValidatorId id : {0, 1, 2}) story.cluster.start(id);
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.status(2).seal_hash, before);
+  EXPECT_EQ(story.metric(2, "restarts_total"), 1);
+}
+
 TEST(Recovery, AFullDiskAcknowledgesNothingAndFreeingSpaceIsEnough) {
   Story story(3);
   const ValidatorId origin = story.leader();

@@ -169,6 +169,7 @@ void Replica::tick() {
   context_.metrics.body_bytes.Set(bodies_.bytes());
   ticker_.ring_by(tick_due_);
   catch_up_.tick();
+  if (catch_up_.is_stranded()) fault({kStranded, "no peer has the seals that the log follows"});
   update_state();
   intake_.tick();
   spreading_.tick();

@@ -24,6 +24,7 @@ class Supervisor {
   std::unique_ptr<Replica> replica_;
   std::optional<std::string> problem_;
   bool must_erase_ = false;
+  bool must_erase_log_ = false;
 };
 
 }  // namespace pledger::validator
