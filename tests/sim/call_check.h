@@ -22,6 +22,10 @@ class CallCheck {
   // Every position below this has been told to some caller as committed.
   ledger::Position told_end() const { return told_end_; }
 
+  ledger::SealNumber newest_seal() const {
+    return seal_hashes_.empty() ? 0 : seal_hashes_.rbegin()->first;
+  }
+
   Arrival on_call(size_t validator, ByteView envelope);
   // `in_minority_for` is how long before the call its validator was cut off, if it still is.
   void on_reply(const Arrival& call, ByteView sealed, std::optional<Duration> in_minority_for);

@@ -9,6 +9,7 @@ using pool::Operation;
 using wallet::Order;
 
 constexpr size_t kLeastOrders = 100;
+constexpr Duration kLongestMeanGap = 200ms;
 
 class Clerks {
  public:
@@ -77,7 +78,8 @@ void schedule_orders(World& world, std::deque<Office>& offices, Duration span) {
   Dice& dice = world.dice;
   const auto clerks = std::make_shared<Clerks>(world);
   const size_t longest_burst = dice.any_of({1, 8, 30});
-  for (size_t total = 0; total < kLeastOrders;) {
+  const size_t wanted = std::max<size_t>(kLeastOrders, span / kLongestMeanGap);
+  for (size_t total = 0; total < wanted;) {
     const size_t count = dice.one_in(4) ? 1 + dice.below(longest_burst) : 1;
     total += count;
     world.scheduler.after(dice.up_to(span), [clerks, &office = dice.pick(offices), count] {

@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kLeastFaults = 5;
 constexpr size_t kMostExtraFaults = 12;
 constexpr size_t kBackups = 2;
+constexpr Duration kWindowSpan = 20s;  // Time enough for a root to leave the window.
 
 }  // namespace
 
@@ -42,9 +43,18 @@ void Faults::schedule(Duration span) {
       (this->*fault)();
     });
   }
+  if (span >= kWindowSpan) schedule_late_proofs();
   back_up();
   for (size_t count = 0; count < kBackups; ++count) {
     world_.scheduler.after(dice_.up_to(span), [this] { back_up(); });
+  }
+}
+
+void Faults::schedule_late_proofs() {
+  for (int count = 0; count < 3; ++count) {
+    world_.scheduler.after(dice_.up_to(3s), [this] {
+      dice_.pick(offices_).proving().hold_next_for(ledger::kWindowSeals - 2 + dice_.below(4));
+    });
   }
 }
 
@@ -160,7 +170,7 @@ void Faults::hinder_wallet() {
     office.slowest_sync = 300ms;
     undo_later([&office] { office.slowest_sync = 3ms; });
   } else {
-    office.slowest_proof = 30s;  // Long enough for a root to leave the window.
+    office.slowest_proof = 10s;
     undo_after(1s, [&office] { office.slowest_proof = 300ms; });
   }
 }

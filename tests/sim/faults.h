@@ -57,6 +57,7 @@ class Faults {
   void spoil(ValidatorId id);
   bool may_spoil(ValidatorId id);
   void back_up();
+  void schedule_late_proofs();
 
   World& world_;
   Dice& dice_;

@@ -26,8 +26,8 @@ void Office::start() {
   world_.trace("start {}", name_);
   Process& process = *(process_ = &world_.start_process(name_));
   transport_ = relays_.connect(process);
-  proving_ = std::make_unique<wallet::PooledProving>(process, process.add_pool(&slowest_proof),
-                                                     prover_, world_.dice.any_of({1, 4, 64}));
+  proving_ = std::make_unique<LateProving>(process, &slowest_proof, world_.dice.any_of({1, 4, 64}),
+                                           world_, calls_);
   const wallet::Ports ports{process,
                             process.add_thread(&slowest_sync),
                             process.add_pool(&slowest_scan_),

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/books.h"
+#include "sim/late_proving.h"
 #include "sim/relay.h"
 #include "wallet/store/memory_storage.h"
 #include "wallet/wallet.h"
@@ -19,6 +20,7 @@ class Office {
   MemberId member() const { return member_; }
   const std::string& name() const { return name_; }
   Process* process() const { return wallet_ ? process_ : nullptr; }
+  LateProving& proving() { return *proving_; }
   wallet::MemoryStorage& storage() { return *storage_; }
   std::optional<pool::Balances> balances() const;
 
@@ -61,7 +63,6 @@ class Office {
   Books& books_;
   MemberId member_;
   std::string name_;
-  const proof::MockProver prover_{proof::CpuCost::zero()};
   const Duration slowest_scan_ = 500us;
   Storage storage_ = std::make_shared<wallet::MemoryStorage>();
 
@@ -72,7 +73,7 @@ class Office {
 
   Process* process_ = nullptr;
   std::unique_ptr<wallet::Transport> transport_;
-  std::unique_ptr<wallet::Proving> proving_;
+  std::unique_ptr<LateProving> proving_;
   std::unique_ptr<wallet::Wallet> wallet_;
 };
 

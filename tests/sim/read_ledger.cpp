@@ -9,7 +9,8 @@ Bytes fetch(World& world, Machine& machine, const protocol::FeedRange& range) {
   const auto response = std::make_shared<wallet::Response>();
   machine.node->handle({.target = protocol::feed_path(range)},
                        [response](const net::HttpReply& reply) { *response = response_of(reply); });
-  while (response->status == wallet::Response::kNone && world.scheduler.run_for(1ms)) {
+  for (const Duration end = world.now() + 2s; response->status == wallet::Response::kNone;) {
+    if (world.now() > end || !world.scheduler.run_for(1ms)) break;
   }
   return response->status == wallet::Response::kOk ? std::move(response->body) : Bytes{};
 }
@@ -38,7 +39,9 @@ void read_part(World& world, Machine& machine, ledger::Part part,
 
 std::vector<ledger::Seal> read_ledger(World& world, Validators& validators) {
   ledger::SealNumber last = UINT64_MAX;
-  for (const ValidatorId id : validators.all()) last = std::min(last, validators.status(id).seal);
+  for (const ValidatorId id : validators.all()) {
+    if (!validators[id].has_damaged_seals) last = std::min(last, validators.status(id).seal);
+  }
   std::vector<ledger::SealFiles> agreed(last);
   for (const ValidatorId id : validators.all()) {
     for (const ledger::Part part : ledger::kParts) read_part(world, validators[id], part, agreed);

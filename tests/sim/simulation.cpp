@@ -10,7 +10,7 @@
 namespace pledger::sim {
 namespace {
 
-// The slowest proof that a fault starts takes 30 s, and a burst may wait on one prover.
+// A hundred orders may wait on one prover that takes up to 1.5 s.
 constexpr Duration kLongestCalm = 180s;
 constexpr Duration kLookGap = 100ms;
 
@@ -24,7 +24,7 @@ class Simulation {
   }
 
   Report run() {
-    const Duration storm = world_.dice.any_of<Duration>({3s, 6s, 6s, 12s, 30s});
+    const Duration storm = world_.dice.any_of<Duration>({2s, 3s, 4s, 6s, 6s, 8s, 12s, 30s});
     schedule_orders(world_, offices_, storm);
     faults_.schedule(storm);
     pass(storm);
