@@ -80,9 +80,11 @@ TEST(Tags, AreFoundInBatchesOfAnySize) {
         expected.push_back({i % keys.size(), i});
       }
     }
-    std::vector<TagHit> hits = find_tags(keys, salts, tags);
-    std::ranges::sort(hits, {}, &TagHit::salt);
-    EXPECT_EQ(hits, expected) << count;
+    for (const auto find : {find_tags, find_tags_portably}) {
+      std::vector<TagHit> hits = find(keys, salts, tags);
+      std::ranges::sort(hits, {}, &TagHit::salt);
+      EXPECT_EQ(hits, expected) << count;
+    }
   }
 }
 
