@@ -37,9 +37,9 @@ template <class Work>
 void in_parallel(const char* what, size_t count, Work work) {
   constexpr size_t kThreads = 16;
   const Stopwatch watch;
-  std::vector<std::jthread> threads;
+  std::vector<std::jthread> threads(kThreads);
   for (size_t first = 0; first < kThreads; ++first) {
-    threads.emplace_back([&, first] {
+    threads[first] = std::jthread([&, first] {
       for (size_t index = first; index < count; index += kThreads) work(index);
     });
   }

@@ -81,11 +81,15 @@ Result<> Desk::enter(const notes::Registry& registry, MemberId self, Order order
   auto checked = check(registry, self, std::move(order));
   if (!checked) return fail(checked.error());
   PLEDGER_TRY(check_room({&*checked, 1}));
+  Slip slip = take(std::move(*checked), 0);
+  // An outcome comes only after its attempt is saved, which saves the request too.
+  const bool can_wait = !replies.saved && slip.novelty == Novelty::fresh;
   parts_.store.when_durable(
-      [slip = take(std::move(*checked), 0), replies = std::move(replies)]() mutable {
+      [slip = std::move(slip), replies = std::move(replies)]() mutable {
         if (replies.saved) replies.saved({slip.novelty, slip.record->state()});
         if (replies.final) await_outcome(slip, std::move(replies.final));
-      });
+      },
+      can_wait ? Store::kLinger : Duration{});
   return {};
 }
 

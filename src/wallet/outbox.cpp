@@ -9,6 +9,8 @@ using Stage = Attempt::Stage;
 using namespace std::chrono_literals;
 
 constexpr std::string_view kAttemptsTable = "attempts";  // By leaf.
+// Early enough to be on disk when the proof is done, and late enough to share a sync.
+constexpr Duration kSaveWhileProving = 400ms;
 // Most verdicts come sooner, and then the proof is never written.
 constexpr Duration kSaveProofAfter = 500ms;
 constexpr Duration kPauseAfterFault = 10s;
@@ -130,13 +132,11 @@ void Outbox::on_built(Id id, const pool::State::Ptr& state, Result<pool::Built> 
   }
   const ledger::Statement& statement = built->statement;
   save(*attempt, {ledger::leaf_of(statement.contract, statement.notes), std::move(built->effects)});
-  parts_.store.when_durable(with_attempt(id, [this](Attempt& saved) {
-    saved.is_durable = true;
-    send_if_ready(saved);
-  }));
+  await_saving(id, kSaveWhileProving);
   auto on_proof = with_attempt(id, [this](Attempt& proved, Result<ledger::Transaction> made) {
     if (!made) return on_fault(proved, made.error());
     proved.transaction = std::move(*made);
+    if (!proved.is_durable) await_saving(proved.job.id, {});
     send_if_ready(proved);
   });
   parts_.ports.proving.prove(
@@ -146,6 +146,15 @@ void Outbox::on_built(Id id, const pool::State::Ptr& state, Result<pool::Built> 
         on_proof(std::move(made));
         free_slot();
       }));
+}
+
+void Outbox::await_saving(Id id, Duration patience) {
+  parts_.store.when_durable(with_attempt(id,
+                                         [this](Attempt& saved) {
+                                           saved.is_durable = true;
+                                           send_if_ready(saved);
+                                         }),
+                            patience);
 }
 
 void Outbox::save(Attempt& attempt, Attempt::Saved saved) {

@@ -72,6 +72,7 @@ class Outbox {
 
   void prepare(Attempt& attempt, bool in_slot);
   void on_built(Id id, const pool::State::Ptr& state, Result<pool::Built> built, Task free_slot);
+  void await_saving(Id id, Duration patience);
   void save(Attempt& attempt, Attempt::Saved saved);
   void send_if_ready(Attempt& attempt);
   void send(Attempt& attempt);

@@ -39,12 +39,12 @@ void Store::erase(std::string_view table, Bytes key) {
 
 void Store::append(HistoryRow row) {
   open_.history.push_back(std::move(row));
-  schedule();
+  write_within(kLinger);
 }
 
-void Store::when_durable(Task task) {
+void Store::when_durable(Task task, Duration patience) {
   open_waiters_.push_back(std::move(task));
-  schedule();
+  write_within(patience);
 }
 
 Result<std::optional<Bytes>> Store::get(std::string_view table, const Bytes& key) const {
@@ -84,18 +84,28 @@ void Store::back_up(std::filesystem::path file, Callback<Result<>> done) {
 }
 
 Batch::Table& Store::open_table(std::string_view table) {
-  schedule();
+  write_within(kLinger);
   const auto found = open_.tables.find(table);
   return found != open_.tables.end() ? found->second : open_.tables[std::string(table)];
 }
 
+void Store::write_within(Duration patience) {
+  const Instant due = loop_.now() + patience;
+  if (due_ && *due_ <= due) return;
+  due_ = due;
+  set_alarm();
+}
+
 // A batch is only ever closed at the start of a loop task, so no task's writes are split.
-void Store::schedule() {
-  if (std::exchange(active_, true)) return;
-  loop_.post(lifetime_.guard([this] { write_next(); }));
+void Store::set_alarm() {
+  if (!due_ || writing_) return;
+  loop_.after(*due_ - loop_.now(), lifetime_.guard([this, due = *due_] {
+    if (due_ == due && !writing_) write_next();
+  }));
 }
 
 void Store::write_next() {
+  due_.reset();
   writing_ = std::make_shared<const Batch>(std::exchange(open_, {}));
   writing_waiters_ = std::exchange(open_waiters_, {});
   if (writing_->empty()) {
@@ -127,8 +137,7 @@ void Store::on_written(const Outcome& outcome) {
   }
   failure_.reset();
   writing_.reset();
-  active_ = false;
-  if (!open_.empty() || !open_waiters_.empty()) schedule();
+  set_alarm();
   // All are guarded before any runs, since one may destroy the store.
   auto waiters = std::exchange(writing_waiters_, {});
   for (Task& waiter : waiters) waiter = lifetime_.guard(std::move(waiter));

@@ -9,19 +9,23 @@
 
 namespace pledger::wallet {
 
-// Writes return at once and reach the disk in order, many to one sync. All the writes of one loop
-// task are atomic: a crash keeps all of them or none. Tables need no declaring.
+// Writes return at once and reach the disk in order, many to one sync, and within kLinger even if
+// nobody waits for them. All the writes of one loop task are atomic: a crash keeps all of them or
+// none. Tables need no declaring.
 // Used from one loop. Callbacks run later than the call, and never after destruction, which drops
 // unsaved writes as a crash does.
 class Store {
  public:
+  static constexpr Duration kLinger = std::chrono::seconds(1);
+
   Store(Loop& loop, Workers& disk, std::shared_ptr<Storage> storage);
 
   void put(std::string_view table, Bytes key, Bytes value);
   void erase(std::string_view table, Bytes key);
   void append(HistoryRow row);
   // Runs `task` once every write so far, and the rest of this loop task's, is durable.
-  void when_durable(Task task);
+  // With `patience` the sync may start that much later, and so serve more writes.
+  void when_durable(Task task, Duration patience = {});
 
   // These see every write so far, and do not wait for a sync.
   Result<std::optional<Bytes>> get(std::string_view table, const Bytes& key) const;
@@ -61,7 +65,8 @@ class Store {
   };
 
   Batch::Table& open_table(std::string_view table);
-  void schedule();
+  void write_within(Duration patience);
+  void set_alarm();
   void write_next();
   void write();
   void on_written(const Outcome& outcome);
@@ -75,7 +80,7 @@ class Store {
   std::vector<Task> open_waiters_;
   std::shared_ptr<const Batch> writing_;
   std::vector<Task> writing_waiters_;
-  bool active_ = false;  // A write is scheduled or under way.
+  std::optional<Instant> due_;  // When the open batch should be written.
   std::optional<Error> failure_;
   Lifetime lifetime_;
 };

@@ -30,11 +30,11 @@ class StoreTest : public ::testing::Test {
 
 TEST_F(StoreTest, ReadsSeeSavedAndUnsavedWrites) {
   for (const uint8_t key : {1, 2, 3}) store.put("t", {key}, {0});
-  loop.run_for(1s);
+  loop.run_for(2s);
   store.put("t", {1}, {1});
   store.erase("t", {2});
   store.put("t", {4}, {1});
-  loop.run_for(1ms);  // Those three are on their way to the disk.
+  loop.run_for(Store::kLinger + 1ms);  // Those three are on their way to the disk.
   store.put("t", {4}, {2});
   store.put("t", {0}, {2});
 
@@ -44,7 +44,7 @@ TEST_F(StoreTest, ReadsSeeSavedAndUnsavedWrites) {
     EXPECT_EQ(store.list("t", {4}).value(), std::vector{expected.back()});
     EXPECT_EQ(store.get("t", {2}).value(), std::nullopt);
     EXPECT_EQ(store.get("t", {4}).value(), Bytes{2});
-    loop.run_for(1s);
+    loop.run_for(2s);
   }
 }
 
@@ -73,11 +73,31 @@ TEST_F(StoreTest, APowerCutAtAnyWriteKeepsWhatWasDurableAndWholeTasks) {
 
 TEST_F(StoreTest, WritesShareSyncs) {
   for (uint8_t task = 0; task < 100; ++task) {
-    loop.after(task * 100us, [&, task] { store.put("t", {task}, {}); });
+    loop.after(task * 100us, [&, task] {
+      store.put("t", {task}, {});
+      store.when_durable([] {});
+    });
   }
   loop.run_for(1s);
   EXPECT_EQ(storage->list("t", {}).value().size(), 100U);
   EXPECT_EQ(storage->syncs(), 3U);
+}
+
+TEST_F(StoreTest, ASyncWaitsNoLongerThanTheLeastPatientWriter) {
+  store.put("t", {1}, {});
+  loop.run_for(100ms);
+  bool is_durable = false;
+  store.when_durable([&] { is_durable = true; }, 300ms);
+  loop.run_for(200ms);
+  store.put("t", {2}, {});
+  EXPECT_EQ(storage->syncs(), 0U);
+  loop.run_for(105ms);
+  EXPECT_TRUE(is_durable);
+  EXPECT_EQ(storage->list("t", {}).value().size(), 2U);
+
+  store.put("t", {3}, {});
+  loop.run_for(Store::kLinger + 5ms);
+  EXPECT_EQ(storage->syncs(), 2U);
 }
 
 TEST_F(StoreTest, AFullDiskAcknowledgesNothingUntilSpaceIsFreed) {

@@ -39,6 +39,7 @@ class Viewer final : public Listener {
 
   void on_seal(const SealView& seal, std::span<const Finding> findings) override {
     ++seals_seen;
+    if (!findings.empty()) store.when_durable([] {});
     for (const auto& [position, sender, scan, detail] : findings) {
       const notes::MemberId self = follower->self()->id;
       const auto effects = made(*scan)      ? attempts.at(scan->leaf)
@@ -123,7 +124,7 @@ struct World {
 
   void expect_complete(Viewer& viewer, notes::MemberId member) {
     ASSERT_TRUE(catches_up(viewer));
-    loop.run_for({});  // Lets the store write.
+    loop.run_for(Store::kLinger);
     EXPECT_EQ(viewer.follower->head()->anchor(), ledger.anchor());
     EXPECT_EQ(viewer.follower->head()->fields.entries(), ledger.fields().entries());
     std::vector<pool::Effects> history;

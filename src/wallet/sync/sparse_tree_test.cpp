@@ -26,7 +26,7 @@ class SparseTreeTest : public ::testing::TestWithParam<uint32_t> {
 
   void reopen() {
     tree->save();
-    loop.run_for({});
+    loop.run_for(Store::kLinger);
     tree.emplace(store);
     ASSERT_TRUE(tree->load());
     step = TreeStep(step.frontier());
