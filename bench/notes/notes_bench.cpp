@@ -21,16 +21,18 @@ BENCHMARK_CAPTURE(build_and_check, draw_5_inputs, {pool::Operation::draw, "A", {
 BENCHMARK_CAPTURE(build_and_check, grant_1_input, {pool::Operation::grant, "A", {1}, kMill}, 1);
 
 // Items are pairs of a counterparty and a row.
+template <auto kFind>
 void find_by_tag(benchmark::State& state) {
   std::vector<notes::TagKey> keys(state.range(0));
   for (auto& key : keys) key = notes::TagKey(crypto::random<Blob<16, notes::TagKeyTag>>());
   std::vector<ledger::Salt> salts(state.range(1));
   std::ranges::generate(salts, crypto::random<ledger::Salt>);
   const std::vector<ledger::Tag> tags(salts.size());
-  for ([[maybe_unused]] auto _ : state) benchmark::DoNotOptimize(find_tags(keys, salts, tags));
+  for ([[maybe_unused]] auto _ : state) benchmark::DoNotOptimize(kFind(keys, salts, tags));
   state.SetItemsProcessed(state.iterations() * state.range(0) * state.range(1));
 }
-BENCHMARK(find_by_tag)->ArgsProduct({{40, 3040}, {1, 500, 5000}});
+BENCHMARK(find_by_tag<notes::find_tags>)->ArgsProduct({{40, 3040}, {1, 500, 5000}});
+BENCHMARK(find_by_tag<notes::find_tags_portably>)->ArgsProduct({{40, 3040}, {500}});
 
 // What each row would cost with a one-time key in place of the tags.
 void find_by_trial_decryption(benchmark::State& state) {

@@ -147,7 +147,7 @@ class Driver {
       wallet::Client::Validators::of(layout_.charter());
   Results results_{workload_};
   net::WorkerPool disk_{"disk", kDiskThreads};
-  net::WorkerPool scanning_{"scan", cores(), net::Priority::low};
+  net::WorkerPool scanning_{"scan", cores()};
   net::WorkerPool cpu_provers_{
       "prove", unsigned(prover_cores_ + wallet::spare_slots(prover_cores_)), net::Priority::low};
   net::WorkerPool delay_provers_{"prove-delay", cores(), net::Priority::low};
