@@ -20,14 +20,20 @@ void on_run(CLI::App& verb, std::function<Result<>()> action);
 
 // Keep these in order of name, one a line.
 void add_age_verb(CLI::App& app);
+void add_auction_verb(CLI::App& app);
 void add_audit_verb(CLI::App& app);
+void add_bench_verb(CLI::App& app);
 void add_certificate_verb(CLI::App& app);
 void add_cluster_verb(CLI::App& app);
 void add_demo_verb(CLI::App& app);
-void add_bench_verb(CLI::App& app);
+void add_disclose_verb(CLI::App& app);
+void add_genesis_verb(CLI::App& app);
+void add_govern_verb(CLI::App& app);
 void add_import_verb(CLI::App& app);
+void add_member_verb(CLI::App& app);
 void add_relay_verb(CLI::App& app);
 void add_status_verb(CLI::App& app);
+void add_total_verb(CLI::App& app);
 void add_validator_verb(CLI::App& app);
 void add_wallet_verb(CLI::App& app);
 

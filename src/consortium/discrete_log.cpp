@@ -77,7 +77,8 @@ Result<notes::Amount> find_amount(const Point& point, notes::Amount most, size_t
       return notes::Amount{*cents};
     searched = reach;
   }
-  return fail("too_large", "the total is more than " + to_string(most) + ", too large to find");
+  return fail("total_too_large",
+              "the total is more than " + to_string(most) + ", too large to find");
 }
 
 }  // namespace pledger::consortium

@@ -95,12 +95,13 @@ class Process final : public Server {
   Result<> open(const Config& config, const Materials& materials) {
     const auto storage = open_storage(config, materials.seed);
     PLEDGER_TRY(storage);
-    transport_ = wallet::open_https_transport(
-        loop_, std::make_shared<const wallet::Endpoints>(materials.endpoints));
+    const auto endpoints = std::make_shared<const wallet::Endpoints>(materials.endpoints);
+    transport_ = wallet::open_https_transport(loop_, endpoints);
     Result<> opened;
     loop_.call([&] {
-      opened = Service::open({materials.seed, materials.charter, config.data, hashing_, workers_},
-                             {loop_, disk_, scanning_, proving_, *transport_, *storage})
+      opened = Service::open(
+                   {materials.seed, materials.charter, config.data, hashing_, workers_, endpoints},
+                   {loop_, disk_, scanning_, proving_, *transport_, *storage})
                    .map([&](std::unique_ptr<Service> service) { service_ = std::move(service); });
       if (opened) begin_reports();
     });

@@ -38,9 +38,10 @@ Result<> check(const Lot& lot) {
 
 ledger::FieldName bids_field(const LotId& lot) { return "bids/" + to_hex(lot); }
 
-std::optional<Listing> find_listing(const ledger::Fields& fields, const LotId& lot) {
+Result<Listing> find_listing(const ledger::Fields& fields, const LotId& lot) {
   const Bytes* encoded = fields.find({contract(), kLotsField, encode(lot)});
-  return encoded ? std::optional(listing_of(fields, *encoded)) : std::nullopt;
+  if (encoded == nullptr) return fail("not_found", "no auction has this id");
+  return listing_of(fields, *encoded);
 }
 
 std::vector<Listing> all_listings(const ledger::Fields& fields) {

@@ -38,7 +38,8 @@ struct Listing {
   bool closed = false;
 };
 
-std::optional<Listing> find_listing(const ledger::Fields& fields, const LotId& lot);
+// Fails with `not_found`.
+Result<Listing> find_listing(const ledger::Fields& fields, const LotId& lot);
 std::vector<Listing> all_listings(const ledger::Fields& fields);
 
 }  // namespace pledger::auction

@@ -1,4 +1,5 @@
-pledger_part(service_api DEPS pledger_service_desk pledger_service_folder absl::time)
+pledger_part(service_api DEPS pledger_service_desk pledger_service_folder absl::time
+             pledger_disclosure pledger_wallet_auction pledger_wallet_total)
 
 file(GLOB page_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${page_files})

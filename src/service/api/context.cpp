@@ -11,10 +11,14 @@ std::string cookie_tag(const notes::Seed& seed) {
 
 }  // namespace
 
-Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet)
+Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Proving& proving,
+                 Listeners& listeners)
     : setup(std::move(setup)),
       loop(loop),
       wallet(wallet),
+      proving(proving),
+      listeners(listeners),
+      auctioneer(notes::spending_key(this->setup.seed), wallet, proving, listeners.auctions),
       staff(wallet.store()),
       sessions(loop),
       throttle(loop),

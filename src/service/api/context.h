@@ -1,11 +1,15 @@
 #pragma once
 
+#include "service/api/errand.h"
 #include "service/api/events.h"
 #include "service/api/slots.h"
 #include "service/api/views.h"
 #include "service/clerks/throttle.h"
 #include "service/desk/imports.h"
 #include "service/desk/waiters.h"
+#include "wallet/auction/auctioneer.h"
+#include "wallet/link/https_transport.h"
+#include "wallet/total/period_ends.h"
 
 namespace pledger::service {
 
@@ -16,11 +20,20 @@ struct Setup {
   std::filesystem::path data;  // Holds the sealed seed, and gets the backups.
   Workers& hashing;            // For passwords. Anyone can keep these busy.
   Workers& workers;            // For spreadsheets and statements.
+  // For reading the ledger again on connections of its own. Without it, disclosure is refused.
+  std::shared_ptr<const wallet::Endpoints> endpoints;
+};
+
+// What follows the ledger beside the pool's wallet.
+struct Listeners {
+  wallet::AuctionBook auctions;
+  wallet::PeriodEnds period_ends;
 };
 
 // All that routes work with. Used from `loop`.
 struct Context {
-  Context(Setup setup, Loop& loop, wallet::Wallet& wallet);
+  Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Proving& proving,
+          Listeners& listeners);
 
   void on_final(const Ticket& ticket);
   Views views() const { return Views(wallet.pool_state()); }
@@ -45,6 +58,9 @@ struct Context {
   const Setup setup;
   Loop& loop;
   wallet::Wallet& wallet;
+  wallet::Proving& proving;
+  Listeners& listeners;
+  wallet::Auctioneer auctioneer;
   Staff staff;
   Sessions sessions;
   Throttle throttle;
@@ -57,6 +73,8 @@ struct Context {
   const Slots upload_slots{4};
   const Slots statement_slots{2};
   const Slots backup_slots{1};
+  const Slots ledger_slots{64};  // For calls that wait on the validators, apart from requests.
+  Errand errand;
   Lifetime lifetime;
 };
 

@@ -41,7 +41,10 @@ const Routes& all_routes() {
     Routes routes;
     for (const auto group : {
              approval_routes,
+             auction_routes,
              clerk_routes,
+             disclosure_routes,
+             governance_routes,
              history_routes,
              import_routes,
              operator_routes,
@@ -49,6 +52,7 @@ const Routes& all_routes() {
              request_routes,
              session_routes,
              statement_routes,
+             total_routes,
          }) {
       std::ranges::move(group(), std::back_inserter(routes));
     }

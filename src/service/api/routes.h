@@ -24,7 +24,10 @@ struct Route {
 using Routes = std::vector<Route>;
 
 Routes approval_routes();
+Routes auction_routes();
 Routes clerk_routes();
+Routes disclosure_routes();
+Routes governance_routes();
 Routes history_routes();
 Routes import_routes();
 Routes operator_routes();
@@ -32,6 +35,7 @@ Routes page_routes();
 Routes request_routes();
 Routes session_routes();
 Routes statement_routes();
+Routes total_routes();
 
 const Routes& all_routes();
 

@@ -5,16 +5,22 @@
 namespace pledger::service {
 
 Result<std::unique_ptr<Service>> Service::open(Setup setup, wallet::Ports ports) {
-  std::unique_ptr<Service> service(new Service);
+  std::unique_ptr<Service> service(new Service(setup.seed));
   std::unique_ptr<Context>& context = service->context_;
   Loop& loop = ports.loop;
+  wallet::Proving& proving = ports.proving;
+  Listeners& listeners = service->listeners_;
+  ports.other_contracts = {&listeners.auctions, &listeners.period_ends};
   auto wallet = wallet::Wallet::open(
       setup.seed, wallet::Client::Validators::of(setup.charter), std::move(ports), {},
       {.on_outcome = [&context](const wallet::RequestState& state) { context->on_final(state); },
        .on_history = [&context](const wallet::HistoryEntry&) { context->events.on_history(); }});
   PLEDGER_TRY(wallet);
   service->wallet_ = std::move(*wallet);
-  context = std::make_unique<Context>(std::move(setup), loop, *service->wallet_);
+  context =
+      std::make_unique<Context>(std::move(setup), loop, *service->wallet_, proving, listeners);
+  PLEDGER_TRY(listeners.auctions.attach(context->wallet.follower(), context->wallet.store()));
+  PLEDGER_TRY(listeners.period_ends.attach(context->wallet.store()));
   PLEDGER_TRY(context->staff.load());
   PLEDGER_TRY(context->desk.approvals().load());
   PLEDGER_TRY(context->imports.load());

@@ -15,8 +15,10 @@ class Service {
   wallet::Wallet& wallet() { return *wallet_; }
 
  private:
-  Service() = default;
+  explicit Service(const notes::Seed& seed)
+      : listeners_{wallet::AuctionBook(notes::viewing_key(notes::spending_key(seed)))} {}
 
+  Listeners listeners_;
   std::unique_ptr<wallet::Wallet> wallet_;
   std::unique_ptr<Context> context_;
 };

@@ -1,0 +1,136 @@
+// `pledger disclose`: viewing keys, full statements and receipts.
+#include <fmt/format.h>
+
+#include "cli/document_files.h"
+#include "cli/wallet_calls.h"
+#include "disclosure/full_statement.h"
+
+namespace pledger::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+struct Options {
+  fs::path file;  // To write, or to check.
+  fs::path viewing_key;
+  std::optional<uint64_t> seal;
+  std::string operation;
+  std::string ref;
+};
+
+Result<> give_key(const Caller& caller, const Options& options) {
+  const auto answer = caller.api.call("POST", "/v1/disclosure/viewing-key", {});
+  PLEDGER_TRY(answer);
+  PLEDGER_TRY(write_file(options.file, as_bytes(text_of(*answer, "viewing_key") + "\n"),
+                         Access::owner_only));
+  return caller.print(json{{"file", options.file}}, [&](const json&) {
+    fmt::print(
+        "Whoever has {} reads all this party's history, past and future. It cannot be taken "
+        "back.\n",
+        options.file.string());
+  });
+}
+
+Result<json> fetch_statement(const Caller& caller, const fs::path& key_file,
+                             std::optional<uint64_t> seal) {
+  json body = json::object();
+  if (seal) body["seal"] = std::to_string(*seal);
+  if (!key_file.empty()) {
+    const Result<Bytes> key = read_file(key_file);
+    PLEDGER_TRY(key);
+    body["viewing_key"] = as_text(*key);
+  }
+  return caller.api.call("POST", "/v1/disclosure/statements", body);
+}
+
+Result<> print_summary(const Caller& caller, const json& answer, const char* lead) {
+  const json& statement = answer.at("statement");
+  const json summary{{"member", statement["member"]},   {"seal", statement["seal"]},
+                     {"time", statement["time"]},       {"entries", statement["entries"].size()},
+                     {"closing", statement["closing"]}, {"later_entries", answer["later_entries"]}};
+  return caller.print(summary, [&](const json&) {
+    fmt::print(
+        "{} all {} entries of {} up to seal {}, {}. Limit {}, drawn {}. The ledger has {} later "
+        "entries.\n",
+        lead, text_of(summary, "entries"), text_of(summary, "member"), text_of(summary, "seal"),
+        text_of(summary, "time"), text_of(summary["closing"], "limit"),
+        text_of(summary["closing"], "drawn"), text_of(summary, "later_entries"));
+  });
+}
+
+Result<> make_statement(const Caller& caller, const Options& options) {
+  const Result<json> answer = fetch_statement(caller, options.viewing_key, options.seal);
+  PLEDGER_TRY(answer);
+  PLEDGER_TRY(write_json(options.file, answer->at("statement"), Access::owner_only));
+  return print_summary(caller, *answer, "Wrote");
+}
+
+Result<> check_statement(const Caller& caller, const Options& options) {
+  const Result<json> given = read_json(options.file);
+  PLEDGER_TRY(given);
+  const Result<json> answer = disclosure::seal_of_statement(*given).and_then(
+      [&](uint64_t seal) { return fetch_statement(caller, options.viewing_key, seal); });
+  PLEDGER_TRY(answer);
+  PLEDGER_TRY(disclosure::compare_statements(*given, answer->at("statement")));
+  return print_summary(caller, *answer, "The statement is true, and has");
+}
+
+Result<> print_receipt(const Caller& caller, const Result<json>& answer, const char* lead) {
+  return caller.print(answer, [&](const json& body) {
+    const json& receipt = body["receipt"];
+    fmt::print("{}: {}, {} {} {}{}, {} at {}\n", lead, text_of(receipt, "member"),
+               text_of(receipt, "operation"), text_of(receipt, "ref"), text_of(receipt, "amount"),
+               receipt.contains("to") ? " to " + text_of(receipt, "to") : "",
+               receipt["outcome"] == "committed" ? "committed" : "refused",
+               text_of(receipt, "time"));
+  });
+}
+
+Result<> make_receipt(const Caller& caller, const Options& options) {
+  const auto answer = caller.api.call("POST", "/v1/disclosure/receipts",
+                                      {{"operation", options.operation}, {"ref", options.ref}});
+  PLEDGER_TRY(answer);
+  PLEDGER_TRY(write_json(options.file, answer->at("receipt"), Access::owner_only));
+  return print_receipt(caller, answer, "Wrote the receipt");
+}
+
+Result<> check_receipt(const Caller& caller, const Options& options) {
+  const auto answer = read_json(options.file).and_then([&](const json& receipt) {
+    return caller.api.call("POST", "/v1/disclosure/receipt-checks", receipt);
+  });
+  return print_receipt(caller, answer, "The receipt is true");
+}
+
+}  // namespace
+
+void add_disclose_verb(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& disclose =
+      *app.add_subcommand("disclose", "Show a lender or an auditor what you choose")
+           ->require_subcommand(1);
+  const auto add = [&](const char* name, const char* help, const char* file,
+                       auto action) -> CLI::App& {
+    CLI::App& verb = *disclose.add_subcommand(name, help);
+    verb.add_option(file, options->file, "The file")->required();
+    on_call(verb, [=](const Caller& caller) { return action(caller, *options); });
+    return verb;
+  };
+  const char* key_help = "A file with the party's viewing key; the wallet's own by default";
+
+  add("key", "Write the viewing key, which reads everything and spends nothing", "--out", give_key);
+  CLI::App& statement = add("statement", "Write a party's whole history, read from the ledger",
+                            "--out", make_statement);
+  statement.add_option("--viewing-key", options->viewing_key, key_help);
+  statement.add_option("--seal", options->seal, "The last seal to cover; the newest by default");
+  add("check-statement", "Check that a statement is true and complete", "statement",
+      check_statement)
+      .add_option("--viewing-key", options->viewing_key, key_help);
+  CLI::App& receipt =
+      add("receipt", "Write a proof of one request and its outcome", "--out", make_receipt);
+  receipt.add_option("operation", options->operation, "Such as draw")->required();
+  receipt.add_option("ref", options->ref, "The request's reference")->required();
+  add("check-receipt", "Check a receipt against the ledger", "receipt", check_receipt);
+}
+
+}  // namespace pledger::cli

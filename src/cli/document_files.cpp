@@ -1,0 +1,33 @@
+#include "cli/document_files.h"
+
+namespace pledger::cli {
+
+using nlohmann::json;
+
+Result<json> read_json(const std::filesystem::path& file) {
+  constexpr int kMaxDepth =
+      16;  // Copying or printing JSON recurses, and these files come from others.
+  const Result<Bytes> bytes = read_file(file);
+  PLEDGER_TRY(bytes);
+  bool is_too_deep = false;
+  const auto keep = [&](int depth, json::parse_event_t, json&) {
+    return !(is_too_deep |= depth > kMaxDepth);
+  };
+  json document = json::parse(as_text(*bytes), keep, false);
+  if (is_too_deep || !document.is_object())
+    return fail("bad_document", file.string() + " is not one of pledger's JSON files");
+  return document;
+}
+
+Result<json> read_json_list(const Paths& files) {
+  return read_each(files, read_json).map([](std::vector<json>&& documents) {
+    return json(std::move(documents));
+  });
+}
+
+Result<> write_json(const std::filesystem::path& file, const json& document, Access access) {
+  return write_file(
+      file, as_bytes(document.dump(2, ' ', false, json::error_handler_t::replace) + "\n"), access);
+}
+
+}  // namespace pledger::cli

@@ -1,0 +1,209 @@
+// `pledger member keys` and `pledger genesis`: founding a real consortium, with no ledger running.
+#include <fmt/format.h>
+
+#include "cli/document_files.h"
+#include "cli/verbs.h"
+#include "consortium/ceremony.h"
+#include "consortium/documents.h"
+#include "crypto/random.h"
+#include "proof/mock.h"
+#include "validator/server/keys.h"
+
+namespace pledger::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace consortium;
+
+constexpr const char* kSeedFile = "seed";
+constexpr const char* kMemberFile = "member.json";
+
+struct KeysOptions {
+  fs::path folder;
+  std::string name;
+  std::string role;
+};
+
+Result<> make_keys(const KeysOptions& options) {
+  const Result<notes::Role> role = notes::parse_role(options.role);
+  PLEDGER_TRY(role);
+  PLEDGER_TRY(notes::check_name(options.name));
+  const fs::path seed_file = options.folder / kSeedFile;
+  if (std::error_code ignored; fs::exists(seed_file, ignored)) {
+    return fail("exists",
+                seed_file.string() + " exists, and is never overwritten; choose another --dir");
+  }
+  const notes::Seed seed = notes::random_seed();
+  PLEDGER_TRY(write_file(seed_file, as_bytes(notes::export_seed(seed) + "\n"), Access::owner_only));
+  PLEDGER_TRY(
+      write_json(options.folder / kMemberFile,
+                 to_document(enrolment_of(options.name, *role, notes::spending_key(seed)))));
+  fmt::print("Publish {}. Keep {} secret and safe: it spends and restores everything.\n",
+             (options.folder / kMemberFile).string(), seed_file.string());
+  return {};
+}
+
+void print_draft(const Founding& founding) {
+  const auto banks = std::ranges::count_if(
+      founding.members, [](const Enrolment& one) { return one.bank.has_value(); });
+  fmt::print("{}: {} banks, {} exporters and {} validators, with a capacity of {}.\n",
+             founding.charter.name, banks, founding.members.size() - banks,
+             founding.charter.validators.size(), to_string(founding.capacity));
+  fmt::print("The pool's total can be opened once in {:g} days.\n",
+             static_cast<double>(founding.opening_interval_ms) / kDayMs);
+}
+
+struct DraftOptions {
+  std::string name;
+  std::string capacity;
+  Paths members;
+  Paths validators;
+  std::string verifiers = "2";
+  double interval_days = static_cast<double>(kDefaultOpeningIntervalMs) / kDayMs;
+  fs::path out;
+};
+
+Result<> draft(const DraftOptions& options) {
+  const auto capacity = notes::parse_amount(options.capacity);
+  const auto members = read_each(options.members, [](const fs::path& file) {
+    return read_json(file).and_then(read_enrolment);
+  });
+  const auto validators = read_each(options.validators, validator::read_public_file);
+  PLEDGER_TRY(capacity);
+  PLEDGER_TRY(members);
+  PLEDGER_TRY(validators);
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  const Founding founding{
+      {.name = options.name,
+       .nonce = crypto::random<decltype(ledger::Charter::nonce)>(),
+       .validators = *validators,
+       .verifiers = options.verifiers == "all"
+                        ? ledger::kEveryValidatorVerifies
+                        : static_cast<uint32_t>(std::stoul(options.verifiers)),
+       .founded_unix_ms = static_cast<uint64_t>(now / std::chrono::milliseconds(1))},
+      *capacity,
+      static_cast<uint64_t>(options.interval_days * kDayMs),
+      *members};
+  PLEDGER_TRY(check(founding));
+  print_draft(founding);
+  return write_json(options.out, to_document(founding));
+}
+
+struct OpenOptions {
+  fs::path draft;
+  fs::path keys;
+  std::string share;
+  fs::path out;
+};
+
+Result<> open(const OpenOptions& options) {
+  const auto founding = read_json(options.draft).and_then(read_founding);
+  const auto share = notes::parse_amount(options.share);
+  const auto seed = read_file(options.keys / kSeedFile).and_then([](const Bytes& text) {
+    return notes::import_seed(as_text(text));
+  });
+  PLEDGER_TRY(founding);
+  PLEDGER_TRY(share);
+  PLEDGER_TRY(seed);
+  const auto opening =
+      open_share(*founding, notes::spending_key(*seed), *share, proof::MockProver());
+  PLEDGER_TRY(opening);
+  print_draft(*founding);
+  fmt::print("Publish {}, which hides your share. Never publish a second one for this draft.\n",
+             options.out.string());
+  return write_json(options.out, to_document(OpeningFile{*opening}));
+}
+
+struct AssembleOptions {
+  fs::path draft;
+  Paths openings;
+  fs::path folder;
+};
+
+Result<> assemble(const AssembleOptions& options) {
+  const auto founding = read_json(options.draft).and_then(read_founding);
+  const auto openings = read_each(options.openings, [](const fs::path& file) {
+    return read_json(file).and_then(read_opening).map([](const OpeningFile& opening) {
+      return opening.transaction;
+    });
+  });
+  PLEDGER_TRY(founding);
+  PLEDGER_TRY(openings);
+  const Result<Assembled> assembled =
+      consortium::assemble(*founding, *openings, proof::MockVerifier());
+  PLEDGER_TRY(assembled);
+  PLEDGER_TRY(write_file(options.folder / "genesis", ledger::encode_genesis(assembled->genesis)));
+  PLEDGER_TRY(write_file(options.folder / "charter", ledger::encode_charter(founding->charter)));
+  print_draft(*founding);
+  fmt::print("The shares add up to the capacity. Every founder should get this first seal:\n{}\n",
+             to_hex(assembled->first_seal));
+  return {};
+}
+
+void add_draft(CLI::App& genesis) {
+  auto options = std::make_shared<DraftOptions>();
+  CLI::App* verb = genesis.add_subcommand("draft", "Gather the public files into a draft");
+  verb->add_option("--name", options->name, "The ledger's name")->required();
+  verb->add_option("--capacity", options->capacity, "The pool's size: the sum of the banks' shares")
+      ->required();
+  verb->add_option("--members", options->members, "Each founding member's member.json")->required();
+  verb->add_option("--validators", options->validators, "Each validator's validator.json, in order")
+      ->required();
+  verb->add_option("--verifiers", options->verifiers, "How many operators check each proof, or all")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 1000) | CLI::IsMember({"all"}));
+  verb->add_option("--opening-interval-days", options->interval_days,
+                   "The least time between two openings of the pool's total")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, 36'500.0));
+  verb->add_option("--out", options->out, "The draft to write")->required();
+  on_run(*verb, [options] { return draft(*options); });
+}
+
+void add_open(CLI::App& genesis) {
+  auto options = std::make_shared<OpenOptions>();
+  CLI::App* verb =
+      genesis.add_subcommand("open", "As a bank, agree to a draft and take up your share");
+  verb->add_option("draft", options->draft, "The draft")->required();
+  verb->add_option("--keys", options->keys, "The folder that `pledger member keys` made")
+      ->required();
+  verb->add_option("--share", options->share, "Your share of the capacity")
+      ->required()
+      ->envname("PLEDGER_SHARE");
+  verb->add_option("--out", options->out, "The opening to write")->required();
+  on_run(*verb, [options] { return open(*options); });
+}
+
+void add_assemble(CLI::App& genesis) {
+  auto options = std::make_shared<AssembleOptions>();
+  CLI::App* verb = genesis.add_subcommand(
+      "assemble", "Check the openings, and write the genesis and the charter");
+  verb->add_option("draft", options->draft, "The draft")->required();
+  verb->add_option("openings", options->openings, "Every bank's opening")->required();
+  verb->add_option("--dir", options->folder, "Where to write them")->required();
+  on_run(*verb, [options] { return assemble(*options); });
+}
+
+}  // namespace
+
+void add_member_verb(CLI::App& app) {
+  auto options = std::make_shared<KeysOptions>();
+  CLI::App* verb = app.add_subcommand("member", "Prepare to found or join a consortium")
+                       ->require_subcommand(1)
+                       ->add_subcommand("keys", "Make a member's seed and its public file");
+  verb->add_option("--dir", options->folder, "A new folder for them")->required();
+  verb->add_option("--name", options->name, "The member's name")->required();
+  verb->add_option("--role", options->role, "bank or exporter")->required();
+  on_run(*verb, [options] { return make_keys(*options); });
+}
+
+void add_genesis_verb(CLI::App& app) {
+  CLI::App* genesis =
+      app.add_subcommand("genesis", "Found a consortium from its members' public files");
+  genesis->require_subcommand(1);
+  add_draft(*genesis);
+  add_open(*genesis);
+  add_assemble(*genesis);
+}
+
+}  // namespace pledger::cli

@@ -1,0 +1,190 @@
+// `pledger govern`: the banks' decisions, each through the caller's own wallet.
+#include <fmt/format.h>
+
+#include "cli/document_files.h"
+#include "cli/wallet_calls.h"
+#include "consortium/documents.h"
+
+namespace pledger::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+// Posts `body`, prints what the act is, and saves the answer's `document` if there is a file for
+// it.
+Result<> post(const Caller& caller, const std::string& route, const Result<json>& body,
+              const char* lead, const char* document = nullptr, const fs::path& out = {}) {
+  PLEDGER_TRY(body);
+  const Result<json> answer = caller.api.call("POST", "/v1/governance/" + route, *body);
+  PLEDGER_TRY(answer);
+  if (document != nullptr) PLEDGER_TRY(write_json(out, answer->at(document)));
+  return caller.print(answer, [&](const json& act) {
+    fmt::print("{} act {}: {}\n", lead, text_of(act, "act"), text_of(act, "description"));
+  });
+}
+
+Result<json> body_with_proposal(const fs::path& file, json body = json::object()) {
+  return read_json(file).map([&](json&& proposal) {
+    body["proposal"] = std::move(proposal);
+    return body;
+  });
+}
+
+// `fields` gives the action's own, once the options are parsed.
+CLI::App& add_measure(
+    CLI::App& propose, const std::string& action, const char* help,
+    std::function<Result<json>()> fields = [] { return json::object(); }) {
+  auto out = std::make_shared<fs::path>();
+  CLI::App& verb = *propose.add_subcommand(action, help);
+  verb.add_option("--out", *out, "The proposal to write")->required();
+  on_call(verb, [=](const Caller& caller) {
+    Result<json> body = fields();
+    if (body) (*body)["action"] = action;
+    return post(caller, "proposals", body, "Proposed", "proposal", *out);
+  });
+  return verb;
+}
+
+void add_measures(CLI::App& propose) {
+  struct Options {
+    Paths members;
+    std::string text;
+    std::vector<std::string> banks;
+  };
+  const auto options = std::make_shared<Options>();
+  const auto as = [options](const char* field) {
+    return [=] { return options->text.empty() ? json::object() : json{{field, options->text}}; };
+  };
+  add_measure(propose, "admit", "Admit members",
+              [options] {
+                return read_json_list(options->members).map([](const json& members) {
+                  return json{{"members", members}};
+                });
+              })
+      .add_option("members", options->members, "Each one's member.json")
+      ->required();
+  add_measure(propose, "suspend", "Bar a member from drawing and granting", as("member"))
+      .add_option("member", options->text, "Its name")
+      ->required();
+  add_measure(propose, "reinstate", "End a member's suspension", as("member"))
+      .add_option("member", options->text, "Its name")
+      ->required();
+  add_measure(propose, "freeze", "Bar every member from drawing and granting");
+  add_measure(propose, "reopen", "End the freeze");
+  CLI::App& raise = add_measure(propose, "raise", "Raise the capacity", [options] {
+    return json{{"amount", options->text}, {"banks", options->banks}};
+  });
+  raise.add_option("amount", options->text, "By how much")->required();
+  raise.add_option("--banks", options->banks, "Who takes it up; every active bank by default");
+  add_measure(propose, "deploy", "Deploy a contract", as("contract"))
+      .add_option("contract", options->text, "Its relation, such as auction/1")
+      ->required();
+  add_measure(propose, "end-period", "Name a seal at which the pool's total may be opened",
+              as("time"))
+      .add_option(
+          "--time", options->text,
+          "The first seal from this time, such as 2027-04-01T00:00:00Z; the act's own by default");
+}
+
+struct StepOptions {
+  fs::path proposal;
+  Paths files;
+  std::string share;
+  fs::path out;
+};
+
+CLI::App& add_step(CLI::App& govern, StepOptions& options, const char* name, const char* help) {
+  CLI::App& verb = *govern.add_subcommand(name, help);
+  verb.add_option("proposal", options.proposal, "The proposal")->required();
+  return verb;
+}
+
+Result<> attach(const StepOptions& options) {
+  auto proposal = read_json(options.proposal).and_then(consortium::read_proposal);
+  const auto openings = read_each(options.files, [](const fs::path& file) {
+    return read_json(file).and_then(consortium::read_opening);
+  });
+  PLEDGER_TRY(proposal);
+  PLEDGER_TRY(openings);
+  auto* raise = std::get_if<consortium::Raise>(&proposal->measure);
+  if (raise == nullptr) return fail("bad_proposal", "only a raise of the capacity has openings");
+  raise->openings.clear();
+  for (const consortium::OpeningFile& opening : *openings)
+    raise->openings.push_back(opening.transaction);
+  fmt::print("The proposal has {} of its {} banks' openings.\n", raise->openings.size(),
+             raise->takers.size());
+  return write_json(options.proposal, to_document(*proposal));
+}
+
+void add_raise_steps(CLI::App& govern, const std::shared_ptr<StepOptions>& options) {
+  CLI::App& take_up =
+      add_step(govern, *options, "take-up", "As a bank, take up your share of a raise");
+  take_up.add_option("--share", options->share, "Your share, which may be 0")
+      ->required()
+      ->envname("PLEDGER_SHARE");
+  take_up
+      .add_option("--out", options->out, "The opening to write. Publish only one for a proposal")
+      ->required();
+  on_call(take_up, [options](const Caller& caller) {
+    return post(caller, "openings",
+                body_with_proposal(options->proposal, {{"share", options->share}}),
+                "Took a share in", "opening", options->out);
+  });
+
+  CLI::App& verb =
+      add_step(govern, *options, "attach", "Put the banks' openings in a raise, before signing");
+  verb.add_option("openings", options->files, "Every bank's opening")->required();
+  on_run(verb, [options] { return attach(*options); });
+}
+
+void add_steps(CLI::App& govern) {
+  const auto options = std::make_shared<StepOptions>();
+  add_raise_steps(govern, options);
+  on_call(add_step(govern, *options, "review", "Say what a proposal would do"),
+          [options](const Caller& caller) {
+            return post(caller, "reviews", body_with_proposal(options->proposal), "This would be");
+          });
+
+  CLI::App& sign = add_step(govern, *options, "sign", "As a bank, sign a proposal");
+  sign.add_option("--out", options->out, "The signature to write")->required();
+  on_call(sign, [options](const Caller& caller) {
+    return post(caller, "signatures", body_with_proposal(options->proposal), "Signed", "signature",
+                options->out);
+  });
+
+  CLI::App& enact = add_step(govern, *options, "enact", "Put a signed proposal on the ledger");
+  enact.add_option("signatures", options->files, "Those of a majority of the banks")->required();
+  on_call(enact, [options](const Caller& caller) {
+    return post(caller, "acts",
+                read_json_list(options->files).and_then([&](const json& signatures) {
+                  return body_with_proposal(options->proposal, {{"signatures", signatures}});
+                }),
+                "Committed");
+  });
+}
+
+void print_standing(const json& standing) {
+  for (const auto& [name, value] : standing.items()) {
+    fmt::print("{:<11}{}\n", name,
+               value.is_array()
+                   ? fmt::format("{}", fmt::join(value.get<std::vector<std::string>>(), ", "))
+                   : text_of(standing, name.c_str()));
+  }
+}
+
+}  // namespace
+
+void add_govern_verb(CLI::App& app) {
+  CLI::App& govern = *app.add_subcommand("govern", "Propose, sign and enact the banks' decisions")
+                          ->require_subcommand(1);
+  on_call(*govern.add_subcommand("show", "Show the pool's terms, its banks and its contracts"),
+          [](const Caller& caller) {
+            return caller.print(caller.api.get("/v1/governance"), print_standing);
+          });
+  add_measures(*govern.add_subcommand("propose", "Write a proposal for the next act")
+                    ->require_subcommand(1));
+  add_steps(govern);
+}
+
+}  // namespace pledger::cli

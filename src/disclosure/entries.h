@@ -1,0 +1,22 @@
+// What receipts and statements share.
+#pragma once
+
+#include "consortium/json.h"
+#include "contracts/pool/reader.h"
+#include "wallet/sync/follower.h"
+
+namespace pledger::disclosure {
+
+// For a finding of a LedgerReader under `key`.
+std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
+                                          const wallet::Finding& finding,
+                                          const notes::ViewingKey& key);
+
+consortium::Json decision_json(const pool::Decision& decision, const notes::Registry& registry);
+
+// Both throw as the readers of consortium/json.h do.
+pool::Decision decision_in(const consortium::Json& object, const notes::Registry& registry);
+notes::MemberId member_in(const consortium::Json& object, const std::string& key,
+                          const notes::Registry& registry);
+
+}  // namespace pledger::disclosure

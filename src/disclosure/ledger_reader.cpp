@@ -1,0 +1,85 @@
+#include "disclosure/ledger_reader.h"
+
+#include "wallet/store/memory_storage.h"
+#include "wallet/sync/chain.h"
+
+namespace pledger::disclosure {
+namespace {
+
+constexpr unsigned kThreads = 4;
+constexpr std::chrono::minutes kStallLimit{1};
+constexpr std::chrono::milliseconds kBetweenLooks{10};
+
+}  // namespace
+
+LedgerReader::LedgerReader(const Source& source, std::stop_token stop)
+    : ledger_(source.validators->ledger),
+      stop_(std::move(stop)),
+      workers_("disclosure", kThreads, net::Priority::low),
+      transport_(wallet::open_https_transport(loop_, source.endpoints)),
+      client_(loop_, *transport_, source.validators),
+      store_(loop_, workers_, std::make_shared<wallet::MemoryStorage>()) {}
+
+LedgerReader::~LedgerReader() {
+  loop_.stop();
+  workers_.stop();
+}
+
+Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSeal on_seal) {
+  Result<> going;
+  loop_.call([&] {
+    on_seal_ = std::move(on_seal);
+    going = wallet::Follower::open({loop_, workers_, *transport_, client_, store_}, ledger_, key,
+                                   {this})
+                .map([&](std::unique_ptr<wallet::Follower>&& follower) {
+                  follower_ = std::move(follower);
+                  follower_->catch_up([this] { on_seal_ = nullptr; });
+                });
+  });
+  PLEDGER_TRY(going);
+  going = wait_until([&] { return !on_seal_; });
+  loop_.call([&] { on_seal_ = nullptr; });
+  return going.map([&] { return last_; });
+}
+
+Result<ledger::Detail> LedgerReader::details_of(const wallet::SealView& seal) {
+  const ledger::SealNumber number = seal.header.number;
+  loop_.call([&] {
+    details_.emplace(loop_, *transport_, ledger::Part::detail, wallet::FileStream::AtEnd::stop,
+                     [] {});
+    details_->seek(number);
+    details_->know(number);
+  });
+  std::optional<wallet::FeedFile> file;
+  PLEDGER_TRY(wait_until([&] { return (file = details_->take()).has_value(); }));
+  return wallet::read_details(seal.header, seal.rows.size(), file->bytes)
+      .map_error([](const Error&) {
+        return Error{"ledger_unreachable", "a file of the ledger arrived damaged; try again"};
+      });
+}
+
+void LedgerReader::on_seal(const wallet::SealView&, std::span<const wallet::Finding> findings) {
+  if (!on_seal_) return;
+  last_ = follower_->head();
+  on_seal_(last_, findings);
+}
+
+Result<> LedgerReader::wait_until(const std::function<bool()>& is_done) {
+  wallet::SharedSeal seen;
+  Instant deadline = loop_.now() + kStallLimit;
+  while (loop_.now() < deadline && !stop_.stop_requested()) {
+    bool done = false;
+    std::optional<Error> failure;
+    loop_.call([&] {
+      done = is_done();
+      failure = follower_->failure();
+      if (std::exchange(seen, last_) != last_) deadline = loop_.now() + kStallLimit;
+    });
+    if (failure) return fail(*failure);
+    if (done) return {};
+    std::this_thread::sleep_for(kBetweenLooks);
+  }
+  return fail("ledger_unreachable", "the ledger could not be read to its end; try again");
+}
+
+}  // namespace pledger::disclosure

@@ -1,0 +1,53 @@
+// Reads the whole ledger again under any viewing key, trusting nothing that a wallet has stored.
+// It fetches from the genesis to the newest seal whatever it is looking for.
+#pragma once
+
+#include <stop_token>
+
+#include "net/event_loop.h"
+#include "net/worker_pool.h"
+#include "wallet/link/https_transport.h"
+#include "wallet/sync/file_stream.h"
+#include "wallet/sync/follower.h"
+
+namespace pledger::disclosure {
+
+struct Source {
+  std::shared_ptr<const wallet::Client::Validators> validators;
+  std::shared_ptr<const wallet::Endpoints> endpoints;
+};
+
+// For one reading, on threads of its own. Calls block; they fail with `ledger_unreachable` once
+// nothing has arrived for a minute, or when `stop` is requested.
+class LedgerReader final : private wallet::Listener {
+ public:
+  // Runs for each seal in order, on the reader's thread. Findings have their detail rows.
+  using OnSeal = std::function<void(const wallet::SharedSeal&, std::span<const wallet::Finding>)>;
+
+  LedgerReader(const Source& source, std::stop_token stop);
+  ~LedgerReader() override;
+
+  // Reads as far as a quorum confirms after the call, and returns the last seal.
+  Result<wallet::SharedSeal> read(const notes::ViewingKey& key, OnSeal on_seal);
+  Result<ledger::Detail> details_of(const wallet::SealView& seal);
+
+ private:
+  bool made(const ledger::ScanRow&) const override { return false; }
+  void on_seal(const wallet::SealView& seal, std::span<const wallet::Finding> findings) override;
+  // `is_done` runs on the reader's thread.
+  Result<> wait_until(const std::function<bool()>& is_done);
+
+  ledger::LedgerId ledger_;
+  std::stop_token stop_;
+  net::EventLoop loop_{"disclosure"};
+  net::WorkerPool workers_;
+  std::unique_ptr<wallet::Transport> transport_;
+  wallet::Client client_;
+  wallet::Store store_;
+  OnSeal on_seal_;  // Empty once the reading is over.
+  wallet::SharedSeal last_;
+  std::unique_ptr<wallet::Follower> follower_;
+  std::optional<wallet::FileStream> details_;
+};
+
+}  // namespace pledger::disclosure

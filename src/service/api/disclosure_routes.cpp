@@ -1,0 +1,86 @@
+// What a party may choose to show a lender or an auditor, and how they check it.
+#include "disclosure/full_statement.h"
+#include "disclosure/receipt.h"
+#include "proof/mock.h"
+#include "service/api/fresh.h"
+
+namespace pledger::service {
+namespace {
+
+using disclosure::Json;
+using disclosure::LedgerReader;
+
+notes::ViewingKey own_key(const Context& context) {
+  return notes::viewing_key(notes::spending_key(context.setup.seed));
+}
+
+// Answers with `work(reader)`.
+template <class Work>
+Result<> read_ledger(Context& context, const Call::Ptr& call, Work work) {
+  if (!context.setup.endpoints)
+    return fail("ledger_unreachable", "this wallet has no way to read the ledger again");
+  const disclosure::Source source{wallet::Client::Validators::of(context.setup.charter),
+                                  context.setup.endpoints};
+  return context.errand.run(call, [source, work = std::move(work)](std::stop_token stop) mutable {
+    LedgerReader reader(source, std::move(stop));
+    return work(reader);
+  });
+}
+
+Result<> give_viewing_key(Context& context, const Call::Ptr& call) {
+  call->reply({{"viewing_key", notes::export_viewing_key(own_key(context))}});
+  return {};
+}
+
+Result<> make_statement(Context& context, const Call::Ptr& call) {
+  Input input = Input::of_body(*call);
+  const std::optional<std::string> text = input.optional_text("viewing_key");
+  const std::optional<uint64_t> seal = input.number("seal", 1, INT64_MAX);
+  PLEDGER_TRY(input.check());
+  const Result<notes::ViewingKey> key = text ? notes::import_viewing_key(*text) : own_key(context);
+  PLEDGER_TRY(key);
+  return read_ledger(context, call, [key, seal](LedgerReader& reader) {
+    return disclosure::make_statement(reader, *key, seal).map([](disclosure::FullStatement&& made) {
+      Json answer{{"later_entries", made.later_entries}};
+      answer["statement"] = std::move(made.document);
+      return answer;
+    });
+  });
+}
+
+Result<> make_receipt(Context& context, const Call::Ptr& call) {
+  Input input = Input::of_body(*call);
+  const auto operation = pool::parse_operation(input.text("operation"));
+  const std::string ref = input.text("ref");
+  PLEDGER_TRY(input.check());
+  PLEDGER_TRY(operation);
+  const auto found = context.wallet.find(*operation, ref);
+  PLEDGER_TRY(found);
+  if (!*found || !(*found)->outcome)
+    return fail("not_found", "no such request has been committed or refused");
+  return read_ledger(
+      context, call, [key = own_key(context), state = **found](LedgerReader& reader) {
+        return disclosure::make_receipt(reader, proof::MockProver(), key, state.position,
+                                        {state.request, *state.outcome})
+            .map([](const Json& receipt) { return Json{{"receipt", receipt}}; });
+      });
+}
+
+Result<> check_receipt(Context& context, const Call::Ptr& call) {
+  return read_ledger(context, call, [receipt = body_of(*call)](LedgerReader& reader) {
+    return disclosure::check_receipt(reader, proof::MockVerifier(), receipt).map([&] {
+      return Json{{"receipt", receipt}};
+    });
+  });
+}
+
+}  // namespace
+
+Routes disclosure_routes() {
+  return {{"POST", "/v1/disclosure/viewing-key", Role::administer, give_viewing_key},
+          {"POST", "/v1/disclosure/statements", Role::view, make_statement},
+          {"POST", "/v1/disclosure/receipts", Role::view, make_receipt},
+          {"POST", "/v1/disclosure/receipt-checks", Role::view, check_receipt}};
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,1 @@
+pledger_part(wallet_total DEPS pledger_consortium pledger_wallet_sync)

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "consortium/total.h"
+#include "wallet/sync/follower.h"
+
+namespace pledger::wallet {
+
+// Notes the encrypted total at each seal that governance names. They follow from the ledger alone,
+// so a restored wallet has the same. Used from the wallet's loop.
+class PeriodEnds final : public Listener {
+ public:
+  // Call it in the task that opens the wallet. `store` must outlive the following.
+  Result<> attach(Store& store);
+
+  const std::vector<consortium::PeriodEnd>& all() const { return ends_; }  // Oldest first.
+  // Fails with `not_found` for a seal that governance did not name.
+  Result<consortium::PeriodEnd> find(ledger::SealNumber seal) const;
+
+  bool made(const ledger::ScanRow&) const override { return false; }
+  void on_seal(const SealView& seal, std::span<const Finding> findings) override;
+
+ private:
+  Store* store_ = nullptr;
+  std::vector<consortium::PeriodEnd> ends_;
+};
+
+}  // namespace pledger::wallet
