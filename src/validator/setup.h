@@ -18,6 +18,7 @@ struct Policy {
   uint64_t log_segment_bytes = 16 << 20;
   size_t seals_in_log = 12;  // A follower that lags by more must fetch seals.
   uint64_t disk_reserve_bytes = 0;
+  double cores = 4;  // This validator's share of its machine.
 };
 
 // What a Node is started with.

@@ -12,7 +12,8 @@ config::Settings settings_of(Config& config) {
       {"peers", &config.peers,
        "Every validator's peer address, this one's too, in the order of the genesis.",
        config::kRequired},
-      {"cores", &config.cores, "The cores that threads are sized for. 0 means all of them."},
+      {"cores", &config.cores,
+       "The cores to plan for. With 0, the machine's, shared among the peers on this host."},
       {"disk_reserve_mib", &config.disk_reserve_mib,
        "With less free space, new transactions get `busy`."},
   };

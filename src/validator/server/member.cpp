@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/files.h"
 #include "validator/server/keys.h"
 
@@ -26,6 +28,13 @@ Result<order::NodeId> find_self(const ledger::Charter& charter, const Secrets& s
   return self - validators.begin();
 }
 
+double cores_of(const Config& config, order::NodeId self) {
+  if (config.cores != 0) return config.cores;
+  const double sharing =
+      std::ranges::count(config.peers, config.peers[self].host, &net::Address::host);
+  return std::max(1U, std::thread::hardware_concurrency()) / sharing;
+}
+
 }  // namespace
 
 Result<Member> load_member(const Config& config) {
@@ -47,7 +56,9 @@ Result<Member> load_member(const Config& config) {
                 "the certificate has expired; run `pledger certificate renew`");
   }
   return Member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
-                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20}, *expiry},
+                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20,
+                        .cores = cores_of(config, *self)},
+                 *expiry},
                 keys->certificate};
 }
 

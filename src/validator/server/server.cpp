@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 #include "net/http_server.h"
 #include "net/mesh.h"
 #include "net/worker_pool.h"
@@ -17,9 +19,7 @@ namespace {
 
 constexpr size_t kMaxFrameBytes = 256 << 20;  // A seal travels whole.
 
-unsigned cores_of(const Config& config) {
-  return config.cores != 0 ? config.cores : std::max(1U, std::thread::hardware_concurrency());
-}
+unsigned cores_of(const Member& member) { return std::ceil(member.setup.policy.cores); }
 
 unsigned half_of(unsigned cores) { return std::clamp(cores / 2, 1U, 4U); }
 
@@ -96,7 +96,7 @@ class RunningServer final : public Server, public Transport {
     auto https = net::HttpServer::open(
         {.listen = config.client_listen,
          .tls = *tls,
-         .threads = half_of(cores_of(config)),
+         .threads = half_of(cores_of(member)),
          .max_body_bytes = protocol::kMaxEnvelopeBytes},
         [this](const net::HttpRequest& request, const net::Responder& responder) {
           node_->handle(request,
@@ -140,7 +140,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   const auto identity = store::load_identity(**disk, ledger::id_of(charter));
   if (!identity && identity.error().code != store::kDiskFull) return fail(identity.error());
 
-  auto server = std::make_unique<RunningServer>(std::move(*disk), cores_of(config));
+  auto server = std::make_unique<RunningServer>(std::move(*disk), cores_of(*member));
   PLEDGER_TRY(server->join(config, *member));
   PLEDGER_TRY(server->listen(config, *member));
   spdlog::info("validator {} of {} listens on {}", member->setup.self, charter.validators.size(),
