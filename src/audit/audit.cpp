@@ -76,9 +76,10 @@ class Auditor {
     auto records = ledger::records_of(*seal);
     PLEDGER_TRY(records);
     for (const ledger::Record& record : *records) PLEDGER_TRY(count_and_verify(number, record));
-    PLEDGER_TRY(number == 1        ? found(*seal)
-                : records->empty() ? absorb_filler(*seal)
-                                   : replay(*seal, std::move(*records)));
+    const bool is_filler = records->empty() && !seal->scan.rows.empty();
+    PLEDGER_TRY(number == 1 ? found(*seal)
+                : is_filler ? absorb_filler(*seal)
+                            : replay(*seal, std::move(*records)));
     if (ledger_.head() != seal->header) return invalid(number, "is not what its records give");
     return spill_nullifiers();
   }
@@ -136,7 +137,7 @@ class Auditor {
     }
     ledger_.carry(seal.evidence.refusals);
     report_.carried_refusals += seal.evidence.refusals.size();
-    ledger_.seal(seal.header.closed_at, seal.header.unix_time_ms);
+    ledger_.seal(seal.header.closed_at, seal.header.unix_time_ms, true);
     return {};
   }
 

@@ -133,9 +133,6 @@ class Builder {
     config.peer_listen = listen_address(peers_[part.index], remote);
     config.client_listen = listen_address(layout_.addresses().validators[part.index], remote);
     config.peers = peers_;
-    // They share this machine's cores.
-    if (!remote)
-      config.cores = std::max<uint32_t>(2, std::thread::hardware_concurrency() / peers_.size());
     if (plan_.adjust_validator) plan_.adjust_validator(part.index, config);
 
     std::error_code error;

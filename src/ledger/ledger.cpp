@@ -180,8 +180,8 @@ void Ledger::carry(std::span<const Refusal> refusals) {
   for (const Refusal& refusal : refusals) state_->draft.add(refusal);
 }
 
-std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms) {
-  if (state_->draft.empty()) return std::nullopt;
+std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bool even_if_empty) {
+  if (state_->draft.empty() && !even_if_empty) return std::nullopt;
   Seal seal = std::move(state_->draft.seal());
   const Frontier grown = state_->grown_by(seal.scan);
   seal.scan.changes = state_->fields.unsealed_changes();

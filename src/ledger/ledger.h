@@ -40,8 +40,9 @@ class Ledger {
   // For an audit, which lacks the refused transactions: puts a seal's refusals in the next seal.
   void carry(std::span<const Refusal> refusals);
 
-  // Closes what has committed since the last seal; nothing if no record has.
-  std::optional<Sealed> seal(LogPoint closed_at, uint64_t unix_time_ms);
+  // Closes what has committed since the last seal. If no record has, it does nothing unless
+  // `even_if_empty`, which lets a log of nothing but refusals be dropped.
+  std::optional<Sealed> seal(LogPoint closed_at, uint64_t unix_time_ms, bool even_if_empty = false);
 
   // Takes the next seal as another replica made it, in place of any unsealed work, without
   // judging again. Changes nothing if it does not follow the last.

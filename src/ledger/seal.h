@@ -76,8 +76,8 @@ struct Refusal {
 };
 
 // What validators and audit read as well. An act covers its transactions' rows and its own.
-// A seal with no `records` is filler, which ages a test ledger: its rows have no proofs, their
-// nullifiers count as scoped, and their leaves stand in for ids.
+// A seal with rows but no `records` is filler, which ages a test ledger: its rows have no proofs,
+// their nullifiers count as scoped, and their leaves stand in for ids.
 struct Evidence {
   std::vector<std::variant<Remainder, Act>> records;
   std::vector<Refusal> refusals;

@@ -33,6 +33,23 @@ TEST(Sealing, NothingIsSealedUntilSomethingCommitsAndThenAtOnce) {
   EXPECT_EQ(story.status(0).seal, 2);
 }
 
+TEST(Sealing, ReplayedCallsAloneDoNotFillMemory) {
+  Story story(3);
+  const ledger::Transaction transaction = story.transaction();
+  const ledger::Receipt first = story.call(0, transaction).receipt;
+  const ValidatorId dead = story.follower();
+  story.cluster.kill(dead);
+  for (int replays = 0; replays < 200; ++replays) {
+    ASSERT_EQ(story.call(story.leader(), transaction).receipt, first);
+    story.loop.run_for(50ms);
+  }
+  EXPECT_LT(story.metric(story.leader(), "body_bytes"), 50 * sizeof transaction);
+
+  story.cluster.start(dead);
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.status(dead).position, first.position + 1);
+}
+
 TEST(Sealing, SealsStayApartThroughStallsAndChangesOfLeader) {
   Story story(5);
   const auto load_for = [&](Duration span) {

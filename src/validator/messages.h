@@ -67,6 +67,7 @@ struct OrderBodies {
 
 struct CloseSeal {
   uint64_t unix_time_ms = 0;
+  bool even_if_empty = false;
 };
 
 using Command = std::variant<OrderBodies, CloseSeal>;

@@ -37,6 +37,7 @@ class Replay::Runner {
     }
     PLEDGER_TRY(health_);
     progress_.head = head_of(ledger_, applied_);
+    progress_.head.unsealed_bytes = unsealed_bytes_;
     return std::exchange(progress_, {});
   }
 
@@ -46,7 +47,8 @@ class Replay::Runner {
     applied_ = entry.point.index;
     if (const auto* close = std::get_if<CloseSeal>(&entry.work)) {
       progress_.closed_seal = true;
-      auto sealed = ledger_.seal({entry.point.index, entry.point.term}, close->unix_time_ms);
+      auto sealed = ledger_.seal({entry.point.index, entry.point.term}, close->unix_time_ms,
+                                 close->even_if_empty);
       return sealed ? keep(std::move(*sealed)) : Result<>{};
     }
     for (CommittedBody& body : std::get<std::vector<CommittedBody>>(entry.work)) judge(body);
@@ -65,6 +67,7 @@ class Replay::Runner {
 
   void judge(CommittedBody& committed) {
     const Body& body = *committed.body;
+    unsealed_bytes_ += body.batch.size();
     auto receipts = ledger_.apply(committed.records ? std::move(*committed.records)
                                                     : prepare_again(context_, body));
     if (body.attestations.front().signer == context_.self()) {
@@ -74,6 +77,7 @@ class Replay::Runner {
 
   Result<> keep(ledger::Sealed sealed) {
     PLEDGER_TRY(stored_->keep(sealed.files));
+    unsealed_bytes_ = 0;
     progress_.seals.push_back(std::make_shared<const ledger::Sealed>(std::move(sealed)));
     return {};
   }
@@ -82,6 +86,7 @@ class Replay::Runner {
   std::shared_ptr<store::StoredLedger> stored_;
   ledger::Ledger& ledger_;
   order::Index applied_ = 0;
+  size_t unsealed_bytes_ = 0;
   Progress progress_;
   Result<> health_;
 };

@@ -24,6 +24,7 @@ struct Head {
   ledger::Position end = 0;  // Unsealed records included.
   ledger::SealHeader seal;
   ledger::SealHash seal_hash;
+  size_t unsealed_bytes = 0;  // Of the bodies replayed since that seal.
 };
 
 struct Judged {

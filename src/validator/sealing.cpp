@@ -24,13 +24,19 @@ void Sealing::leader_changed() { last_seal_bound_ = ordering_.core().status(cont
 
 bool Sealing::has_work() const {
   const Head& head = replay_.head();
-  return ordering_.leads() && head.applied >= last_seal_bound_ && head.end > head.seal.end;
+  return ordering_.leads() && head.applied >= last_seal_bound_ &&
+         (head.end > head.seal.end || log_is_too_long());
+}
+
+// Only a seal lets the log go, so refusals and replayed calls alone would fill memory and disk.
+bool Sealing::log_is_too_long() const {
+  return replay_.head().unsealed_bytes > context_.setup.policy.max_unsealed_bytes;
 }
 
 void Sealing::propose() {
   if (!has_work()) return;
   if (context_.now() < next_) return alarm_.ring_by(next_);
-  const CloseSeal command{context_.threads.loop.unix_time_ms()};
+  const CloseSeal command{context_.threads.loop.unix_time_ms(), log_is_too_long()};
   if (const auto point = ordering_.tell().propose(encode_command(command))) {
     last_seal_bound_ = point->index;
   } else {

@@ -17,6 +17,7 @@ class Sealing {
 
  private:
   bool has_work() const;
+  bool log_is_too_long() const;
   void propose();
 
   Context& context_;

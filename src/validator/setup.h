@@ -17,6 +17,8 @@ struct Policy {
   store::Sizes sizes;
   uint64_t log_segment_bytes = 16 << 20;
   size_t seals_in_log = 12;  // A follower that lags by more must fetch seals.
+  // So many bytes of bodies close a seal even if nothing in them committed.
+  size_t max_unsealed_bytes = 32 << 20;
   uint64_t disk_reserve_bytes = 0;
   double cores = 4;  // This validator's share of its machine.
 };

@@ -32,7 +32,8 @@ Answer await(pledger::testing::VirtualLoop& loop, Ask ask) {
 Policy tiny_policy() {
   return {.sizes = {.segment_bytes = 8 << 10, .checkpoint_nullifiers = 32},
           .log_segment_bytes = 4 << 10,
-          .seals_in_log = 2};
+          .seals_in_log = 2,
+          .max_unsealed_bytes = 8 << 10};
 }
 
 Story::Story(size_t validators, uint32_t verifiers, const Policy& policy)
