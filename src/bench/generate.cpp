@@ -6,10 +6,12 @@
 #include <cmath>
 #include <random>
 
+#include "bench/generate_events.h"
+
 namespace pledger::bench {
 namespace {
 
-constexpr Amount kLeastBalance{100'000'00};
+constexpr Amount kLeastBalance{1'000'00};
 constexpr Amount kBeyondAnyLimit{notes::kMaxAmount.cents / 2};
 
 std::discrete_distribution<uint32_t> zipf(uint32_t count, double exponent) {
@@ -35,6 +37,7 @@ class Generator {
       at_s += gap(random_);
     }
     open_limits();
+    add_events(traffic_, random_, workload_);
     return std::move(workload_);
   }
 
@@ -64,13 +67,12 @@ class Generator {
   Request next_request(double at_s) {
     if (!workload_.requests.empty() && chance(traffic_.repeat_share)) return repeat(at_s);
     const uint32_t rank = exporter_(random_);
-    std::lognormal_distribution cents(std::log(5'000'00.0), traffic_.amount_spread);
     Request request{at_s,
                     chance(0.55) ? Operation::draw : Operation::repay,
                     traffic_.banks + rank,
                     any_clerk(rank),
                     "INV",
-                    Amount{1 + std::llround(cents(random_))}};
+                    any_amount(traffic_, random_)};
     if (chance(traffic_.refusal_share)) {
       request.operation = Operation::draw;
       request.ref = "OVER";
@@ -99,19 +101,15 @@ class Generator {
     return request;
   }
 
-  Amount with_headroom(Amount need) const {
-    return std::max(kLeastBalance, Amount{std::llround(std::ceil(need.cents * traffic_.headroom))});
-  }
-
   void open_limits() {
     auto& members = workload_.opening.members;
     for (MemberId party = 0; party < members.size(); ++party) {
-      const Amount room = with_headroom(needs_[party].room);
+      const Amount room = traffic_.with_headroom(needs_[party].room);
       if (workload_.is_bank(party)) {
         members[party].share += room;
         continue;
       }
-      const Amount drawn = with_headroom(needs_[party].drawn);
+      const Amount drawn = traffic_.with_headroom(needs_[party].drawn);
       auto& bank = members[bank_of(party)];
       bank.share += room + drawn;
       workload_.opening.limits.push_back({members[party].name, bank.name, room + drawn, drawn});
@@ -127,6 +125,10 @@ class Generator {
 };
 
 }  // namespace
+
+Amount Traffic::with_headroom(Amount need) const {
+  return std::max(kLeastBalance, Amount{std::llround(std::ceil(need.cents * headroom))});
+}
 
 Workload generate(const Traffic& traffic) { return Generator(traffic).run(); }
 

@@ -5,6 +5,17 @@
 
 namespace pledger::bench {
 
+// How many of each of a quarter-end's hard moments there are. Each adds a party.
+struct Events {
+  uint32_t files = 0;       // Rows at once from an exporter, and a colleague's requests beside them.
+  uint32_t bank_files = 0;  // Grants at once from a bank.
+  uint32_t file_rows = 2000;
+  bool file_repays = true;  // Whether a fifth of an exporter's rows are repayments.
+  uint32_t races = 0;       // Clerks race for a limit; every second one fills it to the cent.
+  uint32_t wholes = 0;      // The whole balance after 500 draws; every second one after grants.
+  uint32_t echoes = 0;      // Thirty repeats of one ref.
+};
+
 struct Traffic {
   uint64_t seed = 1;
   uint32_t banks = 40;
@@ -18,6 +29,9 @@ struct Traffic {
   double grant_share = 0.04;
   double refusal_share = 0;  // Draws that no limit covers.
   double repeat_share = 0;   // Lines that repeat an earlier ref; a tenth with another amount.
+  Events events;
+
+  Amount with_headroom(Amount need) const;
 };
 
 Workload generate(const Traffic& traffic);

@@ -1,0 +1,5 @@
+if(PLEDGER_TESTS)
+  find_package(CLI11 REQUIRED)
+  add_executable(planning_bench planning_main.cpp)
+  target_link_libraries(planning_bench PRIVATE pledger_bench pledger_wallet_plan_testing CLI11::CLI11)
+endif()

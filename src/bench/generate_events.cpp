@@ -1,0 +1,148 @@
+#include "bench/generate_events.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace pledger::bench {
+namespace {
+
+constexpr double kFileDrawShare = 0.8;
+constexpr int kRacingClerks = 50;
+constexpr double kRaceSeconds = 0.1;
+constexpr int kSmallRequests = 500;
+constexpr double kSmallSeconds = 5;
+constexpr double kPauseSeconds = 2.5;  // Until the last small request has its answer, at worst.
+constexpr int kEchoes = 30;
+
+class EventMaker {
+ public:
+  EventMaker(const Traffic& traffic, std::mt19937_64& random, Workload& workload)
+      : traffic_(traffic), random_(random), workload_(workload) {}
+
+  // Rows at once, with a colleague's single requests meanwhile.
+  void file() {
+    const MemberId party = add_member(notes::Role::exporter);
+    const double at_s = any_time(0);
+    pool::Balances needs;
+    for (uint32_t row = 0; row < traffic_.events.file_rows; ++row) {
+      const bool draws = !traffic_.events.file_repays || uniform(1) < kFileDrawShare;
+      (draws ? needs.room : needs.drawn) +=
+          add(at_s, draws ? Operation::draw : Operation::repay, party, 1, "FILE", amount());
+    }
+    for (const double later_s : {0.3, 0.9, 1.5}) {
+      needs.room += add(at_s + later_s, Operation::draw, party, 2, "BESIDE", amount());
+    }
+    open(party, with_headroom(needs.room), with_headroom(needs.drawn));
+  }
+
+  void bank_file() {
+    const MemberId bank = add_member(notes::Role::bank);
+    const double at_s = any_time(0);
+    Amount need;
+    for (uint32_t row = 0; row < traffic_.events.file_rows; ++row) {
+      const MemberId to = traffic_.banks + row % traffic_.exporters;
+      need += add(at_s, Operation::grant, bank, 1, "GRANTS", amount(), to);
+    }
+    workload_.opening.members[bank].share = with_headroom(need);
+  }
+
+  // Either half of the draws fit, or all of them to the cent.
+  void race(bool to_the_cent) {
+    const MemberId party = add_member(notes::Role::exporter);
+    const double at_s = any_time(kRaceSeconds);
+    Amount sum;
+    for (int clerk = 1; clerk <= kRacingClerks; ++clerk) {
+      sum += add(at_s + uniform(kRaceSeconds), Operation::draw, party, clerk,
+                 to_the_cent ? "FILL" : "RACE", amount());
+    }
+    open(party, to_the_cent ? sum : Amount{sum.cents / 2}, {});
+  }
+
+  // All the room that is left after hundreds of small draws, or that hundreds of grants make.
+  void whole_balance(bool after_grants) {
+    const MemberId party = add_member(notes::Role::exporter);
+    const double at_s = any_time(kSmallSeconds + kPauseSeconds);
+    Amount sum;
+    for (int count = 0; count < kSmallRequests; ++count) {
+      const double when_s = at_s + uniform(kSmallSeconds);
+      if (after_grants) {
+        const MemberId bank = count % traffic_.banks;
+        const Amount grant = add(when_s, Operation::grant, bank, 1, "SMALL", amount(), party);
+        workload_.opening.members[bank].share += with_headroom(grant);
+        sum += grant;
+      } else {
+        sum += add(when_s, Operation::draw, party, 1 + count % 8, "SMALL", amount());
+      }
+    }
+    const Amount room = with_headroom(sum);
+    open(party, room, {});
+    add(at_s + kSmallSeconds + kPauseSeconds, Operation::draw, party, 1, "WHOLE",
+        after_grants ? room + sum : room - sum);
+  }
+
+  // One ref from several clerks: at once, while it is proved, and until the run ends.
+  void echo() {
+    const MemberId party = add_member(notes::Role::exporter);
+    const double at_s = uniform(traffic_.seconds / 4);
+    open(party, with_headroom(add(at_s, Operation::draw, party, 1, "ECHO", amount())), {});
+    Request request = workload_.requests.back();
+    for (int count = 0; count < kEchoes; ++count) {
+      const std::array spans_s{0.0, std::min(1.5, traffic_.seconds / 2), traffic_.seconds - at_s};
+      request.at_s = at_s + uniform(spans_s.at(count % spans_s.size()));
+      request.clerk = fmt::format("c{}", 1 + count % 5);
+      workload_.requests.push_back(request);
+    }
+  }
+
+ private:
+  double uniform(double bound) { return std::uniform_real_distribution(0.0, 1.0)(random_) * bound; }
+  double any_time(double length_s) { return uniform(std::max(0.0, traffic_.seconds - length_s)); }
+  Amount amount() { return any_amount(traffic_, random_); }
+  Amount with_headroom(Amount need) const { return traffic_.with_headroom(need); }
+
+  MemberId add_member(notes::Role role) {
+    auto& members = workload_.opening.members;
+    members.push_back({fmt::format("{}-x{}", notes::to_string(role), members.size()), role});
+    return members.size() - 1;
+  }
+
+  void open(MemberId party, Amount room, Amount drawn) {
+    auto& bank = workload_.opening.members[party % traffic_.banks];
+    bank.share += room + drawn;
+    workload_.opening.limits.push_back({workload_.name_of(party), bank.name, room + drawn, drawn});
+  }
+
+  Amount add(double at_s, Operation operation, MemberId party, int clerk, std::string_view kind,
+             Amount amount, std::optional<MemberId> to = {}) {
+    workload_.requests.push_back({at_s, operation, party, fmt::format("c{}", clerk),
+                                  fmt::format("{}-{}", kind, workload_.requests.size()), amount,
+                                  to});
+    return amount;
+  }
+
+  const Traffic& traffic_;
+  std::mt19937_64& random_;
+  Workload& workload_;
+};
+
+}  // namespace
+
+Amount any_amount(const Traffic& traffic, std::mt19937_64& random) {
+  std::lognormal_distribution cents(std::log(5'000'00.0), traffic.amount_spread);
+  return {1 + std::llround(cents(random))};
+}
+
+void add_events(const Traffic& traffic, std::mt19937_64& random, Workload& workload) {
+  EventMaker maker(traffic, random, workload);
+  const Events& events = traffic.events;
+  for (uint32_t count = 0; count < events.files; ++count) maker.file();
+  for (uint32_t count = 0; count < events.bank_files; ++count) maker.bank_file();
+  for (uint32_t count = 0; count < events.races; ++count) maker.race(count % 2 == 1);
+  for (uint32_t count = 0; count < events.wholes; ++count) maker.whole_balance(count % 2 == 1);
+  for (uint32_t count = 0; count < events.echoes; ++count) maker.echo();
+  std::ranges::stable_sort(workload.requests, {}, &Request::at_s);
+}
+
+}  // namespace pledger::bench

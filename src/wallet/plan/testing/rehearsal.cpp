@@ -1,0 +1,118 @@
+#include "wallet/plan/testing/rehearsal.h"
+
+#include "base/check.h"
+
+namespace pledger::wallet::plan {
+
+void Rehearsal::open(const pool::Output& note) {
+  const notes::Content content{.values = note.balances.values(), .count = note.count};
+  const ledger::Position position = next_position_++;
+  for (uint16_t index = 0; index < note.count; ++index) {
+    const Piece piece{{position, 0, index}, Balances::of(notes::piece_values(content, index))};
+    PLEDGER_CHECK(piece.balances != Balances{});
+    unspent_.emplace(piece.id, piece.balances);
+    planner_.add(piece);
+  }
+}
+
+void Rehearsal::receive(const pool::Output& note) {
+  at_next_seal([this, note] {
+    open(note);
+    plan_soon();
+  });
+}
+
+void Rehearsal::enter(Want want, Done done) {
+  want.ticket = next_ticket_++;
+  pending_.emplace(want.ticket, Pending{want, std::move(done)});
+  admit(want);
+  plan_soon(planner_.gathering_time());
+}
+
+Balances Rehearsal::balances() const {
+  Balances sum;
+  for (const auto& [id, balances] : unspent_) sum += balances;
+  return sum;
+}
+
+void Rehearsal::admit(const Want& want) {
+  covers(planner_.projected(), want.needs()) ? planner_.admit(want) : planner_.refuse(want);
+}
+
+void Rehearsal::plan_soon(Duration delay) {
+  if (std::exchange(will_plan_, true)) return;
+  loop_.after(delay, [this] {
+    will_plan_ = false;
+    run(planner_.plan(loop_.now()));
+  });
+}
+
+void Rehearsal::run(std::vector<Job> jobs) {
+  for (Job& job : jobs) {
+    check(job);
+    ++counts_.proofs;
+    counts_.housekeeping_proofs += job.tickets.empty() ? 1 : 0;
+    counts_.most_proofs_at_once = std::max(counts_.most_proofs_at_once, ++proving_);
+    PLEDGER_CHECK(proving_ <= policy_.slots + policy_.spare_slots);
+    loop_.after(timing_.proof, [this, job = std::move(job)] {
+      --proving_;
+      if (planner_.on_proved(job.can_wait)) plan_soon();
+      loop_.after(timing_.commit, [this, job] { judge(job); });
+    });
+  }
+}
+
+void Rehearsal::check(const Job& job) {
+  PLEDGER_CHECK(job.tickets.size() <= policy_.max_requests());
+  PLEDGER_CHECK(job.inputs.size() + job.tickets.size() <= kPositions);
+  Balances left;
+  for (const Piece& input : job.inputs) {
+    PLEDGER_CHECK(unspent_.at(input.id) == input.balances && busy_.insert(input.id).second);
+    left += input.balances;
+  }
+  std::set<std::optional<notes::MemberId>> counterparties;
+  for (const Ticket ticket : job.tickets) {
+    Pending& pending = pending_.at(ticket);
+    PLEDGER_CHECK(!std::exchange(pending.has_job, true));
+    if (pending.want.to) counterparties.insert(pending.want.to);
+    if (!job.refuses) left += pending.want.change();
+    PLEDGER_CHECK(covers(left, {}));
+  }
+  PLEDGER_CHECK(counterparties.size() <= 1);
+  PLEDGER_CHECK(job.outputs.size() + counterparties.size() <= ledger::kNotesPerTx);
+  for (const pool::Output& output : job.outputs) {
+    PLEDGER_CHECK(output.count >= 1 && output.count <= policy_.max_pieces_in_note);
+    left -= output.balances;
+  }
+  PLEDGER_CHECK(left == Balances{});
+}
+
+void Rehearsal::judge(const Job& job) {
+  if (fails()) {
+    planner_.abandon(job);
+    for (const Piece& input : job.inputs) busy_.erase(input.id);
+    for (const Ticket ticket : job.tickets) pending_.at(ticket).has_job = false;
+    planner_.withdraw_waiting();
+    for (const auto& [ticket, pending] : pending_) {
+      if (!pending.has_job) admit(pending.want);
+    }
+    return plan_soon();
+  }
+  for (const Ticket ticket : job.tickets) pending_.extract(ticket).mapped().done(!job.refuses);
+  at_next_seal([this, job] {
+    planner_.finish(job);
+    for (const Piece& input : job.inputs) {
+      unspent_.erase(input.id);
+      busy_.erase(input.id);
+    }
+    for (const pool::Output& output : job.outputs) open(output);
+    plan_soon();
+  });
+}
+
+void Rehearsal::at_next_seal(Task task) {
+  const Duration since_seal = loop_.now().time_since_epoch() % timing_.seal_interval;
+  loop_.after(timing_.seal_interval - since_seal + timing_.feed, std::move(task));
+}
+
+}  // namespace pledger::wallet::plan

@@ -1,0 +1,75 @@
+// For tests and benchmarks: one member's planner, with a model of the prover and the ledger.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "testing/virtual_loop.h"
+#include "wallet/plan/planner.h"
+
+namespace pledger::wallet::plan {
+
+// It stops the process on a job that the pool's relation, or the ledger, would not accept.
+class Rehearsal {
+ public:
+  struct Timing {
+    Duration proof = std::chrono::seconds(1);
+    Duration commit = std::chrono::milliseconds(20);
+    Duration seal_interval = std::chrono::milliseconds(255);
+    Duration feed = std::chrono::milliseconds(20);
+  };
+  struct Counts {
+    size_t proofs = 0;
+    size_t housekeeping_proofs = 0;
+    size_t most_proofs_at_once = 0;
+  };
+  using Done = Callback<bool>;  // Whether the request committed.
+
+  Rehearsal(testing::VirtualLoop& loop, const Policy& policy, const Timing& timing)
+      : loop_(loop), timing_(timing), policy_(policy), planner_(policy) {}
+
+  // A note that is already sealed, and one that has just committed.
+  void open(const pool::Output& note);
+  void receive(const pool::Output& note);
+  // The ticket is chosen here.
+  void enter(Want want, Done done);
+  void tidy() { run(planner_.tidy(loop_.now())); }
+
+  // Of sealed pieces.
+  Balances balances() const;
+  size_t pieces() const { return unspent_.size(); }
+  const Counts& counts() const { return counts_; }
+
+  // Asked once for each job: whether the ledger turns it down.
+  std::function<bool()> fails = [] { return false; };
+
+ private:
+  struct Pending {
+    Want want;
+    Done done;
+    bool has_job = false;
+  };
+
+  void admit(const Want& want);
+  void plan_soon(Duration delay = {});
+  void run(std::vector<Job> jobs);
+  void check(const Job& job);
+  void judge(const Job& job);
+  void at_next_seal(Task task);
+
+  testing::VirtualLoop& loop_;
+  Timing timing_;
+  Policy policy_;
+  Planner planner_;
+  std::map<Ticket, Pending> pending_;
+  std::map<notes::PieceId, Balances> unspent_;
+  std::set<notes::PieceId> busy_;
+  Counts counts_;
+  size_t proving_ = 0;
+  Ticket next_ticket_ = 1;
+  ledger::Position next_position_ = 0;
+  bool will_plan_ = false;
+};
+
+}  // namespace pledger::wallet::plan
