@@ -7,7 +7,7 @@ namespace pledger::bench {
 
 // How many of each of a quarter-end's hard moments there are. Each adds a party.
 struct Events {
-  uint32_t files = 0;       // Rows at once from an exporter, and a colleague's requests beside them.
+  uint32_t files = 0;  // Rows at once from an exporter, and a colleague's requests beside them.
   uint32_t bank_files = 0;  // Grants at once from a bank.
   uint32_t file_rows = 2000;
   bool file_repays = true;  // Whether a fifth of an exporter's rows are repayments.

@@ -11,6 +11,12 @@ constexpr size_t kRowsOfAFile = 16;  // Of those, from one clerk.
 
 }  // namespace
 
+Amount sum_of(const Wave& wave) {
+  Amount sum;
+  for (const Want& want : wave) sum += want.amount;
+  return sum;
+}
+
 void Queue::push(const Want& want) {
   if (want.in_file) {
     push_to_file(want);

@@ -10,6 +10,8 @@ namespace pledger::wallet::plan {
 
 using Wave = std::vector<Want>;  // Requests that are planned together, in any order.
 
+Amount sum_of(const Wave& wave);
+
 // Single requests in order of entry, and files that take turns.
 class Queue {
  public:

@@ -12,6 +12,7 @@ constexpr double kMostMargin = 2.5;
 constexpr double kPiecesPerSharingRequest = 0.5;
 constexpr double kPiecesPerLoneRequest = 1.5;
 constexpr double kPiecesPerSlot = 3;
+constexpr double kLeastChip = 1;  // In usual amounts.
 
 double real(Amount amount) { return static_cast<double>(amount.cents); }
 Amount whole(double cents) { return {static_cast<int64_t>(cents)}; }
@@ -52,10 +53,7 @@ class SideCutter {
   }
 
   void add_note(Draft& draft, Amount value, double count) const {
-    if (value == Amount{}) return;
-    const double most = std::min<double>(context_.policy.max_pieces_in_note, real(value));
-    const auto pieces = static_cast<uint16_t>(std::clamp(std::round(count), 1.0, most));
-    draft.outputs.push_back({balances_on(side_, value), pieces});
+    cut_note(draft, side_, value, count, context_.policy);
   }
 
   // Each proof should find one piece that serves five requests.
@@ -68,7 +66,8 @@ class SideCutter {
 
   // Chips small pieces off until there are enough, and leaves the rest whole for large requests.
   void cut_for_rate(size_t wanted) const {
-    const double piece = total_ / static_cast<double>(2 * wanted);
+    const double piece = std::max(total_ / static_cast<double>(2 * wanted),
+                                  kLeastChip * context_.demand.usual_amount(side_));
     const size_t have = context_.stock.count(side_) + changes_.size();
     auto missing = static_cast<double>(wanted - std::min(wanted, have));
     for (const Change& change : changes_) {
@@ -121,8 +120,7 @@ class SideCutter {
     double largest = 1;
     for (band_left_ += band; band_left_ > 0 && next_ < blocked_.size(); ++next_) {
       const Want& want = *blocked_[next_];
-      const bool shares = context_.policy.share_transactions && !want.to;
-      pieces += shares ? kPiecesPerSharingRequest : kPiecesPerLoneRequest;
+      pieces += pieces_for(want, context_.policy);
       largest = std::max(largest, real(want.amount));
       band_left_ -= real(want.amount);
     }
@@ -189,11 +187,21 @@ void cut(std::span<Draft> drafts, const CuttingContext& context) {
   }
 }
 
+void cut_note(Draft& draft, Side side, Amount value, double pieces, const Policy& policy) {
+  if (value == Amount{}) return;
+  const double most = std::min<double>(policy.max_pieces_in_note, real(value));
+  const auto count = static_cast<uint16_t>(std::clamp(std::round(pieces), 1.0, most));
+  draft.outputs.push_back({balances_on(side, value), count});
+  draft.left -= draft.outputs.back().balances;
+}
+
 void leave_whole(Draft& draft) {
   const BySide<Amount> values = split_by_side(draft.left);
-  for (const Side side : kSides) {
-    if (values[side] > Amount{}) draft.outputs.push_back({balances_on(side, values[side]), 1});
-  }
+  for (const Side side : kSides) cut_note(draft, side, values[side], 1, {});
+}
+
+double pieces_for(const Want& want, const Policy& policy) {
+  return policy.share_transactions && !want.to ? kPiecesPerSharingRequest : kPiecesPerLoneRequest;
 }
 
 }  // namespace pledger::wallet::plan

@@ -17,7 +17,11 @@ struct CuttingContext {
 // Fills spare positions with dust where a side has too many pieces, and sets the outputs.
 void cut(std::span<Draft> drafts, const CuttingContext& context);
 
-// One piece for each side.
+// Moves `value` from what is left to a note of about so many pieces.
+void cut_note(Draft& draft, Side side, Amount value, double pieces, const Policy& policy);
+// Moves all that is left to one piece for each side.
 void leave_whole(Draft& draft);
+// How many pieces to cut for a blocked request.
+double pieces_for(const Want& want, const Policy& policy);
 
 }  // namespace pledger::wallet::plan

@@ -10,6 +10,7 @@ constexpr double kLatelySeconds = 3.0;
 constexpr double kJustNowSeconds = 0.2;
 // A request keeps two or three pieces busy for about 1.3 s, and needs some to choose from.
 constexpr double kPiecesPerRate = 5.0;
+constexpr double kForgotten = 0.01;  // Of a request.
 constexpr size_t kMostPieces = 16'384;
 
 }  // namespace
@@ -21,11 +22,14 @@ void Demand::advance(Instant now) {
   const double just_now_fades = std::exp(-seconds / kJustNowSeconds);
   for (const Side side : kSides) {
     lately_[side] *= lately_fades;
+    log_amounts_[side] *= lately_fades;
     just_now_[side] *= just_now_fades;
   }
 }
 
-void Demand::record(Side side) {
+void Demand::record(const Want& want) {
+  const Side side = source_of(want.operation);
+  log_amounts_[side] += std::log(static_cast<double>(want.amount.cents));
   ++lately_[side];
   ++just_now_[side];
 }
@@ -39,6 +43,10 @@ double Demand::per_second() const {
   double sum = 0;
   for (const Side side : kSides) sum += per_second(side);
   return sum;
+}
+
+double Demand::usual_amount(Side side) const {
+  return lately_[side] < kForgotten ? 0 : std::exp(log_amounts_[side] / lately_[side]);
 }
 
 size_t Demand::pieces_wanted(Side side, const Policy& policy) const {

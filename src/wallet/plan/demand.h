@@ -12,16 +12,19 @@ class Demand {
  public:
   // Lets the past fade. Call it before the rest.
   void advance(Instant now);
-  void record(Side side);
+  void record(const Want& want);
 
   double per_second(Side side) const;
   double per_second() const;
+  // The geometric mean of recent amounts, in cents, or 0.
+  double usual_amount(Side side) const;
   size_t pieces_wanted(Side side, const Policy& policy) const;
 
  private:
   // Counts that fade: one remembers seconds, and one notices a sudden start.
   BySide<double> lately_;
   BySide<double> just_now_;
+  BySide<double> log_amounts_;  // Their sum, which fades with `lately_`.
   Instant now_;
 };
 

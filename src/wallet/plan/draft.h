@@ -9,7 +9,7 @@ namespace pledger::wallet::plan {
 struct Draft {
   Wave wants;
   std::vector<Piece> inputs;
-  Balances left;  // What the outputs must add up to.
+  Balances left;  // What is not in `outputs` yet.
   std::vector<pool::Output> outputs;
 
   size_t free_positions() const { return kPositions - wants.size() - inputs.size(); }

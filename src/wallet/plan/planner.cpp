@@ -10,7 +10,6 @@ namespace {
 
 constexpr double kBusyPerSecond = 20;
 constexpr Duration kGatheringTime = std::chrono::milliseconds(20);
-constexpr size_t kPiecesSetAside = 8;
 // Two rounds of merging and a request reach this many pieces.
 constexpr size_t kTidyPieces = kMaxInputs * kPositions * kPositions;
 constexpr size_t kMergesAtOnce = 6;
@@ -87,7 +86,7 @@ std::vector<Job> Planner::plan(Instant now) {
   backlog_.promote_deferred(total_);
   backlog_.refused.sort_arrivals();
   for (const Want& want : backlog_.covered.sort_arrivals()) {
-    demand_.record(source_of(want.operation));
+    demand_.record(want);
   }
   while (stock_.has_mixtures() && free_slots(false) > 0) {
     Draft draft;
@@ -101,44 +100,24 @@ std::vector<Job> Planner::plan(Instant now) {
 }
 
 void Planner::plan_class(bool of_files, bool afresh) {
-  std::vector<Wave>& blocked = blocked_[of_files ? 1 : 0];
-  Queue& queue = backlog_.covered;
-  const Claims set_aside = of_files && (queue.size(true) > 0 || (afresh && !blocked.empty()))
-                               ? set_aside_for_singles()
-                               : Claims{};
-  size_t waiting = 0;
-  for (const Wave& wave : blocked) waiting += wave.size();
-  const bool crowded = waiting + queue.size(of_files) > free_slots(of_files);
-  if (afresh) {
-    waiting = 0;
-    for (Wave& wave : blocked) {
-      Packing left = serve(std::move(wave), of_files, crowded);
-      prepare(left.without_slot, of_files);
-      wave = std::move(left.blocked);
-      wave.insert(wave.end(), left.without_slot.begin(), left.without_slot.end());
-      waiting += wave.size();
-    }
-    std::erase_if(blocked, [](const Wave& wave) { return wave.empty(); });
-  }
   plan_refusals(of_files);
-  // Draws and repayments do not share, so twice the rows that fit give full transactions of each.
-  const size_t window = 2 * policy_.max_requests() * free_slots(of_files);
-  if (waiting < window + policy_.slots * policy_.max_requests() && window > 0) {
-    const Packing packing = serve(queue.take(of_files, window), of_files, crowded);
-    queue.put_back(packing.without_slot);
-    const Wave& left = packing.blocked;
-    // Requests that were blocked between two seals are planned together from then on.
-    if (!left.empty() && (afresh || blocked.empty())) blocked.emplace_back();
-    if (!left.empty()) blocked.back().insert(blocked.back().end(), left.begin(), left.end());
-  }
-  stock_.put_back(set_aside);
+  Round({.stock = stock_,
+         .demand = demand_,
+         .policy = policy_,
+         .queue = backlog_.covered,
+         .blocked = blocked_[of_files ? 1 : 0],
+         .spare = backlog_.spare(total_),
+         .slots = free_slots(of_files),
+         .of_files = of_files,
+         .start = [&](Draft draft) { start(std::move(draft), of_files); }})
+      .play(afresh);
 }
 
 void Planner::plan_refusals(bool of_files) {
   Queue& queue = backlog_.refused;
   // They leave half of the slots to requests that move money.
   size_t slots = free_slots(of_files);
-  if (backlog_.covered.size(of_files) > 0 && slots > 1) slots /= 2;
+  if (!backlog_.covered.empty() && slots > 1) slots /= 2;
   for (; slots > 0 && queue.size(of_files) > 0; --slots) {
     Wave wave = queue.take(of_files, policy_.max_requests());
     const auto to = wave.front().to;
@@ -151,50 +130,13 @@ void Planner::plan_refusals(bool of_files) {
   }
 }
 
-Packing Planner::serve(Wave wave, bool of_files, bool crowded) {
-  Packing packing = pack(std::move(wave), stock_, policy_, free_slots(of_files), crowded);
-  cut(packing.drafts, {stock_, demand_, policy_, packing.blocked, crowded});
-  for (Draft& draft : packing.drafts) start(std::move(draft), of_files);
-  prepare(packing.blocked, of_files);
-  return packing;
-}
-
-void Planner::prepare(const Wave& blocked, bool of_files) {
-  for (const Want& want : blocked) {
-    for (Draft& merge : prepare_for(want, stock_, free_slots(of_files))) {
-      const Side side = side_of(merge.left).value();
-      const Amount value = most_on(side, merge.left);
-      start(std::move(merge), of_files);
-      stock_.hold({side, false, stock_.coming(side).take({value, {started_.back().id, 0, 0}})});
-    }
-  }
-}
-
-// A file leaves some pieces of various sizes, out of what no waiting request needs.
-Claims Planner::set_aside_for_singles() {
-  Claims claims;
-  Balances spare = backlog_.spare(total_);
-  for (const Side side : kSides) {
-    Amount budget{most_on(side, spare).cents / 3};
-    Shelf& shelf = stock_.sealed(side);
-    for (size_t count = 0; count < kPiecesSetAside && shelf.size() > 1; ++count) {
-      const auto item = shelf.largest_up_to(Amount{budget.cents / 2});
-      if (!item) break;
-      claims.push_back({side, true, shelf.take(*item)});
-      budget -= item->value;
-      spare -= claims.back().piece().balances;
-    }
-  }
-  return claims;
-}
-
 bool Planner::is_untidy() const {
   return std::ranges::any_of(kSides, [&](Side side) { return stock_.count(side) > kTidyPieces; });
 }
 
 std::vector<Job> Planner::tidy(Instant now) {
   demand_.advance(now);
-  const bool is_waiting = !blocked_[0].empty() || !blocked_[1].empty();
+  const bool is_waiting = blocked_[0].size() + blocked_[1].size() > 0;
   for (const Side side : kSides) {
     const size_t enough = std::max(kTidyPieces, 2 * demand_.pieces_wanted(side, policy_));
     while (!is_waiting && stock_.count(side) > enough && started_.size() < kMergesAtOnce &&

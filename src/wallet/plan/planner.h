@@ -5,8 +5,7 @@
 // will need, and all that wait are planned afresh whenever pieces are sealed.
 #pragma once
 
-#include "wallet/plan/demand.h"
-#include "wallet/plan/packing.h"
+#include "wallet/plan/round.h"
 
 namespace pledger::wallet::plan {
 
@@ -51,9 +50,6 @@ class Planner {
   void unsettle();
   void plan_class(bool of_files, bool afresh);
   void plan_refusals(bool of_files);
-  Packing serve(Wave wave, bool of_files, bool crowded);
-  void prepare(const Wave& blocked, bool of_files);
-  Claims set_aside_for_singles();
   void start(Draft draft, bool can_wait);
   void launch(Job job);
 
@@ -62,7 +58,7 @@ class Planner {
   Balances total_;  // Of the stock, held pieces included.
   Backlog backlog_;
   Demand demand_;
-  std::array<std::vector<Wave>, 2> blocked_;  // Singles, then files. The oldest wave first.
+  std::array<Blocked, 2> blocked_;  // Singles, then files.
   bool holds_are_stale_ = false;
   size_t proving_ = 0;
   size_t proving_that_can_wait_ = 0;

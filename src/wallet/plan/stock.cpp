@@ -78,6 +78,15 @@ std::optional<Claim> Stock::largest_helper(const Balances& have, const Balances&
   return best;
 }
 
+std::optional<Claim> Stock::take_worth(Side side, Amount value) {
+  for (const bool sealed : {true, false}) {
+    Shelf& from = shelf(side, sealed);
+    const auto item = from.largest_up_to(value);
+    if (item && item->value == value) return Claim{side, sealed, from.take(*item)};
+  }
+  return std::nullopt;
+}
+
 void Stock::put_back(const Claims& claims) {
   for (const Claim& claim : claims) shelf(claim.side, claim.sealed).put(claim.item);
 }

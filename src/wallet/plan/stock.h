@@ -33,6 +33,8 @@ class Stock {
   // Takes the largest pieces that help until they cover `need`, or nothing if that takes more than
   // `most`. Any side may serve: a repayment can join debt with cash that came from a bank.
   Claims gather(const Balances& need, size_t most, bool with_coming);
+  // A piece of exactly this value, sealed by choice.
+  std::optional<Claim> take_worth(Side side, Amount value);
   void put_back(const Claims& claims);
 
   // Keeps pieces for a request that must wait, so that later ones cannot starve it.
