@@ -48,13 +48,14 @@ class EventMaker {
     workload_.opening.members[bank].share = with_headroom(need);
   }
 
-  // Either half of the draws fit, or all of them to the cent.
+  // Either half of the draws fit, or all of them to the cent. They come at once, or nearly.
   void race(bool to_the_cent) {
     const MemberId party = add_member(notes::Role::exporter);
     const double at_s = any_time(kRaceSeconds);
     Amount sum;
+    const double spread_s = uniform(1) < 0.5 ? 0 : kRaceSeconds;
     for (int clerk = 1; clerk <= kRacingClerks; ++clerk) {
-      sum += add(at_s + uniform(kRaceSeconds), Operation::draw, party, clerk,
+      sum += add(at_s + uniform(spread_s), Operation::draw, party, clerk,
                  to_the_cent ? "FILL" : "RACE", amount());
     }
     open(party, to_the_cent ? sum : Amount{sum.cents / 2}, {});

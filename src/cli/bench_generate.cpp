@@ -25,6 +25,16 @@ Result<> generate(const Options& options) {
   return bench::write_workload(options.workload, workload);
 }
 
+void add_events(CLI::App& verb, bench::Events& events) {
+  verb.add_option("--files", events.files, "Idle exporters that enter many rows at once");
+  verb.add_option("--bank-files", events.bank_files, "Idle banks that enter many grants at once");
+  verb.add_option("--file-rows", events.file_rows);
+  verb.add_flag("!--only-draws", events.file_repays, "No repayments in exporters' files");
+  verb.add_option("--races", events.races, "Parties whose clerks race for a limit, or fill it");
+  verb.add_option("--wholes", events.wholes, "Parties that draw all, after 500 draws or grants");
+  verb.add_option("--echoes", events.echoes, "Parties whose clerks repeat one ref 30 times");
+}
+
 }  // namespace
 
 void add_bench_generate(CLI::App& bench_verb) {
@@ -48,6 +58,7 @@ void add_bench_generate(CLI::App& bench_verb) {
   verb->add_option("--refusals", traffic.refusal_share, "Share of lines")
       ->check(CLI::Range(0., 1.));
   verb->add_option("--repeats", traffic.repeat_share, "Share of lines")->check(CLI::Range(0., 1.));
+  add_events(*verb, traffic.events);
   on_run(*verb, [options] { return generate(*options); });
 }
 

@@ -9,12 +9,12 @@ namespace {
 constexpr int64_t kDustShare = 100;  // Dust is under a hundredth of its side.
 // Pieces cut for blocked requests hold at most this many times what those need.
 constexpr double kMostMargin = 2.5;
-constexpr double kPiecesPerSharingRequest = 0.5;
-constexpr double kPiecesPerLoneRequest = 1.5;
+constexpr double kPiecesPerSharingRequest = 0.7;
+constexpr double kPiecesPerLoneRequest = 4;
+constexpr double kPiecesForLargest = kMaxInputs - 0.1;  // Of a band, which they must cover.
 constexpr double kPiecesPerSlot = 3;
-constexpr double kLeastChip = 1;  // In usual amounts.
+constexpr double kLeastChip = 6;  // In usual amounts.
 
-double real(Amount amount) { return static_cast<double>(amount.cents); }
 Amount whole(double cents) { return {static_cast<int64_t>(cents)}; }
 
 // What one draft leaves on one side.
@@ -124,7 +124,7 @@ class SideCutter {
       largest = std::max(largest, real(want.amount));
       band_left_ -= real(want.amount);
     }
-    return std::min(pieces * share_, value * (kMaxInputs - 1) / largest);
+    return std::min(pieces * share_, value * kPiecesForLargest / largest);
   }
 
   Side side_;
@@ -198,6 +198,14 @@ void cut_note(Draft& draft, Side side, Amount value, double pieces, const Policy
 void leave_whole(Draft& draft) {
   const BySide<Amount> values = split_by_side(draft.left);
   for (const Side side : kSides) cut_note(draft, side, values[side], 1, {});
+}
+
+Draft draft_of(const Wave& wants, const Claims& claims) {
+  Draft draft;
+  for (const Claim& claim : claims) draft.spend(claim.piece());
+  for (const Want& want : wants) draft.serve(want);
+  leave_whole(draft);
+  return draft;
 }
 
 double pieces_for(const Want& want, const Policy& policy) {

@@ -21,6 +21,8 @@ void cut(std::span<Draft> drafts, const CuttingContext& context);
 void cut_note(Draft& draft, Side side, Amount value, double pieces, const Policy& policy);
 // Moves all that is left to one piece for each side.
 void leave_whole(Draft& draft);
+// Spends the claims on the requests, and leaves the change whole.
+Draft draft_of(const Wave& wants, const Claims& claims);
 // How many pieces to cut for a blocked request.
 double pieces_for(const Want& want, const Policy& policy);
 

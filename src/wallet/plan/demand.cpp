@@ -29,7 +29,7 @@ void Demand::advance(Instant now) {
 
 void Demand::record(const Want& want) {
   const Side side = source_of(want.operation);
-  log_amounts_[side] += std::log(static_cast<double>(want.amount.cents));
+  log_amounts_[side] += std::log(real(want.amount));
   ++lately_[side];
   ++just_now_[side];
 }

@@ -1,5 +1,6 @@
 #include "wallet/plan/merging.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "wallet/plan/cutting.h"
@@ -16,21 +17,24 @@ size_t next_level(size_t pieces) {
 
 // Takes from the back of `claims`.
 Draft merge_last(Claims& claims, size_t count) {
-  Draft draft;
-  for (; count > 0; --count, claims.pop_back()) draft.spend(claims.back().piece());
-  leave_whole(draft);
-  return draft;
+  const Claims last(claims.end() - count, claims.end());
+  claims.resize(claims.size() - count);
+  return draft_of({}, last);
 }
 
 }  // namespace
 
 std::vector<Draft> prepare_for(const Want& want, Stock& stock, size_t slots) {
   const Side source = source_of(want.operation);
-  const Shelf::Items soon = stock.coming(source).take_closest(want.amount, kMaxInputs);
+  const Shelf::Items soon = stock.coming(source).take_closest(want.amount, kMaxInputs, kUsualWaste);
   for (const Shelf::Item& item : soon) stock.hold({source, false, item});
   if (!soon.empty()) return {};
 
   const Claims claims = stock.gather(want.needs(), std::numeric_limits<size_t>::max(), true);
+  if (slots > 0 && !claims.empty() && claims.size() <= kMaxInputs &&
+      std::ranges::all_of(claims, &Claim::sealed)) {
+    return {draft_of({want}, claims)};
+  }
   BySide<Claims> sealed;
   for (const Claim& claim : claims) {
     claim.sealed ? sealed[claim.side].push_back(claim) : stock.hold(claim);
@@ -55,7 +59,7 @@ std::optional<Draft> merge_smallest(Side side, Stock& stock) {
   if (shelf.size() < 2 * kPositions) return std::nullopt;
   Claims claims;
   while (claims.size() < kPositions) claims.push_back({side, true, shelf.take(shelf.smallest())});
-  return merge_last(claims, kPositions);
+  return draft_of({}, claims);
 }
 
 }  // namespace pledger::wallet::plan

@@ -6,7 +6,9 @@
 namespace pledger::wallet::plan {
 
 // Holds the pieces, sealed or coming, that a blocked request will need, and returns at most `slots`
-// merges of them. Holds nothing if earlier requests hold too much: their change will come.
+// merges of them. Holds nothing if earlier requests hold too much: their change will come. If five
+// sealed pieces cover the request after all, the one draft serves it, so a request never just
+// waits.
 std::vector<Draft> prepare_for(const Want& want, Stock& stock, size_t slots);
 
 // Merges the smallest sealed pieces of a side, if there are enough to fill a transaction.

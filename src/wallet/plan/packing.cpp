@@ -1,12 +1,14 @@
 #include "wallet/plan/packing.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace pledger::wallet::plan {
 namespace {
 
 // Sharing a proof is worth tying up at most this many times what the requests need.
 constexpr int64_t kMostCoverForSharing = 3;
+constexpr int64_t kLargeShare = 50;  // A large request is at least a fiftieth of its wave.
 
 struct ByAmount {
   using is_transparent = void;
@@ -22,8 +24,12 @@ using Company = absl::btree_set<Want, ByAmount>;
 
 class Packer {
  public:
-  Packer(Stock& stock, const Policy& policy, bool crowded)
-      : stock_(stock), policy_(policy), crowded_(crowded) {}
+  Packer(Stock& stock, const Policy& policy, bool crowded, const Wave& wave)
+      : stock_(stock),
+        policy_(policy),
+        crowded_(crowded),
+        needed_(sum_of(wave)),
+        rows_(wave.size()) {}
 
   // Moves companions from `others` to the draft.
   std::optional<Draft> draft_for(const Want& first, Company& others) {
@@ -33,9 +39,12 @@ class Packer {
       draft = cover(first, first.amount + sum_of_smallest(others, requests - 1), requests);
       if (draft) break;
     }
-    if (!draft) return std::nullopt;
-    draft->serve(first);
-    add_companions(*draft, others);
+    if (draft) {
+      draft->serve(first);
+      add_companions(*draft, others);
+    }
+    needed_ -= draft ? sum_of(draft->wants) : first.amount;
+    rows_ -= draft ? draft->wants.size() : 1;
     return draft;
   }
 
@@ -46,11 +55,28 @@ class Packer {
     return sum;
   }
 
+  // So few pieces that most requests must wait, and each piece should fan out on its own.
+  bool must_fan_out(const Shelf& shelf) const { return shelf.size() * kMaxInputs < rows_; }
+
+  size_t most_inputs(const Shelf& shelf, const Want& first, size_t requests) const {
+    const bool is_large = first.amount.cents >= needed_.cents / kLargeShare;
+    return !crowded_ && must_fan_out(shelf) && !is_large ? 1 : kPositions - requests;
+  }
+
+  // The scarcer the pieces, the more change a request may leave in order to use fewer.
+  double fair_waste(const Shelf& shelf) const {
+    if (must_fan_out(shelf)) return std::numeric_limits<double>::infinity();
+    const double spare = std::max(0.0, real(shelf.total()) / real(needed_) - 1);
+    // Most requests leave much less than they may, so each may leave twice its share.
+    return shelf.size() < kMaxInputs * rows_ ? 2 * spare : std::min(spare, kUsualWaste);
+  }
+
   std::optional<Draft> cover(const Want& first, Amount need, size_t requests) {
     const Side side = source_of(first.operation);
-    const size_t most = kPositions - requests;
     Shelf& shelf = stock_.sealed(side);
-    const auto items = crowded_ ? shelf.take_largest(need, most) : shelf.take_closest(need, most);
+    const size_t most = most_inputs(shelf, first, requests);
+    const auto items = crowded_ ? shelf.take_largest(need, most)
+                                : shelf.take_closest(need, most, fair_waste(shelf));
     if (!crowded_ && requests > 1 && sum_of(items).cents / kMostCoverForSharing > need.cents) {
       shelf.put(items);
       return std::nullopt;
@@ -82,6 +108,8 @@ class Packer {
   Stock& stock_;
   const Policy& policy_;
   bool crowded_;
+  Amount needed_;  // By the requests that are still to be packed.
+  size_t rows_;
 };
 
 }  // namespace
@@ -93,7 +121,7 @@ Packing pack(Wave wave, Stock& stock, const Policy& policy, size_t slots, bool c
   if (!crowded) std::sort(wave.rbegin(), wave.rend(), ByAmount{});
 
   Packing packing;
-  Packer packer(stock, policy, crowded);
+  Packer packer(stock, policy, crowded, wave);
   for (const Want& want : wave) {
     Company& company = companies[{want.operation, want.to}];
     if (company.erase(want) == 0) continue;

@@ -15,6 +15,16 @@ constexpr int64_t kExactFitShare = 10;
 
 void append(Wave& wave, const Wave& more) { wave.insert(wave.end(), more.begin(), more.end()); }
 
+// Those that need merges of the largest pieces, which they must get before the rest scatter them.
+Wave take_oversized(Wave& wave, const Shelf& sealed) {
+  const Amount reach = sealed.sum_of_largest(kMaxInputs);
+  const auto first = std::ranges::stable_partition(
+      wave, [&](const Want& want) { return want.amount <= reach || want.amount > sealed.total(); });
+  Wave oversized(first.begin(), first.end());
+  wave.erase(first.begin(), first.end());
+  return oversized;
+}
+
 }  // namespace
 
 size_t Blocked::size() const {
@@ -47,8 +57,7 @@ void Round::replan_blocked() {
   for (Wave& wave : parts_.blocked.waves) {
     Wave without_slot;
     wave = serve(std::move(wave), without_slot);
-    prepare(without_slot);
-    append(wave, without_slot);
+    append(wave, prepare(without_slot));
   }
   std::erase_if(parts_.blocked.waves, [](const Wave& wave) { return wave.empty(); });
 }
@@ -73,11 +82,7 @@ void Round::redeem(Booking booking, Wave& lapsed) {
     for (const Claim& claim : claims) parts_.stock.hold(claim);
     return parts_.blocked.bookings.push_back(std::move(booking));
   }
-  Draft draft;
-  for (const Claim& claim : claims) draft.spend(claim.piece());
-  for (const Want& want : booking.wants) draft.serve(want);
-  leave_whole(draft);
-  start(std::move(draft));
+  start(draft_of(booking.wants, claims));
 }
 
 // Returns the requests that are blocked.
@@ -100,6 +105,7 @@ Wave Round::serve_side(Side side, Wave wave, Wave& without_slot) {
   const Amount needed = sum_of(wave);
   const bool is_tight = most_on(side, parts_.spare).cents < needed.cents / kExactFitShare &&
                         stock.value(side) >= needed;
+  const Wave oversized = is_tight ? Wave{} : prepare(take_oversized(wave, stock.sealed(side)));
   Packing packing = pack(wave, stock, parts_.policy, parts_.slots, is_crowded_);
   if (is_tight && !is_crowded_ && !packing.blocked.empty() && wave.size() > 1) {
     for (const Draft& draft : packing.drafts) {
@@ -109,29 +115,38 @@ Wave Round::serve_side(Side side, Wave wave, Wave& without_slot) {
   }
   cut(packing.drafts, {stock, parts_.demand, parts_.policy, packing.blocked, is_crowded_});
   for (Draft& draft : packing.drafts) start(std::move(draft));
-  prepare(packing.blocked);
   append(without_slot, packing.without_slot);
-  return std::move(packing.blocked);
+  Wave blocked = prepare(packing.blocked);
+  append(blocked, oversized);
+  return blocked;
 }
 
 Wave Round::serve_exactly(Wave wave) {
   ExactFit fit = fit_exactly(std::move(wave), parts_.stock, parts_.policy, parts_.slots);
   for (Draft& draft : fit.drafts) start(std::move(draft));
   for (Booking& booking : fit.bookings) redeem(std::move(booking), fit.blocked);
-  prepare(fit.blocked);
-  return std::move(fit.blocked);
+  return prepare(fit.blocked);
 }
 
-void Round::prepare(const Wave& blocked) {
+// Returns those that are still blocked.
+Wave Round::prepare(const Wave& wave) {
   Stock& stock = parts_.stock;
-  for (const Want& want : blocked) {
-    for (Draft& merge : prepare_for(want, stock, parts_.slots)) {
+  Wave blocked;
+  for (const Want& want : wave) {
+    std::vector<Draft> drafts = prepare_for(want, stock, parts_.slots);
+    if (!drafts.empty() && !drafts.front().wants.empty()) {
+      start(std::move(drafts.front()));
+      continue;
+    }
+    blocked.push_back(want);
+    for (Draft& merge : drafts) {
       const Balances merged = merge.outputs.front().balances;
       const Side side = side_of(merged).value();
       start(std::move(merge));
       stock.hold(stock.take_worth(side, most_on(side, merged)).value());
     }
   }
+  return blocked;
 }
 
 // A file leaves some pieces of various sizes, out of what no waiting request needs.

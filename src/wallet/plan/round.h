@@ -44,7 +44,7 @@ class Round {
   Wave serve(Wave wave, Wave& without_slot);
   Wave serve_side(Side side, Wave wave, Wave& without_slot);
   Wave serve_exactly(Wave wave);
-  void prepare(const Wave& blocked);
+  Wave prepare(const Wave& wave);
   Claims set_aside_for_singles();
   void start(Draft draft);
 

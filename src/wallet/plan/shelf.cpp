@@ -25,12 +25,13 @@ std::optional<Shelf::Item> Shelf::largest_up_to(Amount value) const {
   return *std::prev(above);
 }
 
-Shelf::Items Shelf::take_closest(Amount need, size_t most) {
+Shelf::Items Shelf::take_closest(Amount need, size_t most, double waste) {
+  const double fair_change = waste * real(need);
   Items taken;
-  if (sum_before(items_.end(), most) < need) return taken;
+  if (sum_of_largest(most) < need) return taken;
   for (; need > Amount{}; --most) {
     const auto enough = first_from(need);
-    const bool is_close = enough != items_.end() && (enough->value - need).cents <= need.cents / 4;
+    const bool is_close = enough != items_.end() && real(enough->value - need) <= fair_change;
     const bool finish = is_close || sum_before(enough, most) < need;
     taken.push_back(take(finish ? *enough : *std::prev(enough)));
     need -= taken.back().value;
@@ -40,7 +41,7 @@ Shelf::Items Shelf::take_closest(Amount need, size_t most) {
 
 Shelf::Items Shelf::take_largest(Amount need, size_t most) {
   Items taken;
-  if (sum_before(items_.end(), most) < need) return taken;
+  if (sum_of_largest(most) < need) return taken;
   for (; need > Amount{}; need -= taken.back().value) taken.push_back(take(largest()));
   return taken;
 }

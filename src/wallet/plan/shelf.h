@@ -7,6 +7,8 @@
 
 namespace pledger::wallet::plan {
 
+inline constexpr double kUsualWaste = 0.25;
+
 class Shelf {
  public:
   struct Item {
@@ -26,11 +28,13 @@ class Shelf {
   Amount total() const { return total_; }
   const Item& smallest() const { return *items_.begin(); }
   const Item& largest() const { return *items_.rbegin(); }
+  Amount sum_of_largest(size_t most) const { return sum_before(items_.end(), most); }
   std::optional<Item> largest_up_to(Amount value) const;
 
   // Both take at most `most` pieces that cover `need`, or nothing if there are none.
-  // This leaves little change, and keeps large pieces for large requests.
-  Items take_closest(Amount need, size_t most);
+  // This keeps large pieces for large requests. It takes fewer pieces where that leaves no more
+  // change than `waste` times the need.
+  Items take_closest(Amount need, size_t most, double waste);
   // This leaves no dust.
   Items take_largest(Amount need, size_t most);
 

@@ -21,6 +21,9 @@ struct BySide {
   const T& operator[](Side side) const { return items[static_cast<size_t>(side)]; }
 };
 
+// For ratios and estimates only.
+inline double real(Amount amount) { return static_cast<double>(amount.cents); }
+
 Balances balances_on(Side side, Amount value);
 // At most three sides get a value: debt and cash pair up as far as they can.
 BySide<Amount> split_by_side(const Balances& balances);

@@ -1,0 +1,222 @@
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <random>
+
+#include "contracts/pool/cut.h"
+#include "wallet/plan/testing/rehearsal.h"
+
+namespace pledger::wallet::plan {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kManySlots = 1 << 20;
+
+// A round is a proof, a commit and at most one seal's wait.
+constexpr Duration rounds(int count) { return count * 1300ms - 250ms; }
+
+class Party {
+ public:
+  explicit Party(const Policy& policy = {.slots = kManySlots}) : rehearsal(loop, policy, {}) {}
+
+  void open_room(int64_t cents, uint16_t pieces = pool::kOpeningPieces) {
+    for (const auto& note : pool::cut({cents}, pieces, pool::as_room)) rehearsal.open(note);
+  }
+  void enter(Want want) {
+    ++unanswered_;
+    rehearsal.enter(want, [this, want, at = loop.now()](bool committed) {
+      --unanswered_;
+      refused += committed ? 0 : 1;
+      if (committed) change += want.change();
+      (want.in_file ? slowest_row : slowest_single) =
+          std::max(want.in_file ? slowest_row : slowest_single, loop.now() - at);
+    });
+  }
+  void draw(int64_t cents, bool in_file = false) {
+    enter({.operation = Operation::draw, .amount = {cents}, .in_file = in_file});
+  }
+  bool settle() {
+    const bool answered = loop.run_until([&] { return unanswered_ == 0; }, 3600s);
+    loop.run_for(2s);
+    return answered;
+  }
+
+  testing::VirtualLoop loop;
+  Rehearsal rehearsal;
+  Balances change;
+  size_t refused = 0;
+  Duration slowest_row{};
+  Duration slowest_single{};
+
+ private:
+  size_t unanswered_ = 0;
+};
+
+std::vector<int64_t> uneven_amounts(size_t count, uint32_t seed = 1) {
+  std::mt19937 random(seed);
+  std::lognormal_distribution cents(13.0, 1.5);
+  std::vector<int64_t> amounts;
+  while (amounts.size() < count) amounts.push_back(1 + std::llround(cents(random)));
+  return amounts;
+}
+
+int64_t sum(const std::vector<int64_t>& amounts) {
+  return std::accumulate(amounts.begin(), amounts.end(), int64_t{0});
+}
+
+TEST(Planner, ClerksOfAnIdlePartyDoNotWaitForEachOther) {
+  Party party;
+  party.open_room(1'000'000);
+  for (const int64_t cents : {500'000, 90'000, 1, 20'000, 3'000, 77'777}) {
+    party.draw(cents);
+    party.loop.run_for(10ms);
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_LE(party.slowest_single, rounds(1));
+}
+
+TEST(Planner, AFileThatNeedsMostOfTheLimitTakesTwoRounds) {
+  for (const Operation operation : {Operation::draw, Operation::grant}) {
+    Party party;
+    const auto amounts = uneven_amounts(2000);
+    party.open_room(sum(amounts) / 4 * 5);
+    notes::MemberId to = 0;
+    for (const int64_t cents : amounts) {
+      party.enter({.operation = operation,
+                   .amount = {cents},
+                   .to = operation == Operation::grant ? std::optional(++to) : std::nullopt,
+                   .in_file = true});
+    }
+    party.loop.run_for(300ms);
+    party.draw(400'000);
+    ASSERT_TRUE(party.settle());
+    EXPECT_LE(party.slowest_row, rounds(2));
+    EXPECT_LE(party.slowest_single, rounds(1));
+  }
+}
+
+TEST(Planner, RequestsThatFillTheLimitToTheCentTakeAtMostThreeRounds) {
+  for (const auto& amounts : {uneven_amounts(8), uneven_amounts(50), uneven_amounts(120),
+                              std::vector<int64_t>(100, 100'000)}) {
+    Party party;
+    party.open_room(sum(amounts));
+    for (const int64_t cents : amounts) party.draw(cents);
+    party.draw(1);
+    ASSERT_TRUE(party.settle());
+    EXPECT_EQ(party.refused, 1U);
+    EXPECT_EQ(party.rehearsal.balances().room, Amount{});
+    EXPECT_LE(party.slowest_single, rounds(3)) << amounts.size();
+  }
+}
+
+TEST(Planner, EightProversServeNearlyFiveRowsEach) {
+  Party party({.slots = 8, .spare_slots = 2});
+  const auto amounts = uneven_amounts(1000);
+  party.open_room(sum(amounts) / 5 * 6);
+  for (const int64_t cents : amounts) party.draw(cents, true);
+  ASSERT_TRUE(party.settle());
+  EXPECT_LE(party.slowest_row, 1000s / 8 / 4);
+  EXPECT_EQ(party.rehearsal.counts().most_proofs_at_once, 8U);
+}
+
+TEST(Planner, SixteenThousandSmallPiecesAreDrawnInSixRounds) {
+  Party party;
+  for (int note = 0; note < 4; ++note) party.rehearsal.open({pool::as_room({40'000}), 4'000});
+  party.draw(160'000);
+  ASSERT_TRUE(party.settle());
+  EXPECT_LE(party.slowest_single, rounds(6));
+  EXPECT_LT(party.rehearsal.counts().proofs, 3'220U);
+}
+
+TEST(Planner, AStreamOfSmallRequestsDoesNotStarveALargeOne) {
+  for (const size_t slots : {size_t{8}, kManySlots}) {
+    Party party({.slots = slots});
+    party.open_room(1'000'000);
+    bool is_answered = false;
+    for (int step = 0; step < 300 && !is_answered; ++step) {
+      if (step == 20) {
+        party.rehearsal.enter({.operation = Operation::draw, .amount = {990'000}},
+                              [&](bool committed) { is_answered = committed; });
+      }
+      party.draw(30);
+      party.loop.run_for(50ms);
+    }
+    EXPECT_TRUE(is_answered) << slots;
+  }
+}
+
+TEST(Planner, ADrawDoesNotOvertakeIntoADeadlock) {
+  Party party;
+  party.open_room(100, 1);
+  party.draw(100, true);
+  party.enter({.operation = Operation::repay, .amount = {100}, .in_file = true});
+  party.draw(50);
+  ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.rehearsal.balances(), (Balances{{50}, {50}, {50}}));
+}
+
+TEST(Planner, TidyingStopsAtWhatThreeRoundsCanSpend) {
+  Party party;
+  party.rehearsal.open({pool::as_room({300'000}), 300});
+  for (int turn = 0; turn < 10; ++turn) {
+    party.rehearsal.tidy();
+    party.loop.run_for(5s);
+  }
+  EXPECT_EQ(party.rehearsal.pieces(), 180U);
+  party.draw(300'000);
+  ASSERT_TRUE(party.settle());
+  EXPECT_LE(party.slowest_single, rounds(3));
+}
+
+// The rehearsal itself checks that every job fits the relation and spends only free, sealed pieces.
+RC_GTEST_PROP(Planner, AnswersEveryRequestHoweverTheNotesAreCut, (uint32_t seed)) {
+  std::mt19937 random(seed);
+  const auto below = [&](int64_t bound) { return static_cast<int64_t>(random() % bound); };
+  const std::array slots{size_t{1}, size_t{3}, kManySlots};
+  Party party({.slots = slots.at(below(3)),
+               .spare_slots = static_cast<size_t>(below(2)),
+               .share_transactions = below(4) != 0,
+               .max_pieces_in_note = static_cast<uint16_t>(below(4) == 0 ? 1 : notes::kMaxPieces)});
+  const auto any_note = [&] {
+    const auto count = static_cast<uint16_t>(1 + below(1 + below(40)));
+    const auto part = [&] { return Amount{count + below(5'000)}; };
+    const Balances mixture{part(), part(), part()};
+    return pool::Output{below(8) == 0 ? mixture : balances_on(kSides.at(below(4)), part()), count};
+  };
+  for (int64_t notes = below(6); notes > 0; --notes) party.rehearsal.open(any_note());
+  const Balances opening = party.rehearsal.balances();
+  Balances expected = opening;
+  const bool has_failures = below(2) == 0;
+  party.rehearsal.fails = [&] { return has_failures && below(5) == 0; };
+
+  size_t uncovered = 0;
+  for (int64_t requests = below(200); requests > 0; --requests) {
+    const auto operation = static_cast<Operation>(below(5));
+    // Often all that there is, or a cent more.
+    const int64_t have = most_on(source_of(operation), expected).cents;
+    const int64_t cents = below(12) == 0 ? have + below(2) : below(1 + below(1'000));
+    const Want want{.operation = operation,
+                    .amount = {std::max<int64_t>(1, cents)},
+                    .to = pool::has_counterparty(operation)
+                              ? std::optional<notes::MemberId>(below(3))
+                              : std::nullopt,
+                    .lane = static_cast<uint64_t>(below(3)),
+                    .in_file = below(3) == 0};
+    if (covers(expected, want.needs())) {
+      expected += want.change();
+    } else {
+      ++uncovered;
+    }
+    party.enter(want);
+    if (below(10) == 0) party.loop.run_for(std::chrono::milliseconds(below(1'500)));
+  }
+  RC_ASSERT(party.settle());
+  party.loop.run_for(3600s);
+  RC_ASSERT(party.rehearsal.balances() == opening + party.change);
+  // After a failure, a later request may have taken what an earlier one was counting on.
+  RC_ASSERT(has_failures || (party.refused == uncovered && opening + party.change == expected));
+}
+
+}  // namespace
+}  // namespace pledger::wallet::plan
