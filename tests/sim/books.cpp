@@ -4,33 +4,31 @@
 
 #include <algorithm>
 
-#include "notes/scanner.h"
-
 namespace pledger::sim {
 namespace {
 
 using pool::Balances;
-using pool::Operation;
 using pool::Outcome;
-
-Balances after_sending(Balances balances, const pool::Request& request) {
-  const notes::Amount amount = request.amount;
-  switch (request.operation) {
-    case Operation::draw:
-      return balances + Balances{-amount, amount, amount};
-    case Operation::repay:
-      return balances + Balances{amount, -amount, -amount};
-    case Operation::pay:
-      return balances - Balances{.cash = amount};
-    default:
-      return balances - Balances{.room = amount};
-  }
-}
 
 bool is_short(const Balances& balances, Outcome reason) {
   return (reason == Outcome::no_room && balances.room.cents < 0) ||
          (reason == Outcome::no_debt && balances.drawn.cents < 0) ||
          (reason == Outcome::no_cash && balances.cash.cents < 0);
+}
+
+// A refusal for want of money needs some moment, from `entered_at` on, at which that was so.
+bool is_justified(const Account& account, const Decided& decided, ledger::Position entered_at) {
+  const Outcome outcome = decided.decision.outcome;
+  if (outcome == Outcome::committed || outcome == Outcome::frozen ||
+      outcome == Outcome::suspended) {
+    return true;
+  }
+  const auto& balances = account.balances_before;
+  return std::any_of(
+      std::prev(balances.upper_bound(entered_at)),
+      balances.upper_bound(std::max(decided.position + 1, entered_at)), [&](const auto& moment) {
+        return is_short(after_sending(moment.second, decided.decision.request), outcome);
+      });
 }
 
 bool asks_for(const wallet::Order& order, const pool::Request& request) {
@@ -41,13 +39,6 @@ bool asks_for(const wallet::Order& order, const pool::Request& request) {
 bool is_same_line(const wallet::HistoryEntry& first, const wallet::HistoryEntry& second) {
   return std::tie(first.position, first.what, first.after) ==
          std::tie(second.position, second.what, second.after);
-}
-
-pool::State::Ptr state_of(const Founding& founding) {
-  ledger::MemorySpentSet spent;
-  ledger::Ledger ledger(founding.id, spent);
-  ledger.found(founding.genesis->founding).value();
-  return pool::State::read(founding.id, ledger.sealed_fields()).value();
 }
 
 }  // namespace
@@ -88,46 +79,8 @@ void Books::on_closing(MemberId member, const History& history, const Balances& 
   parties_[member].closings.emplace_back(history, balances);
 }
 
-// Only the senders' own boxes are read: what receivers get is worked out here.
-void Books::replay(const std::vector<ledger::Seal>& seals) {
-  const Founding& founding = world_.founding;
-  const pool::State::Ptr state = state_of(founding);
-  std::vector<notes::ViewingKey> keys;
-  std::vector<notes::Scanner> scanners;
-  for (MemberId member = 0; member < kMembers; ++member) {
-    keys.push_back(notes::viewing_key(notes::spending_key(founding.seeds[member])));
-    scanners.emplace_back(keys.back(), member);
-    parties_[member].balances_before[0] = founding.opening[member];
-  }
-  for (const auto& [header, scan, detail, evidence] : std::span(seals).subspan(1)) {
-    for (size_t row = 0; row < scan.rows.size(); ++row) {
-      const ledger::Position position = header.end - scan.rows.size() + row;
-      for (MemberId member = 0; member < kMembers; ++member) {
-        if (scanners[member].find({&scan.rows[row], 1}).empty()) continue;
-        const pool::Effects effects =
-            pool::read_own(*state, keys[member], member, scan.rows[row], detail.rows[row]).value();
-        for (const auto& [request, outcome] : effects.decisions) {
-          parties_[member].decided[{request.operation, request.ref}].push_back(
-              {{request, outcome}, position});
-          if (outcome == Outcome::committed) take_effect(member, request, position);
-          report_[Count::refusals] += outcome != Outcome::committed;
-        }
-      }
-    }
-  }
-}
-
-void Books::take_effect(MemberId member, const pool::Request& request, ledger::Position position) {
-  const auto balances_of = [&](MemberId id) -> Balances& {
-    auto& balances = parties_[id].balances_before;
-    return balances.try_emplace(position + 1, balances.rbegin()->second).first->second;
-  };
-  Balances& sender = balances_of(member);
-  const Balances before = std::exchange(sender, after_sending(sender, request));
-  if (request.to) balances_of(*request.to) += before - sender;
-}
-
-void Books::check_rounds(const Party& party, const Key& key, const std::vector<Decided>& rounds) {
+void Books::check_rounds(const Party& party, const Account& account, const Key& key) {
+  const std::vector<Decided>& rounds = account.decided.at(key);
   const auto entered = party.entered.find(key);
   if (entered == party.entered.end()) {
     return report_.require(false, Promise::exactly_once, "nobody entered a request in the ledger");
@@ -141,37 +94,31 @@ void Books::check_rounds(const Party& party, const Key& key, const std::vector<D
                         std::ranges::any_of(entered->second.orders, is_its_order) &&
                         (outcome != Outcome::committed || round + 1 == rounds.size()),
                     Promise::exactly_once, "a request was decided twice, or not as entered");
-    if (outcome == Outcome::committed) continue;
-    const auto& balances = party.balances_before;
-    const auto was_short = [&](const auto& moment) {
-      return is_short(after_sending(moment.second, request), outcome);
-    };
-    report_.require(std::any_of(std::prev(balances.upper_bound(entered->second.told_end)),
-                                balances.upper_bound(
-                                    std::max(rounds[round].position + 1, entered->second.told_end)),
-                                was_short),
+    report_.require(is_justified(account, rounds[round], entered->second.told_end),
                     Promise::refusal_is_true,
                     fmt::format("{} was covered from its entry to its refusal", request.ref));
   }
 }
 
-void Books::check_answers(Party& party) {
+void Books::check_answers(const Party& party, const Account& account) {
   for (const auto& [key, entered] : party.entered) {
     for (const wallet::RequestState& answer : entered.answers) {
       const auto is_it = [&](const Decided& decided) {
         return decided.decision.request == answer.request &&
                decided.decision.outcome == answer.outcome && decided.position == answer.position;
       };
-      report_.require(std::ranges::any_of(party.decided[key], is_it), Promise::exactly_once,
-                      fmt::format("the ledger does not hold the answer to {}", key.second));
+      report_.require(
+          account.decided.contains(key) && std::ranges::any_of(account.decided.at(key), is_it),
+          Promise::exactly_once,
+          fmt::format("the ledger does not hold the answer to {}", key.second));
     }
   }
 }
 
-void Books::check_histories(const Party& party) {
+void Books::check_histories(const Party& party, const Account& account) {
   size_t decisions = 0;
-  for (const auto& [key, rounds] : party.decided) decisions += rounds.size();
-  const Balances& closing = party.balances_before.rbegin()->second;
+  for (const auto& [key, rounds] : account.decided) decisions += rounds.size();
+  const Balances& closing = account.balances_before.rbegin()->second;
   for (const auto& [history, balances] : party.closings) {
     const size_t shown = std::ranges::count_if(history, [](const wallet::HistoryEntry& line) {
       return std::holds_alternative<pool::Decision>(line.what);
@@ -186,16 +133,13 @@ void Books::check_histories(const Party& party) {
   }
 }
 
-void Books::check_against(const std::vector<ledger::Seal>& seals) {
-  replay(seals);
-  for (Party& party : parties_) {
-    for (const auto& [position, balances] : party.balances_before) {
-      report_.require(std::min({balances.room, balances.drawn, balances.cash}).cents >= 0,
-                      Promise::books_balance, "a party spent more than it had");
-    }
-    for (const auto& [key, rounds] : party.decided) check_rounds(party, key, rounds);
-    check_answers(party);
-    check_histories(party);
+void Books::check_against(const FinalLedger& final) {
+  for (MemberId member = 0; member < kMembers; ++member) {
+    const Party& party = parties_[member];
+    const Account& account = final.accounts[member];
+    for (const auto& [key, rounds] : account.decided) check_rounds(party, account, key);
+    check_answers(party, account);
+    check_histories(party, account);
   }
 }
 

@@ -11,7 +11,6 @@ using ledger::Verdict;
 using protocol::Answer;
 
 constexpr Duration kMinorityKnowsWithin = 2s;
-constexpr ledger::SealNumber kPromisedRoots = 64;
 
 }  // namespace
 
@@ -20,10 +19,14 @@ CallCheck::Arrival CallCheck::on_call(size_t validator, ByteView envelope) {
   const auto opened =
       protocol::open_call(founding.id, founding.validators[validator].envelope, envelope).value();
   Arrival arrival{.reply_key = opened.reply_key, .told_end = told_end_};
-  if (const auto* record = std::get_if<ledger::Record>(&opened.call.value())) {
-    const ledger::Statement& statement = std::get<ledger::Transaction>(*record).statement;
-    arrival.record = ledger::id_of(statement);
-    arrival.is_first_copy = sent_.try_emplace(*arrival.record, Sent{statement}).second;
+  const auto* record = std::get_if<ledger::Record>(&opened.call.value());
+  arrival.is_confirm = record == nullptr;
+  if (const auto* transaction = std::get_if<ledger::Transaction>(record)) {
+    arrival.transaction = ledger::id_of(transaction->statement);
+    const auto [sent, is_new] =
+        sent_.try_emplace(*arrival.transaction, Sent{transaction->statement});
+    arrival.is_first_copy = is_new;
+    ++sent->second.copies_taken;
   }
   return arrival;
 }
@@ -34,13 +37,17 @@ void CallCheck::on_reply(const Arrival& call, ByteView sealed,
   if (reply.seal > 0) on_seal(reply.seal, reply.seal_hash);
   report_.require(reply.answer != Answer::invalid, Promise::verdict_is_right,
                   "a wallet's transaction was called invalid");
-  if (reply.answer == Answer::judged) on_receipt(call.record.value(), reply.receipt);
+  if (call.transaction && reply.answer == Answer::judged)
+    on_receipt(*call.transaction, reply.receipt);
+  if (call.transaction && (reply.answer == Answer::unavailable || reply.answer == Answer::busy)) {
+    --sent_.at(*call.transaction).copies_taken;
+  }
   if (reply.answer == Answer::confirmed) {
     report_.require(reply.receipt.position >= call.told_end, Promise::reads_are_fresh,
                     "a confirmed position is short of an earlier commit");
     told_end_ = std::max(told_end_, reply.receipt.position);
   }
-  if (!in_minority_for || (call.record && !call.is_first_copy)) return;
+  if (!in_minority_for || !(call.is_confirm || call.is_first_copy)) return;
   report_.require(reply.answer != Answer::judged && reply.answer != Answer::confirmed,
                   Promise::minority_refuses, "a minority judged or confirmed");
   report_.require(*in_minority_for < kMinorityKnowsWithin || reply.answer == Answer::unavailable,
@@ -55,6 +62,7 @@ void CallCheck::on_receipt(const ledger::RecordId& id, const ledger::Receipt& re
                receipt.position);
   if (receipt.verdict == Verdict::committed) told_end_ = std::max(told_end_, receipt.position + 1);
   report_[Count::spent] += receipt.verdict == Verdict::spent;
+  report_[Count::failed_transcripts] += receipt.verdict == Verdict::transcript_failed;
   report_[Count::stale_roots] += receipt.verdict == Verdict::stale_root;
 }
 
@@ -63,53 +71,20 @@ void CallCheck::on_seal(ledger::SealNumber number, const ledger::SealHash& hash)
                   Promise::one_history, "one seal number has had two hashes");
 }
 
-// The final ledger, indexed.
-struct CallCheck::Final {
-  Final(const std::vector<ledger::Seal>& seals, Report& report) {
-    for (const ledger::Seal& seal : seals) {
-      ledger::Position position = seal_ends.empty() ? 0 : seal_ends.back();
-      seal_ends.push_back(seal.header.end);
-      if (seal.header.number == 1) continue;
-      const std::vector<ledger::Record> records = ledger::records_of(seal).value();
-      for (const ledger::Record& record : records) {
-        add(std::get<ledger::Transaction>(record).statement, position++, report);
-      }
-    }
-  }
-
-  void add(const ledger::Statement& statement, ledger::Position position, Report& report) {
-    positions[ledger::id_of(statement)] = position;
-    for (const ledger::Nullifier& nullifier : statement.nullifiers) {
-      report.require(spent_at.try_emplace(nullifier, position).second, Promise::nullifier_once,
-                     "the ledger holds a nullifier twice");
-    }
-    report.require(is_recent(statement.anchor, position), Promise::root_window,
-                   "a transaction committed on a root outside the window");
-  }
-
-  // As of the newest seal that can have closed before `position` was filled.
-  bool is_recent(const ledger::Anchor& anchor, ledger::Position position) const {
-    const size_t newest = std::ranges::upper_bound(seal_ends, position) - seal_ends.begin();
-    return anchor.seal <= newest && anchor.seal + kPromisedRoots > newest;
-  }
-
-  std::vector<ledger::Position> seal_ends;
-  std::map<ledger::RecordId, ledger::Position> positions;
-  std::map<ledger::Nullifier, ledger::Position> spent_at;
-};
-
 bool CallCheck::is_covered_by(const std::vector<ledger::Seal>& seals) const {
   return told_end_ <= seals.back().header.end &&
          seal_hashes_.upper_bound(seals.size()) == seal_hashes_.end();
 }
 
-void CallCheck::check_against(const std::vector<ledger::Seal>& seals) {
+void CallCheck::check_against(const std::vector<ledger::Seal>& seals, const FinalLedger& final) {
   for (const ledger::Seal& seal : seals) on_seal(seal.header.number, ledger::hash_of(seal.header));
   report_.require(is_covered_by(seals), Promise::commit_survives,
                   "the ledger is shorter than callers were told");
-  const Final final(seals, report_);
   for (const auto& [id, sent] : sent_) {
     const auto found = final.positions.find(id);
+    report_.require(sent.copies_taken > 0 || found == final.positions.end(),
+                    Promise::verdict_is_right,
+                    "a transaction committed though no validator admitted taking it");
     for (const ledger::Receipt& receipt : sent.receipts) {
       if (receipt.verdict == Verdict::committed) {
         report_.require(found != final.positions.end() && found->second == receipt.position,
@@ -123,11 +98,15 @@ void CallCheck::check_against(const std::vector<ledger::Seal>& seals) {
   }
 }
 
-void CallCheck::check_receipt(const Final& final, const Sent& sent,
+void CallCheck::check_receipt(const FinalLedger& final, const Sent& sent,
                               const ledger::Receipt& receipt) {
   if (receipt.verdict == Verdict::stale_root) {
     return report_.require(!final.is_recent(sent.statement.anchor, receipt.position),
                            Promise::root_window, "a root in the window was called stale");
+  }
+  if (receipt.verdict == Verdict::transcript_failed) {
+    return report_.require(final.has_act_between(sent.statement.anchor, receipt.position),
+                           Promise::verdict_is_right, "a transcript failed under unchanged terms");
   }
   const auto was_spent = [&](const ledger::Nullifier& nullifier) {
     const auto found = final.spent_at.find(nullifier);

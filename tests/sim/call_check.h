@@ -1,9 +1,8 @@
 // Checks what validators tell their callers, as it happens and then against the final ledger.
 #pragma once
 
-#include "ledger/seal.h"
 #include "protocol/call.h"
-#include "sim/world.h"
+#include "sim/final_ledger.h"
 
 namespace pledger::sim {
 
@@ -12,7 +11,8 @@ class CallCheck {
   // A call, as it reaches a validator.
   struct Arrival {
     crypto::Key reply_key;
-    std::optional<ledger::RecordId> record;  // None for a Confirm.
+    bool is_confirm = false;
+    std::optional<ledger::RecordId> transaction;
     bool is_first_copy = false;
     ledger::Position told_end = 0;
   };
@@ -32,17 +32,17 @@ class CallCheck {
   void on_seal(ledger::SealNumber number, const ledger::SealHash& hash);
 
   bool is_covered_by(const std::vector<ledger::Seal>& seals) const;
-  void check_against(const std::vector<ledger::Seal>& seals);
+  void check_against(const std::vector<ledger::Seal>& seals, const FinalLedger& final);
 
  private:
   struct Sent {
     ledger::Statement statement;
     std::vector<ledger::Receipt> receipts;  // Each different one.
+    size_t copies_taken = 0;                // Those not answered `unavailable` or `busy`.
   };
-  struct Final;
 
   void on_receipt(const ledger::RecordId& id, const ledger::Receipt& receipt);
-  void check_receipt(const Final& final, const Sent& sent, const ledger::Receipt& receipt);
+  void check_receipt(const FinalLedger& final, const Sent& sent, const ledger::Receipt& receipt);
 
   World& world_;
   Report& report_;

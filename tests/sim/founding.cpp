@@ -4,12 +4,32 @@
 
 #include <map>
 
+#include "consortium/testing/test_ledger.h"
 #include "testing/seeded_random.h"
 
 namespace pledger::sim {
 namespace {
 
 constexpr notes::Amount units(int64_t count) { return {count * kUnit}; }
+
+std::vector<PlannedAct> plan_acts(consortium::TestLedger& rehearsal) {
+  using namespace consortium;
+  const Enrolment newcomer =
+      enrolment_of("loom", notes::Role::exporter, notes::spending_key(notes::random_seed()));
+  const std::vector<std::pair<Measure, Bars>> measures{{SetFrozen{true}, {true}},
+                                                       {SetFrozen{false}, {}},
+                                                       {SetSuspended{"mill", true}, {false, 2}},
+                                                       {Admit{{newcomer}}, {false, 2}},
+                                                       {SetSuspended{"mill", false}, {}},
+                                                       {SetSuspended{"alder", true}, {false, 0}},
+                                                       {SetSuspended{"alder", false}, {}}};
+  std::vector<PlannedAct> acts;
+  for (const auto& [measure, bars] : measures) {
+    rehearsal.enact(measure);
+    acts.push_back({std::get<ledger::Act>(rehearsal.seals().back().evidence.records.at(0)), bars});
+  }
+  return acts;
+}
 
 Founding found(size_t validators, bool everyone_verifies, uint16_t pieces) {
   const testing::SeededRandom seeded(0);
@@ -33,10 +53,12 @@ Founding found(size_t validators, bool everyone_verifies, uint16_t pieces) {
       .pieces = pieces};
   founding.opening = {{{units(200)}, {units(160)}, {units(70), units(30), units(30)}, {units(40)}}};
 
-  auto made = consortium::make_test_genesis(charter, members, 1).value();
-  founding.id = ledger::id_of(made.genesis.charter);
-  founding.genesis = std::make_shared<const ledger::Genesis>(std::move(made.genesis));
-  founding.seeds = std::move(made.seeds);
+  consortium::TestLedger rehearsal(consortium::make_test_genesis(charter, members, 1).value());
+  founding.id = rehearsal.id();
+  founding.genesis = std::make_shared<const ledger::Genesis>(rehearsal.genesis().genesis);
+  founding.seeds = rehearsal.genesis().seeds;
+  founding.pool = rehearsal.state();
+  founding.acts = plan_acts(rehearsal);
   return founding;
 }
 

@@ -3,6 +3,7 @@
 
 #include "consortium/test_genesis.h"
 #include "contracts/pool/request.h"
+#include "contracts/pool/state.h"
 #include "validator/setup.h"
 
 namespace pledger::sim {
@@ -13,12 +14,24 @@ inline constexpr notes::MemberId kMembers = 4;
 // Amounts are huge, so that no other bytes look like one by chance.
 inline constexpr int64_t kUnit = 1'000'000'000'000'000;
 
+struct Bars {
+  bool frozen = false;
+  std::optional<notes::MemberId> suspended;
+};
+
+struct PlannedAct {
+  ledger::Act act;
+  Bars bars;  // Once it has committed.
+};
+
 struct Founding {
   std::shared_ptr<const ledger::Genesis> genesis;
   ledger::LedgerId id;
   std::vector<validator::Secrets> validators;
   std::vector<notes::Seed> seeds;
   std::array<pool::Balances, kMembers> opening;
+  pool::State::Ptr pool;
+  std::vector<PlannedAct> acts;  // Signed, and in the order in which they may commit.
 };
 
 // Made once for each shape, and the same in every process. It reseeds crypto/random.h.

@@ -99,7 +99,7 @@ std::optional<Duration> Relays::awake_in_minority_for(ValidatorId id) {
 void Relays::post(ValidatorId to, const net::SharedBytes& envelope, const Deliver& deliver) {
   on_machine(to, deliver, [=, this](Machine& machine) {
     const CallCheck::Arrival call = check_.on_call(to, *envelope);
-    if (call.record) submissions_.emplace_back(to, envelope);
+    if (call.transaction) submissions_.emplace_back(to, envelope);
     machine.node->handle(
         {.method = "POST", .target = protocol::call_path(to), .body = *envelope},
         [=, this, since = validators_.in_minority_since(to),

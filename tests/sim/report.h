@@ -9,26 +9,28 @@
 namespace pledger::sim {
 
 enum class Promise : uint8_t {
-  commit_survives,   // What a client was told is committed stays so, at that position.
-  one_history,       // Every copy of a seal is the same.
-  nullifier_once,    // No nullifier is accepted twice.
-  verdict_is_right,  // A transaction is refused only for its stated reason, and for good.
-  root_window,       // The last 64 roots are accepted, and no older one.
-  reads_are_fresh,   // A confirmed position covers every commit told before the call.
-  minority_refuses,  // A minority judges and confirms nothing, and soon says so.
-  exactly_once,      // A request takes effect once, as entered, with one answer for ever.
-  refusal_is_true,   // A request is refused only if its party was short.
-  saved_is_kept,     // A request that a wallet called saved outlasts a crash.
-  reads_own_writes,  // A wallet shows a prefix of its history, with all that it has answered.
-  books_balance,     // Each wallet ends with the balances that the ledger implies.
-  nothing_leaks,     // No amount or reference is in a log, a message or a validator's disk.
-  all_are_answered,  // In the calm, every request gets its answer and every validator recovers.
+  commit_survives,    // What a client was told is committed stays so, at that position.
+  one_history,        // Every copy of a seal is the same.
+  nullifier_once,     // No nullifier is accepted twice.
+  verdict_is_right,   // A transaction is refused only for its stated reason, and for good.
+  root_window,        // The last 64 roots are accepted, and no older one.
+  reads_are_fresh,    // A confirmed position covers every commit told before the call.
+  minority_refuses,   // A minority judges and confirms nothing, and soon says so.
+  exactly_once,       // A request takes effect once, as entered, with one answer for ever.
+  refusal_is_true,    // A request is refused only if its party was short.
+  saved_is_kept,      // A request that a wallet called saved outlasts a crash.
+  reads_own_writes,   // A wallet shows a prefix of its history, with all that it has answered.
+  books_balance,      // Each wallet ends with the balances that the ledger implies.
+  acts_bind_at_once,  // A freeze or suspension holds from its own commit to that of its lifting.
+  nothing_leaks,      // No amount or reference is in a log, a message or a validator's disk.
+  all_are_answered,   // In the calm, every request gets its answer and every validator recovers.
 };
 
 inline constexpr std::array kPromiseNames{
-    "commit_survives",  "one_history",      "nullifier_once", "verdict_is_right", "root_window",
-    "reads_are_fresh",  "minority_refuses", "exactly_once",   "refusal_is_true",  "saved_is_kept",
-    "reads_own_writes", "books_balance",    "nothing_leaks",  "all_are_answered"};
+    "commit_survives",   "one_history",     "nullifier_once",   "verdict_is_right",
+    "root_window",       "reads_are_fresh", "minority_refuses", "exactly_once",
+    "refusal_is_true",   "saved_is_kept",   "reads_own_writes", "books_balance",
+    "acts_bind_at_once", "nothing_leaks",   "all_are_answered"};
 
 // Counts that show what the seeds reached.
 enum class Count : uint8_t {
@@ -40,6 +42,8 @@ enum class Count : uint8_t {
   seals,
   spent,
   stale_roots,
+  failed_transcripts,
+  acts,
   terms,
   spoiled_disks,
   wallet_restores,
@@ -47,10 +51,21 @@ enum class Count : uint8_t {
   steps,
 };
 
-inline constexpr std::array kCountNames{
-    "requests",        "refusals",        "conflicts",   "faults", "transactions",
-    "seals",           "spent",           "stale_roots", "terms",  "spoiled_disks",
-    "wallet_restores", "virtual_seconds", "steps"};
+inline constexpr std::array kCountNames{"requests",
+                                        "refusals",
+                                        "conflicts",
+                                        "faults",
+                                        "transactions",
+                                        "seals",
+                                        "spent",
+                                        "stale_roots",
+                                        "failed_transcripts",
+                                        "acts",
+                                        "terms",
+                                        "spoiled_disks",
+                                        "wallet_restores",
+                                        "virtual_seconds",
+                                        "steps"};
 
 struct Report {
   std::map<Promise, std::string> violations;  // The first of each.

@@ -4,6 +4,7 @@
 
 #include "sim/clerks.h"
 #include "sim/faults.h"
+#include "sim/governors.h"
 #include "sim/read_ledger.h"
 #include "testing/seeded_random.h"
 
@@ -27,6 +28,7 @@ class Simulation {
     const Duration storm = world_.dice.any_of<Duration>({2s, 3s, 4s, 6s, 6s, 8s, 12s, 30s});
     schedule_orders(world_, offices_, storm);
     faults_.schedule(storm);
+    schedule_acts(storm);
     pass(storm);
     faults_.calm();
     if (settle()) check_ledger();
@@ -39,6 +41,12 @@ class Simulation {
   void open_office(MemberId member) {
     offices_.emplace_back(world_, relays_, calls_, books_, member,
                           fmt::format("w{}{}", member, offices_.size() < kMembers ? "" : "b"));
+  }
+
+  void schedule_acts(Duration span) {
+    for (size_t count = world_.dice.any_of({0, 0, 2, 7}); count > 0; --count) {
+      world_.scheduler.after(world_.dice.up_to(span), [this] { governors_.enact_next(); });
+    }
   }
 
   void pass(Duration span) {
@@ -62,7 +70,8 @@ class Simulation {
     const auto all_offices = [&](auto is_done) {
       return [=, this] { return std::ranges::all_of(offices_, is_done); };
     };
-    if (!wait_until(all_offices(&Office::has_answered_all), "requests wait") ||
+    if (!wait_until([&] { return governors_.is_idle(); }, "an act waits") ||
+        !wait_until(all_offices(&Office::has_answered_all), "requests wait") ||
         !wait_until([&] { return validators_agree(); }, "validators do not settle")) {
       return false;
     }
@@ -100,8 +109,9 @@ class Simulation {
       seals = read_ledger(world_, validators_);
     }
     if (seals.empty()) return;
-    calls_.check_against(seals);
-    books_.check_against(seals);
+    const FinalLedger final(world_, seals);
+    calls_.check_against(seals, final);
+    books_.check_against(final);
     world_.leaks.scan_disk(validators_[world_.dice.below(validators_.size())].disk);
     report_[Count::seals] = seals.size();
     report_[Count::transactions] = seals.back().header.end - seals.front().header.end;
@@ -113,6 +123,7 @@ class Simulation {
   Validators validators_{world_};
   CallCheck calls_{world_};
   Relays relays_{world_, validators_, calls_};
+  Governors governors_{world_, relays_};
   Books books_{world_};
   std::deque<Office> offices_;
   Faults faults_{world_, validators_, relays_, calls_, offices_};

@@ -1,0 +1,130 @@
+#include "sim/final_ledger.h"
+
+#include <algorithm>
+
+#include "contracts/pool/reader.h"
+#include "notes/scanner.h"
+
+namespace pledger::sim {
+namespace {
+
+using pool::Balances;
+using pool::Operation;
+using pool::Outcome;
+
+constexpr ledger::SealNumber kPromisedRoots = 64;
+
+// Only the senders' own boxes are read: what receivers get follows from those.
+class Reader {
+ public:
+  explicit Reader(const Founding& founding) : state_(*founding.pool) {
+    for (MemberId member = 0; member < kMembers; ++member) {
+      keys_.push_back(notes::viewing_key(notes::spending_key(founding.seeds[member])));
+      scanners_.emplace_back(keys_.back(), member);
+    }
+  }
+
+  std::pair<MemberId, pool::Effects> read(const ledger::Seal& seal, size_t row) const {
+    const ledger::ScanRow& scan = seal.scan.rows[row];
+    MemberId sender = 0;
+    while (scanners_.at(sender).find({&scan, 1}).empty()) ++sender;
+    return {sender, read_own(state_, keys_[sender], sender, scan, seal.detail.rows[row]).value()};
+  }
+
+ private:
+  const pool::State& state_;
+  std::vector<notes::ViewingKey> keys_;
+  std::vector<notes::Scanner> scanners_;
+};
+
+}  // namespace
+
+Balances after_sending(const Balances& balances, const pool::Request& request) {
+  const notes::Amount amount = request.amount;
+  switch (request.operation) {
+    case Operation::draw:
+      return balances + Balances{-amount, amount, amount};
+    case Operation::repay:
+      return balances + Balances{amount, -amount, -amount};
+    case Operation::pay:
+      return balances - Balances{.cash = amount};
+    default:
+      return balances - Balances{.room = amount};
+  }
+}
+
+FinalLedger::FinalLedger(World& world, const std::vector<ledger::Seal>& seals)
+    : founding_(world.founding), report_(world.report), seal_ends_{seals.front().header.end} {
+  for (MemberId member = 0; member < kMembers; ++member) {
+    accounts[member].balances_before[0] = founding_.opening[member];
+  }
+  const Reader reader(founding_);
+  for (const ledger::Seal& seal : std::span(seals).subspan(1)) {
+    const std::vector<ledger::Record> records = ledger::records_of(seal).value();
+    for (size_t row = 0; row < records.size(); ++row) {
+      const ledger::Position position = seal_ends_.back() + row;
+      if (const auto* transaction = std::get_if<ledger::Transaction>(&records[row])) {
+        add(transaction->statement, position);
+        const auto [sender, effects] = reader.read(seal, row);
+        for (const pool::Decision& decision : effects.decisions) decide(sender, decision, position);
+      } else {
+        acts_.push_back(position);
+      }
+    }
+    seal_ends_.push_back(seal.header.end);
+  }
+  report_[Count::acts] = acts_.size();
+}
+
+bool FinalLedger::is_recent(const ledger::Anchor& anchor, ledger::Position position) const {
+  const size_t newest = std::ranges::upper_bound(seal_ends_, position) - seal_ends_.begin();
+  return anchor.seal <= newest && anchor.seal + kPromisedRoots > newest;
+}
+
+bool FinalLedger::has_act_between(const ledger::Anchor& anchor, ledger::Position position) const {
+  const auto next = std::ranges::lower_bound(acts_, seal_ends_.at(anchor.seal - 1));
+  return next != acts_.end() && *next < position;
+}
+
+void FinalLedger::add(const ledger::Statement& statement, ledger::Position position) {
+  positions[ledger::id_of(statement)] = position;
+  for (const ledger::Nullifier& nullifier : statement.nullifiers) {
+    report_.require(spent_at.try_emplace(nullifier, position).second, Promise::nullifier_once,
+                    "the ledger holds a nullifier twice");
+  }
+  report_.require(is_recent(statement.anchor, position), Promise::root_window,
+                  "a transaction committed on a root outside the window");
+}
+
+void FinalLedger::decide(MemberId member, const pool::Decision& decision,
+                         ledger::Position position) {
+  const auto& [request, outcome] = decision;
+  accounts[member].decided[{request.operation, request.ref}].push_back({decision, position});
+  if (outcome == Outcome::committed) take_effect(member, request, position);
+  report_[Count::refusals] += outcome != Outcome::committed;
+
+  const Bars bars = acts_.empty() ? Bars{} : founding_.acts.at(acts_.size() - 1).bars;
+  const bool takes_credit =
+      request.operation == Operation::draw || request.operation == Operation::grant;
+  const bool is_frozen = takes_credit && bars.frozen;
+  const bool is_suspended = takes_credit && bars.suspended == member;
+  report_.require((outcome != Outcome::committed || !(is_frozen || is_suspended)) &&
+                      (outcome != Outcome::frozen || is_frozen) &&
+                      (outcome != Outcome::suspended || is_suspended),
+                  Promise::acts_bind_at_once, "an outcome is at odds with the terms in force");
+}
+
+void FinalLedger::take_effect(MemberId member, const pool::Request& request,
+                              ledger::Position position) {
+  const auto balances_of = [&](MemberId id) -> Balances& {
+    auto& balances = accounts[id].balances_before;
+    return balances.try_emplace(position + 1, balances.rbegin()->second).first->second;
+  };
+  Balances& sender = balances_of(member);
+  const Balances before = std::exchange(sender, after_sending(sender, request));
+  if (request.to) balances_of(*request.to) += before - sender;
+  report_.require(std::min({sender.room, sender.drawn, sender.cash}).cents >= 0,
+                  Promise::books_balance, "a party spent more than it had");
+}
+
+}  // namespace pledger::sim

@@ -1,0 +1,48 @@
+// What the ledger holds at the end of a run, worked out with arithmetic of its own.
+#pragma once
+
+#include "ledger/seal.h"
+#include "sim/world.h"
+
+namespace pledger::sim {
+
+using notes::MemberId;
+using RequestKey = std::pair<pool::Operation, std::string>;
+
+pool::Balances after_sending(const pool::Balances& balances, const pool::Request& request);
+
+struct Decided {
+  pool::Decision decision;
+  ledger::Position position = 0;
+};
+
+struct Account {
+  std::map<RequestKey, std::vector<Decided>> decided;
+  std::map<ledger::Position, pool::Balances> balances_before;  // Where they change.
+};
+
+class FinalLedger {
+ public:
+  // Reports the rules that the ledger breaks by itself.
+  FinalLedger(World& world, const std::vector<ledger::Seal>& seals);
+
+  // As of the newest seal that can have closed before `position` was filled.
+  bool is_recent(const ledger::Anchor& anchor, ledger::Position position) const;
+  bool has_act_between(const ledger::Anchor& anchor, ledger::Position position) const;
+
+  std::map<ledger::RecordId, ledger::Position> positions;
+  std::map<ledger::Nullifier, ledger::Position> spent_at;
+  std::array<Account, kMembers> accounts;
+
+ private:
+  void add(const ledger::Statement& statement, ledger::Position position);
+  void decide(MemberId member, const pool::Decision& decision, ledger::Position position);
+  void take_effect(MemberId member, const pool::Request& request, ledger::Position position);
+
+  const Founding& founding_;
+  Report& report_;
+  std::vector<ledger::Position> seal_ends_;
+  std::vector<ledger::Position> acts_;
+};
+
+}  // namespace pledger::sim

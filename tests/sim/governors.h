@@ -1,0 +1,44 @@
+// The banks' officers, who put the founding's acts through one after another.
+#pragma once
+
+#include "sim/relay.h"
+#include "wallet/link/client.h"
+
+namespace pledger::sim {
+
+class Governors {
+ public:
+  Governors(World& world, Relays& relays)
+      : world_(world),
+        process_(world.start_process("gov")),
+        transport_(relays.connect(process_)),
+        client_(process_, *transport_,
+                wallet::Client::Validators::of(world.founding.genesis->charter)) {}
+  ~Governors() { process_.kill(); }
+
+  bool is_idle() const { return enacted_ == wanted_; }
+
+  void enact_next() {
+    if (wanted_ == world_.founding.acts.size()) return;
+    if (wanted_++ == enacted_) submit();
+  }
+
+ private:
+  // A copy of an act that has committed is out of turn, so either answer means that it is done.
+  void submit() {
+    const ledger::Act& act = world_.founding.acts[enacted_].act;
+    world_.trace("{}", act.motion.title);
+    client_.submit(act, [this](const protocol::Reply&) {
+      if (++enacted_ < wanted_) submit();
+    });
+  }
+
+  World& world_;
+  Process& process_;
+  std::unique_ptr<wallet::Transport> transport_;
+  wallet::Client client_;
+  size_t wanted_ = 0;
+  size_t enacted_ = 0;
+};
+
+}  // namespace pledger::sim
