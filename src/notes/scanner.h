@@ -23,6 +23,8 @@ class Scanner {
   // Call it with the registry as of a seal, or a later one, before scanning that seal.
   void meet(const Registry& registry);
 
+  size_t counterparties() const { return senders_.size(); }
+
   // In row order. Tags are 64 bits, and any contract can write one, so a match is only a reason to
   // try the box: pass over a row that no contract's reader opens.
   std::vector<Match> find(std::span<const ledger::ScanRow> rows) const;

@@ -13,6 +13,17 @@ class Sieve::TagSearch {
  public:
   explicit TagSearch(const notes::ViewingKey& key) : key_(key), address_(notes::address_of(key)) {}
 
+  // None unless it takes less time than handing it to another thread would.
+  std::optional<std::vector<notes::Match>> find_if_quick(const SealView& seal) {
+    constexpr size_t kQuickPairs = 50'000;
+    const std::shared_lock lock(mutex_, std::try_to_lock);
+    if (!lock || members_met_ < seal.pool->registry().members().size() ||
+        scanner_->counterparties() * seal.rows.size() > kQuickPairs) {
+      return std::nullopt;
+    }
+    return scanner_->find(seal.rows);
+  }
+
   std::vector<notes::Match> find(const SealView& seal) {
     const notes::Registry& registry = seal.pool->registry();
     const notes::Member* self = registry.find(address_);
@@ -52,14 +63,16 @@ Sieve::Sieve(Loop& loop, Workers& workers, Transport& transport, const notes::Vi
       search_(std::make_shared<TagSearch>(key)) {}
 
 void Sieve::push(SharedSeal seal) {
-  const auto sifted = queue_.emplace_back(std::make_shared<Sifted>(Sifted{.seal = seal}));
+  const auto sifted =
+      queue_.emplace_back(std::make_shared<Sifted>(Sifted{seal, search_->find_if_quick(*seal)}));
+  fetch_details();
+  if (sifted->matches) return on_ready_();
   offload(
       workers_, loop_, [search = search_, seal = std::move(seal)] { return search->find(*seal); },
       lifetime_.guard([this, sifted](std::vector<notes::Match> matches) {
         sifted->matches = std::move(matches);
         on_ready_();
       }));
-  fetch_details();
 }
 
 const Sieve::Sifted* Sieve::front() const {
