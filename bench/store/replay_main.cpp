@@ -7,14 +7,20 @@
 #include <future>
 
 #include "base/check.h"
-#include "candidate.h"
 #include "crypto/random.h"
 #include "crypto/sodium.h"
 #include "ledger/sample.h"
 #include "store/nullifier_store.h"
 
 namespace pledger::bench {
+namespace {
 
+using store::NullifierStore;
+
+constexpr size_t kSealRows = 5000;
+constexpr size_t kBatchRows = 100;
+
+// As a seal has them: one in six carries an id.
 std::vector<ledger::SpentEntry> random_entries(size_t count) {
   std::vector<ledger::Nullifier> nullifiers(count);
   const auto seed = crypto::random<ledger::Nullifier>();
@@ -26,13 +32,6 @@ std::vector<ledger::SpentEntry> random_entries(size_t count) {
   }
   return entries;
 }
-
-namespace {
-
-using store::NullifierStore;
-
-constexpr size_t kSealRows = 5000;
-constexpr size_t kBatchRows = 100;
 
 double seconds_of(clockid_t clock) {
   timespec time{};
@@ -51,36 +50,42 @@ double background_seconds() {
   return seconds_of(CLOCK_PROCESS_CPUTIME_ID) - seconds_of(CLOCK_THREAD_CPUTIME_ID);
 }
 
-class Runs final : public Candidate {
+class MeteredStore final : public ledger::SpentSet {
  public:
-  Runs(const std::filesystem::path& folder, size_t fill_lot)
-      : disk_(store::open_folder(folder).value()),
-        store_(NullifierStore::open(*disk_).value()),
-        fill_lot_(fill_lot) {}
+  explicit MeteredStore(const std::filesystem::path& folder)
+      : disk_(store::open_folder(folder).value()), store_(NullifierStore::open(*disk_).value()) {}
 
-  std::vector<std::optional<ledger::Spend>> find(
-      std::span<const ledger::Nullifier> nullifiers) override {
-    return store_->find(nullifiers);
+  NullifierStore::Spends find(std::span<const ledger::Nullifier> nullifiers) override {
+    NullifierStore::Spends spends;
+    finding += timed(CLOCK_THREAD_CPUTIME_ID, [&] { spends = store_->find(nullifiers); });
+    return spends;
   }
 
   void add(std::vector<ledger::SpentEntry> entries) override {
-    store_->add(std::move(entries));
-    if (store_->added_since_freeze() >= NullifierStore::kRunEntries) save_in_background();
+    adding += timed(CLOCK_THREAD_CPUTIME_ID,
+                    [&] { add_in_lots(std::move(entries), NullifierStore::kRunEntries); });
   }
 
-  void fill(uint64_t count) override {
-    for (uint64_t done = 0; done < count; done += kSealRows * ledger::kNullifiersPerTx) {
-      store_->add(random_entries(kSealRows * ledger::kNullifiersPerTx));
-      if (store_->added_since_freeze() >= fill_lot_) save_in_background();
-    }
+  void fill(uint64_t count, size_t lot) {
+    constexpr size_t kStep = kSealRows * ledger::kNullifiersPerTx;
+    for (uint64_t done = 0; done < count; done += kStep) add_in_lots(random_entries(kStep), lot);
+    settle();
   }
 
-  void settle() override {
+  void settle() {
     save_in_background();
     maintenance_.get();
   }
 
+  double finding = 0;
+  double adding = 0;
+
  private:
+  void add_in_lots(std::vector<ledger::SpentEntry> entries, size_t lot) {
+    store_->add(std::move(entries));
+    if (store_->added_since_freeze() >= lot) save_in_background();
+  }
+
   // It waits for the last lot, so that every merge is done and counted, however fast the input.
   void save_in_background() {
     if (maintenance_.valid()) maintenance_.get();
@@ -92,26 +97,7 @@ class Runs final : public Candidate {
 
   std::unique_ptr<store::FileSystem> disk_;
   std::unique_ptr<NullifierStore> store_;
-  size_t fill_lot_;
   std::future<void> maintenance_;
-};
-
-struct Metered final : ledger::SpentSet {
-  explicit Metered(SpentSet& set) : inner(set) {}
-
-  std::vector<std::optional<ledger::Spend>> find(
-      std::span<const ledger::Nullifier> nullifiers) override {
-    std::vector<std::optional<ledger::Spend>> spends;
-    finding += timed(CLOCK_THREAD_CPUTIME_ID, [&] { spends = inner.find(nullifiers); });
-    return spends;
-  }
-  void add(std::vector<ledger::SpentEntry> entries) override {
-    adding += timed(CLOCK_THREAD_CPUTIME_ID, [&] { inner.add(std::move(entries)); });
-  }
-
-  SpentSet& inner;
-  double finding = 0;
-  double adding = 0;
 };
 
 // Preparing is the workers' job in a validator, so it is not timed.
@@ -127,8 +113,7 @@ std::vector<ledger::Prepared> next_batch(const ledger::LedgerId& id,
   return batch;
 }
 
-void replay(Candidate& candidate, uint64_t transactions) {
-  Metered spent(candidate);
+void replay(MeteredStore& spent, uint64_t transactions) {
   const ledger::LedgerId id;
   ledger::Ledger ledger(id, spent);
   PLEDGER_CHECK(ledger.found(ledger::sample::founding()).has_value());
@@ -142,7 +127,7 @@ void replay(Candidate& candidate, uint64_t transactions) {
     });
   }
   PLEDGER_CHECK(ledger.end() == transactions + 1);
-  candidate.settle();
+  spent.settle();
   const double scale = 1e6 / transactions;
   fmt::print("CPU us/tx: replay {:.2f} (find {:.2f}, add {:.2f}), background {:.2f}\n",
              replaying * scale, spent.finding * scale, spent.adding * scale,
@@ -159,28 +144,22 @@ int main(int argc, char** argv) {
   uint64_t fill_millions = 0;
   uint64_t thousands = 2000;
   bool bulk = false;
-  bool rocks = false;
   app.add_option("folder", folder)->required();
   app.add_option("--fill", fill_millions, "Millions of nullifiers to add first");
   app.add_flag("--bulk", bulk, "Fill as ageing does, not in the lots of a running validator");
   app.add_option("--replay", thousands, "Thousands of transactions")->capture_default_str();
-  app.add_flag("--rocksdb", rocks);
   CLI11_PARSE(app, argc, argv);
 
-  std::unique_ptr<Candidate> candidate;
+  std::optional<MeteredStore> spent;
   const size_t fill_lot = bulk ? NullifierStore::kBulkEntries : NullifierStore::kRunEntries;
-  fmt::print("opened in {:.2f} s\n", timed(CLOCK_MONOTONIC, [&] {
-               candidate = rocks ? open_rocks(folder) : std::make_unique<Runs>(folder, fill_lot);
-             }));
+  fmt::print("opened in {:.2f} s\n", timed(CLOCK_MONOTONIC, [&] { spent.emplace(folder); }));
   if (fill_millions > 0) {
-    const double seconds = timed(CLOCK_MONOTONIC, [&] {
-      candidate->fill(fill_millions * 1'000'000);
-      candidate->settle();
-    });
+    const double seconds =
+        timed(CLOCK_MONOTONIC, [&] { spent->fill(fill_millions * 1'000'000, fill_lot); });
     fmt::print("filled in {:.1f} s; background CPU {:.2f} us/tx\n", seconds,
                background_seconds() * pledger::ledger::kNullifiersPerTx / fill_millions);
   }
-  if (thousands > 0) replay(*candidate, thousands * 1000);
+  if (thousands > 0) replay(*spent, thousands * 1000);
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   fmt::print("peak memory {} MiB\n", usage.ru_maxrss / 1024);
