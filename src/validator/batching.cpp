@@ -4,25 +4,11 @@
 #include "crypto/random.h"
 
 namespace pledger::validator {
-namespace {
-
-constexpr Duration kLongestGap = 200ms;
-// What a body of any size costs each validator, in messages and signatures, and the share of its
-// cores that may go on that.
-constexpr Duration kCostOfBody = 200us;
-constexpr double kShareForBodies = 0.25;
-
-Duration shortest_gap(const Context& context) {
-  const auto gap = kCostOfBody * context.size() / (kShareForBodies * context.setup.policy.cores);
-  return std::min(std::chrono::duration_cast<Duration>(gap), kLongestGap);
-}
-
-}  // namespace
 
 Batching::Batching(Context& context, Cut on_cut)
     : context_(context),
       on_cut_(std::move(on_cut)),
-      pace_(shortest_gap(context), kLongestGap),
+      pace_(pace_of_batches(context)),
       alarm_(context.threads.loop, [this] { cut(); }) {}
 
 void Batching::add(Submission submission) {

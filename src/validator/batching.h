@@ -2,9 +2,8 @@
 
 #include <deque>
 
-#include "validator/context.h"
+#include "validator/pace.h"
 #include "validator/submission.h"
-#include "validator/timing.h"
 
 namespace pledger::validator {
 

@@ -3,13 +3,7 @@
 namespace pledger::validator {
 namespace {
 
-constexpr Duration kLongestGap = 30ms;
 constexpr Duration kRetryDelay = 10ms;
-
-// The core sends no more often than this, so closer entries would only add syncs.
-Duration shortest_gap(const Context& context) {
-  return std::min(context.setup.policy.order.pace_per_voter * context.size(), kLongestGap);
-}
 
 }  // namespace
 
@@ -19,7 +13,7 @@ Proposer::Proposer(Context& context, const BodyStore& bodies, BodyExchange& exch
       bodies_(bodies),
       exchange_(exchange),
       ordering_(ordering),
-      pace_(shortest_gap(context), kLongestGap),
+      pace_(pace_of_entries(context)),
       alarm_(context.threads.loop, [this] { propose(); }) {}
 
 void Proposer::offer(const BodyId& id) {

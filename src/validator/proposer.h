@@ -4,6 +4,7 @@
 #include <set>
 
 #include "validator/ordering.h"
+#include "validator/pace.h"
 
 namespace pledger::validator {
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <thread>
 
 #include "base/files.h"
@@ -28,11 +29,15 @@ Result<order::NodeId> find_self(const ledger::Charter& charter, const Secrets& s
   return self - validators.begin();
 }
 
-double cores_of(const Config& config, order::NodeId self) {
-  if (config.cores != 0) return config.cores;
-  const double sharing =
-      std::ranges::count(config.peers, config.peers[self].host, &net::Address::host);
-  return std::max(1U, std::thread::hardware_concurrency()) / sharing;
+// A machine with several validators is a local cluster, whose relays and wallets need cores too.
+void plan_cores(const Config& config, Member& member) {
+  const std::string& host = config.peers[member.setup.self].host;
+  const double sharing = std::ranges::count(config.peers, host, &net::Address::host);
+  const double cores = config.cores != 0
+                           ? config.cores
+                           : std::max(1U, std::thread::hardware_concurrency()) / sharing;
+  member.cores = std::ceil(cores);
+  member.setup.policy.cores_for_overhead = cores / (sharing > 1 && config.cores == 0 ? 8 : 4);
 }
 
 }  // namespace
@@ -55,11 +60,11 @@ Result<Member> load_member(const Config& config) {
     return fail("certificate_expired",
                 "the certificate has expired; run `pledger certificate renew`");
   }
-  return Member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
-                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20,
-                        .cores = cores_of(config, *self)},
-                 *expiry},
+  Member member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
+                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20}, *expiry},
                 keys->certificate};
+  plan_cores(config, member);
+  return member;
 }
 
 }  // namespace pledger::validator

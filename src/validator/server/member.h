@@ -10,6 +10,7 @@ namespace pledger::validator {
 struct Member {
   Setup setup;
   net::Identity certificate;
+  unsigned cores = 1;  // Its share of the machine.
 };
 
 // Checks that the genesis, the keys and the addresses belong together, and changes nothing.

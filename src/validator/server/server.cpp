@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
-
 #include "net/http_server.h"
 #include "net/mesh.h"
 #include "net/worker_pool.h"
@@ -18,8 +16,6 @@ namespace pledger::validator {
 namespace {
 
 constexpr size_t kMaxFrameBytes = 256 << 20;  // A seal travels whole.
-
-unsigned cores_of(const Member& member) { return std::ceil(member.setup.policy.cores); }
 
 unsigned half_of(unsigned cores) { return std::clamp(cores / 2, 1U, 4U); }
 
@@ -96,7 +92,7 @@ class RunningServer final : public Server, public Transport {
     auto https = net::HttpServer::open(
         {.listen = config.client_listen,
          .tls = *tls,
-         .threads = half_of(cores_of(member)),
+         .threads = half_of(member.cores),
          .max_body_bytes = protocol::kMaxEnvelopeBytes},
         [this](const net::HttpRequest& request, const net::Responder& responder) {
           node_->handle(request,
@@ -140,7 +136,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   const auto identity = store::load_identity(**disk, ledger::id_of(charter));
   if (!identity && identity.error().code != store::kDiskFull) return fail(identity.error());
 
-  auto server = std::make_unique<RunningServer>(std::move(*disk), cores_of(*member));
+  auto server = std::make_unique<RunningServer>(std::move(*disk), member->cores);
   PLEDGER_TRY(server->join(config, *member));
   PLEDGER_TRY(server->listen(config, *member));
   spdlog::info("validator {} of {} listens on {}", member->setup.self, charter.validators.size(),
