@@ -1,15 +1,23 @@
 // Calls to the wallet. It announces "signed-out", and "trouble" with a message or null.
 
 export const announcements = new EventTarget();
-let csrfToken = "";
+let session = null;
 
-export class ApiError extends Error {
-  constructor(status, error) {
+export function isSignedInAs(name) {
+  return session?.name === name;
+}
+
+export function forgetSession() {
+  session = null;
+}
+
+// If it `passes`, the same call may succeed later. One that got no answer may have taken effect.
+class ApiError extends Error {
+  constructor(error, passes) {
     super(error.message);
     this.code = error.code;
     this.details = error;
-    // The same call may succeed later, and one that got no answer may have taken effect.
-    this.passes = status === 0 || status >= 500;
+    this.passes = passes;
   }
 }
 
@@ -28,19 +36,21 @@ export async function call(method, target, body) {
   const isFile = body instanceof Blob;
   const headers = {
     "Content-Type": isFile ? "text/csv" : "application/json",
-    "X-CSRF-Token": csrfToken,
+    "X-CSRF-Token": session?.csrf_token ?? "",
   };
   let response, answer;
   try {
     response = await fetch(target, { method, headers, body: isFile ? body : JSON.stringify(body) });
     answer = await response.json();
   } catch {
-    throw new ApiError(0, { code: "unreachable", message: "The wallet cannot be reached." });
+    throw new ApiError({ code: "unreachable", message: "The wallet cannot be reached." }, true);
   }
-  csrfToken = answer.csrf_token ?? csrfToken;
+  if (answer.csrf_token) session = answer;
   if (response.ok) return answer;
-  if (answer.error.code === "not_signed_in") announce("signed-out");
-  throw new ApiError(response.status, answer.error);
+  // A stale token means that another tab has signed in afresh, perhaps as another clerk.
+  const isSignedOut = ["not_signed_in", "bad_csrf_token"].includes(answer.error.code);
+  if (isSignedOut) announce("signed-out");
+  throw new ApiError(answer.error, isSignedOut || response.status >= 500);
 }
 
 export function get(path, query) {

@@ -1,6 +1,6 @@
 // The frame around the screens, and the choice between them.
 import { accountScreen, signInScreen } from "./account.js";
-import { announcements, call, get, keepFresh } from "./api.js";
+import { announcements, call, forgetSession, get, keepFresh } from "./api.js";
 import { approvalsScreen } from "./approvals.js";
 import { clerksScreen } from "./clerks.js";
 import { button, h, problemBox, show } from "./dom.js";
@@ -80,6 +80,7 @@ function enter(newSession) {
 
 function showSignIn() {
   session = null;
+  forgetSession();
   beginVisit();
   show(trouble);
   document.title = "Sign in · pledger";

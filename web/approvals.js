@@ -1,8 +1,8 @@
 // Requests that wait for a second clerk.
 import { call, get, keepFresh } from "./api.js";
-import { column, contentOf } from "./columns.js";
+import { column, contentOf, describe } from "./columns.js";
 import { button, h, hint, live, problemBox, show, table } from "./dom.js";
-import { count, money } from "./format.js";
+import { capitalise, count, money } from "./format.js";
 
 const pageSize = 200;
 
@@ -25,10 +25,15 @@ export function approvalsScreen(session, signal) {
 
   // Sends back exactly what was on the screen, so that nothing else can be approved in its place.
   const decide = (decision, past, requests) => async () => {
+    // The list may shift under the pointer, so the clerk confirms what was really clicked.
+    const what = requests.length === 1
+      ? `${describe(requests[0])} ${requests[0].ref} for ${totalOf(requests)}`
+      : `${requests.length} requests for ${totalOf(requests)}`;
+    if (!confirm(`${capitalise(decision)}: ${what}?`)) return;
     show(done);
     await problem.attempt(async () => {
       await call("POST", `/v1/approvals/${decision}`, { requests: requests.map(contentOf) });
-      show(done, `${past} ${count(requests.length, "request")} for ${totalOf(requests)}.`);
+      show(done, `${past}: ${what}.`);
     });
     refresh();
   };

@@ -5,7 +5,6 @@ import { money, when } from "./format.js";
 
 const dayMs = 24 * 3600 * 1000;
 const spans = [[1, "24 hours"], [7, "7 days"], [92, "3 months"], [366, "12 months"]];
-const box = { width: 640, height: 250, left: 52, right: 632, top: 10, bottom: 222 };
 const compact = new Intl.NumberFormat("en-US", { notation: "compact", maximumFractionDigits: 2 });
 
 // Round values from zero that reach `largest`.
@@ -16,14 +15,15 @@ function ticksUpTo(largest) {
   return Array.from({ length: Math.floor(largest / step) + 2 }, (_, index) => index * step);
 }
 
-function timeLabel(points, index, x, anchor) {
+function timeLabel(points, index, x, y, anchor) {
   const isBrief = new Date(points.at(-1).time) - new Date(points[0].time) <= dayMs;
   const style = isBrief ? { timeStyle: "medium" } : { dateStyle: "medium" };
   const text = new Date(points[index].time).toLocaleString(undefined, style);
-  return svg("text", { x, y: box.height - 6, "text-anchor": anchor }, text);
+  return svg("text", { x, y, "text-anchor": anchor }, text);
 }
 
-function draw(points) {
+function draw(points, { clientWidth, clientHeight }) {
+  const box = { left: 56, right: clientWidth - 2, top: 10, bottom: clientHeight - 26 };
   const ticks = ticksUpTo(Math.max(...points.map((point) => Number(point.limit))));
   const width = (box.right - box.left) / points.length;
   const x = (index) => box.left + index * width;
@@ -33,7 +33,7 @@ function draw(points) {
       .join(" ");
   const summary = (point) => `${money(point.drawn)} drawn of ${money(point.limit)}`;
   const label = `From ${summary(points[0])} to ${summary(points.at(-1))}`;
-  return svg("svg", { viewBox: `0 0 ${box.width} ${box.height}`, role: "img", "aria-label": label },
+  return svg("svg", { role: "img", "aria-label": label },
     ticks.map((tick) => [
       svg("line", { class: "grid", x1: box.left, x2: box.right, y1: y(tick), y2: y(tick) }),
       svg("text", { x: box.left - 8, y: y(tick) + 4, "text-anchor": "end" },
@@ -45,8 +45,8 @@ function draw(points) {
     }),
     svg("polyline", { class: "limit", points: steps("limit") }),
     svg("polyline", { class: "drawn", points: steps("drawn") }),
-    timeLabel(points, 0, box.left, "start"),
-    timeLabel(points, points.length - 1, box.right, "end"),
+    timeLabel(points, 0, box.left, clientHeight - 4, "start"),
+    timeLabel(points, points.length - 1, box.right, clientHeight - 4, "end"),
     points.map((point, index) =>
       svg("rect", { class: "probe", x: x(index), y: box.top, width, height: box.bottom - box.top },
         svg("title", {}, `${when(point.time)}: ${summary(point)}`))));
@@ -56,9 +56,13 @@ function draw(points) {
 export function chartCard() {
   const plot = h("div", { class: "chart" });
   let drawnFor;
+  let points;
+  const paint = () => points && plot.isConnected && show(plot, draw(points, plot));
+  new ResizeObserver(paint).observe(plot);
   const redraw = async () => {
     const from = new Date(Date.now() - span.value * dayMs).toISOString();
-    show(plot, draw((await get("/v1/balances/series", { from, points: 60 })).points));
+    ({ points } = await get("/v1/balances/series", { from, points: 60 }));
+    paint();
   };
   const span = select("span", spans, { "aria-label": "Period", onchange: redraw });
   span.value = 92;

@@ -29,7 +29,7 @@ export function moneyColumn(title, amountOf) {
 export const column = {
   row: { title: "Row", class: "narrow", cell: (row) => String(row.row) },
   time: { title: "Time", class: "time", cell: (row) => when(row.time ?? row.entered_at) },
-  operation: { title: "Request", cell: describe },
+  operation: { title: "Request", class: "words", cell: describe },
   ref: { title: "Reference", class: "ref", cell: (row) => h("bdi", {}, row.ref) },
   amount: moneyColumn("Amount", (row) => row.amount),
   status: { title: "Status", cell: status },

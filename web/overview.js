@@ -43,7 +43,7 @@ export function overviewScreen(session, signal) {
   return [
     tiles.element,
     h("div", { class: "pair" },
-      session.roles.includes("enter") && entryCard(session, signal, refresh), chart.element),
+      session.roles.includes("enter") && entryCard(session, refresh), chart.element),
     card("Latest requests", latest.element),
   ];
 }

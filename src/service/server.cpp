@@ -99,9 +99,10 @@ class Process final : public Server {
     transport_ = wallet::open_https_transport(loop_, endpoints);
     Result<> opened;
     loop_.call([&] {
-      opened = Service::open(
-                   {materials.seed, materials.charter, config.data, hashing_, workers_, endpoints},
-                   {loop_, disk_, scanning_, proving_, *transport_, *storage})
+      opened = Service::open({materials.seed, materials.charter,
+                              wallet::Client::Validators::of(materials.charter), config.data,
+                              hashing_, workers_, endpoints},
+                             {loop_, disk_, scanning_, proving_, *transport_, *storage})
                    .map([&](std::unique_ptr<Service> service) { service_ = std::move(service); });
       if (opened) begin_reports();
     });

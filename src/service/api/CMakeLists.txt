@@ -1,5 +1,10 @@
 pledger_part(service_api DEPS pledger_service_desk pledger_service_folder absl::time
-             pledger_disclosure pledger_wallet_auction pledger_wallet_total)
+             pledger_disclosure pledger_wallet_auction pledger_wallet_total
+             TEST_DEPS pledger_service_testing)
+if(PLEDGER_TESTS)
+  target_compile_definitions(service_api_test PRIVATE
+                             PLEDGER_OPENAPI="${PROJECT_SOURCE_DIR}/docs/openapi.yaml")
+endif()
 
 file(GLOB page_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${page_files})

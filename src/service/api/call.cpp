@@ -54,6 +54,7 @@ const std::map<std::string, unsigned, std::less<>>& error_statuses() {
       {"out_of_turn", 409},
       {"too_soon", 409},
       {"wrong_ledger", 409},
+      {"body_too_large", 413},
       {"too_large", 413},
       {"bad_opening", 422},
       {"bad_registry", 422},

@@ -17,6 +17,7 @@ namespace pledger::service {
 struct Setup {
   notes::Seed seed;
   ledger::Charter charter;
+  std::shared_ptr<const wallet::Client::Validators> validators;
   std::filesystem::path data;  // Holds the sealed seed, and gets the backups.
   Workers& hashing;            // For passwords. Anyone can keep these busy.
   Workers& workers;            // For spreadsheets and statements.

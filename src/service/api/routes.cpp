@@ -29,7 +29,8 @@ Result<> admit(Context& context, const Route& route, Call& call) {
                                          to_string(*role)));
   }
   if (call.request.body.size() > route.max_body_bytes) {
-    return fail("too_large", fmt::format("the body is over {} KiB", route.max_body_bytes >> 10));
+    return fail("body_too_large",
+                fmt::format("the body is over {} KiB", route.max_body_bytes >> 10));
   }
   return {};
 }

@@ -12,7 +12,7 @@ Result<std::unique_ptr<Service>> Service::open(Setup setup, wallet::Ports ports)
   Listeners& listeners = service->listeners_;
   ports.other_contracts = {&listeners.auctions, &listeners.period_ends};
   auto wallet = wallet::Wallet::open(
-      setup.seed, wallet::Client::Validators::of(setup.charter), std::move(ports), {},
+      setup.seed, setup.validators, std::move(ports), {},
       {.on_outcome = [&context](const wallet::RequestState& state) { context->on_final(state); },
        .on_history = [&context](const wallet::HistoryEntry&) { context->events.on_history(); }});
   PLEDGER_TRY(wallet);

@@ -67,8 +67,10 @@ Result<json> read_response(const net::HttpResponse& response) {
 }
 
 bool is_passing(const Error& error) {
-  static const std::set<std::string> kCodes = {"unreachable", "timeout",     "connection_lost",
-                                               "busy",        "catching_up", "too_many_pending"};
+  static const std::set<std::string> kCodes = {
+      "unreachable", "timeout",          "connection_lost",      "busy",
+      "catching_up", "too_many_pending", "too_many_connections", "no_answer",
+      "storage"};
   return kCodes.contains(error.code);
 }
 

@@ -1,0 +1,766 @@
+openapi: 3.1.0
+info:
+  title: pledger wallet
+  version: "1"
+  description: |
+    One party's wallet, as its clerks and programs see it. docs/api.md is the guide.
+    `x-role` is the role that an operation needs: `anyone` needs no credentials, and `any-clerk`
+    needs no role. `enter` and `approve` include `view`.
+servers:
+  - url: https://localhost:8443
+security:
+  - token: []
+
+paths:
+  /v1/requests:
+    post:
+      operationId: enterRequest
+      x-role: enter
+      summary: Enter a request. Sending it again is safe, and gives the same request.
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{$ref: "#/components/schemas/Content"}]
+              properties:
+                try_again:
+                  type: boolean
+                  description: After a refusal, asks afresh under the same `ref`, with any amount.
+      responses:
+        "200":
+          description: The request is final.
+          content: &entered
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Request"}]
+                required: [repeat]
+                properties:
+                  repeat: {type: boolean, description: It had been entered before.}
+                unevaluatedProperties: false
+        "202":
+          description: The request is saved, and is pending or awaits approval.
+          content: *entered
+        default: &error {$ref: "#/components/responses/Error"}
+    get:
+      operationId: showRequest
+      x-role: view
+      summary: Ask after a request.
+      parameters:
+        - {name: operation, in: query, required: true, schema: {$ref: "#/components/schemas/Operation"}}
+        - {name: ref, in: query, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The request as it stands.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Request"}
+        default: *error
+  /v1/requests/pending:
+    get:
+      operationId: listPending
+      x-role: view
+      summary: The requests that wait for the ledger, oldest first.
+      parameters:
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {$ref: "#/components/responses/Requests"}
+        default: *error
+  /v1/members:
+    get:
+      operationId: listMembers
+      x-role: view
+      summary: The consortium's members.
+      responses:
+        "200":
+          description: In order of admission.
+          content:
+            application/json:
+              schema:
+                required: [members]
+                properties:
+                  members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+        default: *error
+
+  /v1/approvals:
+    get:
+      operationId: listApprovals
+      x-role: view
+      summary: The requests that wait for a second clerk, oldest first.
+      parameters:
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200": {$ref: "#/components/responses/Requests"}
+        default: *error
+  /v1/approvals/approve:
+    post:
+      operationId: approve
+      x-role: approve
+      summary: Approve other clerks' requests, all or none, by restating their content.
+      requestBody: {$ref: "#/components/requestBodies/Restated"}
+      responses:
+        "200": &done {$ref: "#/components/responses/Done"}
+        default: *error
+  /v1/approvals/reject:
+    post:
+      operationId: reject
+      x-role: view
+      summary: Reject requests, all or none. Without the role `approve`, only one's own.
+      requestBody: {$ref: "#/components/requestBodies/Restated"}
+      responses:
+        "200": *done
+        default: *error
+  /v1/policy:
+    get:
+      operationId: showPolicy
+      x-role: any-clerk
+      summary: When a second clerk must approve.
+      responses:
+        "200":
+          description: The policy.
+          content: &policy
+            application/json:
+              schema:
+                required: [approval_above]
+                properties:
+                  approval_above: {anyOf: [{$ref: "#/components/schemas/Amount"}, {type: "null"}]}
+        default: *error
+    put:
+      operationId: setPolicy
+      x-role: administer
+      summary: Set it. Requests that already await approval go on waiting.
+      requestBody: {required: true, content: *policy}
+      responses:
+        "200": {description: The new policy., content: *policy}
+        default: *error
+
+  /v1/balances:
+    get:
+      operationId: showBalances
+      x-role: view
+      summary: The balances now.
+      responses:
+        "200":
+          description: They include every answer given so far.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Balances"}]
+                required: [available, in_flight, pending, awaiting_approval, frozen]
+                properties:
+                  available:
+                    $ref: "#/components/schemas/Amount"
+                    description: The largest draw that would be covered now.
+                  in_flight:
+                    $ref: "#/components/schemas/Amount"
+                    description: The sum of the pending requests that are covered.
+                  pending: &count {type: integer, minimum: 0}
+                  awaiting_approval: *count
+                  frozen: {type: boolean}
+                unevaluatedProperties: false
+        default: *error
+  /v1/balances/series:
+    get:
+      operationId: showSeries
+      x-role: view
+      summary: The balances at evenly spaced times, starting no earlier than the first entry.
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/until"
+        - {name: points, in: query, schema: {type: integer, minimum: 2, maximum: 200, default: 60}}
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                required: [points]
+                properties:
+                  points:
+                    type: array
+                    items:
+                      allOf: [{$ref: "#/components/schemas/Balances"}]
+                      required: [time]
+                      properties:
+                        time: &time {type: string, format: date-time}
+        default: *error
+  /v1/history:
+    get:
+      operationId: showHistory
+      x-role: view
+      summary: Search the history, newest first.
+      parameters:
+        - name: search
+          in: query
+          description: Part of a reference, a clerk's name or a counterparty's name.
+          schema: {type: string}
+        - {name: operation, in: query, schema: {$ref: "#/components/schemas/Operation"}}
+        - {name: status, in: query, schema: {enum: [committed, refused]}}
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/until"
+        - $ref: "#/components/parameters/limit"
+        - {name: before, in: query, description: The last page's `next_before`., schema: *count}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                required: [entries, next_before]
+                properties:
+                  entries: &entries {type: array, items: {$ref: "#/components/schemas/Entry"}}
+                  next_before: {type: [integer, "null"]}
+        default: *error
+  /v1/events:
+    get:
+      operationId: streamEvents
+      x-role: view
+      summary: Every entry of the history, in order, and then each new one.
+      parameters:
+        - {name: after, in: query, description: The last id already seen., schema: *count}
+        - {name: Last-Event-ID, in: header, description: Overrides `after`., schema: *count}
+      responses:
+        "200":
+          description: Server-sent events. Each one's data is an Entry, and its id the `sequence`.
+          content:
+            text/event-stream:
+              schema: {type: string}
+        default: *error
+  /v1/statement:
+    get:
+      operationId: showStatement
+      x-role: view
+      summary: What committed in a period. `opening` plus each entry's `change` is `closing`.
+      parameters:
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/until"
+        - {name: format, in: query, schema: {enum: [json, csv], default: json}}
+      responses:
+        "200":
+          description: At most 2,000,000 entries, oldest first.
+          content:
+            application/json:
+              schema:
+                required: [from, until, opening, entries, closing]
+                properties:
+                  from: *time
+                  until: *time
+                  opening: {$ref: "#/components/schemas/Balances"}
+                  entries: *entries
+                  closing: {$ref: "#/components/schemas/Balances"}
+            text/csv:
+              schema: {type: string}
+        default: *error
+
+  /v1/import-previews:
+    post:
+      operationId: previewImport
+      x-role: enter
+      summary: Read a spreadsheet, and enter nothing.
+      parameters: &reading
+        - {name: name, in: query, description: The file's name., schema: {type: string}}
+        - {name: encoding, in: query, schema: {type: string}}
+        - {name: decimal, in: query, schema: {enum: [point, comma]}}
+        - {name: reference_column, in: query, schema: {type: string}}
+        - {name: operation_column, in: query, schema: {type: string}}
+        - {name: amount_column, in: query, schema: {type: string}}
+        - {name: draw_word, in: query, schema: {type: string}}
+        - {name: repay_word, in: query, schema: {type: string}}
+      requestBody: {$ref: "#/components/requestBodies/Spreadsheet"}
+      responses:
+        "200":
+          description: Every row can be read.
+          content:
+            application/json:
+              schema:
+                required: [draws, repayments, encoding, decimal, first_rows, need_approval, earlier]
+                properties:
+                  draws: {$ref: "#/components/schemas/Sum"}
+                  repayments: {$ref: "#/components/schemas/Sum"}
+                  encoding: {type: string}
+                  decimal: {enum: [point, comma]}
+                  first_rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+                  need_approval: *count
+                  earlier:
+                    description: The import that already has these rows.
+                    anyOf: [{$ref: "#/components/schemas/Import"}, {type: "null"}]
+                additionalProperties: false
+        default: *error
+  /v1/imports:
+    post:
+      operationId: beginImport
+      x-role: enter
+      summary: Enter a spreadsheet's rows. A file with an unreadable row enters nothing.
+      parameters: *reading
+      requestBody: {$ref: "#/components/requestBodies/Spreadsheet"}
+      responses:
+        "200":
+          description: These rows were uploaded before, and nothing is entered again.
+          content: &begun
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Import"}]
+                required: [repeat]
+                properties:
+                  repeat: {type: boolean}
+                unevaluatedProperties: false
+        "202":
+          description: The file is saved, and every row will get its answer.
+          content: *begun
+        default: *error
+    get:
+      operationId: listImports
+      x-role: view
+      summary: The newest 20 imports.
+      responses:
+        "200":
+          description: Newest first.
+          content:
+            application/json:
+              schema:
+                required: [imports]
+                properties:
+                  imports: {type: array, items: {$ref: "#/components/schemas/Import"}}
+        default: *error
+  /v1/imports/{id}:
+    parameters: &import
+      - {name: id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: showImport
+      x-role: view
+      summary: An import's progress.
+      responses:
+        "200":
+          description: It is finished when no row is pending or awaits approval.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Import"}
+        default: *error
+  /v1/imports/{id}/setbacks:
+    parameters: *import
+    get:
+      operationId: listSetbacks
+      x-role: view
+      summary: The rows that were refused, rejected or in conflict.
+      responses:
+        "200":
+          description: In the file's order.
+          content:
+            application/json:
+              schema:
+                required: [rows]
+                properties:
+                  rows:
+                    type: array
+                    items:
+                      allOf: [{$ref: "#/components/schemas/Row"}]
+                      required: [reason]
+                      properties:
+                        reason: {$ref: "#/components/schemas/Reason"}
+        default: *error
+
+  /v1/session:
+    post:
+      operationId: signIn
+      x-role: anyone
+      security: []
+      summary: Sign in, as the page does. Later calls need the cookie, and changes `X-CSRF-Token`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [name, password]
+              properties: {name: {type: string}, password: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Session"}
+        default: *error
+    get:
+      operationId: showSession
+      x-role: any-clerk
+      summary: Who is calling, and for which party.
+      responses:
+        "200": {$ref: "#/components/responses/Session"}
+        default: *error
+    delete:
+      operationId: signOut
+      x-role: any-clerk
+      summary: End the cookie's session.
+      responses:
+        "200": *done
+        default: *error
+  /v1/session/password:
+    put:
+      operationId: changePassword
+      x-role: any-clerk
+      summary: Change one's own password, which ends all one's sessions.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [password, new_password]
+              properties:
+                password: {type: string}
+                new_password: &password {type: [string, "null"], minLength: 12, maxLength: 256}
+      responses:
+        "200": *done
+        default: *error
+
+  /v1/clerks:
+    get:
+      operationId: listClerks
+      x-role: administer
+      summary: The clerks.
+      responses:
+        "200":
+          description: By name.
+          content:
+            application/json:
+              schema:
+                required: [clerks]
+                properties:
+                  clerks: {type: array, items: {$ref: "#/components/schemas/Clerk"}}
+        default: *error
+    post:
+      operationId: addClerk
+      x-role: administer
+      summary: Add a clerk. One with no password can only use a token.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [name]
+              properties:
+                name: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$"}
+                roles: {$ref: "#/components/schemas/Roles"}
+                password: *password
+      responses:
+        "201": {$ref: "#/components/responses/Clerk"}
+        default: *error
+  /v1/clerks/{name}:
+    parameters: &clerk
+      - {name: name, in: path, required: true, schema: {type: string}}
+    patch:
+      operationId: changeClerk
+      x-role: administer
+      summary: Set a clerk's roles or password. What is left out stays.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              properties:
+                roles: {$ref: "#/components/schemas/Roles"}
+                password: *password
+      responses:
+        "200": {$ref: "#/components/responses/Clerk"}
+        default: *error
+    delete:
+      operationId: removeClerk
+      x-role: administer
+      summary: Remove a clerk, whose sessions and token end at once.
+      responses:
+        "200": *done
+        default: *error
+  /v1/clerks/{name}/token:
+    parameters: *clerk
+    post:
+      operationId: issueToken
+      x-role: administer
+      summary: Give a clerk a new token, which ends the last.
+      responses:
+        "200":
+          description: The token is shown only this once.
+          content:
+            application/json:
+              schema:
+                required: [token]
+                properties: {token: {type: string}}
+        default: *error
+    delete:
+      operationId: revokeToken
+      x-role: administer
+      summary: End a clerk's token.
+      responses:
+        "200": *done
+        default: *error
+
+  /v1/backups:
+    post:
+      operationId: backUp
+      x-role: administer
+      summary: Copy the sealed seed and the encrypted store to a new folder on the wallet's machine.
+      responses:
+        "201":
+          description: The copy is complete.
+          content:
+            application/json:
+              schema:
+                required: [folder]
+                properties: {folder: {type: string}}
+        default: *error
+  /livez:
+    get:
+      operationId: showLive
+      x-role: anyone
+      security: []
+      summary: Whether the process answers.
+      responses:
+        "200": &text {description: Plain text., content: {text/plain: {schema: {type: string}}}}
+  /readyz:
+    get:
+      operationId: showReady
+      x-role: anyone
+      security: []
+      summary: Whether it has caught up with the ledger, and has no fault.
+      responses:
+        "200": *text
+        "503": *text
+  /metrics:
+    get:
+      operationId: showMetrics
+      x-role: any-clerk
+      summary: Prometheus metrics. None holds an amount, a reference or a name.
+      responses:
+        "200": *text
+        default: *error
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    wait:
+      name: wait
+      in: query
+      description: Seconds to wait for a final answer. Running out of them is not an error.
+      schema: {type: integer, minimum: 0, maximum: 60, default: 0}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 50}}
+    from:
+      name: from
+      in: query
+      description: An RFC 3339 time, or a date for its midnight in UTC. It is included.
+      schema: {type: string}
+    until: {name: until, in: query, description: "Likewise, but not included.", schema: {type: string}}
+
+  requestBodies:
+    Restated:
+      required: true
+      content:
+        application/json:
+          schema:
+            required: [requests]
+            properties:
+              requests:
+                {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Content"}}
+    Spreadsheet:
+      required: true
+      description: At most 16 MiB and 200,000 rows.
+      content:
+        text/csv:
+          schema: {type: string}
+
+  responses:
+    Done:
+      description: It is done, and saved.
+      content:
+        application/json:
+          schema: {type: object, maxProperties: 0}
+    Requests:
+      description: The first of `count` requests.
+      content:
+        application/json:
+          schema:
+            required: [count, requests]
+            properties:
+              count: *count
+              requests: {type: array, items: {$ref: "#/components/schemas/Request"}}
+    Clerk:
+      description: The clerk.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Clerk"}
+    Session:
+      description: The caller.
+      content:
+        application/json:
+          schema:
+            required: [name, roles, party, ledger, csrf_token]
+            properties:
+              name: {type: string}
+              roles: {$ref: "#/components/schemas/Roles"}
+              party: {anyOf: [{$ref: "#/components/schemas/Member"}, {type: "null"}]}
+              ledger:
+                required: [name, test]
+                properties: {name: {type: string}, test: {type: boolean}}
+              csrf_token: &text-or-null {type: [string, "null"]}
+            additionalProperties: false
+    Error:
+      description: Below status 500 the call changed nothing. Otherwise make it again.
+      content:
+        application/json:
+          schema:
+            required: [error]
+            properties:
+              error:
+                required: [code, message]
+                properties:
+                  code: {$ref: "#/components/schemas/ErrorCode"}
+                  message: {type: string}
+                  request:
+                    $ref: "#/components/schemas/Request"
+                    description: For `conflict`, the request that holds the reference.
+                  rows:
+                    description: For a spreadsheet, every bad row.
+                    type: array
+                    items:
+                      required: [row, problem]
+                      properties: {row: *count, problem: {type: string}}
+                  headings: {type: array, items: {type: string}}
+                additionalProperties: false
+
+  schemas:
+    Amount:
+      description: Dollars, exactly. Answers always have two decimals, and only changes a sign.
+      type: string
+      pattern: '^-?\d+(\.\d\d?)?$'
+    Operation: {enum: [draw, repay, grant, release, pay]}
+    Roles: {type: array, items: {enum: [view, enter, approve, administer]}}
+    Content:
+      description: A request is known by its operation and `ref`, in any case and width.
+      required: [operation, ref, amount]
+      properties:
+        operation: {$ref: "#/components/schemas/Operation"}
+        ref: {type: string, description: At most 64 bytes of UTF-8.}
+        amount: {$ref: "#/components/schemas/Amount"}
+        counterparty: {type: [string, "null"], description: "The member's name: grant, release, pay."}
+    Row:
+      allOf: [{$ref: "#/components/schemas/Content"}]
+      required: [row]
+      properties: {row: *count}
+    Request:
+      allOf: [{$ref: "#/components/schemas/Content"}]
+      required: [counterparty, status, entered_at, entered_by, approved_by, receipt, reason]
+      properties:
+        status: {enum: [awaiting_approval, pending, committed, refused, rejected]}
+        entered_at: *time
+        entered_by: *text-or-null
+        approved_by: *text-or-null
+        receipt: &receipt {anyOf: [{$ref: "#/components/schemas/Receipt"}, {type: "null"}]}
+        reason: &reason {anyOf: [{$ref: "#/components/schemas/Reason"}, {type: "null"}]}
+    Receipt:
+      description: The place in the ledger of the transaction, which requests may share.
+      type: object
+      required: [position]
+      properties: {position: *count}
+    Reason:
+      type: object
+      required: [code, message]
+      properties:
+        code: {enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, conflict]}
+        message: {type: string}
+    Balances:
+      required: [limit, drawn, cash]
+      properties:
+        limit: {$ref: "#/components/schemas/Amount"}
+        drawn: {$ref: "#/components/schemas/Amount"}
+        cash: {$ref: "#/components/schemas/Amount"}
+    Entry:
+      required: [sequence, time, operation, received, ref, amount, counterparty, status, entered_by,
+                 approved_by, receipt, reason, change, balances]
+      properties:
+        sequence: {type: integer, description: "Rises, with gaps."}
+        time: *time
+        operation: {enum: [draw, repay, grant, release, pay, opening]}
+        received: {type: boolean, description: The counterparty sent it.}
+        ref: *text-or-null
+        amount: {$ref: "#/components/schemas/Amount"}
+        counterparty: *text-or-null
+        status: {enum: [committed, refused]}
+        entered_by: *text-or-null
+        approved_by: *text-or-null
+        receipt: *receipt
+        reason: *reason
+        change: {$ref: "#/components/schemas/Balances"}
+        balances: {$ref: "#/components/schemas/Balances", description: After it.}
+      additionalProperties: false
+    Sum:
+      required: [count, total]
+      properties: {count: *count, total: {$ref: "#/components/schemas/Amount"}}
+    Import:
+      type: object
+      required: [id, name, entered_by, entered_at, draws, repayments, rows, awaiting_approval,
+                 pending, committed, refused, rejected, conflicts]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        entered_by: {type: string}
+        entered_at: *time
+        draws: {$ref: "#/components/schemas/Sum"}
+        repayments: {$ref: "#/components/schemas/Sum"}
+        rows: *count
+        awaiting_approval: *count
+        pending: *count
+        committed: *count
+        refused: *count
+        rejected: *count
+        conflicts: *count
+    Member:
+      type: object
+      required: [name, role, suspended]
+      properties:
+        name: {type: string}
+        role: {enum: [bank, exporter]}
+        suspended: {type: boolean}
+    Clerk:
+      required: [name, roles, has_password, has_token]
+      properties:
+        name: {type: string}
+        roles: {$ref: "#/components/schemas/Roles"}
+        has_password: {type: boolean}
+        has_token: {type: boolean}
+      additionalProperties: false
+    ErrorCode:
+      enum:
+        - bad_amount # 400
+        - bad_counterparty # 400
+        - bad_operation # 400
+        - bad_ref # 400
+        - bad_request # 400
+        - weak_password # 400
+        - bad_credentials # 401
+        - not_signed_in # 401
+        - bad_csrf_token # 403
+        - forbidden # 403
+        - not_a_member # 403
+        - not_allowed # 403
+        - own_request # 403
+        - not_found # 404
+        - method_not_allowed # 405
+        - conflict # 409
+        - last_administrator # 409
+        - name_taken # 409
+        - not_awaiting_approval # 409
+        - body_too_large # 413
+        - too_large # 413
+        - bad_rows # 422
+        - columns_unclear # 422
+        - no_rows # 422
+        - number_format_unclear # 422
+        - unreadable_text # 422
+        - throttled # 429
+        - internal # 500
+        - busy # 503
+        - catching_up # 503
+        - storage # 503
+        - too_many_pending # 503
+        # These come from the HTTP server, before or after a route.
+        - bad_http # 400
+        - header_too_large # 431
+        - no_answer # 500
+        - too_many_connections # 503

@@ -1,0 +1,69 @@
+#include <fmt/format.h>
+
+#include "service/api/story_test.h"
+
+namespace pledger::service {
+namespace {
+
+using Import = Story;
+
+TEST_F(Import, AFileWithABadRowEntersNothing) {
+  const json error = upload("a,draw,1\nb,draw,#N/A\nc,lend,1\n").json()["error"];
+  EXPECT_EQ(error["code"], "bad_rows");
+  EXPECT_EQ(error["rows"].size(), 2);
+  EXPECT_EQ(drawn(), "300.00");
+}
+
+TEST_F(Import, TheSameRowsCountOnceHoweverTheyComeAgain) {
+  const std::string id = upload("a,draw,1\nb,draw,2\n").json()["id"];
+  EXPECT_EQ(upload("A,Draw,1.00\nB,DRAW,$2\n", "both").json()["id"], id);
+  const std::string longer = upload("c,draw,4\nb,draw,2\na,draw,8\n").json()["id"];
+  EXPECT_EQ(drawn(), "307.00");
+  EXPECT_EQ(get("/v1/imports/" + id)["committed"], 2);
+  EXPECT_EQ(get("/v1/imports/" + longer)["committed"], 2);
+  EXPECT_EQ(get("/v1/imports/" + longer + "/setbacks")["rows"][0]["reason"]["code"], "conflict");
+}
+
+TEST_F(Import, ItCarriesOnAfterPowerCutsAndCountsEachRowOnce) {
+  std::string rows;
+  for (int row = 0; row < 1'200; ++row) rows += fmt::format("r{},draw,0.01\n", row);
+  const std::string id = upload(rows + "too much,draw,699\n").json()["id"];
+  for (const Duration life : {1ms, 2ms, 1500ms}) {
+    cut_power_and_restart();
+    wait_until_ready();
+    loop.run_for(life);
+  }
+  for (int look = 0; look < 100 && get("/v1/imports/" + id)["pending"] != 0; ++look) {
+    loop.run_for(1s);
+  }
+  EXPECT_EQ(drawn(), "312.00");
+  cut_power_and_restart();
+  wait_until_ready();
+  const json import = get("/v1/imports/" + id);
+  EXPECT_EQ(import["committed"], 1'200);
+  EXPECT_EQ(import["refused"], 1);
+  EXPECT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"][0]["row"], 1'202);
+}
+
+TEST_F(Import, ARejectedRowIsNotPutForwardAgainByARestartOrAnUpload) {
+  require_approval_above("10");
+  const std::string rows = "a,draw,20\nb,draw,30\n";
+  const std::string id = upload(rows).json()["id"];
+  loop.run_for(1s);
+  decide("approver", "reject", draw("a", "20"));
+  cut_power_and_restart();
+  loop.run_for(5s);
+  EXPECT_EQ(upload(rows).json()["rejected"], 1);
+  EXPECT_EQ(get("/v1/approvals")["count"], 1);
+}
+
+TEST_F(Import, ARowWhoseReferenceAnotherWaitingRequestHoldsIsAConflictAtOnce) {
+  require_approval_above("10");
+  enter(draw("a", "20"));
+  const std::string id = upload("a,draw,5\n").json()["id"];
+  loop.run_for(1s);
+  EXPECT_EQ(get("/v1/imports/" + id)["conflicts"], 1);
+}
+
+}  // namespace
+}  // namespace pledger::service

@@ -1,0 +1,103 @@
+#include <fmt/format.h>
+
+#include <regex>
+
+#include "service/api/story_test.h"
+
+namespace pledger::service {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using Reports = Story;
+
+int64_t cents(const json& amount) {
+  std::string digits = amount;
+  std::erase(digits, '.');
+  return std::stoll(digits);
+}
+
+std::vector<std::string> refs_in(const std::string& text) {
+  static const std::regex kRef(R"x("ref":"(\w+)")x");
+  return {std::sregex_token_iterator(text.begin(), text.end(), kRef, 1), {}};
+}
+
+TEST_F(Reports, OpeningPlusEntriesIsClosingForEveryPeriod) {
+  std::vector<uint64_t> times = {0};
+  for (const json& order :
+       {draw("a", "50"),
+        draw("refused", "5000"),
+        {{"operation", "repay"}, {"ref", "b"}, {"amount", "20.05"}},
+        {{"operation", "release"}, {"ref", "c"}, {"amount", "7"}, {"counterparty", "alder"}}}) {
+    ASSERT_EQ(enter(order).status, 200);
+    loop.run_for(2s);
+    times.push_back(loop.unix_time_ms());
+  }
+  const auto statement = [&](uint64_t from, uint64_t until) {
+    return get(fmt::format("/v1/statement?from={}&until={}", time_text(from), time_text(until)));
+  };
+  for (size_t first = 0; first < times.size(); ++first) {
+    for (size_t last = first; last < times.size(); ++last) {
+      const json period = statement(times[first], times[last]);
+      EXPECT_EQ(period["opening"], statement(0, times[first])["closing"]);
+      for (const char* name : {"limit", "drawn", "cash"}) {
+        int64_t sum = cents(period["opening"][name]);
+        for (const json& entry : period["entries"]) sum += cents(entry["change"][name]);
+        EXPECT_EQ(sum, cents(period["closing"][name]));
+      }
+    }
+  }
+  EXPECT_THAT(refs_in(statement(times[1], times[4]).dump()), ElementsAre("B", "C"));
+  EXPECT_EQ(statement(0, times[4])["closing"], balances_json(on_ledger()));
+}
+
+TEST_F(Reports, ACsvStatementKeepsReferencesAsText) {
+  enter(draw("=1+1", "1"));
+  enter(draw("a\",=2", "1"));
+  const std::string csv = call("viewer", "GET /v1/statement?format=csv").text;
+  EXPECT_THAT(csv, HasSubstr(R"("draw","'=1+1",)"));
+  EXPECT_THAT(csv, HasSubstr(R"("draw","A"",=2",)"));
+}
+
+TEST_F(Reports, TheHistoryIsSearchedAndPaged) {
+  for (const char* ref : {"x1", "müller", "x2", "x3"}) enter(draw(ref, "1"));
+  enter(draw("x4", "9999"));
+  const json page = get("/v1/history?search=x&status=committed&limit=2");
+  EXPECT_THAT(refs_in(page.dump()), ElementsAre("X3", "X2"));
+  const json rest =
+      get("/v1/history?search=x&status=committed&before=" + page["next_before"].dump());
+  EXPECT_THAT(refs_in(rest.dump()), ElementsAre("X1"));
+  EXPECT_EQ(rest["next_before"], nullptr);
+  EXPECT_EQ(get("/v1/history?search=m%C3%BC")["entries"].size(), 1);
+  EXPECT_EQ(get("/v1/history?operation=repay")["entries"].size(), 0);
+}
+
+TEST_F(Reports, TheEventStreamResumesAfterARestartWithNoGapOrRepeat) {
+  const auto stream = begin(request_by("viewer", "GET /v1/events"));
+  enter(draw("a", "1"));
+  enter(draw("b", "1"));
+  loop.run_for(1s);
+  EXPECT_THAT(refs_in(stream->text), ElementsAre("A", "B"));
+
+  call("enterer", "POST /v1/requests", draw("c", "1"));
+  cut_power_and_restart();
+  net::HttpRequest resume = request_by("viewer", "GET /v1/events?after=0");
+  resume.headers.emplace_back(
+      "Last-Event-ID",
+      std::to_string(std::stoull(stream->text.substr(stream->text.rfind("id: ") + 4))));
+  const auto resumed = begin(resume);
+  loop.run_for(10s);
+  EXPECT_THAT(refs_in(resumed->text), ElementsAre("C"));
+}
+
+TEST_F(Reports, ARemovedClerksStreamEndsBeforeTheNextEvent) {
+  const auto stream = begin(request_by("viewer", "GET /v1/events"));
+  call("administrator", "DELETE /v1/clerks/viewer");
+  enter(draw("a", "1"));
+  loop.run_for(1s);
+  EXPECT_TRUE(stream->is_over);
+  EXPECT_THAT(refs_in(stream->text), ElementsAre());
+}
+
+}  // namespace
+}  // namespace pledger::service

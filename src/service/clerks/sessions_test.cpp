@@ -1,0 +1,59 @@
+#include "service/clerks/sessions.h"
+
+#include <gtest/gtest.h>
+
+#include "service/clerks/throttle.h"
+#include "testing/virtual_loop.h"
+
+namespace pledger::service {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Sessions, EndWhenIdleAndWhenOldHoweverBusy) {
+  testing::VirtualLoop loop;
+  Sessions sessions(loop);
+  const std::string idle = sessions.begin("a");
+  const std::string busy = sessions.begin("b");
+  for (int step = 0; step < 36; ++step) {
+    loop.run_for(20min);
+    EXPECT_EQ(sessions.resume(busy), "b");
+    if (step == 1) {
+      EXPECT_EQ(sessions.resume(idle), std::nullopt);
+    }
+  }
+  loop.run_for(1s);
+  EXPECT_EQ(sessions.resume(busy), std::nullopt);
+}
+
+TEST(Sessions, OneTooManyEndsOnlyThatClerksOldest) {
+  testing::VirtualLoop loop;
+  Sessions sessions(loop);
+  const std::string others = sessions.begin("other");
+  std::vector<std::string> own;
+  while (own.size() <= Sessions::kMaxPerClerk) {
+    loop.run_for(1s);
+    own.push_back(sessions.begin("a"));
+  }
+  EXPECT_EQ(sessions.resume(own[0]), std::nullopt);
+  EXPECT_EQ(sessions.resume(own[1]), "a");
+  EXPECT_EQ(sessions.resume(others), "other");
+}
+
+TEST(Throttle, AllowsAboutAGuessAMinuteAndForgivesASuccess) {
+  testing::VirtualLoop loop;
+  Throttle throttle(loop);
+  int guesses = 0;
+  for (int second = 0; second < 3600; ++second) {
+    guesses += throttle.admit("a") == 0s;
+    loop.run_for(1s);
+  }
+  EXPECT_GT(guesses, 60);
+  EXPECT_LT(guesses, 70);
+  EXPECT_EQ(throttle.admit("b"), 0s);
+  throttle.on_success("a");
+  EXPECT_EQ(throttle.admit("a"), 0s);
+}
+
+}  // namespace
+}  // namespace pledger::service

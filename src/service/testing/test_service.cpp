@@ -1,0 +1,104 @@
+#include "service/testing/test_service.h"
+
+namespace pledger::service {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Recorder final : public Channel {
+ public:
+  explicit Recorder(std::shared_ptr<Response> response) : response_(std::move(response)) {}
+  ~Recorder() override { response_->is_over = true; }
+
+  void send(net::HttpReply reply) override {
+    begin(reply.status, std::move(reply.headers));
+    for (const net::SharedBytes& part : reply.body) write(as_text(*part));
+  }
+  void begin_stream(net::Headers headers) override { begin(200, std::move(headers)); }
+  bool write(std::string_view chunk) override {
+    response_->text += chunk;
+    return response_.use_count() > 1;
+  }
+
+ private:
+  void begin(unsigned status, net::Headers headers) {
+    PLEDGER_CHECK(response_->status == 0);
+    response_->status = status;
+    response_->headers = std::move(headers);
+  }
+
+  std::shared_ptr<Response> response_;
+};
+
+}  // namespace
+
+std::string Response::code() const { return status < 300 ? "" : json()["error"]["code"]; }
+
+TestService::TestService(notes::MemberId member)
+    : member_(member), proving_(loop, loop, ledger.prover(), wallet::Proving::kUnlimited, 1s) {
+  const std::map<std::string, std::vector<Role>> clerks = {{"viewer", {Role::view}},
+                                                           {"enterer", {Role::enter}},
+                                                           {"approver", {Role::approve}},
+                                                           {"administrator", {Role::administer}},
+                                                           {"both", {Role::enter, Role::approve}},
+                                                           {"nobody", {}}};
+  for (const auto& [name, roles] : clerks) {
+    PLEDGER_CHECK(Staff::install(*storage, {name, roles, "", hash_token(name)}).has_value());
+  }
+  open();
+  wait_until_ready();
+}
+
+std::shared_ptr<const Response> TestService::begin(net::HttpRequest request) {
+  auto response = std::make_shared<Response>();
+  service_->handle(std::move(request), std::make_unique<Recorder>(response));
+  return response;
+}
+
+Response TestService::send(net::HttpRequest request) {
+  const auto response = begin(std::move(request));
+  PLEDGER_CHECK(loop.run_until([&] { return response->status != 0; }, 90s));
+  return *response;
+}
+
+Response TestService::call(const std::string& clerk, std::string_view line,
+                           const nlohmann::json& body) {
+  return send(request_by(clerk, line, body.is_null() ? "" : body.dump()));
+}
+
+net::HttpRequest TestService::request_by(const std::string& clerk, std::string_view line,
+                                         std::string_view body) {
+  net::HttpRequest request{.method = std::string(line.substr(0, line.find(' '))),
+                           .target = std::string(line.substr(line.find(' ') + 1)),
+                           .headers = {{"Content-Type", "application/json"}},
+                           .body = to_bytes(as_bytes(body))};
+  if (!clerk.empty()) request.headers.emplace_back("Authorization", "Bearer " + clerk);
+  return request;
+}
+
+void TestService::set_validators(wallet::FakeNetwork::Health health) {
+  for (auto& validator : network.validators) validator.health = health;
+}
+
+void TestService::cut_power_and_restart() {
+  service_.reset();
+  storage = storage->after_power_cut();
+  open();
+}
+
+void TestService::wait_until_ready() {
+  PLEDGER_CHECK(loop.run_until([&] { return service_->wallet().ready(); }, 60s));
+}
+
+void TestService::open() {
+  service_ = Service::open({.seed = ledger.genesis().seeds.at(member_),
+                            .charter = ledger.genesis().genesis.charter,
+                            .validators = network.directory(),
+                            .data = data_.path(),
+                            .hashing = loop,
+                            .workers = loop},
+                           {loop, loop, loop, proving_, network, storage})
+                 .value();
+}
+
+}  // namespace pledger::service

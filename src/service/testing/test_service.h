@@ -1,0 +1,57 @@
+// For tests and fuzzers: one party's service on virtual time, in front of a ledger in memory.
+#pragma once
+
+#include "service/api/service.h"
+#include "testing/temp_dir.h"
+#include "wallet/store/memory_storage.h"
+#include "wallet/testing/fake_network.h"
+
+namespace pledger::service {
+
+// What has come back for one call so far.
+struct Response {
+  unsigned status = 0;
+  net::Headers headers;
+  std::string text;
+  bool is_over = false;  // The service has let go of the call.
+
+  nlohmann::json json() const { return nlohmann::json::parse(text); }
+  // The error's code, or "" for a success.
+  std::string code() const;
+};
+
+// Its clerks are named after their one role (viewer, enterer, approver, administrator), with `both`
+// to enter and approve, and `nobody`. Each has its name as its token, and no password.
+class TestService {
+ public:
+  explicit TestService(notes::MemberId member = consortium::kMill);
+
+  // Returns at once.
+  std::shared_ptr<const Response> begin(net::HttpRequest request);
+  // These run the loop until there is an answer. `line` is like "GET /v1/balances".
+  Response send(net::HttpRequest request);
+  Response call(const std::string& clerk, std::string_view line, const nlohmann::json& body = {});
+  static net::HttpRequest request_by(const std::string& clerk, std::string_view line,
+                                     std::string_view body = "");
+
+  void set_validators(wallet::FakeNetwork::Health health);
+  // It is not ready yet when this returns.
+  void cut_power_and_restart();
+  void wait_until_ready();
+  pool::Balances on_ledger() const { return ledger.restore(member_).balances; }
+
+  testing::VirtualLoop loop;
+  consortium::TestLedger ledger;
+  wallet::FakeNetwork network{loop, ledger};
+  std::shared_ptr<wallet::MemoryStorage> storage = std::make_shared<wallet::MemoryStorage>();
+
+ private:
+  void open();
+
+  notes::MemberId member_;
+  testing::TempDir data_;
+  wallet::PooledProving proving_;
+  std::unique_ptr<Service> service_;
+};
+
+}  // namespace pledger::service

@@ -1,0 +1,130 @@
+"""The API of real wallets on a real cluster, held against its description."""
+
+import json
+import subprocess
+import sys
+import unittest
+from decimal import Decimal
+
+from described import DESCRIPTION, OPERATIONS, Client, validate
+from local_cluster import PATIENCE_S, SOURCE, LocalCluster, eventually
+
+PASSWORD = "a long enough password"
+
+
+def draw(ref: str, amount: str) -> dict[str, str]:
+    return {"operation": "draw", "ref": ref, "amount": amount}
+
+
+class ApiTest(unittest.TestCase):
+    cluster: LocalCluster
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = LocalCluster(exporters=3)
+        cls.addClassCleanup(cls.cluster.close)
+        cls.cluster.run("start")
+
+    def admin(self, party: str) -> Client:
+        return Client(self.cluster.login_file(party))
+
+    def test_every_described_operation_answers_as_described(self) -> None:
+        Client.succeeded.clear()
+        admin = self.admin("exporter-0001")
+        for part in (self.enter_requests, self.import_and_approve, self.read_reports,
+                     self.manage_clerks):
+            part(admin)
+        for operation_id in ("showLive", "showReady", "showMetrics", "backUp"):
+            admin(operation_id)
+        self.assertEqual(Client.succeeded, set(OPERATIONS))
+
+    def enter_requests(self, admin: Client) -> None:
+        first = admin("enterRequest", draw("inv-1", "400.5"), wait=60)
+        self.assertEqual((first["status"], first["amount"]), ("committed", "400.50"))
+        self.assertEqual(admin("enterRequest", draw("INV-1", "400.50")), {**first, "repeat": True})
+        self.assertEqual(admin.refusal("enterRequest", draw("inv-1", "4"))["code"], "conflict")
+        admin("enterRequest", draw("huge", "2000000"))
+        refused = admin("showRequest", operation="draw", ref="huge", wait=60)
+        self.assertEqual(refused["reason"]["code"], "no_room")
+        grant = {**draw("g", "10"), "operation": "grant", "counterparty": "exporter-0001"}
+        self.admin("bank-01")("enterRequest", grant, wait=60)
+        eventually(lambda: admin("showBalances")["limit"] == "1000010.00", "the grant")
+        self.assertEqual(admin("listPending")["count"], 0)
+        self.assertEqual(admin("listMembers")["members"][0]["name"], "bank-01")
+
+    def import_and_approve(self, admin: Client) -> None:
+        admin("setPolicy", {"approval_above": "1000"})
+        self.assertEqual(admin("showPolicy"), {"approval_above": "1000.00"})
+        sheet = b"ref,type,amount\nA,draw,5\nB,draw,2000\nC,draw,3000\ninv-1,draw,9\n"
+        self.assertEqual(admin.refusal("beginImport", sheet + b"D,draw,x\n")["rows"][0]["row"], 6)
+        self.assertEqual(admin("previewImport", sheet)["need_approval"], 2)
+        begun = admin("beginImport", sheet, name="today.csv")
+        eventually(lambda: admin("listApprovals")["count"] == 2, "rows to be held")
+        second = admin.hire("second", "approve")
+        second("approve", {"requests": [draw("B", "2000")]})
+        second("reject", {"requests": [draw("C", "3000")]})
+        eventually(lambda: admin("showImport", id=begun["id"])["committed"] == 2, "the import")
+        rows = admin("listSetbacks", id=begun["id"])["rows"]
+        self.assertEqual([(row["row"], row["reason"]["code"]) for row in rows],
+                         [(4, "rejected"), (5, "conflict")])
+        self.assertTrue(admin("beginImport", sheet)["repeat"])
+        self.assertEqual(len(admin("listImports")["imports"]), 1)
+
+    def read_reports(self, admin: Client) -> None:
+        entries = admin("showHistory")["entries"]
+        self.assertEqual(entries[0]["balances"]["drawn"], "2405.50")
+        self.assertEqual(admin("showSeries", points=2)["points"][0]["drawn"], "0.00")
+        statement = admin("showStatement", until="2100-01-01")
+        self.assertEqual(sum(Decimal(entry["change"]["drawn"]) for entry in statement["entries"]),
+                         Decimal(statement["closing"]["drawn"]))
+        self.assertIn('"closing balance"', admin("showStatement", format="csv"))
+        event = admin("streamEvents", after=entries[1]["sequence"]).splitlines()
+        self.assertEqual(event[0], f"id: {entries[0]['sequence']}")
+        validate(json.loads(event[1][5:]), DESCRIPTION["components"]["schemas"]["Entry"])
+
+    def manage_clerks(self, admin: Client) -> None:
+        clerk = admin.hire("third")
+        admin("changeClerk", {"roles": ["enter"], "password": PASSWORD}, name="third")
+        self.assertEqual(clerk("showSession")["roles"], ["view", "enter"])
+        clerk("changePassword", {"password": PASSWORD, "new_password": PASSWORD + "!"})
+        clerk("signIn", {"name": "Third", "password": PASSWORD + "!"})
+        clerk("signOut")
+        admin("revokeToken", name="third")
+        self.assertEqual(clerk.refusal("showSession")["code"], "not_signed_in")
+        admin("removeClerk", name="third")
+        self.assertEqual([c["name"] for c in admin("listClerks")["clerks"]], ["admin", "second"])
+
+    def test_the_sample_client_draws_once_however_often_it_runs(self) -> None:
+        command = [sys.executable, str(SOURCE / "examples/client.py"),
+                   str(self.cluster.login_file("exporter-0002")), "order 7", "12.50"]
+        for _ in range(2):
+            self.assertEqual(subprocess.check_output(command, text=True, timeout=PATIENCE_S),
+                             "committed\ndrawn: 12.50\n")
+
+    def test_an_oversized_upload_is_refused_before_it_is_sent(self) -> None:
+        admin = self.admin("exporter-0002")
+        connection = admin.connect()
+        self.addCleanup(connection.close)
+        connection.request("POST", "/v1/imports", None,
+                           {**admin.headers, "Content-Length": str((16 << 20) + 1)})
+        response = connection.getresponse()
+        self.assertEqual((response.status, json.load(response)["error"]["code"]),
+                         (413, "body_too_large"))
+
+    def test_no_private_value_reaches_the_metrics_or_the_wallets_files(self) -> None:
+        admin = self.admin("exporter-0003")
+        admin("addClerk", {"name": "planted-clerk", "password": "planted-password"})
+        admin("enterRequest", draw("PLANTED-REF", "73195.11"), wait=60)
+        admin.refusal("enterRequest", draw("PLANTED-REF", "73195.12"))
+        admin("backUp")
+        places = {str(path): path.read_bytes() for path in self.cluster.folder.glob("wallets/**/*")
+                  if path.is_file()}
+        places["metrics"] = admin("showMetrics").encode()
+        self.assertTrue(any(name.endswith("wallet.db") for name in places))
+        for name, content in places.items():
+            for planted in (b"planted-", b"PLANTED-", b"73195.1", (7319511).to_bytes(8, "little")):
+                self.assertFalse(planted in content, f"{planted!r} is in {name}")
+
+
+if __name__ == "__main__":
+    unittest.main()

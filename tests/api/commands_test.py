@@ -1,0 +1,126 @@
+"""`pledger wallet` and `pledger import`, as a clerk and an operator type them."""
+
+import json
+import shutil
+import tempfile
+import unittest
+from pathlib import Path
+
+from local_cluster import LocalCluster, pledger
+
+
+class PreviewTest(unittest.TestCase):
+    def write(self, content: bytes) -> Path:
+        path = Path(self.enterContext(tempfile.TemporaryDirectory())) / "rows.csv"
+        path.write_bytes(content)
+        return path
+
+    def test_it_prints_exact_totals_without_a_wallet(self) -> None:
+        file = self.write(b'reference,operation,amount\nA,draw,"1,000.10"\nB,draw,0.2\n')
+        self.assertEqual(
+            pledger("import", "--preview", "--json", file).stdout,
+            '{"draws":{"count":2,"total":"1000.30"},"repayments":{"count":0,"total":"0.00"}}\n')
+
+    def test_it_lists_every_bad_row_on_standard_error(self) -> None:
+        file = self.write(b"reference,operation,amount\nA,lend,1\nB,draw,1\nC,draw,\n")
+        done = pledger("import", "--preview", "--json", file, exits=1)
+        self.assertEqual(done.stdout, "")
+        self.assertRegex(done.stderr, r"\Arow 2: .*\nrow 4: .*\npledger: 2 rows")
+
+    def test_options_say_how_to_read_it(self) -> None:
+        file = self.write("N°;Sens;Montant\nA;tirage;1.250\n".encode("cp1252"))
+        mapping = ["--encoding=windows-1252", "--reference-column=N°", "--operation-column=Sens",
+                   "--amount-column=Montant", "--draw-word=tirage"]
+        self.assertIn("--decimal", pledger("import", "--preview", *mapping, file, exits=1).stderr)
+        self.assertIn("1250.00",
+                      pledger("import", "--preview", *mapping, "--decimal=comma", file).stdout)
+
+
+class WalletTest(unittest.TestCase):
+    cluster: LocalCluster
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = LocalCluster(exporters=3)
+        cls.addClassCleanup(cls.cluster.close)
+        cls.cluster.run("start")
+
+    def use(self, party: str) -> None:
+        self.login = self.cluster.login_file(party)
+        self.folder = self.login.parent
+        self.only = f"--only=wallets/{party}"
+
+    def wallet(self, *arguments: str, exits: int = 0) -> str:
+        return pledger("wallet", *arguments, "--login", self.login, exits=exits).stdout
+
+    def drawn(self) -> str:
+        return str(json.loads(self.wallet("balances", "--json"))["drawn"])
+
+    def test_a_clerks_day(self) -> None:
+        self.use("exporter-0001")
+        self.assertRegex(self.wallet("draw", "a-1", "70"), r"draw A-1 70.00: committed, receipt \d")
+        self.assertIn("more than what is drawn", self.wallet("repay", "r", "80", exits=2))
+        self.wallet("repay", "r", "20", "--try-again")
+        self.wallet("pay", "p", "5", "--to=bank-01")
+        self.wallet("grant", "g", "5", "--to=bank-01", exits=1)
+
+        file = self.folder / "rows.csv"
+        file.write_text("reference,operation,amount\nb,draw,3\nc,draw,4\n")
+        self.assertIn("2 of 2 committed", pledger("import", file, "--login", self.login).stdout)
+        self.assertIn("imported before", pledger("import", file, "--login", self.login).stdout)
+
+        self.wallet("policy", "--approval-above=100")
+        self.wallet("draw", "big", "500", exits=3)
+        self.assertIn("draw BIG 500.00", self.wallet("approvals"))
+        self.wallet("approve", "draw", "big", "500", exits=1)
+        self.wallet("clerks", "add", "second", "--roles=approve")
+        token = self.wallet("clerks", "token", "second").strip()
+        second = self.folder / "second.toml"
+        second.write_text(
+            self.login.read_text().replace(self.cluster.login("exporter-0001")["token"], token))
+        pledger("wallet", "approve", "draw", "big", "500", "--login", second)
+        self.wallet("show", "draw", "big", "--wait=60")
+
+        self.assertEqual(self.drawn(), "557.00")
+        self.assertEqual(self.wallet("history", "--status=refused").count("\n"), 1)
+        self.assertIn('"557.00"', self.wallet("statement", "--until=2100-01-01").splitlines()[-1])
+
+    def test_a_backup_keeps_the_clerks_and_learns_what_came_after_it(self) -> None:
+        self.use("exporter-0002")
+        self.wallet("clerks", "add", "kept", "--roles=view")
+        backup = self.wallet("backup").strip()
+        self.wallet("draw", "later", "9")
+        self.cluster.run("stop", self.only)
+        (self.folder / "data").rename(self.folder / "lost")
+        shutil.copytree(backup.replace("/data/", "/lost/"), self.folder / "data")
+        self.cluster.run("start", self.only)
+        self.assertIn("kept", self.wallet("clerks", "list"))
+        self.assertIn("entered before", self.wallet("draw", "later", "9"))
+        self.assertEqual(self.drawn(), "9.00")
+
+    def test_the_seed_alone_restores_a_wallet(self) -> None:
+        self.use("exporter-0003")
+        self.wallet("draw", "first", "11")
+        address = self.cluster.login("exporter-0003")["wallet"]
+        relay = self.cluster.status()["relays"][0]["url"].removeprefix("https://")
+        self.cluster.run("stop", self.only)
+        old = self.folder.rename(self.cluster.folder / "old")
+        (old / "seed").write_text(pledger("wallet", "seed", "--config", old / "wallet.toml").stdout)
+        pledger("wallet", "restore", self.folder, "--seed-file", old / "seed", "--listen", address,
+                "--passphrase-file", old / "new-passphrase", "--charter", old / "charter",
+                "--relay", relay, "--relay-authority", old / "office-certificate.pem",
+                "--relay-certificate", old / "member.pem")
+        config = self.folder / "wallet.toml"
+        for repair in (["renew"], ["reset-admin"], ["run", "--check"]):
+            pledger("wallet", *repair, "--config", config)
+        self.cluster.run("start", self.only)
+        self.assertIn("entered before", self.wallet("draw", "first", "11"))
+        self.assertEqual(self.drawn(), "11.00")
+
+        (old / "new-passphrase").write_text("not the passphrase")
+        self.assertIn("does not unseal",
+                      pledger("wallet", "run", "--check", "--config", config, exits=1).stderr)
+
+
+if __name__ == "__main__":
+    unittest.main()

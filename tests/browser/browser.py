@@ -1,0 +1,102 @@
+"""Headless Chromium, driven as a clerk would drive it: by the words on the screen."""
+
+import os
+import re
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from selenium import webdriver
+from selenium.common import exceptions
+from selenium.webdriver.chrome.service import Service
+
+from local_cluster import eventually
+
+FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
+         "--disable-background-networking", "--disable-component-update", "--no-proxy-server",
+         "--disable-dev-shm-usage", "--window-size=1280,960", "--lang=en-US"]
+JARGON = re.compile(r"\b(note|root|nullifier)s?\b", re.IGNORECASE)
+
+
+class Browser:
+    """With the environment variable SCREENSHOTS naming a folder, `look` saves each screen there."""
+
+    def __init__(self, folder: Path) -> None:
+        self.downloads = folder / "downloads"
+        options = webdriver.ChromeOptions()
+        options.binary_location = shutil.which("chromium") or "chromium"
+        options.accept_insecure_certs = True
+        for flag in [*FLAGS, f"--user-data-dir={folder / 'profile'}"]:
+            options.add_argument(flag)
+        if os.geteuid() == 0:
+            options.add_argument("--no-sandbox")  # Chromium does not start as root without it.
+        options.add_experimental_option("prefs", {
+            "download.default_directory": str(self.downloads), "credentials_enable_service": False})
+        options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+        service = Service(shutil.which("chromedriver") or "chromedriver")
+        self.driver: Any = webdriver.Chrome(service=service, options=options)
+
+    def persist(self, attempt: Callable[[], object], what: str) -> None:
+        """Repeats `attempt` while the element that it wants is absent or being redrawn."""
+        def once() -> object:
+            try:
+                return attempt()
+            except (exceptions.NoSuchElementException, exceptions.StaleElementReferenceException):
+                return False
+        try:
+            eventually(once, what)
+        except AssertionError as error:
+            raise AssertionError(f"{error}. The page says:\n{self.text()}") from None
+
+    def text(self, within: str = "body") -> str:
+        return str(self.driver.find_element("css selector", within).text)
+
+    def expect(self, pattern: str, within: str = "body") -> None:
+        self.persist(lambda: re.search(pattern, self.text(within)), f"{pattern!r} in {within}")
+
+    def click(self, words: str, within: str = "body") -> None:
+        path = ("(.//a | .//button | .//label | .//summary)"
+                f"[starts-with(normalize-space(), '{words}') or @aria-label='{words}']")
+
+        def attempt() -> bool:
+            self.driver.find_element("css selector", within).find_element("xpath", path).click()
+            return True
+        self.persist(attempt, f"something to click that says {words!r}")
+
+    def fill(self, within: str, **values: str) -> None:
+        def attempt() -> bool:
+            for name, value in values.items():
+                field = self.driver.find_element("css selector", f"{within} [name={name}]")
+                field.clear()
+                field.send_keys(value)
+            return True
+        self.persist(attempt, f"the fields {list(values)}")
+
+    def confirm(self) -> str:
+        """Accepts the open dialog, and returns what it asked."""
+        dialog = self.driver.switch_to.alert
+        question = str(dialog.text)
+        dialog.accept()
+        return question
+
+    def go(self, screen: str) -> None:
+        self.click(screen, "nav")
+        self.expect(screen, "h1")
+
+    def choose_file(self, path: Path) -> None:
+        self.driver.find_element("css selector", "[type=file]").send_keys(str(path))
+
+    def look(self, name: str) -> None:
+        """Checks what must hold on every screen."""
+        assert not JARGON.search(self.text()), self.text()
+        assert self.driver.execute_script("""
+            return performance.getEntriesByType("resource")
+                .every((loaded) => loaded.name.startsWith(location.origin + "/"))""")
+        assert self.driver.execute_script("""
+            return [...document.querySelectorAll("input, select")]
+                .every((control) => control.labels.length || control.ariaLabel)""")
+        faults = [line for line in self.driver.get_log("browser") if line["source"] != "network"]
+        assert not faults, faults
+        if folder := os.environ.get("SCREENSHOTS"):
+            self.driver.save_screenshot(f"{folder}/{name}.png")
