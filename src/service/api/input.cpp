@@ -4,6 +4,8 @@
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
+#include <set>
+
 #include "sheets/text.h"
 
 namespace pledger::service {
@@ -11,7 +13,25 @@ namespace pledger::service {
 using nlohmann::json;
 
 Input Input::of_body(const Call& call) {
-  return Input(json::parse(as_text(call.request.body), nullptr, false));
+  constexpr size_t kMaxContainers = 2'000;
+  size_t containers = 0;
+  std::set<std::pair<size_t, std::string>> names;  // With the container that each is in.
+  std::vector<size_t> open;
+  bool is_plain = true;
+  // A repeated name is refused, since a proxy or a log might read the other of its values.
+  const auto watch = [&](int depth, json::parse_event_t event, const json& parsed) {
+    using enum json::parse_event_t;
+    if (event == object_start || event == array_start) {
+      open.resize(depth);
+      open.push_back(++containers);
+      is_plain = is_plain && containers <= kMaxContainers;
+    } else if (event == key && is_plain) {
+      is_plain = names.emplace(open[depth - 1], parsed.get<std::string>()).second;
+    }
+    return is_plain;
+  };
+  json body = json::parse(as_text(call.request.body), watch, false);
+  return Input(is_plain ? std::move(body) : json());
 }
 
 Input Input::of_query(const Call& call) { return Input(json(call.request.query())); }
@@ -19,7 +39,7 @@ Input Input::of_query(const Call& call) { return Input(json(call.request.query()
 Input::Input(json object) : unread_(std::move(object)) {
   if (unread_.is_object()) return;
   unread_ = json::object();
-  complain("a JSON object in UTF-8 was expected");
+  complain("a JSON object in UTF-8 was expected, with no name twice");
 }
 
 std::optional<std::string> Input::optional_text(const std::string& name) {

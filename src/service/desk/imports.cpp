@@ -130,7 +130,8 @@ Result<> Imports::feed(Open& open) {
   open.followed = end;
   if (end < open.rows.size()) feed_later(open.import.id, kBetweenSlices);
   for (const auto& [place, ticket] : tickets) {
-    if (is_final(status_of(ticket))) {
+    const bool is_conflict = !same_content(open.rows[place.index].request, request_of(ticket));
+    if (is_conflict || is_final(status_of(ticket))) {
       settle(place, ticket);  // The last one destroys `open`.
     } else {
       unsettled_.emplace(key_of(request_of(ticket)), place);
