@@ -36,7 +36,9 @@ class ApiTest(unittest.TestCase):
             part(admin)
         for operation_id in ("showLive", "showReady", "showMetrics", "backUp"):
             admin(operation_id)
-        self.assertEqual(Client.succeeded, set(OPERATIONS))
+        # tests/consortium does the same for the operations that have its tag.
+        self.assertEqual(Client.succeeded, {name for name, operation in OPERATIONS.items()
+                                            if "consortium" not in operation.get("tags", [])})
 
     def enter_requests(self, admin: Client) -> None:
         first = admin("enterRequest", draw("inv-1", "400.5"), wait=60)
@@ -74,7 +76,7 @@ class ApiTest(unittest.TestCase):
         entries = admin("showHistory")["entries"]
         self.assertEqual(entries[0]["balances"]["drawn"], "2405.50")
         self.assertEqual(admin("showSeries", points=2)["points"][0]["drawn"], "0.00")
-        statement = admin("showStatement", until="2100-01-01")
+        statement = admin("showStatement")
         self.assertEqual(sum(Decimal(entry["change"]["drawn"]) for entry in statement["entries"]),
                          Decimal(statement["closing"]["drawn"]))
         self.assertIn('"closing balance"', admin("showStatement", format="csv"))

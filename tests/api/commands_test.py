@@ -83,7 +83,7 @@ class WalletTest(unittest.TestCase):
 
         self.assertEqual(self.drawn(), "557.00")
         self.assertEqual(self.wallet("history", "--status=refused").count("\n"), 1)
-        self.assertIn('"557.00"', self.wallet("statement", "--until=2100-01-01").splitlines()[-1])
+        self.assertIn('"557.00"', self.wallet("statement").splitlines()[-1])
 
     def test_a_backup_keeps_the_clerks_and_learns_what_came_after_it(self) -> None:
         self.use("exporter-0002")

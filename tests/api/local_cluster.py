@@ -8,21 +8,18 @@ import time
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 SOURCE = Path(__file__).parents[2]
 PATIENCE_S = 120  # For sanitizers on a busy machine. A passing test never waits this long.
-T = TypeVar("T")
 
 
-def eventually(look: Callable[[], T | None], what: str) -> T:
-    """The first true value of `look`."""
+def eventually(holds: Callable[[], object], what: str) -> None:
     deadline = time.monotonic() + PATIENCE_S
-    while not (found := look()):
+    while not holds():
         if time.monotonic() > deadline:
             raise AssertionError(f"gave up waiting for {what}")
         time.sleep(0.05)
-    return found
 
 
 def pledger(*arguments: str | Path, exits: int = 0) -> subprocess.CompletedProcess[str]:
@@ -35,11 +32,11 @@ def pledger(*arguments: str | Path, exits: int = 0) -> subprocess.CompletedProce
 class LocalCluster:
     """Three validators, bank-01, and exporters that each have a limit of 1,000,000.00."""
 
-    def __init__(self, exporters: int) -> None:
+    def __init__(self, exporters: int, proving_ms: int = 20) -> None:
         self.scratch = tempfile.TemporaryDirectory(prefix="pledger-")
         self.folder = Path(self.scratch.name) / "cluster"
         self.run("lay-out", "--validators=3", "--banks=1", f"--exporters={exporters}",
-                 "--proving-ms=20")
+                 f"--proving-ms={proving_ms}")
 
     def run(self, verb: str, *options: str) -> str:
         return pledger("cluster", verb, self.folder, *options).stdout

@@ -24,7 +24,7 @@ class Browser:
 
     def __init__(self, folder: Path) -> None:
         self.downloads = folder / "downloads"
-        options = webdriver.ChromeOptions()
+        options: Any = webdriver.ChromeOptions()
         options.binary_location = shutil.which("chromium") or "chromium"
         options.accept_insecure_certs = True
         for flag in [*FLAGS, f"--user-data-dir={folder / 'profile'}"]:

@@ -160,7 +160,7 @@ class PageTest(unittest.TestCase):
             page.persist(lambda: ref in page.text("#latest"), ref)
             self.expect_answer("Committed")
         page.go("Statements")
-        page.fill("main", last="12312099")
+        page.fill("main", first="01012020", last="12312099")
         page.click("Show")
         page.expect(r"Closing balance \$1,000,000.00 \$2.00", "#statement")
         self.assertIn(markup, page.text("#statement"))

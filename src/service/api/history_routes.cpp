@@ -26,36 +26,44 @@ Result<> show_balances(Context& context, const Call::Ptr& call) {
   return {};
 }
 
+struct Series {
+  std::vector<uint64_t> times;
+  bool ends_now = false;
+  json points = json::array();
+};
+
 // One point at a time, so that a chart does not queue ahead of the wallet's own disk work.
-void add_points(Context& context, Call::Ptr call, std::vector<uint64_t> times, json points) {
-  if (points.size() == times.size()) return call->reply({{"points", std::move(points)}});
-  const uint64_t time = times[points.size()];
-  read_balances_at(context.wallet, time + 1,
-                   [&context, call = std::move(call), times = std::move(times),
-                    points = std::move(points), time](Result<pool::Balances> balances) mutable {
+void add_points(wallet::Wallet& wallet, const Call::Ptr& call, Series series) {
+  const size_t left = series.times.size() - series.points.size();
+  if (left == 0) return call->reply({{"points", std::move(series.points)}});
+  const uint64_t time = series.times[series.points.size()];
+  const uint64_t until = left == 1 && series.ends_now ? kOpenEnd : time + 1;
+  read_balances_at(wallet, until,
+                   [&wallet, call, time, series = std::move(series)](auto balances) mutable {
                      if (!balances) return call->refuse(balances.error());
-                     points.push_back(balances_json(*balances));
-                     points.back()["time"] = time_text(time);
-                     add_points(context, std::move(call), std::move(times), std::move(points));
+                     series.points.push_back(balances_json(*balances));
+                     series.points.back()["time"] = time_text(time);
+                     add_points(wallet, call, std::move(series));
                    });
 }
 
 Result<> show_series(Context& context, const Call::Ptr& call) {
   Input query = Input::of_query(*call);
-  const std::optional<uint64_t> from = query.time_ms("from");
-  const uint64_t until = query.time_ms("until").value_or(context.loop.unix_time_ms());
+  const uint64_t from = query.time_ms("from").value_or(0);
+  const std::optional<uint64_t> until = query.time_ms("until");
   const size_t count = query.number("points", 2, kMaxPoints).value_or(60);
   PLEDGER_TRY(query.check());
-  if (from > until) return fail("bad_request", "`from` is after `until`");
+  const uint64_t end = until.value_or(context.loop.unix_time_ms());
+  if (from > end) return fail("bad_request", "`from` is after `until`");
   context.wallet.history({.newest_first = false, .limit = 1}, [=, &context](auto first) {
     if (!first) return call->refuse(first.error());
-    const uint64_t born = first->empty() ? until : first->front().unix_time_ms;
-    const uint64_t start = std::min(std::max(from.value_or(0), born), until);
-    std::vector<uint64_t> times(count);
+    const uint64_t start =
+        first->empty() ? end : std::clamp(first->front().unix_time_ms, from, end);
+    Series series{.ends_now = !until};
     for (size_t step = 0; step < count; ++step) {
-      times[step] = start + (until - start) * step / (count - 1);
+      series.times.push_back(start + (end - start) * step / (count - 1));
     }
-    add_points(context, call, std::move(times), json::array());
+    add_points(context.wallet, call, std::move(series));
   });
   return {};
 }

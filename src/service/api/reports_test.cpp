@@ -59,6 +59,13 @@ TEST_F(Reports, ACsvStatementKeepsReferencesAsText) {
   EXPECT_THAT(csv, HasSubstr(R"("draw","A"",=2",)"));
 }
 
+TEST_F(Reports, WhatEndsNowHasTheAnswerJustGiven) {
+  enter(draw("a", "1"));
+  EXPECT_EQ(get("/v1/statement")["closing"]["drawn"], "301.00");
+  enter(draw("b", "1"));
+  EXPECT_EQ(get("/v1/balances/series?points=2")["points"][1]["drawn"], "302.00");
+}
+
 TEST_F(Reports, TheHistoryIsSearchedAndPaged) {
   for (const char* ref : {"x1", "müller", "x2", "x3"}) enter(draw(ref, "1"));
   enter(draw("x4", "9999"));

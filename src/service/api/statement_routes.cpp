@@ -90,10 +90,15 @@ net::HttpReply as_download(const Statement& statement, const Views& views, bool 
   return reply;
 }
 
+void close_period(Statement& statement, uint64_t now_ms) {
+  const auto& entries = statement.entries;
+  const uint64_t last_ms = entries.empty() ? statement.period.from_ms : entries.back().unix_time_ms;
+  statement.period.until_ms = std::max(now_ms, last_ms + 1);
+}
+
 Result<> show(Context& context, const Call::Ptr& call) {
   Input query = Input::of_query(*call);
-  const Period period{query.time_ms("from").value_or(0),
-                      query.time_ms("until").value_or(context.loop.unix_time_ms() + 1)};
+  const Period period{query.time_ms("from").value_or(0), query.time_ms("until").value_or(kOpenEnd)};
   const std::string format = query.optional_text("format").value_or("json");
   PLEDGER_TRY(query.check());
   if (format != "json" && format != "csv") return fail("bad_request", "`format` is json or csv");
@@ -102,6 +107,7 @@ Result<> show(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(slot);
   read_statement(context.wallet, period, [=, &context](Result<Statement> statement) {
     if (!statement) return call->refuse(statement.error());
+    if (period.until_ms == kOpenEnd) close_period(*statement, context.loop.unix_time_ms());
     context.setup.workers.run(
         [call, format, held = *slot, views = context.views(), statement = std::move(*statement)] {
           call->send(as_download(statement, views, format == "csv"));

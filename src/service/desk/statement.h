@@ -10,6 +10,10 @@ struct Period {
   uint64_t until_ms = 0;
 };
 
+// An entry is dated by its seal, which may be later than this machine's "now". So a period that
+// must have every answer given so far ends here.
+inline constexpr uint64_t kOpenEnd = wallet::HistoryQuery::kNoEnd;
+
 // What committed in a period. `opening` plus every entry's change is `closing`.
 struct Statement {
   Period period;
