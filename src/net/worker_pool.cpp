@@ -9,10 +9,9 @@ namespace pledger::net {
 namespace {
 
 // Linux keeps a nice value for each thread.
-void lower_this_threads_priority() {
-  constexpr int kNiceness = 10;
+void lower_this_threads_priority(int niceness) {
   const auto thread = static_cast<id_t>(gettid());
-  setpriority(PRIO_PROCESS, thread, getpriority(PRIO_PROCESS, thread) + kNiceness);
+  setpriority(PRIO_PROCESS, thread, getpriority(PRIO_PROCESS, thread) + niceness);
 }
 
 }  // namespace
@@ -21,7 +20,7 @@ WorkerPool::WorkerPool(const std::string& thread_name, unsigned threads, Priorit
   for (unsigned count = 0; count < std::max(threads, 1U); ++count) {
     threads_.emplace_back([this, thread_name, priority] {
       name_this_thread(thread_name);
-      if (priority == Priority::low) lower_this_threads_priority();
+      lower_this_threads_priority(static_cast<int>(priority));
       while (Task work = take()) work();
     });
   }

@@ -22,7 +22,7 @@ unsigned half_of(unsigned cores) { return std::clamp(cores / 2, 1U, 4U); }
 struct RealThreads {
   explicit RealThreads(unsigned cores)
       : helpers("helper", half_of(cores)),
-        verifiers("verifier", cores, net::Priority::low),
+        verifiers("verifier", cores, net::Priority::lower),
         readers("reader", half_of(cores), net::Priority::low) {}
 
   Threads ports() { return {loop, feed_loop, helpers, verifiers, log, replay, archive, readers}; }
