@@ -96,10 +96,6 @@ void Ordering::write(order::Write write) {
     for (const BodyId& id : ids) change.bodies.push_back({id, bodies_.find(id)});
     bodies_.name(index++, std::move(ids));
   }
-  // They leave in the same packets as the entry that names them.
-  if (leads()) {
-    for (const BodyCopy& copy : change.bodies) context_.broadcast(copy);
-  }
   if (write.base) bodies_.drop_through(write.base->index);
   change.write = std::move(write);
   writer_.write(std::move(change));

@@ -34,9 +34,7 @@ void Spreading::spread(BodyCopy copy, const std::vector<SubmissionKey>& keys, In
   std::vector<SubmissionKey> admitted = settle_bad(*copy.body, keys);
   if (admitted.empty()) return;
   spread_[copy.id] = {copy.body, std::move(admitted), cut_at, now, now};
-  if (const auto leader = ordering_.core().leader(); leader && !ordering_.leads()) {
-    context_.send(*leader, copy);
-  }
+  context_.broadcast(copy, ordering_.core().leader());
   exchange_.receive(context_.self(), std::move(copy));
 }
 
