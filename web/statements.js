@@ -2,7 +2,7 @@
 import { get, withQuery } from "./api.js";
 import { column, moneyColumn } from "./columns.js";
 import { button, field, form, h, hint, input, show, submitButton, table } from "./dom.js";
-import { count, periodOf } from "./format.js";
+import { periodOf } from "./format.js";
 
 const maxShown = 200;
 
@@ -18,21 +18,30 @@ function span(months, back) {
     .map(dayOf);
 }
 
-function drawStatement({ opening, entries, closing }) {
+// From the history, since a whole statement may have a million entries.
+async function readExcerpt({ from, until }) {
+  const before = from && (await get("/v1/history", { until: from, limit: 1 })).entries[0];
+  const page = await get("/v1/history", { from, until, status: "committed", limit: maxShown });
+  const opening = before?.balances ?? { limit: "0.00", drawn: "0.00", cash: "0.00" };
+  const closing = page.entries[0]?.balances ?? opening;
+  return { opening, entries: page.entries.reverse(), closing, isWhole: page.next_before === null };
+}
+
+function drawStatement({ opening, entries, closing, isWhole }) {
   const balance = (name) => moneyColumn(name, (line) => line.balances[name.toLowerCase()]);
   const orLabel = (shared, label) => ({
     ...shared, cell: (line) => (line.label ? label?.(line) : shared.cell(line)),
   });
   const lines = [
     { label: "Opening balance", balances: opening },
-    ...entries.slice(0, maxShown),
+    ...(isWhole ? [] : [{ label: "…", balances: {} }]),
+    ...entries,
     { label: "Closing balance", balances: closing },
   ];
   return [
     table([orLabel(column.time), orLabel(column.operation, ({ label }) => h("strong", {}, label)),
       column.ref, column.amount, balance("Limit"), balance("Drawn"), balance("Cash")], lines),
-    entries.length > maxShown &&
-      hint(`Only ${maxShown} of ${count(entries.length)} entries are shown. The files have them all.`),
+    !isWhole && hint(`Only the last ${maxShown} entries are shown. The files have them all.`),
   ];
 }
 
@@ -53,7 +62,7 @@ export function statementsScreen() {
     onPeriod();
   };
   const preset = (label, months, back) => button(label, () => choose(months, back), { class: "link" });
-  const display = async () => show(result, drawStatement(await get("/v1/statement", period())));
+  const display = async () => show(result, drawStatement(await readExcerpt(period())));
   choose(3, 0);
   return h("section", { class: "card" },
     form({ class: "stack", oninput: onPeriod }, display,

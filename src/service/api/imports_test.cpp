@@ -28,7 +28,7 @@ TEST_F(Import, ItCarriesOnAfterPowerCutsAndCountsEachRowOnce) {
   std::string rows;
   for (int row = 0; row < 1'200; ++row) rows += fmt::format("r{},draw,0.01\n", row);
   const std::string id = upload(rows + "too much,draw,699\n").json()["id"];
-  for (const Duration life : {1ms, 2ms, 1500ms}) {
+  for (const Duration life : {1ms, 30ms, 1500ms}) {
     cut_power_and_restart();
     wait_until_ready();
     loop.run_for(life);

@@ -15,7 +15,8 @@ constexpr const char* kEnteredTable = "import_entered.1";
 constexpr const char* kSetbacksTable = "import_setbacks.1";
 
 constexpr size_t kSliceRows = 500;
-constexpr std::chrono::milliseconds kBetweenSlices{1};
+// A single request takes many turns of the loop, and must not meet a slice in each.
+constexpr std::chrono::milliseconds kBetweenSlices{25};
 constexpr std::chrono::seconds kAfterError{1};
 
 uint32_t& count_for(Tally& tally, const pool::Request& request, const Ticket& ticket) {

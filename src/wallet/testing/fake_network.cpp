@@ -27,6 +27,7 @@ FakeNetwork::FakeNetwork(testing::VirtualLoop& loop, consortium::TestLedger& led
 
 void FakeNetwork::keep_sealing() {
   loop_.after(kSealInterval, [this] {
+    ledger_.set_time(loop_.unix_time_ms());
     ledger_.seal();
     keep_sealing();
   });
