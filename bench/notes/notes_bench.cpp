@@ -1,6 +1,7 @@
 // What a wallet pays to make a transaction and to find its own, without the prover's second.
 #include <benchmark/benchmark.h>
 
+#include "consortium/discrete_log.h"
 #include "consortium/testing/test_ledger.h"
 #include "crypto/random.h"
 #include "notes/tag.h"
@@ -64,6 +65,17 @@ BENCHMARK(test_genesis_of_3040)
     ->MeasureProcessCPUTime()
     ->UseRealTime()
     ->Unit(benchmark::kMillisecond);
+
+// The argument is the number of threads.
+void open_a_hundred_billion(benchmark::State& state) {
+  constexpr notes::Amount kTotal{100'000'000'000'00};
+  const crypto::Point point = crypto::Point::generator_times(crypto::Scalar::of(kTotal.cents));
+  for ([[maybe_unused]] auto _ : state) {
+    if (find_amount(point, notes::kMaxAmount, state.range(0)) != kTotal)
+      state.SkipWithError("wrong total");
+  }
+}
+BENCHMARK(open_a_hundred_billion)->Arg(1)->Arg(4)->UseRealTime()->Unit(benchmark::kSecond);
 
 }  // namespace
 }  // namespace pledger

@@ -1,0 +1,6 @@
+if(PLEDGER_TESTS)
+  find_package(CLI11 REQUIRED)
+  add_executable(under_load under_load_main.cpp)
+  target_link_libraries(under_load PRIVATE CLI11::CLI11 pledger_auction pledger_cluster
+                        pledger_wallet_sync)
+endif()

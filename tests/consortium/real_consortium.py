@@ -1,0 +1,151 @@
+"""A consortium founded as docs/governance.md says, in which each party keeps to its own folder."""
+
+import json
+import os
+import socket
+import ssl
+import subprocess
+import tempfile
+from contextlib import ExitStack
+from http.client import HTTPSConnection
+from pathlib import Path
+from typing import Any
+
+from local_cluster import eventually, pledger
+
+SHARES = {"alder": "600000.00", "birch": "300000.00", "cedar": "100000.00"}
+BANKS = list(SHARES)
+
+
+class Consortium:
+    """Three banks that each run a validator, and the exporter `mill`."""
+
+    def __init__(self) -> None:
+        self.cleanup = ExitStack()
+        self.folder = Path(self.cleanup.enter_context(tempfile.TemporaryDirectory()))
+        self.public = self.folder / "public"  # All that passes from one party to another.
+        self.public.mkdir()
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.peers = [self.reserve_address() for _ in BANKS]
+        self.validators = [self.reserve_address() for _ in BANKS]
+        self.wallets: dict[str, str] = {}
+
+    def reserve_address(self) -> str:
+        """A bound socket that never listens keeps the port from all but our own server."""
+        holder = self.cleanup.enter_context(socket.socket())
+        holder.bind(("127.0.0.1", 0))
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        return f"127.0.0.1:{holder.getsockname()[1]}"
+
+    def publish(self, file: Path, name: str) -> Path:
+        (self.public / name).write_bytes(file.read_bytes())
+        return self.public / name
+
+    def make_keys(self, party: str, role: str) -> Path:
+        keys = self.folder / party / "keys"
+        pledger("member", "keys", "--dir", keys, "--name", party, "--role", role)
+        return self.publish(keys / "member.json", f"{party}.member")
+
+    def make_validator_keys(self, bank: str) -> Path:
+        keys = self.folder / bank / "validator-keys"
+        pledger("validator", "keys", "--dir", keys, "--name", f"{bank}-1", "--operator", bank)
+        return self.publish(keys / "validator.json", f"{bank}.validator")
+
+    def found(self) -> None:
+        members = [self.make_keys(bank, "bank") for bank in BANKS]
+        members.append(self.make_keys("mill", "exporter"))
+        validators = [self.make_validator_keys(bank) for bank in BANKS]
+        draft = self.public / "draft.json"
+        pledger("genesis", "draft", "--name=tessaly", "--capacity=1000000", "--out", draft,
+                "--members", *members, "--validators", *validators)
+        openings = [self.public / f"{bank}.opening" for bank in BANKS]
+        for bank, opening in zip(BANKS, openings):
+            pledger("genesis", "open", draft, "--keys", self.folder / bank / "keys",
+                    "--share", SHARES[bank], "--out", opening)
+        for bank in BANKS:
+            pledger("genesis", "assemble", draft, *openings, "--dir", self.folder / bank)
+            self.start_validator(bank)
+        self.publish(self.folder / BANKS[0] / "charter", "charter")
+        for party in (*BANKS, "mill"):
+            self.make_wallet(party)
+
+    def start_validator(self, bank: str) -> None:
+        index = BANKS.index(bank)
+        config = self.folder / bank / "validator.toml"
+        config.write_text('genesis = "genesis"\nkeys = "validator-keys"\ndata = "data"\n'
+                          f'peers = {json.dumps(self.peers)}\ncores = 2\n'
+                          f'peer_listen = "{self.peers[index]}"\n'
+                          f'client_listen = "{self.validators[index]}"\n')
+        pledger("validator", "init", "--config", config)
+        self.spawn(f"{bank}-validator", "validator", "run", "--config", str(config))
+
+    def make_wallet(self, party: str, name: str | None = None) -> None:
+        """Under another `name` it is a second copy, which restores from the seed."""
+        name = name or party
+        home = self.folder / name
+        home.mkdir(exist_ok=True)
+        self.wallets[name] = self.reserve_address()
+        pledger("wallet", "init", home / "wallet", "--seed-file", self.folder / party / "keys/seed",
+                "--passphrase-file", home / "passphrase", "--charter", self.public / "charter",
+                "--listen", self.wallets[name], "--validator", *self.validators)
+        config = home / "wallet/wallet.toml"
+        config.write_text(config.read_text().replace("proving_ms = 1000", "proving_ms = 50"))
+        self.start_wallet(name)
+
+    def start_wallet(self, name: str) -> None:
+        self.spawn(name, "wallet", "run", "--config", f"{self.folder}/{name}/wallet/wallet.toml")
+        eventually(lambda: self.is_ready(name), f"the wallet of {name}")
+
+    def is_ready(self, name: str) -> bool:
+        assert self.processes[name].poll() is None, self.logs()
+        tls = ssl.create_default_context(cafile=self.folder / name / "wallet/authority.pem")
+        connection = HTTPSConnection(self.wallets[name], context=tls)
+        try:
+            connection.request("GET", "/readyz")
+            return connection.getresponse().status == 200
+        except OSError:
+            return False
+        finally:
+            connection.close()
+
+    def spawn(self, name: str, *arguments: str) -> None:
+        with open(self.folder / f"{name}.log", "ab") as log:
+            self.processes[name] = subprocess.Popen([os.environ["PLEDGER"], *arguments], stderr=log)
+
+    def crash_wallet(self, name: str) -> None:
+        self.processes[name].kill()
+        self.processes[name].wait()
+        self.start_wallet(name)
+
+    def login(self, party: str) -> Path:
+        return self.folder / party / "wallet/admin.toml"
+
+    def ask(self, party: str, *arguments: str | Path, exits: int = 0) -> Any:
+        """Runs a verb against the party's own wallet, and returns its JSON."""
+        return json.loads(pledger(*arguments, "--login", self.login(party), "--json",
+                                  exits=exits).stdout)
+
+    def refusal(self, party: str, *arguments: str | Path) -> str:
+        return pledger(*arguments, "--login", self.login(party), exits=1).stderr
+
+    def propose(self, *measure: str | Path) -> Path:
+        proposal = self.public / "proposal.json"
+        self.ask("alder", "govern", "propose", *measure, "--out", proposal)
+        return proposal
+
+    def sign(self, bank: str, proposal: Path) -> Path:
+        self.ask(bank, "govern", "sign", proposal, "--out", self.public / f"{bank}.signature")
+        return self.public / f"{bank}.signature"
+
+    def carry(self, proposal: Path) -> None:
+        self.ask("mill", "govern", "enact", proposal, *(self.sign(b, proposal) for b in BANKS[:2]))
+
+    def logs(self) -> str:
+        return "".join(log.read_text() for log in self.folder.glob("*.log"))
+
+    def close(self) -> None:
+        with self.cleanup:
+            for process in self.processes.values():
+                process.terminate()
+            if any([process.wait() for process in self.processes.values()]):
+                raise AssertionError(self.logs())
