@@ -5,7 +5,6 @@ namespace pledger::sim {
 namespace {
 
 constexpr size_t kLeastFaults = 5;
-constexpr size_t kMostExtraFaults = 12;
 constexpr size_t kBackups = 2;
 constexpr Duration kWindowSpan = 20s;  // Time enough for a root to leave the window.
 
@@ -29,13 +28,16 @@ void Faults::schedule(Duration span) {
                                    &Faults::replay_envelopes,
                                    &Faults::crash_wallet,
                                    &Faults::restore_wallet,
-                                   &Faults::hinder_wallet};
+                                   &Faults::hinder_wallet,
+                                   &Faults::slow_link,
+                                   &Faults::crash,
+                                   &Faults::crash_wallet_while_saving};
   // A few kinds, met often, go deeper than all kinds met now and then.
   std::vector<Fault> kinds(2 + dice_.below(10));
   for (Fault& kind : kinds) kind = dice_.pick(kAll);
 
   Duration at{};
-  for (size_t count = kLeastFaults + dice_.below(kMostExtraFaults); count > 0; --count) {
+  for (size_t count = kLeastFaults + dice_.below(dice_.any_of({6, 16, 36})); count > 0; --count) {
     at = dice_.one_in(3) ? std::min(at + dice_.up_to(500ms), span) : dice_.up_to(span);
     world_.scheduler.after(at, [this, fault = dice_.pick(kinds), count] {
       if (count > kLeastFaults && dice_.one_in(2)) return at_next_commit(calls_.told_end(), fault);
@@ -146,6 +148,16 @@ void Faults::crash_wallet() {
   Office& office = dice_.pick(offices_);
   office.stop(dice_.one_in(2));
   undo_later([&office] { office.start(); });
+}
+
+void Faults::crash_wallet_while_saving() {
+  Office& office = dice_.pick(offices_);
+  world_.trace("the disk of {} is failing", office.name());
+  office.storage().cut_power_after(dice_.below(4));
+  undo_later([&office] {
+    office.stop(true);
+    office.start();
+  });
 }
 
 void Faults::restore_wallet() {

@@ -39,11 +39,13 @@ class Faults {
   void spoil_disks();
   void fill_disk();
   void slow_machine();
+  void slow_link();
   void jump_calendar();
   void bad_weather();
   void lose_relay();
   void replay_envelopes();
   void crash_wallet();
+  void crash_wallet_while_saving();
   void restore_wallet();
   void hinder_wallet();
 

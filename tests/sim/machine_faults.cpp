@@ -105,6 +105,15 @@ void Faults::slow_machine() {
   }
 }
 
+void Faults::slow_link() {
+  for (const ValidatorId id : victims(validators_.size() / 2)) {
+    world_.trace("slow the link to v{}", id);
+    auto& rate = validators_[id].link_bytes_per_second;
+    rate = dice_.any_of({20'000, 200'000});
+    undo_after(dice_.up_to(8s), [&rate] { rate.reset(); });
+  }
+}
+
 void Faults::jump_calendar() {
   const ValidatorId id = victim();
   if (validators_.is_up(id)) validators_[id].process->jump_calendar(dice_.one_in(2) ? 30h : -30h);

@@ -44,9 +44,9 @@ void Office::start() {
 }
 
 void Office::stop(bool cuts_power) {
+  if (cuts_power) storage_ = storage_->after_power_cut();
   if (!wallet_) return;
   world_.trace("{} {}", cuts_power ? "cut the power of" : "kill", name_);
-  if (cuts_power) storage_ = storage_->after_power_cut();
   process_->kill();
   wallet_.reset();
   for (auto& [id, ticket] : tickets_) ticket.is_entered = false;

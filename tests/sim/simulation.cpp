@@ -13,6 +13,8 @@ namespace {
 
 // A hundred orders may wait on one prover that takes up to 1.5 s.
 constexpr Duration kLongestCalm = 180s;
+// A pause may last 5 s into the calm, and a slow link or a lost request as long again.
+constexpr Duration kLongestRecovery = 20s;
 constexpr Duration kLookGap = 100ms;
 
 class Simulation {
@@ -57,8 +59,8 @@ class Simulation {
   }
 
   template <class Done>
-  bool wait_until(Done done, std::string_view what) {
-    for (const Duration end = world_.now() + kLongestCalm; !done(); pass(kLookGap)) {
+  bool wait_until(Done done, std::string_view what, Duration limit = kLongestCalm) {
+    for (const Duration end = world_.now() + limit; !done(); pass(kLookGap)) {
       if (world_.now() < end && !is_stuck_) continue;
       report_.require(false, Promise::all_are_answered, fmt::format("{}:{}", what, describe()));
       return false;
@@ -67,14 +69,17 @@ class Simulation {
   }
 
   bool settle() {
+    const auto is_ready = [&](ValidatorId id) { return validators_.status(id).ready; };
+    const auto all_are_ready = [&] { return std::ranges::all_of(validators_.all(), is_ready); };
     const auto all_offices = [&](auto is_done) {
       return [=, this] { return std::ranges::all_of(offices_, is_done); };
     };
-    if (!wait_until([&] { return governors_.is_idle(); }, "an act waits") ||
-        !wait_until(all_offices(&Office::has_answered_all), "requests wait") ||
-        !wait_until([&] { return validators_agree(); }, "validators do not settle")) {
-      return false;
-    }
+    const bool is_quiet =
+        wait_until(all_are_ready, "validators do not recover", kLongestRecovery) &&
+        wait_until([&] { return governors_.is_idle(); }, "an act waits") &&
+        wait_until(all_offices(&Office::has_answered_all), "requests wait") &&
+        wait_until([&] { return validators_agree(); }, "validators differ");
+    if (!is_quiet) return false;
     for (Office& office : offices_) office.close_books();
     return wait_until(all_offices(&Office::has_closed_books), "wallets do not catch up");
   }

@@ -8,6 +8,8 @@
 namespace pledger::sim {
 namespace {
 
+constexpr Duration kLongestQueue = 2s;  // Of a slow link, which then drops messages.
+
 // Mostly tiny, so that a few dozen seals reach compaction, checkpoints and merges.
 validator::Policy draw_policy(Dice& dice) {
   validator::Policy policy;
@@ -119,6 +121,16 @@ void Validators::send(ValidatorId from, ValidatorId to, validator::SharedBytes m
   if (message != last_scanned_) world_.leaks.scan_bytes(*message, "a message between validators");
   last_scanned_ = message;
   if (is_cut(from, to)) return;
+  Machine& receiver = machines_[to];
+  if (!receiver.link_bytes_per_second) return carry(from, to, std::move(message));
+  const Duration wait = std::max(receiver.link_busy_until - world_.now(), Duration{});
+  if (wait > kLongestQueue) return;
+  const Duration delay = wait + Duration(1s) * message->size() / *receiver.link_bytes_per_second;
+  receiver.link_busy_until = world_.now() + delay;
+  world_.scheduler.after(delay, [=, this] { carry(from, to, message); });
+}
+
+void Validators::carry(ValidatorId from, ValidatorId to, validator::SharedBytes message) {
   world_.carry(world_.between_validators, [this, from, to, message = std::move(message)]() mutable {
     if (is_cut(from, to) || !is_up(to)) return;
     const Machine& machine = machines_[to];

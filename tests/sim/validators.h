@@ -15,6 +15,8 @@ struct Machine {
   store::MemoryFileSystem disk;
   Duration slowest_sync = 2ms;
   Duration slowest_work = 300us;
+  std::optional<uint64_t> link_bytes_per_second;
+  Duration link_busy_until{};
   bool has_damaged_seals = false;  // Perhaps: nothing notices until they are read.
 
   // While it is up.
@@ -50,6 +52,7 @@ class Validators {
 
   bool is_cut(ValidatorId from, ValidatorId to) const { return cuts_[from * size() + to]; }
   void send(ValidatorId from, ValidatorId to, validator::SharedBytes message);
+  void carry(ValidatorId from, ValidatorId to, validator::SharedBytes message);
 
   World& world_;
   const proof::MockVerifier verifier_{proof::CpuCost::zero()};
