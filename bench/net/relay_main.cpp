@@ -22,6 +22,7 @@ struct Options {
   uint32_t hold_ms = 20;
   uint32_t relay_threads = 4;
   uint32_t loops = 4;
+  bool http1 = false;
 };
 
 // Some of the members, on one loop. The rate climbs through the warm-up, which is not counted.
@@ -30,8 +31,9 @@ class Driver {
   Driver(const Options& options, const relay::TestRig& rig, uint32_t index)
       : options_(options), random_(index) {
     for (uint32_t member = index; member < options.members; member += options.loops) {
-      clients_.push_back(
-          net::HttpClient::open(loop_, {rig.config.listen, rig.member(std::to_string(member))}));
+      clients_.push_back(net::HttpClient::open(loop_, {.server = rig.config.listen,
+                                                       .tls = rig.member(std::to_string(member)),
+                                                       .http2 = !options.http1}));
     }
   }
 
@@ -136,6 +138,7 @@ int main(int argc, char** argv) {
   app.add_option("--warm-up-seconds", options.warm_up_seconds);
   app.add_option("--hold-ms", options.hold_ms);
   app.add_option("--relay-threads", options.relay_threads);
+  app.add_flag("--http1", options.http1, "Between the members and the relay");
   CLI11_PARSE(app, argc, argv);
   pledger::run(options);
 }

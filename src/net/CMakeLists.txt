@@ -1,4 +1,6 @@
-pledger_part(net DEPS pledger_base nlohmann_json::nlohmann_json OpenSSL::SSL spdlog::spdlog)
+pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
+pledger_part(net DEPS pledger_base nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::nghttp2
+             spdlog::spdlog)
 
 file(GLOB detail_sources CONFIGURE_DEPENDS detail/*.cpp)
 target_sources(pledger_net PRIVATE ${detail_sources})

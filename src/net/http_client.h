@@ -17,13 +17,16 @@ struct HttpClientOptions {
   // when a pooled connection turns out to have been closed.
   bool posts_are_idempotent = false;
   Duration idle_limit = std::chrono::seconds(45);  // Shorter than the server's.
+  // Then one connection carries all requests, `max_waiting` at most, and a stall costs no new
+  // handshakes. The server must speak HTTP/2, as an HttpServer and a relay do.
+  bool http2 = false;
 };
 
 // Errors: `unreachable` and `busy` mean that the request was never sent. After `timeout`,
 // `connection_lost` or `bad_response`, the server may have acted on it.
 using HttpDone = Callback<Result<HttpResponse>>;
 
-// A pool of HTTP/1.1 connections to one server, made when first needed. Open and destroy it on any
+// Connections to one server, made when first needed. Open and destroy it on any
 // thread; use it only on its loop. Destroying it drops the unanswered requests' callbacks.
 class HttpClient {
  public:

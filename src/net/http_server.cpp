@@ -55,9 +55,10 @@ class Shard final : ServerSession::Owner {
                  [this] { sweep(); });
   }
 
-  void on_request(ServerSession& session, HttpRequest request) override {
-    handler_(std::move(request), Responder(std::make_shared<Exchange>(
-                                     loop_, session, options_.max_stream_backlog_bytes)));
+  void on_request(ServerSession& session, RequestId id, std::shared_ptr<RequestGauge> gauge,
+                  HttpRequest request) override {
+    handler_(std::move(request),
+             Responder(std::make_shared<Exchange>(loop_, session, id, std::move(gauge))));
   }
 
   std::atomic<size_t>& incoming_bytes() override { return load_.incoming_bytes; }

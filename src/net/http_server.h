@@ -49,7 +49,7 @@ struct HttpServerOptions {
 // Runs on the server's threads, several at once, and must not block.
 using HttpHandler = std::function<void(HttpRequest, Responder)>;
 
-// HTTP/1.1 over TLS. Once it is destroyed, the handler is not running and will not run.
+// HTTP/1.1 and HTTP/2 over TLS. Once it is destroyed, the handler is not running and will not run.
 class HttpServer {
  public:
   static Result<std::unique_ptr<HttpServer>> open(HttpServerOptions options, HttpHandler handler);

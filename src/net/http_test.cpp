@@ -98,10 +98,42 @@ class HttpTest : public ::testing::Test {
   std::unique_ptr<HttpServer> server;
 };
 
-TEST_F(HttpTest, ManyRequestsShareAFewConnectionsAndEachGetsItsOwnAnswer) {
+class EitherVersion : public HttpTest, public ::testing::WithParamInterface<bool> {
+ protected:
+  std::unique_ptr<HttpClient> open(HttpClientOptions client_options) {
+    client_options.http2 = GetParam();
+    return HttpClient::open(loop, std::move(client_options));
+  }
+  Result<HttpResponse> fetch_once(const HttpRequest& request) {
+    return begin(*open({address, trust}), request).get();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Http, EitherVersion, ::testing::Bool(),
+                         [](const auto& info) { return info.param ? "Two" : "One"; });
+
+TEST_F(HttpTest, Http2CarriesEverythingOnOneConnectionThatOutlivesATimeout) {
+  options.max_connections = 1;
+  serve();
+  const auto client =
+      HttpClient::open(loop, {.server = address, .tls = trust, .max_waiting = 301, .http2 = true});
+  ASSERT_TRUE(begin(*client, post(1)).get());
+  std::vector<std::future<Result<HttpResponse>>> answers(300);
+  for (auto& answer : answers) answer = begin(*client, {.target = "/hold"});
+  const std::vector<Responder> patient = await_held(300);
+  auto abandoned = begin(*client, {.target = "/hold"}, 1s);
+  EXPECT_EQ(begin(*client, post(1)).get().error().code, "busy");
+  const Responder late = await_held(1).at(0);
+  EXPECT_EQ(abandoned.get().error().code, "timeout");
+  EXPECT_TRUE(eventually([&] { return !late.is_open(); }));
+  for (const Responder& responder : patient) responder.send({204});
+  for (auto& answer : answers) EXPECT_EQ(answer.get().value().status, 204);
+}
+
+TEST_P(EitherVersion, ManyRequestsShareAFewConnectionsAndEachGetsItsOwnAnswer) {
   options.max_connections = 3;
   serve();
-  const auto client = HttpClient::open(loop, {address, trust, 3});
+  const auto client = open({address, trust, 3});
   std::vector<std::future<Result<HttpResponse>>> answers;
   for (size_t index = 0; index < 100; ++index)
     answers.push_back(begin(*client, post(index * 9973)));
@@ -110,9 +142,9 @@ TEST_F(HttpTest, ManyRequestsShareAFewConnectionsAndEachGetsItsOwnAnswer) {
   }
 }
 
-TEST_F(HttpTest, HoldsManyRequestsAndAnswersThemFromAnotherThread) {
+TEST_P(EitherVersion, HoldsManyRequestsAndAnswersThemFromAnotherThread) {
   serve();
-  const auto client = HttpClient::open(loop, {address, trust, 200});
+  const auto client = open({address, trust, 200});
   std::vector<std::future<Result<HttpResponse>>> answers(200);
   for (auto& answer : answers) answer = begin(*client, {.target = "/hold"});
   const SharedBytes body = share(Bytes(50'000, 7));
@@ -120,9 +152,9 @@ TEST_F(HttpTest, HoldsManyRequestsAndAnswersThemFromAnotherThread) {
   for (auto& answer : answers) EXPECT_TRUE(answer.get().value().body == *body);
 }
 
-TEST_F(HttpTest, AStreamEndsWithItsResponder) {
+TEST_P(EitherVersion, AStreamEndsWithItsResponder) {
   serve();
-  const auto client = HttpClient::open(loop, {address, trust});
+  const auto client = open({address, trust});
   auto answer = begin(*client, {.target = "/hold"});
   for (const Responder& stream : await_held(1)) {
     stream.begin_stream(200, {});
@@ -132,9 +164,9 @@ TEST_F(HttpTest, AStreamEndsWithItsResponder) {
   EXPECT_EQ(begin(*client, {.target = "/drop"}).get().value().status, 500);
 }
 
-TEST_F(HttpTest, AStreamThatNobodyReadsIsCutOff) {
+TEST_P(EitherVersion, AStreamThatNobodyReadsIsCutOff) {
   serve();
-  const auto client = HttpClient::open(loop, {address, trust});
+  const auto client = open({address, trust});
   const auto answer = begin(*client, {.target = "/hold"});
   const Responder stream = await_held(1).at(0);
   loop.stop();
@@ -156,10 +188,10 @@ TEST_F(HttpTest, ATimeoutMakesRoomInAFullPoolAndTheServerNotices) {
   EXPECT_TRUE(eventually([&] { return !responder.is_open(); }));
 }
 
-TEST_F(HttpTest, ALateReplyGoesToNobodyAndItsConnectionIsUsedAgain) {
+TEST_P(EitherVersion, ALateReplyGoesToNobodyAndItsConnectionIsUsedAgain) {
   options.max_connections = 1;
   serve();
-  const auto client = HttpClient::open(loop, {address, trust});
+  const auto client = open({address, trust});
   ASSERT_TRUE(begin(*client, post(1)).get());
   EXPECT_EQ(begin(*client, {.target = "/hold"}, 100ms).get().error().code, "timeout");
   const Responder late = await_held(1).at(0);
@@ -170,11 +202,10 @@ TEST_F(HttpTest, ALateReplyGoesToNobodyAndItsConnectionIsUsedAgain) {
   EXPECT_EQ(as_text(next.value().body), "/xx");
 }
 
-TEST_F(HttpTest, OnlyARepeatableRequestIsSentAgainAfterItsPooledConnectionDies) {
+TEST_P(EitherVersion, OnlyARepeatableRequestIsSentAgainAfterItsPooledConnectionDies) {
   for (const bool idempotent : {false, true}) {
     serve();
-    const auto client = HttpClient::open(
-        loop, {.server = address, .tls = trust, .posts_are_idempotent = idempotent});
+    const auto client = open({.server = address, .tls = trust, .posts_are_idempotent = idempotent});
     ASSERT_TRUE(begin(*client, post(1)).get());
     std::future<Result<HttpResponse>> answer;
     loop.call([&] {  // So the client cannot notice the restart first.
@@ -187,12 +218,12 @@ TEST_F(HttpTest, OnlyARepeatableRequestIsSentAgainAfterItsPooledConnectionDies) 
               idempotent ? "answered" : "connection_lost");
     server.reset();
   }
-  EXPECT_EQ(fetch(address, trust, post(1)).error().code, "unreachable");
+  EXPECT_EQ(fetch_once(post(1)).error().code, "unreachable");
 }
 
-TEST_F(HttpTest, AResponderMayOutliveTheServer) {
+TEST_P(EitherVersion, AResponderMayOutliveTheServer) {
   serve();
-  const auto client = HttpClient::open(loop, {address, trust});
+  const auto client = open({address, trust});
   auto answer = begin(*client, {.target = "/hold"});
   const Responder responder = await_held(1).at(0);
   server.reset();
@@ -201,29 +232,29 @@ TEST_F(HttpTest, AResponderMayOutliveTheServer) {
   EXPECT_EQ(answer.get().error().code, "connection_lost");
 }
 
-TEST_F(HttpTest, RefusesWhatIsPastALimitWithoutRunningTheHandler) {
+TEST_P(EitherVersion, RefusesWhatIsPastALimitWithoutRunningTheHandler) {
   options.body_limit = [](const HttpRequest& head) { return head.path() == "/" ? SIZE_MAX : 10; };
   options.max_incoming_bytes = 500'000;
   serve();
-  EXPECT_EQ(fetch(address, trust, post(20 << 20)).value().status, 413);
-  EXPECT_EQ(fetch(address, trust, {"POST", "/small", {}, Bytes(11)}).value().status, 413);
-  EXPECT_EQ(fetch(address, trust, post(600'000)).value().status, 503);
-  EXPECT_EQ(fetch(address, trust, {.target = "/" + std::string(20'000, 'a')}).value().status, 431);
-  EXPECT_EQ(fetch(address, trust, {"GET", "/", Headers(5000, {"A", "b"})}).value().status, 431);
+  EXPECT_EQ(fetch_once(post(20 << 20)).value().status, 413);
+  EXPECT_EQ(fetch_once({"POST", "/small", {}, Bytes(11)}).value().status, 413);
+  EXPECT_EQ(fetch_once(post(600'000)).value().status, 503);
+  EXPECT_EQ(fetch_once({.target = "/" + std::string(20'000, 'a')}).value().status, 431);
+  EXPECT_EQ(fetch_once({"GET", "/", Headers(1500, {"A", "bcdefghijk"})}).value().status, 431);
   EXPECT_THAT(send_raw("POST /small HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
                        "6\r\nabcdef\r\n6\r\nabcdef\r\n0\r\n\r\n"),
               HasSubstr(" 413 "));
   EXPECT_THAT(send_raw("hello\r\n\r\n"), HasSubstr("bad_http"));
   EXPECT_EQ(requests, 0);
-  EXPECT_EQ(fetch(address, trust, post(400'000)).value().status, 200);
+  EXPECT_EQ(fetch_once(post(400'000)).value().status, 200);
 }
 
-TEST_F(HttpTest, SaysWhenItIsFull) {
+TEST_P(EitherVersion, SaysWhenItIsFull) {
   options.max_connections = 1;
   serve();
-  const auto client = HttpClient::open(loop, {address, trust});
+  const auto client = open({address, trust});
   ASSERT_TRUE(begin(*client, post(1)).get());
-  EXPECT_THAT(std::string(as_text(fetch(address, trust, post(1)).value().body)),
+  EXPECT_THAT(std::string(as_text(fetch_once(post(1)).value().body)),
               HasSubstr("too_many_connections"));
 }
 

@@ -20,6 +20,7 @@ global
   ssl-default-server-options ssl-min-ver TLSv1.3 no-tls-tickets
   ssl-default-server-ciphersuites TLS_AES_128_GCM_SHA256
   tune.ssl.cachesize 0
+  tune.h2.max-concurrent-streams 2048
   # A wallet holds a request open for each seal, and each needs a connection to a validator.
   tune.pool-low-fd-ratio 50
   tune.pool-high-fd-ratio 60
@@ -28,18 +29,17 @@ defaults
   mode http
   # It covers the handshake, and giving up on those under load only makes more of them.
   timeout connect 5s
-  timeout queue 2s
   timeout client 60s
   timeout http-request 10s
   timeout http-keep-alive 60s
-  timeout server 30s
+  timeout server 10s
   # All members share the connections to a validator, so a connection says nothing of the sender.
   http-reuse always
-  default-server ssl verify required pool-purge-delay 2m init-addr libc,none
+  default-server ssl verify required tcp-ut 5s pool-purge-delay 2m init-addr libc,none
 
 # It logs no request: a record of who called when is what the relay exists to avoid.
 frontend members
-  bind {listen} ssl crt {certificate} ca-file {member_authority} verify required alpn http/1.1
+  bind {listen} ssl crt {certificate} ca-file {member_authority} verify required alpn h2,http/1.1
   backlog 4096
   # A slow sender then holds no connection to a validator.
   option http-buffer-request
@@ -48,7 +48,7 @@ frontend members
   acl is_feed path_reg ^/v1/seals/[0-9]+/[0-9]+/[a-z]+$
 {barred}{readiness}
   http-request return {not_found} unless is_call METH_POST or is_feed METH_GET
-  http-request return {too_large} if {{ req.body_size gt {max_body} }} or {{ req.hdr(transfer-encoding) -m found }}
+  http-request return {too_large} if {{ req.body_size gt {max_body} }} or is_call !{{ req.hdr(content-length) -m found }}
   http-request track-sc0 ssl_c_s_dn(CN) if is_call
   http-request return {too_fast} if is_call {{ sc_http_req_rate(0) gt {calls_per_second} }}
   # Only the path and the body go on.
@@ -82,6 +82,8 @@ backend feed
   timeout check 1s
   default-server check inter 3s fastinter 1s downinter 500ms fall 3 rise 1 observe layer7 error-limit 3 on-error mark-down
 {feed_servers}
+# Calls share a few HTTP/2 connections, so a burst or a stall starts no handshakes. The feed does
+# not, since one member who read a long reply slowly would hold up the others.
 # A call is never sent twice: the answer to a second copy could deny that the first was taken.
 {call_backends})";
 
@@ -132,15 +134,13 @@ std::string authority_file(size_t validator) { return fmt::format("validator-{}.
 
 std::string haproxy_text(const Config& config) {
   using fmt::arg;
-  // Past this, calls wait for a connection instead of each starting a handshake.
-  constexpr size_t kCallsAtOnce = 6000;
-  const size_t calls_each = std::max<size_t>(64, kCallsAtOnce / config.validators.size());
   std::string feed_servers;
   std::string call_backends;
   for (size_t id = 0; id < config.validators.size(); ++id) {
     feed_servers += server_line(config, id);
-    call_backends += fmt::format("backend call-{}\n  retries 0\n  default-server maxconn {}\n{}",
-                                 id, calls_each, server_line(config, id));
+    call_backends +=
+        fmt::format("backend call-{}\n  retries 0\n  default-server proto h2 alpn h2\n{}", id,
+                    server_line(config, id));
   }
   return fmt::format(
       kTemplate,

@@ -21,6 +21,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   virtual ~Channel() = default;
 
   void accept(Descriptor descriptor);
+  void offer_only_http2() { tls_.offer_only_http2(); }
   // The server's certificate must name `expected_host`, unless that is empty.
   void connect(const Address& address, const std::string& expected_host);
 
@@ -31,17 +32,6 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void close();
   // Closes, and runs `on_closed`.
   void abort(const Error& reason);
-
-  bool is_established() const { return established_; }
-  bool is_closed() const { return closed_; }
-  size_t queued_bytes() const { return queued_bytes_; }
-
- protected:
-  virtual void on_established() = 0;
-  // Returns how many bytes it used. The rest are offered again with the next that arrive.
-  virtual size_t on_data(ByteView bytes) = 0;
-  virtual void on_written() {}  // The socket took some more.
-  virtual void on_closed(const Error& reason) = 0;
 
   // Begins writing now, and not when the task ends.
   void flush();
@@ -55,6 +45,16 @@ class Channel : public std::enable_shared_from_this<Channel> {
   const TlsSession& tls() const { return tls_; }
   uint64_t received_bytes() const { return received_bytes_; }
   bool is_drained() const { return queue_.empty() && !writing_; }
+  bool is_established() const { return established_; }
+  bool is_closed() const { return closed_; }
+  size_t queued_bytes() const { return queued_bytes_; }
+
+ protected:
+  virtual void on_established() = 0;
+  // Returns how many bytes it used. The rest are offered again with the next that arrive.
+  virtual size_t on_data(ByteView bytes) = 0;
+  virtual void on_written() {}  // The socket took some more.
+  virtual void on_closed(const Error& reason) = 0;
 
  private:
   struct Piece {

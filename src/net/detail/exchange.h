@@ -7,7 +7,8 @@ namespace pledger::net {
 // Carries one request's answer from any thread to its session's loop.
 class Exchange {
  public:
-  Exchange(std::shared_ptr<EventLoop> loop, ServerSession& session, size_t max_backlog_bytes);
+  Exchange(std::shared_ptr<EventLoop> loop, ServerSession& session, RequestId id,
+           std::shared_ptr<RequestGauge> gauge);
   Exchange(const Exchange&) = delete;
   Exchange& operator=(const Exchange&) = delete;
   ~Exchange();
@@ -17,11 +18,13 @@ class Exchange {
   enum class State { unanswered, streaming, answered };
 
   bool begin(State answer);
-  void post(Callback<ServerSession&> step);
+  void reply(HttpReply reply);
+  void post(Callback<ServerSession&, RequestId> step);
 
   const std::shared_ptr<EventLoop> loop_;
   const std::weak_ptr<Channel> session_;
-  const std::shared_ptr<SessionGauge> gauge_;
+  const RequestId id_;
+  const std::shared_ptr<RequestGauge> gauge_;
   const size_t max_backlog_bytes_;
   std::atomic<State> state_ = State::unanswered;
 };

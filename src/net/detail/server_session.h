@@ -3,24 +3,43 @@
 #include <atomic>
 
 #include "net/detail/channel.h"
-#include "net/detail/http_wire.h"
+#include "net/detail/http_message.h"
 #include "net/http_server.h"
 
 namespace pledger::net {
 
-// What a responder on another thread may know of its connection.
-struct SessionGauge {
+using RequestId = int32_t;  // Within one connection.
+
+// What a responder on another thread may know of its request.
+struct RequestGauge {
   std::atomic<bool> open = true;
   std::atomic<size_t> posted_bytes = 0;  // Of a stream, on their way to the loop.
 };
 
-// One client's connection to an HttpServer. It handles one request at a time.
+// One version of HTTP, on the server's side of a connection.
+class ServerProtocol {
+ public:
+  virtual ~ServerProtocol() = default;
+
+  virtual size_t on_data(ByteView bytes) = 0;
+  virtual void on_written() = 0;
+  virtual void on_closed() = 0;
+  virtual bool is_overdue(Instant now) const = 0;
+
+  virtual void reply(RequestId id, HttpReply reply) = 0;
+  virtual void begin_stream(RequestId id, unsigned status, const Headers& headers) = 0;
+  virtual void write_chunk(RequestId id, SharedBytes chunk) = 0;
+  virtual void end_stream(RequestId id) = 0;
+};
+
+// One client's connection to an HttpServer, and the rules that hold in every version of HTTP.
 class ServerSession final : public Channel {
  public:
   class Owner {
    public:
     virtual ~Owner() = default;
-    virtual void on_request(ServerSession& session, HttpRequest request) = 0;
+    virtual void on_request(ServerSession& session, RequestId id,
+                            std::shared_ptr<RequestGauge> gauge, HttpRequest request) = 0;
     virtual std::atomic<size_t>& incoming_bytes() = 0;  // Of the whole server.
     virtual void on_ended(ServerSession& session) = 0;
   };
@@ -28,43 +47,37 @@ class ServerSession final : public Channel {
   // One that is not `admitted` only tells the client that the server is full.
   ServerSession(EventLoop& loop, const HttpServerOptions& options, Owner& owner, bool admitted);
 
-  void reply(HttpReply reply);
-  void begin_stream(unsigned status, const Headers& headers);
-  void write_chunk(std::string chunk);
-  void end_stream();
+  ServerProtocol& protocol() { return *protocol_; }
   void close_if_overdue(Instant now);
 
-  const std::shared_ptr<SessionGauge>& gauge() const { return gauge_; }
+  // For the protocols.
+  const HttpServerOptions& options() const { return options_; }
+  Instant idle_deadline() const { return loop().now() + options_.idle_limit; }
+  Result<> check_admitted() const;
+  size_t body_limit(const HttpMessage& head) const;
+  // Changes an unfinished body's share of the server's limit from `counted` to `size`.
+  Result<> count_body(size_t& counted, size_t size);
+  void dispatch(RequestId id, std::shared_ptr<RequestGauge> gauge, HttpMessage message);
+  void cut_off() { abort({"too_slow", "the client has fallen behind"}); }
+  static HttpReply refusal_for(const Error& error);
 
  private:
-  enum class Phase { reading, handling, streaming, replying, lingering };
-
   void on_established() override;
-  size_t on_data(ByteView bytes) override;
+  size_t on_data(ByteView bytes) override { return protocol_->on_data(bytes); }
   void on_written() override;
   void on_closed(const Error& reason) override;
-
-  void enter(Phase phase, Duration limit);
-  void await_request();
-  Result<size_t> parse(ByteView bytes);
-  Result<> admit_body();
-  bool account_for_body(size_t size);
   HttpRequest describe(HttpMessage message) const;
-  void dispatch();
-  void refuse(const Error& error);
 
   const HttpServerOptions& options_;
   Owner& owner_;
   const bool admitted_;
-  const std::shared_ptr<SessionGauge> gauge_ = std::make_shared<SessionGauge>();
+  const Instant handshake_deadline_;
   std::string client_name_;
   std::string client_host_;
-  std::unique_ptr<HttpParser> parser_;
-  size_t body_bytes_ = 0;
-  Phase phase_ = Phase::reading;
-  Instant deadline_;
-  bool keep_alive_ = false;
-  bool head_only_ = false;
+  std::unique_ptr<ServerProtocol> protocol_;
 };
+
+std::unique_ptr<ServerProtocol> serve_http1(ServerSession& session);
+std::unique_ptr<ServerProtocol> serve_http2(ServerSession& session);
 
 }  // namespace pledger::net

@@ -58,6 +58,17 @@ void TlsSession::begin_as_client(const std::string& host) {
 
 bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
 
+void TlsSession::offer_only_http2() {
+  PLEDGER_CHECK(SSL_set_alpn_protos(ssl_.get(), as_bytes("\x02h2").data(), 3) == 0);
+}
+
+bool TlsSession::speaks_http2() const {
+  const uint8_t* name = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(ssl_.get(), &name, &size);
+  return as_text({name, size}) == "h2";
+}
+
 Result<size_t> TlsSession::decrypt(std::span<uint8_t> plain) {
   if (incoming_.empty() && SSL_pending(ssl_.get()) == 0) return 0;
   size_t size = 0;

@@ -19,6 +19,8 @@ class TlsSession {
   // With an empty `host`, any name will do.
   void begin_as_client(const std::string& host);
   bool is_established() const;
+  void offer_only_http2();
+  bool speaks_http2() const;
 
   // The view must last until `decrypt` has returned 0.
   void receive(ByteView encrypted) { incoming_ = encrypted; }

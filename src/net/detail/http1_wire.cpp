@@ -1,4 +1,4 @@
-#include "net/detail/http_wire.h"
+#include "net/detail/http1_wire.h"
 
 #include <fmt/format.h>
 
@@ -54,12 +54,8 @@ class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
 
  private:
   Error describe(error_code error) const {
-    if (error == http::error::header_limit) {
-      return {"header_too_large", fmt::format("headers may have {} bytes", max_header_bytes_)};
-    }
-    if (error == http::error::body_limit) {
-      return {"body_too_large", fmt::format("a body may have {} bytes", max_body_bytes_)};
-    }
+    if (error == http::error::header_limit) return header_too_large(max_header_bytes_);
+    if (error == http::error::body_limit) return body_too_large(max_body_bytes_);
     return {"bad_http", "this is not HTTP/1.1: " + error.message()};
   }
 
@@ -93,10 +89,9 @@ class BeastParser final : public HttpParser, http::basic_parser<kIsRequest> {
   size_t header_bytes_ = 0;
 };
 
-// A line break in the text would start a header of its own.
 void append_line(std::string& head, std::initializer_list<std::string_view> parts) {
   for (const std::string_view part : parts) {
-    for (const char letter : part) head += letter == '\r' || letter == '\n' ? ' ' : letter;
+    for (const char letter : part) head += breaks_line(letter) ? ' ' : letter;
   }
   head += "\r\n";
 }
@@ -144,7 +139,5 @@ std::string format_reply_head(unsigned status, const Headers& headers,
 std::string format_chunk(std::string_view chunk) {
   return fmt::format("{:x}\r\n{}\r\n", chunk.size(), chunk);
 }
-
-bool may_have_body(unsigned status) { return status != 204 && status != 304; }
 
 }  // namespace pledger::net

@@ -1,19 +1,9 @@
 // HTTP/1.1 messages to and from bytes, with no I/O.
 #pragma once
 
-#include "base/result.h"
-#include "net/http.h"
+#include "net/detail/http_message.h"
 
 namespace pledger::net {
-
-struct HttpMessage {
-  std::string method;   // Of a request.
-  std::string target;   // Of a request.
-  unsigned status = 0;  // Of a response.
-  Headers headers;
-  Bytes body;
-  bool keep_alive = false;
-};
 
 // Reads one message. Errors: `header_too_large`, `body_too_large` and `bad_http`.
 class HttpParser {
@@ -42,7 +32,5 @@ std::string format_reply_head(unsigned status, const Headers& headers,
 
 // An empty chunk ends the body.
 std::string format_chunk(std::string_view chunk);
-
-bool may_have_body(unsigned status);
 
 }  // namespace pledger::net

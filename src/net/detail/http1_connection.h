@@ -1,9 +1,9 @@
 #pragma once
 
 #include "net/detail/channel.h"
-#include "net/detail/http_wire.h"
+#include "net/detail/clients.h"
+#include "net/detail/http1_wire.h"
 #include "net/detail/timer.h"
-#include "net/http_client.h"
 
 namespace pledger::net {
 
@@ -21,18 +21,18 @@ struct PendingRequest {
 };
 
 // One pooled connection of an HttpClient. It carries one request at a time.
-class ClientSession final : public Channel {
+class Http1Connection final : public Channel {
  public:
   // Each call is the last thing that the session does, since the owner may not survive it.
   class Owner {
    public:
     virtual ~Owner() = default;
-    virtual void on_dialled(ClientSession& session, Result<> outcome) = 0;
+    virtual void on_dialled(Http1Connection& session, Result<> outcome) = 0;
     // The session is closed unless it can carry another request.
-    virtual void on_finished(ClientSession& session, Result<HttpResponse> outcome) = 0;
+    virtual void on_finished(Http1Connection& session, Result<HttpResponse> outcome) = 0;
   };
 
-  ClientSession(EventLoop& loop, const HttpClientOptions& options, Owner& owner);
+  Http1Connection(EventLoop& loop, const HttpClientOptions& options, Owner& owner);
 
   void dial();
   void carry(std::unique_ptr<PendingRequest> request);

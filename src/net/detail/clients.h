@@ -1,0 +1,28 @@
+// What the two kinds of HttpClient share.
+#pragma once
+
+#include "net/http_client.h"
+
+namespace pledger::net {
+
+std::unique_ptr<HttpClient> open_http1_client(EventLoop& loop, HttpClientOptions options);
+std::unique_ptr<HttpClient> open_http2_client(EventLoop& loop, HttpClientOptions options);
+
+inline constexpr size_t kClientReadBytes = 2 << 10;
+// How long a connection waits for its handshake, or for a sign of life after a timeout.
+inline constexpr Duration kClientPatience = std::chrono::seconds(5);
+
+inline bool is_repeatable(const HttpRequest& request, const HttpClientOptions& options) {
+  return request.method != "POST" || options.posts_are_idempotent;
+}
+
+inline std::string expected_host(const HttpClientOptions& options) {
+  return options.tls.accepts_any_host() ? "" : options.server.host;
+}
+
+inline tl::unexpected<Error> fail_at(const Address& server, std::string code,
+                                     const std::string& why) {
+  return fail(std::move(code), to_string(server) + ": " + why);
+}
+
+}  // namespace pledger::net

@@ -1,0 +1,153 @@
+#include "net/detail/http1_wire.h"
+#include "net/detail/server_session.h"
+
+namespace pledger::net {
+namespace {
+
+// Closing with input unread would reset the connection, and the client could lose our reply.
+constexpr Duration kLingerLimit = std::chrono::seconds(2);
+
+// Handles one request at a time, so it has no use for their ids.
+class Http1Server final : public ServerProtocol {
+ public:
+  explicit Http1Server(ServerSession& session) : session_(session) {
+    await_request();
+    if (const Result<> admitted = session.check_admitted(); !admitted) refuse(admitted.error());
+  }
+
+  size_t on_data(ByteView bytes) override {
+    if (phase_ != Phase::reading) return keep_alive_ ? 0 : bytes.size();
+    const Result<size_t> used = parse(bytes);
+    if (!used) {
+      refuse(used.error());
+      return bytes.size();
+    }
+    if (parser_->is_done()) dispatch();
+    return *used;
+  }
+
+  void on_written() override {
+    if (phase_ != Phase::replying && phase_ != Phase::streaming) return;
+    if (phase_ == Phase::streaming || !session_.is_drained()) return enter(phase_);
+    if (keep_alive_) {
+      await_request();
+      return session_.offer_unused();
+    }
+    session_.end_sending();
+    phase_ = Phase::lingering;
+    deadline_ = session_.loop().now() + kLingerLimit;
+  }
+
+  void on_closed() override {
+    gauge_->open = false;
+    session_.count_body(body_bytes_, 0);
+  }
+
+  bool is_overdue(Instant now) const override {
+    const bool our_turn =
+        phase_ == Phase::handling || (phase_ == Phase::streaming && session_.is_drained());
+    return !our_turn && now > deadline_;
+  }
+
+  void reply(RequestId, HttpReply reply) override {
+    session_.send(format_reply_head(reply.status, reply.headers, body_size(reply), keep_alive_));
+    if (!head_only_ && may_have_body(reply.status)) {
+      for (SharedBytes& piece : reply.body) session_.send({}, std::move(piece));
+    }
+    enter(Phase::replying);
+  }
+
+  void begin_stream(RequestId, unsigned status, const Headers& headers) override {
+    if (head_only_) keep_alive_ = false;
+    session_.send(format_reply_head(status, headers, std::nullopt, keep_alive_));
+    enter(head_only_ ? Phase::replying : Phase::streaming);
+  }
+
+  void write_chunk(RequestId, SharedBytes chunk) override {
+    if (phase_ != Phase::streaming) return;
+    if (session_.queued_bytes() > session_.options().max_stream_backlog_bytes)
+      return session_.cut_off();
+    if (session_.is_drained()) enter(Phase::streaming);
+    session_.send(format_chunk(as_text(*chunk)));
+  }
+
+  void end_stream(RequestId) override {
+    if (phase_ != Phase::streaming) return;
+    session_.send(format_chunk({}));
+    enter(Phase::replying);
+  }
+
+ private:
+  enum class Phase { reading, handling, streaming, replying, lingering };
+
+  void enter(Phase phase) {
+    phase_ = phase;
+    deadline_ = session_.idle_deadline();
+  }
+
+  void await_request() {
+    parser_ = HttpParser::make(HttpParser::Expect::request, session_.options().max_header_bytes,
+                               session_.options().max_body_bytes);
+    head_only_ = false;
+    enter(Phase::reading);
+  }
+
+  Result<size_t> parse(ByteView bytes) {
+    size_t header_bytes = 0;
+    if (!parser_->has_header()) {
+      Result<size_t> used = parser_->feed(bytes);
+      if (!used || !parser_->has_header() || parser_->is_done()) return used;
+      PLEDGER_TRY(admit_body());
+      header_bytes = *used;
+    }
+    const Result<size_t> used = parser_->feed(bytes.subspan(header_bytes));
+    PLEDGER_TRY(used);
+    if (!parser_->is_done())
+      PLEDGER_TRY(session_.count_body(body_bytes_, parser_->message.body.size()));
+    return header_bytes + *used;
+  }
+
+  Result<> admit_body() {
+    PLEDGER_TRY(parser_->lower_body_limit(session_.body_limit(parser_->message)));
+    if (find_header(parser_->message.headers, "Expect") == "100-continue") {
+      session_.send("HTTP/1.1 100 Continue\r\n\r\n");
+    }
+    return {};
+  }
+
+  HttpMessage end_reading() {
+    session_.count_body(body_bytes_, 0);
+    phase_ = Phase::handling;
+    return std::move(std::exchange(parser_, nullptr)->message);
+  }
+
+  void dispatch() {
+    HttpMessage message = end_reading();
+    keep_alive_ = message.keep_alive;
+    head_only_ = message.method == "HEAD";
+    session_.dispatch(0, gauge_, std::move(message));
+  }
+
+  void refuse(const Error& error) {
+    end_reading();
+    keep_alive_ = false;
+    reply(0, ServerSession::refusal_for(error));
+  }
+
+  ServerSession& session_;
+  const std::shared_ptr<RequestGauge> gauge_ = std::make_shared<RequestGauge>();
+  std::unique_ptr<HttpParser> parser_;
+  size_t body_bytes_ = 0;
+  Phase phase_ = Phase::reading;
+  Instant deadline_;
+  bool keep_alive_ = false;
+  bool head_only_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<ServerProtocol> serve_http1(ServerSession& session) {
+  return std::make_unique<Http1Server>(session);
+}
+
+}  // namespace pledger::net
