@@ -39,7 +39,7 @@ class Builder {
  public:
   Builder(const fs::path& folder, const Plan& plan) : plan_(plan) {
     layout_.folder_ = fs::absolute(folder);
-    layout_.office_ = net::make_authority("office");
+    layout_.office_ = net::ClientIssuer::make(office_).value();
   }
 
   Result<Layout> build() {
@@ -49,7 +49,7 @@ class Builder {
     PLEDGER_TRY(make_genesis());
     for (const Part part : layout_.parts()) PLEDGER_TRY(make_part(part));
     PLEDGER_TRY(make_ledgers());
-    PLEDGER_TRY(net::write_identity(layout_.folder() / kOfficeFile, layout_.office_));
+    PLEDGER_TRY(net::write_identity(layout_.folder() / kOfficeFile, office_));
     // Last, since it marks the folder as complete.
     PLEDGER_TRY(
         write_text(layout_.folder() / kAddressesFile, config::to_toml(layout_.addresses())));
@@ -122,7 +122,7 @@ class Builder {
     if (part.kind == Kind::validator) return make_validator(part);
     const fs::path folder = layout_.folder_of(part);
     PLEDGER_TRY(write_charter(folder));
-    PLEDGER_TRY(write_text(folder / kOfficeCertificateFile, layout_.office_.certificate_pem));
+    PLEDGER_TRY(write_text(folder / kOfficeCertificateFile, office_.certificate_pem));
     return part.kind == Kind::relay ? make_relay(part) : make_wallet(part);
   }
 
@@ -154,7 +154,7 @@ class Builder {
     if (!remote) config.threads = std::min(kMostLocalThreads, std::thread::hardware_concurrency());
     if (plan_.adjust_relay) plan_.adjust_relay(part.index, config);
 
-    const auto identity = net::issue(layout_.office_, {.name = "relay", .hosts = {address.host}});
+    const auto identity = net::issue(office_, {.name = "relay", .hosts = {address.host}});
     PLEDGER_TRY(identity);
     PLEDGER_TRY(net::write_identity(layout_.folder_of(part) / config.certificate, *identity));
     return write_text(layout_.config_of(part), config::to_toml(config));
@@ -178,9 +178,11 @@ class Builder {
     } else {
       config.relay_authority = kOfficeCertificateFile;
       config.relay_certificate = "member.pem";
-      PLEDGER_TRY(layout_.issue_to_member(name).and_then([&](const net::Identity& identity) {
-        return net::write_identity(layout_.folder_of(part) / config.relay_certificate, identity);
-      }));
+      PLEDGER_TRY(
+          net::issue(office_, net::client_leaf(name)).and_then([&](const net::Identity& identity) {
+            return net::write_identity(layout_.folder_of(part) / config.relay_certificate,
+                                       identity);
+          }));
     }
     return service::create_folder(layout_.folder_of(part),
                                   {config, made_.seeds[member - members.begin()]});
@@ -208,6 +210,8 @@ class Builder {
   }
 
   const Plan& plan_;
+  const net::Identity office_ =
+      net::make_authority("office");  // Issues relays' and members' certificates.
   Layout layout_;
   std::vector<net::Address> peers_;
   consortium::TestGenesis made_;

@@ -33,7 +33,7 @@ Result<Layout> Layout::open(const fs::path& folder) {
   PLEDGER_TRY(config::read_settings(folder / kAddressesFile, settings_of(layout.addresses_)));
   const auto charter = read_file(folder / kCharterFile).and_then(ledger::decode_charter);
   PLEDGER_TRY(charter);
-  const auto office = net::read_identity(folder / kOfficeFile);
+  const auto office = net::read_identity(folder / kOfficeFile).and_then(net::ClientIssuer::make);
   PLEDGER_TRY(office);
   const auto tls = status::trust_validators(*charter);
   PLEDGER_TRY(tls);
@@ -89,16 +89,6 @@ Result<std::vector<notes::Seed>> Layout::read_seeds() const {
     PLEDGER_TRY(notes::import_seed(line).map([&](const auto& seed) { seeds.push_back(seed); }));
   }
   return seeds;
-}
-
-Result<net::Identity> Layout::issue_to_member(const std::string& member) const {
-  return net::issue(office_, {.name = member, .hosts = {}, .purpose = net::Purpose::client_only});
-}
-
-Result<net::Tls> Layout::member_tls(const std::string& member) const {
-  return issue_to_member(member).and_then([&](const net::Identity& identity) {
-    return net::Tls::make({identity, {office_.certificate_pem}});
-  });
 }
 
 consortium::TestConsortium sample_consortium(uint32_t banks, uint32_t exporters) {

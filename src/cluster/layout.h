@@ -86,8 +86,8 @@ class Layout {
 
   Result<std::vector<notes::Seed>> read_seeds() const;  // By member id.
 
-  // Reaches the relays as this member, with a fresh certificate. It takes a few milliseconds.
-  Result<net::Tls> member_tls(const std::string& member) const;
+  // Reaches the relays as this member, with a fresh certificate.
+  Result<net::Tls> member_tls(const std::string& member) const { return office_->issue(member); }
   // Reaches validators directly.
   const net::Tls& validator_tls() const { return validator_tls_; }
 
@@ -95,12 +95,11 @@ class Layout {
   friend class Builder;
   Layout() = default;
   static std::string wallet_path(const std::string& member);
-  Result<net::Identity> issue_to_member(const std::string& member) const;
 
   std::filesystem::path folder_;
   ledger::Charter charter_;
   Addresses addresses_;
-  net::Identity office_;  // The authority of the relays and of the members' certificates.
+  std::shared_ptr<net::ClientIssuer> office_;
   net::Tls validator_tls_;
   std::shared_ptr<net::ReservedPorts> ports_;
 };

@@ -44,13 +44,12 @@ void extend(X509* certificate, X509* issuer, int kind, const std::string& value)
   PLEDGER_CHECK(extension && X509_add_ext(certificate, extension.get(), -1) == 1);
 }
 
-Identity sign(const ParsedIdentity& subject, const ParsedIdentity& issuer) {
+void sign(const ParsedIdentity& subject, const ParsedIdentity& issuer) {
   X509* certificate = subject.certificate();
   X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate()));
   extend(certificate, issuer.certificate(), NID_subject_key_identifier, "hash");
   extend(certificate, issuer.certificate(), NID_authority_key_identifier, "keyid");
   PLEDGER_CHECK(X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0);
-  return to_identity(subject);
 }
 
 Result<ParsedIdentity> parse_authority(const Identity& authority) {
@@ -89,20 +88,26 @@ Identity make_authority(const std::string& name) {
   if (!root) root = draft("pledger authority", kAuthorityLifetime);
   extend(root->certificate(), nullptr, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   extend(root->certificate(), nullptr, NID_key_usage, "critical,keyCertSign,cRLSign");
-  return sign(*root, *root);
+  sign(*root, *root);
+  return to_identity(*root);
+}
+
+Result<ParsedIdentity> issue_parsed(const ParsedIdentity& issuer, const Leaf& leaf) {
+  const auto hosts = alternative_names(leaf.hosts);
+  PLEDGER_TRY(hosts);
+  auto issued = draft_leaf(leaf.name, leaf.lifetime);
+  PLEDGER_TRY(issued);
+  extend(issued->certificate(), nullptr, NID_ext_key_usage,
+         leaf.purpose == Purpose::client_only ? "clientAuth" : "serverAuth,clientAuth");
+  if (!hosts->empty()) extend(issued->certificate(), nullptr, NID_subject_alt_name, *hosts);
+  sign(*issued, issuer);
+  return issued;
 }
 
 Result<Identity> issue(const Identity& authority, const Leaf& leaf) {
   const auto issuer = parse_authority(authority);
   PLEDGER_TRY(issuer);
-  const auto hosts = alternative_names(leaf.hosts);
-  PLEDGER_TRY(hosts);
-  const auto issued = draft_leaf(leaf.name, leaf.lifetime);
-  PLEDGER_TRY(issued);
-  extend(issued->certificate(), nullptr, NID_ext_key_usage,
-         leaf.purpose == Purpose::client_only ? "clientAuth" : "serverAuth,clientAuth");
-  if (!hosts->empty()) extend(issued->certificate(), nullptr, NID_subject_alt_name, *hosts);
-  return sign(*issued, *issuer);
+  return issue_parsed(*issuer, leaf).map(to_identity);
 }
 
 Result<Identity> renew(const Identity& authority, const Identity& old) {
@@ -120,7 +125,8 @@ Result<Identity> renew(const Identity& authority, const Identity& old) {
     const int index = X509_get_ext_by_NID(before, kind, -1);
     if (index >= 0) X509_add_ext(renewed->certificate(), X509_get_ext(before, index), -1);
   }
-  return sign(*renewed, *issuer);
+  sign(*renewed, *issuer);
+  return to_identity(*renewed);
 }
 
 Result<std::chrono::sys_seconds> expiry_of(const std::string& certificate_pem) {

@@ -27,6 +27,8 @@ struct Leaf {
   std::chrono::days lifetime{397};  // The longest that every browser accepts.
 };
 
+inline Leaf client_leaf(std::string name) { return {std::move(name), {}, Purpose::client_only}; }
+
 Result<Identity> issue(const Identity& authority, const Leaf& leaf);
 
 // A new key and lifetime, with the name, hosts and purpose of `old`.

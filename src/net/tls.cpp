@@ -61,4 +61,24 @@ Result<Tls> Tls::make(const TlsOptions& options) {
   return tls;
 }
 
+Result<std::shared_ptr<ClientIssuer>> ClientIssuer::make(const Identity& authority) {
+  auto parsed = parse_identity(authority);
+  PLEDGER_TRY(parsed);
+  const auto tls = Tls::make({.roots_pem = {authority.certificate_pem}});
+  PLEDGER_TRY(tls);
+  auto issuer = std::make_shared<ClientIssuer>();
+  issuer->shared_ = *tls;
+  issuer->authority_ = std::make_shared<ParsedIdentity>(std::move(*parsed));
+  return issuer;
+}
+
+Result<Tls> ClientIssuer::issue(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  auto identity = issue_parsed(*authority_, client_leaf(name));
+  PLEDGER_TRY(identity);
+  Tls tls = shared_;
+  tls.own_identity_ = std::make_shared<ParsedIdentity>(std::move(*identity));
+  return tls;
+}
+
 }  // namespace pledger::net

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "net/identity.h"
@@ -8,6 +9,8 @@
 struct ssl_ctx_st;
 
 namespace pledger::net {
+
+struct ParsedIdentity;
 
 struct TlsOptions {
   std::optional<Identity> identity;  // A server needs one. A client shows it when asked.
@@ -27,9 +30,28 @@ class Tls {
   ssl_ctx_st* context() const { return context_.get(); }
   bool accepts_any_host() const { return any_host_; }
 
+  const ParsedIdentity* own_identity() const { return own_identity_.get(); }
+
  private:
+  friend class ClientIssuer;
+
   std::shared_ptr<ssl_ctx_st> context_;
+  std::shared_ptr<const ParsedIdentity> own_identity_;  // In place of the context's.
   bool any_host_ = false;
+};
+
+// For a process that plays thousands of clients. They share one context that trusts the authority,
+// and nothing passes through PEM, which is the slow part of OpenSSL 3.0. Any thread may use it.
+class ClientIssuer {
+ public:
+  static Result<std::shared_ptr<ClientIssuer>> make(const Identity& authority);
+
+  Result<Tls> issue(const std::string& name);
+
+ private:
+  Tls shared_;
+  std::shared_ptr<const ParsedIdentity> authority_;
+  std::mutex mutex_;  // Threads that fight over OpenSSL's global locks are slower than one.
 };
 
 }  // namespace pledger::net

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "protocol/envelope.h"
 #include "relay/test_rig.h"
 
@@ -27,7 +29,15 @@ class RelayTest : public ::testing::Test, public TestRig {
   void TearDown() override { validators.clear(); }
 
   Result<net::HttpResponse> send(const net::Tls& as, const net::HttpRequest& request) const {
-    return net::fetch(config.listen, as, request);
+    std::promise<Result<net::HttpResponse>> outcome;
+    net::EventLoop loop("member");
+    const auto client =
+        net::HttpClient::open(loop, {.server = config.listen, .tls = as, .http2 = true});
+    loop.call([&] {
+      client->request(request, std::chrono::seconds(30),
+                      [&](auto response) { outcome.set_value(std::move(response)); });
+    });
+    return outcome.get_future().get();
   }
 
   static net::HttpRequest call(const std::string& id, size_t size = 3) {
@@ -53,7 +63,9 @@ TEST_F(RelayTest, RefusesStrangersAndAllButCallsAndSeals) {
   config.barred = {"stolen #1"};
   ASSERT_TRUE(start()) << process::end_of_log(log);
   EXPECT_FALSE(send(net::Tls::make({{}, {office.certificate_pem}}).value(), call("0")));
-  EXPECT_FALSE(send(member("bank-01", net::make_authority("office")), call("0")));
+  const auto forged =
+      net::issue(net::make_authority("office"), net::client_leaf("bank-01")).value();
+  EXPECT_FALSE(send(net::Tls::make({forged, {office.certificate_pem}}).value(), call("0")));
   EXPECT_EQ(send(member("stolen #1"), call("0")).value().status, 403);
   const net::Tls bank = member("bank-01");
   EXPECT_EQ(send(bank, call("3")).value().status, 404);

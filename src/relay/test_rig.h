@@ -62,11 +62,7 @@ class TestRig {
     return fail("not_ready", process::end_of_log(log));
   }
 
-  net::Tls member(const std::string& name) const { return member(name, office); }
-  net::Tls member(const std::string& name, const net::Identity& issuer) const {
-    const auto identity = net::issue(issuer, {.name = name, .purpose = net::Purpose::client_only});
-    return net::Tls::make({identity.value(), {office.certificate_pem}}).value();
-  }
+  net::Tls member(const std::string& name) const { return members_->issue(name).value(); }
 
  private:
   Handler handler_;
@@ -85,6 +81,9 @@ class TestRig {
                 .threads = 2};
   std::vector<std::unique_ptr<net::HttpServer>> validators;
   std::optional<process::Process> haproxy;
+
+ private:
+  const std::shared_ptr<net::ClientIssuer> members_ = net::ClientIssuer::make(office).value();
 };
 
 }  // namespace pledger::relay

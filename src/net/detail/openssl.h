@@ -33,6 +33,7 @@ struct ParsedIdentity {
 Result<std::vector<Certificate>> parse_certificates(std::string_view pem);
 Result<ParsedIdentity> parse_identity(const Identity& identity);
 Identity to_identity(const ParsedIdentity& parsed);
+Result<ParsedIdentity> issue_parsed(const ParsedIdentity& issuer, const Leaf& leaf);
 
 using Fingerprint = Digest<struct FingerprintTag>;
 Fingerprint fingerprint_of(const X509* certificate);

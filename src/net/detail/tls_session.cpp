@@ -12,6 +12,10 @@ TlsSession::TlsSession(const Tls& tls) : ssl_(SSL_new(tls.context())) {
   BIO_set_data(memory, this);
   BIO_set_init(memory, 1);
   SSL_set_bio(ssl_.get(), memory, memory);
+  if (const ParsedIdentity* own = tls.own_identity()) {
+    PLEDGER_CHECK(
+        SSL_use_cert_and_key(ssl_.get(), own->certificate(), own->key.get(), nullptr, 1) == 1);
+  }
 }
 
 // OpenSSL's own memory BIO would copy every byte once more, each way.

@@ -3,8 +3,6 @@
 namespace pledger::wallet {
 namespace {
 
-// Each unanswered call holds a connection, and a busy party has hundreds during a failover.
-constexpr size_t kMaxConnections = 1024;
 // The genesis is one file, which may be far larger than a usual reply.
 constexpr size_t kMaxBodyBytes = 1 << 30;
 
@@ -39,9 +37,9 @@ class HttpsTransport final : public Transport {
     if (!client) {
       client = net::HttpClient::open(loop_, {.server = servers()[server],
                                              .tls = endpoints_->tls,
-                                             .max_connections = kMaxConnections,
                                              .max_body_bytes = kMaxBodyBytes,
-                                             .posts_are_idempotent = true});
+                                             .posts_are_idempotent = true,
+                                             .http2 = true});
     }
     return *client;
   }
