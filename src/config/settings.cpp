@@ -19,6 +19,10 @@ tl::unexpected<Error> must_be(std::string_view kind) {
   return fail("bad_config", fmt::format("must be {}", kind));
 }
 
+path resolve(const path& folder, const path& given) {
+  return given.empty() ? given : folder / given;
+}
+
 // Sets one setting from one TOML value.
 struct Assign {
   const toml::node& node;
@@ -53,7 +57,7 @@ struct Assign {
 
   Result<> operator()(path* value) const {
     std::string text;
-    return (*this)(&text).map([&] { *value = text.empty() ? path() : folder / text; });
+    return (*this)(&text).map([&] { *value = resolve(folder, text); });
   }
 
   Result<> operator()(net::Address* value) const {
@@ -128,6 +132,9 @@ Result<> read_settings(const path& file, const Settings& settings) {
   const auto table = parse(file);
   PLEDGER_TRY(table);
   const path folder = std::filesystem::absolute(file).parent_path();
+  for (const Setting& setting : settings) {
+    if (path* const* given = std::get_if<path*>(&setting.value)) **given = resolve(folder, **given);
+  }
   std::vector<std::string> problems;
   for (const auto& [key, node] : *table) {
     const auto setting = std::ranges::find(settings, key.str(), &Setting::key);

@@ -21,7 +21,8 @@ inline constexpr bool kRequired = true;
 
 struct Setting {
   std::string_view key;
-  // A relative path is taken from the file's folder. Milliseconds are a whole number.
+  // A relative path, a default too, is taken from the file's folder. Milliseconds are a whole
+  // number.
   std::variant<bool*, uint32_t*, uint64_t*, std::chrono::milliseconds*, std::string*,
                std::filesystem::path*, net::Address*, std::vector<std::string>*,
                std::vector<net::Address>*>

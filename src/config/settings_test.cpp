@@ -15,7 +15,7 @@ struct Example {
   bool loud = false;
   std::chrono::milliseconds wait{250};
   std::string name;
-  std::filesystem::path data;
+  std::filesystem::path data = "default";
   std::vector<net::Address> peers;
 };
 
@@ -49,6 +49,7 @@ TEST_F(SettingsTest, ReadsBackWhatItWrote) {
 
 TEST_F(SettingsTest, AnAbsentKeyKeepsItsDefault) {
   EXPECT_EQ(load_text("id = 1").value().wait.count(), 250);
+  EXPECT_EQ(load_text("id = 1").value().data, folder.path() / "default");
 }
 
 TEST_F(SettingsTest, NamesEveryProblemWithItsLine) {

@@ -20,6 +20,7 @@ global
   ssl-default-server-options ssl-min-ver TLSv1.3 no-tls-tickets
   ssl-default-server-ciphersuites TLS_AES_128_GCM_SHA256
   tune.ssl.cachesize 0
+  tune.pattern.cache-size 0
   tune.h2.max-concurrent-streams 2048
   # A wallet holds a request open for each seal, and each needs a connection to a validator.
   tune.pool-low-fd-ratio 50
