@@ -85,7 +85,9 @@ class Driver {
 
  private:
   Result<> open_feed() {
-    auto transport = open_transport(feed_loop_, layout_, workload_.name_of(parties_.front()));
+    auto transport = options_.direct_feed
+                         ? open_direct_transport(feed_loop_, layout_)
+                         : open_transport(feed_loop_, layout_, workload_.name_of(parties_.front()));
     PLEDGER_TRY(transport);
     feed_transport_ = std::move(*transport);
     feed_loop_.call([this] {

@@ -28,11 +28,19 @@ Result<std::shared_ptr<wallet::Storage>> open_storage(const std::filesystem::pat
 
 }  // namespace
 
+std::unique_ptr<wallet::Transport> open_direct_transport(net::EventLoop& loop,
+                                                         const cluster::Layout& layout) {
+  return wallet::open_https_transport(
+      loop, std::make_shared<wallet::Endpoints>(
+                wallet::Endpoints{{}, layout.addresses().validators, layout.validator_tls()}));
+}
+
 Result<std::unique_ptr<wallet::Transport>> open_transport(net::EventLoop& loop,
                                                           const cluster::Layout& layout,
                                                           const std::string& member) {
   const auto& addresses = layout.addresses();
-  const auto tls = addresses.relays.empty() ? layout.validator_tls() : layout.member_tls(member);
+  if (addresses.relays.empty()) return open_direct_transport(loop, layout);
+  const auto tls = layout.member_tls(member);
   PLEDGER_TRY(tls);
   return wallet::open_https_transport(
       loop, std::make_shared<wallet::Endpoints>(addresses.relays, addresses.validators, *tls));

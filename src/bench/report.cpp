@@ -59,18 +59,28 @@ uint32_t longest_gap_ms(const Measures& measures, double end_s) {
   return longest;
 }
 
-void print_commits(const Measures& measures, double span_s, double step_s) {
+void print_commits(const Measures& measures, double span_s) {
   const double end_s = span_s + kFirstCommitS;
   fmt::print("submission to commit  {}\n",
              describe_spread(commit_waits(measures, 0, INFINITY), 1e-3, "ms"));
   fmt::print("ledger rate           {:.0f} tx/s; longest time without a commit {} ms\n",
              commit_waits(measures, 0, end_s).size() / span_s, longest_gap_ms(measures, end_s));
-  for (size_t step = 0; step_s > 0 && kFirstCommitS + step * step_s < end_s; ++step) {
-    const double from_s = kFirstCommitS + step * step_s;
-    const auto waits = commit_waits(measures, from_s, from_s + step_s);
-    fmt::print("  from {:5.1f} s {:6.0f} tx/s  {}\n", from_s, waits.size() / step_s,
-               describe_spread(waits, 1e-3, "ms"));
+}
+
+// Requests count where they were entered, and transactions where they committed, a proof later.
+void print_step(const Workload& workload, const Results& results, const Measures& measures,
+                double from_s, double step_s) {
+  std::vector<double> waits;
+  for (size_t index = 0; index < workload.requests.size(); ++index) {
+    const double at_s = workload.requests[index].at_s;
+    const auto& answer = results.answers[index];
+    if (answer && at_s >= from_s && at_s < from_s + step_s)
+      waits.push_back(answer->answered_s - at_s);
   }
+  const auto commits =
+      commit_waits(measures, from_s + kFirstCommitS, from_s + kFirstCommitS + step_s);
+  fmt::print("from {:3.0f} s {:6.0f} tx/s  commit {}  answer {}\n", from_s, commits.size() / step_s,
+             describe_spread(commits, 1e-3, "ms"), describe_spread(waits, 1, "s"));
 }
 
 void print_proofs(const Measures& measures, size_t requests) {
@@ -104,7 +114,10 @@ Result<> report(const Workload& workload, const Results& results, const Measures
     fmt::print("offered               {} requests in {:.1f} s, by {} parties\n", requests, span_s,
                workload.opening.members.size());
     print_waits(workload, results);
-    print_commits(measures, span_s, step_s);
+    print_commits(measures, span_s);
+    for (size_t step = 0; step_s > 0 && step * step_s < span_s; ++step) {
+      print_step(workload, results, measures, step * step_s, step_s);
+    }
     print_proofs(measures, requests);
   }
   const auto problems = check(workload, results);

@@ -106,6 +106,7 @@ void add_play_options(CLI::App& verb, Options& options) {
   verb.add_option("--prover-cores", options.play.prover_cores, "For the real prover; default all");
   verb.add_flag("!--no-sharing", options.play.share_transactions,
                 "One transaction for each request, to measure the ledger's rate");
+  verb.add_flag("--direct-feed", options.play.direct_feed, "Read the feed from validators");
   verb.add_option("--history-notes", options.play.history_notes, "Notes that age the ledger");
   verb.add_option("--patience", options.play.patience_s, "Seconds with no answer to give up after");
 }
