@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 constexpr size_t kRangesAtOnce = 4;
 constexpr size_t kRangeBytes = 2 << 20;
 constexpr size_t kMaxBufferedBytes = 16 << 20;
-constexpr uint32_t kFirstRangeSeals = 16;
+// On a slow link ranges shrink to this, or they would be hedged and time out, and so choke it.
+constexpr Duration kRangeTime = 500ms;
 
 // A busy ledger seals every 250 ms, so a poll that takes this long is probably stuck.
 constexpr Duration kPollHedge = 400ms;
@@ -35,8 +36,7 @@ FileStream::FileStream(Loop& loop, Transport& transport, ledger::Part part, AtEn
       transport_(transport),
       part_(part),
       at_end_(at_end),
-      on_ready_(std::move(on_ready)),
-      seals_per_range_(kFirstRangeSeals) {
+      on_ready_(std::move(on_ready)) {
   sources_.fill(crypto::random_below(transport.sources()));
   replace_source(1);
 }
@@ -60,7 +60,7 @@ void FileStream::reject(ledger::SealNumber seal) {
 void FileStream::know(ledger::SealNumber seal) {
   if (seal <= known_) return;
   for (auto poll = requests_.upper_bound(known_); poll != requests_.upper_bound(seal); ++poll) {
-    hedge_after(kKnownSealHedge, poll->first, poll->second.id);
+    hedge_after(kKnownSealHedge + fetch_time_, poll->first, poll->second.id);
   }
   known_ = seal;
   fill();
@@ -90,7 +90,8 @@ void FileStream::begin(ledger::SealNumber first, uint32_t count) {
   const uint64_t id = ++requests_made_;
   requests_[first] = {.id = id, .count = count, .lane = first_lane_};
   ask(first, id, first_lane_);
-  hedge_after(count > 1 ? kRangeHedge : kPollHedge, first, id);
+  const Duration least = count > 1 ? kRangeHedge : kPollHedge;
+  hedge_after(first > known_ ? least : std::max(least, 3 * fetch_time_), first, id);
 }
 
 void FileStream::hedge_after(Duration delay, ledger::SealNumber first, uint64_t id) {
@@ -104,8 +105,10 @@ void FileStream::hedge_after(Duration delay, ledger::SealNumber first, uint64_t 
 void FileStream::ask(ledger::SealNumber first, uint64_t id, size_t lane) {
   const Request* request = find(first, id);
   if (request == nullptr) return;
-  const Ask asked{first, id, lane, sources_[lane]};
-  transport_.get(asked.source, {first, request->count, part_}, timeout_after(request->failures),
+  const Ask asked{first, id, lane, sources_[lane],
+                  first <= known_ ? std::optional(loop_.now()) : std::nullopt};
+  transport_.get(asked.source, {first, request->count, part_},
+                 timeout_after(request->failures) + (asked.began ? 3 * fetch_time_ : Duration{}),
                  lifetime_.guard([this, asked](Response response) {
                    on_response(asked, std::move(response));
                  }));
@@ -115,7 +118,7 @@ void FileStream::on_response(const Ask& asked, Response response) {
   const bool is_at_end = response.status == Response::kNotYet && asked.first > known_;
   Request* request = find(asked.first, asked.request);
   if (request != nullptr && response.status == Response::kOk &&
-      accept(asked.first, std::move(response.body))) {
+      accept(asked, std::move(response.body))) {
     first_lane_ = asked.lane;
     fill();
     on_ready_();
@@ -130,7 +133,8 @@ void FileStream::on_response(const Ask& asked, Response response) {
               lifetime_.guard([this, asked] { ask(asked.first, asked.request, asked.lane); }));
 }
 
-bool FileStream::accept(ledger::SealNumber first, Bytes body) {
+bool FileStream::accept(const Ask& asked, Bytes body) {
+  const ledger::SealNumber first = asked.first;
   const auto reply = std::make_shared<const Bytes>(std::move(body));
   const auto files = protocol::split_feed_files(*reply);
   const uint32_t count = requests_.at(first).count;
@@ -143,10 +147,18 @@ bool FileStream::accept(ledger::SealNumber first, Bytes body) {
     buffered_bytes_ += file.size();
     ++seal;
   }
-  seals_per_range_ =
-      std::clamp<size_t>(kRangeBytes * files->size() / reply->size(), 1, protocol::kMaxFeedSeals);
+  if (asked.began) learn_speed(loop_.now() - *asked.began, files->size(), reply->size());
   if (files->size() < count) begin(seal, count - files->size());
   return true;
+}
+
+void FileStream::learn_speed(Duration took, size_t seals, size_t bytes) {
+  fetch_time_ = std::clamp<Duration>(took, 1us, 30s);
+  const size_t by_size = seals * kRangeBytes / bytes;
+  const size_t by_time = seals * kRangeTime / fetch_time_;
+  // One reply may have had the link to itself, so ranges at most double.
+  const size_t most = std::min(2 * seals_per_range_, protocol::kMaxFeedSeals);
+  seals_per_range_ = std::clamp<size_t>(std::min(by_size, by_time), 1, most);
 }
 
 // Draws a source other than the one in the other lane, and other than its own if there is a third.

@@ -47,6 +47,7 @@ class FileStream {
     uint64_t request = 0;
     size_t lane = 0;
     uint32_t source = 0;
+    std::optional<Instant> began;  // None for a poll, whose time says nothing of the link.
   };
 
   void fill();
@@ -54,7 +55,8 @@ class FileStream {
   void ask(ledger::SealNumber first, uint64_t request, size_t lane);
   void hedge_after(Duration delay, ledger::SealNumber first, uint64_t request);
   void on_response(const Ask& asked, Response response);
-  bool accept(ledger::SealNumber first, Bytes body);
+  bool accept(const Ask& asked, Bytes body);
+  void learn_speed(Duration took, size_t seals, size_t bytes);
   void replace_source(size_t lane);
   Request* find(ledger::SealNumber first, uint64_t request);
 
@@ -69,7 +71,8 @@ class FileStream {
   ledger::SealNumber unasked_ = 0;
   ledger::SealNumber known_ = 0;
   Instant paused_until_ = Instant::min();
-  uint32_t seals_per_range_;
+  uint32_t seals_per_range_ = 1;
+  Duration fetch_time_{};  // Of the last files that were not waited for.
   uint64_t requests_made_ = 0;
   std::map<ledger::SealNumber, Request> requests_;  // By first seal.
   std::map<ledger::SealNumber, FeedFile> files_;

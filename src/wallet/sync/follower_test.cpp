@@ -261,6 +261,15 @@ TEST_F(FollowerTest, KeepsUpWhenEitherRelayFallsSilentOrLags) {
   }
 }
 
+TEST_F(FollowerTest, RestoresOverASlowLinkWithoutChokingIt) {
+  trade(1);
+  add_strangers(400, 20);
+  network.time_for_each_feed_byte = 10us;
+  const Duration once = 400 * 20 * 1000 * network.time_for_each_feed_byte;
+  const auto viewer = open(kMill);
+  EXPECT_TRUE(catches_up(*viewer, once * 3 / 2));
+}
+
 TEST_F(FollowerTest, DamagedFilesAreFetchedAgain) {
   trade(3);
   std::set<std::pair<ledger::SealNumber, ledger::Part>> damaged;

@@ -105,7 +105,8 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
     if (relay.tamper) relay.tamper(seal, range.part, content);
     protocol::append_feed_file(body, content);
   }
-  respond(pending, 2 * one_way, {Response::kOk, std::move(body)});
+  link_free_at_ = std::max(link_free_at_, loop_.now()) + std::ssize(body) * time_for_each_feed_byte;
+  respond(pending, link_free_at_ - loop_.now() + 2 * one_way, {Response::kOk, std::move(body)});
 }
 
 const Bytes& FakeNetwork::file(ledger::SealNumber seal, ledger::Part part) {

@@ -49,6 +49,7 @@ class FakeNetwork final : public Transport {
   Duration one_way = std::chrono::milliseconds(2);
   Duration commit_time = std::chrono::milliseconds(20);
   size_t max_reply_bytes = protocol::kMaxFeedBytes;
+  Duration time_for_each_feed_byte{};  // Replies share the link, and take turns.
 
   std::vector<uint32_t> called;              // The validator of each envelope.
   std::vector<protocol::FeedRange> fetched;  // Each request for the feed.
@@ -71,6 +72,7 @@ class FakeNetwork final : public Transport {
   std::shared_ptr<const Client::Validators> directory_;
   std::vector<ledger::SealFiles> files_;
   ledger::Position committed_ = 0;
+  Instant link_free_at_;
 };
 
 }  // namespace pledger::wallet
