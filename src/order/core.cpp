@@ -164,6 +164,14 @@ std::optional<Point> Core::propose(Bytes command) {
   return parts_->leader->propose(Command{std::move(command)});
 }
 
+void Core::hurry(NodeId voter, Index index) {
+  if (parts_->leader) parts_->leader->hurry(voter, index);
+}
+
+Instant Core::next_broadcast() const {
+  return parts_->leader ? parts_->leader->next_broadcast() : Instant{};
+}
+
 ReadId Core::read() { return ++parts_->local.last_read; }
 
 void Core::synced(uint64_t sequence) {

@@ -65,6 +65,11 @@ class Core {
   // Nothing if this node does not lead, lacks the bodies, or has too much uncommitted.
   // The entry may still be lost if the leader changes.
   std::optional<Point> propose(Bytes command);
+  // On a leader: `voter` has clients waiting on this entry, so it hears of the commit at once
+  // rather than with the next broadcast.
+  void hurry(NodeId voter, Index index);
+  // On a leader: nothing that is proposed leaves before this.
+  Instant next_broadcast() const;
   // Starts a linearizable read. The core keeps asking, across leaders, until `Output::read`
   // covers the id; the host gives up when it likes.
   ReadId read();

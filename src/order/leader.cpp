@@ -31,6 +31,10 @@ std::optional<Point> Leader::propose(Command command) {
   return append(std::move(command));
 }
 
+void Leader::hurry(NodeId voter, Index index) {
+  if (voter != local_.config.self) voters_.at(voter).awaited.push_back(index);
+}
+
 void Leader::meet(const Sender& sender) {
   Progress& voter = voters_[sender.id];
   voter.nonce = sender.nonce;
@@ -136,21 +140,22 @@ Instant Leader::broadcast(Instant now) {
   if (is_heartbeat) heartbeat_at_ = now + config.heartbeat;
   const bool may_send = is_heartbeat || now >= paced_until_;
 
+  const auto is_committed = [&](Index index) { return index <= local_.commit; };
+
   size_t sent = 0;
   bool has_more = false;
   for (NodeId id = 0; id < config.voters; ++id) {
     if (id == config.self) continue;
     Progress& voter = voters_[id];
-    if (is_heartbeat || (may_send && has_news(voter, now))) {
+    const bool is_urgent = std::erase_if(voter.awaited, is_committed) > 0;
+    if (is_heartbeat || ((may_send || is_urgent) && has_news(voter, now))) {
       local_.send(id, voter.nonce, next_append(voter, is_heartbeat, now));
       ++sent;
     }
     has_more = has_more || has_news(voter, now);
   }
-  if (may_send) {
-    ++next_serial_;
-    paced_until_ = now + sent * config.pace_per_voter;
-  }
+  if (may_send || sent > 0) ++next_serial_;
+  if (may_send) paced_until_ = now + sent * config.pace_per_voter;
   return has_more ? std::min(heartbeat_at_, paced_until_) : heartbeat_at_;
 }
 

@@ -14,6 +14,8 @@ class Leader {
   Leader(Local& local, const Supporters& supporters, Instant now);
 
   std::optional<Point> propose(Command command);
+  void hurry(NodeId voter, Index index);
+  Instant next_broadcast() const { return paced_until_; }
   void on_ack(const Sender& from, const Ack& ack, Instant now);
 
   // Commits and confirms what it can. Returns false once the quorum is lost.

@@ -32,6 +32,7 @@ struct Progress {
   uint64_t acked_serial = 0;
   uint64_t asked_serial = 0;  // The last broadcast that it will acknowledge.
   Index commit_sent = 0;
+  std::vector<Index> awaited;  // Uncommitted entries that its clients wait on.
   bool has_notice = false;  // A probe or a confirmed read, which should not wait for a heartbeat.
   Reads reads;
 };

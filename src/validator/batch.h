@@ -31,6 +31,9 @@ struct Attestation {
 struct Body {
   Bytes batch;  // An encoded Batch.
   std::vector<Attestation> attestations;
+
+  // Of a body that has been checked.
+  ValidatorId origin() const { return attestations.front().signer; }
 };
 using SharedBody = std::shared_ptr<const Body>;
 

@@ -21,11 +21,13 @@ void Context::send(ValidatorId to, const Message& message) const {
   transport.send(to, encode_message(message));
 }
 
+// In the order of the leader's broadcasts, so that the followers who get an entry first are those
+// who got its bodies first.
 void Context::broadcast(const Message& message, std::optional<ValidatorId> first) const {
   const SharedBytes bytes = encode_message(message);
-  for (size_t step = 0; step < size(); ++step) {
-    const ValidatorId peer = (first.value_or(0) + step) % size();
-    if (peer != self()) transport.send(peer, bytes);
+  if (first && first != self()) transport.send(*first, bytes);
+  for (ValidatorId peer = 0; peer < size(); ++peer) {
+    if (peer != self() && peer != first) transport.send(peer, bytes);
   }
 }
 

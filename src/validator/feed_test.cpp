@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 std::vector<ledger::SealHeader> headers_in(const net::HttpResponse& response) {
   std::vector<ledger::SealHeader> headers;
   const auto files = protocol::split_feed_files(response.body).value();
+  headers.reserve(files.size());
   for (const ByteView file : files) headers.push_back(ledger::read_header(file).value());
   return headers;
 }

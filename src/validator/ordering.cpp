@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "crypto/random.h"
+#include "validator/pace.h"
 
 namespace pledger::validator {
 namespace {
@@ -13,6 +14,7 @@ order::Config config_of(const Context& context) {
   order::Config config = context.setup.policy.order;
   config.self = context.self();
   config.voters = context.size();
+  config.pace_per_voter = broadcast_gap_per_voter(context);
   return config;
 }
 
@@ -43,6 +45,7 @@ Ordering::Ordering(Context& context, BodyStore& bodies, BodyExchange& exchange, 
               }),
       missing_(context, exchange),
       drain_alarm_(context.threads.loop, [this] { drain(); }),
+      wake_alarm_(context.threads.loop, [this] { drain(); }),
       fetch_alarm_(context.threads.loop, [this] { fetch_missing_bodies(); }) {
   core_.restore(point_of(replay.head().seal));
 }
@@ -73,15 +76,17 @@ bool Ordering::admits(ByteView command) const {
 }
 
 void Ordering::drain() {
-  order::Output output = core_.drain(context_.now());
-  drain_alarm_.ring_by(output.wake_at);
+  const Instant now = context_.now();
+  events_.before_output(now);
+  order::Output output = core_.drain(now);
+  wake_alarm_.ring_by(output.wake_at);
   if (output.write) write(std::move(*output.write));
   for (auto& [to, message] : output.messages) context_.send(to, std::move(message));
   hand_to_replay(output.committed);
   waiting_for_bodies_ = output.waiting_for_bodies;
-  if (waiting_for_bodies_) fetch_alarm_.ring_by(context_.now() + MissingBodies::kPollGap);
+  if (waiting_for_bodies_) fetch_alarm_.ring_by(now + MissingBodies::kPollGap);
   // Only now is every body that the core counted on named, and so safe from being forgotten.
-  bodies_.forget_old(context_.now());
+  bodies_.forget_old(now);
   notice_leader();
   if (output.read) events_.read_confirmed(*output.read);
   if (output.fetch_seals) events_.seals_wanted(output.fetch_seals->index);

@@ -13,6 +13,7 @@ namespace pledger::validator {
 class Ordering {
  public:
   struct Events {
+    Callback<Instant> before_output;  // The last chance for a proposal to leave at this time.
     Task leader_changed;
     Callback<order::Index> committed;
     Callback<order::ConfirmedRead> read_confirmed;
@@ -52,6 +53,7 @@ class Ordering {
   LogWriter writer_;
   MissingBodies missing_;
   Alarm drain_alarm_;
+  Alarm wake_alarm_;  // Apart from the last, or each message would set a new timer.
   Alarm fetch_alarm_;
   bool started_ = false;
   bool waiting_for_bodies_ = false;

@@ -9,6 +9,8 @@ constexpr Duration kCostOfBody = 200us;
 constexpr Duration kCostOfEntry = 250us;
 constexpr double kShareForEntries = 0.125;
 
+// Arrivals bunch by chance, and at light load none should wait for that.
+constexpr int kBurstOfBatches = 4;
 constexpr Duration kLongestBatchGap = 200ms;
 constexpr Duration kLongestEntryGap = 30ms;
 
@@ -21,15 +23,16 @@ Duration gap_for(Duration cost, double cores) {
 Pace pace_of_batches(const Context& context) {
   const Duration gap =
       gap_for(kCostOfBody * context.size(), context.setup.policy.cores_for_overhead);
-  return {std::min(gap, kLongestBatchGap), kLongestBatchGap};
+  return {std::min(gap, kLongestBatchGap), kLongestBatchGap, kBurstOfBatches};
 }
 
-// Entries closer than the core's own broadcasts would only add syncs.
-Pace pace_of_entries(const Context& context) {
+// The core spaces its broadcasts, so entries need no least gap of their own.
+Pace pace_of_entries() { return {Duration{}, kLongestEntryGap, 1}; }
+
+Duration broadcast_gap_per_voter(const Context& context) {
   const Policy& policy = context.setup.policy;
-  const Duration gap = std::max(gap_for(kCostOfEntry, kShareForEntries * policy.cores_for_overhead),
-                                policy.order.pace_per_voter * context.size());
-  return {std::min(gap, kLongestEntryGap), kLongestEntryGap};
+  const Duration gap = gap_for(kCostOfEntry, kShareForEntries * policy.cores_for_overhead);
+  return std::max(std::min(gap, kLongestEntryGap) / context.size(), policy.order.pace_per_voter);
 }
 
 }  // namespace pledger::validator

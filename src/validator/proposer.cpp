@@ -13,13 +13,13 @@ Proposer::Proposer(Context& context, const BodyStore& bodies, BodyExchange& exch
       bodies_(bodies),
       exchange_(exchange),
       ordering_(ordering),
-      pace_(pace_of_entries(context)),
-      alarm_(context.threads.loop, [this] { propose(); }) {}
+      pace_(pace_of_entries()),
+      alarm_(context.threads.loop, [this] { propose_if_due(context_.now()); }) {}
 
 void Proposer::offer(const BodyId& id) {
   if (!ordering_.leads()) return;
   offered_.insert(id);
-  alarm_.ring_by(pace_.next());
+  alarm_.ring_by(due());
 }
 
 void Proposer::receive(ValidatorId from, const Proposal& proposal) {
@@ -46,16 +46,32 @@ void Proposer::committed(order::Index index) {
   }
 }
 
-void Proposer::propose() {
-  std::erase_if(offered_, [&](const BodyId& id) { return !bodies_.is_loose(id); });
+void Proposer::propose_if_due(Instant now) {
   if (offered_.empty() || !ordering_.leads()) return;
+  if (now < due()) return alarm_.ring_by(due());
+  std::erase_if(offered_, [&](const BodyId& id) { return !bodies_.is_loose(id); });
+  if (offered_.empty()) return;
   const auto end = std::next(offered_.begin(), std::min(offered_.size(), kMaxIdsInMessage));
-  const auto point = ordering_.tell().propose(encode_command(OrderBodies{{offered_.begin(), end}}));
-  if (!point) return alarm_.ring_by(context_.now() + kRetryDelay);
-  offered_.erase(offered_.begin(), end);
-  uncommitted_.emplace_back(point->index, context_.now());
-  pace_.started(context_.now());
-  if (!offered_.empty()) alarm_.ring_by(pace_.next());
+  if (propose({offered_.begin(), end}, now)) {
+    offered_.erase(offered_.begin(), end);
+  } else {
+    retry_at_ = now + kRetryDelay;
+  }
+  if (!offered_.empty()) alarm_.ring_by(due());
+}
+
+bool Proposer::propose(const std::vector<BodyId>& ids, Instant now) {
+  order::Core& core = ordering_.tell();
+  const auto point = core.propose(encode_command(OrderBodies{ids}));
+  if (!point) return false;
+  for (const BodyId& id : ids) core.hurry(bodies_.find(id)->origin(), point->index);
+  uncommitted_.emplace_back(point->index, now);
+  pace_.started(now);
+  return true;
+}
+
+Instant Proposer::due() const {
+  return std::max({pace_.next(), ordering_.core().next_broadcast(), retry_at_});
 }
 
 }  // namespace pledger::validator

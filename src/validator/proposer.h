@@ -17,9 +17,12 @@ class Proposer {
   void receive(ValidatorId from, const Proposal& proposal);
   void leader_changed();
   void committed(order::Index index);
+  // An entry is made just as the core may broadcast, so that it waits for one pace and not two.
+  void propose_if_due(Instant now);
 
  private:
-  void propose();
+  bool propose(const std::vector<BodyId>& ids, Instant now);
+  Instant due() const;
 
   Context& context_;
   const BodyStore& bodies_;
@@ -28,6 +31,7 @@ class Proposer {
   std::set<BodyId> offered_;
   std::deque<std::pair<order::Index, Instant>> uncommitted_;
   Pace pace_;
+  Instant retry_at_;
   Alarm alarm_;
 };
 

@@ -70,7 +70,7 @@ class Replay::Runner {
     unsealed_bytes_ += body.batch.size();
     auto receipts = ledger_.apply(committed.records ? std::move(*committed.records)
                                                     : prepare_again(context_, body));
-    if (body.attestations.front().signer == context_.self()) {
+    if (body.origin() == context_.self()) {
       progress_.judged.push_back({committed.id, std::move(receipts)});
     }
   }

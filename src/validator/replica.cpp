@@ -50,7 +50,8 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
 }
 
 Ordering::Events Replica::ordering_events() {
-  return {.leader_changed =
+  return {.before_output = std::bind_front(&Proposer::propose_if_due, &proposer_),
+          .leader_changed =
               [this] {
                 proposer_.leader_changed();
                 sealing_.leader_changed();

@@ -13,7 +13,8 @@ struct Secrets {
 
 // Local policy. Tests lower the sizes, to reach every path with a few seals.
 struct Policy {
-  order::Config order;  // The node fills in `self` and `voters`.
+  // The node fills in `self` and `voters`, and slows the pace if it has few cores.
+  order::Config order{.pace_per_voter = std::chrono::microseconds(60)};
   store::Sizes sizes;
   uint64_t log_segment_bytes = 16 << 20;
   size_t seals_in_log = 12;  // A follower that lags by more must fetch seals.

@@ -88,6 +88,22 @@ TEST(Spreading, BatchesGrowWhenCommitsAreSlow) {
   EXPECT_LT(batches_at(30ms), 70);
 }
 
+TEST(Spreading, TheOriginHearsOfItsCommitWithoutWaitingForABroadcast) {
+  Policy policy = tiny_policy();
+  policy.order.pace_per_voter = 10ms;
+  policy.order.heartbeat = 200ms;
+  Story story(5, 2, policy);
+  for (int sent = 0; sent < 10; ++sent) {
+    story.loop.run_for(330ms);
+    story.cluster.call(story.follower(), story.transaction(), [](protocol::Reply) {});
+    const auto position_of = [&](ValidatorId id) { return story.status(id).position; };
+    const ledger::Position before = position_of(story.leader());
+    ASSERT_TRUE(story.loop.run_until([&] { return position_of(story.leader()) > before; }, 1s));
+    story.loop.run_for(1ms);
+    EXPECT_EQ(position_of(story.follower()), before + 1);
+  }
+}
+
 TEST(Spreading, MemoryAndTheLogDoNotGrowWithTheLedger) {
   Story story(3);
   ASSERT_TRUE(story.fill_seals(0, 40));

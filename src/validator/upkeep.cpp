@@ -27,11 +27,10 @@ void Upkeep::work() {
   const Instant now = context_.now();
   if (working_ || now < paused_until_) return;
   const size_t kept = context_.setup.policy.seals_in_log;
+  const bool wants_sync = core_awaits_seals_ || seals_in_log_.size() > kept + kept / 2;
   if (now >= measure_at_) {
     measure_disk();
-  } else if (stored_->overloaded()) {
-    maintain();
-  } else if (core_awaits_seals_ || seals_in_log_.size() > kept + kept / 2) {
+  } else if (wants_sync && !stored_->overloaded()) {
     sync_seals();
   } else if (stored_->needs_maintenance()) {
     maintain();

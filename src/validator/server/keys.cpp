@@ -43,9 +43,8 @@ Result<ledger::ValidatorInfo> make_keys(const std::filesystem::path& folder,
   const net::Identity authority = net::make_authority(name + " authority");
   const auto certificate = net::issue(authority, {.name = name});
   PLEDGER_TRY(certificate);
-  const ledger::ValidatorInfo info{name, operator_name, crypto::Signer(secrets.signer).key(),
-                                   crypto::exchange_key(secrets.envelope),
-                                   authority.certificate_pem};
+  ledger::ValidatorInfo info{name, operator_name, crypto::Signer(secrets.signer).key(),
+                             crypto::exchange_key(secrets.envelope), authority.certificate_pem};
   PLEDGER_TRY(net::write_identity(folder / kAuthorityFile, authority));
   PLEDGER_TRY(net::write_identity(folder / kCertificateFile, *certificate));
   PLEDGER_TRY(write_file(folder / kPublicFile, as_bytes(to_json(info))));
