@@ -276,11 +276,15 @@ paths:
           content:
             application/json:
               schema:
-                required: [draws, repayments, encoding, decimal, first_rows, need_approval, earlier]
+                required: [draws, repayments, encoding, ref_to_check, decimal, first_rows,
+                           need_approval, earlier]
                 properties:
                   draws: {$ref: "#/components/schemas/Sum"}
                   repayments: {$ref: "#/components/schemas/Sum"}
                   encoding: {type: string}
+                  ref_to_check:
+                    description: A reference that another encoding would have read differently.
+                    type: [string, "null"]
                   decimal: {enum: [point, comma]}
                   first_rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
                   need_approval: *count

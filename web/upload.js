@@ -42,6 +42,7 @@ function drawPreview(preview, enter) {
     hint([
       rows > preview.first_rows.length && `These are the first of ${count(rows, "row")}. `,
       `Read as ${preview.encoding}, with a decimal ${preview.decimal}. `,
+      preview.ref_to_check && `If ${preview.ref_to_check} looks wrong, set the encoding. `,
       preview.need_approval > 0 && `${count(preview.need_approval, "row")} will need approval.`,
     ]),
     earlier

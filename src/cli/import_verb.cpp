@@ -47,6 +47,9 @@ Error print_refusal(const sheets::Refusal& refusal) {
 
 void print_preview(const sheets::Sheet& sheet) {
   fmt::print("Read as {}, with a decimal {}.\n", sheet.encoding, name_of(sheet.number_format));
+  if (const auto ref = sheets::ref_to_check(sheet)) {
+    fmt::print("If the reference {} looks wrong, state the --encoding.\n", *ref);
+  }
   for (const auto& [name, sum] :
        {std::pair("draws", sheet.draws), {"repayments", sheet.repayments}}) {
     fmt::print("{:<11}{:>7}{:>22}\n", name, sum.count, to_string(sum.total));

@@ -1,5 +1,6 @@
 #include "sheets/sheet.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -53,6 +54,14 @@ tl::expected<Sheet, Refusal> read_sheet(ByteView file, const ReadOptions& option
     sheet.error().headings = layout.headings;
   }
   return sheet;
+}
+
+std::optional<std::string> ref_to_check(const Sheet& sheet) {
+  if (sheet.encoding.starts_with("UTF")) return std::nullopt;
+  for (const Row& row : sheet.rows) {
+    if (!std::ranges::all_of(row.request.ref, absl::ascii_isascii)) return row.request.ref;
+  }
+  return std::nullopt;
 }
 
 nlohmann::json totals_json(const Sum& draws, const Sum& repayments) {

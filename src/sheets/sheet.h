@@ -45,6 +45,10 @@ struct Refusal {
 
 tl::expected<Sheet, Refusal> read_sheet(ByteView file, const ReadOptions& options);
 
+// A reference that another encoding would have read differently, for the clerk to look at. A short
+// file in a local code page has too little text for its encoding to be told for sure.
+std::optional<std::string> ref_to_check(const Sheet& sheet);
+
 // For refusing a file before reading any of it.
 Result<> check_size(size_t file_bytes);
 

@@ -71,6 +71,17 @@ TEST(Sheet, ReadsUtf16WithTabsAndFullWidthText) {
   }
 }
 
+TEST(Sheet, OneAccentInAShortFileIsReadRightInTheCommonEncodings) {
+  for (const std::string ref : {"MÜ-1", "RÉF-1", "ÅS-1", "AÑO-1", "SÃO-1"}) {
+    const std::string text = kHeadings + ref + ",draw,1200.50\r\n";
+    for (const std::string encoding : {"UTF-8", "windows-1252"}) {
+      const auto sheet = read_sheet(as_bytes(encoded(text, encoding.c_str())), {}).value();
+      EXPECT_EQ(sheet.rows.at(0).request.ref, ref);
+      EXPECT_EQ(ref_to_check(sheet).has_value(), encoding != "UTF-8");
+    }
+  }
+}
+
 TEST(Sheet, AStatedEncodingIsUsedAndChecked) {
   const std::string file = encoded(kHeadings + "Ж-1,draw,5", "windows-1251");
   EXPECT_THAT(read(file, {.encoding = "windows-1251"}), ElementsAre("draw Ж-1 5.00"));

@@ -3,9 +3,9 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
-#include <uchardet/uchardet.h>
 #include <unicode/normalizer2.h>
 #include <unicode/ucnv.h>
+#include <unicode/ucsdet.h>
 #include <unicode/utf8.h>
 
 #include "base/check.h"
@@ -16,11 +16,12 @@ namespace {
 constexpr size_t kMaxQuotedBytes = 72;
 
 std::string detect_encoding(ByteView bytes) {
-  const std::unique_ptr<uchardet, decltype(&uchardet_delete)> detector(uchardet_new(),
-                                                                       uchardet_delete);
-  uchardet_handle_data(detector.get(), as_text(bytes).data(), bytes.size());
-  uchardet_data_end(detector.get());
-  return uchardet_get_charset(detector.get());
+  UErrorCode status = U_ZERO_ERROR;
+  const icu::LocalUCharsetDetectorPointer detector(ucsdet_open(&status));
+  ucsdet_setText(detector.getAlias(), as_text(bytes).data(), static_cast<int32_t>(bytes.size()),
+                 &status);
+  const UCharsetMatch* match = ucsdet_detect(detector.getAlias(), &status);
+  return match == nullptr ? "" : ucsdet_getName(match, &status);
 }
 
 }  // namespace

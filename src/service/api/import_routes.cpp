@@ -84,6 +84,8 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   const sheets::Sheet& sheet = upload.sheet;
   json view = sheets::totals_json(sheet.draws, sheet.repayments);
   view["encoding"] = sheet.encoding;
+  const std::optional<std::string> doubtful = ref_to_check(sheet);
+  view["ref_to_check"] = doubtful ? json(*doubtful) : json();
   view["decimal"] = name_of(sheet.number_format);
   view["earlier"] = *earlier ? import_json(context, **earlier) : json();
   view["need_approval"] = std::ranges::count_if(sheet.rows, [&](const sheets::Row& row) {
