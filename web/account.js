@@ -14,14 +14,23 @@ export function passwordInput(name, isNew, attributes = {}) {
 
 export function signInScreen(onSignedIn) {
   const signIn = async (values) => onSignedIn(await call("POST", "/v1/session", values));
-  return h("main", { class: "sign-in" },
-    h("section", { class: "card" },
+  return h(
+    "main",
+    { class: "sign-in" },
+    h(
+      "section",
+      { class: "card" },
       h("img", { src: "/web/icon.svg", alt: "" }),
       h("h1", {}, "Sign in to pledger"),
-      form({ class: "stack" }, signIn,
+      form(
+        { class: "stack" },
+        signIn,
         field("Name", input("name", { required: true, autocomplete: "username" })),
         field("Password", passwordInput("password", false)),
-        submitButton("Sign in"))));
+        submitButton("Sign in"),
+      ),
+    ),
+  );
 }
 
 export function accountScreen(session) {
@@ -29,12 +38,20 @@ export function accountScreen(session) {
     await call("PUT", "/v1/session/password", values);
     await get("/v1/session"); // Finds the session ended, which brings up the sign-in screen.
   };
-  return h("div", { class: "slim" },
+  return h(
+    "div",
+    { class: "slim" },
     card("Your roles", h("p", {}, session.roles.join(", ") || "None yet: ask an administrator.")),
-    card("Change your password",
-      form({ class: "stack" }, change,
+    card(
+      "Change your password",
+      form(
+        { class: "stack" },
+        change,
         field("Current password", passwordInput("password", false)),
         field("New password", passwordInput("new_password", true)),
         hint("At least 12 characters. You will be signed out everywhere."),
-        submitButton("Change password"))));
+        submitButton("Change password"),
+      ),
+    ),
+  );
 }

@@ -1,6 +1,7 @@
-// Calls to the wallet. It announces "signed-out", and "trouble" with a message or null.
+// Calls to the wallet.
 
-export const announcements = new EventTarget();
+// The frame replaces these. `onTrouble` gets a message, or null once a refresh succeeds.
+export const hooks = { onSignedOut() {}, onTrouble(_message) {} };
 let session = null;
 
 export function isSignedInAs(name) {
@@ -19,10 +20,6 @@ class ApiError extends Error {
     this.details = error;
     this.passes = passes;
   }
-}
-
-function announce(name, detail) {
-  announcements.dispatchEvent(new CustomEvent(name, { detail }));
 }
 
 export function withQuery(path, query = {}) {
@@ -49,7 +46,7 @@ export async function call(method, target, body) {
   if (response.ok) return answer;
   // A stale token means that another tab has signed in afresh, perhaps as another clerk.
   const isSignedOut = ["not_signed_in", "bad_csrf_token"].includes(answer.error.code);
-  if (isSignedOut) announce("signed-out");
+  if (isSignedOut) hooks.onSignedOut();
   throw new ApiError(answer.error, isSignedOut || response.status >= 500);
 }
 
@@ -69,9 +66,9 @@ export function keepFresh(signal, refresh) {
     if (signal.aborted) return;
     try {
       await refresh();
-      announce("trouble", null);
+      hooks.onTrouble(null);
     } catch (error) {
-      announce("trouble", error.message);
+      hooks.onTrouble(error.message);
     }
   };
   // One after another, so that an older answer never replaces a newer one.

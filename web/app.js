@@ -1,6 +1,6 @@
 // The frame around the screens, and the choice between them.
 import { accountScreen, signInScreen } from "./account.js";
-import { announcements, call, forgetSession, get, keepFresh } from "./api.js";
+import { call, forgetSession, get, hooks, keepFresh } from "./api.js";
 import { approvalsScreen } from "./approvals.js";
 import { clerksScreen } from "./clerks.js";
 import { button, h, problemBox, show } from "./dom.js";
@@ -42,16 +42,27 @@ function waitingCount(signal) {
 
 function header(allowed, current, signal) {
   const link = (screen) =>
-    h("a", { href: `#${screen.id}`, "aria-current": screen === current && "page" },
-      screen.title, screen.id === "approvals" && waitingCount(signal));
+    h(
+      "a",
+      { href: `#${screen.id}`, "aria-current": screen === current && "page" },
+      screen.title,
+      screen.id === "approvals" && waitingCount(signal),
+    );
   const problem = problemBox();
   const signOut = () => problem.attempt(() => call("DELETE", "/v1/session").then(showSignIn));
   return [
-    h("header", {},
-      h("div", { class: "party" },
-        h("img", { src: "/web/icon.svg", alt: "" }), session.party?.name ?? "pledger"),
+    h(
+      "header",
+      {},
+      h(
+        "div",
+        { class: "party" },
+        h("img", { src: "/web/icon.svg", alt: "" }),
+        session.party?.name ?? "pledger",
+      ),
       h("nav", { "aria-label": "Screens" }, allowed.map(link)),
-      h("div", { class: "who" }, session.name, button("Sign out", signOut))),
+      h("div", { class: "who" }, session.name, button("Sign out", signOut)),
+    ),
     problem.element,
   ];
 }
@@ -63,13 +74,15 @@ function showScreen() {
   const screen = allowed.find(({ id }) => location.hash === `#${id}`) ?? allowed[0];
   const title = h("h1", { tabindex: "-1" }, screen.title);
   document.title = `${screen.title} · pledger`;
-  show(document.body,
+  show(
+    document.body,
     header(allowed, screen, signal),
     session.ledger.test && h("p", { class: "banner" }, "This is a test ledger: no real money."),
     session.party?.suspended &&
       h("p", { class: "banner trouble" }, "This party is suspended: it cannot draw or grant."),
     trouble,
-    h("main", {}, title, screen.draw(session, signal)));
+    h("main", {}, title, screen.draw(session, signal)),
+  );
   (document.querySelector("[data-first]") ?? title).focus();
 }
 
@@ -88,9 +101,8 @@ function showSignIn() {
   document.querySelector("input").focus();
 }
 
-announcements.addEventListener("signed-out", () => session && showSignIn());
-announcements.addEventListener("trouble", ({ detail }) => {
-  if (session) show(trouble, detail && `What is shown may be out of date. ${detail}`);
-});
+hooks.onSignedOut = () => session && showSignIn();
+hooks.onTrouble = (message) =>
+  session && show(trouble, message && `What is shown may be out of date. ${message}`);
 addEventListener("hashchange", showScreen);
 get("/v1/session").then(enter, showSignIn);

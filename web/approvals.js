@@ -26,9 +26,10 @@ export function approvalsScreen(session, signal) {
   // Sends back exactly what was on the screen, so that nothing else can be approved in its place.
   const decide = (decision, past, requests) => async () => {
     // The list may shift under the pointer, so the clerk confirms what was really clicked.
-    const what = requests.length === 1
-      ? `${describe(requests[0])} ${requests[0].ref} for ${totalOf(requests)}`
-      : `${requests.length} requests for ${totalOf(requests)}`;
+    const what =
+      requests.length === 1
+        ? `${describe(requests[0])} ${requests[0].ref} for ${totalOf(requests)}`
+        : `${requests.length} requests for ${totalOf(requests)}`;
     if (!confirm(`${capitalise(decision)}: ${what}?`)) return;
     show(done);
     await problem.attempt(async () => {
@@ -39,26 +40,46 @@ export function approvalsScreen(session, signal) {
   };
   const actions = (request) => {
     const action = (label, decision, past, kind) =>
-      button(label, decide(decision, past, [request]),
-        { class: kind, "aria-label": `${label} ${request.ref}` });
+      button(label, decide(decision, past, [request]), {
+        class: kind,
+        "aria-label": `${label} ${request.ref}`,
+      });
     if (isOwn(request)) return action("Withdraw", "reject", "Withdrew");
-    return isApprover && [
-      action("Approve", "approve", "Approved", "primary"), action("Reject", "reject", "Rejected"),
-    ];
+    return (
+      isApprover && [
+        action("Approve", "approve", "Approved", "primary"),
+        action("Reject", "reject", "Rejected"),
+      ]
+    );
   };
-  const list = live(({ policy, count: all, requests }) => {
-    const others = isApprover ? requests.filter((request) => !isOwn(request)) : [];
-    const { time, operation, ref, amount, clerk } = column;
-    return [
-      hint(policyText(policy)),
-      table([time, operation, ref, amount, clerk, { title: "Decision", class: "actions", cell: actions }],
-        requests, "Nothing awaits approval."),
-      all > requests.length && hint(`These are the oldest ${requests.length} of ${count(all)}.`),
-      others.length > 1 &&
-        button(`Approve these ${others.length} for ${totalOf(others)}`,
-          decide("approve", "Approved", others)),
-    ];
-  }, { id: "approvals" });
+  const list = live(
+    ({ policy, count: all, requests }) => {
+      const others = isApprover ? requests.filter((request) => !isOwn(request)) : [];
+      const { time, operation, ref, amount, clerk } = column;
+      return [
+        hint(policyText(policy)),
+        table(
+          [
+            time,
+            operation,
+            ref,
+            amount,
+            clerk,
+            { title: "Decision", class: "actions", cell: actions },
+          ],
+          requests,
+          "Nothing awaits approval.",
+        ),
+        all > requests.length && hint(`These are the oldest ${requests.length} of ${count(all)}.`),
+        others.length > 1 &&
+          button(
+            `Approve these ${others.length} for ${totalOf(others)}`,
+            decide("approve", "Approved", others),
+          ),
+      ];
+    },
+    { id: "approvals" },
+  );
   const refresh = keepFresh(signal, async () => {
     const waiting = await get("/v1/approvals", { limit: pageSize });
     list.update({ policy: await get("/v1/policy"), ...waiting });

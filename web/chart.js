@@ -4,7 +4,12 @@ import { h, select, show, svg } from "./dom.js";
 import { money, when } from "./format.js";
 
 const dayMs = 24 * 3600 * 1000;
-const spans = [[1, "24 hours"], [7, "7 days"], [92, "3 months"], [366, "12 months"]];
+const spans = [
+  [1, "24 hours"],
+  [7, "7 days"],
+  [92, "3 months"],
+  [366, "12 months"],
+];
 const compact = new Intl.NumberFormat("en-US", { notation: "compact", maximumFractionDigits: 2 });
 
 // Round values from zero that reach `largest`.
@@ -16,9 +21,9 @@ function ticksUpTo(largest) {
 }
 
 function timeLabel(points, index, x, y, anchor) {
-  const isBrief = new Date(points.at(-1).time) - new Date(points[0].time) <= dayMs;
-  const style = isBrief ? { timeStyle: "medium" } : { dateStyle: "medium" };
-  const text = new Date(points[index].time).toLocaleString(undefined, style);
+  const isBrief = Date.parse(points.at(-1).time) - Date.parse(points[0].time) <= dayMs;
+  const time = new Date(points[index].time);
+  const text = isBrief ? time.toLocaleTimeString() : time.toLocaleDateString();
   return svg("text", { x, y, "text-anchor": anchor }, text);
 }
 
@@ -29,15 +34,21 @@ function draw(points, { clientWidth, clientHeight }) {
   const x = (index) => box.left + index * width;
   const y = (value) => box.bottom - (Number(value) / ticks.at(-1)) * (box.bottom - box.top);
   const steps = (name) =>
-    points.map((point, index) => `${x(index)},${y(point[name])} ${x(index + 1)},${y(point[name])}`)
+    points
+      .map((point, index) => `${x(index)},${y(point[name])} ${x(index + 1)},${y(point[name])}`)
       .join(" ");
   const summary = (point) => `${money(point.drawn)} drawn of ${money(point.limit)}`;
   const label = `From ${summary(points[0])} to ${summary(points.at(-1))}`;
-  return svg("svg", { role: "img", "aria-label": label },
+  return svg(
+    "svg",
+    { role: "img", "aria-label": label },
     ticks.map((tick) => [
       svg("line", { class: "grid", x1: box.left, x2: box.right, y1: y(tick), y2: y(tick) }),
-      svg("text", { x: box.left - 8, y: y(tick) + 4, "text-anchor": "end" },
-        `$${compact.format(tick)}`),
+      svg(
+        "text",
+        { x: box.left - 8, y: y(tick) + 4, "text-anchor": "end" },
+        `$${compact.format(tick)}`,
+      ),
     ]),
     svg("polygon", {
       class: "area",
@@ -48,8 +59,13 @@ function draw(points, { clientWidth, clientHeight }) {
     timeLabel(points, 0, box.left, clientHeight - 4, "start"),
     timeLabel(points, points.length - 1, box.right, clientHeight - 4, "end"),
     points.map((point, index) =>
-      svg("rect", { class: "probe", x: x(index), y: box.top, width, height: box.bottom - box.top },
-        svg("title", {}, `${when(point.time)}: ${summary(point)}`))));
+      svg(
+        "rect",
+        { class: "probe", x: x(index), y: box.top, width, height: box.bottom - box.top },
+        svg("title", {}, `${when(point.time)}: ${summary(point)}`),
+      ),
+    ),
+  );
 }
 
 // `follow(sequence)` redraws it if the history has moved on.
@@ -66,11 +82,19 @@ export function chartCard() {
   };
   const span = select("span", spans, { "aria-label": "Period", onchange: redraw });
   span.value = 92;
-  const element = h("section", { class: "card" },
-    h("div", { class: "heading" },
+  const element = h(
+    "section",
+    { class: "card" },
+    h(
+      "div",
+      { class: "heading" },
       h("h2", {}, "Over time"),
-      h("span", { class: "key limit" }, "Limit"), h("span", { class: "key drawn" }, "Drawn"), span),
-    plot);
+      h("span", { class: "key limit" }, "Limit"),
+      h("span", { class: "key drawn" }, "Drawn"),
+      span,
+    ),
+    plot,
+  );
   const follow = async (sequence) => {
     if (sequence !== drawnFor) await redraw();
     drawnFor = sequence;

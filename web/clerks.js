@@ -3,7 +3,18 @@ import { passwordInput } from "./account.js";
 import { call, get, keepFresh } from "./api.js";
 import { policyText } from "./approvals.js";
 import {
-  button, card, field, form, h, hint, input, live, problemBox, show, submitButton, table,
+  button,
+  card,
+  field,
+  form,
+  h,
+  hint,
+  input,
+  live,
+  problemBox,
+  show,
+  submitButton,
+  table,
 } from "./dom.js";
 import { capitalise, requireAmount } from "./format.js";
 
@@ -11,8 +22,12 @@ const roles = ["view", "enter", "approve", "administer"];
 
 function roleBoxes(held, attributes = {}) {
   const box = (role) =>
-    h("label", {}, h("input", { type: "checkbox", value: role, checked: held.includes(role) }),
-      capitalise(role));
+    h(
+      "label",
+      {},
+      h("input", { type: "checkbox", value: role, checked: held.includes(role) }),
+      capitalise(role),
+    );
   return h("fieldset", { class: "checks", "aria-label": "Roles", ...attributes }, roles.map(box));
 }
 
@@ -29,8 +44,12 @@ function passwordForm(clerk, onDone) {
     await call("PATCH", pathOf(clerk), values);
     onDone(h("p", { class: "done" }, `${clerk.name} has a new password.`));
   };
-  return form({ class: "fields" }, save,
-    field(`New password for ${clerk.name}`, passwordInput("password", true)), submitButton("Set"));
+  return form(
+    { class: "fields" },
+    save,
+    field(`New password for ${clerk.name}`, passwordInput("password", true)),
+    submitButton("Set"),
+  );
 }
 
 function staffCard(signal) {
@@ -43,17 +62,33 @@ function staffCard(signal) {
     ++changes;
     refresh();
   };
-  const setRoles = (clerk) => ({ currentTarget }) =>
-    change(() => call("PATCH", pathOf(clerk), { roles: tickedIn(currentTarget) }));
-  const newToken = (clerk) => change(async () => {
-    if (clerk.has_token && !confirm(`End the token that ${clerk.name} has now?`)) return;
-    const { token } = await call("POST", `${pathOf(clerk)}/token`);
-    show(panel, h("p", { class: "done" }, `The token of ${clerk.name}, shown only now: `,
-      h("code", {}, token)));
-  });
-  const remove = (clerk) => confirm(`Remove ${clerk.name}?`) && change(() => call("DELETE", pathOf(clerk)));
+  const setRoles =
+    (clerk) =>
+    ({ currentTarget }) =>
+      change(() => call("PATCH", pathOf(clerk), { roles: tickedIn(currentTarget) }));
+  const newToken = (clerk) =>
+    change(async () => {
+      if (clerk.has_token && !confirm(`End the token that ${clerk.name} has now?`)) return;
+      const { token } = await call("POST", `${pathOf(clerk)}/token`);
+      show(
+        panel,
+        h(
+          "p",
+          { class: "done" },
+          `The token of ${clerk.name}, shown only now: `,
+          h("code", {}, token),
+        ),
+      );
+    });
+  const remove = (clerk) =>
+    confirm(`Remove ${clerk.name}?`) && change(() => call("DELETE", pathOf(clerk)));
   const actions = (clerk) => [
-    button("Set password", () => show(panel, passwordForm(clerk, (done) => show(panel, done)))),
+    button("Set password", () =>
+      show(
+        panel,
+        passwordForm(clerk, (done) => show(panel, done)),
+      ),
+    ),
     button("New API token", () => newToken(clerk)),
     button("Remove", () => remove(clerk), { "aria-label": `Remove ${clerk.name}` }),
   ];
@@ -63,35 +98,56 @@ function staffCard(signal) {
     { title: "Access", class: "actions", cell: actions },
   ];
   const list = live(({ clerks }) => table(columns, clerks), { id: "staff" });
-  const refresh = keepFresh(signal, async () => list.update({ ...(await get("/v1/clerks")), changes }));
+  const refresh = keepFresh(signal, async () =>
+    list.update({ ...(await get("/v1/clerks")), changes }),
+  );
   return { element: card("Who has access", list.element, problem.element, panel), refresh };
 }
 
 function addCard(onAdded) {
   const add = async ({ name, password }, element) => {
-    await call("POST", "/v1/clerks", { name, password: password || null, roles: tickedIn(element) });
+    await call("POST", "/v1/clerks", {
+      name,
+      password: password || null,
+      roles: tickedIn(element),
+    });
     element.reset();
     onAdded();
   };
-  return card("Add a clerk",
-    form({ class: "stack", id: "add-clerk" }, add,
-      h("div", { class: "fields" },
+  return card(
+    "Add a clerk",
+    form(
+      { class: "stack", id: "add-clerk" },
+      add,
+      h(
+        "div",
+        { class: "fields" },
         field("Name", input("name", { required: true })),
-        field("Password", passwordInput("password", true, { required: false }))),
+        field("Password", passwordInput("password", true, { required: false })),
+      ),
       roleBoxes(["view"]),
       hint("Entering and approving include viewing. A program needs a token and no password."),
-      submitButton("Add clerk")));
+      submitButton("Add clerk"),
+    ),
+  );
 }
 
 function policyCard(signal) {
   const current = live((policy) => h("p", {}, policyText(policy)), { role: "status" });
-  const set = async (above) => current.update(await call("PUT", "/v1/policy", { approval_above: above }));
+  const set = async (above) =>
+    current.update(await call("PUT", "/v1/policy", { approval_above: above }));
   keepFresh(signal, async () => current.update(await get("/v1/policy")));
-  return card("Approval by a second clerk", current.element,
-    form({ class: "stack", id: "policy" }, ({ above }) => set(above ? requireAmount(above) : null),
+  return card(
+    "Approval by a second clerk",
+    current.element,
+    form(
+      { class: "stack", id: "policy" },
+      ({ above }) => set(above ? requireAmount(above) : null),
       field("Require it above", input("above", { inputmode: "decimal" })),
       hint("Leave it empty to require none. It holds for each row of an upload too."),
-      submitButton("Save")));
+      submitButton("Save"),
+    ),
+  );
 }
 
 export function clerksScreen(session, signal) {

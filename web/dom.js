@@ -66,11 +66,21 @@ export function table(columns, rows, whenEmpty) {
   if (rows.length === 0) return h("p", { class: "empty" }, whenEmpty);
   const heading = (column) => h("th", { scope: "col", class: column.class }, column.title);
   const line = (row) =>
-    h("tr", {}, columns.map((column) => h("td", { class: column.class }, column.cell(row))));
-  return h("div", { class: "scrolls" },
-    h("table", {},
+    h(
+      "tr",
+      {},
+      columns.map((column) => h("td", { class: column.class }, column.cell(row))),
+    );
+  return h(
+    "div",
+    { class: "scrolls" },
+    h(
+      "table",
+      {},
       h("thead", {}, h("tr", {}, columns.map(heading))),
-      h("tbody", {}, rows.map(line))));
+      h("tbody", {}, rows.map(line)),
+    ),
+  );
 }
 
 // A place for what went wrong. `attempt(action)` runs an action and shows its error there.

@@ -51,12 +51,18 @@ function lineFor(clerk, order, onAnswer) {
   const line = h("li");
   const draw = (request, remark) => {
     const again = () => run({ ...contentOf(request), try_again: true });
-    show(line,
+    show(
+      line,
       h("div", {}, h("strong", {}, describe(request)), " ", column.ref.cell(request)),
       h("div", { class: "number" }, money(request.amount)),
-      h("div", { class: "outcome" },
-        status(request), h("span", { class: "detail" }, remark),
-        request.status === "refused" && button("Try again", again, { class: "link" })));
+      h(
+        "div",
+        { class: "outcome" },
+        status(request),
+        h("span", { class: "detail" }, remark),
+        request.status === "refused" && button("Try again", again, { class: "link" }),
+      ),
+    );
   };
   const run = async (sent) => {
     const pending = { ...sent, status: "pending" };

@@ -6,9 +6,12 @@ import { capitalise, money, parseAmount, requireAmount } from "./format.js";
 
 function operationChoice(operations) {
   const choice = (value, index) =>
-    h("label", {},
+    h(
+      "label",
+      {},
       h("input", { type: "radio", name: "operation", value, checked: index === 0 }),
-      h("span", {}, capitalise(value)));
+      h("span", {}, capitalise(value)),
+    );
   return h("fieldset", { class: "segments", "aria-label": "Operation" }, operations.map(choice));
 }
 
@@ -18,7 +21,10 @@ function counterpartyField(party) {
     name !== party?.name && (party?.role === "bank" || role === "bank");
   const load = async () => {
     const { members } = await get("/v1/members");
-    show(names, members.filter(mayDeal).map(({ name }) => h("option", { value: name })));
+    show(
+      names,
+      members.filter(mayDeal).map(({ name }) => h("option", { value: name })),
+    );
   };
   const onfocus = () => names.childElementCount || load();
   return field("To", [input("counterparty", { list: "members", required: true, onfocus }), names]);
@@ -43,13 +49,22 @@ export function entryCard(session, onAnswer) {
     adjust();
     elements.ref.focus();
   };
-  const entry = form({ class: "stack", id: "entry", oninput: adjust }, enter,
+  const entry = form(
+    { class: "stack", id: "entry", oninput: adjust },
+    enter,
     operationChoice(["draw", "repay", ...(isBank ? ["grant"] : []), "release", "pay"]),
     counterparty,
-    h("div", { class: "fields" },
+    h(
+      "div",
+      { class: "fields" },
       field("Reference", input("ref", { required: true, maxlength: 64, "data-first": true })),
-      field("Amount", input("amount", { required: true, inputmode: "decimal", placeholder: "0.00" }))),
-    submit);
+      field(
+        "Amount",
+        input("amount", { required: true, inputmode: "decimal", placeholder: "0.00" }),
+      ),
+    ),
+    submit,
+  );
   adjust();
   return card("New request", entry, entered.element);
 }

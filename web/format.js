@@ -7,7 +7,10 @@ export function money(amount) {
 
 // What a clerk typed, as the API takes it, or null. Commas must group thousands.
 export function parseAmount(text) {
-  const match = text.normalize("NFKC").trim().match(/^\$? *(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d\d?))?$/);
+  const match = text
+    .normalize("NFKC")
+    .trim()
+    .match(/^\$? *(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d\d?))?$/);
   return match && `${match[1].replaceAll(",", "")}.${(match[2] ?? "").padEnd(2, "0")}`;
 }
 

@@ -5,7 +5,12 @@ import { button, field, h, input, problemBox, select, show, table } from "./dom.
 import { capitalise, periodOf } from "./format.js";
 
 const columns = [
-  column.time, column.operation, column.ref, column.amount, column.status, column.clerk,
+  column.time,
+  column.operation,
+  column.ref,
+  column.amount,
+  column.status,
+  column.clerk,
   moneyColumn("Drawn after", (entry) => entry.balances.drawn),
 ];
 
@@ -19,16 +24,19 @@ export function historyScreen() {
   let searches = 0;
   let timer;
 
-  const load = (query, earlier = []) => problem.attempt(async () => {
-    const search = ++searches;
-    const page = await get("/v1/history", query);
-    if (search !== searches) return;
-    const entries = [...earlier, ...page.entries];
-    const more = () => load({ ...query, before: page.next_before }, entries);
-    show(results,
-      table(columns, entries, "Nothing matches."),
-      page.next_before !== null && button("Show older", more));
-  });
+  const load = (query, earlier = []) =>
+    problem.attempt(async () => {
+      const search = ++searches;
+      const page = await get("/v1/history", query);
+      if (search !== searches) return;
+      const entries = [...earlier, ...page.entries];
+      const more = () => load({ ...query, before: page.next_before }, entries);
+      show(
+        results,
+        table(columns, entries, "Nothing matches."),
+        page.next_before !== null && button("Show older", more),
+      );
+    });
   const search = () => {
     const { first, last, ...rest } = Object.fromEntries(new FormData(filters));
     load({ ...rest, ...periodOf(first, last) });
@@ -37,13 +45,15 @@ export function historyScreen() {
     clearTimeout(timer);
     timer = setTimeout(search, 200);
   };
-  const filters = h("form",
+  const filters = h(
+    "form",
     { class: "fields", role: "search", oninput, onsubmit: (event) => event.preventDefault() },
     field("Reference, clerk or member", input("search", { type: "search", "data-first": true })),
     field("Request", anyOf("operation", ["draw", "repay", "grant", "release", "pay"])),
     field("Status", anyOf("status", ["committed", "refused"])),
     field("From", input("first", { type: "date" })),
-    field("To", input("last", { type: "date" })));
+    field("To", input("last", { type: "date" })),
+  );
   search();
   return h("section", { class: "card" }, filters, problem.element, results);
 }

@@ -10,8 +10,11 @@ const kinds = ["committed", "pending", "awaiting_approval", "refused", "rejected
 function progress(upload) {
   const answered = upload.rows - upload.pending - upload.awaiting_approval;
   const badge = (kind) =>
-    h("span", { class: `badge ${kind}` },
-      `${count(upload[kind])} ${kind.replace("_", " ").replace("conflicts", "in conflict")}`);
+    h(
+      "span",
+      { class: `badge ${kind}` },
+      `${count(upload[kind])} ${kind.replace("_", " ").replace("conflicts", "in conflict")}`,
+    );
   return [
     h("progress", { max: upload.rows, value: answered, "aria-label": "Rows answered" }),
     kinds.filter((kind) => upload[kind] > 0).map(badge),
@@ -23,16 +26,18 @@ function drawSetbacks(upload, rows) {
   return [
     h("h3", {}, `Rows of ${upload.name || "the file"} that did not commit`),
     table([column.row, column.operation, column.ref, column.amount, why], rows.slice(0, maxListed)),
-    rows.length > maxListed && hint(`These are the first ${count(maxListed)} of ${count(rows.length)}.`),
+    rows.length > maxListed &&
+      hint(`These are the first ${count(maxListed)} of ${count(rows.length)}.`),
   ];
 }
 
 export function importsCard(signal) {
   const problem = problemBox();
   const setbacks = h("div", { "aria-live": "polite" });
-  const explain = (upload) => problem.attempt(async () => {
-    show(setbacks, drawSetbacks(upload, (await get(`/v1/imports/${upload.id}/setbacks`)).rows));
-  });
+  const explain = (upload) =>
+    problem.attempt(async () => {
+      show(setbacks, drawSetbacks(upload, (await get(`/v1/imports/${upload.id}/setbacks`)).rows));
+    });
   const why = (upload) =>
     upload.refused + upload.rejected + upload.conflicts > 0 &&
     button("See why", () => explain(upload), { class: "link" });
@@ -43,7 +48,9 @@ export function importsCard(signal) {
     { title: "Rows", class: "number", cell: (upload) => count(upload.rows) },
     { title: "Progress", cell: (upload) => [progress(upload), why(upload)] },
   ];
-  const list = live((uploads) => table(columns, uploads, "No file has been uploaded."), { id: "imports" });
+  const list = live((uploads) => table(columns, uploads, "No file has been uploaded."), {
+    id: "imports",
+  });
   const refresh = keepFresh(signal, async () => list.update((await get("/v1/imports")).imports));
   return { element: card("Uploads", list.element, problem.element, setbacks), refresh };
 }

@@ -7,19 +7,37 @@ import { entryCard } from "./entry.js";
 import { count, money } from "./format.js";
 
 function tile(id, label, amount, remark) {
-  return h("div", { class: "card tile", id },
-    h("dt", {}, label), h("dd", {}, amount ? money(amount) : "…"), h("dd", { class: "hint" }, remark));
+  return h(
+    "div",
+    { class: "card tile", id },
+    h("dt", {}, label),
+    h("dd", {}, amount ? money(amount) : "…"),
+    h("dd", { class: "hint" }, remark),
+  );
 }
 
 function drawTiles(balances) {
   return [
-    balances.frozen && h("p", { class: "problem" }, "The pool is frozen: nobody can draw or grant."),
-    h("dl", { class: "tiles" },
+    balances.frozen &&
+      h("p", { class: "problem" }, "The pool is frozen: nobody can draw or grant."),
+    h(
+      "dl",
+      { class: "tiles" },
       tile("limit", "Limit", balances.limit, "Drawn and unused together"),
-      tile("drawn", "Drawn", balances.drawn, balances.cash && `${money(balances.cash)} held as cash`),
+      tile(
+        "drawn",
+        "Drawn",
+        balances.drawn,
+        balances.cash && `${money(balances.cash)} held as cash`,
+      ),
       tile("available", "Available", balances.available, "The most you can draw now"),
-      tile("in-flight", "In flight", balances.in_flight,
-        `${count(balances.pending ?? 0, "request")} pending`)),
+      tile(
+        "in-flight",
+        "In flight",
+        balances.in_flight,
+        `${count(balances.pending ?? 0, "request")} pending`,
+      ),
+    ),
   ];
 }
 
@@ -42,8 +60,12 @@ export function overviewScreen(session, signal) {
   });
   return [
     tiles.element,
-    h("div", { class: "pair" },
-      session.roles.includes("enter") && entryCard(session, refresh), chart.element),
+    h(
+      "div",
+      { class: "pair" },
+      session.roles.includes("enter") && entryCard(session, refresh),
+      chart.element,
+    ),
     card("Latest requests", latest.element),
   ];
 }

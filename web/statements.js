@@ -14,8 +14,10 @@ function dayOf(date) {
 function span(months, back) {
   const now = new Date();
   const first = now.getMonth() - (now.getMonth() % months) - back * months;
-  return [new Date(now.getFullYear(), first, 1), new Date(now.getFullYear(), first + months, 0)]
-    .map(dayOf);
+  return [
+    new Date(now.getFullYear(), first, 1),
+    new Date(now.getFullYear(), first + months, 0),
+  ].map(dayOf);
 }
 
 // From the history, since a whole statement may have a million entries.
@@ -30,7 +32,8 @@ async function readExcerpt({ from, until }) {
 function drawStatement({ opening, entries, closing, isWhole }) {
   const balance = (name) => moneyColumn(name, (line) => line.balances[name.toLowerCase()]);
   const orLabel = (shared, label) => ({
-    ...shared, cell: (line) => (line.label ? label?.(line) : shared.cell(line)),
+    ...shared,
+    cell: (line) => (line.label ? label?.(line) : shared.cell(line)),
   });
   const lines = [
     { label: "Opening balance", balances: opening },
@@ -39,8 +42,18 @@ function drawStatement({ opening, entries, closing, isWhole }) {
     { label: "Closing balance", balances: closing },
   ];
   return [
-    table([orLabel(column.time), orLabel(column.operation, ({ label }) => h("strong", {}, label)),
-      column.ref, column.amount, balance("Limit"), balance("Drawn"), balance("Cash")], lines),
+    table(
+      [
+        orLabel(column.time),
+        orLabel(column.operation, ({ label }) => h("strong", {}, label)),
+        column.ref,
+        column.amount,
+        balance("Limit"),
+        balance("Drawn"),
+        balance("Cash"),
+      ],
+      lines,
+    ),
     !isWhole && hint(`Only the last ${maxShown} entries are shown. The files have them all.`),
   ];
 }
@@ -51,8 +64,15 @@ export function statementsScreen() {
   const links = h("span", { class: "downloads" });
   const period = () => periodOf(first.value, last.value);
   const link = (format) =>
-    h("a", { class: "button", download: true, href: withQuery("/v1/statement", { ...period(), format }) },
-      `Download ${format.toUpperCase()}`);
+    h(
+      "a",
+      {
+        class: "button",
+        download: true,
+        href: withQuery("/v1/statement", { ...period(), format }),
+      },
+      `Download ${format.toUpperCase()}`,
+    );
   const onPeriod = () => {
     show(links, link("csv"), link("json"));
     show(result);
@@ -61,15 +81,33 @@ export function statementsScreen() {
     [first.value, last.value] = span(months, back);
     onPeriod();
   };
-  const preset = (label, months, back) => button(label, () => choose(months, back), { class: "link" });
+  const preset = (label, months, back) =>
+    button(label, () => choose(months, back), { class: "link" });
   const display = async () => show(result, drawStatement(await readExcerpt(period())));
   choose(3, 0);
-  return h("section", { class: "card" },
-    form({ class: "stack", oninput: onPeriod }, display,
-      h("div", { class: "fields" },
-        field("From", first), field("To", last), submitButton("Show"), links),
-      h("div", {},
-        preset("This quarter", 3, 0), preset("Last quarter", 3, 1),
-        preset("This month", 1, 0), preset("Last month", 1, 1))),
-    result);
+  return h(
+    "section",
+    { class: "card" },
+    form(
+      { class: "stack", oninput: onPeriod },
+      display,
+      h(
+        "div",
+        { class: "fields" },
+        field("From", first),
+        field("To", last),
+        submitButton("Show"),
+        links,
+      ),
+      h(
+        "div",
+        {},
+        preset("This quarter", 3, 0),
+        preset("Last quarter", 3, 1),
+        preset("This month", 1, 0),
+        preset("Last month", 1, 1),
+      ),
+    ),
+    result,
+  );
 }

@@ -6,13 +6,28 @@ import { capitalise, count, money, when } from "./format.js";
 import { importsCard } from "./imports.js";
 
 const maxBytes = 16 * 1024 * 1024;
-const encodings = ["UTF-8", "UTF-16", "windows-1252", "windows-1250", "windows-1251", "Shift_JIS",
-  "GB18030", "Big5", "EUC-KR"];
-const formats = [["", "Work it out"], ["point", "1,250.50"], ["comma", "1.250,50"]];
+const encodings = [
+  "UTF-8",
+  "UTF-16",
+  "windows-1252",
+  "windows-1250",
+  "windows-1251",
+  "Shift_JIS",
+  "GB18030",
+  "Big5",
+  "EUC-KR",
+];
+const formats = [
+  ["", "Work it out"],
+  ["point", "1,250.50"],
+  ["comma", "1.250,50"],
+];
 
 function optionsForm(headings, onchange) {
   const named = (label, name) => field(label, input(name, { list: "headings" }));
-  return h("form", { class: "fields", onchange, onsubmit: (event) => event.preventDefault() },
+  return h(
+    "form",
+    { class: "fields", onchange, onsubmit: (event) => event.preventDefault() },
     named("Reference column", "reference_column"),
     named("Operation column", "operation_column"),
     named("Amount column", "amount_column"),
@@ -20,14 +35,19 @@ function optionsForm(headings, onchange) {
     field("Word for a repayment", input("repay_word", { placeholder: "repay" })),
     field("Number format", select("decimal", formats)),
     field("Encoding", select("encoding", [["", "Work it out"], ...encodings.map((e) => [e, e])])),
-    headings);
+    headings,
+  );
 }
 
 function drawRefusal({ message, rows = [] }) {
   return [
     h("p", { class: "problem", role: "alert" }, `${capitalise(message)}.`),
-    rows.length > 0 && h("pre", { class: "bad-rows", tabindex: "0" },
-      rows.map(({ row, problem }) => `Row ${row}: ${problem}`).join("\n")),
+    rows.length > 0 &&
+      h(
+        "pre",
+        { class: "bad-rows", tabindex: "0" },
+        rows.map(({ row, problem }) => `Row ${row}: ${problem}`).join("\n"),
+      ),
   ];
 }
 
@@ -46,9 +66,12 @@ function drawPreview(preview, enter) {
       preview.need_approval > 0 && `${count(preview.need_approval, "row")} will need approval.`,
     ]),
     earlier
-      ? h("p", { class: "done" },
-        `${earlier.entered_by} uploaded these rows on ${when(earlier.entered_at)}. ` +
-        "They are not entered twice.")
+      ? h(
+          "p",
+          { class: "done" },
+          `${earlier.entered_by} uploaded these rows on ${when(earlier.entered_at)}. ` +
+            "They are not entered twice.",
+        )
       : button(`Enter ${count(rows, "request")}`, enter, { class: "primary" }),
   ];
 }
@@ -62,12 +85,13 @@ export function uploadScreen(session, signal) {
   let previews = 0;
 
   // Only the bytes and options that were previewed are entered.
-  const enter = (query, content) => problem.attempt(async () => {
-    await call("POST", withQuery("/v1/imports", query), content);
-    file = undefined;
-    show(result, h("p", { class: "done" }, `${query.name} is entered. You may leave this page.`));
-    imports.refresh();
-  });
+  const enter = (query, content) =>
+    problem.attempt(async () => {
+      await call("POST", withQuery("/v1/imports", query), content);
+      file = undefined;
+      show(result, h("p", { class: "done" }, `${query.name} is entered. You may leave this page.`));
+      imports.refresh();
+    });
   const preview = async () => {
     if (!file) return;
     const turn = ++previews;
@@ -77,26 +101,37 @@ export function uploadScreen(session, signal) {
     try {
       const found = await call("POST", withQuery("/v1/import-previews", query), content);
       if (turn !== previews) return;
-      show(result, h("h3", {}, name), drawPreview(found, () => enter(query, content)));
+      show(
+        result,
+        h("h3", {}, name),
+        drawPreview(found, () => enter(query, content)),
+      );
     } catch ({ details }) {
       if (turn !== previews) return;
       show(result, h("h3", {}, name), drawRefusal(details));
-      show(headings, details.headings?.map((value) => h("option", { value })));
+      show(
+        headings,
+        details.headings?.map((value) => h("option", { value })),
+      );
       howToRead.open ||= /unclear|unreadable/.test(details.code);
     }
   };
-  const choose = (chosen) => chosen && problem.attempt(async () => {
-    file = undefined;
-    ++previews;
-    show(result);
-    if (chosen.size > maxBytes) throw new Error("The file is over 16 MiB: split it.");
-    file = { name: chosen.name, content: new Blob([await chosen.arrayBuffer()]) };
-    picker.value = ""; // So that the same file, once corrected, can be chosen again.
-    await preview();
-  });
+  const choose = (chosen) =>
+    chosen &&
+    problem.attempt(async () => {
+      file = undefined;
+      ++previews;
+      show(result);
+      if (chosen.size > maxBytes) throw new Error("The file is over 16 MiB: split it.");
+      file = { name: chosen.name, content: new Blob([await chosen.arrayBuffer()]) };
+      picker.value = ""; // So that the same file, once corrected, can be chosen again.
+      await preview();
+    });
 
   const picker = h("input", {
-    type: "file", accept: ".csv,.tsv,.txt", onchange: () => choose(picker.files[0]),
+    type: "file",
+    accept: ".csv,.tsv,.txt",
+    onchange: () => choose(picker.files[0]),
   });
   const ondrop = (event) => {
     event.preventDefault();
@@ -105,12 +140,23 @@ export function uploadScreen(session, signal) {
   const options = optionsForm(headings, preview);
   const howToRead = h("details", {}, h("summary", {}, "How to read the file"), options);
   return [
-    card("Upload a spreadsheet",
-      h("label", { class: "drop", ondrop, ondragover: (event) => event.preventDefault() },
-        picker, h("strong", {}, "Choose a CSV file, or drop it here"),
-        h("span", { class: "hint" },
-          "Columns: reference, operation (draw or repay) and amount. Up to 200,000 rows and 16 MiB.")),
-      howToRead, problem.element, result),
+    card(
+      "Upload a spreadsheet",
+      h(
+        "label",
+        { class: "drop", ondrop, ondragover: (event) => event.preventDefault() },
+        picker,
+        h("strong", {}, "Choose a CSV file, or drop it here"),
+        h(
+          "span",
+          { class: "hint" },
+          "Columns: reference, operation (draw or repay) and amount. Up to 200,000 rows and 16 MiB.",
+        ),
+      ),
+      howToRead,
+      problem.element,
+      result,
+    ),
     imports.element,
   ];
 }

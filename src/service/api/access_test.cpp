@@ -98,6 +98,7 @@ TEST_F(Access, NoPasswordSignsInAClerkThatHasNone) {
 
 TEST_F(Access, TheLastAdministratorStays) {
   const std::string path = "/v1/clerks/administrator";
+  ASSERT_EQ(call("administrator", "DELETE /v1/clerks/almighty").status, 200);
   EXPECT_EQ(call("administrator", "DELETE " + path).code(), "last_administrator");
   EXPECT_EQ(call("administrator", "DELETE " + path + "/token").code(), "last_administrator");
   EXPECT_EQ(call("administrator", "PATCH " + path, {{"roles", {"view"}}}).code(),

@@ -36,12 +36,14 @@ std::string Response::code() const { return status < 300 ? "" : json()["error"][
 
 TestService::TestService(notes::MemberId member)
     : member_(member), proving_(loop, loop, ledger.prover(), wallet::Proving::kUnlimited, 1s) {
-  const std::map<std::string, std::vector<Role>> clerks = {{"viewer", {Role::view}},
-                                                           {"enterer", {Role::enter}},
-                                                           {"approver", {Role::approve}},
-                                                           {"administrator", {Role::administer}},
-                                                           {"both", {Role::enter, Role::approve}},
-                                                           {"nobody", {}}};
+  const std::map<std::string, std::vector<Role>> clerks = {
+      {"viewer", {Role::view}},
+      {"enterer", {Role::enter}},
+      {"approver", {Role::approve}},
+      {"administrator", {Role::administer}},
+      {"both", {Role::enter, Role::approve}},
+      {"almighty", {kAllRoles.begin(), kAllRoles.end()}},
+      {"nobody", {}}};
   for (const auto& [name, roles] : clerks) {
     PLEDGER_CHECK(Staff::install(*storage, {name, roles, "", hash_token(name)}).has_value());
   }

@@ -21,7 +21,7 @@ struct Response {
 };
 
 // Its clerks are named after their one role (viewer, enterer, approver, administrator), with `both`
-// to enter and approve, and `nobody`. Each has its name as its token, and no password.
+// to enter and approve, `almighty` and `nobody`. Each has its name as its token, and no password.
 class TestService {
  public:
   explicit TestService(notes::MemberId member = consortium::kMill);

@@ -1,0 +1,15 @@
+// Uploaded spreadsheets. Whatever is accepted must be a request that a wallet would take.
+#include "base/check.h"
+#include "sheets/sheet.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace pledger;
+  const auto sheet = sheets::read_sheet({data, size}, {});
+  if (!sheet) return 0;
+  PLEDGER_CHECK(sheet->rows.size() == sheet->draws.count + sheet->repayments.count);
+  for (const auto& [number, request] : sheet->rows) {
+    PLEDGER_CHECK(pool::check_request({}, nullptr, request).has_value());
+    PLEDGER_CHECK(notes::normalise_ref(request.ref) == request.ref);
+  }
+  return 0;
+}
