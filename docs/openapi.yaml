@@ -508,6 +508,407 @@ paths:
                 required: [folder]
                 properties: {folder: {type: string}}
         default: *error
+  /v1/governance:
+    get:
+      operationId: showGovernance
+      tags: [consortium]
+      x-role: view
+      summary: The pool's terms, its banks and its contracts.
+      responses:
+        "200":
+          description: As of now.
+          content:
+            application/json:
+              schema:
+                required: [next_act, capacity, frozen, members, banks, suspended, contracts]
+                properties:
+                  next_act: {type: integer}
+                  capacity: {$ref: "#/components/schemas/Amount"}
+                  frozen: {type: boolean}
+                  members: {type: integer}
+                  banks: {type: array, items: {type: string}}
+                  suspended: {type: array, items: {type: string}}
+                  contracts: {type: array, items: {type: string}}
+        default: *error
+  /v1/governance/proposals:
+    post:
+      operationId: propose
+      tags: [consortium]
+      x-role: view
+      summary: Write a proposal for the next act. It changes nothing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [action]
+              properties:
+                action: {enum: [admit, suspend, reinstate, freeze, reopen, raise, deploy, end-period]}
+                members: {type: array, items: {$ref: "#/components/schemas/Document"}, description: For admit.}
+                member: {type: string, description: For suspend and reinstate.}
+                amount: {$ref: "#/components/schemas/Amount", description: For raise.}
+                banks: {type: array, items: {type: string}, description: Who takes a raise up.}
+                contract: {type: string, description: For deploy.}
+                time: {type: string, description: "For end-period, in RFC 3339."}
+      responses:
+        "200":
+          description: The proposal.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Act"}]
+                required: [proposal]
+                properties:
+                  proposal: {$ref: "#/components/schemas/Document"}
+        default: *error
+  /v1/governance/reviews:
+    post:
+      operationId: review
+      tags: [consortium]
+      x-role: view
+      summary: Rebuild the act from a proposal, and say what it would do.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [proposal]
+              properties:
+                proposal: {$ref: "#/components/schemas/Document"}
+      responses:
+        "200":
+          description: It could be signed.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Act"
+        default: *error
+  /v1/governance/openings:
+    post:
+      operationId: takeUp
+      tags: [consortium]
+      x-role: approve
+      summary: Make this bank's opening for a raise.  Another share for the same proposal is a conflict.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [proposal, share]
+              properties:
+                proposal: {$ref: "#/components/schemas/Document"}
+                share: {$ref: "#/components/schemas/Amount"}
+      responses:
+        "200":
+          description: For the proposal's `openings`.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Act"}]
+                required: [opening]
+                properties:
+                  opening: {$ref: "#/components/schemas/Document"}
+        default: *error
+  /v1/governance/signatures:
+    post:
+      operationId: sign
+      tags: [consortium]
+      x-role: approve
+      summary: Sign a proposal for this bank.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [proposal]
+              properties:
+                proposal: {$ref: "#/components/schemas/Document"}
+      responses:
+        "200":
+          description: The signature.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Act"}]
+                required: [signature]
+                properties:
+                  signature: {$ref: "#/components/schemas/Document"}
+        default: *error
+  /v1/governance/acts:
+    post:
+      operationId: enact
+      tags: [consortium]
+      x-role: enter
+      summary: Put a proposal that a majority of the banks signed on the ledger.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [proposal, signatures]
+              properties:
+                proposal: {$ref: "#/components/schemas/Document"}
+                signatures: {type: array, items: {$ref: "#/components/schemas/Document"}}
+      responses:
+        "201":
+          description: The act has committed.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Act"
+        default: *error
+  /v1/totals:
+    get:
+      operationId: listPeriods
+      tags: [consortium]
+      x-role: view
+      summary: The seals that governance has named for opening the pool's total.
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                required: [periods]
+                properties:
+                  periods: {type: array, items: {$ref: "#/components/schemas/Period"}}
+        default: *error
+  /v1/totals/{seal}/share:
+    parameters:
+      - {name: seal, in: path, required: true, schema: {type: integer}}
+    post:
+      operationId: giveShare
+      tags: [consortium]
+      x-role: approve
+      summary: Consent to opening the total, and give this bank's share.
+      responses:
+        "200":
+          description: The share.
+          content:
+            application/json:
+              schema:
+                required: [share]
+                properties:
+                  share: {$ref: "#/components/schemas/Document"}
+        default: *error
+  /v1/totals/{seal}/open:
+    parameters:
+      - {name: seal, in: path, required: true, schema: {type: integer}}
+    post:
+      operationId: openTotal
+      tags: [consortium]
+      x-role: view
+      summary: Check every founding bank's share, and find the total.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [shares]
+              properties:
+                shares: {type: array, items: {$ref: "#/components/schemas/Document"}}
+      responses:
+        "200":
+          description: The sum of all that was drawn at the seal.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Period"}]
+                required: [outstanding]
+                properties:
+                  outstanding: {$ref: "#/components/schemas/Amount"}
+        default: *error
+  /v1/disclosure/viewing-key:
+    post:
+      operationId: giveViewingKey
+      tags: [consortium]
+      x-role: administer
+      summary: The key that reads all the party's history and spends nothing.
+      responses:
+        "200":
+          description: It cannot be taken back.
+          content:
+            application/json:
+              schema:
+                required: [viewing_key]
+                properties:
+                  viewing_key: {type: string}
+        default: *error
+  /v1/disclosure/statements:
+    post:
+      operationId: makeFullStatement
+      tags: [consortium]
+      x-role: view
+      summary: A party's whole history, read again from the ledger.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              properties:
+                viewing_key: {type: string, description: The wallet's own by default.}
+                seal: {type: string, description: The last seal to cover. The newest by default.}
+      responses:
+        "200":
+          description: One key and seal always give the same statement, so ask again to check one.
+          content:
+            application/json:
+              schema:
+                required: [statement, later_entries]
+                properties:
+                  statement: {$ref: "#/components/schemas/Document"}
+                  later_entries: {type: integer}
+        default: *error
+  /v1/disclosure/receipts:
+    post:
+      operationId: makeReceipt
+      tags: [consortium]
+      x-role: view
+      summary: A proof of one request and its outcome, which shows nothing else.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [operation, ref]
+              properties:
+                operation: {$ref: "#/components/schemas/Operation"}
+                ref: {type: string}
+      responses:
+        "200":
+          description: The receipt.
+          content:
+            application/json:
+              schema:
+                required: [receipt]
+                properties:
+                  receipt: {$ref: "#/components/schemas/Document"}
+        default: *error
+  /v1/disclosure/receipt-checks:
+    post:
+      operationId: checkReceipt
+      tags: [consortium]
+      x-role: view
+      summary: Check any member's receipt against the ledger.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Document"
+      responses:
+        "200":
+          description: It is true.
+          content:
+            application/json:
+              schema:
+                required: [receipt]
+                properties:
+                  receipt: {$ref: "#/components/schemas/Document"}
+        default: *error
+  /v1/auctions:
+    get:
+      operationId: listAuctions
+      tags: [consortium]
+      x-role: view
+      summary: The open auctions, and the closed ones in which the party took part.
+      responses:
+        "200":
+          description: In the order of their ids.
+          content:
+            application/json:
+              schema:
+                required: [auctions]
+                properties:
+                  auctions: {type: array, items: {$ref: "#/components/schemas/Auction"}}
+        default: *error
+    post:
+      operationId: sell
+      tags: [consortium]
+      x-role: enter
+      summary: Offer an invoice, in public. Sending it again is safe.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [invoice, face_value, max_bids]
+              properties:
+                invoice: {type: string}
+                face_value: {$ref: "#/components/schemas/Amount"}
+                max_bids: {type: integer, minimum: 1, maximum: 1000}
+      responses:
+        "200":
+          description: It is listed.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Auction"
+        default: *error
+  /v1/auctions/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: showAuction
+      tags: [consortium]
+      x-role: view
+      summary: One auction.
+      responses:
+        "200":
+          description: As of now.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Auction"
+        default: *error
+  /v1/auctions/{id}/bids:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: bid
+      tags: [consortium]
+      x-role: enter
+      summary: Make this bank's one bid, which only the seller reads. Sending it again is safe.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [rate]
+              properties:
+                rate: {type: string, description: "In percent, such as 4.25."}
+      responses:
+        "200":
+          description: The bid has committed.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Auction"
+        default: *error
+  /v1/auctions/{id}/close:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: closeAuction
+      tags: [consortium]
+      x-role: enter
+      summary: As the seller, award the invoice or withdraw it. Sending it again is safe.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [winner]
+              properties:
+                winner: {type: [string, "null"]}
+      responses:
+        "200":
+          description: It is closed.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Auction"
+        default: *error
   /livez:
     get:
       operationId: showLive
@@ -729,11 +1130,52 @@ components:
         has_password: {type: boolean}
         has_token: {type: boolean}
       additionalProperties: false
+    Document:
+      description: A file that members pass on unchanged. docs/governance.md lists the kinds.
+      required: [format]
+      properties:
+        format: {type: string, pattern: '^pledger-[a-z]+/1$'}
+    Act:
+      required: [act, description]
+      properties:
+        act: {type: integer, description: Its number.}
+        description: {type: string}
+    Period:
+      required: [seal, act, time, too_soon]
+      properties:
+        seal: {type: integer}
+        act: {type: integer}
+        time: {type: string}
+        too_soon: {type: boolean, description: No bank gives its share for it.}
+    Offer:
+      type: object
+      required: [bank, rate, position]
+      properties:
+        bank: {type: string}
+        rate: {type: string}
+        position: {type: integer}
+    Auction:
+      description: Only the seller and the bank that made a bid see it, and its award.
+      required: [id, seller, invoice, face_value, max_bids, bid_count, closed, bids, award]
+      properties:
+        id: {type: string}
+        seller: {type: string}
+        invoice: {type: string}
+        face_value: {$ref: "#/components/schemas/Amount"}
+        max_bids: {type: integer}
+        bid_count: {type: [integer, "null"], description: Null once it is closed.}
+        closed: {type: boolean}
+        bids: {type: array, items: {$ref: "#/components/schemas/Offer"}}
+        award: {anyOf: [{$ref: "#/components/schemas/Offer"}, {type: "null"}]}
     ErrorCode:
       enum:
         - bad_amount # 400
         - bad_counterparty # 400
+        - bad_document # 400
+        - bad_key # 400
+        - bad_name # 400
         - bad_operation # 400
+        - bad_proposal # 400
         - bad_ref # 400
         - bad_request # 400
         - weak_password # 400
@@ -745,22 +1187,40 @@ components:
         - not_allowed # 403
         - own_request # 403
         - not_found # 404
+        - unknown_member # 404
         - method_not_allowed # 405
+        - act_refused # 409
+        - auction_closed # 409
+        - auction_full # 409
         - conflict # 409
         - last_administrator # 409
         - name_taken # 409
+        - no_change # 409
         - not_awaiting_approval # 409
+        - not_deployed # 409
+        - out_of_turn # 409
+        - too_soon # 409
+        - wrong_ledger # 409
         - body_too_large # 413
         - too_large # 413
+        - bad_opening # 422
+        - bad_registry # 422
         - bad_rows # 422
+        - bad_share # 422
+        - bad_signature # 422
         - columns_unclear # 422
+        - false_receipt # 422
+        - missing_share # 422
         - no_rows # 422
         - number_format_unclear # 422
+        - total_too_large # 422
+        - under_signed # 422
         - unreadable_text # 422
         - throttled # 429
         - internal # 500
         - busy # 503
         - catching_up # 503
+        - ledger_unreachable # 503
         - storage # 503
         - too_many_pending # 503
         # These come from the HTTP server, before or after a route.

@@ -22,10 +22,12 @@ struct Options {
 };
 
 void print_auction(const json& auction) {
-  fmt::print("{}\n  {} sells {} of {}: {}, with {} of {} bids\n", text_of(auction, "id"),
-             text_of(auction, "seller"), text_of(auction, "invoice"),
-             text_of(auction, "face_value"), auction["closed"] == true ? "closed" : "open",
-             text_of(auction, "bid_count"), text_of(auction, "max_bids"));
+  const std::string state = auction["closed"] == true ? "closed"
+                                                      : fmt::format("open, with {} of {} bids",
+                                                                    text_of(auction, "bid_count"),
+                                                                    text_of(auction, "max_bids"));
+  fmt::print("{}\n  {} sells {} of {}: {}\n", text_of(auction, "id"), text_of(auction, "seller"),
+             text_of(auction, "invoice"), text_of(auction, "face_value"), state);
   for (const json& bid : auction["bids"])
     fmt::print("  {} bid {}%\n", text_of(bid, "bank"), text_of(bid, "rate"));
   if (const json& award = auction["award"]; !award.is_null()) {
@@ -34,7 +36,7 @@ void print_auction(const json& auction) {
 }
 
 void print_auctions(const json& answer) {
-  if (answer["auctions"].empty()) fmt::print("No invoice has been listed.\n");
+  if (answer["auctions"].empty()) fmt::print("No auction is open.\n");
   for (const json& auction : answer["auctions"]) print_auction(auction);
 }
 
@@ -44,9 +46,10 @@ void add_auction_verb(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& auction =
       *app.add_subcommand("auction", "Sell an invoice by sealed bids")->require_subcommand(1);
-  on_call(*auction.add_subcommand("list", "List the auctions"), [](const Caller& caller) {
-    return caller.print(caller.api.get("/v1/auctions"), print_auctions);
-  });
+  on_call(*auction.add_subcommand("list", "List the open auctions, and your own"),
+          [](const Caller& caller) {
+            return caller.print(caller.api.get("/v1/auctions"), print_auctions);
+          });
 
   CLI::App& sell =
       *auction.add_subcommand("sell", "Offer an invoice. What you give here is public");

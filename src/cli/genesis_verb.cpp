@@ -96,6 +96,17 @@ struct OpenOptions {
   fs::path out;
 };
 
+// Two openings for one draft share a blinding, so they would show the difference of their shares.
+Result<> hold_to_one_share(const fs::path& keys, const Founding& founding, notes::Amount share) {
+  const fs::path record = keys / ("share-" + to_hex(founding_intake(founding).nonce));
+  const std::string line = to_string(share) + "\n";
+  if (const Result<Bytes> earlier = read_file(record); earlier && as_text(*earlier) != line) {
+    return fail("conflict",
+                "this bank took another share in this draft; to change it, start from a new draft");
+  }
+  return write_file(record, as_bytes(line), Access::owner_only);
+}
+
 Result<> open(const OpenOptions& options) {
   const auto founding = read_json(options.draft).and_then(read_founding);
   const auto share = notes::parse_amount(options.share);
@@ -108,9 +119,9 @@ Result<> open(const OpenOptions& options) {
   const auto opening =
       open_share(*founding, notes::spending_key(*seed), *share, proof::MockProver());
   PLEDGER_TRY(opening);
+  PLEDGER_TRY(hold_to_one_share(options.keys, *founding, *share));
   print_draft(*founding);
-  fmt::print("Publish {}, which hides your share. Never publish a second one for this draft.\n",
-             options.out.string());
+  fmt::print("Publish {}, which hides your share. \n", options.out.string());
   return write_json(options.out, to_document(OpeningFile{*opening}));
 }
 

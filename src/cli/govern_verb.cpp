@@ -123,9 +123,7 @@ void add_raise_steps(CLI::App& govern, const std::shared_ptr<StepOptions>& optio
   take_up.add_option("--share", options->share, "Your share, which may be 0")
       ->required()
       ->envname("PLEDGER_SHARE");
-  take_up
-      .add_option("--out", options->out, "The opening to write. Publish only one for a proposal")
-      ->required();
+  take_up.add_option("--out", options->out, "The opening to write")->required();
   on_call(take_up, [options](const Caller& caller) {
     return post(caller, "openings",
                 body_with_proposal(options->proposal, {{"share", options->share}}),

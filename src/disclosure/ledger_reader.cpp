@@ -15,7 +15,7 @@ constexpr std::chrono::milliseconds kBetweenLooks{10};
 LedgerReader::LedgerReader(const Source& source, std::stop_token stop)
     : ledger_(source.validators->ledger),
       stop_(std::move(stop)),
-      workers_("disclosure", kThreads, net::Priority::low),
+      workers_("disclosure", kThreads),
       transport_(wallet::open_https_transport(loop_, source.endpoints)),
       client_(loop_, *transport_, source.validators),
       store_(loop_, workers_, std::make_shared<wallet::MemoryStorage>()) {}

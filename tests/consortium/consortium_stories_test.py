@@ -42,12 +42,15 @@ class ConsortiumTest(unittest.TestCase):
         self.assertEqual(len({(world.folder / bank / "genesis").read_bytes() for bank in BANKS}), 1)
         for bank, share in SHARES.items():
             self.assertEqual(self.balance(bank, "limit"), Decimal(share))
+        self.assertIn("took another share", pledger(
+            "genesis", "open", world.public / "draft.json", "--keys", world.folder / "alder/keys",
+            "--share=1", "--out", world.public / "x", exits=1).stderr)
         self.grant("alder", "mill", "50000")
         world.ask("mill", "wallet", "draw", "INV-1", "1250.50")
 
         member_file = world.make_keys("press", "exporter")
         world.make_wallet("press")
-        self.assertIn("not", world.refusal("press", "wallet", "draw", "EARLY", "1"))
+        self.assertIn("not admitted", world.refusal("press", "wallet", "draw", "EARLY", "1"))
         world.carry(world.propose("admit", member_file))
         self.grant("birch", "press", "9000")
         world.ask("press", "wallet", "draw", "INV-1", "700")
@@ -62,13 +65,14 @@ class ConsortiumTest(unittest.TestCase):
         def refusal(*files: Path) -> str:
             return world.refusal("mill", "govern", "enact", *files)
 
-        self.assertIn("1 of the 3 banks signed, and an act needs 2", refusal(proposal, alder, alder))
+        self.assertIn("1 of the 3 banks signed, and an act needs 2",
+                      refusal(proposal, alder, alder))
         self.assertIn("signature of birch is forged",
                       refusal(proposal, alder, altered(birch, signature="00" * 64)))
         self.assertIn("is for another proposal",
                       refusal(altered(proposal, action="freeze"), alder, birch))
-        self.assertIn("only a bank",
-                      world.refusal("mill", "govern", "sign", proposal, "--out", world.public / "x"))
+        self.assertIn("only a bank", world.refusal(
+            "mill", "govern", "sign", proposal, "--out", world.public / "x"))
         world.ask("mill", "govern", "enact", proposal, alder, birch)
         self.assertIn("counts only once", refusal(proposal, alder, birch))
         self.assertFalse(world.ask("mill", "govern", "show")["frozen"])
@@ -104,6 +108,8 @@ class ConsortiumTest(unittest.TestCase):
     def test_4_a_raise_commits_only_if_the_hidden_shares_add_up(self) -> None:
         world = self.world
         greedy = self.take_up({"alder": "0", "birch": "200", "cedar": "300.01"})
+        self.assertIn("took another share", world.refusal(
+            "cedar", "govern", "take-up", greedy, "--share=300", "--out", world.public / "x"))
         signatures = [world.sign(bank, greedy) for bank in BANKS]
         self.assertIn("must add up", world.refusal("mill", "govern", "enact", greedy, *signatures))
         world.carry(self.take_up({"alder": "0", "birch": "200", "cedar": "300"}))
@@ -170,9 +176,12 @@ class ConsortiumTest(unittest.TestCase):
         self.assertEqual(world.ask("mill", *sell)["id"], lot)
 
         rates = {"alder": "4.25", "birch": "3.90", "cedar": "5.00"}
+
+        def refusal_of_bid(bank: str) -> Any:
+            return Client(world.login(bank)).refusal("bid", {"rate": rates[bank]}, id=lot)["code"]
+
         with ThreadPoolExecutor() as at_once:
-            codes = dict(zip(rates, at_once.map(lambda bank: Client(world.login(bank)).refusal(
-                "bid", {"rate": rates[bank]}, id=lot)["code"], rates)))
+            codes = dict(zip(rates, at_once.map(refusal_of_bid, rates)))
         self.assertCountEqual(codes.values(), [None, None, "auction_full"])
         winner, loser = (bank for bank in rates if codes[bank] is None)
 

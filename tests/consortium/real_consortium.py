@@ -126,7 +126,7 @@ class Consortium:
                                   exits=exits).stdout)
 
     def refusal(self, party: str, *arguments: str | Path) -> str:
-        return pledger(*arguments, "--login", self.login(party), exits=1).stderr
+        return str(pledger(*arguments, "--login", self.login(party), exits=1).stderr)
 
     def propose(self, *measure: str | Path) -> Path:
         proposal = self.public / "proposal.json"

@@ -29,12 +29,13 @@ LotId id_of(const Lot& lot);
 // Fails with `bad_ref`, `bad_amount` or `bad_request`.
 Result<> check(const Lot& lot);
 
-// The field that counts a lot's bids.
+// The field that counts a lot's bids. Closing clears it, since each field costs every wallet a
+// little at every seal.
 ledger::FieldName bids_field(const LotId& lot);
 
 struct Listing {
   Lot lot;
-  uint64_t bids = 0;
+  uint64_t bids = 0;  // Zero once it is closed.
   bool closed = false;
 };
 

@@ -82,7 +82,8 @@ ledger::Transcript transcript_of(const MoveWitness& witness) {
                           BoundedAdd{bids_field(lot), 1, witness.lot.max_bids}};
       },
       [&](const Close&) {
-        return Transcript{is_member, is_listed, is_open, Insert{kClosedField, id}};
+        return Transcript{is_member, is_listed, is_open, Insert{kClosedField, id},
+                          Clear{bids_field(lot)}};
       }};
   return std::visit(queries, witness.move);
 }

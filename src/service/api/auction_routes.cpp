@@ -18,7 +18,7 @@ Json listing_json(const Context& context, const Listing& listing) {
               {"invoice", listing.lot.invoice},
               {"face_value", to_string(listing.lot.face_value)},
               {"max_bids", listing.lot.max_bids},
-              {"bid_count", listing.bids},
+              {"bid_count", listing.closed ? Json() : Json(listing.bids)},
               {"closed", listing.closed},
               {"bids", Json::array()},
               {"award", nullptr}};
@@ -33,6 +33,12 @@ Json listing_json(const Context& context, const Listing& listing) {
     }
   }
   return answer;
+}
+
+bool took_part(const Context& context, const Listing& listing) {
+  const notes::Member* self = context.wallet.follower().self();
+  return self != nullptr && (listing.lot.seller == self->id ||
+                             context.listeners.auctions.bid_of(id_of(listing.lot), self->id));
 }
 
 Result<auction::LotId> lot_of(const Call& call) {
@@ -53,8 +59,10 @@ Result<> play(Context& context, const Call::Ptr& call, Move move) {
 Result<> show_all(Context& context, const Call::Ptr& call) {
   return with_fresh_view(context, call, [&context, call](const PublicView& view) -> Result<> {
     Json auctions = Json::array();
-    for (const Listing& listing : auction::all_listings(view.fields))
-      auctions.push_back(listing_json(context, listing));
+    for (const Listing& listing : auction::all_listings(view.fields)) {
+      if (!listing.closed || took_part(context, listing))
+        auctions.push_back(listing_json(context, listing));
+    }
     call->reply({{"auctions", auctions}});
     return {};
   });

@@ -19,8 +19,7 @@ template <class Work>
 Result<> read_ledger(Context& context, const Call::Ptr& call, Work work) {
   if (!context.setup.endpoints)
     return fail("ledger_unreachable", "this wallet has no way to read the ledger again");
-  const disclosure::Source source{wallet::Client::Validators::of(context.setup.charter),
-                                  context.setup.endpoints};
+  const disclosure::Source source{context.setup.validators, context.setup.endpoints};
   return context.errand.run(call, [source, work = std::move(work)](std::stop_token stop) mutable {
     LedgerReader reader(source, std::move(stop));
     return work(reader);

@@ -1,17 +1,20 @@
 #pragma once
 
 #include <atomic>
-#include <thread>
+#include <stop_token>
 
-#include "base/loop.h"
+#include "net/worker_pool.h"
 #include "service/api/call.h"
 
 namespace pledger::service {
 
-// A thread for calls that may take minutes, one at a time. Destroying it asks the work to stop.
+// A thread for calls that may take minutes, one at a time. It and the threads that it starts give
+// way to the clerks' work. Destroying it asks the work to stop.
 class Errand {
  public:
   using Work = absl::AnyInvocable<Result<nlohmann::json>(std::stop_token)>;
+
+  ~Errand() { stop_.request_stop(); }
 
   // Answers `call` with what `work` returns.
   Result<> run(const Call::Ptr& call, Work work) {
@@ -19,8 +22,9 @@ class Errand {
       return fail("busy",
                   "the wallet is reading the whole ledger or opening a total: try again later");
     }
-    thread_ = std::jthread([this, call, work = std::move(work)](std::stop_token stop) mutable {
-      const Result<nlohmann::json> answer = work(std::move(stop));
+    if (!thread_) thread_.emplace("errand", 1, net::Priority::low);
+    thread_->run([this, call, work = std::move(work)]() mutable {
+      const Result<nlohmann::json> answer = work(stop_.get_token());
       running_ = false;
       answer ? call->reply(*answer) : call->refuse(answer.error());
     });
@@ -29,7 +33,8 @@ class Errand {
 
  private:
   std::atomic<bool> running_ = false;
-  std::jthread thread_;
+  std::stop_source stop_;
+  std::optional<net::WorkerPool> thread_;
 };
 
 }  // namespace pledger::service

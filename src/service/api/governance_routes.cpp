@@ -69,6 +69,22 @@ Result<> review(Context& context, const Call::Ptr& call) {
   });
 }
 
+// Two openings for one proposal share a blinding, so they would show the difference of their
+// shares.
+Result<> hold_to_one_share(wallet::Store& store, const Proposal& proposal, notes::Amount share) {
+  constexpr std::string_view kTable = "raise_shares";
+  const Bytes key = encode(std::get<Raise>(proposal.measure).nonce);
+  const auto earlier = store.get_as<notes::Amount>(kTable, key);
+  PLEDGER_TRY(earlier);
+  if (earlier->value_or(share) != share) {
+    return fail(
+        "conflict",
+        "this bank took another share in this proposal; to change it, propose the raise again");
+  }
+  store.put(kTable, key, encode(share));
+  return {};
+}
+
 Result<> make_opening(Context& context, const Call::Ptr& call) {
   const Json body = body_of(*call);
   const Result<Proposal> proposal = proposal_in(body);
@@ -77,17 +93,19 @@ Result<> make_opening(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(share);
   const auto slot = context.ledger_slots.take();
   PLEDGER_TRY(slot);
-  auto on_proved = [call, slot,
-                    summary = summary_of(*proposal)](const Result<ledger::Transaction>& opening) {
+  auto on_proved = context.lifetime.guard([&context, call, slot, summary = summary_of(*proposal)](
+                                              const Result<ledger::Transaction>& opening) {
     if (!opening) return call->refuse(opening.error());
-    call->reply(with(summary, "opening", to_document(OpeningFile{*opening})));
-  };
+    context.reply_when_durable(call, with(summary, "opening", to_document(OpeningFile{*opening})));
+  });
   return with_fresh_view(
-      context, call, [&context, proposal, share, on_proved](const PublicView& view) {
-        return take_up(view, *proposal, notes::spending_key(context.setup.seed), *share)
-            .map([&](pool::Built&& built) {
-              context.proving.prove(view.pool, std::move(built), on_proved);
-            });
+      context, call, [&context, proposal, share, on_proved](const PublicView& view) -> Result<> {
+        const Result<pool::Built> built =
+            take_up(view, *proposal, notes::spending_key(context.setup.seed), *share);
+        PLEDGER_TRY(built);
+        PLEDGER_TRY(hold_to_one_share(context.wallet.store(), *proposal, *share));
+        context.proving.prove(view.pool, *built, on_proved);
+        return {};
       });
 }
 
@@ -118,12 +136,12 @@ void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, Jso
             Slots::Slot slot) {
   auto conclude = [&context, call, motion = act.motion, summary = std::move(summary),
                    slot](const protocol::Reply& reply) {
-    context.wallet.follower().catch_up(context.lifetime.guard([=, &context] {
-      static_cast<void>(slot);
-      const wallet::SealView& head = *context.wallet.follower().head();
-      is_enacted({head.fields, head.pool}, motion) ? call->reply(summary, 201)
-                                                   : call->refuse(refusal_of(reply));
-    }));
+    context.wallet.follower().catch_up(
+        context.lifetime.guard([&context, call, motion, summary, reply, slot] {
+          const wallet::SealView& head = *context.wallet.follower().head();
+          is_enacted({head.fields, head.pool}, motion) ? call->reply(summary, 201)
+                                                       : call->refuse(refusal_of(reply));
+        }));
   };
   context.wallet.client().submit(act, context.lifetime.guard(std::move(conclude)));
 }

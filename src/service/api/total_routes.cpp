@@ -47,21 +47,21 @@ Result<> share(Context& context, const Call::Ptr& call) {
 Result<> open(Context& context, const Call::Ptr& call) {
   const auto shares = read_object([&] { return items_in(body_of(*call), "shares", read_share); });
   PLEDGER_TRY(shares);
-  return with_fresh_view(context, call,
-                         [&context, call, shares](const PublicView& view) -> Result<> {
-                           const Result<PeriodEnd> end = period_of(context, *call);
-                           PLEDGER_TRY(end);
-                           const Result<crypto::Point> point = combine_shares(view, *end, *shares);
-                           PLEDGER_TRY(point);
-                           return context.errand.run(
-                               call, [point, end, most = view.pool->capacity()](std::stop_token) {
-                                 return find_amount(*point, most).map([&](notes::Amount total) {
-                                   Json answer = period_json(*end);
-                                   answer["outstanding"] = to_string(total);
-                                   return answer;
-                                 });
-                               });
-                         });
+  return with_fresh_view(
+      context, call, [&context, call, shares](const PublicView& view) -> Result<> {
+        const Result<PeriodEnd> end = period_of(context, *call);
+        PLEDGER_TRY(end);
+        const Result<crypto::Point> point = combine_shares(view, *end, *shares);
+        PLEDGER_TRY(point);
+        return context.errand.run(
+            call, [point, end, most = view.pool->capacity()](const std::stop_token& stop) {
+              return find_amount(*point, most, 0, stop).map([&](notes::Amount total) {
+                Json answer = period_json(*end);
+                answer["outstanding"] = to_string(total);
+                return answer;
+              });
+            });
+      });
 }
 
 }  // namespace
