@@ -9,7 +9,7 @@ constexpr size_t kMaxRequests = 6;
 constexpr size_t kMaxArrivedBytes = 64 << 20;
 // It doubles with each request that times out, so that a slow link still gets somewhere.
 constexpr Duration kLeastPatience = 500ms;
-constexpr Duration kMostPatience = 30s;
+constexpr Duration kMostPatience = 8s;
 constexpr Duration kShunAfterNothing = 200ms;
 constexpr Duration kStrandedAfter = 5s;
 
@@ -102,7 +102,7 @@ void CatchUp::tick() {
     const bool unanswered = request.give_up_at != Instant::max();
     if (unanswered && !context_.transport.reaches(request.peer)) return true;
     if (request.give_up_at > now) return false;
-    shunned_until_[request.peer] = now + 2 * patience_;
+    shunned_until_[request.peer] = now + patience_;
     return true;
   });
   if (expired > 0) patience_ = std::min(2 * patience_, kMostPatience);

@@ -146,6 +146,20 @@ TEST(Recovery, AllRestartThoughTheOnlySyncedCopyOfSomeSealsIsLost) {
   EXPECT_EQ(story.metric(2, "restarts_total"), 1);
 }
 
+TEST(Recovery, CatchingUpResumesSoonAfterLongSilence) {
+  for (const Duration silence : {40s, 50s, 60s}) {
+    Story story(3);
+    ASSERT_TRUE(story.fill_seals(0, 8));
+    story.cluster.kill(2);
+    story.cluster.disk(2) = {};
+    story.cluster.cut_off({2});
+    story.cluster.start(2);
+    story.loop.run_for(silence);
+    story.cluster.heal();
+    EXPECT_TRUE(story.settle(17s));
+  }
+}
+
 TEST(Recovery, AFullDiskAcknowledgesNothingAndFreeingSpaceIsEnough) {
   Story story(3);
   const ValidatorId origin = story.leader();
