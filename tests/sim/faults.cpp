@@ -108,6 +108,13 @@ ValidatorIds Faults::victims(size_t most) {
   return {chosen.begin(), chosen.end()};
 }
 
+void Faults::suspend(Process& process) {
+  const Duration span = outage();
+  world_.trace("pause {} for {} ms", process.name(), span / 1ms);
+  process.pause();
+  undo_after(span, [&process] { process.resume(); });
+}
+
 void Faults::split() {
   validators_.split(victims(validators_.size() / 2));
   undo_later([this] { validators_.heal(); });
@@ -174,7 +181,7 @@ void Faults::hinder_wallet() {
   const uint64_t kind = dice_.below(4);
   world_.trace("hinder {} in way {}", office.name(), kind);
   if (kind == 0) {
-    if (Process* process = office.process()) process->pause(outage());
+    if (Process* process = office.process()) suspend(*process);
   } else if (kind == 1) {
     office.storage().set_full(true);
     undo_later([&office] { office.storage().set_full(false); });

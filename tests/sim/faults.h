@@ -54,6 +54,7 @@ class Faults {
   Duration outage();
   ValidatorId victim();
   ValidatorIds victims(size_t most);
+  void suspend(Process& process);
   void take_down(ValidatorId id, bool cuts_power);
   void at_next_commit(ledger::Position told_end, Fault fault);
   void spoil(ValidatorId id);

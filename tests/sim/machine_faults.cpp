@@ -38,9 +38,7 @@ void Faults::crash_everyone() {
 
 void Faults::pause() {
   for (const ValidatorId id : victims(validators_.size() / 2)) {
-    const Duration span = outage();
-    world_.trace("pause v{} for {} ms", id, span / 1ms);
-    if (validators_.is_up(id)) validators_[id].process->pause(span);
+    if (validators_.is_up(id)) suspend(*validators_[id].process);
   }
 }
 

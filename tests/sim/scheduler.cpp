@@ -94,16 +94,12 @@ void Process::at(Duration elapsed, Task task) {
 
 void Process::run(Task task) { is_paused_ ? backlog_.push_back(std::move(task)) : task(); }
 
-void Process::pause(Duration span) {
-  if (std::exchange(is_paused_, true)) return;
-  paused_until_ = scheduler_.elapsed() + span;
-  scheduler_.after(span, [this] { resume(); });
-}
-
 void Process::resume() {
   is_paused_ = false;
-  scheduler_.running_ = this;
+  resumed_at_ = scheduler_.elapsed();
+  Process* const caller = std::exchange(scheduler_.running_, this);
   for (Task& task : std::exchange(backlog_, {})) task();
+  scheduler_.running_ = caller;
 }
 
 void Process::kill() {

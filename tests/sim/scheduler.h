@@ -59,8 +59,9 @@ class Process final : public Loop {
   Workers& add_pool(const Duration* slowest) { return add_workers(slowest, false); }
 
   const std::string& name() const { return name_; }
-  Duration awake_since() const { return paused_until_; }  // In the future while it is paused.
-  void pause(Duration span);
+  Duration awake_since() const { return resumed_at_; }
+  void pause() { is_paused_ = true; }
+  void resume();
   void jump_calendar(std::chrono::milliseconds jump) { calendar_ms_ += jump.count(); }
   // Drops every task. Not from one of them.
   void kill();
@@ -72,7 +73,6 @@ class Process final : public Loop {
   Workers& add_workers(const Duration* slowest, bool in_order);
   void at(Duration elapsed, Task task);
   void run(Task task);
-  void resume();
 
   Scheduler& scheduler_;
   Dice& dice_;
@@ -82,7 +82,7 @@ class Process final : public Loop {
   int64_t calendar_ms_;
   bool is_alive_ = true;
   bool is_paused_ = false;
-  Duration paused_until_{};
+  Duration resumed_at_{};
   std::deque<Task> backlog_;
   std::vector<std::unique_ptr<Workers>> workers_;
 };

@@ -13,7 +13,6 @@ namespace {
 
 // A hundred orders may wait on one prover that takes up to 1.5 s.
 constexpr Duration kLongestCalm = 180s;
-// A pause may last 5 s into the calm, and a slow link or a lost request as long again.
 constexpr Duration kLongestRecovery = 20s;
 constexpr Duration kLookGap = 100ms;
 
