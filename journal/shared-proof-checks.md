@@ -1,0 +1,59 @@
+# Proof checks are shared
+
+## The problem
+
+A proof takes 2 ms to verify. If every validator checks every proof, the peak uses four whole cores
+on each, ten times the peak uses forty, and adding validators adds nothing. If only the origin checks,
+one bank can admit a forged transaction.
+
+## Options
+
+The number is set in the genesis, so all four run on the same code.
+
+| Verifiers | Cores on each of 60, at 2,000 and 20,000 tx/s (arithmetic) | A bad proof needs |
+| --- | --- | --- |
+| 1 | 0.07 and 0.7 | one operator |
+| **2** (default) | 0.13 and 1.3 | two operators |
+| 3 | 0.2 and 2 | three operators |
+| all | 4 and 40 | nothing admits it |
+
+Proofs stay in the seals and `pledger audit` checks every one, so operators who lie together are found
+out afterwards.
+
+## Choices within it
+
+- **The origin and the co-signer verify at the same time.** Checking first would spare the co-signer
+  the bad proofs, and cost every good one 2 ms.
+- **A signature names the bad records** and covers the whole batch, so one forged proof costs its
+  neighbours no second round. The body's id covers the signatures, or two copies of one batch could
+  leave out different records on different validators.
+- **Only the origin's own verdict is `invalid`.** If just a co-signer objects, the answer is `unknown`,
+  so a faulty co-signer cannot make a wallet give up a good transaction.
+- **Pending records are matched by all their bytes**, not by id. The id leaves the proof out, so a
+  forged copy that arrived first would otherwise have lent its `invalid` to the real one.
+- **Everyone checks both signatures.** The origin's could be skipped for a body that comes straight
+  from it over TLS. That would save about a seventh of a core at most, and would need a second path
+  for fetched bodies. Reasoned only.
+
+## Choosing a co-signer
+
+An origin keeps, for each peer, how much later than its own check the peer's came. It draws evenly
+from the peers within twice the tenth percentile, plus 4 ms. A record halves every 10 s, so a peer that
+was slow is tried again. Always taking the quickest would send every origin to the same few.
+
+The second request goes out only after the origin's own check has finished, and waits as long again.
+A fixed timer would double the work exactly when every verifier is busy.
+
+Two mistakes showed in a test on virtual time, with three sites of three, 80 ms apart, and 80 batches:
+
+| Version | Second requests |
+| --- | --- |
+| Lateness counted from the start of the batch, and a limit of twice the lower quartile | 28 |
+| Lateness counted from when that peer was asked: a near peer that won as the second had been charged for the first's delay | 47 to 63 |
+| The tenth percentile too: with only a quarter of the peers near, the quartile was itself a far one | 12 at most, in 15 runs |
+
+## Priority
+
+Verifiers first ran at nice 10. With compilers running on the same machine they got almost no time:
+60 processes fell from 2,000 tx/s to 163 in one run, and a batch's check rose from 40 ms to 400 ms.
+They now run at nice 3, below voting and above a wallet's provers.
