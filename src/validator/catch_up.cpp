@@ -15,7 +15,7 @@ constexpr Duration kStrandedAfter = 5s;
 
 }  // namespace
 
-CatchUp::CatchUp(Context& context, Replay& replay, const History& history, Leader leader)
+CatchUp::CatchUp(Context& context, Replay& replay, const History& history, KnownLeader leader)
     : context_(context),
       replay_(replay),
       history_(history),

@@ -19,9 +19,7 @@ class CatchUp {
     bool blank = false;
   };
 
-  using Leader = std::function<std::optional<ValidatorId>()>;
-
-  CatchUp(Context& context, Replay& replay, const History& history, Leader leader);
+  CatchUp(Context& context, Replay& replay, const History& history, KnownLeader leader);
 
   bool has_whole_history() const;
   bool is_behind() const;
@@ -51,7 +49,7 @@ class CatchUp {
   Context& context_;
   Replay& replay_;
   History history_;
-  Leader leader_;
+  KnownLeader leader_;
   order::Index wanted_index_ = 0;
   std::optional<ledger::SealNumber> vouched_;  // A peer with the whole history had this many.
   ledger::SealNumber newest_known_ = 0;

@@ -35,6 +35,8 @@ struct Context {
   Instant next_complaint_;
 };
 
+using KnownLeader = std::function<std::optional<ValidatorId>()>;
+
 // `choices` must not be empty.
 ValidatorId any_of(const std::vector<ValidatorId>& choices);
 

@@ -2,19 +2,26 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/codec.h"
+
 namespace pledger::validator {
 namespace {
 
 constexpr Duration kRetryDelay = 250ms;
+constexpr size_t kMaxWaitingBytes = 64 << 20;
 
 }  // namespace
 
 void LogWriter::write(LogChange change) {
+  waiting_bytes_ += encoded_size(change);
   waiting_.push_back(std::move(change));
   if (!writing_) write_waiting();
 }
 
+bool LogWriter::overloaded() const { return waiting_bytes_ > kMaxWaitingBytes; }
+
 void LogWriter::write_waiting() {
+  waiting_bytes_ = 0;
   writing_ = !waiting_.empty();
   if (writing_) attempt(std::make_shared<const Changes>(std::exchange(waiting_, {})));
 }

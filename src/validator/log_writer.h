@@ -15,6 +15,8 @@ class LogWriter {
       : context_(context), log_(std::move(log)), done_(std::move(done)) {}
 
   void write(LogChange change);
+  // Whether so much is waiting that no more should be accepted.
+  bool overloaded() const;
 
  private:
   using Changes = std::vector<LogChange>;
@@ -27,6 +29,7 @@ class LogWriter {
   std::shared_ptr<OrderLog> log_;
   Done done_;
   Changes waiting_;
+  size_t waiting_bytes_ = 0;
   bool writing_ = false;
   bool failing_ = false;
   Lifetime lifetime_;

@@ -70,7 +70,7 @@ void Ordering::unblock() {
 
 // Holding a body is enough, since it is written together with the entry.
 bool Ordering::admits(ByteView command) const {
-  return !replay_.overloaded() &&
+  return !replay_.overloaded() && !writer_.overloaded() &&
          std::ranges::all_of(bodies_of(decode_command(command)),
                              [&](const BodyId& id) { return bodies_.holds(id); });
 }

@@ -34,7 +34,7 @@ class Ordering {
   bool leads() const { return core_.leader() == context_.self(); }
 
   void receive(ValidatorId from, order::Message message);
-  // More bodies are held, or replay has room for more.
+  // More bodies are held, or replay or the disk has room for more.
   void unblock();
 
  private:

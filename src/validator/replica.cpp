@@ -24,13 +24,12 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
       checks_(context),
       exchange_(context, bodies_, checks_, std::bind_front(&Replica::body_held, this)),
       replay_(context, storage.ledger, std::bind_front(&Replica::progressed, this)),
-      catch_up_(context, replay_, history_of(storage),
-                [this] { return ordering_.core().leader(); }),
+      catch_up_(context, replay_, history_of(storage), known_leader()),
       ordering_(context, bodies_, exchange_, replay_, storage.log, std::move(storage.log_contents),
                 ordering_events()),
       proposer_(context, bodies_, exchange_, ordering_),
       sealing_(context, ordering_, replay_),
-      signing_(context, checks_),
+      signing_(context, checks_, known_leader()),
       spreading_(context, signing_, exchange_, bodies_, ordering_, proposer_,
                  std::bind_front(&Intake::settle, &intake_)),
       intake_(
@@ -47,6 +46,10 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
       ticker_(context.threads.loop, [this] { tick(); }) {
   feed_.reset(storage.archive(), head().seal.number);
   ticker_.ring_soon();
+}
+
+KnownLeader Replica::known_leader() const {
+  return [this] { return ordering_.core().leader(); };
 }
 
 Ordering::Events Replica::ordering_events() {

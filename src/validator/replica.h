@@ -33,6 +33,7 @@ class Replica {
   Status status() const;
 
  private:
+  KnownLeader known_leader() const;
   Ordering::Events ordering_events();
   bool is_trusted() const;
   bool is_ready() const;

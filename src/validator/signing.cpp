@@ -9,6 +9,8 @@ constexpr Duration kShortestHedge = 10ms;
 constexpr Duration kLongestHedge = 500ms;
 // A peer that another overtook may be dead, so it counts as this many times as late.
 constexpr int kOvertakenPenalty = 8;
+// Every commit waits on the leader's cores, so in a large cluster others do its share.
+constexpr size_t kEnoughToSpareLeader = 16;
 
 }  // namespace
 
@@ -68,6 +70,7 @@ void Signing::hedge_after(Duration delay, const BatchHash& hash) {
 void Signing::ask_more(Round& round) {
   std::vector<ValidatorId> eligible = context_.reachable_peers();
   std::erase_if(eligible, [&](ValidatorId peer) { return !could_sign(round, peer); });
+  if (eligible.size() > kEnoughToSpareLeader) std::erase(eligible, leader_());
   for (size_t wanted = cosigners_missing(round); wanted > 0 && !eligible.empty(); --wanted) {
     std::vector<ValidatorId> unasked = eligible;
     std::erase_if(unasked, [&](ValidatorId peer) { return round.awaited.contains(peer); });

@@ -15,8 +15,8 @@ class Signing {
   // The first attestation is this validator's own.
   using Done = Callback<BodyCopy>;
 
-  Signing(Context& context, ProofChecks& checks)
-      : context_(context), checks_(checks), choice_(context.size()) {}
+  Signing(Context& context, ProofChecks& checks, KnownLeader leader)
+      : context_(context), checks_(checks), leader_(std::move(leader)), choice_(context.size()) {}
 
   // Keeps asking until the batch has its signatures.
   void sign(Batch batch, Done done);
@@ -42,6 +42,7 @@ class Signing {
 
   Context& context_;
   ProofChecks& checks_;
+  KnownLeader leader_;
   SignerChoice choice_;
   TypicalTime typical_lateness_;
   std::map<BatchHash, Round> rounds_;
