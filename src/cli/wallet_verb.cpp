@@ -124,7 +124,8 @@ void add_wallet_verb(CLI::App& app) {
   auto only_check = std::make_shared<bool>();
   add_configured(wallet, "run", "Serve the party's clerks", [only_check](const fs::path& file) {
     return *only_check ? check(file) : run(file);
-  }).add_flag("--check", *only_check, "Only check the configuration and the files that it names");
+  }).add_flag("--check", *only_check, "The same as `wallet check`");
+  add_configured(wallet, "check", "Check the configuration and the files that it names", check);
   add_configured(wallet, "seed", "Print the seed. Whoever has it can act as the party", print_seed);
   add_configured(wallet, "reset-admin", "While it is stopped, write new credentials to admin.toml",
                  service::reset_administrator);

@@ -108,7 +108,7 @@ class WalletTest(unittest.TestCase):
         (old / "seed").write_text(pledger("wallet", "seed", "--config", old / "wallet.toml").stdout)
         pledger("wallet", "restore", self.folder, "--seed-file", old / "seed", "--listen", address,
                 "--passphrase-file", old / "new-passphrase", "--charter", old / "charter",
-                "--relay", relay, "--relay-authority", old / "office-certificate.pem",
+                "--host=wallet.example", "--relay", relay, "--relay-authority", old / "office-certificate.pem",
                 "--relay-certificate", old / "member.pem")
         config = self.folder / "wallet.toml"
         for repair in (["renew"], ["reset-admin"], ["run", "--check"]):
@@ -119,7 +119,7 @@ class WalletTest(unittest.TestCase):
 
         (old / "new-passphrase").write_text("not the passphrase")
         self.assertIn("does not unseal",
-                      pledger("wallet", "run", "--check", "--config", config, exits=1).stderr)
+                      pledger("wallet", "check", "--config", config, exits=1).stderr)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,7 @@
 #include "service/folder/folder.h"
 
+#include <set>
+
 #include "base/files.h"
 #include "net/identity.h"
 #include "service/clerks/password.h"
@@ -15,9 +17,18 @@ namespace fs = std::filesystem;
 constexpr const char* kAuthorityKeyFile = "authority-key.pem";
 constexpr size_t kFirstPasswordLength = 24;
 
+// An address to connect to, for a wallet that may listen on all of them.
+net::Address local_address(const net::Address& listen) {
+  const bool everywhere = listen.host == "0.0.0.0" || listen.host == "::";
+  return {everywhere ? "localhost" : listen.host, listen.port};
+}
+
 Result<> make_certificates(const fs::path& folder, const NewWallet& wallet) {
+  std::set<std::string> hosts(wallet.hosts.begin(), wallet.hosts.end());
+  hosts.insert({"localhost", local_address(wallet.config.listen).host});
   const net::Identity authority = net::make_authority("pledger wallet");
-  const auto server = net::issue(authority, {.name = "pledger wallet", .hosts = wallet.hosts});
+  const auto server =
+      net::issue(authority, {.name = "pledger wallet", .hosts = {hosts.begin(), hosts.end()}});
   PLEDGER_TRY(server);
   PLEDGER_TRY(write_file(folder / kAuthorityFile, as_bytes(authority.certificate_pem)));
   PLEDGER_TRY(net::write_identity(folder / kAuthorityKeyFile, authority));
@@ -38,12 +49,6 @@ Result<> make_administrator(const fs::path& folder, const Config& config, const 
                                          .password_hash = hash_password(login.password),
                                          .token = hash_token(login.token)}));
   return write_file(folder / kAdminLoginFile, as_bytes(config::to_toml(login)), Access::owner_only);
-}
-
-// An address to connect to, for a wallet that may listen on all of them.
-net::Address local_address(const net::Address& listen) {
-  const bool everywhere = listen.host == "0.0.0.0" || listen.host == "::";
-  return {everywhere ? "localhost" : listen.host, listen.port};
 }
 
 bool is_there(const fs::path& path) {

@@ -13,8 +13,8 @@ inline constexpr const char* kAuthorityFile = "authority.pem";
 struct NewWallet {
   // Relative paths are taken from the folder. A passphrase file that is absent gets a random one.
   Config config;
-  notes::Seed seed;  // One that the ledger already knows makes this a restore.
-  std::vector<std::string> hosts = {"localhost", "127.0.0.1"};  // By which clerks reach it.
+  notes::Seed seed;                // One that the ledger already knows makes this a restore.
+  std::vector<std::string> hosts;  // By which clerks reach it, beside the one it listens on.
 };
 
 // Refuses a folder that already holds a wallet.

@@ -1,0 +1,46 @@
+# The clerks' service
+
+## Approvals sit in front of the wallet
+
+A request above the threshold could be proved at once and held before sending, to save the approver a
+second. But a proof is good for 64 seals, about 16 s, and holds notes meanwhile, while an approver takes
+minutes. So nothing is proved or reserved until approval. This was reasoned, not built both ways.
+
+The approver restates the request's content instead of naming an id. An id would have needed a hash
+of the same content to be safe against a withdrawal and re-entry, and the restated form can be read in
+a script. One class, `Desk`, is the only way to the wallet, for single requests, files and second tries.
+
+## A file is saved whole, then fed in slices
+
+The wallet can enter a file in one call, but that looks up every row on its one loop. We save the file,
+answer, and feed it 500 rows at a time, saving the cursor with each slice. The first pause between slices
+was 1 ms. With a file of 100,000 rows and free proofs, a colleague's draw entered at the start then took
+3.6 s; we take it that each of the draw's many turns of the loop met a slice. With 25 ms, FIRSTS. Each
+is from a shared machine with a load average near 60, so only the size of the difference means much.
+
+An import's tally is not saved while it is open. After a restart its rows are looked up again, so the
+tally cannot disagree with the wallet.
+
+## The history is the event log
+
+Events could have had a queue of their own, with pending and awaiting-approval states in it. Reading the
+history from a cursor needs no second store and no retention rule, and its ids survive a restore from the
+seed. The price is that the stream has only what the ledger holds, up to a seal after the answer.
+
+## A statement that ended "now" lost the last request
+
+A test entered a draw, got `committed`, and found the statement without it. An entry is dated by its
+seal, which comes up to 250 ms after the commit, so it lay after the wallet's "now". The statement added
+up and was still wrong. A period with no stated end now reads to the end of the history.
+
+## Smaller choices
+
+- **Metrics need a token.** Counts of a party's requests are the kind of thing that the ledger hides.
+- **The page polls** every 2 s and does not use the event stream, since it also shows pending and held
+  requests, which the stream lacks. A clerk's own answer comes back on the call that entered it.
+- **No framework and no build step.** Every element is made by one function that turns strings into
+  text nodes, and the content security policy requires Trusted Types, so a later `innerHTML` fails loudly.
+- **Each wallet's cookie has its own name**, since browsers share cookies between a host's ports and a
+  local cluster runs many wallets on one host.
+- **Sign-in pauses stop at a minute.** A lock-out would let anyone keep a named clerk out for good with
+  a few guesses; someone who guesses without stopping can still keep that clerk waiting.
