@@ -15,8 +15,8 @@ a script. One class, `Desk`, is the only way to the wallet, for single requests,
 The wallet can enter a file in one call, but that looks up every row on its one loop. We save the file,
 answer, and feed it 500 rows at a time, saving the cursor with each slice. The first pause between slices
 was 1 ms. With a file of 100,000 rows and free proofs, a colleague's draw entered at the start then took
-3.6 s; we take it that each of the draw's many turns of the loop met a slice. With 25 ms, FIRSTS. Each
-is from a shared machine with a load average near 60, so only the size of the difference means much.
+3.6 s; we take it that each of the draw's many turns of the loop met a slice. With 25 ms, the first draw
+during each of ten such files took 0.5 to 1.0 s, though the worst of some 800 draws took 2.3 s. The 3.6 s is one run, and all are from a shared machine with a load average near 60, so only the size of the difference means much.
 
 An import's tally is not saved while it is open. After a restart its rows are looked up again, so the
 tally cannot disagree with the wallet.

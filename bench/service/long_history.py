@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from described import Client
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, running_cluster
 
 FILE_ROWS = 100_000
 PARTY = "exporter-0001"
@@ -94,14 +94,6 @@ class Bench:
         self.print_memory()
 
 
-def main() -> None:
-    cluster = LocalCluster(exporters=1, proving_ms=0)
-    try:
-        cluster.run("start")
-        Bench(cluster).run(int(sys.argv[1]) if len(sys.argv) > 1 else 1_000_000)
-    finally:
-        cluster.close()
-
-
 if __name__ == "__main__":
-    main()
+    with running_cluster(exporters=1, proving_ms=0) as local:
+        Bench(local).run(int(sys.argv[1]) if len(sys.argv) > 1 else 1_000_000)

@@ -7,7 +7,7 @@ import unittest
 from decimal import Decimal
 
 from described import DESCRIPTION, OPERATIONS, Client, validate
-from local_cluster import PATIENCE_S, SOURCE, LocalCluster, eventually
+from local_cluster import PATIENCE_S, SOURCE, LocalCluster, eventually, running_cluster
 
 PASSWORD = "a long enough password"
 
@@ -21,9 +21,7 @@ class ApiTest(unittest.TestCase):
 
     @classmethod
     def setUpClass(cls) -> None:
-        cls.cluster = LocalCluster(exporters=3)
-        cls.addClassCleanup(cls.cluster.close)
-        cls.cluster.run("start")
+        cls.cluster = cls.enterClassContext(running_cluster(exporters=3))
 
     def admin(self, party: str) -> Client:
         return Client(self.cluster.login_file(party))

@@ -6,7 +6,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from local_cluster import LocalCluster, pledger
+from local_cluster import LocalCluster, pledger, running_cluster
 
 
 class PreviewTest(unittest.TestCase):
@@ -41,9 +41,7 @@ class WalletTest(unittest.TestCase):
 
     @classmethod
     def setUpClass(cls) -> None:
-        cls.cluster = LocalCluster(exporters=3)
-        cls.addClassCleanup(cls.cluster.close)
-        cls.cluster.run("start")
+        cls.cluster = cls.enterClassContext(running_cluster(exporters=3))
 
     def use(self, party: str) -> None:
         self.login = self.cluster.login_file(party)
@@ -108,7 +106,8 @@ class WalletTest(unittest.TestCase):
         (old / "seed").write_text(pledger("wallet", "seed", "--config", old / "wallet.toml").stdout)
         pledger("wallet", "restore", self.folder, "--seed-file", old / "seed", "--listen", address,
                 "--passphrase-file", old / "new-passphrase", "--charter", old / "charter",
-                "--host=wallet.example", "--relay", relay, "--relay-authority", old / "office-certificate.pem",
+                "--host=wallet.example", "--relay", relay,
+                "--relay-authority", old / "office-certificate.pem",
                 "--relay-certificate", old / "member.pem")
         config = self.folder / "wallet.toml"
         for repair in (["renew"], ["reset-admin"], ["run", "--check"]):

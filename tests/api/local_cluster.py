@@ -6,7 +6,8 @@ import subprocess
 import tempfile
 import time
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -58,3 +59,10 @@ class LocalCluster:
             self.run("stop")
             if "Sanitizer" in (logs := self.logs()) or "runtime error" in logs:
                 raise AssertionError(logs)
+
+
+@contextmanager
+def running_cluster(exporters: int, proving_ms: int = 20) -> Iterator[LocalCluster]:
+    with closing(LocalCluster(exporters, proving_ms)) as cluster:
+        cluster.run("start")
+        yield cluster

@@ -8,24 +8,22 @@ import unittest
 from pathlib import Path
 
 from browser import Browser
-from local_cluster import LocalCluster, eventually, pledger
+from local_cluster import LocalCluster, eventually, pledger, running_cluster
 
 PASSWORD = "a long enough password"
 
 
 class PageTest(unittest.TestCase):
     cluster: LocalCluster
+    folder: Path
+    page: Browser
 
     @classmethod
     def setUpClass(cls) -> None:
-        cls.cluster = LocalCluster(exporters=7)
-        cls.addClassCleanup(cls.cluster.close)
-        cls.cluster.run("start")
-
-    def setUp(self) -> None:
-        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.page = Browser(self.folder)
-        self.addCleanup(self.page.driver.quit)
+        cls.cluster = cls.enterClassContext(running_cluster(exporters=7))
+        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.page = Browser(cls.folder)
+        cls.addClassCleanup(cls.page.driver.quit)
 
     def visit(self, party: str) -> None:
         self.party = party
