@@ -12,10 +12,10 @@ constexpr size_t kMaxCallersOfOneRecord = 16;
 constexpr size_t kMaxPendingBytes = 32 << 20;
 
 // By Little's law, holding as many records as were settled in this time keeps waits near it.
-constexpr Duration kTargetWait = 300ms;
+constexpr Duration kTargetWait = 500ms;
 // The least that may be pending, so that a burst after a quiet spell is taken.
 constexpr size_t kBurstForCluster = 2048;
-constexpr size_t kBurstForValidator = 128;
+constexpr size_t kBurstForValidator = 256;
 
 ledger::SealNumber anchor_of(const ledger::Record& record) {
   const auto* transaction = std::get_if<ledger::Transaction>(&record);
