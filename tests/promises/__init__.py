@@ -1,0 +1,1 @@
+"""The promise check. README.md lists the promises. It shares no code with the product."""

@@ -1,0 +1,132 @@
+"""The chain of seals, read from the files that validators serve."""
+
+import hashlib
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from promises import wire
+from promises.wire import Reader, counted, digest, number
+
+PARTS = ["scan", "detail", "evidence"]
+HEADER_BYTES = 200
+SCAN_ROW_BYTES = 32 + wire.DELIVERY_BYTES
+WINDOW = 64
+
+
+def fingerprint(file: bytes) -> str:
+    return hashlib.sha256(file).hexdigest()
+
+
+@dataclass
+class Header:
+    number: int
+    previous: str
+    end: int  # Positions taken, up to and including this seal.
+    root: str
+    parts: list[str]
+    hash: str
+
+    @staticmethod
+    def read(scan: bytes) -> "Header":
+        reader = Reader(scan).version()
+        seal, previous = reader.number(), reader.take(32).hex()
+        reader.take(24)
+        return Header(seal, previous, reader.number(), reader.take(32).hex(),
+                      [reader.take(32).hex() for _ in PARTS],
+                      digest("pledger.seal", reader.since(1)).hex())
+
+
+@dataclass(slots=True)
+class Row:
+    """A transaction. One in an act has no id of its own here, and its anchor is not judged."""
+    position: int
+    contract: bytes
+    nullifiers: bytes
+    id: str = ""
+    anchor: int = 0
+    root: str = ""
+
+    def spends(self) -> list[bytes]:
+        return [self.nullifiers[at:at + 32] for at in range(0, len(self.nullifiers), 32)]
+
+
+@dataclass
+class Seal:
+    header: Header
+    parts: list[str]  # The hashes that the files really have.
+    fingerprints: list[str]
+    size: int
+    rows: list[Row]
+
+
+def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator[Row]:
+    details, records = Reader(detail).version(), Reader(evidence).version()
+    position = end - details.number(4)
+    for _ in records.each():
+        if records.number(1):
+            for step in wire.read_motion(records):
+                if step.nullifiers:
+                    yield Row(position, step.contract, step.nullifiers)
+                    position += 1
+                    details.take(32 * wire.NULLIFIERS + wire.OWN_BOX_BYTES)
+            records.take(96 * records.number(4))
+            details.take(32 * wire.NULLIFIERS + wire.OWN_BOX_BYTES)
+        else:
+            start = records.at
+            contract, anchor, root = records.take(32), records.number(), records.take(32)
+            records.transcript()
+            nullifiers = details.take(32 * wire.NULLIFIERS)
+            delivery_at = len(scan) - (end - position) * SCAN_ROW_BYTES + 32
+            statement = (records.since(start), nullifiers, records.take(wire.NOTES_BYTES),
+                         scan[delivery_at:delivery_at + wire.DELIVERY_BYTES],
+                         details.take(wire.OWN_BOX_BYTES))
+            records.take(wire.PROOF_BYTES)
+            yield Row(position, contract, nullifiers,
+                      digest("pledger.transaction", *statement).hex(), anchor, root.hex())
+        position += 1
+
+
+def read_seal(files: list[bytes]) -> Seal:
+    scan, detail, evidence = files
+    header = Header.read(scan)
+    contents = [scan[1 + HEADER_BYTES:], detail[1:], evidence[1:]]
+    return Seal(header,
+                [digest("pledger.part", number(part, 1), counted(content)).hex()
+                 for part, content in enumerate(contents)],
+                [fingerprint(file) for file in files], Reader(detail).version().number(4),
+                list(read_rows(scan, detail, evidence, header.end)))
+
+
+def seals_in(file: Path) -> Iterator[list[bytes]]:
+    """A copy of the ledger is each seal's three files in turn, each behind its length."""
+    with file.open("rb") as copy:
+        while copy.peek(1):
+            yield [copy.read(int.from_bytes(copy.read(4), "little")) for _ in PARTS]
+
+
+@dataclass
+class Ledger:
+    """The seals from the newest when recording began to the newest when it ended."""
+    seals: list[Seal]
+    rows: dict[int, Row] = field(init=False)
+    position_of: dict[str, int] = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.rows = {row.position: row for seal in self.seals for row in seal.rows}
+        self.position_of = {row.id: row.position for row in self.rows.values() if row.id}
+        self.ends = [seal.header.end for seal in self.seals]
+        self.first, self.last = self.seals[0].header.number, self.seals[-1].header.number
+
+    def seal(self, seal: int) -> Seal | None:
+        return self.seals[seal - self.first] if self.first <= seal <= self.last else None
+
+    def heads_at(self, position: int) -> range:
+        """Each seal that was the newest at some moment when this many positions were taken."""
+        return range(self.first + max(bisect_left(self.ends, position) - 1, 0),
+                     self.first + bisect_right(self.ends, position))
+
+    def is_recent(self, anchor: int, root: str, head: int) -> bool:
+        known = self.seal(anchor)
+        return head - WINDOW < anchor <= head and (known is None or known.header.root == root)

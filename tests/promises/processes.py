@@ -1,0 +1,94 @@
+"""Running the parts of a cluster."""
+
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from promises.record import Mishap, Tape
+
+PLEDGER = os.environ.get("PLEDGER", str(Path(__file__).parents[2] / "build/pledger"))
+TIME_TO_STOP_S = 60
+
+
+def run(*command: str | Path, feed: str = "") -> str:
+    done = subprocess.run(command, input=feed, capture_output=True, text=True)
+    if done.returncode != 0:
+        raise RuntimeError(f"{command} exited {done.returncode}:\n{done.stdout}{done.stderr}")
+    return done.stdout
+
+
+def configure(file: Path, **settings: object) -> None:
+    text = file.read_text()
+    for name, value in settings.items():
+        text, count = re.subn(f"(?m)^{name} = .*$", f"{name} = {json.dumps(value)}", text)
+        assert count == 1, f"{file} has no setting {name}"
+    file.write_text(text)
+
+
+@dataclass(frozen=True)
+class Place:
+    """Where a part runs: its address, and a command that runs another there."""
+    host: str
+    port: int
+    prefix: tuple[str, ...] = ()
+
+    @staticmethod
+    def on_loopback() -> "Place":
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            return Place(*free.getsockname())
+
+    def __str__(self) -> str:
+        return f"{self.host}:{self.port}"
+
+
+class Part:
+    """A validator, a relay or a wallet. It must end only when it is told to."""
+
+    def __init__(self, kind: str, folder: Path, place: Place, tape: Tape) -> None:
+        self.kind, self.folder, self.place, self.tape = kind, folder, place, tape
+        self.name = f"{kind} {folder.name}"
+        self.config, self.data, self.log = folder / f"{kind}.toml", folder / "data", folder / "log"
+        self.process: subprocess.Popen[bytes] | None = None
+        self.store = 0  # Rises when `data` is wiped or rolled back.
+
+    def start(self) -> None:
+        if self.process is None:
+            with self.log.open("ab") as log:
+                self.process = subprocess.Popen(
+                    [*self.place.prefix, PLEDGER, self.kind, "run", "--config", self.config],
+                    stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def signal(self, number: int) -> None:
+        if self.process is not None:
+            self.process.send_signal(number)
+
+    def has_ended(self) -> bool:
+        return self.process is not None and self.process.poll() is not None
+
+    def complain(self, what: str) -> None:
+        self.tape.add(Mishap(f"{self.name} {what}. Its log ends:\n{self.log.read_text()[-1500:]}"))
+
+    def kill(self, may_have_ended: bool = False) -> None:
+        if self.has_ended() and not may_have_ended:
+            self.complain("ended by itself")
+        if self.process is not None:
+            self.process.kill()
+            self.process.wait()
+        self.process = None
+
+    def stop(self) -> None:
+        if self.process is None or self.has_ended():
+            return self.kill()
+        self.signal(signal.SIGTERM)
+        try:
+            # HAProxy ends by the signal.
+            if self.process.wait(TIME_TO_STOP_S) != 0 and self.kind != "relay":
+                self.complain(f"exited {self.process.returncode} when told to stop")
+        except subprocess.TimeoutExpired:
+            self.complain("did not stop when told to")
+        self.kill(may_have_ended=True)

@@ -1,0 +1,160 @@
+"""Everything that was sent and received. Times are seconds on the recorder's monotonic clock."""
+
+import json
+import threading
+from collections import defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, TypeVar
+
+
+@dataclass
+class Made:
+    """A transaction that the raw client made."""
+    id: str
+    anchor: int
+    root: str
+    nullifiers: list[str]
+    flaw: str = ""  # `proof`, `repeat` (of a nullifier) or `transcript`.
+    counter: str = ""  # A public field to which it adds one, up to `cap`.
+    cap: int = 0
+    is_resent: bool = True  # Until it has a final answer.
+
+
+@dataclass
+class Call:
+    """A transaction, or without one a Confirm, sent straight to a validator."""
+    validator: int
+    transaction: str
+    sent: float
+    done: float
+    answer: str  # A verdict, another of the validator's answers, or `lost`.
+    position: int = 0
+    seal: int = 0
+    seal_hash: str = ""
+
+
+@dataclass
+class FeedRead:
+    validator: int
+    seal: int
+    part: int
+    fingerprint: str
+
+
+@dataclass
+class StatusRead:
+    validator: int
+    done: float
+    ready: bool
+    seal: int
+    seal_hash: str
+    is_last: bool = False
+
+
+@dataclass
+class Request:
+    """A clerk entered a request, or asked after it. Amounts are cents."""
+    party: str
+    wallet: str
+    store: int  # Rises when the wallet's store is wiped or rolled back.
+    clerk: str
+    verb: str  # `enter`, `try_again` or `ask`.
+    operation: str
+    ref: str
+    amount: int
+    counterparty: str | None
+    sent: float
+    done: float
+    status: str  # The request's status, an error's code, or `lost`.
+    shown_amount: int = 0
+    position: int = 0
+    reason: str = ""
+
+
+@dataclass
+class BalanceRead:
+    party: str
+    wallet: str
+    sent: float
+    done: float
+    balances: list[int]  # Room, drawn and cash.
+    available: int
+    pending: int
+    is_last: bool = False
+
+
+@dataclass
+class HistoryRead:
+    party: str
+    wallet: str
+    sent: float
+    done: float
+    entries: list[dict[str, Any]]  # As the API gave them, oldest first.
+    is_last: bool = False  # The whole history, after every answer. Otherwise the newest page.
+
+
+@dataclass
+class Minority:
+    """Validators that could not reach a majority throughout this time."""
+    validators: list[int]
+    start: float
+    end: float
+
+
+@dataclass
+class Audit:
+    """What `pledger audit` printed for a validator's folder."""
+    name: str
+    output: str
+
+
+@dataclass
+class Search:
+    """A search of one file for the clerks' references and amounts."""
+    name: str
+    found: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Note:
+    time: float
+    text: str
+
+
+@dataclass
+class Mishap:
+    """Something that must never happen, such as a process that ended by itself."""
+    text: str
+
+
+KINDS = {kind.__name__: kind for kind in [
+    Made, Call, FeedRead, StatusRead, Request, BalanceRead, HistoryRead, Minority, Audit, Search,
+    Note, Mishap]}
+Event = TypeVar("Event")
+
+
+class Tape:
+    """Appends events to a file, as JSON Lines. Any thread may use it."""
+
+    def __init__(self, file: Path) -> None:
+        self.file = file
+        self.lock = threading.Lock()
+
+    def add(self, event: Event) -> Event:
+        line = json.dumps({"kind": type(event).__name__, **vars(event)})
+        with self.lock, self.file.open("a") as output:
+            print(line, file=output)
+        return event
+
+
+class Record:
+    def __init__(self, file: Path) -> None:
+        self.events: dict[type, list[Any]] = defaultdict(list)
+        with file.open() as lines:
+            for fields in map(json.loads, lines):
+                kind = KINDS[fields.pop("kind")]
+                self.events[kind].append(kind(**fields))
+
+    def of(self, kind: type[Event]) -> list[Event]:
+        return self.events[kind]

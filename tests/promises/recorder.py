@@ -1,0 +1,154 @@
+"""Drives clerks and the raw client against a running cluster, then lets everything settle."""
+
+import base64
+import mmap
+import time
+from collections.abc import Callable, Iterable
+from functools import partial
+from pathlib import Path
+
+from promises.chain import PARTS, Header
+from promises.clerks import REF_MARK, Office
+from promises.crew import Crew, wait_until
+from promises.parties import PARTIES, PLANTED_AMOUNT, Party, to_text
+from promises.processes import Place
+from promises.raw_client import RawClient
+from promises.record import Mishap, Note, Search, Tape
+from promises.validators import Validators
+from promises.wallets import Wallet
+from promises.wire import counted, number
+
+RECORD_FILE = "record.jsonl"
+LEDGER_FILE = "ledger"
+RESTORED = "restored"  # Ends the name of a wallet that was made after the last answer.
+PLANTED = [REF_MARK.encode(), REF_MARK.upper().encode(), REF_MARK.encode().hex().encode(),
+           base64.b64encode(REF_MARK.encode()[:12]), str(PLANTED_AMOUNT).encode(),
+           to_text(PLANTED_AMOUNT).encode(), number(PLANTED_AMOUNT)]
+QUIET_S = 1  # Several times the gap between seals.
+
+
+def search(file: Path) -> Search:
+    if file.stat().st_size == 0:
+        return Search(str(file))
+    with file.open("rb") as opened, mmap.mmap(opened.fileno(), 0, prot=mmap.PROT_READ) as data:
+        return Search(str(file), [repr(value) for value in PLANTED if data.find(value) >= 0])
+
+
+class Recorder:
+    def __init__(self, layout: Path, folder: Path, seed: int, proving_ms: int, patience_s: float,
+                 place_wallet: Callable[[Path], Place] = lambda _: Place.on_loopback()) -> None:
+        folder.mkdir(parents=True)
+        self.layout, self.folder, self.seed = layout, folder, seed
+        self.proving_ms, self.patience_s, self.place_wallet = proving_ms, patience_s, place_wallet
+        self.tape = Tape(folder / RECORD_FILE)
+        self.validators = Validators(layout, self.tape)
+        self.wallets: list[Wallet] = []
+        self.clerks = Crew(self.tape)
+        self.began = time.monotonic()
+
+    def note(self, text: str) -> None:
+        note = self.tape.add(Note(time.monotonic(), text))
+        print(f"{note.time - self.began:6.1f} s  {text}", flush=True)
+
+    def expect(self, holds: Callable[[], object], what: str) -> None:
+        if not wait_until(holds, self.patience_s):
+            self.tape.add(Mishap(f"waited {self.patience_s:g} s in vain for {what}"))
+
+    def together(self, jobs: Iterable[Callable[[], object]]) -> None:
+        crew = Crew(self.tape)
+        for job in jobs:
+            crew.start(job)
+        crew.finish()
+
+    def open_wallets(self, copies: list[tuple[Party, str]]) -> list[Wallet]:
+        def open_one(wallet: Wallet) -> None:
+            wallet.make(self.layout, self.proving_ms)
+            wallet.start()
+            self.expect(wallet.is_ready, f"{wallet.name} to catch up")
+        folders = [(party, self.folder / f"{party.name}-{copy}") for party, copy in copies]
+        wallets = [Wallet(party, folder, self.place_wallet(folder), self.tape)
+                   for party, folder in folders]
+        self.wallets += wallets
+        self.together(partial(open_one, wallet) for wallet in wallets)
+        return wallets
+
+    def survey(self) -> list[int]:
+        """The newest seal of each validator that is ready."""
+        self.together(partial(self.validators.status, one) for one in self.validators.ids)
+        return [status["seal"] for status in self.validators.statuses.values()
+                if status.get("ready")]
+
+    def start(self, moves_a_second: float) -> None:
+        self.expect(self.survey, "a validator to be ready")
+        self.first_seal = max(self.survey())
+        wallets = self.open_wallets([(party, str(copy)) for party in PARTIES
+                                     for copy in range(party.wallets)])
+        self.offices = [Office(party, [one for one in wallets if one.party == party], self.seed)
+                        for party in PARTIES]
+        self.together(partial(wallet.hire, clerk) for office in self.offices
+                      for wallet in office.wallets for clerk in office.clerks)
+        self.raw_client = RawClient(self.validators, self.first_seal, self.seed)
+        self.raw_client.start(moves_a_second)
+        for office in self.offices:
+            self.clerks.start(office.plant_amount)
+            self.clerks.repeat(office.read, 0.05)
+            for clerk in office.clerks:
+                self.clerks.repeat(partial(office.work, clerk), 0)
+        self.note("recording")
+
+    def finish(self) -> None:
+        """Every fault must be over, or end within the patience."""
+        self.note("settling")
+        for office in self.offices:
+            office.give_up_at = time.monotonic() + self.patience_s
+        self.clerks.finish()
+        self.raw_client.finish(self.patience_s)
+        self.expect(self.wallets_are_idle, "the wallets to have nothing pending")
+        time.sleep(QUIET_S)
+        self.together(office.draw_everything for office in self.offices)
+        self.note("restoring each wallet from its seed")
+        self.open_wallets([(party, RESTORED) for party in PARTIES])
+        self.read_wallets()
+        self.close()
+        self.copy_ledger()
+        for file in [self.folder / LEDGER_FILE, *(wallet.log for wallet in self.wallets)]:
+            self.tape.add(search(file))
+
+    def close(self) -> None:
+        self.together(wallet.stop for wallet in self.wallets)
+
+    def wallets_are_idle(self) -> bool:
+        reads = [wallet.read_balances() for wallet in self.wallets]
+        return all(read and read.pending == 0 for read in reads)
+
+    def read_wallets(self) -> None:
+        def newest(wallet: Wallet) -> object:
+            read = wallet.read_history()
+            return read and (wallet.party, read.entries[-1]["receipt"]["position"])
+        self.expect(lambda: len({newest(wallet) for wallet in self.wallets}) == len(PARTIES),
+                    "the copies of each wallet to reach the same entry")
+        for wallet in self.wallets:
+            self.expect(partial(wallet.read_history, True), f"the history of {wallet.name}")
+            self.expect(partial(wallet.read_balances, True), f"the balances of {wallet.name}")
+
+    def copy_ledger(self) -> None:
+        everyone = self.validators.ids
+        self.expect(lambda: len(self.survey()) == len(everyone), "every validator to be ready")
+        self.together(partial(self.validators.status, one, True) for one in everyone)
+        # Others may still be writing, so the end is fixed first.
+        end = max(status.get("position", 0) for status in self.validators.statuses.values())
+        self.note("copying the ledger")
+        seal, reached = self.first_seal, 0
+        newest = max(status.get("seal", 0) for status in self.validators.statuses.values())
+        with (self.folder / LEDGER_FILE).open("wb") as copy:
+            def copy_more() -> bool:
+                nonlocal seal, reached
+                source = self.raw_client.dice.choice(self.validators.likely_ready())
+                parts = [self.validators.feed(source, seal, 32, part, timeout_s=30)
+                         for part in range(len(PARTS))]
+                for files in zip(*parts):
+                    copy.writelines(map(counted, files))
+                    seal, reached = seal + 1, Header.read(files[0]).end
+                return all(parts)
+            while (seal <= newest or reached < end) and wait_until(copy_more, self.patience_s):
+                pass

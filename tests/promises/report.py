@@ -1,0 +1,56 @@
+"""Runs every check, and says what it found."""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from promises import ledger_checks, wallet_checks
+from promises.evidence import Cases, Evidence
+from promises.record import Call, Request
+
+CHECKS = ledger_checks.CHECKS + wallet_checks.CHECKS
+EXAMPLES = 3
+
+
+@dataclass
+class Finding:
+    cases: int = 0
+    broken: list[object] = field(default_factory=list)
+
+
+def examine(check: Callable[[Evidence], Cases], seen: Evidence) -> Finding:
+    finding = Finding()
+    for holds, case in check(seen):
+        finding.cases += 1
+        if not holds:
+            finding.broken.append(case)
+    return finding
+
+
+def summarise(seen: Evidence) -> None:
+    for name, answers in [("Validators", [call.answer for call in seen.record.of(Call)]),
+                          ("Wallets", [request.status for request in seen.record.of(Request)])]:
+        print(f"{name} answered:", ", ".join(f"{count} {answer}" for answer, count
+                                             in Counter(answers).most_common()))
+    accepted, refused = ledger_checks.edge_of_the_window(seen)
+    commits = sorted(call.done for call in seen.answered("committed"))
+    print(f"Seals {seen.ledger.first} to {seen.ledger.last} hold {len(seen.ledger.rows)} "
+          f"transactions. The 64th root was accepted {accepted} times, and the 65th refused "
+          f"{refused} times. The longest time with no commit was "
+          f"{max((later - one for one, later in pairwise(commits)), default=0):.1f} s.")
+
+
+def report(seen: Evidence) -> bool:
+    """Whether every promise was kept. One that met no case is shown as untried."""
+    summarise(seen)
+    broken = 0
+    for check in CHECKS:
+        finding = examine(check, seen)
+        broken += bool(finding.broken)
+        verdict = "BROKEN" if finding.broken else "kept" if finding.cases else "untried"
+        print(f"{verdict:8}{check.__name__:30}{len(finding.broken)} wrong of {finding.cases}")
+        for case in finding.broken[:EXAMPLES]:
+            print(f"    {str(case)[:2000]}")
+    print(f"BROKEN: {broken} of the promises." if broken else "No promise was broken.", flush=True)
+    return broken == 0

@@ -1,0 +1,63 @@
+"""Calls, status and feed, straight from each validator."""
+
+import json
+import time
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from promises.chain import PARTS, fingerprint
+from promises.envelope import Envelope
+from promises.https import Server
+from promises.record import Call, FeedRead, StatusRead, Tape
+from promises.wire import Genesis, Reader
+
+ANSWERS = ["judged", "confirmed", "invalid", "unavailable", "busy", "unknown"]
+VERDICTS = ["committed", "stale_root", "transcript_failed", "spent", "under_signed", "out_of_turn"]
+CONFIRM = b"\0"
+TRANSACTION = b"\1\0"
+
+
+class Validators:
+    def __init__(self, layout: Path, tape: Tape) -> None:
+        self.genesis = Genesis(layout / "genesis")
+        addresses = tomllib.loads((layout / "cluster.toml").read_text())["validators"]
+        self.servers = [Server(*pair) for pair in zip(addresses, self.genesis.authorities)]
+        self.ids = range(len(self.servers))
+        self.tape = tape
+        self.statuses: dict[int, Any] = {}  # The newest from each that last answered.
+
+    def call(self, validator: int, transaction_id: str = "", transaction: bytes = b"") -> Call:
+        envelope = Envelope(self.genesis.ledger, self.genesis.envelope_keys[validator],
+                            TRANSACTION + transaction if transaction else CONFIRM)
+        sent = time.monotonic()
+        status, body = self.servers[validator].ask("POST", f"/v1/call/{validator}", envelope.body)
+        call = Call(validator, transaction_id, sent, time.monotonic(), "lost")
+        if status == 200:
+            reply = envelope.open_reply(body)
+            answer, verdict = ANSWERS[reply.number(1)], VERDICTS[reply.number(1)]
+            call.answer = verdict if answer == "judged" else answer
+            call.position, call.seal = reply.number(), reply.number()
+            call.seal_hash = reply.take(32).hex()
+        return self.tape.add(call)
+
+    def status(self, validator: int, is_last: bool = False) -> Any:
+        """Empty if it does not answer."""
+        code, body = self.servers[validator].ask("GET", "/v1/status")
+        status = self.statuses[validator] = json.loads(body) if code == 200 else {}
+        if status or is_last:
+            self.tape.add(StatusRead(validator, time.monotonic(), status.get("ready", False),
+                                     status.get("seal", 0), status.get("seal_hash", ""), is_last))
+        return status
+
+    def likely_ready(self) -> list[int]:
+        return [one for one in self.ids if self.statuses.get(one, {}).get("ready")] or [*self.ids]
+
+    def feed(self, validator: int, first: int, count: int, part: int,
+             timeout_s: float = 3) -> list[bytes]:
+        path = f"/v1/seals/{first}/{count}/{PARTS[part]}"
+        status, body = self.servers[validator].ask("GET", path, timeout_s=timeout_s)
+        files = Reader(body).lists() if status == 200 else []
+        for seal, file in enumerate(files, first):
+            self.tape.add(FeedRead(validator, seal, part, fingerprint(file)))
+        return files

@@ -1,0 +1,151 @@
+"""What wallets promise. Each function's name is the promise's name in README.md."""
+
+from collections import Counter
+
+from promises.clerks import FINAL
+from promises.evidence import Cases, Evidence, Floor, entries_in, group, key_of
+from promises.parties import PARTIES, SHORTFALLS, after, balances_in
+from promises.record import BalanceRead, HistoryRead, Request
+
+# After these the call may be made again. Any other would show a clerk a failure.
+UNDECIDED = ["pending", "lost", "not_found", "busy", "catching_up", "storage", "too_many_pending"]
+
+
+def exactly_once(seen: Evidence) -> Cases:
+    for key, entries in seen.entries_of.items():
+        requests = seen.requests_of[key]
+        entered = {(request.amount, request.counterparty) for request in requests}
+        rounds = 1 + sum(request.verb == "try_again" for request in requests)
+        yield (len(entries) <= rounds and all(entry.status == "refused" for entry in entries[:-1])
+               and all((entry.amount, entry.counterparty) in entered for entry in entries)
+               ), (key, entries)
+
+
+def answers_are_the_ledgers(seen: Evidence) -> Cases:
+    for request in seen.outcomes:
+        shown = request.status, request.position, request.shown_amount, request.reason
+        entries = seen.entries_of.get(key_of(request), [])
+        yield (any(shown == (one.status, one.position, one.amount, one.reason) for one in entries)
+               and (request.verb == "ask" or request.shown_amount == request.amount)
+               ), (request, entries)
+
+
+def receipts_name_transactions(seen: Evidence) -> Cases:
+    senders: dict[int, str] = {}
+    for key, entries in seen.entries_of.items():
+        first_sent = min((request.sent for request in seen.requests_of[key]), default=0)
+        for entry in entries:
+            row = seen.ledger.rows.get(entry.position)
+            yield (row is not None and row.id not in seen.made
+                   and senders.setdefault(entry.position, key[0]) == key[0]
+                   and entry.position >= seen.taken.before(first_sent)), (key, entry)
+
+
+def conflicts_are_real(seen: Evidence) -> Cases:
+    for requests in seen.requests_of.values():
+        for request in requests:
+            if request.status == "conflict":
+                yield any(other.amount != request.amount and other.sent < request.done
+                          for other in requests), request
+
+
+def every_request_is_answered(seen: Evidence) -> Cases:
+    for requests in seen.requests_of.values():
+        for by_clerk in group(requests, lambda request: request.clerk).values():
+            yield any(request.status in FINAL and request.done >= by_clerk[-1].sent
+                      for request in requests), by_clerk[-1]
+    for request in seen.record.of(Request):
+        yield request.status in FINAL + UNDECIDED, request
+
+
+def saved_requests_are_kept(seen: Evidence) -> Cases:
+    for requests in seen.requests_of.values():
+        for asked in requests:
+            if asked.verb == "ask" and asked.store >= 0:
+                yield asked.status != "not_found" or not any(
+                    (saved.wallet, saved.store, saved.status) == (asked.wallet, asked.store, "pending")
+                    and saved.done < asked.sent for saved in requests), asked
+
+
+def limits_hold(seen: Evidence) -> Cases:
+    for party, book in seen.books.items():
+        for entry, state in zip(book.entries, book.states[1:]):
+            yield min(state) >= 0, (party, entry, state)
+
+
+def refusals_are_deserved(seen: Evidence) -> Cases:
+    """At some moment between entry and answer, the balance named did not cover the request."""
+    for key, entries in seen.entries_of.items():
+        book = seen.books[key[0]]
+        for entry in entries:
+            if entry.status == "refused":
+                entered = min((request.sent for request in seen.requests_of[key]
+                               if request.amount == entry.amount), default=0)
+                states = book.states[book.count_below(seen.taken.before(entered)):
+                                     book.count_below(entry.position + 1) + 1]
+                yield entry.reason in SHORTFALLS and any(
+                    after(state, entry.operation, entry.amount)[SHORTFALLS.index(entry.reason)] < 0
+                    for state in states), (key, entry, states)
+
+
+def what_is_sent_arrives(seen: Evidence) -> Cases:
+    in_transit: Counter[object] = Counter()
+    for party, book in seen.books.items():
+        for entry in book.entries:
+            if entry.counterparty and entry.status == "committed":
+                ends = (entry.counterparty, party) if entry.received else (party, entry.counterparty)
+                in_transit[entry.position, entry.operation, ends] += (
+                    -entry.amount if entry.received else entry.amount)
+    for transfer, amount in in_transit.items():
+        yield amount == 0, (transfer, amount)
+
+
+def shown_by(seen: Evidence, wallet: str) -> Floor:
+    """How many positions this copy of a wallet had shown its clerks to be taken."""
+    return Floor([*((one.done, one.position + 1) for one in seen.outcomes if one.wallet == wallet),
+                  *((read.done, entry.position + 1) for read in seen.record.of(HistoryRead)
+                    if read.wallet == wallet for entry in entries_in(read.entries))])
+
+
+def balances_are_a_prefix(seen: Evidence) -> Cases:
+    """They follow some prefix of the ledger, no shorter than any that this wallet showed before."""
+    for wallet, reads in group(seen.record.of(BalanceRead), lambda read: read.wallet).items():
+        book, shown, reached = seen.books[reads[0].party], shown_by(seen, wallet), 0
+        for read in reads:  # One thread makes them, so they are in order.
+            least = max(reached, book.count_below(shown.before(read.sent)))
+            state = tuple(read.balances)
+            holds = state in book.states[least:]
+            reached = book.states.index(state, least) if holds else reached
+            yield holds, (read, book.entries[max(least - 3, 0):least + 3])
+
+
+def history_is_a_prefix(seen: Evidence) -> Cases:
+    for wallet, reads in group(seen.record.of(HistoryRead), lambda read: read.wallet).items():
+        book, shown = seen.books[reads[0].party], shown_by(seen, wallet)
+        for read in reads:
+            page = entries_in(read.entries)
+            end = book.count_below(page[-1].position + 1) if page else 0
+            yield (page == book.entries[max(end - len(page), 0):end]
+                   and end >= book.count_below(shown.before(read.sent))
+                   ), (wallet, read.sent, page[-4:], book.entries[max(end - 4, 0):end])
+
+
+def copies_agree(seen: Evidence) -> Cases:
+    """In the end each copy has the restored wallet's history, and all of its room is available."""
+    histories = [read for read in seen.record.of(HistoryRead) if read.is_last]
+    yield len(histories) == sum(party.wallets + 1 for party in PARTIES), "a history is missing"
+    for history in histories:
+        book = seen.books[history.party]
+        running = [balances_in(view["balances"]) for view in history.entries]
+        yield (entries_in(history.entries) == book.entries
+               and running[-len(book.states):] == book.states), history.wallet
+    for read in seen.record.of(BalanceRead):
+        if read.is_last:
+            state = seen.books[read.party].states[-1]
+            yield (tuple(read.balances), read.available, read.pending) == (state, state[0], 0), read
+
+
+CHECKS = [
+    exactly_once, answers_are_the_ledgers, receipts_name_transactions, conflicts_are_real,
+    every_request_is_answered, saved_requests_are_kept, limits_hold, refusals_are_deserved,
+    what_is_sent_arrives, balances_are_a_prefix, history_is_a_prefix, copies_agree]

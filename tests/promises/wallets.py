@@ -1,0 +1,80 @@
+"""A party's `pledger wallet`, made from its seed, and the calls that clerks make on it."""
+
+import json
+import time
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from promises.https import Server
+from promises.parties import PARTIES, Party, balances_in, to_cents
+from promises.processes import PLEDGER, Part, Place, configure, run
+from promises.record import BalanceRead, HistoryRead, Tape
+
+NEWEST_PAGE = 12
+
+
+def issue_certificate(office: Path, name: str, file: Path) -> None:
+    run("openssl", "req", "-x509", "-CA", office, "-CAkey", office, "-newkey", "ec", "-pkeyopt",
+        "ec_paramgen_curve:P-256", "-noenc", "-subj", f"/CN={name}", "-addext",
+        "basicConstraints=critical,CA:FALSE", "-out", file, "-keyout", file.with_suffix(".key"),
+        "-days", "2")
+    file.write_text(file.read_text() + file.with_suffix(".key").read_text())
+
+
+class Wallet(Part):
+    def __init__(self, party: Party, folder: Path, place: Place, tape: Tape) -> None:
+        super().__init__("wallet", folder, place, tape)
+        self.party = party
+        self.tokens: dict[str, str] = {}
+
+    def make(self, layout: Path, proving_ms: int) -> None:
+        self.folder.mkdir(parents=True, exist_ok=True)
+        seed, member, office = (self.folder / name for name in ["seed", "member.pem", "office.pem"])
+        seeds = (layout / "seeds").read_text().split()[-len(PARTIES):]
+        seed.write_text(seeds[PARTIES.index(self.party)])
+        issue_certificate(layout / "office.pem", self.party.name, member)
+        run("openssl", "x509", "-in", layout / "office.pem", "-out", office)
+        relays = tomllib.loads((layout / "cluster.toml").read_text())["relays"]
+        run(PLEDGER, "wallet", "restore", self.folder, "--seed-file", seed, "--passphrase-file",
+            self.folder / "passphrase", "--charter", layout / "charter", "--relay", *relays,
+            "--relay-authority", office, "--relay-certificate", member, "--listen", str(self.place))
+        configure(self.config, provers=2, proving_ms=proving_ms)
+        self.server = Server(str(self.place), (self.folder / "authority.pem").read_text())
+        self.tokens["admin"] = tomllib.loads((self.folder / "admin.toml").read_text())["token"]
+
+    def is_ready(self) -> bool:
+        return self.server.ask("GET", "/readyz")[0] == 200
+
+    def hire(self, clerk: str) -> None:
+        self.ask("POST", "/v1/clerks", {"name": clerk, "roles": ["enter"]}, timeout_s=60)
+        self.tokens[clerk] = self.ask("POST", f"/v1/clerks/{clerk}/token", timeout_s=60)[1]["token"]
+
+    def ask(self, method: str, path: str, body: object = None, clerk: str = "admin",
+            timeout_s: float = 4) -> tuple[int, Any]:
+        status, text = self.server.ask(
+            method, path, json.dumps(body).encode() if body else None, timeout_s,
+            {"Authorization": f"Bearer {self.tokens[clerk]}", "Content-Type": "application/json"})
+        return status, json.loads(text or "{}")
+
+    def read_balances(self, is_last: bool = False) -> BalanceRead | None:
+        sent = time.monotonic()
+        status, view = self.ask("GET", "/v1/balances")
+        if status != 200:
+            return None
+        return self.tape.add(BalanceRead(
+            self.party.name, self.name, sent, time.monotonic(), list(balances_in(view)),
+            to_cents(view["available"]), view["pending"], is_last))
+
+    def read_history(self, is_last: bool = False) -> HistoryRead | None:
+        sent = time.monotonic()
+        entries: list[Any] = []
+        path = f"/v1/history?limit={1000 if is_last else NEWEST_PAGE}"
+        status, page = self.ask("GET", path)
+        while is_last and page.get("next_before"):
+            entries += page["entries"]
+            status, page = self.ask("GET", f"{path}&before={page['next_before']}")
+        if status != 200:
+            return None
+        return self.tape.add(HistoryRead(self.party.name, self.name, sent, time.monotonic(),
+                                         (entries + page["entries"])[::-1], is_last))

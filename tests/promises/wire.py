@@ -1,0 +1,119 @@
+"""The ledger's binary layout and hashes, written again so that the check does not rest on them."""
+
+import hashlib
+from dataclasses import dataclass
+from pathlib import Path
+
+NULLIFIERS = 6
+NOTES_BYTES = 3 * 32
+DELIVERY_BYTES = 208
+OWN_BOX_BYTES = 528
+PROOF_BYTES = 192
+
+# What follows the field's name in each kind of query: a size, a list, or an optional contract.
+QUERY_LAYOUTS: list[list[int | str]] = [
+    ["list"], ["list"], [16], [64], ["list", 1, "contract"], ["list", "list"], []]
+
+
+def number(value: int, size: int = 8) -> bytes:
+    return value.to_bytes(size, "little")
+
+
+def counted(data: bytes) -> bytes:
+    return number(len(data), 4) + data
+
+
+def digest(domain: str, *parts: bytes) -> bytes:
+    return hashlib.sha256(counted(domain.encode()) + b"".join(parts)).digest()
+
+
+class Reader:
+    def __init__(self, data: bytes) -> None:
+        self.data = data
+        self.at = 0
+
+    def take(self, size: int) -> bytes:
+        self.at += size
+        if self.at > len(self.data):
+            raise ValueError("the bytes are cut short")
+        return self.data[self.at - size:self.at]
+
+    def number(self, size: int = 8) -> int:
+        return int.from_bytes(self.take(size), "little")
+
+    def counted(self) -> bytes:
+        return self.take(self.number(4))
+
+    def each(self) -> range:
+        return range(self.number(4))
+
+    def since(self, start: int) -> bytes:
+        return self.data[start:self.at]
+
+    def version(self) -> "Reader":
+        if self.number(1) != 1:
+            raise ValueError("the check knows only version 1 of each format")
+        return self
+
+    def lists(self) -> list[bytes]:
+        """Everything that is left, as lists one after another."""
+        found = []
+        while self.at < len(self.data):
+            found.append(self.counted())
+        return found
+
+    def transcript(self) -> list[bytes]:
+        """Passes over one, and gives the fields that it names."""
+        fields = []
+        for _ in self.each():
+            layout = QUERY_LAYOUTS[self.number(1)]
+            fields.append(self.counted())
+            for piece in layout:
+                if isinstance(piece, int):
+                    self.take(piece)
+                elif piece == "list":
+                    self.counted()
+                else:
+                    self.take(32 * self.number(1))
+        return fields
+
+
+@dataclass(frozen=True)
+class Step:
+    contract: bytes
+    fields: list[bytes]
+    nullifiers: bytes  # Empty for a script.
+
+
+def read_motion(reader: Reader) -> list[Step]:
+    reader.number()
+    reader.counted()
+    steps = []
+    for _ in reader.each():
+        is_transaction = reader.number(1)
+        contract = reader.take(32)
+        reader.take(40 * is_transaction)
+        fields = reader.transcript()
+        steps.append(Step(contract, fields, reader.take(32 * NULLIFIERS * is_transaction)))
+        reader.take((NOTES_BYTES + DELIVERY_BYTES + OWN_BOX_BYTES + PROOF_BYTES) * is_transaction)
+    return steps
+
+
+class Genesis:
+    def __init__(self, file: Path) -> None:
+        reader = Reader(file.read_bytes()).version()
+        reader.counted()
+        reader.take(32)
+        if not reader.number(1):
+            raise ValueError("the check forges mock proofs, so it runs only on a test ledger")
+        self.envelope_keys: list[bytes] = []
+        self.authorities: list[str] = []
+        for _ in reader.each():
+            reader.counted()
+            reader.counted()
+            reader.take(32)
+            self.envelope_keys.append(reader.take(32))
+            self.authorities.append(reader.counted().decode())
+        reader.take(4 + 8)
+        self.ledger = digest("pledger.charter", reader.since(1))
+        self.pool = next(step.contract for step in read_motion(reader) if b"terms" in step.fields)
