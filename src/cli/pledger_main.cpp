@@ -35,6 +35,7 @@ void add_verbs(CLI::App& app) {
   add_bench_verb(app);
   add_certificate_verb(app);
   add_cluster_verb(app);
+  add_config_verb(app);
   add_demo_verb(app);
   add_disclose_verb(app);
   add_genesis_verb(app);

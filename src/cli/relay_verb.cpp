@@ -2,6 +2,7 @@
 
 #include "cli/verbs.h"
 #include "relay/haproxy.h"
+#include "relay/haproxy_text.h"
 
 namespace pledger::cli {
 namespace {
@@ -26,6 +27,13 @@ void add_relay_verb(CLI::App& app) {
   CLI::App* run = verb->require_subcommand(1)->add_subcommand("run", "Run HAProxy as a relay");
   run->add_option("--config", options->config, "relay.toml")->required();
   run->add_flag("--check", options->check, "Only check the configuration");
+  CLI::App* show = verb->add_subcommand("show", "Print the configuration that HAProxy is given");
+  show->add_option("--config", options->config, "relay.toml")->required();
+  on_run(*show, [options] {
+    return config::load<relay::Config>(options->config).map([](const relay::Config& config) {
+      fmt::print("{}", relay::haproxy_text(config));
+    });
+  });
   on_run(*run, [options] { return run_relay(*options); });
 }
 

@@ -25,6 +25,7 @@ void add_audit_verb(CLI::App& app);
 void add_bench_verb(CLI::App& app);
 void add_certificate_verb(CLI::App& app);
 void add_cluster_verb(CLI::App& app);
+void add_config_verb(CLI::App& app);
 void add_demo_verb(CLI::App& app);
 void add_disclose_verb(CLI::App& app);
 void add_genesis_verb(CLI::App& app);

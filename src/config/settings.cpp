@@ -1,5 +1,6 @@
 #include "config/settings.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
@@ -99,6 +100,32 @@ struct Format {
   }
 };
 
+// The TOML value that a command line's text stands for, as the only item of an array.
+struct FromText {
+  const std::string& text;
+
+  toml::array operator()(const bool*) const {
+    return text == "true" || text == "false" ? toml::array{text == "true"} : toml::array{text};
+  }
+
+  template <class Value>
+  toml::array operator()(const Value*) const {
+    int64_t number = 0;
+    constexpr bool kIsNumber = std::integral<Value> || std::same_as<Value, milliseconds>;
+    return kIsNumber && absl::SimpleAtoi(text, &number) ? toml::array{number} : toml::array{text};
+  }
+
+  template <class Item>
+  toml::array operator()(const std::vector<Item>*) const {
+    toml::array items;
+    for (const auto item : absl::StrSplit(text, ',', absl::SkipEmpty()))
+      items.push_back(std::string(item));
+    toml::array holder;
+    holder.push_back(std::move(items));
+    return holder;
+  }
+};
+
 Result<toml::table> parse(const path& file) {
   const auto text = read_file(file);
   PLEDGER_TRY(text);
@@ -152,6 +179,19 @@ Result<> read_settings(const path& file, const Settings& settings) {
   }
   if (!problems.empty()) return fail("bad_config", fmt::format("{}", fmt::join(problems, "\n")));
   return {};
+}
+
+Result<> change_setting(std::string_view change, const Settings& settings) {
+  const size_t equals = change.find('=');
+  const auto setting = std::ranges::find(settings, change.substr(0, equals), &Setting::key);
+  if (equals == std::string_view::npos || setting == settings.end()) {
+    return fail("bad_config", fmt::format("'{}' is not KEY=VALUE with a known key", change));
+  }
+  const toml::array value =
+      std::visit(FromText{std::string(change.substr(equals + 1))}, setting->value);
+  return std::visit(Assign{value.front(), {}}, setting->value).map_error([&](const Error& error) {
+    return Error{error.code, fmt::format("{}: {}", setting->key, error.message)};
+  });
 }
 
 std::string format_settings(const Settings& settings) {

@@ -34,6 +34,8 @@ using Settings = std::vector<Setting>;
 
 // The error names every unknown key, missing key and bad value, each with its line.
 Result<> read_settings(const std::filesystem::path& file, const Settings& settings);
+// Changes one setting from KEY=VALUE, in which text has no quotes and a list has only commas.
+Result<> change_setting(std::string_view change, const Settings& settings);
 std::string format_settings(const Settings& settings);
 
 template <class Config>

@@ -52,6 +52,18 @@ TEST_F(SettingsTest, AnAbsentKeyKeepsItsDefault) {
   EXPECT_EQ(load_text("id = 1").value().data, folder.path() / "default");
 }
 
+TEST_F(SettingsTest, TakesChangesFromACommandLine) {
+  Example example;
+  for (const char* change : {"id=7", "loud=true", "name=12=x", "peers=a:1,b:2"}) {
+    EXPECT_TRUE(change_setting(change, settings_of(example)));
+  }
+  EXPECT_EQ(std::tuple(example.id, example.loud, example.name, example.peers.size()),
+            std::tuple(7, true, "12=x", 2));
+  for (const char* change : {"id=x", "id", "loud=1", "other=1", "peers=a"}) {
+    EXPECT_FALSE(change_setting(change, settings_of(example))) << change;
+  }
+}
+
 TEST_F(SettingsTest, NamesEveryProblemWithItsLine) {
   const std::string message =
       load_text("lowd = true\nwait_ms = -1\npeers = ['a:70000']").error().message;

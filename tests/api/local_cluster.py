@@ -2,12 +2,15 @@
 
 import json
 import os
+import socket
+import ssl
 import subprocess
 import tempfile
 import time
 import tomllib
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
+from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
@@ -28,6 +31,24 @@ def pledger(*arguments: str | Path, exits: int = 0) -> subprocess.CompletedProce
     if done.returncode != exits:
         raise AssertionError(f"{arguments} exited {done.returncode}:\n{done.stdout}{done.stderr}")
     return done
+
+
+def reserve_address(cleanup: ExitStack) -> str:
+    """A bound socket that never listens keeps the port from all but our own server."""
+    holder = cleanup.enter_context(socket.socket())
+    holder.bind(("127.0.0.1", 0))
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    return f"127.0.0.1:{holder.getsockname()[1]}"
+
+
+def is_ready(wallet_address: str, wallet_folder: Path) -> bool:
+    tls = ssl.create_default_context(cafile=wallet_folder / "authority.pem")
+    with closing(HTTPSConnection(wallet_address, context=tls)) as connection:
+        try:
+            connection.request("GET", "/readyz")
+            return connection.getresponse().status == 200
+        except OSError:
+            return False
 
 
 class LocalCluster:

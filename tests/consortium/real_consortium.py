@@ -2,16 +2,13 @@
 
 import json
 import os
-import socket
-import ssl
 import subprocess
 import tempfile
 from contextlib import ExitStack
-from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
-from local_cluster import eventually, pledger
+from local_cluster import eventually, is_ready, pledger, reserve_address
 
 SHARES = {"alder": "600000.00", "birch": "300000.00", "cedar": "100000.00"}
 BANKS = list(SHARES)
@@ -26,16 +23,9 @@ class Consortium:
         self.public = self.folder / "public"  # All that passes from one party to another.
         self.public.mkdir()
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.peers = [self.reserve_address() for _ in BANKS]
-        self.validators = [self.reserve_address() for _ in BANKS]
+        self.peers = [reserve_address(self.cleanup) for _ in BANKS]
+        self.validators = [reserve_address(self.cleanup) for _ in BANKS]
         self.wallets: dict[str, str] = {}
-
-    def reserve_address(self) -> str:
-        """A bound socket that never listens keeps the port from all but our own server."""
-        holder = self.cleanup.enter_context(socket.socket())
-        holder.bind(("127.0.0.1", 0))
-        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        return f"127.0.0.1:{holder.getsockname()[1]}"
 
     def publish(self, file: Path, name: str) -> Path:
         (self.public / name).write_bytes(file.read_bytes())
@@ -84,7 +74,7 @@ class Consortium:
         name = name or party
         home = self.folder / name
         home.mkdir(exist_ok=True)
-        self.wallets[name] = self.reserve_address()
+        self.wallets[name] = reserve_address(self.cleanup)
         pledger("wallet", "init", home / "wallet", "--seed-file", self.folder / party / "keys/seed",
                 "--passphrase-file", home / "passphrase", "--charter", self.public / "charter",
                 "--listen", self.wallets[name], "--validator", *self.validators)
@@ -98,15 +88,7 @@ class Consortium:
 
     def is_ready(self, name: str) -> bool:
         assert self.processes[name].poll() is None, self.logs()
-        tls = ssl.create_default_context(cafile=self.folder / name / "wallet/authority.pem")
-        connection = HTTPSConnection(self.wallets[name], context=tls)
-        try:
-            connection.request("GET", "/readyz")
-            return connection.getresponse().status == 200
-        except OSError:
-            return False
-        finally:
-            connection.close()
+        return bool(is_ready(self.wallets[name], self.folder / name / "wallet"))
 
     def spawn(self, name: str, *arguments: str) -> None:
         with open(self.folder / f"{name}.log", "ab") as log:

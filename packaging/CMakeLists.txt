@@ -1,0 +1,23 @@
+install(TARGETS pledger DESTINATION bin)
+install(FILES pledger-relay.service pledger-validator.service pledger-wallet.service
+        DESTINATION lib/systemd/system)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/pledger)
+
+# The program writes the examples, so they list exactly the settings that it reads.
+install(CODE "set(pledger \"$<TARGET_FILE:pledger>\")")
+install(SCRIPT examples.cmake)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The pledger developers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Ledger for confidential shared contracts")
+set(CPACK_PACKAGE_DESCRIPTION
+    "The validator, the relay and the wallet. Proofs are mocks, and not fit for real money.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, haproxy (>= 2.6)")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst
+                                       ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)

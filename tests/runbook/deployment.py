@@ -1,0 +1,93 @@
+"""A consortium that is set up by following the runbook."""
+
+import shutil
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+from local_cluster import PATIENCE_S, eventually, is_ready, pledger, reserve_address
+from machine import Machine
+
+HOST = "127.0.0.1"
+
+
+class Deployment:
+    """Validators at three sites, two relays, the office, and the wallet of the bank `alder`."""
+
+    def __init__(self, cleanup: ExitStack, validators: int) -> None:
+        self.cleanup = cleanup
+        self.folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="pledger-")))
+        self.public = self.folder / "public"
+        self.public.mkdir()
+        self.validators = [
+            self.add_machine(f"validator-{index}", OPERATOR=f"operator-{index}",
+                             PEER_LISTEN=self.reserve_address(),
+                             CLIENT_LISTEN=self.reserve_address())
+            for index in range(validators)]
+        self.relays = [self.add_machine(f"relay-{index}", LISTEN=self.reserve_address(),
+                                        METRICS_LISTEN=self.reserve_address())
+                       for index in range(2)]
+        self.office = self.add_machine("office")
+        self.wallet = self.add_machine("alder", LISTEN=self.reserve_address())
+
+    def reserve_address(self) -> str:
+        return reserve_address(self.cleanup)
+
+    def add_machine(self, name: str, **variables: str) -> Machine:
+        machine = Machine(Path(tempfile.mkdtemp(dir=self.folder)), self.folder / f"{name}-safe",
+                          **variables | {"NAME": name, "HOST": HOST})
+        self.cleanup.callback(machine.switch_off)
+        return machine
+
+    def set_up(self) -> None:
+        for validator in self.validators:
+            validator.follow("Make each validator's keys")
+        self.found()
+        for validator in self.validators:
+            self.configure(validator)
+            validator.follow("Start a new ledger")
+        self.office.follow("Make the office's authority")
+        shutil.copy(self.office.home / "office.crt", self.public)
+        for relay in self.relays:
+            self.issue("relay", relay)
+            relay.follow("Start a relay")
+        self.configure_wallet()
+        self.wallet.follow("Start a wallet")
+        self.await_wallet()
+
+    def found(self) -> None:
+        """As docs/governance.md says."""
+        keys, draft, opening = self.wallet.safe, self.folder / "draft", self.folder / "opening"
+        pledger("member", "keys", "--dir", keys, "--name=alder", "--role=bank")
+        pledger("genesis", "draft", "--name=tessaly", "--capacity=1000000", "--out", draft,
+                "--members", keys / "member.json",
+                "--validators", *(each.state / "keys/validator.json" for each in self.validators))
+        pledger("genesis", "open", draft, "--keys", keys, "--share=1000000", "--out", opening)
+        pledger("genesis", "assemble", draft, opening, "--dir", self.public)
+        for name, machines, variable in (("peers", self.validators, "PEER_LISTEN"),
+                                         ("validators", self.validators, "CLIENT_LISTEN"),
+                                         ("relays", self.relays, "LISTEN")):
+            lines = [machine.variables[variable] + "\n" for machine in machines]
+            (self.public / f"{name}.txt").write_text("".join(lines))
+
+    def configure(self, validator: Machine) -> None:
+        validator.receive(*self.public.iterdir())
+        validator.follow("Configure a validator")
+
+    def issue(self, kind: str, to: Machine) -> None:
+        self.office.follow(f"Issue a {kind}'s certificate", NAME=to.variables["NAME"])
+        to.receive(self.office.home / f"{kind}.pem", *self.public.iterdir())
+        (self.office.home / f"{kind}.pem").unlink()
+
+    def configure_wallet(self) -> None:
+        self.issue("member", self.wallet)
+        self.wallet.follow("Configure a wallet")
+        self.wallet.run("sed -i 's/^proving_ms.*/proving_ms = 20/' /var/lib/pledger/*/wallet.toml")
+
+    def ask_wallet(self, arguments: str) -> str:
+        return self.wallet.run(f'timeout {PATIENCE_S} "$PLEDGER" wallet {arguments} --json',
+                               PLEDGER_LOGIN=f"{self.wallet.state}/wallet/admin.toml")
+
+    def await_wallet(self) -> None:
+        eventually(lambda: is_ready(self.wallet.variables["LISTEN"], self.wallet.state / "wallet"),
+                   "the wallet")

@@ -1,0 +1,172 @@
+"""Follows every block of docs/runbook.md, in order, while clerks keep drawing.
+
+RUNBOOK_VALIDATORS sets the size, a multiple of 3 from 6 up.
+"""
+
+import itertools
+import json
+import os
+import subprocess
+import sys
+import unittest
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from threading import Event
+
+from deployment import Deployment
+from local_cluster import eventually
+from machine import Machine
+
+CLERKS = 4
+# Its own processes too, so that none outlives a test that is killed.
+OWN_MOUNTS = ["unshare", "--map-root-user", "--mount-proc", "--pid", "--kill-child"]
+
+
+class RunbookTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cleanup = self.enterContext(ExitStack())
+        self.site = Deployment(self.cleanup, int(os.environ.get("RUNBOOK_VALIDATORS", 6)))
+        self.refs = itertools.count()
+        self.drawn: list[str] = []
+
+    def test_every_procedure_works_and_no_request_is_lost(self) -> None:
+        self.site.set_up()
+        with self.clerks_at_work():
+            for procedure in (self.restart_in_turn, self.lose_a_site, self.replace_a_machine,
+                              self.renew_certificates, self.restart_without_a_site):
+                procedure()
+                self.await_commits()
+        self.restore_the_wallet()
+        missed = {heading for heading, _ in set(Machine.blocks) - Machine.followed}
+        self.assertEqual(missed - {"A full disk"}, set())
+
+    @unittest.skipUnless("OWN_MOUNTS" in os.environ, "a small disk needs a mount namespace")
+    def test_a_validator_outlasts_a_full_disk(self) -> None:
+        validator = self.site.validators[0]
+        validator.run("mount -t tmpfs -o size=1200m tmpfs /var/lib/pledger")
+        self.cleanup.callback(validator.run, "umount --lazy /var/lib/pledger")
+        self.site.set_up()
+        with self.clerks_at_work():
+            validator.run("used=$(df --output=used /var/lib/pledger | tail -1)\n"
+                          "mount -o remount,size=${used// /}k /var/lib/pledger")
+            eventually(lambda: "nearly full" in validator.follow("A full disk"), "the warning")
+            self.await_commits()
+            validator.run("mount -o remount,size=2g /var/lib/pledger")
+            validator.follow("A full disk", 1)
+            eventually(lambda: "nearly full" not in validator.follow("A full disk"), "the space")
+            self.await_commits()
+
+    @contextmanager
+    def clerks_at_work(self) -> Iterator[None]:
+        stop = Event()
+
+        def work() -> None:
+            while not stop.is_set():
+                ref = f"INV-{next(self.refs)}"
+                self.site.ask_wallet(f"draw {ref} 1.00")
+                self.drawn.append(ref)
+
+        with ThreadPoolExecutor(CLERKS) as pool:
+            clerks = [pool.submit(work) for _ in range(CLERKS)]
+            try:
+                self.await_commits()
+                yield
+            except BaseException:
+                self.site.wallet.switch_off()
+                raise
+            finally:
+                stop.set()
+        for clerk in clerks:
+            clerk.result()
+        self.expect_each_draw_once()
+
+    def await_commits(self) -> None:
+        target = len(self.drawn) + 2 * CLERKS
+        eventually(lambda: len(self.drawn) >= target, "more commits")
+
+    def expect_each_draw_once(self) -> None:
+        balances = json.loads(self.site.ask_wallet("balances"))
+        self.assertEqual(balances["drawn"], f"{len(self.drawn)}.00")
+
+    def restart_in_turn(self) -> None:
+        for validator in self.site.validators:
+            validator.follow("A rolling restart")
+
+    def lose_a_site(self) -> None:
+        validators = self.site.validators
+        lost = validators[::3]
+        for machine in (*lost, self.site.relays[0]):
+            machine.switch_off()
+        margin = len(validators) - len(lost) - (len(validators) // 2 + 1)
+        self.await_commits()
+        self.assertIn(f"{margin} more may fail", validators[1].follow("When a site is lost"))
+        self.site.relays[0].run("systemctl start pledger-relay")
+        self.bring_back(lost)
+
+    def bring_back(self, validators: list[Machine]) -> None:
+        for validator in validators:
+            validator.run("systemctl start pledger-validator")
+        for validator in validators:
+            validator.run('pledger status --ready "$NAME" --wait 120')
+
+    def replace_a_machine(self) -> None:
+        old = self.site.validators[1]
+        old.switch_off()
+        new = self.site.validators[1] = self.site.add_machine(old.variables["NAME"],
+                                                              **old.variables)
+        new.follow("Replacing a machine")
+        self.site.configure(new)
+        new.follow("Replacing a machine", 1)
+
+    def renew_certificates(self) -> None:
+        validator = self.site.validators[2]
+        before = (validator.state / "keys/certificate.pem").read_text()
+        validator.follow("A validator's certificate")
+        validator.follow("A rolling restart")
+        self.assertNotEqual((validator.safe / "keys/certificate.pem").read_text(), before)
+        for relay in self.site.relays:
+            self.site.issue("relay", relay)
+            relay.follow("A relay's certificate")
+
+    def restart_without_a_site(self) -> None:
+        validators = self.site.validators
+        for validator in validators:
+            validator.switch_off()
+        running = [each for each in validators if each not in validators[::3]]
+        for validator in running:
+            validator.run("systemctl start pledger-validator")
+        eventually(lambda: f"cannot commit. {len(running)} of" in running[0].run(
+            "pledger status || :"), "the validators to start")
+        for validator in running:
+            validator.follow("Restarting after every validator stopped", OLD_DISKS="0")
+        self.await_commits()
+        self.bring_back(validators[::3])
+
+    def restore_the_wallet(self) -> None:
+        """A command gives up on a wallet that it never reached, so the clerks rest meanwhile."""
+        site = self.site
+        site.issue("member", site.wallet)
+        site.wallet.follow("A wallet's certificates")
+        site.await_wallet()
+        site.wallet.follow("Backing up a wallet")
+        with self.clerks_at_work():
+            pass
+        site.wallet.switch_off()
+        site.wallet = site.add_machine("alder", **site.wallet.variables)
+        site.wallet.run('cp "$SAFE/passphrase" /etc/pledger/')
+        site.configure_wallet()
+        site.wallet.follow("Start a wallet")
+        site.await_wallet()
+        self.expect_each_draw_once()
+        site.wallet.follow("Restoring a backup")
+        site.await_wallet()
+        self.assertTrue(json.loads(site.ask_wallet(f"draw {self.drawn[-1]} 1.00"))["repeat"])
+        self.expect_each_draw_once()
+
+
+if __name__ == "__main__":
+    if "OWN_MOUNTS" not in os.environ and subprocess.run([*OWN_MOUNTS, "true"]).returncode == 0:
+        os.execvpe("unshare", [*OWN_MOUNTS, sys.executable, "-B", *sys.argv],
+                   os.environ | {"OWN_MOUNTS": "1"})
+    unittest.main()
