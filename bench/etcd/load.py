@@ -13,8 +13,8 @@ import os
 import random
 import time
 
-import grpc  # type: ignore
-from etcd3 import etcdrpc  # type: ignore
+import grpc
+from etcd3 import etcdrpc
 
 Sample = tuple[float, float]  # When it was answered, and its wait; infinite if it failed.
 
@@ -74,7 +74,8 @@ def main() -> None:
     in_time = sum(1 for at, wait in samples if wait < math.inf and at <= end)
     failed = sum(1 for _, wait in samples if wait == math.inf)
     print(
-        f"offered {len(samples) / options.seconds:.0f}/s committed {in_time / options.seconds:.0f}/s"
+        f"offered {len(samples) / options.seconds:.0f}/s "
+        f"committed {in_time / options.seconds:.0f}/s"
         f" failed {failed} p50 {waits[len(waits) // 2]:.3f} s"
         f" p99 {waits[len(waits) * 99 // 100]:.3f} s"
     )
