@@ -12,6 +12,8 @@ function(pledger_fuzzer name)
 endfunction()
 
 if(PLEDGER_TESTS)
+  pledger_fuzzer(peer_message pledger_validator_testing)
+  pledger_fuzzer(transaction pledger_protocol)
   pledger_fuzzer(sheet pledger_sheets)
   pledger_fuzzer(wallet_api pledger_service_testing)
 endif()
