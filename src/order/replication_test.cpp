@@ -195,6 +195,19 @@ TEST(Replication, MessagesAreBoundedByTimeAndNotByLoad) {
   EXPECT_LT(cluster.messages_sent() - before, 23'000);
 }
 
+TEST(Replication, OnlyAHurriedFollowerHearsOfACommitAheadOfThePace) {
+  Solo leader(3);
+  leader.win({{1}, {2}});
+  const Index index = leader.core.propose({0})->index;
+  leader.core.hurry(2, index);
+  leader.wait(1ms);
+  for (const NodeId id : {1, 2}) leader.hear_ack({id}, index);
+  EXPECT_EQ(leader.last<Append>(2)->commit.index, index);
+  EXPECT_LT(leader.last<Append>(1)->commit.index, index);
+  leader.wait(leader.core.next_broadcast() - leader.now);
+  EXPECT_EQ(leader.last<Append>(1)->commit.index, index);
+}
+
 TEST(Replication, AFullDiskIsLeftOutUntilSpaceIsFreed) {
   Running cluster(3);
   const NodeId full = *cluster.leader();

@@ -22,7 +22,8 @@ Office::Office(World& world, Relays& relays, const CallCheck& calls, Books& book
 Office::~Office() { stop(false); }
 
 void Office::start() {
-  if (wallet_) return;
+  // Opening a real database syncs what a killed wallet left unsynced.
+  if (wallet_ || !storage_->sync()) return;
   world_.trace("start {}", name_);
   Process& process = *(process_ = &world_.start_process(name_));
   transport_ = relays_.connect(process);
