@@ -8,8 +8,6 @@
 namespace pledger::consortium {
 namespace {
 
-using notes::Amount;
-
 class Ceremony : public testing::Test {
  protected:
   Ceremony() {

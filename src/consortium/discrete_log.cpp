@@ -35,8 +35,7 @@ class Search {
     table_.resize(size);
     walk(Point(), 1, known, size,
          [&](int64_t i, const Point& point) { table_[i] = fingerprint(point) | i; });
-    std::sort(table_.begin() + known, table_.end());
-    std::inplace_merge(table_.begin(), table_.begin() + known, table_.end());
+    std::ranges::sort(table_);
   }
 
   // Covers [from, to), and a little beyond.

@@ -16,9 +16,10 @@ Result<Amount> capacity_of(const TestConsortium& consortium) {
     if (member.role != notes::Role::bank && member.share != Amount{}) {
       return fail("bad_consortium", member.name + " has a share but is not a bank");
     }
-    if (!in_range(member.share) || !in_range(capacity += member.share)) {
+    if (!in_range(member.share) || !in_range(capacity + member.share)) {
       return fail("bad_consortium", "shares can add up to at most " + to_string(notes::kMaxAmount));
     }
+    capacity += member.share;
   }
   return capacity;
 }

@@ -13,7 +13,7 @@ ledger::Nullifiers nullifiers_of(const Scope& scope, const ViewingKey& key, cons
   for (const Input& input : frame.inputs) {
     nullifiers[place++] = piece_nullifier(scope, key, input.held.note, input.index);
   }
-  for (; place < nullifiers.size(); ++place) {
+  for (; place < ledger::kNullifiersPerTx; ++place) {
     nullifiers[place] = dummy_nullifier(scope, key, frame.salt, place);
   }
   return nullifiers;

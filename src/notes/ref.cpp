@@ -55,7 +55,7 @@ auto too_long() {
 
 Result<std::string> normalise_ref(std::string_view text) {
   if (text.size() > kMaxSpellingBytes) return too_long();
-  const Result<std::string> ref =
+  Result<std::string> ref =
       is_plain(text) ? absl::AsciiStrToUpper(absl::StripAsciiWhitespace({text.data(), text.size()}))
                      : normalise_unicode(text);
   PLEDGER_TRY(ref);
