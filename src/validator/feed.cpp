@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kMaxRecentSeals = 256;
 constexpr size_t kMaxRecentBytes = 32 << 20;
-constexpr size_t kMaxHeld = 16'000;
+constexpr size_t kMaxWaiting = 16'000;
 constexpr size_t kMaxBusyBytes = 256 << 20;
 constexpr size_t kBytesOfWaitingRead = 256 << 10;
 constexpr Duration kHold = std::chrono::milliseconds(protocol::kFeedHoldMs);
@@ -58,6 +58,7 @@ Feed::Feed(Context& context, Callback<ledger::SealNumber> on_damage)
     : context_(context),
       loop_(context.threads.feed_loop),
       on_damage_(std::move(on_damage)),
+      pacer_(loop_),
       alarm_(loop_, [this] { serve_held(); }) {}
 
 void Feed::reset(std::shared_ptr<const store::Archive> archive, ledger::SealNumber last) {
@@ -87,6 +88,9 @@ void Feed::publish(std::vector<SharedSealed> seals) {
 
 void Feed::get(const protocol::FeedRange& range, HttpRespond respond) {
   loop_.post([this, range, respond = std::move(respond)]() mutable {
+    if (held_.size() + pacer_.waiting() >= kMaxWaiting) {
+      return respond(ask_another("busy", "too many are waiting"));
+    }
     serve({range, std::move(respond), loop_.now() + kHold});
   });
 }
@@ -115,13 +119,13 @@ void Feed::serve(Held request) {
   if (range.first <= last_) {
     const bool is_recent =
         range.first + recent_.size() > last_ && range.part != ledger::Part::evidence;
-    return is_recent ? request.respond(from_memory(range)) : serve_from_archive(std::move(request));
+    return is_recent ? pacer_.send(from_memory(range), std::move(request.respond))
+                     : serve_from_archive(std::move(request));
   }
   if (state_ == State::cut_off) {
     return request.respond(ask_another("unavailable", "this validator is not in a quorum"));
   }
   if (request.until <= loop_.now()) return request.respond({204, {{"Cache-Control", "no-store"}}});
-  if (held_.size() >= kMaxHeld) return request.respond(ask_another("busy", "too many are waiting"));
   alarm_.ring_by(std::max(request.until, loop_.now() + kExpiryGap));
   held_.push_back(std::move(request));
 }

@@ -3,14 +3,11 @@
 #include <atomic>
 #include <deque>
 
-#include "net/http.h"
 #include "protocol/routes.h"
 #include "validator/replay.h"
-#include "validator/timing.h"
+#include "validator/reply_pacer.h"
 
 namespace pledger::validator {
-
-using HttpRespond = Callback<net::HttpReply>;
 
 // Serves seals to wallets from a loop of its own: recent ones from memory, the rest from the
 // archive. Every method may be called from any thread.
@@ -57,6 +54,7 @@ class Feed {
   std::deque<Recent> recent_;
   size_t recent_bytes_ = 0;
   std::vector<Held> held_;
+  ReplyPacer pacer_;
   Alarm alarm_;
   // Of replies from the archive that are being read or sent.
   std::shared_ptr<std::atomic<size_t>> busy_bytes_ = std::make_shared<std::atomic<size_t>>();

@@ -6,7 +6,7 @@ namespace pledger::validator {
 namespace {
 
 constexpr Duration kShortestHedge = 10ms;
-constexpr Duration kLongestHedge = 500ms;
+constexpr Duration kLongHedge = 1s;  // Waits double until they pass this.
 // A peer that another overtook may be dead, so it counts as this many times as late.
 constexpr int kOvertakenPenalty = 8;
 // Every commit waits on the leader's cores, so in a large cluster others do its share.
@@ -63,7 +63,7 @@ void Signing::hedge_after(Duration delay, const BatchHash& hash) {
     if (found == rounds_.end()) return;
     context_.metrics.hedges.Increment();
     ask_more(found->second);
-    hedge_after(std::min(2 * delay, kLongestHedge), hash);
+    hedge_after(delay < kLongHedge ? 2 * delay : delay, hash);
   }));
 }
 
