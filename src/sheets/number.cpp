@@ -78,7 +78,7 @@ Result<notes::Amount> read_amount(std::string_view number, NumberFormat format) 
   const auto amount = notes::parse_amount((digits.empty() ? "0" : digits) + "." + decimals);
   if (!amount) return unreadable("is too large");
   if (amount->cents == 0) return unreadable("is zero");
-  return amount;
+  return *amount;
 }
 
 }  // namespace pledger::sheets

@@ -15,11 +15,10 @@ namespace {
 
 constexpr size_t kMaxQuotedBytes = 72;
 
-std::string detect_encoding(ByteView bytes) {
+std::string detect_encoding(icu::StringPiece bytes) {
   UErrorCode status = U_ZERO_ERROR;
   const icu::LocalUCharsetDetectorPointer detector(ucsdet_open(&status));
-  ucsdet_setText(detector.getAlias(), as_text(bytes).data(), static_cast<int32_t>(bytes.size()),
-                 &status);
+  ucsdet_setText(detector.getAlias(), bytes.data(), bytes.size(), &status);
   const UCharsetMatch* match = ucsdet_detect(detector.getAlias(), &status);
   return match == nullptr ? "" : ucsdet_getName(match, &status);
 }
@@ -27,7 +26,8 @@ std::string detect_encoding(ByteView bytes) {
 }  // namespace
 
 Result<Text> decode_text(ByteView bytes, const std::string& encoding) {
-  Text text{.encoding = encoding.empty() ? detect_encoding(bytes) : encoding};
+  const icu::StringPiece raw(as_text(bytes));
+  Text text{.encoding = encoding.empty() ? detect_encoding(raw) : encoding};
   if (text.encoding.empty()) {
     return fail("unreadable_text",
                 "the file's encoding is not recognised: state it, or save the sheet as CSV UTF-8");
@@ -42,8 +42,7 @@ Result<Text> decode_text(ByteView bytes, const std::string& encoding) {
   // A replaced byte would make two different references one.
   ucnv_setToUCallBack(converter.getAlias(), UCNV_TO_U_CALLBACK_STOP, nullptr, nullptr, nullptr,
                       &status);
-  const icu::UnicodeString wide(as_text(bytes).data(), static_cast<int32_t>(bytes.size()),
-                                converter.getAlias(), status);
+  const icu::UnicodeString wide(raw.data(), raw.size(), converter.getAlias(), status);
   if (U_FAILURE(status)) {
     return fail("unreadable_text", fmt::format("the file is not {} text: state its encoding, or "
                                                "save the sheet as CSV UTF-8",

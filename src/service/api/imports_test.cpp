@@ -48,7 +48,7 @@ TEST_F(Import, ItCarriesOnAfterPowerCutsAndCountsEachRowOnce) {
 TEST_F(Import, ARejectedRowIsNotPutForwardAgainByARestartOrAnUpload) {
   require_approval_above("10");
   const std::string rows = "a,draw,20\nb,draw,30\n";
-  const std::string id = upload(rows).json()["id"];
+  upload(rows);
   loop.run_for(1s);
   decide("approver", "reject", draw("a", "20"));
   cut_power_and_restart();

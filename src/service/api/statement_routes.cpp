@@ -10,8 +10,17 @@ namespace {
 
 using nlohmann::json;
 
-// Entry by entry, since a tree of a million entries would take gigabytes.
-std::string write_json(const Statement& statement, const Views& views) {
+// A million entries are hundreds of megabytes, so the text leaves for the reply in parts, and is
+// never a single JSON tree or string.
+void pass_on_if_long(std::string& text, net::HttpReply& reply) {
+  constexpr size_t kPartBytes = 1 << 20;
+  if (text.size() < kPartBytes) return;
+  reply.body.push_back(net::share(text));
+  text.clear();
+}
+
+net::HttpReply write_json(const Statement& statement, const Views& views) {
+  net::HttpReply reply{.headers = {{"Content-Type", "application/json"}}};
   std::string text = to_text({{"from", time_text(statement.period.from_ms)},
                               {"until", time_text(statement.period.until_ms)},
                               {"opening", balances_json(statement.opening)},
@@ -20,8 +29,10 @@ std::string write_json(const Statement& statement, const Views& views) {
   text += R"("entries":[)";
   for (const wallet::HistoryEntry& entry : statement.entries) {
     text += (&entry == statement.entries.data() ? "\n" : ",\n") + to_text(views.entry(entry));
+    pass_on_if_long(text, reply);
   }
-  return text + "]}\n";
+  reply.body.push_back(net::share(text + "]}\n"));
+  return reply;
 }
 
 struct Column {
@@ -66,7 +77,8 @@ json balance_line(const char* name, uint64_t time_ms, const pool::Balances& bala
   return {{"time", time_text(time_ms)}, {"operation", name}, {"balances", balances_json(balances)}};
 }
 
-std::string write_csv(const Statement& statement, const Views& views) {
+net::HttpReply write_csv(const Statement& statement, const Views& views) {
+  net::HttpReply reply{.headers = {{"Content-Type", "text/csv; charset=utf-8"}}};
   std::string text = "\uFEFF";  // Without it, Excel reads the file in a local code page.
   std::vector<std::string> headings;
   for (const Column& column : columns()) headings.push_back(column.heading);
@@ -76,15 +88,15 @@ std::string write_csv(const Statement& statement, const Views& views) {
     json line = views.entry(entry);
     if (line["received"] == true) line["operation"].get_ref<std::string&>() += " received";
     append_line(text, line);
+    pass_on_if_long(text, reply);
   }
   append_line(text, balance_line("closing balance", statement.period.until_ms, statement.closing));
-  return text;
+  reply.body.push_back(net::share(text));
+  return reply;
 }
 
 net::HttpReply as_download(const Statement& statement, const Views& views, bool is_csv) {
-  net::HttpReply reply =
-      is_csv ? net::make_reply(200, "text/csv; charset=utf-8", write_csv(statement, views))
-             : net::make_reply(200, "application/json", write_json(statement, views));
+  net::HttpReply reply = is_csv ? write_csv(statement, views) : write_json(statement, views);
   reply.headers.emplace_back("Content-Disposition", fmt::format("attachment; filename=statement.{}",
                                                                 is_csv ? "csv" : "json"));
   return reply;
