@@ -53,9 +53,8 @@ std::vector<Part> Layout::parts() const {
 }
 
 std::vector<Part> Layout::parts(Kind kind) const {
-  std::vector<Part> parts;
-  for (uint32_t index = 0; index < addresses_.of(kind).size(); ++index)
-    parts.push_back({kind, index});
+  std::vector<Part> parts(addresses_.of(kind).size());
+  for (uint32_t index = 0; index < parts.size(); ++index) parts[index] = {kind, index};
   return parts;
 }
 

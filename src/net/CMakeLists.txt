@@ -4,3 +4,4 @@ pledger_part(net DEPS pledger_base nlohmann_json::nlohmann_json OpenSSL::SSL Pkg
 
 file(GLOB detail_sources CONFIGURE_DEPENDS detail/*.cpp)
 target_sources(pledger_net PRIVATE ${detail_sources})
+target_compile_definitions(pledger_net PRIVATE BOOST_ASIO_NO_DEPRECATED)

@@ -134,9 +134,10 @@ TEST_P(EitherVersion, ManyRequestsShareAFewConnectionsAndEachGetsItsOwnAnswer) {
   options.max_connections = 3;
   serve();
   const auto client = open({address, trust, 3});
-  std::vector<std::future<Result<HttpResponse>>> answers;
-  for (size_t index = 0; index < 100; ++index)
-    answers.push_back(begin(*client, post(index * 9973)));
+  std::vector<std::future<Result<HttpResponse>>> answers(100);
+  for (size_t index = 0; index < 100; ++index) {
+    answers[index] = begin(*client, post(index * 9973));
+  }
   for (size_t index = 0; index < 100; ++index) {
     EXPECT_TRUE(as_text(answers[index].get().value().body) == "/" + std::string(index * 9973, 'x'));
   }
@@ -167,7 +168,7 @@ TEST_P(EitherVersion, AStreamEndsWithItsResponder) {
 TEST_P(EitherVersion, AStreamThatNobodyReadsIsCutOff) {
   serve();
   const auto client = open({address, trust});
-  const auto answer = begin(*client, {.target = "/hold"});
+  begin(*client, {.target = "/hold"});
   const Responder stream = await_held(1).at(0);
   loop.stop();
   stream.begin_stream(200, {});

@@ -83,7 +83,7 @@ Result<fs::path> find_program(const std::string& name) {
       absl::StrSplit(fmt::format("{}:/usr/local/sbin:/usr/sbin", path != nullptr ? path : ""), ':',
                      absl::SkipEmpty());
   for (const std::string& folder : folders) {
-    if (const fs::path found = fs::path(folder) / name; ::access(found.c_str(), X_OK) == 0) {
+    if (fs::path found = fs::path(folder) / name; ::access(found.c_str(), X_OK) == 0) {
       return found;
     }
   }

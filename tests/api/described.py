@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
 
-import yaml  # type: ignore[import]
+import yaml
 from jsonschema import Draft202012Validator, RefResolver
 
 from local_cluster import PATIENCE_S, SOURCE

@@ -88,7 +88,7 @@ class Consortium:
 
     def is_ready(self, name: str) -> bool:
         assert self.processes[name].poll() is None, self.logs()
-        return bool(is_ready(self.wallets[name], self.folder / name / "wallet"))
+        return is_ready(self.wallets[name], self.folder / name / "wallet")
 
     def spawn(self, name: str, *arguments: str) -> None:
         with open(self.folder / f"{name}.log", "ab") as log:

@@ -56,7 +56,9 @@ size_t ServerSession::body_limit(const HttpMessage& head) const {
 
 Result<> ServerSession::count_body(size_t& counted, size_t size) {
   const size_t change = size - std::exchange(counted, size);  // A fall wraps round, rightly.
-  if (change == 0 || (owner_.incoming_bytes() += change) <= options_.max_incoming_bytes) return {};
+  if (change == 0) return {};
+  const size_t total = owner_.incoming_bytes() += change;
+  if (total <= options_.max_incoming_bytes) return {};
   return fail("busy", "the server is receiving too much at once; try later");
 }
 
