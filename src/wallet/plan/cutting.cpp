@@ -6,14 +6,14 @@
 namespace pledger::wallet::plan {
 namespace {
 
-constexpr int64_t kDustShare = 100;  // Dust is under a hundredth of its side.
 // Pieces cut for blocked requests hold at most this many times what those need.
 constexpr double kMostMargin = 2.5;
 constexpr double kPiecesPerSharingRequest = 0.7;
 constexpr double kPiecesPerLoneRequest = 4;
 constexpr double kPiecesForLargest = kMaxInputs - 0.1;  // Of a band, which they must cover.
 constexpr double kPiecesPerSlot = 3;
-constexpr double kLeastChip = 6;  // In usual amounts.
+constexpr double kLastPieces = 3;  // In mean amounts.
+constexpr double kLeastChip = 6;   // In usual amounts.
 
 Amount whole(double cents) { return {static_cast<int64_t>(cents)}; }
 
@@ -38,10 +38,18 @@ class SideCutter {
   }
 
   void cut() {
-    if (context_.crowded && is_spent_here()) return cut_for_slots();
-    const size_t wanted = context_.demand.pieces_wanted(side_, context_.policy);
-    if (blocked_.size() > changes_.size()) return cut_for_blocked();
-    cut_for_rate(wanted);
+    const Demand& demand = context_.demand;
+    if (context_.crowded && is_spent_here()) {
+      // Each proof should find one piece that serves five requests.
+      cut_evenly(total_ / (kPiecesPerSlot * static_cast<double>(context_.policy.slots)));
+    } else if (demand.will_drain(side_, whole(total_))) {
+      // A large piece would have to be cut again before the last requests could share it.
+      cut_evenly(kLastPieces * demand.mean_amount(side_));
+    } else if (blocked_.size() > changes_.size()) {
+      cut_for_blocked();
+    } else {
+      cut_for_rate(demand.pieces_wanted(side_, context_.policy));
+    }
   }
 
  private:
@@ -56,9 +64,7 @@ class SideCutter {
     cut_note(draft, side_, value, count, context_.policy);
   }
 
-  // Each proof should find one piece that serves five requests.
-  void cut_for_slots() const {
-    const double piece = total_ / (kPiecesPerSlot * static_cast<double>(context_.policy.slots));
+  void cut_evenly(double piece) const {
     for (const Change& change : changes_) {
       add_note(*change.draft, change.value, real(change.value) / piece);
     }

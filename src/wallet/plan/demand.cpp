@@ -11,6 +11,8 @@ constexpr double kJustNowSeconds = 0.2;
 // A request keeps two or three pieces busy for about 1.3 s, and needs some to choose from.
 constexpr double kPiecesPerRate = 5.0;
 constexpr double kForgotten = 0.01;  // Of a request.
+constexpr double kSeveral = 2.5;
+constexpr double kDrainSeconds = 5;
 constexpr size_t kMostPieces = 16'384;
 
 }  // namespace
@@ -23,6 +25,7 @@ void Demand::advance(Instant now) {
   for (const Side side : kSides) {
     lately_[side] *= lately_fades;
     log_amounts_[side] *= lately_fades;
+    amounts_[side] *= lately_fades;
     just_now_[side] *= just_now_fades;
   }
 }
@@ -30,6 +33,7 @@ void Demand::advance(Instant now) {
 void Demand::record(const Want& want) {
   const Side side = source_of(want.operation);
   log_amounts_[side] += std::log(real(want.amount));
+  amounts_[side] += real(want.amount);
   ++lately_[side];
   ++just_now_[side];
 }
@@ -47,6 +51,15 @@ double Demand::per_second() const {
 
 double Demand::usual_amount(Side side) const {
   return lately_[side] < kForgotten ? 0 : std::exp(log_amounts_[side] / lately_[side]);
+}
+
+double Demand::mean_amount(Side side) const {
+  return lately_[side] < kForgotten ? 0 : amounts_[side] / lately_[side];
+}
+
+bool Demand::will_drain(Side side, Amount value) const {
+  return lately_[side] >= kSeveral &&
+         per_second(side) * mean_amount(side) * kDrainSeconds > real(value);
 }
 
 size_t Demand::pieces_wanted(Side side, const Policy& policy) const {

@@ -18,13 +18,18 @@ class Demand {
   double per_second() const;
   // The geometric mean of recent amounts, in cents, or 0.
   double usual_amount(Side side) const;
+  double mean_amount(Side side) const;
+  // Whether several requests are coming so fast that they will soon need all of `value`.
+  bool will_drain(Side side, Amount value) const;
   size_t pieces_wanted(Side side, const Policy& policy) const;
 
  private:
   // Counts that fade: one remembers seconds, and one notices a sudden start.
   BySide<double> lately_;
   BySide<double> just_now_;
-  BySide<double> log_amounts_;  // Their sum, which fades with `lately_`.
+  // Sums that fade with `lately_`.
+  BySide<double> amounts_;
+  BySide<double> log_amounts_;
   Instant now_;
 };
 

@@ -62,6 +62,9 @@ class Layout {
     serve_inner_rows(draft);
     hand_on(draft);
     leave_whole(draft);
+    const bool changes_nothing = draft.wants.empty() && draft.inputs.size() == 1 &&
+                                 draft.outputs.size() == 1 && draft.outputs.front().count == 1;
+    if (changes_nothing) return untouched_.push_back(last);
     fit_.drafts.push_back(std::move(draft));
   }
 

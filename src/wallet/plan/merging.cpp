@@ -54,12 +54,15 @@ std::vector<Draft> prepare_for(const Want& want, Stock& stock, size_t slots) {
   return merges;
 }
 
-std::optional<Draft> merge_smallest(Side side, Stock& stock) {
+std::optional<Draft> merge_smallest(Side side, Stock& stock, Amount most) {
   Shelf& shelf = stock.sealed(side);
-  if (shelf.size() < 2 * kPositions) return std::nullopt;
   Claims claims;
-  while (claims.size() < kPositions) claims.push_back({side, true, shelf.take(shelf.smallest())});
-  return draft_of({}, claims);
+  while (claims.size() < kPositions && !shelf.empty() && shelf.smallest().value <= most) {
+    claims.push_back({side, true, shelf.take(shelf.smallest())});
+  }
+  if (claims.size() == kPositions) return draft_of({}, claims);
+  stock.put_back(claims);
+  return std::nullopt;
 }
 
 }  // namespace pledger::wallet::plan

@@ -11,7 +11,7 @@ namespace pledger::wallet::plan {
 // waits.
 std::vector<Draft> prepare_for(const Want& want, Stock& stock, size_t slots);
 
-// Merges the smallest sealed pieces of a side, if there are enough to fill a transaction.
-std::optional<Draft> merge_smallest(Side side, Stock& stock);
+// Merges the smallest sealed pieces of a side, if those up to `most` fill a transaction.
+std::optional<Draft> merge_smallest(Side side, Stock& stock, Amount most);
 
 }  // namespace pledger::wallet::plan

@@ -96,7 +96,19 @@ std::vector<Job> Planner::plan(Instant now) {
   }
   const bool afresh = std::exchange(holds_are_stale_, false);
   for (const bool of_files : {false, true}) plan_class(of_files, afresh);
+  for (const Side side : kSides) merge_before_drained(side);
   return std::exchange(started_, {});
+}
+
+// The last requests will need every piece, so those too small to serve one are merged meanwhile.
+void Planner::merge_before_drained(Side side) {
+  if (!demand_.will_drain(side, stock_.value(side))) return;
+  const Amount useless{static_cast<int64_t>(demand_.usual_amount(side) / 4)};
+  while (has_idle_slots()) {
+    auto merge = merge_smallest(side, stock_, useless);
+    if (!merge) break;
+    start(std::move(*merge), true);
+  }
 }
 
 void Planner::plan_class(bool of_files, bool afresh) {
@@ -140,8 +152,8 @@ std::vector<Job> Planner::tidy(Instant now) {
   for (const Side side : kSides) {
     const size_t enough = std::max(kTidyPieces, 2 * demand_.pieces_wanted(side, policy_));
     while (!is_waiting && stock_.count(side) > enough && started_.size() < kMergesAtOnce &&
-           2 * free_slots(true) > policy_.slots) {
-      auto merge = merge_smallest(side, stock_);
+           has_idle_slots()) {
+      auto merge = merge_smallest(side, stock_, {stock_.value(side).cents / kDustShare});
       if (!merge) break;
       start(std::move(*merge), true);
     }

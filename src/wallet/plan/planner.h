@@ -47,7 +47,9 @@ class Planner {
 
  private:
   size_t free_slots(bool can_wait) const;
+  bool has_idle_slots() const { return 2 * free_slots(true) > policy_.slots; }
   void unsettle();
+  void merge_before_drained(Side side);
   void plan_class(bool of_files, bool afresh);
   void plan_refusals(bool of_files);
   void start(Draft draft, bool can_wait);

@@ -110,6 +110,34 @@ TEST(Planner, RequestsThatFillTheLimitToTheCentTakeAtMostThreeRounds) {
   }
 }
 
+RC_GTEST_PROP(Planner, ALimitThatIsFilledBitByBitIsFilledInTheEnd, (uint32_t seed)) {
+  std::mt19937 random(seed);
+  auto amounts = uneven_amounts(1 + random() % 600, seed);
+  if (seed % 2 == 0) std::ranges::generate(amounts, [&] { return 50'000 + random() % 100'000; });
+  const uint64_t mean_gap_us = random() % 5'000'000 / amounts.size();
+  Party party;
+  party.open_room(sum(amounts));
+  for (const int64_t cents : amounts) {
+    party.draw(cents);
+    party.loop.run_for(Duration(random() % (1 + 2 * mean_gap_us)));
+  }
+  RC_ASSERT(party.settle());
+  RC_ASSERT(party.refused == 0U && party.slowest_single <= rounds(10));
+}
+
+TEST(Planner, SingleRequestsFindPiecesThroughoutALongFile) {
+  Party party({.slots = 8, .spare_slots = 2});
+  const auto amounts = uneven_amounts(2000);
+  party.open_room(2 * sum(amounts));
+  for (const int64_t cents : amounts) party.draw(cents, true);
+  for (int single = 0; single < 60; ++single) {
+    party.loop.run_for(700ms);
+    party.draw(amounts[single]);
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_LE(party.slowest_single, rounds(1));
+}
+
 TEST(Planner, EightProversServeNearlyFiveRowsEach) {
   Party party({.slots = 8, .spare_slots = 2});
   const auto amounts = uneven_amounts(1000);

@@ -15,6 +15,12 @@ constexpr int64_t kExactFitShare = 10;
 
 void append(Wave& wave, const Wave& more) { wave.insert(wave.end(), more.begin(), more.end()); }
 
+void put_back(const std::vector<Draft>& drafts, Stock& stock) {
+  for (const Draft& draft : drafts) {
+    for (const Piece& input : draft.inputs) stock.add(input);
+  }
+}
+
 // Those that need merges of the largest pieces, which they must get before the rest scatter them.
 Wave take_oversized(Wave& wave, const Shelf& sealed) {
   const Amount reach = sealed.sum_of_largest(kMaxInputs);
@@ -108,10 +114,12 @@ Wave Round::serve_side(Side side, Wave wave, Wave& without_slot) {
   const Wave oversized = is_tight ? Wave{} : prepare(take_oversized(wave, stock.sealed(side)));
   Packing packing = pack(wave, stock, parts_.policy, parts_.slots, is_crowded_);
   if (is_tight && !is_crowded_ && !packing.blocked.empty() && wave.size() > 1) {
-    for (const Draft& draft : packing.drafts) {
-      for (const Piece& input : draft.inputs) stock.add(input);
-    }
-    return serve_exactly(std::move(wave));
+    put_back(packing.drafts, stock);
+    ExactFit fit = fit_exactly(wave, stock, parts_.policy, parts_.slots);
+    if (fit.blocked.size() < wave.size()) return serve_exactly(std::move(fit));
+    // Cutting that serves and books nothing could go on for ever.
+    put_back(fit.drafts, stock);
+    packing = pack(wave, stock, parts_.policy, parts_.slots, is_crowded_);
   }
   cut(packing.drafts, {stock, parts_.demand, parts_.policy, packing.blocked, is_crowded_});
   for (Draft& draft : packing.drafts) start(std::move(draft));
@@ -121,8 +129,7 @@ Wave Round::serve_side(Side side, Wave wave, Wave& without_slot) {
   return blocked;
 }
 
-Wave Round::serve_exactly(Wave wave) {
-  ExactFit fit = fit_exactly(std::move(wave), parts_.stock, parts_.policy, parts_.slots);
+Wave Round::serve_exactly(ExactFit fit) {
   for (Draft& draft : fit.drafts) start(std::move(draft));
   for (Booking& booking : fit.bookings) redeem(std::move(booking), fit.blocked);
   return prepare(fit.blocked);
@@ -156,7 +163,7 @@ Claims Round::set_aside_for_singles() {
   for (const Side side : kSides) {
     Amount budget{most_on(side, spare).cents / 3};
     Shelf& shelf = parts_.stock.sealed(side);
-    for (size_t count = 0; count < kPiecesSetAside && shelf.size() > 1; ++count) {
+    for (size_t count = 0; count < kPiecesSetAside; ++count) {
       const auto item = shelf.largest_up_to(Amount{budget.cents / 2});
       if (!item) break;
       claims.push_back({side, true, shelf.take(*item)});

@@ -43,7 +43,7 @@ class Round {
   void redeem(Booking booking, Wave& lapsed);
   Wave serve(Wave wave, Wave& without_slot);
   Wave serve_side(Side side, Wave wave, Wave& without_slot);
-  Wave serve_exactly(Wave wave);
+  Wave serve_exactly(ExactFit fit);
   Wave prepare(const Wave& wave);
   Claims set_aside_for_singles();
   void start(Draft draft);

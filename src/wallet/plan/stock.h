@@ -5,6 +5,8 @@
 
 namespace pledger::wallet::plan {
 
+inline constexpr int64_t kDustShare = 100;  // Dust is under a hundredth of its side.
+
 // A piece that is off its shelf for the moment.
 struct Claim {
   Side side{};
