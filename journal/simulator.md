@@ -1,0 +1,52 @@
+# The whole-system simulator
+
+## The problem
+
+Random kills of real processes are too slow to reach rare orders of events: 1,084 of them found none
+of libraft's faults. The aim was a million seeded runs of the real code within about 60 core-hours,
+which is 0.2 s a seed.
+
+## Cost
+
+Measured with `perf` on a shared 32-core machine, at 3 to 6 validators.
+
+| Version | CPU a seed | Where it went |
+| --- | --- | --- |
+| Real curves | 0.35 to 0.38 s | 52% libsodium (X25519 for envelopes, Ed25519 for batches), 12% libdecaf |
+| Stand-ins for X25519 and Ed25519, at link time | 0.14 to 0.17 s | 26% libdecaf, 15% libc (mostly allocation), 13% SHA-256; the rest is flat |
+
+A seed at 60 validators costs about 1.7 s. The stand-ins exist only in `pledger_sim`, so the product
+has no switch for them. The group arithmetic for `outstanding` stays real, since it is in the
+replicated state. Remembering its results might save 15% more; that was not built.
+
+## What it found
+
+| Fault | How often | Fix |
+| --- | --- | --- |
+| A wallet refused a request that was covered throughout. Receipts run ahead of the feed, so it counted its own draw and missed the grant ordered before it. By reading, it could also give a reason that had stopped being true | 8 of 100 seeds | The reason must also hold on sealed balances |
+| A restart of all never ended. One validator's seals were damaged below the start of its log, so it waited for a copy before voting; its peers held those seals only as entries, which could not commit without its vote | 1 of 3,600 | After 5 s with no peer that has them, it gives up its log and is blank |
+| A validator was still behind 20 s after its link had healed, since lost requests had raised its patience to 30 s | 1 of about 12,000 | Patience is capped at 8 s |
+
+Three reports were the simulator's own mistakes: it read the ledger from a validator that was
+restarting, and from one that was still paused, and it did not sync a wallet's storage on opening
+as the real database does.
+
+The first workload almost never reached a stale root (2 in 400 seeds), since that takes 64 seals.
+Long seeds now hold three proofs until their roots are at the window's edge.
+
+## Can the checks fail?
+
+`scripts/planted-bugs`, with the first seed that it reported for each bug:
+
+| Bug | Caught by | Seed |
+| --- | --- | --- |
+| Acknowledge before syncing | `commit_survives` | 966 |
+| Skip the nullifier check | `nullifier_once` | 7 |
+| Trust a restarted disk | `one_history` | 120 |
+| Answer from a stale replica | `reads_are_fresh` | 8 |
+| Log an amount | `nothing_leaks` | 7 |
+| Keep 63 roots | `root_window` | 29 |
+
+The first takes about a thousand seeds, because a restarted node is not trusted, which hides most
+lost acknowledgements. A subtler bug in ordering may well pass a million: the core's staged tests
+are the guard there.
