@@ -4,7 +4,7 @@ namespace pledger::wallet {
 namespace {
 
 // With a seal's wait, an answer still comes well within a proof's second.
-constexpr Duration kPauseBetweenCalls = std::chrono::milliseconds(250);
+constexpr Duration kPauseBetweenCalls = std::chrono::milliseconds(500);
 
 }  // namespace
 

@@ -30,7 +30,7 @@ class RunningWallet final : public Wallet {
       : ports_(std::move(ports)),
         observers_(std::move(observers)),
         store_(ports_.loop, ports_.disk, ports_.storage),
-        client_(ports_.loop, ports_.transport, std::move(ledger)),
+        client_(ports_.loop, ports_.transport, std::move(ledger), &ports_.scanning),
         book_(store_, [this](SharedRecord record) { announce(std::move(record)); }),
         engine_({ports_, store_, client_, book_, counters_, observers_}, options),
         desk_({ports_.loop, store_, book_, counters_, options.max_pending,

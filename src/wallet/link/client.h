@@ -1,18 +1,21 @@
 // Gets a call answered, whichever validators and relays are down.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "ledger/genesis.h"
 #include "protocol/call.h"
 #include "wallet/link/pace.h"
 #include "wallet/link/roster.h"
+#include "wallet/link/throttle.h"
 #include "wallet/link/transport.h"
 
 namespace pledger::wallet {
 
 // A call goes on until it has a final answer or is cancelled: a timeout, an error from a relay,
-// `unknown`, `unavailable` and `busy` only send it again. The caller bounds how many are open.
+// `unknown`, `unavailable` and `busy` only send it again. Records beyond a window wait their turn,
+// and the caller bounds how many.
 // Used from one loop. Callbacks run later than the call, and never after destruction.
 class Client {
  public:
@@ -34,7 +37,9 @@ class Client {
     uint64_t busy = 0;
   };
 
-  Client(Loop& loop, Transport& transport, std::shared_ptr<const Validators> validators);
+  // With `workers`, a busy wallet seals its envelopes there, so that its loop keeps up.
+  Client(Loop& loop, Transport& transport, std::shared_ptr<const Validators> validators,
+         Workers* workers = nullptr);
 
   // The answer is `judged` or `invalid`.
   CallId submit(ledger::Record record, Done done);
@@ -47,7 +52,8 @@ class Client {
   // Tells `observer` of every sealed reply, final or not.
   void observe(Done observer) { observer_ = std::move(observer); }
 
-  // Whether validators said `busy` lately: more attempts would only queue.
+  // Whether validators said `busy` lately, or records wait their turn: more attempts would only
+  // queue.
   bool overloaded() const;
   // How long the oldest open call has waited.
   Duration longest_wait() const;
@@ -55,9 +61,11 @@ class Client {
 
  private:
   struct OpenCall {
-    protocol::Call call;
+    std::shared_ptr<const protocol::Call> call;
     Done done;
     Instant began;
+    Instant first_sent;
+    Instant last_sent;
     std::vector<uint32_t> waiting_on;  // The validators that hold a copy.
     uint32_t copies = 0;
     uint32_t route = 0;
@@ -71,23 +79,34 @@ class Client {
     uint32_t validator;
     uint32_t route;
     Instant sent;
-    crypto::Key reply_key;
   };
 
   CallId begin(protocol::Call call, Done done);
+  std::optional<OpenCall> end(CallId id);
+  void send_unsent();
+  void send_again(CallId id, OpenCall& open);
+  void send_overdue();
   void send_copy(CallId id, OpenCall& open);
   void send_after(CallId id, OpenCall& open, Duration delay);
-  void on_response(const Copy& copy, const Response& response);
+  void seal_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call);
+  void on_response(const Copy& copy, const crypto::Key& reply_key, const Response& response);
   void on_answer(const Copy& copy, const protocol::Reply& reply);
-  void on_setback(const Copy& copy, bool busy);
+  void on_setback(const Copy& copy, bool is_busy);
 
   Loop& loop_;
   Transport& transport_;
+  Workers* workers_;
   std::shared_ptr<const Validators> validators_;
   Roster roster_;
   Pace pace_;
+  Window window_;
+  Budget hedges_;   // For records that may yet be answered.
+  Budget retries_;  // For all other copies.
   uint32_t route_;  // The last one that carried a sealed reply.
   std::map<CallId, OpenCall> calls_;
+  std::deque<CallId> unsent_;                        // Waiting for the window.
+  std::deque<std::pair<CallId, uint64_t>> overdue_;  // Waiting for `retries_`, with their timers.
+  bool will_send_overdue_ = false;
   Done observer_;
   Counts counts_;
   Lifetime lifetime_;

@@ -52,7 +52,7 @@ class ClientTest : public ::testing::Test {
   testing::VirtualLoop loop;
   consortium::TestLedger ledger;
   FakeNetwork network{loop, ledger, 60};
-  Client client{loop, network, network.directory()};
+  Client client{loop, network, network.directory(), &loop};
   ledger::Transaction draw =
       ledger
           .prove(consortium::kMill,
@@ -154,6 +154,43 @@ TEST_F(ClientTest, BusyValidatorsAreLeftAlone) {
   EXPECT_LT(client.counts().envelopes, 25U);
   set_first(60, {up});
   EXPECT_TRUE(answered_within(3s));
+}
+
+TEST_F(ClientTest, TwiceWhatTheClusterCanTakeDoesNotLowerWhatItTakes) {
+  network.verifying_time = 10ms;
+  size_t answers = 0;
+  std::deque<Client> clients;
+  while (clients.size() < 10) clients.emplace_back(loop, network, network.directory());
+  for (int call = 0; call < 4000; ++call) {
+    loop.after(call * 5ms, [&, call] {
+      clients[call % 10].submit(draw, [&](const protocol::Reply&) { ++answers; });
+    });
+  }
+  loop.run_for(20s);
+  EXPECT_GE(answers, 1700U);  // Of the 2,000 that it can.
+  EXPECT_TRUE(clients.front().overloaded());
+  EXPECT_TRUE(loop.run_until([&] { return answers == 4000; }, 25s));
+}
+
+TEST_F(ClientTest, ManyCallsProbeAnOutageAsOneAndResumeTogether) {
+  set_first(60, {unavailable});
+  size_t answers = 0;
+  for (int call = 0; call < 500; ++call) client.submit(draw, [&](const auto&) { ++answers; });
+  loop.run_for(10s);
+  EXPECT_LT(client.counts().envelopes, 200U);
+  set_first(60, {up});
+  EXPECT_TRUE(loop.run_until([&] { return answers == 500; }, 600ms));
+}
+
+TEST_F(ClientTest, ABurstIsSpreadOverValidatorsEvenWithHalfSilent) {
+  set_first(29, {silent});
+  attempt();
+  network.called.clear();
+  size_t answers = 0;
+  for (int call = 0; call < 100; ++call) client.submit(draw, [&](const auto&) { ++answers; });
+  loop.run_for({});
+  EXPECT_GT(std::set(network.called.begin(), network.called.end()).size(), 40U);
+  EXPECT_TRUE(loop.run_until([&] { return answers == 100; }, 1200ms));
 }
 
 TEST_F(ClientTest, AFalseProofIsFinal) {

@@ -15,7 +15,7 @@ constexpr Duration kSampleLife = 10s;
 constexpr Duration kOverloadMemory = 1s;
 constexpr Duration kLongestDelay = 1s;
 // A healthy commit takes less, and a hedge sent then still commits within 100 ms.
-constexpr Duration kLeastRecordHedge = 40ms;
+constexpr Duration kLeastRecordHedge = 50ms;
 constexpr Duration kLeastConfirmHedge = 60ms;
 constexpr Duration kLeastRetryDelay = 20ms;
 // If half of the validators refuse at once, all of these miss once in 250 calls.
@@ -57,19 +57,23 @@ Duration Pace::usual_latency(CallKind kind, Instant now) const {
 }
 
 Duration Pace::first_hedge(CallKind kind, Instant now) const {
-  if (overloaded(now)) return kLongestDelay;
   const Duration least = kind == CallKind::record ? kLeastRecordHedge : kLeastConfirmHedge;
-  return std::clamp(2 * usual_latency(kind, now), least, kLongestDelay);
+  return std::max(2 * usual_latency(kind, now), overloaded(now) ? kLongestDelay : least);
 }
 
 Duration Pace::hedge_delay(CallKind kind, Instant now, size_t copies) const {
-  Duration delay = first_hedge(kind, now);
+  const Duration first = first_hedge(kind, now);
+  Duration delay = first;
   for (size_t copy = 1; copy < copies; ++copy) delay = std::min(3 * delay, kLongestDelay);
-  return delay;
+  return std::max(delay, first);
+}
+
+Duration Pace::lost_after(Instant now) const {
+  return std::max(4 * usual_latency(CallKind::record, now), kLongestDelay);
 }
 
 Duration Pace::search_delay(Instant now, Duration age) const {
-  return std::clamp(age / 3, first_hedge(CallKind::confirm, now), kLongestDelay);
+  return std::max(std::min(age / 3, kLongestDelay), first_hedge(CallKind::confirm, now));
 }
 
 Duration Pace::retry_delay(uint32_t setbacks, Duration age) {

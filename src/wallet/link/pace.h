@@ -23,6 +23,8 @@ class Pace {
 
   // While this many copies are unanswered.
   Duration hedge_delay(CallKind kind, Instant now, size_t copies) const;
+  // After this a record's copy is taken for lost, and the next is a retry rather than a hedge.
+  Duration lost_after(Instant now) const;
   // For a Confirm that began `age` ago, while no validator is known to answer.
   Duration search_delay(Instant now, Duration age) const;
   // After the call's n-th error, `unknown` or `unavailable`.

@@ -13,8 +13,10 @@ constexpr Duration kTrustLasts = 15s;
 constexpr Duration kShunningLasts = 10s;
 // A Confirm on a new connection takes this much longer without the validator being slow.
 constexpr Duration kLatencySlack = 15ms;
+// A busy wallet tries new validators before it gives one more than this at once.
+constexpr uint32_t kFairShare = 4;
 
-enum class Rank : uint8_t { quick, untried, slow, shunned, taken };
+enum class Rank : uint8_t { quick, untried, loaded, slow, shunned, taken };
 
 template <class RankOf>
 uint32_t draw_from_best(size_t validators, RankOf rank_of) {
@@ -44,8 +46,11 @@ uint32_t Roster::choose(Instant now, std::span<const uint32_t> taken, Duration w
     const Standing& standing = standings_[validator];
     if (std::ranges::find(taken, validator) != taken.end()) return Rank::taken;
     if (now < standing.shunned_until) return Rank::shunned;
-    if (now >= standing.trusted_until) return Rank::untried;
-    return standing.confirm_latency > slow ? Rank::slow : Rank::quick;
+    if (now >= standing.trusted_until) {
+      return standing.copies_out > 0 ? Rank::slow : Rank::untried;
+    }
+    if (standing.confirm_latency > slow) return Rank::slow;
+    return taken.empty() && standing.copies_out >= kFairShare ? Rank::loaded : Rank::quick;
   });
 }
 
@@ -75,7 +80,8 @@ void Roster::on_confirm(uint32_t validator, Instant now, Duration latency) {
 }
 
 void Roster::on_setback(uint32_t validator, Instant now) {
-  standings_[validator] = {.shunned_until = now + kShunningLasts};
+  Standing& standing = standings_[validator];
+  standing = {.shunned_until = now + kShunningLasts, .copies_out = standing.copies_out};
 }
 
 }  // namespace pledger::wallet

@@ -21,6 +21,8 @@ class Roster {
   uint32_t choose(Instant now, std::span<const uint32_t> taken, Duration waited) const;
   bool trusts_any(Instant now) const;
 
+  void on_sent(uint32_t validator) { ++standings_[validator].copies_out; }
+  void on_returned(uint32_t validator) { --standings_[validator].copies_out; }
   void on_answer(uint32_t validator, Instant now);
   void on_confirm(uint32_t validator, Instant now, Duration latency);
   // It failed, refused, or was overtaken by a later copy.
@@ -31,6 +33,7 @@ class Roster {
     Instant trusted_until = Instant::min();
     Instant shunned_until = Instant::min();
     std::optional<Duration> confirm_latency;
+    uint32_t copies_out = 0;
   };
 
   Duration slow_above(Instant now) const;

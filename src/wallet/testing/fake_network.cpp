@@ -64,8 +64,12 @@ void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pen
   reply.seal = ledger_.seals().size();
   reply.seal_hash = ledger::hash_of(ledger_.seals().back().header);
   if (health == Health::losing_replies && reply.answer == Answer::judged) return;
-  respond(pending, one_way + (reply.answer == Answer::judged ? commit_time : Duration{}),
-          {Response::kOk, protocol::seal_reply(opened.reply_key, reply)});
+  Duration delay = one_way;
+  if (reply.answer == Answer::judged) {
+    verifier_free_at_ = std::max(verifier_free_at_, loop_.now()) + verifying_time;
+    delay += verifier_free_at_ - loop_.now() + commit_time;
+  }
+  respond(pending, delay, {Response::kOk, protocol::seal_reply(opened.reply_key, reply)});
 }
 
 protocol::Reply FakeNetwork::answer(Health health, const Result<protocol::Call>& call) {

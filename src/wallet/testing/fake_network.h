@@ -48,6 +48,8 @@ class FakeNetwork final : public Transport {
   std::vector<Relay> relays;
   Duration one_way = std::chrono::milliseconds(2);
   Duration commit_time = std::chrono::milliseconds(20);
+  // Each record's envelope takes its turn for this long, in one queue that never refuses.
+  Duration verifying_time{};
   size_t max_reply_bytes = protocol::kMaxFeedBytes;
   Duration time_for_each_feed_byte{};  // Replies share the link, and take turns.
 
@@ -73,6 +75,7 @@ class FakeNetwork final : public Transport {
   std::vector<ledger::SealFiles> files_;
   ledger::Position committed_ = 0;
   Instant link_free_at_;
+  Instant verifier_free_at_;
 };
 
 }  // namespace pledger::wallet
