@@ -5,8 +5,8 @@
 namespace pledger::validator {
 namespace {
 
-constexpr std::array kStageNames{"queue",    "check",  "order",  "total",   "commit",
-                                 "log_sync", "replay", "unpack", "loop_lag"};
+constexpr std::array kStageNames{"queue",    "check",  "order",  "total",     "commit",
+                                 "log_sync", "replay", "unpack", "body_wait", "loop_lag"};
 static_assert(kStageNames.size() == static_cast<size_t>(last_value(Stage{})) + 1);
 
 constexpr std::array kAnswerNames{"judged",      "confirmed", "invalid",

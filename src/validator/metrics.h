@@ -14,15 +14,16 @@ namespace pledger::validator {
 
 // The first three follow one another, and add up to `total`.
 enum class Stage : uint8_t {
-  queue,     // A record waits for its batch.
-  check,     // A batch gets its signatures.
-  order,     // A body is sent, ordered and replayed.
-  total,     // From taking a record to its receipt.
-  commit,    // On the leader, from proposing an entry to its commit.
-  log_sync,  // One write of the log.
-  replay,    // From an entry's commit to its verdicts.
-  unpack,    // From a body's arrival until it is held.
-  loop_lag,  // How late a timer runs on the thread that votes.
+  queue,      // A record waits for its batch.
+  check,      // A batch gets its signatures.
+  order,      // A body is sent, ordered and replayed.
+  total,      // From taking a record to its receipt.
+  commit,     // On the leader, from proposing an entry to its commit.
+  log_sync,   // One write of the log.
+  replay,     // From an entry's commit to its verdicts.
+  unpack,     // From a body's arrival until it is held.
+  body_wait,  // A follower has an entry, and lacks one of its bodies.
+  loop_lag,   // How late a timer runs on the thread that votes.
 };
 constexpr Stage last_value(Stage) { return Stage::loop_lag; }
 

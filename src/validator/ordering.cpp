@@ -65,7 +65,7 @@ void Ordering::receive(ValidatorId from, order::Message message) {
 }
 
 void Ordering::unblock() {
-  if (waiting_for_bodies_) tell().bodies_arrived();
+  if (waits_for_bodies()) tell().bodies_arrived();
 }
 
 // Holding a body is enough, since it is written together with the entry.
@@ -83,8 +83,7 @@ void Ordering::drain() {
   if (output.write) write(std::move(*output.write));
   for (auto& [to, message] : output.messages) context_.send(to, std::move(message));
   hand_to_replay(output.committed);
-  waiting_for_bodies_ = output.waiting_for_bodies;
-  if (waiting_for_bodies_) fetch_alarm_.ring_by(now + MissingBodies::kPollGap);
+  note_waiting(output.waiting_for_bodies, now);
   // Only now is every body that the core counted on named, and so safe from being forgotten.
   bodies_.forget_old(now);
   notice_leader();
@@ -121,6 +120,15 @@ void Ordering::hand_to_replay(const std::vector<order::Committed>& committed) {
   }
   replay_.apply(std::move(entries));
   events_.committed(committed.back().point.index);
+}
+
+void Ordering::note_waiting(bool for_bodies, Instant now) {
+  if (for_bodies) {
+    waiting_since_ = waiting_since_.value_or(now);
+    fetch_alarm_.ring_by(now + MissingBodies::kPollGap);
+  } else if (const auto since = std::exchange(waiting_since_, std::nullopt)) {
+    context_.metrics.observe(Stage::body_wait, now - *since);
+  }
 }
 
 void Ordering::fetch_missing_bodies() {

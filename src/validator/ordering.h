@@ -30,7 +30,7 @@ class Ordering {
   const order::Core& core() const { return core_; }
   // For telling the core something. Its output follows in a later task, shared with other events.
   order::Core& tell();
-  bool waits_for_bodies() const { return waiting_for_bodies_; }
+  bool waits_for_bodies() const { return waiting_since_.has_value(); }
   bool leads() const { return core_.leader() == context_.self(); }
 
   void receive(ValidatorId from, order::Message message);
@@ -42,6 +42,7 @@ class Ordering {
   void drain();
   void write(order::Write write);
   void hand_to_replay(const std::vector<order::Committed>& committed);
+  void note_waiting(bool for_bodies, Instant now);
   void fetch_missing_bodies();
   void notice_leader();
 
@@ -56,7 +57,7 @@ class Ordering {
   Alarm wake_alarm_;  // Apart from the last, or each message would set a new timer.
   Alarm fetch_alarm_;
   bool started_ = false;
-  bool waiting_for_bodies_ = false;
+  std::optional<Instant> waiting_since_;  // For bodies.
   std::pair<order::Term, std::optional<ValidatorId>> known_leader_;
 };
 

@@ -10,7 +10,7 @@ constexpr Duration kCostOfEntry = 250us;
 constexpr double kShareForEntries = 0.125;
 
 // Arrivals bunch by chance, and at light load none should wait for that.
-constexpr int kBurstOfBatches = 4;
+constexpr int kBurstOfBatches = 8;
 constexpr Duration kLongestBatchGap = 200ms;
 constexpr Duration kLongestEntryGap = 30ms;
 

@@ -21,7 +21,7 @@ struct Policy {
   // So many bytes of bodies close a seal even if nothing in them committed.
   size_t max_unsealed_bytes = 32 << 20;
   uint64_t disk_reserve_bytes = 0;
-  double cores_for_overhead = 1;  // On messages and signatures. With less, batches wait longer.
+  double cores_for_overhead = 2;  // On messages and signatures. With less, batches wait longer.
 };
 
 // What a Node is started with.

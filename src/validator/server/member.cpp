@@ -37,7 +37,7 @@ void plan_cores(const Config& config, Member& member) {
                            ? config.cores
                            : std::max(1U, std::thread::hardware_concurrency()) / sharing;
   member.cores = std::ceil(cores);
-  member.setup.policy.cores_for_overhead = cores / (sharing > 1 && config.cores == 0 ? 8 : 4);
+  member.setup.policy.cores_for_overhead = cores / (sharing > 1 && config.cores == 0 ? 8 : 2);
 }
 
 }  // namespace
