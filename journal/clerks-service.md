@@ -33,6 +33,10 @@ A test entered a draw, got `committed`, and found the statement without it. An e
 seal, which comes up to 250 ms after the commit, so it lay after the wallet's "now". The statement added
 up and was still wrong. A period with no stated end now reads to the end of the history.
 
+A statement is made whole before it is sent, so that a failure is an error and never a short file. For
+a million entries as JSON, one string took the wallet from 0.3 GB to 1.6 GB; in parts of 1 MiB it
+peaks at 0.8 GB. Both take 11 to 15 s. Streaming would need the server to tell when a client has room.
+
 ## Smaller choices
 
 - **Metrics need a token.** Counts of a party's requests are the kind of thing that the ledger hides.
