@@ -7,9 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// At random, so that a merge says nothing about when its pieces came.
-constexpr Duration kTidyAfter = 5s;
-constexpr uint32_t kTidyJitterMs = 30'000;
 constexpr Duration kCongestionPause = 100ms;
 
 plan::Policy policy_of(const Proving& proving, const Options& options) {
@@ -123,9 +120,11 @@ void Engine::start_attempts(std::vector<plan::Job> jobs) {
 }
 
 void Engine::tidy_later() {
-  if (!planner_.is_untidy() || std::exchange(will_tidy_, true)) return;
-  const auto jitter = std::chrono::milliseconds(crypto::random_below(kTidyJitterMs));
-  parts_.ports.loop.after(kTidyAfter + jitter, lifetime_.guard([this] {
+  const auto about = planner_.time_to_tidy();
+  if (!about || std::exchange(will_tidy_, true)) return;
+  // At random, so that a merge does not say when its pieces came.
+  const Duration delay = *about / 2 + Duration(crypto::random_below(about->count()));
+  parts_.ports.loop.after(delay, lifetime_.guard([this] {
     dispatch();
     will_tidy_ = false;
     if (!outbox_->is_congested()) start_attempts(planner_.tidy(parts_.ports.loop.now()));

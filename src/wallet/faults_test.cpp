@@ -107,6 +107,76 @@ TEST(WalletFaults, AProverThatTakesTenSecondsSucceedsWhileEverySealIsUsed) {
   EXPECT_EQ(mill->counters().proofs, 1U);
 }
 
+TEST(WalletFaults, AFreezeRefusesDrawsInFlightAndLetsRepaymentsThrough) {
+  TestWorld world(consortium::sample_consortium(64));
+  TestParty mill(world, kMill);
+  const SharedTold drawing = mill.enter(draw("A", 400));
+  const SharedTold repaying = mill.enter(repay("B", 100));
+  world.loop.run_for(500ms);
+  world.ledger.enact(consortium::SetFrozen{true});
+  mill.settle();
+  EXPECT_EQ(drawing->outcome(), Outcome::frozen);
+  EXPECT_EQ(repaying->outcome(), Outcome::committed);
+  EXPECT_EQ(mill->counters().proofs_again, 2U);
+
+  const SharedTold late = mill.enter(draw("C", 400));
+  world.loop.run_for(100ms);
+  world.ledger.enact(consortium::SetFrozen{false});
+  mill.settle();
+  EXPECT_EQ(late->outcome(), Outcome::committed);
+  expect_can_spend_everything(mill);
+}
+
+TEST(WalletFaults, ASuspensionDuringACrashGivesAClearAnswer) {
+  TestWorld world;
+  TestParty mill(world, kMill);
+  mill.enter(draw("A", 400));
+  world.loop.run_for(700ms);
+  world.ledger.enact(consortium::SetSuspended{"mill", true});
+  mill.cut_power_and_restart();
+  mill.settle();
+  EXPECT_EQ(mill->find(Operation::draw, "A").value()->outcome, Outcome::suspended);
+  EXPECT_TRUE(mill.ask(repay("B", 100)).final->is_committed());
+  EXPECT_EQ(mill->counters().faults, 0U);
+}
+
+TEST(WalletFaults, AnInvalidProofIsAFaultAndNotAnAnswer) {
+  struct SpoilsOnce final : proof::Prover {
+    Result<ledger::Proof> prove(const ledger::LedgerId& ledger, const ledger::Statement& statement,
+                                const proof::Witness& witness) const override {
+      if (!std::exchange(has_spoiled, true)) return ledger::Proof{};
+      return proof::MockProver(proof::CpuCost::zero()).prove(ledger, statement, witness);
+    }
+    mutable bool has_spoiled = false;
+  } prover;
+  TestWorld world;
+  world.proving.emplace(world.loop, world.loop, prover, 1, 1s);
+  TestParty mill(world, kMill);
+  const SharedTold told = mill.enter(draw("A", 400));
+  world.loop.run_for(5s);
+  EXPECT_FALSE(told->final);
+  EXPECT_EQ(mill->fault().value().code, "invalid");
+  mill.settle();
+  EXPECT_TRUE(told->final->is_committed());
+  EXPECT_FALSE(mill->fault());
+}
+
+TEST(WalletFaults, AFileIsSentAtThePaceOfItsVerdicts) {
+  auto members = consortium::sample_consortium();
+  members.members[kPress].small_notes = 170;
+  TestWorld world(members);
+  TestParty press(world, kPress, {.share_transactions = false});
+  std::vector<Order> rows;
+  while (rows.size() < 150) rows.push_back(draw(std::to_string(rows.size()), 100));
+  ASSERT_TRUE(press->enter_file(rows, {}, {}));
+  world.network.commit_time = 200ms;
+  world.loop.run_for(1100ms);
+  world.ledger.seal();
+  EXPECT_LE(press.on_ledger().drawn, Amount{128 * 100});
+  press.settle();
+  EXPECT_EQ(press.on_ledger().drawn, Amount{150 * 100});
+}
+
 TEST(WalletFaults, ASlowAttemptIsResentAfterARestartWithNoNewProof) {
   TestWorld world;
   TestParty mill(world, kMill);

@@ -15,6 +15,8 @@ constexpr Duration kSaveWhileProving = 400ms;
 constexpr Duration kSaveProofAfter = 500ms;
 constexpr Duration kPauseAfterFault = 10s;
 constexpr Duration kCongestedWait = 1s;
+// A file's transactions go at the pace of their verdicts, so others do not queue behind thousands.
+constexpr size_t kMostPatientCalls = 128;
 constexpr size_t kMostAttempts = 32'768;
 
 }  // namespace
@@ -169,8 +171,11 @@ void Outbox::save(Attempt& attempt, Attempt::Saved saved) {
 
 void Outbox::send_if_ready(Attempt& attempt) {
   if (attempt.stage != Stage::preparing || !attempt.is_durable || !attempt.transaction) return;
+  if (attempt.job.refuses && !attempt.has_synced) return;
+  if (attempt.job.can_wait && patient_calls_ >= kMostPatientCalls) {
+    return patient_queue_.push_back(attempt.job.id);
+  }
   if (!attempt.job.refuses) return send(attempt);
-  if (!attempt.has_synced) return;
   const Refusal review = owner_.review(attempt);
   if (review == Refusal::is_void) return drop(attempt.job.id);
   if (review == Refusal::holds) return send(attempt);
@@ -186,6 +191,7 @@ void Outbox::review_refusals() {
 void Outbox::send(Attempt& attempt) {
   const Id id = attempt.job.id;
   attempt.stage = Stage::sent;
+  patient_calls_ += attempt.job.can_wait ? 1 : 0;
   attempt.sent_at = parts_.ports.loop.now();
   attempt.call = parts_.client.submit(
       *attempt.transaction, with_attempt(id, [this](Attempt& sent, const protocol::Reply& reply) {
@@ -197,8 +203,24 @@ void Outbox::send(Attempt& attempt) {
                           }));
 }
 
+void Outbox::end_call(Attempt& attempt) {
+  if (!attempt.call) return;
+  parts_.client.cancel(*std::exchange(attempt.call, std::nullopt));
+  if (!attempt.job.can_wait) return;
+  --patient_calls_;
+  if (patient_queue_.empty()) return;
+  // Not from here, where a seal may be half read.
+  parts_.ports.loop.post(lifetime_.guard([this] {
+    while (!patient_queue_.empty() && patient_calls_ < kMostPatientCalls) {
+      Attempt* next = find(patient_queue_.front());
+      patient_queue_.pop_front();
+      if (next != nullptr) send_if_ready(*next);
+    }
+  }));
+}
+
 void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
-  attempt.call.reset();
+  end_call(attempt);
   if (reply.answer == protocol::Answer::invalid) {
     return on_fault(attempt, {"invalid", "a validator found a transaction or its proof invalid"});
   }
@@ -269,7 +291,7 @@ void Outbox::drop(Id id) {
 
 Attempt Outbox::remove(Id id) {
   Attempt attempt = std::move(attempts_.extract(id).mapped());
-  if (attempt.call) parts_.client.cancel(*attempt.call);
+  end_call(attempt);
   if (attempt.saved) {
     by_leaf_.erase(attempt.saved->leaf);
     parts_.store.erase(kAttemptsTable, encode(attempt.saved->leaf));

@@ -1,6 +1,7 @@
 // Takes attempts from a job to a verdict: builds, proves, saves, sends, and reads the answer.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "wallet/attempt.h"
@@ -76,6 +77,7 @@ class Outbox {
   void save(Attempt& attempt, Attempt::Saved saved);
   void send_if_ready(Attempt& attempt);
   void send(Attempt& attempt);
+  void end_call(Attempt& attempt);
   void on_reply(Attempt& attempt, const protocol::Reply& reply);
   void on_commit(Attempt& attempt, ledger::Position position);
   void on_fault(Attempt& attempt, Error error);
@@ -92,6 +94,9 @@ class Outbox {
   std::map<ledger::TreeHash, pool::Effects> superseded_;
   std::set<Id> refusals_in_review_;
   pool::Balances unsealed_change_;
+  // Of attempts that can wait: those that are ready to send, and how many have been.
+  std::deque<Id> patient_queue_;
+  size_t patient_calls_ = 0;
   size_t proving_ = 0;
   std::optional<Error> fault_;
   Lifetime lifetime_;

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 struct TestWorld {
   explicit TestWorld(const consortium::TestConsortium& members = consortium::sample_consortium(),
                      size_t slots = Proving::kUnlimited, Duration proving_time = 1s)
-      : ledger(members), proving(loop, loop, ledger.prover(), slots, proving_time) {}
+      : ledger(members), proving(std::in_place, loop, loop, ledger.prover(), slots, proving_time) {}
 
   void set_health(FakeNetwork::Health health) {
     for (auto& validator : network.validators) validator.health = health;
@@ -23,7 +23,7 @@ struct TestWorld {
   testing::VirtualLoop loop;
   consortium::TestLedger ledger;
   FakeNetwork network{loop, ledger};
-  PooledProving proving;
+  std::optional<PooledProving> proving;
 };
 
 // What a clerk has been told of one order.
@@ -111,7 +111,7 @@ class TestParty {
   void open() {
     auto& loop = world_.loop;
     wallet_ = Wallet::open(world_.ledger.genesis().seeds.at(member_), world_.network.directory(),
-                           {loop, loop, loop, world_.proving, world_.network, storage}, options_)
+                           {loop, loop, loop, *world_.proving, world_.network, storage}, options_)
                   .value();
   }
 

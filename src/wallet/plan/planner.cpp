@@ -12,7 +12,12 @@ constexpr double kBusyPerSecond = 20;
 constexpr Duration kGatheringTime = std::chrono::milliseconds(20);
 // Two rounds of merging and a request reach this many pieces.
 constexpr size_t kTidyPieces = kMaxInputs * kPositions * kPositions;
-constexpr size_t kMergesAtOnce = 6;
+// One round brings this many down to that. With more, thousands of wallets could flood the ledger,
+// so they merge a few at a time.
+constexpr size_t kQuicklyTidied = kTidyPieces * kPositions;
+constexpr Duration kQuickTidying = std::chrono::seconds(1);
+constexpr Duration kSlowTidying = std::chrono::seconds(20);
+constexpr size_t kSlowMerges = 6;
 
 Balances sum_of(const std::vector<pool::Output>& outputs) {
   Balances sum;
@@ -142,16 +147,25 @@ void Planner::plan_refusals(bool of_files) {
   }
 }
 
-bool Planner::is_untidy() const {
-  return std::ranges::any_of(kSides, [&](Side side) { return stock_.count(side) > kTidyPieces; });
+size_t Planner::most_pieces_on_a_side() const {
+  size_t most = 0;
+  for (const Side side : kSides) most = std::max(most, stock_.count(side));
+  return most;
+}
+
+std::optional<Duration> Planner::time_to_tidy() const {
+  const size_t pieces = most_pieces_on_a_side();
+  if (pieces <= kTidyPieces) return std::nullopt;
+  return pieces <= kQuicklyTidied ? kQuickTidying : kSlowTidying;
 }
 
 std::vector<Job> Planner::tidy(Instant now) {
   demand_.advance(now);
+  const size_t most = most_pieces_on_a_side() <= kQuicklyTidied ? kQuicklyTidied : kSlowMerges;
   const bool is_waiting = blocked_[0].size() + blocked_[1].size() > 0;
   for (const Side side : kSides) {
     const size_t enough = std::max(kTidyPieces, 2 * demand_.pieces_wanted(side, policy_));
-    while (!is_waiting && stock_.count(side) > enough && started_.size() < kMergesAtOnce &&
+    while (!is_waiting && stock_.count(side) > enough && started_.size() < most &&
            has_idle_slots()) {
       auto merge = merge_smallest(side, stock_, {stock_.value(side).cents / kDustShare});
       if (!merge) break;

@@ -30,8 +30,8 @@ class Planner {
   Duration gathering_time() const;
   // The jobs to start now. Call it after any other call that changes the planner.
   std::vector<Job> plan(Instant now);
-  // Whether notes are cut badly for the next busy spell, and some jobs that improve them.
-  bool is_untidy() const;
+  // If there are too many pieces, about how long to wait before `tidy`, which merges some.
+  std::optional<Duration> time_to_tidy() const;
   std::vector<Job> tidy(Instant now);
 
   // Carries on with a job from before a restart, under a new id and in no slot. Its inputs must
@@ -48,6 +48,7 @@ class Planner {
  private:
   size_t free_slots(bool can_wait) const;
   bool has_idle_slots() const { return 2 * free_slots(true) > policy_.slots; }
+  size_t most_pieces_on_a_side() const;
   void unsettle();
   void merge_before_drained(Side side);
   void plan_class(bool of_files, bool afresh);

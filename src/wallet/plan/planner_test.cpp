@@ -186,11 +186,8 @@ TEST(Planner, ADrawDoesNotOvertakeIntoADeadlock) {
 
 TEST(Planner, TidyingStopsAtWhatThreeRoundsCanSpend) {
   Party party;
-  party.rehearsal.open({pool::as_room({300'000}), 300});
-  for (int turn = 0; turn < 10; ++turn) {
-    party.rehearsal.tidy();
-    party.loop.run_for(5s);
-  }
+  party.rehearsal.receive({pool::as_room({300'000}), 300});
+  party.loop.run_for(5s);
   EXPECT_EQ(party.rehearsal.pieces(), 180U);
   party.draw(300'000);
   ASSERT_TRUE(party.settle());

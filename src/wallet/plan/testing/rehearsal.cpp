@@ -44,6 +44,18 @@ void Rehearsal::plan_soon(Duration delay) {
   loop_.after(delay, [this] {
     will_plan_ = false;
     run(planner_.plan(loop_.now()));
+    tidy_later();
+  });
+}
+
+void Rehearsal::tidy_later() {
+  const auto delay = planner_.time_to_tidy();
+  if (!delay || std::exchange(will_tidy_, true)) return;
+  loop_.after(*delay, [this] {
+    will_tidy_ = false;
+    run(planner_.plan(loop_.now()));
+    run(planner_.tidy(loop_.now()));
+    tidy_later();
   });
 }
 

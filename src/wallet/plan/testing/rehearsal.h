@@ -34,7 +34,6 @@ class Rehearsal {
   void receive(const pool::Output& note);
   // The ticket is chosen here.
   void enter(Want want, Done done);
-  void tidy() { run(planner_.tidy(loop_.now())); }
 
   // Of sealed pieces.
   Balances balances() const;
@@ -53,6 +52,7 @@ class Rehearsal {
 
   void admit(const Want& want);
   void plan_soon(Duration delay = {});
+  void tidy_later();
   void run(std::vector<Job> jobs);
   void check(const Job& job);
   void judge(const Job& job);
@@ -70,6 +70,7 @@ class Rehearsal {
   Ticket next_ticket_ = 1;
   ledger::Position next_position_ = 0;
   bool will_plan_ = false;
+  bool will_tidy_ = false;
 };
 
 }  // namespace pledger::wallet::plan
