@@ -36,6 +36,7 @@ def record(options: argparse.Namespace) -> None:
     recorder = Recorder(options.layout.absolute(), options.folder.absolute(), options.seed,
                         options.proving_ms, options.patience)
     try:
+        recorder.open_offices()
         recorder.start(moves_a_second=40)
         time.sleep(options.seconds)
         recorder.finish()

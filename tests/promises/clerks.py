@@ -34,7 +34,7 @@ def exchange(wallet: Wallet, clerk: str, verb: str, order: Order, wait_s: int) -
     else:
         body = vars(order) | {"amount": to_text(order.amount), "try_again": verb == "try_again"}
         code, view = wallet.ask("POST", f"/v1/requests?wait={wait_s}", body, clerk)
-    status = "lost" if code == LOST else view.get("status") or view["error"]["code"]
+    status = "lost" if code == LOST or code >= 500 else view.get("status") or view["error"]["code"]
     # A call that overlaps a change of store says nothing about either store.
     return wallet.tape.add(Request(
         wallet.party.name, wallet.name, store if store == wallet.store else -1, clerk, verb,
@@ -51,6 +51,7 @@ class Office:
         self.serials = itertools.count()
         self.orders: list[Order] = []
         self.give_up_at = math.inf
+        self.answers = 0  # That were final, and came from the ledger.
 
     def next_ref(self) -> str:
         return f"{REF_MARK}-{next(self.serials)}"
@@ -80,6 +81,7 @@ class Office:
         wallet = self.dice.choice(self.wallets)
         while True:
             status = exchange(wallet, clerk, verb, order, self.dice.choice([0, WAIT_S])).status
+            self.answers += status in ["committed", "refused"]
             if status in FINAL or time.monotonic() > self.give_up_at:
                 return status
             verb = "ask" if status == "pending" else "enter"

@@ -70,6 +70,14 @@ class Part:
     def has_ended(self) -> bool:
         return self.process is not None and self.process.poll() is not None
 
+    def is_running(self) -> bool:
+        """Whether any of its threads is neither stopped nor dead."""
+        if self.process is None:
+            return False
+        states = subprocess.run(["ps", "-L", "-o", "state=", str(self.process.pid)],
+                                capture_output=True, text=True).stdout.split()
+        return any(state not in "TZ" for state in states)
+
     def complain(self, what: str) -> None:
         self.tape.add(Mishap(f"{self.name} {what}. Its log ends:\n{self.log.read_text()[-1500:]}"))
 

@@ -66,7 +66,7 @@ class Request:
     counterparty: str | None
     sent: float
     done: float
-    status: str  # The request's status, an error's code, or `lost`.
+    status: str  # The request's status, an error's code, or `lost` for no answer or a 5xx.
     shown_amount: int = 0
     position: int = 0
     reason: str = ""

@@ -78,7 +78,7 @@ class Recorder:
         return [status["seal"] for status in self.validators.statuses.values()
                 if status.get("ready")]
 
-    def start(self, moves_a_second: float) -> None:
+    def open_offices(self) -> None:
         self.expect(self.survey, "a validator to be ready")
         self.first_seal = max(self.survey())
         wallets = self.open_wallets([(party, str(copy)) for party in PARTIES
@@ -87,6 +87,8 @@ class Recorder:
                         for party in PARTIES]
         self.together(partial(wallet.hire, clerk) for office in self.offices
                       for wallet in office.wallets for clerk in office.clerks)
+
+    def start(self, moves_a_second: float) -> None:
         self.raw_client = RawClient(self.validators, self.first_seal, self.seed)
         self.raw_client.start(moves_a_second)
         for office in self.offices:

@@ -8,7 +8,7 @@ from promises.parties import PARTIES, SHORTFALLS, after, balances_in
 from promises.record import BalanceRead, HistoryRead, Request
 
 # After these the call may be made again. Any other would show a clerk a failure.
-UNDECIDED = ["pending", "lost", "not_found", "busy", "catching_up", "storage", "too_many_pending"]
+UNDECIDED = ["pending", "lost", "not_found"]
 
 
 def exactly_once(seen: Evidence) -> Cases:

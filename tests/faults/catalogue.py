@@ -1,0 +1,223 @@
+"""Every fault that the harness causes."""
+
+import time
+from collections.abc import Callable, Sequence
+from functools import partial
+from itertools import permutations, product
+
+from faults import fault as faults
+from faults import harms
+from faults.fault import Chance, fault
+from faults.harms import Lasting, killed
+from faults.rig import Rig
+from promises.processes import Part
+
+FAULTS = faults.FAULTS
+
+
+def await_trust(rig: Rig, victims: list[Part]) -> None:
+    """Only one lane loses disks, and it waits here, so no more than a minority is ever old."""
+    rig.recorder.expect(lambda: all(rig.status_of(victim).get("trusted") for victim in victims),
+                        "the validators with old disks to be trusted")
+
+
+def lose_disks(rig: Rig, victims: list[Part], lose: Callable[[Part], None]) -> Lasting:
+    with killed(victims):
+        for victim in victims:
+            lose(victim)
+    yield
+    await_trust(rig, victims)
+
+
+def aged_images(chance: Chance, victims: Sequence[Part]) -> None:
+    for victim in victims:
+        if chance.dice.random() < 0.7:  # Otherwise it keeps a much older one.
+            harms.take_image(chance.rig, victim)
+    time.sleep(chance.dice.uniform(0.2, 1.5))
+
+
+@fault("validators")
+def kill_validators(chance: Chance) -> Lasting:
+    with killed(chance.minority()):
+        yield
+
+
+@fault("validators")
+def stop_a_validator(chance: Chance) -> Lasting:
+    with harms.stopped(chance.some(chance.rig.validators, 1)):
+        yield
+
+
+@fault("stalls")
+def pause_validators(chance: Chance) -> Lasting:
+    with harms.paused(chance.minority()):
+        yield
+
+
+@fault("validators", keeps_quorum=False)
+def kill_a_majority(chance: Chance) -> Lasting:
+    with killed(chance.some(chance.rig.validators, len(chance.rig.validators) // 2 + 1)):
+        yield
+
+
+@fault("validators", keeps_quorum=False)
+def kill_everything(chance: Chance) -> Lasting:
+    parts = [*chance.rig.validators, *chance.rig.relays, *chance.rig.wallets]
+    with killed(chance.some(parts, len(parts))):
+        yield
+
+
+@fault("validators")
+def wipe_validators(chance: Chance) -> Lasting:
+    yield from lose_disks(chance.rig, chance.minority(), lambda part: chance.rig.disks[part].wipe())
+
+
+@fault("validators")
+def roll_back_validators(chance: Chance) -> Lasting:
+    victims = chance.minority()
+    aged_images(chance, victims)
+    yield from lose_disks(chance.rig, victims, partial(harms.roll_back, chance.rig))
+
+
+@fault("validators")
+def damage_validators(chance: Chance) -> Lasting:
+    yield from lose_disks(chance.rig, chance.minority(),
+                          lambda part: harms.damage(chance.rig, part, chance.dice))
+
+
+@fault("validators", keeps_quorum=False)
+def restart_all_with_old_disks(chance: Chance) -> Lasting:
+    rig = chance.rig
+    everyone = chance.some(rig.validators, len(rig.validators))
+    victims = everyone[:rig.minority]
+    aged_images(chance, victims)
+    with killed(everyone[rig.minority:]):
+        with killed(victims):
+            for victim in victims:
+                chance.dice.choice([rig.disks[victim].wipe, rig.disks[victim].roll_back])()
+        time.sleep(1)  # The forgetful come back first.
+    yield
+    await_trust(rig, victims)
+
+
+@fault("stalls")
+def fill_validators_disks(chance: Chance) -> Lasting:
+    with harms.full(chance.rig, chance.minority()):
+        yield
+
+
+@fault("stalls", keeps_quorum=False)
+def fill_every_disk_and_restart(chance: Chance) -> Lasting:
+    validators = chance.rig.validators
+    with harms.full_and_restarted(chance.rig, chance.some(validators, len(validators))):
+        yield
+
+
+@fault("validators")
+def rejoin_over_a_slow_link(chance: Chance) -> Lasting:
+    victims = chance.some(chance.rig.validators, 1)
+    with harms.slow(chance.rig, victims):
+        with killed(victims):
+            for victim in victims:
+                chance.rig.disks[victim].wipe()
+        yield
+    await_trust(chance.rig, victims)
+
+
+@fault("network")
+def cut_off_a_minority(chance: Chance) -> Lasting:
+    with harms.split(chance.rig, *chance.sides(chance.rig.minority)):
+        yield
+
+
+@fault("network", keeps_quorum=False)
+def split_evenly(chance: Chance) -> Lasting:
+    """With an odd number, one validator is a third side."""
+    half = len(chance.rig.validators) // 2
+    side, rest = chance.sides(half)
+    with harms.split(chance.rig, side, rest[:half], rest[half:]):
+        yield
+
+
+@fault("network")
+def deafen_a_minority(chance: Chance) -> Lasting:
+    side, rest = chance.sides(chance.rig.minority)
+    with harms.cut(chance.rig, list(product(rest, side)), [side]):
+        yield
+
+
+@fault("network")
+def mute_a_minority(chance: Chance) -> Lasting:
+    with harms.cut(chance.rig, list(product(*chance.sides(chance.rig.minority)))):
+        yield
+
+
+@fault("network")
+def leave_one_bridge(chance: Chance) -> Lasting:
+    """Two sides that reach each other only through one validator."""
+    side, (_, *rest) = chance.sides(chance.rig.minority)
+    with harms.cut(chance.rig, harms.both_ways(side, rest)):
+        yield
+
+
+@fault("network", keeps_quorum=False)
+def cut_links_at_random(chance: Chance) -> Lasting:
+    links = list(permutations([*chance.rig.validators, *chance.rig.relays], 2))
+    with harms.cut(chance.rig, chance.dice.sample(links, len(links) // 5)):
+        yield
+
+
+@fault("network")
+def cut_off_a_relay_and_a_wallet(chance: Chance) -> Lasting:
+    rig = chance.rig
+    relay, wallet = chance.some(rig.relays, 1), chance.some(rig.wallets, 1)
+    with harms.cut(rig, harms.both_ways(relay, rig.validators) + list(product(rig.relays, wallet))):
+        yield
+
+
+@fault("clients")
+def kill_a_relay(chance: Chance) -> Lasting:
+    with killed(chance.some(chance.rig.relays, 1)):
+        yield
+
+
+@fault("clients")
+def pause_a_relay_and_wallets(chance: Chance) -> Lasting:
+    with harms.paused([*chance.some(chance.rig.relays, 1), *chance.some(chance.rig.wallets, 2)]):
+        yield
+
+
+@fault("clients")
+def kill_wallets(chance: Chance) -> Lasting:
+    with killed(chance.some(chance.rig.wallets, 3)):
+        yield
+
+
+@fault("clients")
+def roll_back_wallets(chance: Chance) -> Lasting:
+    victims = chance.some(chance.rig.wallets, 3)
+    aged_images(chance, victims)
+    with killed(victims):
+        for victim in victims:
+            harms.roll_back(chance.rig, victim)
+    yield
+
+
+@fault("clients")
+def damage_and_restore_wallets(chance: Chance) -> Lasting:
+    """A damaged wallet may stop, or refuse. It must give no wrong answer."""
+    victims = chance.some(chance.rig.wallets, 2)
+    with killed(victims):
+        for victim in victims:
+            harms.damage(chance.rig, victim, chance.dice, "wallet.db*")
+    yield
+    with killed(victims, may_have_ended=True):
+        for victim in victims:
+            harms.restore_from_seed(chance.rig, victim)
+
+
+@fault("clients")
+def fill_wallets_disks(chance: Chance) -> Lasting:
+    harm = chance.dice.choice([harms.full, harms.full_and_restarted])
+    with harm(chance.rig, chance.some(chance.rig.wallets, 3)):
+        yield

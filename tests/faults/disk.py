@@ -1,0 +1,66 @@
+"""A part's data folder, as a file system of its own that can really be full."""
+
+import random
+import shutil
+import subprocess
+from pathlib import Path
+
+from promises.processes import run
+
+SIZE = "4g"  # It takes only the memory that its files do.
+
+
+class Disk:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.image = folder.with_name("image")
+        folder.rename(self.image)
+        folder.mkdir()
+        run("mount", "-t", "tmpfs", "-o", f"size={SIZE}", "tmpfs", folder)
+        self.roll_back()
+
+    def resize(self, size: object) -> bool:
+        return subprocess.run(["mount", "--options-mode=ignore", "-o", f"remount,size={size}",
+                               self.folder], capture_output=True).returncode == 0
+
+    def fill(self) -> None:
+        # It cannot shrink below what it holds, which may grow meanwhile.
+        assert any(self.resize(max(shutil.disk_usage(self.folder).used, 1) + slack)
+                   for slack in [0] * 10 + [4096 << step for step in range(10)])
+
+    def free(self) -> None:
+        assert self.resize(SIZE)
+
+    def files(self) -> list[Path]:
+        return sorted(file for file in self.folder.rglob("*") if file.is_file())
+
+    def wipe(self) -> None:
+        for file in self.files():
+            file.unlink()
+
+    def take_image(self) -> None:
+        shutil.rmtree(self.image)
+        shutil.copytree(self.folder, self.image)
+
+    def roll_back(self) -> None:
+        self.wipe()
+        shutil.copytree(self.image, self.folder, dirs_exist_ok=True)
+
+    def damage(self, dice: random.Random, pattern: str = "*") -> str:
+        files = [file for file in self.files() if file.match(pattern) and file.stat().st_size > 0]
+        if not files:
+            return "nothing"
+        file, harm = dice.choice(files), dice.choice(["flip", "flip", "zero", "cut", "remove"])
+        # A log is allocated ahead, and harm to its unused end would test nothing.
+        data = file.read_bytes()
+        at = dice.randrange(max(len(data.rstrip(b"\0")), 1))
+        with file.open("r+b") as opened:
+            opened.seek(at)
+            if harm == "cut":
+                opened.truncate()
+            else:
+                opened.write(bytes([data[at] ^ 0x10]) if harm == "flip"
+                             else bytes(min(4096, len(data) - at)))
+        if harm == "remove":
+            file.unlink()
+        return f"{harm} {file.name} at byte {at}"

@@ -1,0 +1,125 @@
+"""The harm that can be done to given parts. Each lasts as long as its `with` block."""
+
+import random
+import signal
+import time
+import tomllib
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from itertools import permutations, product
+
+from faults.rig import Rig
+from promises.processes import PLEDGER, Part, run
+from promises.record import Minority
+from promises.wallets import Wallet
+
+Parts = Sequence[Part]
+Lasting = Iterator[None]
+
+
+@contextmanager
+def killed(parts: Parts, may_have_ended: bool = False) -> Lasting:
+    for part in parts:  # So that they go at one moment, as in a power cut.
+        part.signal(signal.SIGSTOP)
+    for part in parts:
+        part.kill(may_have_ended)
+    yield
+    for part in parts:
+        part.start()
+
+
+@contextmanager
+def stopped(parts: Parts) -> Lasting:
+    for part in parts:
+        part.stop()
+    with killed(parts):
+        yield
+
+
+@contextmanager
+def paused(parts: Parts) -> Lasting:
+    for part in parts:
+        part.signal(signal.SIGSTOP)
+    yield
+    for part in parts:
+        part.signal(signal.SIGCONT)
+
+
+@contextmanager
+def cut(rig: Rig, links: Sequence[tuple[Part, Part]], minorities: Sequence[Parts] = ()) -> Lasting:
+    places = [(source.place, to.place) for source, to in links]
+    rig.network.set_cut(places, True)
+    start = time.monotonic()
+    yield
+    for side in minorities:
+        rig.tape.add(Minority([rig.validators.index(one) for one in side], start, time.monotonic()))
+    rig.network.set_cut(places, False)
+
+
+def both_ways(*sides: Parts) -> list[tuple[Part, Part]]:
+    return [link for one, other in permutations(sides, 2) for link in product(one, other)]
+
+
+@contextmanager
+def split(rig: Rig, *sides: Parts) -> Lasting:
+    with cut(rig, both_ways(*sides), [side for side in sides if 2 * len(side) <= len(rig.validators)]):
+        yield
+
+
+@contextmanager
+def slow(rig: Rig, parts: Parts) -> Lasting:
+    for part in parts:
+        rig.network.set_slow(part.place, True)
+    yield
+    for part in parts:
+        rig.network.set_slow(part.place, False)
+
+
+@contextmanager
+def full(rig: Rig, parts: Parts) -> Lasting:
+    for part in parts:
+        rig.disks[part].fill()
+    yield
+    for part in parts:
+        rig.disks[part].free()
+
+
+@contextmanager
+def full_and_restarted(rig: Rig, parts: Parts) -> Lasting:
+    """A part may refuse to start on a full disk. Then space and another start must be enough."""
+    with full(rig, parts):
+        time.sleep(1)
+        with killed(parts):
+            pass
+        yield
+    time.sleep(1)
+    with killed([part for part in parts if part.has_ended()], may_have_ended=True):
+        pass
+
+
+def take_image(rig: Rig, part: Part) -> None:
+    with paused([part]):
+        while part.is_running():
+            time.sleep(0.01)
+        rig.disks[part].take_image()
+
+
+def roll_back(rig: Rig, part: Part) -> None:
+    part.store += 1
+    rig.disks[part].roll_back()
+
+
+def damage(rig: Rig, part: Part, dice: random.Random, pattern: str = "*") -> None:
+    part.store += 1
+    rig.recorder.note(f"  {part.name}: {rig.disks[part].damage(dice, pattern)}")
+
+
+def restore_from_seed(rig: Rig, wallet: Wallet) -> None:
+    """The clerks went with the store, so from now on they use the administrator's token."""
+    wallet.store += 1
+    for file in wallet.data.glob("wallet.db*"):
+        file.unlink()
+    run(PLEDGER, "wallet", "reset-admin", "--config", wallet.config)
+    token = tomllib.loads((wallet.folder / "admin.toml").read_text())["token"]
+    wallet.tokens = dict.fromkeys(wallet.tokens, token)
+    rig.disks[wallet].take_image()

@@ -1,0 +1,52 @@
+"""A router, with each part in a network namespace of its own. The clients run on the router."""
+
+import threading
+from collections.abc import Iterable
+from pathlib import Path
+
+from promises.processes import Place, run
+
+ROUTER = "10.77.0.1"
+PORT = 7400
+FIRST_TABLE = 1000
+
+
+def ip(commands: Iterable[str], prefix: tuple[str, ...] = ()) -> None:
+    run(*prefix, "ip", "-batch", "-", feed="".join(f"{command}\n" for command in commands))
+
+
+class Network:
+    def __init__(self) -> None:
+        run("mount", "-t", "tmpfs", "tmpfs", "/run")
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        ip(["link set lo up", f"address add {ROUTER}/32 dev lo"])
+        self.numbers: dict[Place, int] = {}
+        self.lock = threading.Lock()
+
+    def add_machine(self) -> Place:
+        with self.lock:
+            number = len(self.numbers)
+            name = f"part{number}"
+            place = Place(f"10.77.{1 + number // 200}.{1 + number % 200}", PORT,
+                          ("nsenter", f"--net=/run/netns/{name}"))
+            self.numbers[place] = number
+        ip([f"netns add {name}", f"link add name {name} type veth peer name eth0 netns {name}",
+            f"link set {name} up", f"route add {place.host} dev {name}",
+            f"rule add iif {name} lookup {FIRST_TABLE + number}"])
+        ip(["link set lo up", f"address add {place.host}/32 dev eth0", "link set eth0 up",
+            f"route add default via {ROUTER} dev eth0 onlink"], place.prefix)
+        return place
+
+    def set_cut(self, links: Iterable[tuple[Place, Place]], is_cut: bool) -> None:
+        """The router drops what the first of each pair sends to the second, and tells nobody."""
+        ip(f"route {'add' if is_cut else 'delete'} blackhole {to.host} "
+           f"table {FIRST_TABLE + self.numbers[source]}" for source, to in links)
+
+    def set_slow(self, place: Place, is_slow: bool) -> None:
+        """Throttles what it receives."""
+        device = ["dev", f"part{self.numbers[place]}", "root"]
+        if is_slow:
+            run("tc", "qdisc", "add", *device, "tbf", "rate", "4mbit", "burst", "70kb", "latency",
+                "200ms")
+        else:
+            run("tc", "qdisc", "delete", *device)

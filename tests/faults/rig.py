@@ -1,0 +1,122 @@
+"""A cluster with the promise check's clients on it, and what is asked of it at the end."""
+
+import subprocess
+from functools import partial
+from pathlib import Path
+
+from faults.disk import Disk
+from faults.network import Network
+from promises.chain import PARTS
+from promises.parties import workload_lines
+from promises.processes import PLEDGER, Part, configure, run
+from promises.record import Audit
+from promises.recorder import Recorder, search
+
+RELAYS = 2
+PROVING_MS = 20
+MOVES_A_SECOND = 30
+PATIENCE_S = 120  # For sanitizers on a busy machine. A passing run never waits this long.
+MOST_AUDITS = 7
+SEALS_OF_PROGRESS = 4
+
+
+class Rig:
+    def __init__(self, folder: Path, validators: int, seed: int, other_members: str = "") -> None:
+        self.network = Network()
+        self.layout = folder / "cluster"
+        places = [self.network.add_machine() for _ in range(validators + RELAYS)]
+        (folder / "members.jsonl").write_text(other_members + workload_lines())
+        run(PLEDGER, "bench", "lay-out", "--workload", folder / "members.jsonl", "--dir",
+            self.layout, "--validator-hosts", ",".join(map(str, places[:validators])),
+            "--relay-hosts", ",".join(map(str, places[validators:])))
+        self.recorder = Recorder(self.layout, folder / "record", seed, PROVING_MS, PATIENCE_S,
+                                 lambda _: self.network.add_machine())
+        self.tape = self.recorder.tape
+        self.validators = [Part("validator", self.layout / f"validators/{index:02}", place, self.tape)
+                           for index, place in enumerate(places[:validators])]
+        self.relays = [Part("relay", self.layout / f"relays/{index:02}", place, self.tape)
+                       for index, place in enumerate(places[validators:])]
+        self.minority = (validators - 1) // 2
+        self.disks: dict[Part, Disk] = {}
+
+    def start(self) -> None:
+        for validator in self.validators:
+            configure(validator.config, cores=2 if len(self.validators) < 10 else 1)
+            self.disks[validator] = Disk(validator.data)
+            validator.start()
+        for relay in self.relays:
+            configure(relay.config, threads=2)
+            relay.start()
+        self.await_validators()
+        self.recorder.open_offices()
+        self.wallets = list(self.recorder.wallets)
+        for wallet in self.wallets:
+            wallet.stop()
+            self.disks[wallet] = Disk(wallet.data)
+            wallet.start()
+        self.await_calm()
+        self.recorder.start(MOVES_A_SECOND)
+
+    def status_of(self, validator: Part) -> dict[str, object]:
+        return dict(self.recorder.validators.status(self.validators.index(validator)))
+
+    def leader(self) -> Part | None:
+        """As last seen."""
+        statuses = list(self.recorder.validators.statuses.items())
+        leaders = [(status["term"], one) for one, status in statuses
+                   if status.get("role") == "leader"]
+        return self.validators[max(leaders)[1]] if leaders else None
+
+    def await_validators(self) -> None:
+        self.recorder.expect(lambda: len(self.recorder.survey()) == len(self.validators),
+                             "every validator to be ready")
+
+    def await_calm(self) -> None:
+        self.await_validators()
+        for wallet in self.wallets:
+            self.recorder.expect(wallet.is_ready, f"{wallet.name} to be ready")
+
+    def await_progress(self, during: str) -> None:
+        """Seals go on closing, and clerks go on getting answers."""
+        def answers() -> int:
+            return sum(office.answers for office in self.recorder.offices)
+        head = self.recorder.raw_client.head
+        seal = head() + SEALS_OF_PROGRESS
+        self.recorder.expect(lambda: head() >= seal, f"commits during {during}")
+        wanted = answers() + sum(len(office.clerks) for office in self.recorder.offices)
+        self.recorder.expect(lambda: answers() >= wanted, f"answers during {during}")
+
+    def finish(self) -> None:
+        self.recorder.finish()
+        audited = range(min(len(self.validators), MOST_AUDITS))
+        self.recorder.note("auditing")
+        self.recorder.together(partial(self.read_all_seals, one) for one in audited)
+        servers = self.validators + self.relays
+        self.recorder.together(part.stop for part in servers)
+        self.recorder.together(partial(self.audit, self.validators[one]) for one in audited)
+        for part in servers:
+            self.tape.add(search(part.log))
+        for one in audited:
+            for file in self.disks[self.validators[one]].files():
+                self.tape.add(search(file))
+        for part in [*servers, *self.recorder.wallets]:
+            if any(sign in part.log.read_text() for sign in ["Sanitizer", "runtime error"]):
+                part.complain("met a sanitizer's error")
+
+    def read_all_seals(self, validator: int) -> None:
+        """A damaged seal is repaired when someone asks for it."""
+        last = self.recorder.validators.status(validator).get("seal", 0)
+        for part in range(len(PARTS)):
+            seal = self.recorder.first_seal
+
+            def read_on() -> bool:
+                nonlocal seal
+                count = last - seal + 1
+                seal += len(self.recorder.validators.feed(validator, seal, min(count, 1024), part))
+                return bool(seal > last)
+            self.recorder.expect(read_on, f"validator {validator} to serve every seal")
+
+    def audit(self, validator: Part) -> None:
+        done = subprocess.run([PLEDGER, "audit", validator.data, "--genesis", self.layout / "genesis"],
+                              capture_output=True, text=True)
+        self.tape.add(Audit(validator.name, done.stdout if done.returncode == 0 else done.stderr))

@@ -1,0 +1,20 @@
+"""Namespaces in which any user may make networks and disks, and which no process outlives."""
+
+import os
+import subprocess
+import sys
+
+UNSHARE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork", "--kill-child",
+           "--mount-proc"]
+SKIPPED = 77
+
+
+def enter() -> None:
+    """Runs this program again, inside."""
+    if os.getpid() == 1:
+        os.environ["PATH"] += ":/usr/sbin:/sbin"
+        return
+    if subprocess.run([*UNSHARE, "true"]).returncode != 0:
+        print("Skipped: this system does not allow user namespaces.")
+        sys.exit(SKIPPED)
+    os.execvp(UNSHARE[0], UNSHARE + sys.orig_argv)

@@ -1,0 +1,48 @@
+"""The orders in which faults come. The seed fixes the choices, but real time is never the same."""
+
+import random
+import time
+from collections.abc import Callable
+from functools import partial
+
+from faults.catalogue import FAULTS
+from faults.fault import Chance, Fault
+from faults.rig import Rig
+from promises.processes import Part
+
+WITHOUT_QUORUM_S = 2.5  # Longer than any validator holds a call.
+
+
+def inflict(fault: Fault, chance: Chance, meanwhile: Callable[[], None]) -> None:
+    with fault.lasting(chance):
+        chance.rig.recorder.note(f"{fault.name}: {', '.join(part.name for part in chance.chosen)}")
+        meanwhile()
+
+
+def tour(rig: Rig, seed: int, only: list[str]) -> None:
+    """Each fault once, alone. Service goes on where there is a quorum, and resumes afterwards."""
+    dice = random.Random(seed)
+    faults = [fault for fault in FAULTS if not only or fault.name in only or fault.lane in only]
+    for fault in dice.sample(faults, len(faults)):
+        inflict(fault, Chance(rig, dice), partial(rig.await_progress, fault.name)
+                if fault.keeps_quorum else partial(time.sleep, WITHOUT_QUORUM_S))
+        rig.await_calm()
+        rig.await_progress(f"the calm after {fault.name}")
+
+
+def storm(rig: Rig, seed: int, seconds: float) -> None:
+    """A fault from each lane at once. No two of them act on the same process."""
+    end = time.monotonic() + seconds
+    taken: set[Part] = set()
+
+    def run_lane(lane: str) -> None:
+        dice = random.Random(f"{seed} {lane}")
+        while time.monotonic() < end:
+            time.sleep(dice.expovariate(1 / 3))
+            chance = Chance(rig, dice, set() if lane == "network" else taken)
+            inflict(dice.choice([fault for fault in FAULTS if fault.lane == lane]), chance,
+                    partial(time.sleep, dice.choice([0.05, 0.4, 1, 2, 5])))
+            rig.recorder.note(f"  over in {lane}")
+            chance.release()
+    rig.recorder.together(partial(run_lane, lane) for lane in {fault.lane for fault in FAULTS})
+    rig.await_calm()
