@@ -7,6 +7,12 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/pledger)
 install(CODE "set(pledger \"$<TARGET_FILE:pledger>\")")
 install(SCRIPT examples.cmake)
 
+if(PLEDGER_TESTS)
+  add_test(NAME Package.AnInstalledBuildRunsTheDemo
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed_test.sh ${CMAKE_BINARY_DIR})
+  set_tests_properties(Package.AnInstalledBuildRunsTheDemo PROPERTIES TIMEOUT 600 PROCESSORS 4)
+endif()
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The pledger developers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Ledger for confidential shared contracts")

@@ -4,4 +4,7 @@ pledger_part(net DEPS pledger_base nlohmann_json::nlohmann_json OpenSSL::SSL Pkg
 
 file(GLOB detail_sources CONFIGURE_DEPENDS detail/*.cpp)
 target_sources(pledger_net PRIVATE ${detail_sources})
-target_compile_definitions(pledger_net PRIVATE BOOST_ASIO_NO_DEPRECATED)
+# One thread runs each loop, and its queue has a lock, so the fences round handlers add nothing.
+# ThreadSanitizer cannot follow them either.
+target_compile_definitions(pledger_net PRIVATE BOOST_ASIO_DISABLE_FENCED_BLOCK
+                           BOOST_ASIO_NO_DEPRECATED)

@@ -27,7 +27,7 @@ def resolve(part: Any) -> Any:
     return RESOLVER.resolve(part["$ref"])[1] if "$ref" in part else part
 
 
-def validate(value: object, schema: object) -> None:
+def validate(value: object, schema: Any) -> None:
     Draft202012Validator(schema, resolver=RESOLVER).validate(value)
 
 

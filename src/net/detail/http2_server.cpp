@@ -104,7 +104,7 @@ class Http2Server final : public ServerProtocol, Http2Wire::Observer {
     const auto text = find_header(request->incoming->headers, "content-length").value_or("0");
     size_t stated = 0;
     std::from_chars(text.begin(), text.end(), stated);
-    if (stated > request->body_limit) refuse_unless(id, fail(body_too_large(request->body_limit)));
+    refuse_unless(id, check_size(*request, stated));
   }
 
   void on_body(RequestId id, ByteView piece) override {
@@ -112,9 +112,14 @@ class Http2Server final : public ServerProtocol, Http2Wire::Observer {
     if (request == nullptr) return;
     Bytes& body = request->incoming->body;
     body.insert(body.end(), piece.begin(), piece.end());
-    refuse_unless(id, body.size() > request->body_limit
-                          ? fail(body_too_large(request->body_limit))
-                          : session_.count_body(request->counted_bytes, body.size()));
+    refuse_unless(id, check_size(*request, body.size()));
+  }
+
+  // One connection can leave thousands of requests unfinished, so their headers count too.
+  Result<> check_size(Request& request, size_t least_body_bytes) {
+    if (least_body_bytes > request.body_limit) return fail(body_too_large(request.body_limit));
+    return session_.count_body(request.counted_bytes,
+                               request.header_bytes + request.incoming->body.size());
   }
 
   void on_ended(RequestId id) override {
