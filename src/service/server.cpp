@@ -152,7 +152,7 @@ class Process final : public Server {
 
   net::EventLoop loop_{"wallet"};
   net::WorkerPool provers_;
-  net::WorkerPool disk_{"disk", 3};
+  net::WorkerPool disk_{"disk", 8};
   net::WorkerPool scanning_{"scan", std::min(4U, std::thread::hardware_concurrency())};
   net::WorkerPool hashing_{"password", 2};
   net::WorkerPool workers_{"sheets", 2};

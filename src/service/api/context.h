@@ -72,6 +72,9 @@ struct Context {
   Events events;
   const Slots password_slots{64};
   const Slots upload_slots{4};
+  // A search for under four characters may read the whole history. The wallet's disk workers must
+  // outnumber these, or its writes would wait behind them.
+  const Slots search_slots{4};
   const Slots statement_slots{2};
   const Slots backup_slots{1};
   const Slots ledger_slots{64};  // For calls that wait on the validators, apart from requests.

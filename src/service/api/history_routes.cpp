@@ -97,7 +97,9 @@ Result<> show_history(Context& context, const Call::Ptr& call) {
   if (search.size() > kMaxSearchBytes) return fail("bad_request", "`search` is too long");
   query.with_labels = *labels;
   query.containing = notes::normalise_ref(search).value_or(search);
-  context.wallet.history(query, [&context, call, limit](auto found) {
+  const auto slot = search.empty() ? Slots::Slot() : context.search_slots.take();
+  PLEDGER_TRY(slot);
+  context.wallet.history(query, [&context, call, limit, slot](auto found) {
     if (!found) return call->refuse(found.error());
     const bool has_more = found->size() > limit;
     if (has_more) found->pop_back();

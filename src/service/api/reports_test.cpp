@@ -79,6 +79,14 @@ TEST_F(Reports, TheHistoryIsSearchedAndPaged) {
   EXPECT_EQ(get("/v1/history?operation=repay")["entries"].size(), 0);
 }
 
+TEST_F(Reports, TooManySearchesAtOnceAreRefusedAndOtherCallsAreNot) {
+  std::vector<std::shared_ptr<const Response>> searches(5);
+  for (auto& search : searches) search = begin(request_by("viewer", "GET /v1/history?search=x"));
+  EXPECT_EQ(searches.back()->code(), "busy");
+  EXPECT_EQ(call("viewer", "GET /v1/history").status, 200);
+  EXPECT_EQ(call("viewer", "GET /v1/history?search=x").status, 200);
+}
+
 TEST_F(Reports, TheEventStreamResumesAfterARestartWithNoGapOrRepeat) {
   const auto stream = begin(request_by("viewer", "GET /v1/events"));
   enter(draw("a", "1"));
