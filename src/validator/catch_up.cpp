@@ -63,6 +63,13 @@ void CatchUp::receive(ValidatorId from, SealCopies copies) {
   advance();
 }
 
+void CatchUp::hearing_from(ValidatorId peer) {
+  for (auto& [first, request] : requests_) {
+    if (request.peer != peer) continue;
+    request.give_up_at = std::max(request.give_up_at, context_.now() + patience_);
+  }
+}
+
 void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
                      Result<std::vector<FetchedSeal>> seals) {
   requests_.erase(first);

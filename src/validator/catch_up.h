@@ -30,6 +30,8 @@ class CatchUp {
   // The leader's log now starts after this entry.
   void want(order::Index index);
   void receive(ValidatorId from, SealCopies copies);
+  // Part of a reply has come, so the peer is still worth waiting for.
+  void hearing_from(ValidatorId peer);
   void progressed(const Progress& progress);
   void tick();
 

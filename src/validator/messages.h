@@ -55,8 +55,16 @@ struct SealClaim {
   bool wants_reply = false;
 };
 
+// Part of an encoded Message.
+struct Piece {
+  uint64_t message = 0;  // The same in all its pieces.
+  uint64_t total = 0;
+  uint64_t offset = 0;
+  Bytes bytes;
+};
+
 using Message = std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted,
-                             Proposal, SealsWanted, SealCopies, SealClaim>;
+                             Proposal, SealsWanted, SealCopies, SealClaim, Piece>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

@@ -104,6 +104,26 @@ TEST(Recovery, ATransferOverASlowLinkOutlastsARestartAndAChangeOfLeader) {
   EXPECT_EQ(whole_feed(story, joiner), whole_feed(story, writer));
 }
 
+TEST(Recovery, LongSealsTravelInPiecesAndALostPieceCostsOnlyItsRun) {
+  Policy policy = tiny_policy();
+  policy.piece_bytes = 500;
+  Story story(3, 2, policy);
+  const ValidatorId joiner = story.follower();
+  story.cluster.kill(joiner);
+  ASSERT_TRUE(story.fill_seals(story.leader(), 10));
+  size_t pieces = 0;
+  story.cluster.set_network([&](ValidatorId, ValidatorId, ByteView bytes) {
+    EXPECT_TRUE(!is_a<SealCopies>(bytes) || bytes.size() <= policy.piece_bytes);
+    const bool is_lost = is_a<Piece>(bytes) && (++pieces == 2 || pieces == 12);
+    return is_lost ? std::nullopt : std::optional(1ms);
+  });
+  story.cluster.start(joiner);
+
+  ASSERT_TRUE(story.settle());
+  EXPECT_GT(pieces, 30);
+  EXPECT_EQ(whole_feed(story, joiner), whole_feed(story, story.leader()));
+}
+
 TEST(Recovery, DamageAnywhereIsRepairedFromPeers) {
   for (uint64_t seed = 0; seed < 24; ++seed) {
     Story story(3);

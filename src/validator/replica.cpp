@@ -41,6 +41,7 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
       confirmations_(context, ordering_, replay_),
       upkeep_(context, storage.ledger, ordering_, std::bind_front(&Replica::fault, this)),
       seal_server_(context, storage.archive(), std::bind_front(&Replica::report_damage, this)),
+      joiner_(context.size()),
       repair_(context, storage.archive()),
       agreement_(context, replay_, storage.archive(), std::bind_front(&Replica::fault, this)),
       ticker_(context.threads.loop, [this] { tick(); }) {
@@ -79,13 +80,26 @@ void Replica::receive(ValidatorId from, Message message) {
                    seal_server_.serve(from, wanted, head().seal.number,
                                       catch_up_.has_whole_history());
                  },
-                 [&](SealCopies& copies) {
-                   repair_.awaits(copies) ? repair_.receive(std::move(copies))
-                                          : catch_up_.receive(from, std::move(copies));
-                 },
+                 [&](SealCopies& copies) { take_seals(from, std::move(copies)); },
                  [&](const SealClaim& claim) { agreement_.receive(from, claim); },
+                 [&](const Piece& piece) { join(from, piece); },
              },
              message);
+}
+
+void Replica::join(ValidatorId from, const Piece& piece) {
+  catch_up_.hearing_from(from);
+  const std::optional<Bytes> whole = joiner_.add(from, piece);
+  if (!whole) return;
+  auto message = decode_message(*whole);
+  auto* copies = message ? std::get_if<SealCopies>(&*message) : nullptr;
+  if (copies == nullptr) return context_.refuse(from, {"malformed", "its pieces are not seals"});
+  take_seals(from, std::move(*copies));
+}
+
+void Replica::take_seals(ValidatorId from, SealCopies copies) {
+  repair_.awaits(copies) ? repair_.receive(std::move(copies))
+                         : catch_up_.receive(from, std::move(copies));
 }
 
 void Replica::connection_closed(ValidatorId peer) {

@@ -38,6 +38,8 @@ class Replica {
   bool is_trusted() const;
   bool is_ready() const;
   bool wants_bodies() const;
+  void join(ValidatorId from, const Piece& piece);
+  void take_seals(ValidatorId from, SealCopies copies);
   void body_held(const BodyId& id);
   void progressed(Result<Progress> progress);
   void update_state();
@@ -66,6 +68,7 @@ class Replica {
   Confirmations confirmations_;
   Upkeep upkeep_;
   SealServer seal_server_;
+  PieceJoiner joiner_;
   SealRepair repair_;
   Agreement agreement_;
   Alarm ticker_;

@@ -6,8 +6,8 @@ namespace pledger::validator {
 namespace {
 
 // Past these a request gets no reply, and its sender asks another.
-constexpr size_t kMaxReading = 32;
-constexpr size_t kMaxQueuedBytes = 16 << 20;
+constexpr size_t kMaxReplies = 32;
+constexpr size_t kMaxRepliesForOnePeer = 8;
 
 struct Read {
   SharedBytes reply;
@@ -34,7 +34,8 @@ Read read_run(const store::Archive& archive, SealCopies copies, size_t count) {
 
 void SealServer::serve(ValidatorId from, const SealsWanted& wanted, ledger::SealNumber last,
                        bool whole_history) {
-  if (reading_ >= kMaxReading || context_.transport.queued_bytes(from) > kMaxQueuedBytes) return;
+  if (reading_ + sender_.waiting() >= kMaxReplies) return;
+  if (sender_.waiting_for(from) >= kMaxRepliesForOnePeer) return;
   ++reading_;
   offload(
       context_.threads.readers, context_.threads.loop,
@@ -44,7 +45,7 @@ void SealServer::serve(ValidatorId from, const SealsWanted& wanted, ledger::Seal
       },
       lifetime_.guard([this, from](Read read) {
         --reading_;
-        context_.transport.send(from, std::move(read.reply));
+        sender_.send(from, std::move(read.reply));
         if (read.damaged) on_damage_(*read.damaged);
       }));
 }

@@ -17,7 +17,8 @@ struct Policy {
   order::Config order{.pace_per_voter = std::chrono::microseconds(60)};
   store::Sizes sizes;
   uint64_t log_segment_bytes = 16 << 20;
-  size_t seals_in_log = 12;  // A follower that lags by more must fetch seals.
+  size_t seals_in_log = 12;       // A follower that lags by more must fetch seals.
+  size_t piece_bytes = 48 << 10;  // Of seals on their way to a peer.
   // So many bytes of bodies close a seal even if nothing in them committed.
   size_t max_unsealed_bytes = 32 << 20;
   uint64_t disk_reserve_bytes = 0;

@@ -1,9 +1,15 @@
 #include "validator/storage.h"
 
 #include "store/identity.h"
+#include "store/names.h"
 
 namespace pledger::validator {
 namespace {
+
+// Whatever else an operator keeps in the folder is not this program's to erase.
+constexpr std::array kLedgerFiles{store::kLogPrefix,  store::kSparePrefix,  store::kCheckpointName,
+                                  store::kRunPrefix,  store::kRepairPrefix, store::kIndexPrefix,
+                                  store::kSealsPrefix};
 
 // The tool that made a test genesis holds every key, so its many proofs would show nothing.
 Result<> verify_proofs(const ledger::Genesis& genesis, const proof::Verifier& verifier) {
@@ -56,9 +62,11 @@ Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
 // Marked first, so that a crash midway leaves nothing that passes for a whole disk.
 Result<> erase_storage(store::FileSystem& disk, const ledger::LedgerId& ledger) {
   PLEDGER_TRY(store::save_identity(disk, {ledger, true}));
-  const auto names = disk.list("");
-  PLEDGER_TRY(names);
-  for (const std::string& name : *names) PLEDGER_TRY(disk.remove(name));
+  for (const char* prefix : kLedgerFiles) {
+    const auto names = disk.list(prefix);
+    PLEDGER_TRY(names);
+    for (const std::string& name : *names) PLEDGER_TRY(disk.remove(name));
+  }
   return disk.sync_names();
 }
 

@@ -6,7 +6,7 @@ config::Settings settings_of(Config& config) {
   return {
       {"genesis", &config.genesis, "The ledger's genesis file, which lists its validators."},
       {"keys", &config.keys, "The folder that `pledger validator keys` made."},
-      {"data", &config.data, "The folder for the ledger. Nothing else may be kept in it."},
+      {"data", &config.data, "The folder for the ledger."},
       {"peer_listen", &config.peer_listen, "Where other validators connect."},
       {"client_listen", &config.client_listen, "HTTPS for relays, feed readers and monitoring."},
       {"peers", &config.peers,

@@ -15,8 +15,6 @@
 namespace pledger::validator {
 namespace {
 
-constexpr size_t kMaxFrameBytes = 256 << 20;  // A seal travels whole.
-
 unsigned half_of(unsigned cores) { return std::clamp(cores / 2, 1U, 4U); }
 
 struct RealThreads {
@@ -51,9 +49,7 @@ net::MeshOptions mesh_options(const Config& config, const Member& member) {
                            .self = member.setup.self,
                            .listen = config.peer_listen,
                            .identity = member.certificate,
-                           .digest = to_bytes(ledger::id_of(charter)),
-                           .max_frame_bytes = kMaxFrameBytes,
-                           .max_queue_bytes = kMaxFrameBytes};
+                           .digest = to_bytes(ledger::id_of(charter))};
   for (size_t id = 0; id < config.peers.size(); ++id) {
     options.peers.push_back({config.peers[id], charter.validators[id].authority_pem});
   }

@@ -1,0 +1,54 @@
+// Long messages travel in paced pieces. Sent whole, one would fill the machine's link for long
+// enough to hold up its votes and its clients.
+#pragma once
+
+#include <list>
+
+#include "validator/context.h"
+#include "validator/timing.h"
+
+namespace pledger::validator {
+
+class PieceSender {
+ public:
+  explicit PieceSender(Context& context)
+      : context_(context), alarm_(context.threads.loop, [this] { send_next(); }) {}
+
+  void send(ValidatorId to, SharedBytes message);
+  size_t waiting() const { return streams_.size(); }
+  size_t waiting_for(ValidatorId peer) const;
+
+ private:
+  struct Stream {
+    ValidatorId to = 0;
+    SharedBytes message;
+    uint64_t id = 0;
+    size_t sent = 0;
+  };
+
+  void send_next();
+  size_t send_piece(Stream& stream) const;
+
+  Context& context_;
+  std::list<Stream> streams_;
+  Instant next_;
+  Alarm alarm_;
+};
+
+// Joins one message at a time from each peer. After a lost piece, the message is lost.
+class PieceJoiner {
+ public:
+  explicit PieceJoiner(size_t validators) : partial_(validators) {}
+
+  std::optional<Bytes> add(ValidatorId from, const Piece& piece);
+
+ private:
+  struct Partial {
+    uint64_t id = 0;
+    Bytes bytes;
+  };
+
+  std::vector<Partial> partial_;
+};
+
+}  // namespace pledger::validator
