@@ -76,6 +76,7 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
 void Lane::play(Instant start) {
   start_ = start;
   measures_.commits.clear();
+  for (auto& [id, party] : parties_) party.calls_before_start = party.wallet->client().counts();
   for (size_t index = 0; index < stage_.workload.requests.size(); ++index) {
     if (parties_.contains(stage_.workload.requests[index].party)) requests_.push_back(index);
   }
@@ -136,9 +137,9 @@ Measures Lane::measures() const {
     total.add({.proofs = counters.proofs,
                .proofs_again = counters.proofs_again,
                .housekeeping_proofs = counters.housekeeping_proofs,
-               .calls = calls.calls,
-               .envelopes = calls.envelopes,
-               .busy_answers = calls.busy,
+               .calls = calls.calls - party.calls_before_start.calls,
+               .envelopes = calls.envelopes - party.calls_before_start.envelopes,
+               .busy_answers = calls.busy - party.calls_before_start.busy,
                .most_proofs_at_once = counters.most_proofs_at_once});
   }
   return total;

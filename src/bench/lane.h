@@ -44,6 +44,7 @@ class Lane {
   struct Party {
     std::unique_ptr<wallet::Transport> transport;
     std::unique_ptr<wallet::Wallet> wallet;
+    wallet::Client::Counts calls_before_start;
   };
 
   double elapsed_s() const;

@@ -1,0 +1,55 @@
+# The wallet's store
+
+All figures are from `wallet_bench` on a shared machine with a busy disk.
+
+## The problem
+
+It must be encrypted at rest, survive a power cut at any write, answer a page of a million entries in
+50 ms, and never make the wallet's loop wait for a disk. The benchmark opens 3,040 in one process.
+
+## SQLCipher or sealed rows
+
+Sealed rows in plain SQLite were not built. They would show how many notes and requests there are
+and when each was written, give up ordered keys, and leave a search to decrypt every row. SQLCipher
+hides all of that for about 20% of a commit's CPU; the kernel takes 74%. The price is Debian's old
+version (SQLite 3.15), which has no trigram index.
+
+A synced batch of four rows takes 350 to 680 µs of CPU. Making 3,040 stores took 5.6, 6.3 and 13.3 s
+on 16 threads, and each holds two descriptors.
+
+## Reads that do not wait for a sync
+
+The engine looks up each `ref` as it is entered. On one connection that would queue behind a commit's
+sync, and a second connection needs shared memory and more descriptors. So SQLite commits without
+syncing, and we sync its log ourselves, outside the lock. A checkpoint, every 2 MB of log, still
+syncs inside it.
+
+## A loop task is the transaction
+
+The follower's cursor, the tree, the notes and the history must move together, and different classes
+write them. Instead of passing a batch around, a batch is closed only between two tasks of the loop.
+
+At first each task's writes were synced at once, which is three syncs for a request: on entry, for
+its attempt and at its seal. Only a clerk who is told "saved" needs the first at once, the second has
+a proof's time, and the third can be read again from the feed. Writes now wait as long as their least
+patient writer allows, and at most 1 s. The saving was not measured on a quiet machine.
+
+A test found that a write queued by a wallet that had been destroyed could land after its successor
+had read the store, so that a seal was applied twice. A write that has not begun is now dropped.
+
+## History
+
+Times never fall as sequence numbers rise, so bisection finds a period with no second index.
+
+| A million entries, nothing cached | Scanning (893f39d) | With summaries (24f2ece), two runs |
+| --- | --- | --- |
+| A page, a period, or the balance at a time | under 1 ms | under 1 ms |
+| A common text or kind | 0.1 ms | 8 to 12 ms |
+| The one refusal | 411 ms | 8 to 10 ms |
+| One old reference | 658 ms | 9 to 13 ms |
+| Three letters that no entry has | | 540 to 670 ms |
+
+Each block of 256 entries gets a summary when it is full: its kinds, and a bit for each run of four
+characters. That adds 2% to the file, and nothing to most commits. A full-text index would be written
+on every commit, and finds words, not the tail of an invoice number. A search for fewer than four
+characters that matches little still reads everything.
