@@ -71,7 +71,6 @@ void Book::set_covered(Record& record, bool is_covered) {
 void Book::decide(const pool::Decision& decision, ledger::Position position) {
   const SharedRecord record = with_marker(decision.request);
   if (!record || record->state().outcome) return;
-  set_covered(*record, false);
   pending_.erase(record->saved.ticket);
   RequestState& state = record->saved.state;
   if (state.request != decision.request) state.clerk.clear();  // Another copy's request won.
@@ -86,6 +85,7 @@ std::string Book::archive(const pool::Decision& decision, ledger::Position posit
   const pool::Request& request = decision.request;
   SharedRecord record = with_marker(request);
   if (record) {
+    set_covered(*record, false);
     decide(decision, position);
     store_.erase(kPendingTable, encode(record->saved.ticket));
     unsealed_.erase(marker_of(request));

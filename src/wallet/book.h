@@ -19,7 +19,7 @@ struct Record {
   };
 
   Saved saved;
-  bool is_covered = false;              // As last judged, while it has no outcome.
+  bool is_covered = false;              // As last judged, until its outcome is sealed.
   std::optional<pool::Outcome> reason;  // Why it was last judged not to be.
   bool has_attempt = false;
   std::vector<Callback<const RequestState&>> waiters;
@@ -32,7 +32,7 @@ using SharedRecord = std::shared_ptr<Record>;
 
 class Book {
  public:
-  // What the pending requests that are covered add up to.
+  // What the requests that are covered, and not yet sealed, add up to.
   struct InFlight {
     pool::Balances change;
     Amount amounts;

@@ -136,20 +136,18 @@ void Engine::on_proved(bool can_wait) {
   if (planner_.on_proved(can_wait)) dispatch_soon();
 }
 
-// A refusal holds when the committed balances lack the amount, and no earlier request that is still
-// in flight could change that. While only requests in flight stand in its way, it waits for them.
+// A refusal holds when the sealed balances lack the amount, and no earlier request that is still in
+// flight could change that. Receipts do not count: they run ahead of the feed, and could add a draw
+// but miss the grant before it. While only requests in flight stand in its way, it waits for them.
 Outbox::Refusal Engine::review(const Attempt& refusal) {
   readmit_if_needed();
   Outbox::Refusal review = Outbox::Refusal::holds;
   for (const pool::Decision& decision : refusal.decisions) {
-    const auto now = obstacle(decision.request, balances());
+    const auto now = obstacle(decision.request, holdings_.total());
     const auto later = obstacle(decision.request, planner_.projected());
     const plan::Ticket ticket = parts_.book.with_marker(decision.request)->saved.ticket;
     if (now != decision.outcome && later != decision.outcome) return Outbox::Refusal::is_void;
-    // Receipts run ahead of the feed, so `now` may count a draw and miss the grant before it.
-    const auto sealed = obstacle(decision.request, holdings_.total());
-    if (now != decision.outcome || sealed != decision.outcome ||
-        (!later && parts_.book.has_covered_before(ticket))) {
+    if (now != decision.outcome || (!later && parts_.book.has_covered_before(ticket))) {
       review = Outbox::Refusal::undecided;
     }
   }
@@ -163,7 +161,6 @@ void Engine::on_committed(const Attempt& attempt, ledger::Position position) {
   if (attempt.stage == Attempt::Stage::sent && parts_.observers.on_commit) {
     parts_.observers.on_commit(parts_.ports.loop.now() - attempt.sent_at);
   }
-  if (outbox_->has_refusals_in_review()) dispatch_soon();
 }
 
 void Engine::on_dropped(const Attempt& attempt) {

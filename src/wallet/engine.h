@@ -27,9 +27,9 @@ class Engine final : public Listener, Outbox::Owner {
   // A request was added to the book.
   void on_entered(Record& record);
 
-  // With every outcome that the wallet knows.
-  pool::Balances balances() const { return holdings_.total() + outbox_->unsealed_change(); }
-  // The records that hold those outcomes end here.
+  // As of the newest seal.
+  const pool::Balances& balances() const { return holdings_.total(); }
+  // The records that hold every outcome given so far end here.
   ledger::Position committed_end() const { return committed_end_; }
   const std::optional<Error>& fault() const { return outbox_->fault(); }
 

@@ -80,6 +80,8 @@ TEST(WalletFaults, AResendAfterTheRootHasLeftTheWindowGetsTheFirstReceipt) {
   mill.settle();
   EXPECT_TRUE(told->final->is_committed());
   EXPECT_EQ(told->final->state.position, position);
+  for (auto& relay : world.network.relays) relay.stuck_at.reset();
+  world.loop.run_for(5s);
   EXPECT_EQ(mill.balances(), mill.on_ledger());
 }
 

@@ -239,7 +239,6 @@ void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
 void Outbox::on_commit(Attempt& attempt, ledger::Position position) {
   if (attempt.stage == Stage::committed) return;
   fault_.reset();
-  unsealed_change_ += pool::change_of(attempt.saved->effects);
   owner_.on_committed(attempt, position);
   attempt.stage = Stage::committed;
 }
@@ -268,7 +267,6 @@ std::optional<plan::Job> Outbox::on_sealed(const ledger::TreeHash& leaf,
   if (const auto found = by_leaf_.find(leaf); found != by_leaf_.end()) {
     const Id id = found->second;
     on_commit(attempts_.at(id), position);
-    unsealed_change_ -= pool::change_of(effects);
     return remove(id).job;
   }
   std::vector<Id> beaten;

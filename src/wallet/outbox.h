@@ -46,7 +46,6 @@ class Outbox {
   void wake();
 
   void start(plan::Job job, std::vector<pool::Decision> decisions);
-  bool has_refusals_in_review() const { return !refusals_in_review_.empty(); }
   void review_refusals();
 
   bool is_attempt(const ledger::TreeHash& leaf) const { return by_leaf_.contains(leaf); }
@@ -57,8 +56,6 @@ class Outbox {
   std::optional<plan::Job> on_sealed(const ledger::TreeHash& leaf, const pool::Effects& effects,
                                      ledger::Position position);
 
-  // What committed attempts add to the sealed balances.
-  const pool::Balances& unsealed_change() const { return unsealed_change_; }
   // Whether more attempts would only queue, and go stale there.
   bool is_congested() const;
   const std::optional<Error>& fault() const { return fault_; }
@@ -93,7 +90,6 @@ class Outbox {
   // Attempts from before a restart that were proved afresh. They may yet commit in their place.
   std::map<ledger::TreeHash, pool::Effects> superseded_;
   std::set<Id> refusals_in_review_;
-  pool::Balances unsealed_change_;
   // Of attempts that can wait: those that are ready to send, and how many have been.
   std::deque<Id> patient_queue_;
   size_t patient_calls_ = 0;

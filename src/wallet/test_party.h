@@ -95,7 +95,12 @@ class TestParty {
     world_.loop.run_for(600ms);
   }
 
-  pool::Balances balances() { return wallet_->standing().value().balances; }
+  pool::Balances balances() {
+    std::optional<Result<>> current;
+    wallet_->when_current([&](Result<> result) { current = std::move(result); });
+    world_.loop.run_until([&] { return current.has_value(); }, 60s);
+    return current.value().and_then([&] { return wallet_->standing(); }).value().balances;
+  }
   pool::Balances on_ledger() const { return world_.ledger.restore(member_).balances; }
 
   std::vector<HistoryEntry> history(HistoryQuery query = {.newest_first = false, .limit = 5000}) {

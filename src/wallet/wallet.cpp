@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::string_view kFormatTable = "wallet_format";
 constexpr uint8_t kFormatVersion = 1;  // Of the notes, requests, attempts and history.
-constexpr Duration kHistoryPatience = std::chrono::seconds(2);
+constexpr Duration kPatienceForSeal = std::chrono::seconds(2);
 
 tl::unexpected<Error> catching_up() {
   return fail("catching_up", "the wallet is catching up with the ledger; try again in a moment");
@@ -103,21 +103,26 @@ class RunningWallet final : public Wallet {
                     .pending = book_.pending().size()};
   }
 
-  void history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) override {
+  void when_current(Callback<Result<>> done) override {
     // Whichever comes first takes the callback: the seal, or the end of patience.
-    const auto reply = std::make_shared<decltype(done)>(std::move(done));
-    ports_.loop.after(kHistoryPatience, lifetime_.guard([reply] {
-      if (*reply) std::exchange(*reply, nullptr)(catching_up());
-    }));
-    when_ready([this, reply, query = std::move(query)] {
-      follower_->when_reached(engine_.committed_end(), [this, reply, query] {
-        if (!*reply) return;
-        store_.history(query, [done = std::exchange(*reply, nullptr)](
-                                  Result<std::vector<HistoryRow>> rows) mutable {
-          done(rows.and_then(from_rows));
-        });
-      });
+    const auto reply = [done = std::make_shared<decltype(done)>(std::move(done))](Result<> result) {
+      if (*done) std::exchange(*done, nullptr)(std::move(result));
+    };
+    ports_.loop.after(kPatienceForSeal, lifetime_.guard([reply] { reply(catching_up()); }));
+    when_ready([this, reply] {
+      follower_->when_reached(engine_.committed_end(), [reply] { reply({}); });
     });
+  }
+
+  void history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) override {
+    when_current(
+        [this, query = std::move(query), done = std::move(done)](Result<> current) mutable {
+          if (!current) return done(fail(current.error()));
+          store_.history(std::move(query),
+                         [done = std::move(done)](Result<std::vector<HistoryRow>> rows) mutable {
+                           done(rows.and_then(from_rows));
+                         });
+        });
   }
 
   pool::State::Ptr pool_state() const override {

@@ -29,9 +29,9 @@ struct Options {
 };
 
 struct Standing {
-  // As the ledger has committed them, with every answer that this wallet has given.
+  // As of the newest seal, so the member really had them at one place in the ledger's order.
   pool::Balances balances;
-  // What the pending requests that are covered will add to `balances`.
+  // What the covered requests that are not in `balances` yet will add to them.
   pool::Balances change_in_flight;
   Amount in_flight;  // The sum of their amounts.
   Amount available;  // The largest draw that would be covered now.
@@ -101,8 +101,12 @@ class Wallet {
                                                    std::string_view ref) const = 0;
   // The oldest first.
   virtual std::vector<RequestState> pending(size_t limit) const = 0;
+  // An outcome comes on its receipt, up to a seal before it is in the balances. This waits until
+  // every outcome given before the call is, or fails with `catching_up` after two seconds.
+  virtual void when_current(Callback<Result<>> done) = 0;
+  // Show a clerk its balances only from `when_current`.
   virtual Result<Standing> standing() const = 0;
-  // Includes every outcome given before the call, or fails with `catching_up` after two seconds.
+  // It waits as `when_current` does.
   virtual void history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) = 0;
 
   // The terms and the members, as of the newest seal. Null before the first.

@@ -31,6 +31,22 @@ TEST(Wallet, AnswersOnTheReceiptAndShowsItAtOnce) {
   EXPECT_EQ(history[1].after, mill.on_ledger());
 }
 
+TEST(Wallet, BalancesAreAlwaysAPrefixOfTheLedger) {
+  TestWorld world;
+  TestParty press(world, kPress);
+  for (auto& relay : world.network.relays) relay.stuck_at = world.ledger.seals().size();
+  world.ledger.commit(kAlder, {Operation::grant, "G", {5'000}, kPress});
+  EXPECT_TRUE(press.ask(draw("D", 400)).final->is_committed());
+  EXPECT_EQ(press->standing()->balances, (Balances{.room = {50'000}}));
+  EXPECT_EQ(press->standing()->in_flight, Amount{400});
+  std::optional<Result<>> current;
+  press->when_current([&](Result<> result) { current = std::move(result); });
+  world.loop.run_for(3s);
+  EXPECT_EQ(current.value().error().code, "catching_up");
+  for (auto& relay : world.network.relays) relay.stuck_at.reset();
+  EXPECT_EQ(press.balances(), (Balances{{54'600}, {400}, {400}}));
+}
+
 TEST(Wallet, MoneyGoesRoundThroughABank) {
   TestWorld world;
   TestParty alder(world, kAlder);

@@ -12,7 +12,7 @@ constexpr size_t kMaxPageEntries = 1'000;
 constexpr size_t kMaxPoints = 200;
 constexpr size_t kMaxSearchBytes = 256;
 
-Result<> show_balances(Context& context, const Call::Ptr& call) {
+Result<> reply_with_balances(Context& context, const Call::Ptr& call) {
   const auto standing = context.wallet.standing();
   PLEDGER_TRY(standing);
   json view = balances_json(standing->balances);
@@ -23,6 +23,14 @@ Result<> show_balances(Context& context, const Call::Ptr& call) {
   const pool::State::Ptr state = context.wallet.pool_state();
   view["frozen"] = state && state->terms().frozen;
   call->reply(view);
+  return {};
+}
+
+Result<> show_balances(Context& context, const Call::Ptr& call) {
+  context.wallet.when_current([&context, call](const Result<>& current) {
+    const auto replied = current.and_then([&] { return reply_with_balances(context, call); });
+    if (!replied) call->refuse(replied.error());
+  });
   return {};
 }
 
