@@ -11,8 +11,9 @@ It must be encrypted at rest, survive a power cut at any write, answer a page of
 
 Sealed rows in plain SQLite were not built. They would show how many notes and requests there are
 and when each was written, give up ordered keys, and leave a search to decrypt every row. SQLCipher
-hides all of that for about 20% of a commit's CPU; the kernel takes 74%. The price is Debian's old
-version (SQLite 3.15), which has no trigram index.
+hides all of that, and is not the bottleneck: in the benchmark of many stores, SQLite and its
+encryption take 20% of the CPU and the kernel 74%. The price is Debian's old version, which has no
+trigram index.
 
 A synced batch of four rows takes 350 to 680 µs of CPU. Making 3,040 stores took 5.6, 6.3 and 13.3 s
 on 16 threads, and each holds two descriptors.
