@@ -5,6 +5,7 @@ import os
 import subprocess
 import tempfile
 from contextlib import ExitStack
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -46,7 +47,8 @@ class Consortium:
         members.append(self.make_keys("mill", "exporter"))
         validators = [self.make_validator_keys(bank) for bank in BANKS]
         draft = self.public / "draft.json"
-        pledger("genesis", "draft", "--name=tessaly", "--capacity=1000000", "--out", draft,
+        capacity = sum(Decimal(share) for share in SHARES.values())
+        pledger("genesis", "draft", "--name=tessaly", f"--capacity={capacity}", "--out", draft,
                 "--members", *members, "--validators", *validators)
         openings = [self.public / f"{bank}.opening" for bank in BANKS]
         for bank, opening in zip(BANKS, openings):
