@@ -2,48 +2,78 @@
 
 import argparse
 import shutil
+import subprocess
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
-from faults import sandbox, schedules
+from faults import quorum, sandbox, schedules
+from faults.crowd import Crowd
 from faults.rig import Rig
 from promises.evidence import Evidence
-from promises.processes import run
 from promises.report import report
+
+SCHEDULES = {
+    "tour": "each fault once, and alone",
+    "storm": "several faults at once, at random",
+    "edge": "kill the largest minority, split the cluster, and time the answers",
+    "soak": "storms, with one seed after another and 3 to 7 validators",
+}
 
 
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser("scripts/faults", description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("schedule", choices=["tour", "storm"],
-                        help="each fault once and alone, or several at once at random")
+    parser.add_argument("schedule", choices=SCHEDULES,
+                        help="; ".join(f"{name}: {text}" for name, text in SCHEDULES.items()))
     parser.add_argument("--seed", type=int, default=1, help="for the faults and the clients")
     parser.add_argument("--validators", type=int, default=5, help="at least 3")
-    parser.add_argument("--seconds", type=float, default=60, help="of a storm")
+    parser.add_argument("--seconds", type=float, default=90, help="of a storm, and of --rate")
+    parser.add_argument("--rate", type=int, default=0, help="tx/s that `pledger bench` adds")
     parser.add_argument("--only", nargs="+", default=[], help="a tour's faults, or their lanes")
+    parser.add_argument("--storms", type=int, default=20, help="in a soak")
+    parser.add_argument("--keep", type=Path, help="work in this new folder, and keep it")
     return parser.parse_args()
 
 
-def main() -> int:
-    options = parse()
-    sandbox.enter()
-    folder = Path(tempfile.mkdtemp(prefix="pledger-faults-"))
-    print(f"Working in {folder}, which is kept if a promise is broken.", flush=True)
-    rig = Rig(folder, options.validators, options.seed)
+def soak(options: argparse.Namespace) -> bool:
+    failed = []
+    for seed in range(options.seed, options.seed + options.storms):
+        storm = ["storm", f"--seed={seed}", f"--validators={3 + seed % 5}",
+                 f"--seconds={options.seconds}", f"--rate={options.rate}"]
+        print("== scripts/faults", *storm, flush=True)
+        if subprocess.run([sys.executable, "-B", "-m", "faults", *storm]).returncode != 0:
+            failed.append(seed)
+    print(f"{len(failed)} of {options.storms} storms failed.", *failed)
+    return not failed
+
+
+def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
+    crowd = Crowd(folder, options.rate, options.seconds, options.seed) if options.rate else None
+    rig = Rig(folder, options.validators, options.seed, crowd.members() if crowd else "")
     rig.start()
-    if options.schedule == "tour":
-        schedules.tour(rig, options.seed, options.only)
-    else:
-        schedules.storm(rig, options.seed, options.seconds)
+    schedule = {"tour": partial(schedules.tour, rig, options.seed, options.only),
+                "storm": partial(schedules.storm, rig, options.seed, options.seconds),
+                "edge": partial(quorum.test_the_edge, rig)}[options.schedule]
+    rig.recorder.together([schedule, partial(crowd.play, rig.layout, rig.tape)] if crowd
+                          else [schedule])
     rig.finish()
-    is_sound = report(Evidence.load(rig.recorder.folder))
-    for disk in rig.disks.values():
-        disk.take_image()
-        run("umount", disk.folder)
-    if is_sound:
+    return report(Evidence.load(rig.recorder.folder))
+
+
+def main() -> bool:
+    options = parse()
+    if options.schedule == "soak":
+        return soak(options)
+    sandbox.enter()
+    folder = (options.keep or Path(tempfile.mkdtemp(prefix="pledger-faults-"))).absolute()
+    folder.mkdir(exist_ok=True)
+    print(f"Working in {folder}, which is kept if a promise is broken.", flush=True)
+    is_sound = try_schedule(options, folder)
+    if is_sound and not options.keep:
         shutil.rmtree(folder)
-    return 0 if is_sound else 1
+    return is_sound
 
 
-sys.exit(main())
+sys.exit(0 if main() else 1)

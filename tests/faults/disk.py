@@ -19,6 +19,11 @@ class Disk:
         run("mount", "-t", "tmpfs", "-o", f"size={SIZE}", "tmpfs", folder)
         self.roll_back()
 
+    def unmount(self) -> None:
+        """Its last contents stay as the image, for whoever looks into a failure."""
+        self.take_image()
+        run("umount", self.folder)
+
     def resize(self, size: object) -> bool:
         return subprocess.run(["mount", "--options-mode=ignore", "-o", f"remount,size={size}",
                                self.folder], capture_output=True).returncode == 0

@@ -102,6 +102,8 @@ class Rig:
         for part in [*servers, *self.recorder.wallets]:
             if any(sign in part.log.read_text() for sign in ["Sanitizer", "runtime error"]):
                 part.complain("met a sanitizer's error")
+        for disk in self.disks.values():
+            disk.unmount()
 
     def read_all_seals(self, validator: int) -> None:
         """A damaged seal is repaired when someone asks for it."""

@@ -1,0 +1,11 @@
+function(pledger_fault_test name)
+  add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m ${ARGN})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 1500 PROCESSORS 4 SKIP_RETURN_CODE 77 ENVIRONMENT
+                       "PLEDGER=${CMAKE_BINARY_DIR}/pledger;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests")
+endfunction()
+
+if(PLEDGER_TESTS)
+  pledger_fault_test(faults_of_validators faults tour --only validators stalls)
+  pledger_fault_test(faults_of_networks_and_clients faults tour --only network clients --validators 4)
+  pledger_fault_test(each_promise_check_can_fail faults.doctored_test)
+endif()

@@ -1,0 +1,292 @@
+"""Each check finds its fault, once that is written into the record of a sound run."""
+
+import copy
+import subprocess
+import sys
+import tempfile
+import unittest
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, TypeVar
+
+from promises.chain import WINDOW, Ledger, Row
+from promises.clerks import FINAL, REF_MARK
+from promises.evidence import Evidence, key_of
+from promises.parties import to_cents, to_text
+from promises.record import (Audit, BalanceRead, Call, FeedRead, HistoryRead, Minority, Mishap,
+                             Request, Search, StatusRead)
+from promises.recorder import RESTORED, search
+from promises.report import CHECKS, examine
+
+Event = TypeVar("Event")
+Doctor = Callable[[Evidence], None]
+DOCTORS: list[tuple[str, Doctor]] = []
+SCRATCH = tempfile.TemporaryDirectory(prefix="pledger-doctored-")
+
+
+def breaks(check: str) -> Callable[[Doctor], None]:
+    return lambda doctor: DOCTORS.append((check, doctor))
+
+
+def last(seen: Evidence, kind: type[Event], **fields: object) -> Event:
+    return next(event for event in reversed(seen.record.of(kind))
+                if all(getattr(event, name) == value for name, value in fields.items()))
+
+
+def commit(seen: Evidence) -> Call:
+    """The answer for the raw client's newest transaction."""
+    return max(seen.answered("committed"), key=lambda call: call.position)
+
+
+def row(seen: Evidence) -> Row:
+    return seen.ledger.rows[commit(seen).position]
+
+
+def history(seen: Evidence) -> list[dict[str, Any]]:
+    return last(seen, HistoryRead, wallet=f"wallet check-exporter-3-{RESTORED}", is_last=True).entries
+
+
+def draw(seen: Evidence) -> dict[str, Any]:
+    """The first, which had ample room."""
+    return next(entry for entry in history(seen)
+                if (entry["operation"], entry["status"]) == ("draw", "committed"))
+
+
+@breaks("commits_last")
+def lose_a_commit(seen: Evidence) -> None:
+    row(seen).id = "another"
+
+
+@breaks("commits_last")
+def move_a_commit(seen: Evidence) -> None:
+    commit(seen).position += 1
+
+
+@breaks("refusals_are_final")
+def commit_what_was_refused(seen: Evidence) -> None:
+    row(seen).id = last(seen, Call, answer="spent").transaction
+
+
+@breaks("refusals_are_final")
+def refuse_again_elsewhere(seen: Evidence) -> None:
+    seen.record.of(Call).append(replace(last(seen, Call, answer="spent"), position=1))
+
+
+@breaks("one_chain")
+def replace_a_seal(seen: Evidence) -> None:
+    seen.ledger.seals[2].header.hash = "another"
+
+
+@breaks("reads_are_a_prefix")
+def serve_another_file(seen: Evidence) -> None:
+    last(seen, FeedRead).fingerprint = "another"
+
+
+@breaks("reads_are_a_prefix")
+def vouch_for_a_fork(seen: Evidence) -> None:
+    commit(seen).seal_hash = "another"
+
+
+@breaks("no_nullifier_twice")
+def spend_twice(seen: Evidence) -> None:
+    earlier = seen.ledger.rows[seen.answered("committed")[0].position]
+    row(seen).nullifiers = row(seen).nullifiers[:-32] + earlier.nullifiers[:32]
+
+
+@breaks("spent_is_true")
+def call_the_winner_spent(seen: Evidence) -> None:
+    commit(seen).answer = "spent"
+
+
+@breaks("only_recent_roots_commit")
+def accept_the_65th_root(seen: Evidence) -> None:
+    seal = next(seal for seal in seen.ledger.seals if row(seen) in seal.rows)
+    row(seen).anchor = seal.header.number - 1 - WINDOW
+    if anchor := seen.ledger.seal(row(seen).anchor):
+        row(seen).root = anchor.header.root
+
+
+@breaks("only_recent_roots_commit")
+def accept_a_false_root(seen: Evidence) -> None:
+    row(seen).root = "another"
+
+
+@breaks("recent_roots_are_accepted")
+def refuse_the_64th_root(seen: Evidence) -> None:
+    call = commit(seen)
+    made = seen.made[call.transaction]
+    call.answer, made.anchor = "stale_root", seen.ledger.heads_at(call.position)[-1] - WINDOW + 1
+    if anchor := seen.ledger.seal(made.anchor):
+        made.root = anchor.header.root
+
+
+@breaks("transcripts_decide")
+def pass_a_counters_cap(seen: Evidence) -> None:
+    made = seen.made[commit(seen).transaction]
+    made.counter, made.cap = "another", 0
+
+
+@breaks("transcripts_decide")
+def refuse_a_true_transcript(seen: Evidence) -> None:
+    commit(seen).answer = "transcript_failed"
+
+
+@breaks("invalid_means_invalid")
+def commit_a_bad_proof(seen: Evidence) -> None:
+    seen.made[commit(seen).transaction].flaw = "proof"
+
+
+@breaks("nothing_is_dropped")
+def never_answer_a_transaction(seen: Evidence) -> None:
+    resent = next(made for made in seen.made.values() if made.is_resent)
+    for call in seen.calls_of[resent.id]:
+        call.answer = "unknown"
+
+
+@breaks("not_taken_means_not_taken")
+def commit_what_got_busy(seen: Evidence) -> None:
+    for call in seen.calls_of[commit(seen).transaction]:
+        call.answer = "busy"
+
+
+@breaks("confirms_are_current")
+def confirm_from_a_stale_replica(seen: Evidence) -> None:
+    confirm = last(seen, Call, answer="confirmed")
+    confirm.position = max(call.position for call in seen.answered("committed")
+                           if call.done < confirm.sent)
+
+
+@breaks("order_follows_time")
+def commit_before_what_was_confirmed(seen: Evidence) -> None:
+    commit(seen).position = seen.answered("confirmed")[0].position - 1
+
+
+@breaks("minorities_refuse")
+def commit_in_a_minority(seen: Evidence) -> None:
+    cut = last(seen, Minority)
+    cut.validators = [one for one in range(3) if one not in cut.validators]
+
+
+@breaks("validators_recover")
+def leave_a_validator_behind(seen: Evidence) -> None:
+    last(seen, StatusRead, is_last=True).ready = False
+
+
+@breaks("audits_agree")
+def audit_to_another_digest(seen: Evidence) -> None:
+    audit = last(seen, Audit)
+    audit.output = audit.output.replace("digest: ", "digest: 0")
+
+
+@breaks("nothing_private_shows")
+def log_a_reference(seen: Evidence) -> None:
+    log = Path(SCRATCH.name) / "log"
+    log.write_text(f"refused {REF_MARK.upper()}-7\n")
+    seen.record.of(Search).append(search(log))
+
+
+@breaks("nothing_crashes_or_hangs")
+def crash(seen: Evidence) -> None:
+    seen.record.of(Mishap).append(Mishap("a validator ended by itself"))
+
+
+@breaks("exactly_once")
+def draw_twice(seen: Evidence) -> None:
+    history(seen).append(draw(seen))
+
+
+@breaks("exactly_once")
+def draw_what_nobody_asked_for(seen: Evidence) -> None:
+    draw(seen)["ref"] = "another"
+
+
+@breaks("answers_are_the_ledgers")
+def show_a_success_as_a_failure(seen: Evidence) -> None:
+    last(seen, Request, status="committed").status = "refused"
+
+
+@breaks("receipts_name_transactions")
+def give_anothers_receipt(seen: Evidence) -> None:
+    draw(seen)["receipt"]["position"] = commit(seen).position
+
+
+@breaks("conflicts_are_real")
+def call_a_new_request_a_conflict(seen: Evidence) -> None:
+    last(seen, Request).status = "conflict"
+
+
+@breaks("every_request_is_answered")
+def leave_a_request_pending(seen: Evidence) -> None:
+    for request in seen.requests_of[key_of(last(seen, Request))]:
+        request.status = "pending" if request.status in FINAL else request.status
+
+
+@breaks("saved_requests_are_kept")
+def forget_a_saved_request(seen: Evidence) -> None:
+    last(seen, Request, verb="ask").status = "not_found"
+
+
+@breaks("limits_hold")
+def overdraw(seen: Evidence) -> None:
+    draw(seen)["amount"] = "99999999.00"
+
+
+@breaks("refusals_are_deserved")
+def take_a_busy_note_for_no_room(seen: Evidence) -> None:
+    draw(seen).update(status="refused", reason={"code": "no_room"})
+
+
+@breaks("what_is_sent_arrives")
+def receive_a_cent_more(seen: Evidence) -> None:
+    entry = next(entry for read in seen.record.of(HistoryRead) for entry in read.entries
+                 if read.is_last and read.wallet.endswith(RESTORED) and entry["received"])
+    entry["amount"] = to_text(to_cents(entry["amount"]) + 1)
+
+
+@breaks("balances_are_a_prefix")
+def show_balances_without_an_answered_draw(seen: Evidence) -> None:
+    read = last(seen, BalanceRead, wallet="wallet check-bank-2-0")
+    read.balances = list(seen.books[read.party].states[0])
+
+
+@breaks("history_is_a_prefix")
+def leave_a_gap_in_the_history(seen: Evidence) -> None:
+    del last(seen, HistoryRead, wallet="wallet check-bank-2-0", is_last=False).entries[-2]
+
+
+@breaks("copies_agree")
+def miss_an_entry_in_a_restore(seen: Evidence) -> None:
+    history(seen).remove(draw(seen))
+
+
+@breaks("copies_agree")
+def keep_a_note_locked(seen: Evidence) -> None:
+    last(seen, BalanceRead, is_last=True).available -= 1
+
+
+class Doctored(unittest.TestCase):
+    def test_each_check_finds_its_fault(self) -> None:
+        checks = {check.__name__: check for check in CHECKS}
+        self.assertEqual({name for name, _ in DOCTORS}, set(checks))
+        sound = Evidence.load(Path(SCRATCH.name) / "record")
+        for name, doctor in DOCTORS:
+            with self.subTest(doctor.__name__):
+                doctored = copy.deepcopy(sound)
+                doctor(doctored)
+                seen = Evidence(doctored.record, Ledger(doctored.ledger.seals))
+                self.assertTrue(examine(checks[name], seen).broken)
+
+    def test_the_readme_lists_each_check(self) -> None:
+        readme = (Path(__file__).parents[1] / "promises/README.md").read_text()
+        self.assertEqual([one.__name__ for one in CHECKS if f"`{one.__name__}`" not in readme], [])
+
+
+if __name__ == "__main__":
+    with SCRATCH:
+        status = subprocess.run(
+            [sys.executable, "-B", "-m", "faults", "tour", "--validators=3", "--keep", SCRATCH.name,
+             "--only", "cut_off_a_minority", "kill_validators", "kill_wallets"]).returncode
+        if status != 0:
+            sys.exit(status)
+        unittest.main()
