@@ -10,8 +10,10 @@ from pathlib import Path
 
 from faults import quorum, sandbox, schedules
 from faults.crowd import Crowd
+from faults.network import Network
 from faults.rig import Rig
 from promises.evidence import Evidence
+from promises.parties import workload_lines
 from promises.report import report
 
 SCHEDULES = {
@@ -51,11 +53,13 @@ def soak(options: argparse.Namespace) -> bool:
 
 def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     crowd = Crowd(folder, options.rate, options.seconds, options.seed) if options.rate else None
-    rig = Rig(folder, options.validators, options.seed, crowd.members() if crowd else "")
-    rig.start()
+    members = (crowd.members() if crowd else "") + workload_lines()
+    rig = Rig(Network(), folder, options.validators, options.seed, members)
+    rig.start_servers()
+    rig.start_clients()
     schedule = {"tour": partial(schedules.tour, rig, options.seed, options.only),
                 "storm": partial(schedules.storm, rig, options.seed, options.seconds),
-                "edge": partial(quorum.test_the_edge, rig)}[options.schedule]
+                "edge": partial(quorum.walk_the_edge, rig)}[options.schedule]
     rig.recorder.together([schedule, partial(crowd.play, rig.layout, rig.tape)] if crowd
                           else [schedule])
     rig.finish()

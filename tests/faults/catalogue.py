@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import permutations, product
+from itertools import product
 
 from faults import fault as faults
 from faults import harms
@@ -162,7 +162,7 @@ def leave_one_bridge(chance: Chance) -> Lasting:
 
 @fault("network", keeps_quorum=False)
 def cut_links_at_random(chance: Chance) -> Lasting:
-    links = list(permutations([*chance.rig.validators, *chance.rig.relays], 2))
+    links = harms.both_ways(*([part] for part in chance.rig.validators + chance.rig.relays))
     with harms.cut(chance.rig, chance.dice.sample(links, len(links) // 5)):
         yield
 

@@ -44,7 +44,8 @@ def row(seen: Evidence) -> Row:
 
 
 def history(seen: Evidence) -> list[dict[str, Any]]:
-    return last(seen, HistoryRead, wallet=f"wallet check-exporter-3-{RESTORED}", is_last=True).entries
+    wallet = f"wallet check-exporter-3-{RESTORED}"
+    return last(seen, HistoryRead, wallet=wallet, is_last=True).entries
 
 
 def draw(seen: Evidence) -> dict[str, Any]:

@@ -62,7 +62,8 @@ def both_ways(*sides: Parts) -> list[tuple[Part, Part]]:
 
 @contextmanager
 def split(rig: Rig, *sides: Parts) -> Lasting:
-    with cut(rig, both_ways(*sides), [side for side in sides if 2 * len(side) <= len(rig.validators)]):
+    minorities = [side for side in sides if 2 * len(side) <= len(rig.validators)]
+    with cut(rig, both_ways(*sides), minorities):
         yield
 
 

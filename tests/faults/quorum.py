@@ -18,7 +18,7 @@ def write(rig: Rig, validator: Part) -> Call:
     draft.is_resent = False
     forged = forge(rig.recorder.validators.genesis, draft)
     rig.tape.add(forged.made)
-    return rig.recorder.validators.call(rig.validators.index(validator), forged.made.id, forged.body)
+    return rig.call(validator, forged)
 
 
 def time_answers(rig: Rig, wanted: Sequence[tuple[Sequence[Part], str]], since: float) -> None:
@@ -35,27 +35,21 @@ def time_answers(rig: Rig, wanted: Sequence[tuple[Sequence[Part], str]], since: 
                           f"{min(taken):.2f} s, the last after {max(taken):.2f} s")
 
 
-def leader_first(rig: Rig) -> list[Part]:
-    rig.await_calm()
-    rig.await_progress("the calm")
-    leader = rig.leader()
-    return sorted(rig.validators, key=lambda validator: validator is not leader)
-
-
-def test_the_edge(rig: Rig) -> None:
-    everyone = leader_first(rig)
+def walk_the_edge(rig: Rig) -> None:
+    time.sleep(HOLD_S)
+    everyone = rig.leader_first()
     rig.recorder.note(f"killing {rig.minority}, the leader among them")
     with harms.killed(everyone[:rig.minority]):
         time_answers(rig, [(everyone[rig.minority:], "committed")], time.monotonic())
         rig.await_progress("the loss of a minority")
         time.sleep(HOLD_S)
     for size in [rig.minority, len(everyone) - rig.minority, len(everyone) // 2]:
-        everyone = leader_first(rig)
+        everyone = rig.leader_first()
         sides = [everyone[:size], everyone[size:]]
         rig.recorder.note(f"splitting {size}, with the leader, from {len(sides[1])}")
         with harms.split(rig, *sides):
-            time_answers(rig, [(side, "committed" if 2 * len(side) > len(everyone) else "unavailable")
-                               for side in sides], time.monotonic())
+            time_answers(rig, [(side, "committed" if 2 * len(side) > len(everyone)
+                                else "unavailable") for side in sides], time.monotonic())
             time.sleep(HOLD_S)
         rig.recorder.note("healing")
         time_answers(rig, [(everyone, "committed")], time.monotonic())

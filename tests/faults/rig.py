@@ -7,9 +7,9 @@ from pathlib import Path
 from faults.disk import Disk
 from faults.network import Network
 from promises.chain import PARTS
-from promises.parties import workload_lines
-from promises.processes import PLEDGER, Part, configure, run
-from promises.record import Audit
+from promises.forge import Forged
+from promises.processes import PLEDGER, Part, Place, configure, run
+from promises.record import Audit, Call
 from promises.recorder import Recorder, search
 
 RELAYS = 2
@@ -21,25 +21,28 @@ SEALS_OF_PROGRESS = 4
 
 
 class Rig:
-    def __init__(self, folder: Path, validators: int, seed: int, other_members: str = "") -> None:
-        self.network = Network()
+    def __init__(self, network: Network, folder: Path, validators: int, seed: int,
+                 members: str) -> None:
+        self.network = network
         self.layout = folder / "cluster"
         places = [self.network.add_machine() for _ in range(validators + RELAYS)]
-        (folder / "members.jsonl").write_text(other_members + workload_lines())
+        (folder / "members.jsonl").write_text(members)
         run(PLEDGER, "bench", "lay-out", "--workload", folder / "members.jsonl", "--dir",
             self.layout, "--validator-hosts", ",".join(map(str, places[:validators])),
             "--relay-hosts", ",".join(map(str, places[validators:])))
         self.recorder = Recorder(self.layout, folder / "record", seed, PROVING_MS, PATIENCE_S,
                                  lambda _: self.network.add_machine())
         self.tape = self.recorder.tape
-        self.validators = [Part("validator", self.layout / f"validators/{index:02}", place, self.tape)
-                           for index, place in enumerate(places[:validators])]
-        self.relays = [Part("relay", self.layout / f"relays/{index:02}", place, self.tape)
-                       for index, place in enumerate(places[validators:])]
+        self.validators = self.parts("validator", places[:validators])
+        self.relays = self.parts("relay", places[validators:])
         self.minority = (validators - 1) // 2
         self.disks: dict[Part, Disk] = {}
 
-    def start(self) -> None:
+    def parts(self, kind: str, places: list[Place]) -> list[Part]:
+        return [Part(kind, self.layout / f"{kind}s/{index:02}", place, self.tape)
+                for index, place in enumerate(places)]
+
+    def start_servers(self) -> None:
         for validator in self.validators:
             configure(validator.config, cores=2 if len(self.validators) < 10 else 1)
             self.disks[validator] = Disk(validator.data)
@@ -48,6 +51,8 @@ class Rig:
             configure(relay.config, threads=2)
             relay.start()
         self.await_validators()
+
+    def start_clients(self) -> None:
         self.recorder.open_offices()
         self.wallets = list(self.recorder.wallets)
         for wallet in self.wallets:
@@ -60,12 +65,21 @@ class Rig:
     def status_of(self, validator: Part) -> dict[str, object]:
         return dict(self.recorder.validators.status(self.validators.index(validator)))
 
+    def call(self, validator: Part, forged: Forged) -> Call:
+        return self.recorder.validators.call(self.validators.index(validator), forged.made.id,
+                                             forged.body)
+
     def leader(self) -> Part | None:
         """As last seen."""
         statuses = list(self.recorder.validators.statuses.items())
         leaders = [(status["term"], one) for one, status in statuses
                    if status.get("role") == "leader"]
         return self.validators[max(leaders)[1]] if leaders else None
+
+    def leader_first(self) -> list[Part]:
+        self.await_validators()
+        leader = self.leader()
+        return sorted(self.validators, key=lambda validator: validator is not leader)
 
     def await_validators(self) -> None:
         self.recorder.expect(lambda: len(self.recorder.survey()) == len(self.validators),
@@ -91,17 +105,20 @@ class Rig:
         audited = range(min(len(self.validators), MOST_AUDITS))
         self.recorder.note("auditing")
         self.recorder.together(partial(self.read_all_seals, one) for one in audited)
-        servers = self.validators + self.relays
-        self.recorder.together(part.stop for part in servers)
+        self.stop_servers()
         self.recorder.together(partial(self.audit, self.validators[one]) for one in audited)
-        for part in servers:
-            self.tape.add(search(part.log))
-        for one in audited:
-            for file in self.disks[self.validators[one]].files():
-                self.tape.add(search(file))
-        for part in [*servers, *self.recorder.wallets]:
+        stored = [file for one in audited for file in self.disks[self.validators[one]].files()]
+        for file in stored + [part.log for part in self.validators + self.relays]:
+            self.tape.add(search(file))
+        self.unmount()
+
+    def stop_servers(self) -> None:
+        self.recorder.together(part.stop for part in self.validators + self.relays)
+        for part in [*self.validators, *self.relays, *self.recorder.wallets]:
             if any(sign in part.log.read_text() for sign in ["Sanitizer", "runtime error"]):
                 part.complain("met a sanitizer's error")
+
+    def unmount(self) -> None:
         for disk in self.disks.values():
             disk.unmount()
 
@@ -119,6 +136,7 @@ class Rig:
             self.recorder.expect(read_on, f"validator {validator} to serve every seal")
 
     def audit(self, validator: Part) -> None:
-        done = subprocess.run([PLEDGER, "audit", validator.data, "--genesis", self.layout / "genesis"],
-                              capture_output=True, text=True)
+        done = subprocess.run(
+            [PLEDGER, "audit", validator.data, "--genesis", self.layout / "genesis"],
+            capture_output=True, text=True)
         self.tape.add(Audit(validator.name, done.stdout if done.returncode == 0 else done.stderr))

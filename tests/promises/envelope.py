@@ -40,7 +40,8 @@ class Envelope:
         secret = os.urandom(32)
         ephemeral = multiply(secret, BASE_POINT)
         context = digest("pledger.shared", multiply(secret, validator_key)) + ledger + ephemeral
-        self.body = b"\1" + ephemeral + counted(encrypt(digest("pledger.call-key", context), 0, call))
+        sealed = encrypt(digest("pledger.call-key", context), 0, call)
+        self.body = b"\1" + ephemeral + counted(sealed)
         self.reply_key = digest("pledger.reply-key", context)
 
     def open_reply(self, body: bytes) -> Reader:

@@ -38,7 +38,7 @@ class Floor:
     def __init__(self, sightings: Iterable[tuple[float, int]]) -> None:
         ordered = sorted(sightings)
         self.times = [time for time, _ in ordered]
-        self.most: list[int] = [0, *accumulate((value for _, value in ordered), max)]
+        self.most: list[int] = list(accumulate((value for _, value in ordered), max, initial=0))
 
     def before(self, time: float) -> int:
         return self.most[bisect_left(self.times, time)]

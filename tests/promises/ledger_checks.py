@@ -83,7 +83,8 @@ def transcripts_decide(seen: Evidence) -> Cases:
     committed = [made for made in seen.made.values() if made.id in position_of]
     on_counter = group(committed, lambda made: made.counter)
     for made in committed:
-        yield not made.flaw and (not made.counter or len(on_counter[made.counter]) <= made.cap), made
+        is_past_cap = made.counter and len(on_counter[made.counter]) > made.cap
+        yield not made.flaw and not is_past_cap, made
     for call in seen.answered("transcript_failed"):
         made = seen.made[call.transaction]
         yield made.flaw == "transcript" or bool(made.counter) and made.cap == sum(
@@ -100,7 +101,8 @@ def invalid_means_invalid(seen: Evidence) -> Cases:
 def nothing_is_dropped(seen: Evidence) -> Cases:
     for made in seen.made.values():
         if made.is_resent:
-            yield any(call.answer in ["invalid", *VERDICTS] for call in seen.calls_of[made.id]), made
+            calls = seen.calls_of[made.id]
+            yield any(call.answer in ["invalid", *VERDICTS] for call in calls), (made, calls[-3:])
 
 
 def not_taken_means_not_taken(seen: Evidence) -> Cases:

@@ -63,8 +63,8 @@ def saved_requests_are_kept(seen: Evidence) -> Cases:
         for asked in requests:
             if asked.verb == "ask" and asked.store >= 0:
                 yield asked.status != "not_found" or not any(
-                    (saved.wallet, saved.store, saved.status) == (asked.wallet, asked.store, "pending")
-                    and saved.done < asked.sent for saved in requests), asked
+                    (saved.wallet, saved.store) == (asked.wallet, asked.store)
+                    and saved.status == "pending" and saved.done < asked.sent for saved in requests), asked
 
 
 def limits_hold(seen: Evidence) -> Cases:
@@ -93,9 +93,9 @@ def what_is_sent_arrives(seen: Evidence) -> Cases:
     for party, book in seen.books.items():
         for entry in book.entries:
             if entry.counterparty and entry.status == "committed":
-                ends = (entry.counterparty, party) if entry.received else (party, entry.counterparty)
-                in_transit[entry.position, entry.operation, ends] += (
-                    -entry.amount if entry.received else entry.amount)
+                way = -1 if entry.received else 1
+                ends = (party, entry.counterparty)[::way]
+                in_transit[entry.position, entry.operation, ends] += way * entry.amount
     for transfer, amount in in_transit.items():
         yield amount == 0, (transfer, amount)
 
