@@ -39,7 +39,8 @@ class Driver {
   Result<> open() {
     const auto seeds = layout_.read_seeds();
     PLEDGER_TRY(seeds);
-    if (seeds->size() != traffic_.size()) {
+    // Members after the workload's are left to others, such as the promise check.
+    if (seeds->size() < traffic_.size()) {
       return fail("bad_workload", "the cluster was laid out for a workload with other members");
     }
     PLEDGER_TRY(open_feed());

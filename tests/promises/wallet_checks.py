@@ -64,7 +64,8 @@ def saved_requests_are_kept(seen: Evidence) -> Cases:
             if asked.verb == "ask" and asked.store >= 0:
                 yield asked.status != "not_found" or not any(
                     (saved.wallet, saved.store) == (asked.wallet, asked.store)
-                    and saved.status == "pending" and saved.done < asked.sent for saved in requests), asked
+                    and saved.status == "pending" and saved.done < asked.sent
+                    for saved in requests), asked
 
 
 def limits_hold(seen: Evidence) -> Cases:
