@@ -108,10 +108,9 @@ class RunningWallet final : public Wallet {
     const auto reply = [done = std::make_shared<decltype(done)>(std::move(done))](Result<> result) {
       if (*done) std::exchange(*done, nullptr)(std::move(result));
     };
-    ports_.loop.after(kPatienceForSeal, lifetime_.guard([reply] { reply(catching_up()); }));
-    when_ready([this, reply] {
-      follower_->when_reached(engine_.committed_end(), [reply] { reply({}); });
-    });
+    const Duration patience = is_ready_ ? kPatienceForSeal : Duration{};
+    ports_.loop.after(patience, lifetime_.guard([reply] { reply(catching_up()); }));
+    if (is_ready_) follower_->when_reached(engine_.committed_end(), [reply] { reply({}); });
   }
 
   void history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) override {
