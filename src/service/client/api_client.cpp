@@ -47,8 +47,11 @@ Result<json> ApiClient::call(const std::string& method, const std::string& targe
 Result<json> ApiClient::enter(const json& order,
                               const std::function<void(std::string_view)>& on_delay) const {
   json sent = order;
+  std::optional<json> repeat;  // As first answered, since asking again is not the clerk's repeat.
   for (bool reached = false;; reached = true) {
     auto answer = call("POST", "/v1/requests?wait=5", sent);
+    if (answer && !repeat) repeat = (*answer)["repeat"];
+    if (answer) (*answer)["repeat"] = *repeat;
     if (answer && answer->at("status") != "pending") return answer;
     if (!answer && !is_passing(answer.error())) return answer;
     if (!answer && !reached && answer.error().code == "unreachable") return answer;
