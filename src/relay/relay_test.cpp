@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "net/detail/socket.h"
 #include "protocol/envelope.h"
 #include "relay/test_rig.h"
 
@@ -92,6 +93,24 @@ TEST_F(RelayTest, TheFeedComesFromWhicheverValidatorIsReady) {
     EXPECT_THAT(std::string(as_text(send(bank, kFeed).value().body)), ::testing::StartsWith("2 "));
   }
   EXPECT_EQ(send(bank, call("0")).value().status, 503);
+}
+
+TEST_F(RelayTest, TheFeedGoesRoundAValidatorThatAcceptsAndNeverAnswers) {
+  validators[0].reset();
+  net::EventLoop loop("paused");
+  std::optional<net::Listener> listener;
+  std::vector<net::Descriptor> held;
+  loop.call([&] {
+    const auto hold = [&](net::Descriptor socket) { held.push_back(std::move(socket)); };
+    listener.emplace(net::Listener::open(loop, config.validators[0], hold).value());
+  });
+  EXPECT_TRUE(start()) << process::end_of_log(log);
+  const net::Tls bank = member("bank-01");
+  for (int count = 0; count < 4; ++count) {
+    const auto response = send(bank, kFeed);
+    EXPECT_TRUE(response && response->status == 200);
+  }
+  loop.stop();
 }
 
 TEST_F(RelayTest, PassesNothingToAServerThatTheCharterDoesNotVouchFor) {
