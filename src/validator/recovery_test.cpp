@@ -114,7 +114,8 @@ TEST(Recovery, LongSealsTravelInPiecesAndALostPieceCostsOnlyItsRun) {
   size_t pieces = 0;
   story.cluster.set_network([&](ValidatorId, ValidatorId, ByteView bytes) {
     EXPECT_TRUE(!is_a<SealCopies>(bytes) || bytes.size() <= policy.piece_bytes);
-    const bool is_lost = is_a<Piece>(bytes) && (++pieces == 2 || pieces == 12);
+    if (is_a<Piece>(bytes)) ++pieces;
+    const bool is_lost = is_a<Piece>(bytes) && (pieces == 2 || pieces == 12);
     return is_lost ? std::nullopt : std::optional(1ms);
   });
   story.cluster.start(joiner);
