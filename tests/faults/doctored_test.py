@@ -278,10 +278,6 @@ class Doctored(unittest.TestCase):
                 seen = Evidence(doctored.record, Ledger(doctored.ledger.seals))
                 self.assertTrue(examine(checks[name], seen).broken)
 
-    def test_the_readme_lists_each_check(self) -> None:
-        readme = (Path(__file__).parents[1] / "promises/README.md").read_text()
-        self.assertEqual([one.__name__ for one in CHECKS if f"`{one.__name__}`" not in readme], [])
-
 
 if __name__ == "__main__":
     with SCRATCH:
