@@ -7,6 +7,7 @@ namespace pledger::wallet {
 namespace {
 
 constexpr size_t kMaxClerkBytes = 256;
+constexpr size_t kMaxWaiters = 10'000;  // For one request.
 
 bool starts_a_round(const Order& order, const SharedRecord& earlier) {
   if (!earlier) return true;
@@ -32,6 +33,12 @@ Result<Desk::Checked> Desk::check(const notes::Registry& registry, MemberId self
 
 Result<> Desk::check_room(std::span<const Checked> orders) const {
   if (parts_.store.failure()) return fail(*parts_.store.failure());
+  for (const Checked& checked : orders) {
+    if (checked.earlier && checked.earlier->waiters.size() >= kMaxWaiters) {
+      return fail("too_many_pending",
+                  "too many repeats of this request are waiting for its answer");
+    }
+  }
   const size_t fresh = std::ranges::count_if(orders, [](const Checked& checked) {
     return starts_a_round(checked.order, checked.earlier);
   });

@@ -8,7 +8,6 @@ namespace {
 using Stage = Attempt::Stage;
 using namespace std::chrono_literals;
 
-constexpr std::string_view kAttemptsTable = "attempts";  // By leaf.
 // Early enough to be on disk when the proof is done, and late enough to share a sync.
 constexpr Duration kSaveWhileProving = 400ms;
 // Most verdicts come sooner, and then the proof is never written.
@@ -38,50 +37,6 @@ auto Outbox::with_attempt(Id id, Step step) {
     if (Attempt* attempt = find(id))
       step(*attempt, std::forward<decltype(arguments)>(arguments)...);
   });
-}
-
-Result<std::vector<Attempt>> Outbox::load() const {
-  auto rows = parts_.store.list_as<Attempt::Saved>(kAttemptsTable);
-  if (!rows) return fail(rows.error());
-  std::vector<Attempt> attempts;
-  for (Attempt::Saved& saved : *rows) {
-    std::vector<plan::Piece> inputs;
-    for (const notes::PieceId& id : saved.effects.spent)
-      inputs.push_back(parts_.holdings.piece(id));
-    attempts.push_back(revive(std::move(saved), std::move(inputs)));
-  }
-  return attempts;
-}
-
-void Outbox::adopt(Attempt attempt) {
-  by_leaf_.emplace(attempt.saved->leaf, attempt.job.id);
-  attempts_.emplace(attempt.job.id, std::move(attempt));
-}
-
-// Without its proof, an attempt is made again from the same pieces and markers, so that only one
-// of the two can commit.
-void Outbox::wake() {
-  const pool::State& state = *parts_.follower.head()->pool;
-  std::vector<Id> barred;
-  for (auto& [id, attempt] : attempts_) {
-    if (attempt.saved->transaction) {
-      attempt.transaction = attempt.saved->transaction;
-      send(attempt);
-      continue;
-    }
-    superseded_.emplace(attempt.saved->leaf, attempt.saved->effects);
-    const auto is_barred = [&](const pool::Decision& decision) {
-      const Operation operation = decision.request.operation;
-      return pool::bar(state.terms().frozen, *parts_.follower.self(), operation).has_value();
-    };
-    if (attempt.job.refuses || std::ranges::any_of(attempt.decisions, is_barred)) {
-      barred.push_back(id);
-    } else {
-      ++parts_.counters.proofs_again;
-      prepare(attempt, false);
-    }
-  }
-  for (const Id id : barred) drop(id);
 }
 
 void Outbox::start(plan::Job job, std::vector<pool::Decision> decisions) {
@@ -157,16 +112,6 @@ void Outbox::await_saving(Id id, Duration patience) {
                                            send_if_ready(saved);
                                          }),
                             patience);
-}
-
-void Outbox::save(Attempt& attempt, Attempt::Saved saved) {
-  if (attempt.saved) {
-    by_leaf_.erase(attempt.saved->leaf);
-    parts_.store.erase(kAttemptsTable, encode(attempt.saved->leaf));
-  }
-  by_leaf_.emplace(saved.leaf, attempt.job.id);
-  parts_.store.put(kAttemptsTable, encode(saved.leaf), encode(saved));
-  attempt.saved = std::move(saved);
 }
 
 void Outbox::send_if_ready(Attempt& attempt) {
@@ -253,14 +198,6 @@ void Outbox::on_fault(Attempt& attempt, Error error) {
                           }));
 }
 
-const pool::Effects* Outbox::effects_of(const ledger::TreeHash& leaf) const {
-  if (const auto id = by_leaf_.find(leaf); id != by_leaf_.end()) {
-    return &attempts_.at(id->second).saved->effects;
-  }
-  const auto earlier = superseded_.find(leaf);
-  return earlier != superseded_.end() ? &earlier->second : nullptr;
-}
-
 std::optional<plan::Job> Outbox::on_sealed(const ledger::TreeHash& leaf,
                                            const pool::Effects& effects,
                                            ledger::Position position) {
@@ -290,10 +227,7 @@ void Outbox::drop(Id id) {
 Attempt Outbox::remove(Id id) {
   Attempt attempt = std::move(attempts_.extract(id).mapped());
   end_call(attempt);
-  if (attempt.saved) {
-    by_leaf_.erase(attempt.saved->leaf);
-    parts_.store.erase(kAttemptsTable, encode(attempt.saved->leaf));
-  }
+  unsave(attempt);
   return attempt;
 }
 

@@ -72,6 +72,7 @@ class Outbox {
   void on_built(Id id, const pool::State::Ptr& state, Result<pool::Built> built, Task free_slot);
   void await_saving(Id id, Duration patience);
   void save(Attempt& attempt, Attempt::Saved saved);
+  void unsave(const Attempt& attempt);
   void send_if_ready(Attempt& attempt);
   void send(Attempt& attempt);
   void end_call(Attempt& attempt);

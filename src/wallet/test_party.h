@@ -126,4 +126,25 @@ class TestParty {
   std::unique_ptr<Wallet> wallet_;
 };
 
+// Only a wallet that has freed every piece, and knows each one's path, can do this.
+inline void expect_can_spend_everything(TestParty& party) {
+  party.settle();
+  ASSERT_EQ(party.balances(), party.on_ledger());
+  const Amount limit = party.balances().limit();
+  if (party.balances().room > Amount{}) {
+    EXPECT_TRUE(party.ask(draw("THE REST", party.balances().room.cents)).final->is_committed());
+  }
+  EXPECT_TRUE(party.ask(repay("EVERYTHING", limit.cents)).final->is_committed());
+  party.settle();
+  EXPECT_EQ(party.on_ledger(), (pool::Balances{.room = limit}));
+  EXPECT_EQ(party->counters().faults, 0U);
+}
+
+inline void add_seals(TestWorld& world, size_t count) {
+  while (count-- > 0) {
+    world.ledger.commit(consortium::kAlder,
+                        {Operation::draw, std::to_string(world.ledger.seals().size()), {1}});
+  }
+}
+
 }  // namespace pledger::wallet
