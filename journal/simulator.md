@@ -31,6 +31,11 @@ Three reports were the simulator's own mistakes: it read the ledger from a valid
 restarting, and from one that was still paused, and it did not sync a wallet's storage on opening
 as the real database does.
 
+A fourth asked too much: a follower behind a link with a 2 s queue took 2.9 s to learn that it was
+in a minority, and answered `unknown` meanwhile. Echoing the follower's clock would close that, at
+the price of more `unavailable` across distant sites and under load. It was not built; the check
+now counts from the last message that came late.
+
 The first workload almost never reached a stale root (2 in 400 seeds), since that takes 64 seals.
 Long seeds now hold three proofs until their roots are at the window's edge.
 

@@ -89,11 +89,11 @@ void Relays::on_machine(ValidatorId id, const Deliver& deliver, Callback<Machine
   }
 }
 
-// A process that wakes from a pause first reads what its old leader sent.
-std::optional<Duration> Relays::awake_in_minority_for(ValidatorId id) {
+// A follower cannot tell that what its leader says of the quorum is out of date.
+std::optional<Duration> Relays::time_to_know_of_minority(ValidatorId id) {
   const std::optional<Duration> since = validators_.in_minority_since(id);
   if (!since) return std::nullopt;
-  return world_.now() - std::max(*since, validators_[id].process->awake_since());
+  return world_.now() - std::max(*since, validators_[id].old_news_at);
 }
 
 void Relays::post(ValidatorId to, const net::SharedBytes& envelope, const Deliver& deliver) {
@@ -103,7 +103,7 @@ void Relays::post(ValidatorId to, const net::SharedBytes& envelope, const Delive
     machine.node->handle(
         {.method = "POST", .target = protocol::call_path(to), .body = *envelope},
         [=, this, since = validators_.in_minority_since(to),
-         in_minority_for = awake_in_minority_for(to)](const net::HttpReply& reply) {
+         in_minority_for = time_to_know_of_minority(to)](const net::HttpReply& reply) {
           Response response = response_of(reply);
           const bool is_still_cut_off = validators_.in_minority_since(to) == since;
           check_.on_reply(call, response.body, is_still_cut_off ? in_minority_for : std::nullopt);

@@ -31,7 +31,7 @@ class Relays {
   void get(const protocol::FeedRange& range, const Deliver& deliver);
   void on_machine(ValidatorId id, const Deliver& deliver, Callback<Machine&> serve);
   void send_back(const Deliver& deliver, wallet::Response response);
-  std::optional<Duration> awake_in_minority_for(ValidatorId id);
+  std::optional<Duration> time_to_know_of_minority(ValidatorId id);
 
   World& world_;
   Validators& validators_;

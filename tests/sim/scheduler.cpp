@@ -96,7 +96,6 @@ void Process::run(Task task) { is_paused_ ? backlog_.push_back(std::move(task)) 
 
 void Process::resume() {
   is_paused_ = false;
-  resumed_at_ = scheduler_.elapsed();
   Process* const caller = std::exchange(scheduler_.running_, this);
   for (Task& task : std::exchange(backlog_, {})) task();
   scheduler_.running_ = caller;

@@ -59,7 +59,6 @@ class Process final : public Loop {
   Workers& add_pool(const Duration* slowest) { return add_workers(slowest, false); }
 
   const std::string& name() const { return name_; }
-  Duration awake_since() const { return resumed_at_; }
   void pause() { is_paused_ = true; }
   void resume();
   void jump_calendar(std::chrono::milliseconds jump) { calendar_ms_ += jump.count(); }
@@ -82,7 +81,6 @@ class Process final : public Loop {
   int64_t calendar_ms_;
   bool is_alive_ = true;
   bool is_paused_ = false;
-  Duration resumed_at_{};
   std::deque<Task> backlog_;
   std::vector<std::unique_ptr<Workers>> workers_;
 };

@@ -8,6 +8,7 @@
 namespace pledger::sim {
 namespace {
 
+constexpr Duration kOldNews = 500ms;
 constexpr Duration kLongestQueue = 2s;  // Of a slow link, which then drops messages.
 
 // Mostly tiny, so that a few dozen seals reach compaction, checkpoints and merges.
@@ -122,21 +123,23 @@ void Validators::send(ValidatorId from, ValidatorId to, validator::SharedBytes m
   last_scanned_ = message;
   if (is_cut(from, to)) return;
   Machine& receiver = machines_[to];
-  if (!receiver.link_bytes_per_second) return carry(from, to, std::move(message));
+  if (!receiver.link_bytes_per_second) return carry(from, to, std::move(message), world_.now());
   const Duration wait = std::max(receiver.link_busy_until - world_.now(), Duration{});
   if (wait > kLongestQueue) return;
   const Duration delay = wait + Duration(1s) * message->size() / *receiver.link_bytes_per_second;
   receiver.link_busy_until = world_.now() + delay;
-  world_.scheduler.after(delay, [=, this] { carry(from, to, message); });
+  world_.scheduler.after(delay,
+                         [=, this, sent_at = world_.now()] { carry(from, to, message, sent_at); });
 }
 
-void Validators::carry(ValidatorId from, ValidatorId to, validator::SharedBytes message) {
-  world_.carry(world_.between_validators, [this, from, to, message = std::move(message)]() mutable {
-    if (is_cut(from, to) || !is_up(to)) return;
-    const Machine& machine = machines_[to];
-    machine.process->post([node = machine.node.get(), from, message = std::move(message)] {
-      node->receive(from, *message);
-    });
+void Validators::carry(ValidatorId from, ValidatorId to, validator::SharedBytes message,
+                       Duration sent_at) {
+  auto read = [this, from, &machine = machines_[to], sent_at, message = std::move(message)] {
+    if (world_.now() - sent_at > kOldNews) machine.old_news_at = world_.now();
+    machine.node->receive(from, *message);
+  };
+  world_.carry(world_.between_validators, [this, from, to, read = std::move(read)]() mutable {
+    if (!is_cut(from, to) && is_up(to)) machines_[to].process->post(std::move(read));
   });
 }
 
