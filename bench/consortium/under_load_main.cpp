@@ -150,6 +150,9 @@ void run(const std::filesystem::path& folder, const std::string& mode, std::chro
   while (meddler.head()->header.end == idle) std::this_thread::sleep_for(std::chrono::seconds(1));
   const Clock::time_point end = Clock::now() + span;
   if (mode == "auctions") return run_auctions(meddler, end);
+  // Acts that spoil proofs come once the traffic is steady.
+  if (mode != "admit") std::this_thread::sleep_for(span / 2);
+  if (mode == "freeze") return meddler.enact(SetFrozen{});
   if (mode == "suspend") {
     const notes::MemberId member = meddler.admit(notes::Role::exporter);
     return meddler.enact(SetSuspended{meddler.head()->pool->registry().find(member)->name});
@@ -167,7 +170,9 @@ int main(int argc, char** argv) {
   std::string mode;
   unsigned seconds = 10;
   app.add_option("dir", folder, "The benchmark's --dir")->required();
-  app.add_option("mode", mode)->required()->check(CLI::IsMember({"admit", "suspend", "auctions"}));
+  app.add_option("mode", mode)
+      ->required()
+      ->check(CLI::IsMember({"admit", "suspend", "freeze", "auctions"}));
   app.add_option("--seconds", seconds, "For how long to admit or to auction");
   CLI11_PARSE(app, argc, argv);
   pledger::run(folder, mode, std::chrono::seconds(seconds));
