@@ -31,8 +31,9 @@ Result<std::vector<std::string>> prepare(const Config& config) {
   PLEDGER_TRY(write_authorities(config));
   const fs::path file = config.scratch / "haproxy.cfg";
   PLEDGER_TRY(write_file(file, as_bytes(haproxy_text(config))));
-  // Without -dR, a second relay would share the port in silence.
-  return std::vector<std::string>{*program, "-db", "-dR", "-f", file};
+  // Without -dR, a second relay would share the port in silence. Without -C, it would need the
+  // right to enter the current folder.
+  return std::vector<std::string>{*program, "-db", "-dR", "-C", config.scratch, "-f", file};
 }
 
 Result<> check(Config config) {
