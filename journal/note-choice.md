@@ -67,6 +67,10 @@ Wrong guesses:
   property test fills limits bit by bit.
 - That a request which five sealed pieces cover would always be packed. A property test and the
   simulator both found requests that waited for ever. The last step now serves such a request itself.
+- That every side should be kept in many pieces. The demo showed an exporter waiting three rounds to
+  pay out what it had just drawn, since the new cash had been cut into 64. A side that nobody is
+  spending is now left whole. The same look found that payments from drawn cash, and repayments from
+  paid-in cash, did not fan out at all.
 - That merging promptly after hundreds of grants would save the whole-balance draw a round. It does
   after a few quiet seconds, but not 2.5 s after the last grant, when the merges are still in flight.
 

@@ -14,6 +14,7 @@ Result<std::vector<Attempt>> Outbox::load() const {
   std::vector<Attempt> attempts;
   for (Attempt::Saved& saved : *rows) {
     std::vector<plan::Piece> inputs;
+    inputs.reserve(saved.effects.spent.size());
     for (const notes::PieceId& id : saved.effects.spent)
       inputs.push_back(parts_.holdings.piece(id));
     attempts.push_back(revive(std::move(saved), std::move(inputs)));

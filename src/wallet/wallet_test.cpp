@@ -165,7 +165,7 @@ TEST(Wallet, AFileIsCoveredInOrderAndGivesWayToAColleague) {
   TestWorld world(consortium::sample_consortium(64), 2);
   TestParty mill(world, kMill);
   std::vector<Order> rows;
-  for (int row = 0; row < 100; ++row) rows.push_back(draw(std::to_string(row), 500));
+  while (rows.size() < 100) rows.push_back(draw(std::to_string(rows.size()), 500));
   rows.push_back(draw("7", 500));
   rows.push_back(draw("8", 1));
   rows.push_back(draw("TOO MUCH", 10'000'000));

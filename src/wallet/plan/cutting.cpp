@@ -13,7 +13,9 @@ constexpr double kPiecesPerLoneRequest = 4;
 constexpr double kPiecesForLargest = kMaxInputs - 0.1;  // Of a band, which they must cover.
 constexpr double kPiecesPerSlot = 3;
 constexpr double kLastPieces = 3;  // In mean amounts.
-constexpr double kLeastChip = 6;   // In usual amounts.
+constexpr double kQuietPerSecond = 1;
+constexpr size_t kQuietChips = 24;  // With the rest, two rounds spend them all.
+constexpr double kLeastChip = 6;    // In usual amounts.
 
 Amount whole(double cents) { return {static_cast<int64_t>(cents)}; }
 
@@ -33,7 +35,7 @@ class SideCutter {
     for (const Change& change : changes_) change_value_ += change.value;
     total_ = real(context.stock.value(side) + change_value_);
     for (const Want& want : context.blocked) {
-      if (source_of(want.operation) == side) blocked_.push_back(&want);
+      if (may_spend(want.operation, side)) blocked_.push_back(&want);
     }
   }
 
@@ -56,7 +58,7 @@ class SideCutter {
   bool is_spent_here() const {
     return std::ranges::any_of(changes_, [&](const Change& change) {
       const Wave& wants = change.draft->wants;
-      return !wants.empty() && source_of(wants.front().operation) == side_;
+      return !wants.empty() && may_spend(wants.front().operation, side_);
     });
   }
 
@@ -72,17 +74,19 @@ class SideCutter {
 
   // Chips small pieces off until there are enough, and leaves the rest whole for large requests.
   void cut_for_rate(size_t wanted) const {
-    const double piece = std::max(total_ / static_cast<double>(2 * wanted),
-                                  kLeastChip * context_.demand.usual_amount(side_));
+    // On a quiet side the next request may well want all of it, such as what a draw has just made.
+    const bool is_quiet = context_.demand.per_second(side_) < kQuietPerSecond;
+    const double piece =
+        std::max(total_ / static_cast<double>(2 * (is_quiet ? kQuietChips : wanted)),
+                 kLeastChip * context_.demand.usual_amount(side_));
     const size_t have = context_.stock.count(side_) + changes_.size();
     auto missing = static_cast<double>(wanted - std::min(wanted, have));
     for (const Change& change : changes_) {
-      const double fit = std::floor(real(change.value) / piece);
-      const double chips = std::clamp(fit - 1, 0.0, missing);
-      if (change.has_two_notes && chips > 0) {
-        const Amount chipped = std::min(whole(chips * piece), Amount{change.value.cents / 2});
-        add_note(*change.draft, change.value - chipped, 1);
-        add_note(*change.draft, chipped, chips);
+      const double share = change.has_two_notes ? 0.5 : (is_quiet ? 0 : 1);
+      const double chips = std::min(std::floor(share * real(change.value) / piece), missing);
+      if (change.has_two_notes) {
+        add_note(*change.draft, change.value - whole(chips * piece), 1);
+        add_note(*change.draft, whole(chips * piece), chips);
       } else {
         add_note(*change.draft, change.value, 1 + chips);
       }

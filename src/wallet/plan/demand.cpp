@@ -11,7 +11,7 @@ constexpr double kJustNowSeconds = 0.2;
 // A request keeps two or three pieces busy for about 1.3 s, and needs some to choose from.
 constexpr double kPiecesPerRate = 5.0;
 constexpr double kForgotten = 0.01;  // Of a request.
-constexpr double kSeveral = 2.5;
+constexpr double kSeveral = 3.5;
 constexpr double kDrainSeconds = 5;
 constexpr size_t kMostPieces = 16'384;
 
@@ -31,11 +31,13 @@ void Demand::advance(Instant now) {
 }
 
 void Demand::record(const Want& want) {
-  const Side side = source_of(want.operation);
-  log_amounts_[side] += std::log(real(want.amount));
-  amounts_[side] += real(want.amount);
-  ++lately_[side];
-  ++just_now_[side];
+  for (const Side side : kSides) {
+    if (!may_spend(want.operation, side)) continue;
+    log_amounts_[side] += std::log(real(want.amount));
+    amounts_[side] += real(want.amount);
+    ++lately_[side];
+    ++just_now_[side];
+  }
 }
 
 double Demand::per_second(Side side) const {
@@ -44,9 +46,7 @@ double Demand::per_second(Side side) const {
 }
 
 double Demand::per_second() const {
-  double sum = 0;
-  for (const Side side : kSides) sum += per_second(side);
-  return sum;
+  return per_second(Side::room) + per_second(Side::paired);  // Each request counts on one.
 }
 
 double Demand::usual_amount(Side side) const {

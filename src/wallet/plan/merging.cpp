@@ -1,7 +1,6 @@
 #include "wallet/plan/merging.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "wallet/plan/cutting.h"
 
@@ -30,7 +29,7 @@ std::vector<Draft> prepare_for(const Want& want, Stock& stock, size_t slots) {
   for (const Shelf::Item& item : soon) stock.hold({source, false, item});
   if (!soon.empty()) return {};
 
-  const Claims claims = stock.gather(want.needs(), std::numeric_limits<size_t>::max(), true);
+  const Claims claims = stock.gather(want.needs());
   if (slots > 0 && !claims.empty() && claims.size() <= kMaxInputs &&
       std::ranges::all_of(claims, &Claim::sealed)) {
     return {draft_of({want}, claims)};

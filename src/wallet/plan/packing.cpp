@@ -58,9 +58,9 @@ class Packer {
   // So few pieces that most requests must wait, and each piece should fan out on its own.
   bool must_fan_out(const Shelf& shelf) const { return shelf.size() * kMaxInputs < rows_; }
 
-  size_t most_inputs(const Shelf& shelf, const Want& first, size_t requests) const {
+  size_t most_inputs(const Shelf& shelf, const Want& first, size_t positions) const {
     const bool is_large = first.amount.cents >= needed_.cents / kLargeShare;
-    return !crowded_ && must_fan_out(shelf) && !is_large ? 1 : kPositions - requests;
+    return !crowded_ && must_fan_out(shelf) && !is_large ? 1 : positions;
   }
 
   // The scarcer the pieces, the more change a request may leave in order to use fewer.
@@ -73,23 +73,36 @@ class Packer {
 
   std::optional<Draft> cover(const Want& first, Amount need, size_t requests) {
     const Side side = source_of(first.operation);
+    const size_t most = kPositions - requests;
+    const auto take = [&](Side from, size_t positions) {
+      return take_from(from, need, most_inputs(stock_.sealed(from), first, positions), requests);
+    };
+    Claims claims = take(side, most);
+    if (claims.empty() && side == Side::cash) claims = take(Side::paired, most);
+    if (claims.empty() && side == Side::paired && most >= 2) {
+      // Debt whose cash was paid out, with cash that was paid in.
+      const Claims debt = take(Side::debt, most / 2);
+      if (!debt.empty()) claims = take(Side::cash, most - debt.size());
+      if (claims.empty()) stock_.put_back(debt);
+      if (!claims.empty()) claims.insert(claims.end(), debt.begin(), debt.end());
+    }
+    if (claims.empty()) return std::nullopt;
+    Draft draft;
+    for (const Claim& claim : claims) draft.spend(claim.piece());
+    return draft;
+  }
+
+  Claims take_from(Side side, Amount need, size_t most, size_t requests) {
     Shelf& shelf = stock_.sealed(side);
-    const size_t most = most_inputs(shelf, first, requests);
     const auto items = crowded_ ? shelf.take_largest(need, most)
                                 : shelf.take_closest(need, most, fair_waste(shelf));
+    Claims claims;
     if (!crowded_ && requests > 1 && sum_of(items).cents / kMostCoverForSharing > need.cents) {
       shelf.put(items);
-      return std::nullopt;
+      return claims;
     }
-    Draft draft;
-    for (const Shelf::Item& item : items) draft.spend(Claim{side, true, item}.piece());
-    if (items.empty() && side != Side::room && (crowded_ || requests == 1)) {
-      for (const Claim& claim : stock_.gather(needs_of(first.operation, need), most, false)) {
-        draft.spend(claim.piece());
-      }
-    }
-    if (draft.inputs.empty()) return std::nullopt;
-    return draft;
+    for (const Shelf::Item& item : items) claims.push_back({side, true, item});
+    return claims;
   }
 
   // Adds as many as fit, each as large as it can be while the rest still do.

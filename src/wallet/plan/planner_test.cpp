@@ -76,6 +76,42 @@ TEST(Planner, ClerksOfAnIdlePartyDoNotWaitForEachOther) {
   EXPECT_LE(party.slowest_single, rounds(1));
 }
 
+TEST(Planner, WhatWasJustDrawnIsPaidOutInOneRound) {
+  Party party;
+  party.open_room(100'000'000, 1);
+  party.draw(31'045'075);
+  party.draw(7'211'109);
+  ASSERT_TRUE(party.settle());
+  party.slowest_single = {};
+  party.enter({.operation = Operation::pay, .amount = {38'256'184}, .to = 1});
+  party.draw(30'000'000);
+  ASSERT_TRUE(party.settle());
+  EXPECT_LE(party.slowest_single, rounds(1));
+}
+
+TEST(Planner, FilesOfPaymentsAndOfRepaymentsFromPaidInCashFanOutToo) {
+  const auto amounts = uneven_amounts(500);
+  const Amount total{2 * sum(amounts)};
+  for (const Operation operation : {Operation::pay, Operation::repay}) {
+    Party party;
+    if (operation == Operation::pay) {
+      party.rehearsal.open({pool::as_debt(total)});
+    } else {
+      party.rehearsal.open({{.drawn = total}});
+      party.rehearsal.open({{.cash = total}});
+    }
+    notes::MemberId to = 0;
+    for (const int64_t cents : amounts) {
+      party.enter({.operation = operation,
+                   .amount = {cents},
+                   .to = operation == Operation::pay ? std::optional(++to) : std::nullopt,
+                   .in_file = true});
+    }
+    ASSERT_TRUE(party.settle());
+    EXPECT_LE(party.slowest_row, rounds(3));
+  }
+}
+
 TEST(Planner, AFileThatNeedsMostOfTheLimitTakesTwoRounds) {
   for (const Operation operation : {Operation::draw, Operation::grant}) {
     Party party;

@@ -35,6 +35,10 @@ Side source_of(Operation operation) {
   return operation == Operation::pay ? Side::cash : Side::room;
 }
 
+bool may_spend(Operation operation, Side side) {
+  return helps(side, {}, needs_of(operation, Amount{1}));
+}
+
 Balances needs_of(Operation operation, Amount amount) {
   return balances_on(source_of(operation), amount);
 }

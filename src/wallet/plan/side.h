@@ -34,6 +34,8 @@ Amount most_on(Side side, const Balances& balances);
 
 // The side that an operation spends by choice.
 Side source_of(Operation operation);
+// Whether it could spend this one.
+bool may_spend(Operation operation, Side side);
 // What must be at hand for an operation.
 Balances needs_of(Operation operation, Amount amount);
 bool covers(const Balances& have, const Balances& need);

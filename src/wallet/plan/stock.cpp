@@ -45,30 +45,22 @@ void Stock::stop_expecting(const Job& job) {
   for_each_output_piece(job, [&](Side side, const Shelf::Item& item) { coming_[side].take(item); });
 }
 
-Claims Stock::gather(const Balances& need, size_t most, bool with_coming) {
+Claims Stock::gather(const Balances& need) {
   Balances within_reach;
-  for (const Side side : kSides) {
-    within_reach += balances_on(side, with_coming ? value(side) : sealed_[side].total());
-  }
+  for (const Side side : kSides) within_reach += balances_on(side, value(side));
   Claims claims;
   if (!covers(within_reach, need)) return claims;
   for (Balances have; !covers(have, need); have += claims.back().piece().balances) {
-    if (claims.size() == most) {
-      put_back(claims);
-      return {};
-    }
-    const Claim claim = largest_helper(have, need, with_coming).value();
+    const Claim claim = largest_helper(have, need).value();
     shelf(claim.side, claim.sealed).take(claim.item);
     claims.push_back(claim);
   }
   return claims;
 }
 
-std::optional<Claim> Stock::largest_helper(const Balances& have, const Balances& need,
-                                           bool with_coming) {
+std::optional<Claim> Stock::largest_helper(const Balances& have, const Balances& need) {
   std::optional<Claim> best;
   for (const bool sealed : {true, false}) {
-    if (!sealed && !with_coming) break;
     for (const Side side : kSides) {
       const Shelf& from = shelf(side, sealed);
       if (from.empty() || !helps(side, have, need)) continue;

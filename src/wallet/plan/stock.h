@@ -32,9 +32,9 @@ class Stock {
   Amount value(Side side) const { return sealed_[side].total() + coming_[side].total(); }
   size_t count(Side side) const { return sealed_[side].size() + coming_[side].size(); }
 
-  // Takes the largest pieces that help until they cover `need`, or nothing if that takes more than
-  // `most`. Any side may serve: a repayment can join debt with cash that came from a bank.
-  Claims gather(const Balances& need, size_t most, bool with_coming);
+  // Takes the largest pieces that help, sealed or coming and of any side, until they cover `need`.
+  // Takes nothing if all of them would not.
+  Claims gather(const Balances& need);
   // A piece of exactly this value, sealed by choice.
   std::optional<Claim> take_worth(Side side, Amount value);
   void put_back(const Claims& claims);
@@ -49,7 +49,7 @@ class Stock {
 
  private:
   Shelf& shelf(Side side, bool sealed) { return sealed ? sealed_[side] : coming_[side]; }
-  std::optional<Claim> largest_helper(const Balances& have, const Balances& need, bool with_coming);
+  std::optional<Claim> largest_helper(const Balances& have, const Balances& need);
 
   BySide<Shelf> sealed_;
   BySide<Shelf> coming_;
