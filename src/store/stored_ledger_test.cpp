@@ -67,13 +67,19 @@ TEST_F(StoredLedgerTest, APowerCutAtAnyWriteKeepsEveryDurableSealAndItsNullifier
 }
 
 TEST_F(StoredLedgerTest, AFullDiskStillOpensAndFreeingSpaceIsEnough) {
+  // Each disk lays its nullifiers out under its own random key, so each needs a different size.
   const uint64_t needed = full_history().used_bytes();
   for (uint64_t capacity = 0; capacity < needed; capacity += 257) {
     SCOPED_TRACE(capacity);
     MemoryFileSystem disk;
     const auto stored = open(disk);
     disk.set_capacity(capacity);
-    ASSERT_EQ(history_.feed(*stored).error().code, kDiskFull);
+    if (const Result<> fed = history_.feed(*stored)) {
+      ASSERT_LE(disk.used_bytes(), capacity);
+      ASSERT_GT(capacity, needed * 9 / 10);
+    } else {
+      ASSERT_EQ(fed.error().code, kDiskFull);
+    }
 
     MemoryFileSystem restarted = disk;
     restarted.cut_power(capacity);
