@@ -206,7 +206,8 @@ def roll_back_wallets(chance: Chance) -> Lasting:
 @fault("clients")
 def damage_and_restore_wallets(chance: Chance) -> Lasting:
     """A damaged wallet may stop, or refuse. It must give no wrong answer."""
-    victims = chance.some(chance.rig.wallets, 2)
+    # The seed does not bring back the rule of approval.
+    victims = chance.some([one for one in chance.rig.wallets if not one.party.approval_above], 2)
     with killed(victims):
         for victim in victims:
             harms.damage(chance.rig, victim, chance.dice, "wallet.db*")

@@ -14,8 +14,8 @@ from promises.chain import WINDOW, Ledger, Row
 from promises.clerks import FINAL, REF_MARK
 from promises.evidence import Evidence, key_of
 from promises.parties import to_cents, to_text
-from promises.record import (Audit, BalanceRead, Call, FeedRead, HistoryRead, Minority, Mishap,
-                             Request, Search, StatusRead)
+from promises.record import (Audit, BalanceRead, Call, EventsRead, FeedRead, HistoryRead, Minority,
+                             Mishap, Request, Search, StatementRead, StatusRead, Upload)
 from promises.recorder import RESTORED, search
 from promises.report import CHECKS, examine
 
@@ -264,6 +264,49 @@ def miss_an_entry_in_a_restore(seen: Evidence) -> None:
 @breaks("copies_agree")
 def keep_a_note_locked(seen: Evidence) -> None:
     last(seen, BalanceRead, is_last=True).available -= 1
+
+
+@breaks("commits_stay_shown")
+def show_a_commit_as_pending_again(seen: Evidence) -> None:
+    shown = last(seen, Request, status="committed")
+    seen.record.of(Request).append(replace(shown, sent=shown.done + 1, status="pending"))
+
+
+@breaks("approvals_come_first")
+def send_without_approval(seen: Evidence) -> None:
+    for request in seen.record.of(Request):
+        request.verb = request.verb.replace("approve", "reject")
+
+
+@breaks("rejected_means_not_sent")
+def reject_what_committed(seen: Evidence) -> None:
+    shown = last(seen, Request, status="committed")
+    seen.record.of(Request).append(replace(shown, sent=shown.done + 1, status="rejected"))
+
+
+@breaks("files_add_up")
+def count_a_row_that_never_committed(seen: Evidence) -> None:
+    upload = last(seen, Upload, status="finished")
+    upload.rows, upload.party = [["draw", draw(seen)["ref"], 0]], "check-exporter-3"
+    upload.tally = {"committed": 1}
+
+
+@breaks("saved_files_are_finished")
+def forget_a_file(seen: Evidence) -> None:
+    upload = last(seen, Upload, status="finished")
+    seen.record.of(Upload).extend([replace(upload, status="pending"),
+                                   replace(upload, status="not_found"), upload])
+
+
+@breaks("events_resume")
+def repeat_an_event(seen: Evidence) -> None:
+    entries = last(seen, EventsRead).entries
+    entries.append(entries[-1])
+
+
+@breaks("statements_add_up")
+def drop_a_statements_entry(seen: Evidence) -> None:
+    del last(seen, StatementRead, party="check-exporter-3").statement["entries"][-1]
 
 
 class Doctored(unittest.TestCase):

@@ -42,11 +42,16 @@ class Rig:
         return [Part(kind, self.layout / f"{kind}s/{index:02}", place, self.tape)
                 for index, place in enumerate(places)]
 
+    def mount(self, part: Part) -> None:
+        """Starts it on a disk of its own."""
+        part.stop()
+        self.disks[part] = Disk(part.data)
+        part.start()
+
     def start_servers(self) -> None:
         for validator in self.validators:
             configure(validator.config, cores=2 if len(self.validators) < 10 else 1)
-            self.disks[validator] = Disk(validator.data)
-            validator.start()
+            self.mount(validator)
         for relay in self.relays:
             configure(relay.config, threads=2)
             relay.start()
@@ -56,9 +61,7 @@ class Rig:
         self.recorder.open_offices()
         self.wallets = list(self.recorder.wallets)
         for wallet in self.wallets:
-            wallet.stop()
-            self.disks[wallet] = Disk(wallet.data)
-            wallet.start()
+            self.mount(wallet)
         self.await_calm()
         self.recorder.start(MOVES_A_SECOND)
 

@@ -9,16 +9,18 @@ from faults import harms, sandbox
 from faults.network import Network
 from faults.rig import PATIENCE_S, Rig
 from promises.chain import WINDOW
-from promises.clerks import Office, Order, exchange
+from promises.clerks import Office
 from promises.crew import wait_until
 from promises.forge import Forged, forge
+from promises.orders import Order, exchange
 from promises.parties import PARTIES, workload_lines
 from promises.processes import Part
 from promises.raw_client import RawClient
 from promises.record import Mishap, Record
 from promises.validators import VERDICTS
 
-EXPORTER = PARTIES[4]
+CAREFUL, EXPORTER = PARTIES[3:5]
+UNSETTLED = ["pending", "lost"]
 ELECTIONS_S = 4  # Time for many. A longer wait could only find more.
 
 
@@ -118,6 +120,30 @@ class Staged(unittest.TestCase):
         self.assertTrue(wait_until(
             lambda: (read := wallet.read_balances()) and read.balances == [0, debt, debt],
             PATIENCE_S))
+
+    def test_a_backup_does_not_put_a_committed_request_before_the_approvers_again(self) -> None:
+        self.begin(3)
+        wallet, = self.rig.recorder.open_wallets([(CAREFUL, "0")])
+        wallet.hire("clerk")
+        wallet.set_policy()
+        self.rig.mount(wallet)
+        order = Order("draw", "large", CAREFUL.room)
+
+        def answer(verb: str) -> str:
+            self.assertTrue(wait_until(wallet.is_ready, PATIENCE_S))
+            while (status := exchange(wallet, "clerk", verb, order, 2).status) in UNSETTLED:
+                self.assertFalse(wallet.has_ended())
+            return status
+        self.assertEqual(answer("enter"), "awaiting_approval")
+        harms.take_image(self.rig, wallet)
+        answer("approve")
+        self.assertEqual(answer("ask"), "committed")
+        self.assertTrue(wait_until(wallet.read_history, PATIENCE_S))
+        with harms.killed([wallet]):
+            harms.roll_back(self.rig, wallet)
+        self.assertEqual([answer("ask"), answer("enter"), answer("reject")],
+                         ["committed", "committed", "not_awaiting_approval"])
+        self.assertEqual(wallet.ask("GET", "/v1/approvals")[1]["count"], 0)
 
 
 if __name__ == "__main__":

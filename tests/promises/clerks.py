@@ -4,43 +4,17 @@ import itertools
 import math
 import random
 import time
-from dataclasses import dataclass, replace
-from urllib.parse import urlencode
+from dataclasses import replace
 
-from promises.https import LOST
-from promises.parties import PARTIES, PLANTED_AMOUNT, Party, to_cents, to_text
-from promises.record import Request
+from promises.orders import Order, exchange, upload
+from promises.parties import PARTIES, PLANTED_AMOUNT, Party
+from promises.record import EventsRead
 from promises.wallets import Wallet
 
-FINAL = ["committed", "refused", "conflict"]
+FINAL = ["committed", "refused", "rejected", "conflict"]
 REF_MARK = "kq7zvx3planted"
 WAIT_S = 2
-
-
-@dataclass(frozen=True)
-class Order:
-    operation: str
-    ref: str
-    amount: int
-    counterparty: str | None = None
-
-
-def exchange(wallet: Wallet, clerk: str, verb: str, order: Order, wait_s: int) -> Request:
-    """One call on the wallet."""
-    store, sent = wallet.store, time.monotonic()
-    if verb == "ask":
-        query = urlencode({"operation": order.operation, "ref": order.ref, "wait": wait_s})
-        code, view = wallet.ask("GET", f"/v1/requests?{query}", clerk=clerk)
-    else:
-        body = vars(order) | {"amount": to_text(order.amount), "try_again": verb == "try_again"}
-        code, view = wallet.ask("POST", f"/v1/requests?wait={wait_s}", body, clerk)
-    status = "lost" if code == LOST or code >= 500 else view.get("status") or view["error"]["code"]
-    # A call that overlaps a change of store says nothing about either store.
-    return wallet.tape.add(Request(
-        wallet.party.name, wallet.name, store if store == wallet.store else -1, clerk, verb,
-        order.operation, order.ref, order.amount, order.counterparty, sent, time.monotonic(),
-        status, to_cents(view.get("amount", "0")), (view.get("receipt") or {}).get("position", 0),
-        (view.get("reason") or {}).get("code", "")))
+EVENTS_A_CONNECTION = 20
 
 
 class Office:
@@ -51,6 +25,7 @@ class Office:
         self.serials = itertools.count()
         self.orders: list[Order] = []
         self.give_up_at = math.inf
+        self.last_event = 0
         self.answers = 0  # That were final, and came from the ledger.
 
     def next_ref(self) -> str:
@@ -84,12 +59,32 @@ class Office:
             self.answers += status in ["committed", "refused"]
             if status in FINAL or time.monotonic() > self.give_up_at:
                 return status
-            verb = "ask" if status == "pending" else "enter"
+            verb = "ask" if status in ["pending", "awaiting_approval"] else "enter"
             if status != "pending":
                 time.sleep(0.2)
                 wallet = self.dice.choice(self.wallets)
+            if status == "awaiting_approval":
+                decision = self.dice.choice(["approve", "approve", "reject"])
+                exchange(wallet, clerk, decision, order, 0)
+
+    def settle_file(self, clerk: str) -> None:
+        """Some of its rows may have been entered before, singly or in another file."""
+        rows = {(order.operation, order.ref.strip().lower()): order
+                for order in [self.next_order() for _ in range(self.dice.randint(5, 30))]
+                if order.counterparty is None}
+        orders = list(rows.values()) or [Order("draw", self.next_ref(), 1)]
+        status = known_as = ""
+        while status != "finished" and time.monotonic() < self.give_up_at:
+            if not known_as:
+                wallet = self.dice.choice(self.wallets)
+            status, known_as = upload(wallet, clerk, orders, known_as)
+            time.sleep(0.2)
+        for order in orders:
+            self.settle(clerk, order, "ask")
 
     def work(self, clerk: str) -> None:
+        if self.party.approval_above is None and self.dice.random() < 0.03:
+            return self.settle_file(clerk)
         order = self.next_order()
         if self.settle(clerk, order) == "refused" and self.dice.random() < 0.2:
             self.settle(clerk, replace(order, amount=order.amount // 2 + 1), "try_again")
@@ -99,9 +94,28 @@ class Office:
         wallet = self.dice.choice(self.wallets)
         self.dice.choice([wallet.read_balances, wallet.read_balances, wallet.read_history])()
 
-    def plant_amount(self) -> None:
+    def follow_events(self) -> bool:
+        """Whether there were any. Each connection may go to another copy of the wallet."""
+        wallet = self.dice.choice(self.wallets)
+        entries = list(itertools.islice(wallet.events(self.last_event), EVENTS_A_CONNECTION))
+        if entries:
+            self.last_event = entries[-1]["sequence"]
+            wallet.tape.add(EventsRead(self.party.name, entries))
+        return bool(entries)
+
+    def has_followed_to(self, sequence: int) -> bool:
+        while self.last_event < sequence and self.follow_events():
+            pass
+        return self.last_event >= sequence
+
+    def begin(self) -> None:
+        """What even the shortest run must have: the planted amount, an approval and a file."""
         for operation in ["draw", "repay"]:
-            self.settle(self.clerks[0], Order(operation, self.next_ref(), PLANTED_AMOUNT))
+            order = Order(operation, self.next_ref(), PLANTED_AMOUNT)
+            while self.settle(self.clerks[0], order) == "rejected":
+                pass
+        if self.party.approval_above is None:
+            self.settle_file(self.clerks[0])
 
     def draw_everything(self) -> None:
         """A note that some abandoned attempt still holds would leave this without an answer."""

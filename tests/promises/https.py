@@ -3,6 +3,8 @@
 import http.client
 import ssl
 from collections import deque
+from collections.abc import Iterator
+from contextlib import closing, suppress
 
 LOST = 0  # In place of a status: the server may or may not have acted.
 
@@ -34,3 +36,10 @@ class Server:
         if connection.sock is not None:
             self.idle.append(connection)
         return answer
+
+    def lines(self, path: str, headers: dict[str, str], quiet_s: float) -> Iterator[bytes]:
+        """The whole lines of a stream, until it breaks or falls quiet."""
+        connection = http.client.HTTPSConnection(self.address, timeout=quiet_s, context=self.tls)
+        with closing(connection), suppress(OSError, http.client.HTTPException):
+            connection.request("GET", path, headers=headers)
+            yield from (line for line in connection.getresponse() if line.endswith(b"\n"))

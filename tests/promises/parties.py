@@ -21,6 +21,7 @@ class Party:
     bank: str = ""  # That opened its limit. A bank has none.
     wallets: int = 1
     clerks: int = 3
+    approval_above: int | None = None
 
     def opening(self) -> Balances:
         return self.room, self.drawn, self.drawn
@@ -31,7 +32,7 @@ PARTIES = [
     Party("check-bank-1", 300_000, wallets=2),
     Party("check-bank-2", 10 * PLANTED_AMOUNT),
     Party("check-exporter-1", 100_000, 0, "check-bank-1", wallets=2),
-    Party("check-exporter-2", 30_000, 50_000, "check-bank-1", clerks=8),
+    Party("check-exporter-2", 30_000, 50_000, "check-bank-1", clerks=8, approval_above=20_000),
     Party("check-exporter-3", 5_000_000, 1_000_000, "check-bank-2", wallets=2),
     Party("check-exporter-4", 1, 0, "check-bank-2"),
 ]

@@ -59,7 +59,7 @@ class Request:
     wallet: str
     store: int  # Rises when the wallet's store is wiped or rolled back.
     clerk: str
-    verb: str  # `enter`, `try_again` or `ask`.
+    verb: str  # `enter`, `try_again`, `ask`, `approve`, `reject`, or `upload` for a file's row.
     operation: str
     ref: str
     amount: int
@@ -92,6 +92,30 @@ class HistoryRead:
     done: float
     entries: list[dict[str, Any]]  # As the API gave them, oldest first.
     is_last: bool = False  # The whole history, after every answer. Otherwise the newest page.
+
+
+@dataclass
+class Upload:
+    """A clerk sent a file, or asked after it."""
+    party: str
+    wallet: str
+    store: int
+    rows: list[list[Any]]  # Operation, reference and amount.
+    status: str  # `pending`, `finished`, `not_found` or `lost`.
+    tally: dict[str, int]
+
+
+@dataclass
+class EventsRead:
+    """One connection to the stream of events, resumed where the party's last one ended."""
+    party: str
+    entries: list[dict[str, Any]]
+
+
+@dataclass
+class StatementRead:
+    party: str
+    statement: dict[str, Any]
 
 
 @dataclass
@@ -129,8 +153,8 @@ class Mishap:
 
 
 KINDS = {kind.__name__: kind for kind in [
-    Made, Call, FeedRead, StatusRead, Request, BalanceRead, HistoryRead, Minority, Audit, Search,
-    Note, Mishap]}
+    Made, Call, FeedRead, StatusRead, Request, BalanceRead, HistoryRead, Upload, EventsRead,
+    StatementRead, Minority, Audit, Search, Note, Mishap]}
 Event = TypeVar("Event")
 
 

@@ -87,13 +87,15 @@ class Recorder:
                         for party in PARTIES]
         self.together(partial(wallet.hire, clerk) for office in self.offices
                       for wallet in office.wallets for clerk in office.clerks)
+        self.together(wallet.set_policy for wallet in wallets)
 
     def start(self, moves_a_second: float) -> None:
         self.raw_client = RawClient(self.validators, self.first_seal, self.seed)
         self.raw_client.start(moves_a_second)
         for office in self.offices:
-            self.clerks.start(office.plant_amount)
+            self.clerks.start(office.begin)
             self.clerks.repeat(office.read, 0.05)
+            self.clerks.repeat(office.follow_events, 0.2)
             for clerk in office.clerks:
                 self.clerks.repeat(partial(office.work, clerk), 0)
         self.note("recording")
@@ -132,6 +134,11 @@ class Recorder:
         for wallet in self.wallets:
             self.expect(partial(wallet.read_history, True), f"the history of {wallet.name}")
             self.expect(partial(wallet.read_balances, True), f"the balances of {wallet.name}")
+            self.expect(wallet.read_statement, f"the statement of {wallet.name}")
+        for office in self.offices:
+            if read := office.wallets[0].read_history():
+                self.expect(partial(office.has_followed_to, read.entries[-1]["sequence"]),
+                            f"the last event of {office.party.name}")
 
     def copy_ledger(self) -> None:
         everyone = self.validators.ids

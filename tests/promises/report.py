@@ -5,11 +5,11 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from promises import ledger_checks, wallet_checks
+from promises import ledger_checks, service_checks, wallet_checks
 from promises.evidence import Cases, Evidence
 from promises.record import Call, Request
 
-CHECKS = ledger_checks.CHECKS + wallet_checks.CHECKS
+CHECKS = ledger_checks.CHECKS + wallet_checks.CHECKS + service_checks.CHECKS
 EXAMPLES = 3
 
 

@@ -1,5 +1,6 @@
 """What wallets promise. Each function's name is the promise's name in README.md."""
 
+import math
 from collections import Counter
 
 from promises.clerks import FINAL
@@ -7,8 +8,9 @@ from promises.evidence import Cases, Evidence, Floor, entries_in, group, key_of
 from promises.parties import PARTIES, SHORTFALLS, after, balances_in
 from promises.record import BalanceRead, HistoryRead, Request
 
+SAVED = ["pending", "awaiting_approval"]
 # After these the call may be made again. Any other would show a clerk a failure.
-UNDECIDED = ["pending", "lost", "not_found"]
+UNDECIDED = [*SAVED, "done", "not_awaiting_approval", "lost", "not_found"]
 
 
 def exactly_once(seen: Evidence) -> Cases:
@@ -28,6 +30,16 @@ def answers_are_the_ledgers(seen: Evidence) -> Cases:
         yield (any(shown == (one.status, one.position, one.amount, one.reason) for one in entries)
                and (request.verb == "ask" or request.shown_amount == request.amount)
                ), (request, entries)
+
+
+def commits_stay_shown(seen: Evidence) -> Cases:
+    """Also once the wallet has been restored, from a backup or from its seed."""
+    for requests in seen.requests_of.values():
+        for calls in group(requests, lambda request: request.wallet).values():
+            since = min((one.done for one in calls if one.status == "committed"), default=math.inf)
+            for call in calls:
+                if call.sent > since:
+                    yield call.status not in [*SAVED, "refused", "rejected", "not_found"], call
 
 
 def receipts_name_transactions(seen: Evidence) -> Cases:
@@ -55,7 +67,8 @@ def every_request_is_answered(seen: Evidence) -> Cases:
             yield any(request.status in FINAL and request.done >= by_clerk[-1].sent
                       for request in requests), by_clerk[-1]
     for request in seen.record.of(Request):
-        yield request.status in FINAL + UNDECIDED, request
+        lost_its_clerks = request.status == "not_signed_in" and request.store != 0
+        yield request.status in FINAL + UNDECIDED or lost_its_clerks, request
 
 
 def saved_requests_are_kept(seen: Evidence) -> Cases:
@@ -64,7 +77,7 @@ def saved_requests_are_kept(seen: Evidence) -> Cases:
             if asked.verb == "ask" and asked.store >= 0:
                 yield asked.status != "not_found" or not any(
                     (saved.wallet, saved.store) == (asked.wallet, asked.store)
-                    and saved.status == "pending" and saved.done < asked.sent
+                    and saved.status in SAVED and saved.done < asked.sent
                     for saved in requests), asked
 
 
@@ -147,6 +160,7 @@ def copies_agree(seen: Evidence) -> Cases:
 
 
 CHECKS = [
-    exactly_once, answers_are_the_ledgers, receipts_name_transactions, conflicts_are_real,
-    every_request_is_answered, saved_requests_are_kept, limits_hold, refusals_are_deserved,
-    what_is_sent_arrives, balances_are_a_prefix, history_is_a_prefix, copies_agree]
+    exactly_once, answers_are_the_ledgers, commits_stay_shown, receipts_name_transactions,
+    conflicts_are_real, every_request_is_answered, saved_requests_are_kept, limits_hold,
+    refusals_are_deserved, what_is_sent_arrives, balances_are_a_prefix, history_is_a_prefix,
+    copies_agree]

@@ -3,13 +3,14 @@
 import json
 import time
 import tomllib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from promises.https import Server
-from promises.parties import PARTIES, Party, balances_in, to_cents
+from promises.parties import PARTIES, Party, balances_in, to_cents, to_text
 from promises.processes import PLEDGER, Part, Place, configure, run
-from promises.record import BalanceRead, HistoryRead, Tape
+from promises.record import BalanceRead, HistoryRead, StatementRead, Tape
 
 NEWEST_PAGE = 12
 
@@ -43,6 +44,10 @@ class Wallet(Part):
         self.server = Server(str(self.place), (self.folder / "authority.pem").read_text())
         self.tokens["admin"] = tomllib.loads((self.folder / "admin.toml").read_text())["token"]
 
+    def store_since(self, store: int) -> int:
+        """A call that overlaps a change of store says nothing about either."""
+        return store if store == self.store else -1
+
     def is_ready(self) -> bool:
         return self.server.ask("GET", "/readyz")[0] == 200
 
@@ -50,11 +55,20 @@ class Wallet(Part):
         self.ask("POST", "/v1/clerks", {"name": clerk, "roles": ["enter"]}, timeout_s=60)
         self.tokens[clerk] = self.ask("POST", f"/v1/clerks/{clerk}/token", timeout_s=60)[1]["token"]
 
+    def set_policy(self) -> None:
+        if self.party.approval_above is not None:
+            policy = {"approval_above": to_text(self.party.approval_above)}
+            assert self.ask("PUT", "/v1/policy", policy, timeout_s=60) == (200, policy)
+
+    def credentials(self, clerk: str) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.tokens[clerk]}"}
+
     def ask(self, method: str, path: str, body: object = None, clerk: str = "admin",
             timeout_s: float = 4) -> tuple[int, Any]:
-        status, text = self.server.ask(
-            method, path, json.dumps(body).encode() if body else None, timeout_s,
-            {"Authorization": f"Bearer {self.tokens[clerk]}", "Content-Type": "application/json"})
+        """A body that is text is a spreadsheet."""
+        content = body if isinstance(body, str) else json.dumps(body) if body else ""
+        status, text = self.server.ask(method, path, content.encode() or None, timeout_s,
+                                       self.credentials(clerk))
         return status, json.loads(text or "{}")
 
     def read_balances(self, is_last: bool = False) -> BalanceRead | None:
@@ -78,3 +92,12 @@ class Wallet(Part):
             return None
         return self.tape.add(HistoryRead(self.party.name, self.name, sent, time.monotonic(),
                                          (entries + page["entries"])[::-1], is_last))
+
+    def read_statement(self) -> StatementRead | None:
+        status, statement = self.ask("GET", "/v1/statement")
+        return self.tape.add(StatementRead(self.party.name, statement)) if status == 200 else None
+
+    def events(self, after: int) -> Iterator[Any]:
+        for line in self.server.lines(f"/v1/events?after={after}", self.credentials("admin"), 1):
+            if line.startswith(b"data:"):
+                yield json.loads(line.removeprefix(b"data:"))

@@ -1,0 +1,66 @@
+"""A clerk's single calls about requests and files, each of which goes on the record."""
+
+import time
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import urlencode
+
+from promises.https import LOST
+from promises.parties import to_cents, to_text
+from promises.record import Request, Upload
+from promises.wallets import Wallet
+
+TALLIES = ["committed", "refused", "conflicts"]
+
+
+@dataclass(frozen=True)
+class Order:
+    operation: str
+    ref: str
+    amount: int
+    counterparty: str | None = None
+
+
+def status_in(code: int, view: Any) -> str:
+    if code == LOST or code >= 500:
+        return "lost"
+    return str(view["error"]["code"] if code >= 400 else view.get("status", "done"))
+
+
+def exchange(wallet: Wallet, clerk: str, verb: str, order: Order, wait_s: int) -> Request:
+    store, sent = wallet.store, time.monotonic()
+    content = vars(order) | {"amount": to_text(order.amount)}
+    if verb == "ask":
+        query = urlencode({"operation": order.operation, "ref": order.ref, "wait": wait_s})
+        code, view = wallet.ask("GET", f"/v1/requests?{query}", clerk=clerk)
+    elif verb in ["approve", "reject"]:
+        code, view = wallet.ask("POST", f"/v1/approvals/{verb}", {"requests": [content]})
+    else:
+        code, view = wallet.ask("POST", f"/v1/requests?wait={wait_s}",
+                                content | {"try_again": verb == "try_again"}, clerk)
+    return wallet.tape.add(Request(
+        wallet.party.name, wallet.name, wallet.store_since(store), clerk, verb, order.operation,
+        order.ref, order.amount, order.counterparty, sent, time.monotonic(), status_in(code, view),
+        to_cents(view.get("amount", "0")), (view.get("receipt") or {}).get("position", 0),
+        (view.get("reason") or {}).get("code", "")))
+
+
+def upload(wallet: Wallet, clerk: str, orders: list[Order], known_as: str) -> tuple[str, str]:
+    """Sends a file, or with its id asks after it. Gives its status and its id."""
+    store, sent = wallet.store, time.monotonic()
+    if known_as:
+        code, view = wallet.ask("GET", f"/v1/imports/{known_as}", clerk=clerk)
+    else:
+        for order in orders:
+            wallet.tape.add(Request(wallet.party.name, wallet.name, -1, clerk, "upload",
+                                    order.operation, order.ref, order.amount, None, sent, sent,
+                                    "lost"))
+        code, view = wallet.ask("POST", "/v1/imports", "ref,operation,amount\n" + "".join(
+            f"{order.ref},{order.operation},{to_text(order.amount)}\n" for order in orders), clerk)
+    status = status_in(code, view)
+    if status == "done":
+        status = "pending" if view["pending"] else "finished"
+    wallet.tape.add(Upload(wallet.party.name, wallet.name, wallet.store_since(store),
+                           [[order.operation, order.ref, order.amount] for order in orders], status,
+                           {name: view.get(name, 0) for name in TALLIES}))
+    return status, view.get("id", "")
