@@ -93,5 +93,18 @@ TEST_F(Approval, TheRuleAndWhatWaitsSurviveAPowerCut) {
   EXPECT_EQ(get("/v1/approvals")["count"], 1);
 }
 
+TEST_F(Approval, ATryAgainGoesOnWaitingThoughARestartReadsItsRefusalAgain) {
+  enter(draw("a", "800"));
+  decide("approver", "approve", draw("a", "800"));
+  ASSERT_EQ(status_of_draw("a"), "refused");
+  json again = draw("a", "200");
+  again["try_again"] = true;
+  ASSERT_EQ(enter(again).json()["status"], "awaiting_approval");
+  cut_power_and_restart();
+  EXPECT_EQ(drawn(), "300.00");
+  EXPECT_EQ(decide("approver", "approve", draw("a", "200")).status, 200);
+  EXPECT_EQ(drawn(), "500.00");
+}
+
 }  // namespace
 }  // namespace pledger::service

@@ -13,7 +13,8 @@ Result<std::unique_ptr<Service>> Service::open(Setup setup, wallet::Ports ports)
   ports.other_contracts = {&listeners.auctions, &listeners.period_ends};
   auto wallet = wallet::Wallet::open(
       setup.seed, setup.validators, std::move(ports), {},
-      {.on_outcome = [&context](const wallet::RequestState& state) { context->on_final(state); },
+      {.on_outcome =
+           [&context](const wallet::RequestState& state) { context->desk.on_outcome(state); },
        .on_history = [&context](const wallet::HistoryEntry&) { context->events.on_history(); }});
   PLEDGER_TRY(wallet);
   service->wallet_ = std::move(*wallet);
@@ -22,7 +23,7 @@ Result<std::unique_ptr<Service>> Service::open(Setup setup, wallet::Ports ports)
   PLEDGER_TRY(listeners.auctions.attach(context->wallet.follower(), context->wallet.store()));
   PLEDGER_TRY(listeners.period_ends.attach(context->wallet.store()));
   PLEDGER_TRY(context->staff.load());
-  PLEDGER_TRY(context->desk.approvals().load());
+  PLEDGER_TRY(context->desk.load());
   PLEDGER_TRY(context->imports.load());
   return service;
 }

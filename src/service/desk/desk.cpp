@@ -11,10 +11,36 @@ wallet::Order order_of(const pool::Request& request, std::string clerk, bool try
   return {request.operation, request.ref, request.amount, request.to, std::move(clerk), try_again};
 }
 
+// Another copy of the wallet may have answered it, or this one after the backup that it runs from.
+bool is_answered(const Held& held, const wallet::RequestState& state) {
+  return state.outcome && state.request.round >= held.request.round;
+}
+
 }  // namespace
 
 Desk::Desk(Loop& loop, wallet::Wallet& wallet, std::function<void(const Ticket&)> on_final)
     : loop_(loop), wallet_(wallet), approvals_(wallet.store()), on_final_(std::move(on_final)) {}
+
+Result<> Desk::load() {
+  PLEDGER_TRY(approvals_.load());
+  // A crash may have come between an outcome and the news of it.
+  wallet_.when_ready(lifetime_.guard([this] {
+    std::vector<wallet::RequestState> answers;
+    for (const auto& [sequence, held] : approvals_.waiting()) {
+      const auto state = wallet_.find(held.request.operation, held.request.ref);
+      if (state && *state && is_answered(held, **state)) answers.push_back(**state);
+    }
+    for (const wallet::RequestState& state : answers) on_outcome(state);
+  }));
+  return {};
+}
+
+void Desk::on_outcome(const wallet::RequestState& state) {
+  const RequestKey key = key_of(state.request);
+  const Held* held = approvals_.find_waiting(key);
+  if (held != nullptr && is_answered(*held, state)) approvals_.release(key);
+  on_final_(state);
+}
 
 Result<> Desk::enter(const pool::Request& request, const std::string& clerk, bool try_again,
                      Saved saved) {
@@ -23,7 +49,9 @@ Result<> Desk::enter(const pool::Request& request, const std::string& clerk, boo
         [novelty, held, saved = std::move(saved)]() mutable { saved(novelty, held); });
     return Result<>();
   };
-  if (const Held* held = approvals_.find_waiting(key_of(request))) {
+  const auto waiting = find_waiting(key_of(request));
+  PLEDGER_TRY(waiting);
+  if (const Held* held = *waiting) {
     return answer_held(same_content(held->request, request) ? Novelty::repeat : Novelty::conflict,
                        *held);
   }
@@ -102,11 +130,21 @@ Result<> Desk::reject(std::span<const pool::Request> requests, const Clerk& cler
 }
 
 Result<std::optional<Ticket>> Desk::find(const RequestKey& key) const {
-  if (const Held* held = approvals_.find_waiting(key)) return *held;
+  const auto held = find_waiting(key);
+  PLEDGER_TRY(held);
+  if (*held != nullptr) return **held;
   const auto state = wallet_.find(key.first, key.second);
   PLEDGER_TRY(state);
   if (*state) return **state;
   return approvals_.find_rejected(key);
+}
+
+Result<const Held*> Desk::find_waiting(const RequestKey& key) const {
+  const Held* held = approvals_.find_waiting(key);
+  if (held == nullptr) return nullptr;
+  return wallet_.find(key.first, key.second).map([&](const auto& state) {
+    return state && is_answered(*held, *state) ? nullptr : held;
+  });
 }
 
 Result<std::optional<Held>> Desk::to_hold(const pool::Request& request, const std::string& clerk,
@@ -118,10 +156,12 @@ Result<std::optional<Held>> Desk::to_hold(const pool::Request& request, const st
   // The wallet answers a repeat or a conflict from what it knows, and nothing moves.
   if (*known && !is_new_round) return std::nullopt;
   PLEDGER_TRY(check_fit(request));
-  return Held{.request = request,
-              .clerk = clerk,
-              .entered_ms = loop_.unix_time_ms(),
-              .try_again = is_new_round};
+  Held held{.request = request,
+            .clerk = clerk,
+            .entered_ms = loop_.unix_time_ms(),
+            .try_again = is_new_round};
+  if (is_new_round) held.request.round = (*known)->request.round + 1;
+  return held;
 }
 
 Result<> Desk::check_can_hold(size_t more) const {
@@ -140,7 +180,9 @@ Result<std::vector<Held>> Desk::find_restated(std::span<const pool::Request> req
   std::vector<Held> waiting;
   std::set<uint64_t> seen;
   for (const pool::Request& request : requests) {
-    const Held* held = approvals_.find_waiting(key_of(request));
+    const auto found = find_waiting(key_of(request));
+    PLEDGER_TRY(found);
+    const Held* held = *found;
     if (held == nullptr || !same_content(held->request, request)) {
       return fail("not_awaiting_approval",
                   "no such request awaits approval: it was decided or changed meanwhile");

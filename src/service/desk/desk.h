@@ -18,6 +18,10 @@ class Desk {
   // `on_final` hears of each request that becomes final, at least once.
   Desk(Loop& loop, wallet::Wallet& wallet, std::function<void(const Ticket&)> on_final);
 
+  Result<> load();
+  // For each outcome that the wallet learns. A request that has one no longer awaits approval.
+  void on_outcome(const wallet::RequestState& state);
+
   Approvals& approvals() { return approvals_; }
 
   // `saved` runs once the request is durable.
@@ -34,6 +38,8 @@ class Desk {
   Result<std::optional<Ticket>> find(const RequestKey& key) const;
 
  private:
+  // Null unless it awaits approval. Only a wallet that has caught up can tell.
+  Result<const Held*> find_waiting(const RequestKey& key) const;
   // The request as it would be held, or none if it may go to the wallet.
   Result<std::optional<Held>> to_hold(const pool::Request& request, const std::string& clerk,
                                       bool try_again) const;
@@ -45,6 +51,7 @@ class Desk {
   wallet::Wallet& wallet_;
   Approvals approvals_;
   std::function<void(const Ticket&)> on_final_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pledger::service
