@@ -8,7 +8,7 @@
 namespace pledger {
 
 std::string to_hex(ByteView bytes) {
-  return absl::BytesToHexString({as_text(bytes).data(), bytes.size()});
+  return absl::BytesToHexString({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
 std::optional<Bytes> from_hex(std::string_view hex) {

@@ -44,8 +44,9 @@ class Driver {
       return fail("bad_workload", "the cluster was laid out for a workload with other members");
     }
     PLEDGER_TRY(open_feed());
-    stage_.reset(new Stage{layout_, workload_, options_, *seeds, validators_, disk_, scanning_,
-                           cpu_provers_, delay_provers_, prover_cores_, *feed_, results_});
+    stage_ =
+        std::make_unique<Stage>(layout_, workload_, options_, *seeds, validators_, disk_, scanning_,
+                                cpu_provers_, delay_provers_, prover_cores_, *feed_, results_);
     stage_->steps_left = parties_.size();
     PLEDGER_TRY(open_wallets());
     feed_loop_.call([this] { feed_->start(); });

@@ -48,7 +48,7 @@ std::optional<Key> shared_key(const Key& mine, const ExchangeKey& theirs) {
   if (crypto_scalarmult(point.bytes.data(), mine.reveal().bytes.data(), theirs.bytes.data()) != 0) {
     return std::nullopt;
   }
-  const Key key(hash<KeyBytes>("pledger.shared", point));
+  Key key(hash<KeyBytes>("pledger.shared", point));
   sodium_memzero(&point, sizeof point);
   return key;
 }
