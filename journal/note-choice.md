@@ -16,23 +16,25 @@ Figures on real processes are in `docs/performance.md`.
 
 3,040 parties, 2,000 requests a second for 60 s, log-normal amounts (sigma 1.5), with files, races
 and whole balances among them. Each cell is the p99 in seconds with roomy (10 times the need) and
-tight (1.2 times) limits, the worst of seeds 901 to 903, which nothing was tuned on. The variants are
+tight (1.2 times) limits, the worst of seeds 911 to 913, which nothing was tuned on. The variants are
 the same planner with `--pieces 1` and `--no-sharing`; it was tuned only with both on.
 
 | | Plain | Counted | Shared | **Both** |
 | --- | --- | --- | --- | --- |
-| Steady draws and repayments | 1.02; 1.17 | 1.02; 1.02 | 1.04; 1.04 | **1.04; 1.04** |
-| Steady grants | 1.02; 1.50 | 1.02; 1.12 | 1.04; 1.37 | **1.03; 1.10** |
-| 2,000 rows at once | 13.7; 13.8 | 3.57; 3.57 | 8.67; 9.95 | **2.30; 2.30** |
-| A bank's 2,000 grants | 15.0; 13.7 | 2.25; 2.25 | 15.0; 13.7 | **2.25; 2.25** |
-| 50 clerks race for a limit | 12.3 | 6.08 | 5.89 | **3.54** |
-| 50 clerks fill it to the cent | 8.53 | 4.81 | 4.80 | **3.54** |
-| 500 small requests in 5 s | 6.87; 85.5 | 2.03; 4.85 | 1.18; 16.1 | **1.11; 1.95** |
-| Then the whole balance | 5.37; 4.87 | 4.87; 4.87 | 4.87; 14.8 | **4.87; 4.87** |
-| Proofs a request | 1.02; 1.04 | 1.01; 1.03 | 0.83; 0.85 | **0.83; 0.85** |
+| Steady draws and repayments | 1.02; 1.02 | 1.02; 1.02 | 1.04; 1.04 | **1.04; 1.04** |
+| Steady grants | 1.02; 1.41 | 1.02; 1.22 | 1.02; 1.30 | **1.02; 1.18** |
+| 2,000 rows at once | 13.8; 13.8 | 3.58; 3.58 | 9.94; 9.96 | **2.31; 2.31** |
+| A bank's 2,000 grants | 15.0; 13.8 | 2.29; 2.29 | 15.0; 13.8 | **2.29; 2.29** |
+| 50 clerks race for a limit | 12.2 | 4.81 | 3.56 | **3.54** |
+| 50 clerks fill it to the cent | 11.2 | 4.83 | 3.55 | **3.54** |
+| 500 small requests in 5 s | 6.69; 83.1 | 1.98; 2.95 | 1.30; 19.0 | **1.18; 1.96** |
+| Then the whole balance | 4.87; 4.87 | 4.87; 4.87 | 4.87; 18.6 | **4.87; 4.87** |
+| Proofs a request | 1.02; 1.03 | 1.01; 1.02 | 0.83; 0.84 | **0.83; 0.84** |
 
 Counted notes carry bursts, and nothing else helps a bank, whose grants cannot share. Sharing pays for
-the housekeeping, and is all that helps when provers are few.
+the housekeeping, and is all that helps when provers are few: eight of them take 26 s over 1,000
+draws, against 126 s with a proof for each. Planning is cheap: one party's 150,000 requests, at 2,500
+a second and unshared, take 2 s of CPU, with reading the file and the model.
 
 ## Planning ahead, or binding late
 
@@ -76,8 +78,13 @@ Wrong guesses:
 
 ## What is left
 
-- Races take three rounds, which is 3.3 to 3.6 s in this model. With arrivals spread over 1 to 3 s,
-  the p99 of some mixes is 4.2 s, and single waits reach 7 s.
+- Races take three rounds, which is 3.3 to 3.6 s in this model. On three real validators and a busy
+  machine, filling had a p99 of 3.46 to 3.50 s and racing 3.71 to 3.82 s: a refusal also waits for the
+  seal of the last draw. With arrivals spread over 1 to 3 s, the p99 of some mixes is 4.6 s in the
+  model, and single waits reach 7 s.
+- A seal every 265 ms should let a round fit in four seals instead of five. Tried on that machine, it
+  gained nothing (3.54 and 3.55 s for filling, 3.85 and 3.97 s for racing), though commits there were
+  slow enough to hide a gain. It stays at 250 ms.
 - With sigma 2 and tight limits, a bank's file took three rounds and one whole balance five.
 - A wallet whose notes are all small and equal needs several rounds for any large request until it has
   merged them, and 16,000 take hours at the background pace. A faster pace in 3,040 such wallets would

@@ -90,19 +90,21 @@ std::vector<Job> Planner::plan(Instant now) {
   demand_.advance(now);
   backlog_.promote_deferred(total_);
   backlog_.refused.sort_arrivals();
-  for (const Want& want : backlog_.covered.sort_arrivals()) {
-    demand_.record(want);
-  }
+  for (const Want& want : backlog_.covered.sort_arrivals()) demand_.record(want);
+  cut_mixtures();
+  const bool afresh = std::exchange(holds_are_stale_, false);
+  for (const bool of_files : {false, true}) plan_class(of_files, afresh);
+  for (const Side side : kSides) merge_before_drained(side);
+  return std::exchange(started_, {});
+}
+
+void Planner::cut_mixtures() {
   while (stock_.has_mixtures() && free_slots(false) > 0) {
     Draft draft;
     for (const Piece& piece : stock_.take_mixtures(kPositions)) draft.spend(piece);
     leave_whole(draft);
     start(std::move(draft), false);
   }
-  const bool afresh = std::exchange(holds_are_stale_, false);
-  for (const bool of_files : {false, true}) plan_class(of_files, afresh);
-  for (const Side side : kSides) merge_before_drained(side);
-  return std::exchange(started_, {});
 }
 
 // The last requests will need every piece, so those too small to serve one are merged meanwhile.
