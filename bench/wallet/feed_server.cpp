@@ -5,6 +5,7 @@
 #include "long_ledger.h"
 #include "net/http_server.h"
 #include "protocol/envelope.h"
+#include "protocol/feed_signature.h"
 #include "protocol/routes.h"
 
 namespace pledger::wallet_bench {
@@ -13,7 +14,7 @@ namespace {
 class FeedServer {
  public:
   FeedServer(const ledger::Charter& charter, const crypto::Key& key)
-      : id_(ledger::id_of(charter)), key_(key), ledger_(charter) {}
+      : id_(ledger::id_of(charter)), key_(key), signer_(key), ledger_(charter) {}
 
   LongLedger& ledger() { return ledger_; }
 
@@ -44,7 +45,11 @@ class FeedServer {
       reply.body.push_back(file);
       bytes += file->size();
     }
-    if (bytes == 0) reply.status = 204;
+    if (bytes == 0) return {204};
+    if (range.part == ledger::Part::scan) {
+      const ledger::SealHeader last = ledger::read_header(*reply.body.back()).value();
+      reply.headers = {{protocol::kFeedSignatureHeader, protocol::sign_feed(0, signer_, last)}};
+    }
     return reply;
   }
 
@@ -62,6 +67,7 @@ class FeedServer {
 
   ledger::LedgerId id_;
   crypto::Key key_;
+  crypto::Signer signer_;
   LongLedger ledger_;
   std::mutex mutex_;
   std::vector<std::pair<protocol::FeedRange, net::Responder>> polls_;
@@ -72,7 +78,8 @@ class FeedServer {
 Result<> serve(const std::filesystem::path& folder, uint64_t notes, uint64_t requests) {
   const crypto::Key key = crypto::random_key();
   ledger::Charter charter = consortium::sample_charter();
-  charter.validators.push_back({.envelope = crypto::exchange_key(key)});
+  charter.validators.push_back(
+      {.signer = crypto::Signer(key).key(), .envelope = crypto::exchange_key(key)});
   FeedServer feed(charter, key);
   feed.ledger().grow(notes / ledger::kNotesPerTx / LongLedger::kRowsPerSeal + 1, requests);
 

@@ -1,5 +1,7 @@
 #include "protocol/envelope.h"
 
+#include <algorithm>
+
 #include "crypto/hash.h"
 #include "crypto/random.h"
 
@@ -7,6 +9,9 @@ namespace pledger::protocol {
 namespace {
 
 constexpr uint8_t kEnvelopeVersion = 1;
+
+// Transcripts differ in length, so without this a relay could tell a bid from a drawdown.
+constexpr size_t kLeastRecordBytes = 1920;
 
 struct CallEnvelope {
   crypto::ExchangeKey ephemeral;
@@ -31,6 +36,22 @@ Keys derive_keys(const ledger::LedgerId& ledger, const crypto::Key& shared,
   return {derive("pledger.call-key"), derive("pledger.reply-key")};
 }
 
+Bytes encode_padded(const Call& call) {
+  Bytes plain = encode(call);
+  if (std::holds_alternative<ledger::Record>(call)) {
+    plain.resize(std::max(plain.size(), kLeastRecordBytes));
+  }
+  return plain;
+}
+
+Result<Call> decode_padded(ByteView plain) {
+  Decoder decoder(plain);
+  Call call;
+  const auto is_zero = [](uint8_t byte) { return byte == 0; };
+  if (decoder.read(call) && std::ranges::all_of(decoder.rest(), is_zero)) return call;
+  return fail("malformed", "the envelope does not hold a call");
+}
+
 }  // namespace
 
 SealedCall seal_call(const ledger::LedgerId& ledger, const crypto::ExchangeKey& validator,
@@ -40,7 +61,7 @@ SealedCall seal_call(const ledger::LedgerId& ledger, const crypto::ExchangeKey& 
   // A validator that published a weak key gets an envelope that nobody can open.
   const crypto::Key shared = crypto::shared_key(secret, validator).value_or(secret);
   const Keys keys = derive_keys(ledger, shared, ephemeral);
-  const CallEnvelope envelope{ephemeral, crypto::encrypt(keys.call, 0, encode(call))};
+  const CallEnvelope envelope{ephemeral, crypto::encrypt(keys.call, 0, encode_padded(call))};
   return {encode_versioned(kEnvelopeVersion, envelope), keys.reply};
 }
 
@@ -52,7 +73,7 @@ Result<OpenedCall> open_call(const ledger::LedgerId& ledger, const crypto::Key& 
   if (const auto shared = crypto::shared_key(validator, parts->ephemeral)) {
     const Keys keys = derive_keys(ledger, *shared, parts->ephemeral);
     if (const auto plain = crypto::decrypt(keys.call, 0, parts->sealed)) {
-      return OpenedCall{decode<Call>(*plain), keys.reply};
+      return OpenedCall{decode_padded(*plain), keys.reply};
     }
   }
   return fail("malformed", "the call is not sealed to this validator of this ledger");

@@ -2,6 +2,7 @@
 
 #include "ledger/sample.h"
 #include "protocol/envelope.h"
+#include "protocol/feed_signature.h"
 #include "protocol/routes.h"
 
 namespace pledger::protocol {
@@ -17,6 +18,37 @@ TEST(Envelope, OpensOnlyForItsValidatorAndLedger) {
   EXPECT_FALSE(open_call(crypto::hash<ledger::LedgerId>("other"), validator, sealed.envelope));
   sealed.envelope.back() ^= 1;
   EXPECT_FALSE(open_call({}, validator, sealed.envelope));
+}
+
+TEST(Envelope, TransactionsWithLongAndShortTranscriptsHaveOneSize) {
+  const crypto::ExchangeKey validator = crypto::exchange_key(crypto::random_key());
+  ledger::Transaction transaction = ledger::sample::transaction(1, {});
+  const size_t usual = seal_call({}, validator, transaction).envelope.size();
+  transaction.statement.transcript = {ledger::Equals{"field", Bytes(500)}};
+  EXPECT_EQ(seal_call({}, validator, transaction).envelope.size(), usual);
+}
+
+TEST(FeedSignature, CoversEverySealOfTheReplyAndOnlyAValidatorCanMakeIt) {
+  ledger::sample::Chain chain;
+  chain.submit(ledger::sample::transaction(1, chain.anchor()));
+  chain.seal();
+  const crypto::Signer validator(crypto::random_key());
+  const std::array keys{crypto::SignerKey{}, validator.key()};
+  const ledger::SealHeader& last = chain.seals.back().header;
+  std::array<ByteView, 2> files{chain.seals.front().files[0], chain.seals.back().files[0]};
+  const std::string signature = sign_feed(1, validator, last);
+  EXPECT_TRUE(is_signed_feed(keys, files, signature));
+  EXPECT_FALSE(is_signed_feed(keys, files, ""));
+  EXPECT_FALSE(is_signed_feed(keys, files, sign_feed(2, validator, last)));
+  EXPECT_FALSE(
+      is_signed_feed(keys, files, sign_feed(1, crypto::Signer(crypto::random_key()), last)));
+  EXPECT_FALSE(is_signed_feed(keys, std::span(files).first(1), signature));
+
+  ledger::Seal forged = ledger::read_seal(chain.seals.front().files).value();
+  ++forged.header.unix_time_ms;
+  const ledger::SealFiles forged_files = ledger::encode_seal(forged);
+  files[0] = forged_files[0];
+  EXPECT_FALSE(is_signed_feed(keys, files, signature));
 }
 
 TEST(Envelope, RepliesHaveOneSizeAndBelongToOneCall) {

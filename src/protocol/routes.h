@@ -14,7 +14,7 @@ std::optional<uint32_t> parse_call_path(std::string_view path);
 // GET /v1/seals/FIRST/COUNT/PART. Status 200 carries that part of seals FIRST onwards: at least
 // one, at most COUNT, and no more once kMaxFeedBytes is passed. If FIRST is not sealed yet, the
 // validator holds the request for up to kFeedHoldMs, and then answers 204. A reply with all COUNT
-// seals is immutable, and any HTTP cache may keep it.
+// seals is immutable, and any HTTP cache may keep it. Scan files come with a feed signature.
 struct FeedRange {
   ledger::SealNumber first = 1;
   uint32_t count = 1;

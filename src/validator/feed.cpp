@@ -1,5 +1,7 @@
 #include "validator/feed.h"
 
+#include "protocol/feed_signature.h"
+
 namespace pledger::validator {
 namespace {
 
@@ -11,11 +13,14 @@ constexpr size_t kBytesOfWaitingRead = 256 << 10;
 constexpr Duration kHold = std::chrono::milliseconds(protocol::kFeedHoldMs);
 constexpr Duration kExpiryGap = 20ms;
 
-net::HttpReply seals_reply(std::vector<SharedBytes> body, bool complete) {
-  return {200,
-          {{"Content-Type", "application/octet-stream"},
-           {"Cache-Control", complete ? "public, max-age=31536000, immutable" : "no-store"}},
-          std::move(body)};
+// Only scan files have a signature.
+net::HttpReply seals_reply(std::vector<SharedBytes> body, bool complete, std::string signature) {
+  net::Headers headers{
+      {"Content-Type", "application/octet-stream"},
+      {"Cache-Control", complete ? "public, max-age=31536000, immutable" : "no-store"}};
+  if (!signature.empty())
+    headers.emplace_back(protocol::kFeedSignatureHeader, std::move(signature));
+  return {200, std::move(headers), std::move(body)};
 }
 
 net::HttpReply ask_another(std::string_view code, std::string_view reason) {
@@ -25,6 +30,7 @@ net::HttpReply ask_another(std::string_view code, std::string_view reason) {
 struct Read {
   Bytes body;
   size_t seals = 0;
+  std::optional<ledger::SealHeader> last_header;  // Of scan files.
   bool next_is_damaged = false;
 };
 
@@ -39,6 +45,8 @@ Read read_range(const store::Archive& archive, const protocol::FeedRange& range,
       break;
     }
     protocol::append_feed_file(read.body, *file);
+    if (range.part != ledger::Part::scan) continue;
+    if (const auto header = ledger::read_header(*file)) read.last_header = *header;
   }
   return read;
 }
@@ -98,17 +106,22 @@ void Feed::get(const protocol::FeedRange& range, HttpRespond respond) {
 void Feed::remember(const ledger::Sealed& sealed) {
   last_ = sealed.header.number;
   Recent& recent = recent_.emplace_back();
-  for (size_t part = 0; part < recent.size(); ++part) {
+  recent.signature = sign(sealed.header);
+  for (size_t part = 0; part < recent.files.size(); ++part) {
     Bytes framed;
     protocol::append_feed_file(framed, sealed.files[part]);
     recent_bytes_ += framed.size();
-    recent[part] = net::share(std::move(framed));
+    recent.files[part] = net::share(std::move(framed));
   }
   while (recent_.size() > kMaxRecentSeals ||
          (recent_bytes_ > kMaxRecentBytes && recent_.size() > 1)) {
-    for (const SharedBytes& file : recent_.front()) recent_bytes_ -= file->size();
+    for (const SharedBytes& file : recent_.front().files) recent_bytes_ -= file->size();
     recent_.pop_front();
   }
+}
+
+std::string Feed::sign(const ledger::SealHeader& header) const {
+  return protocol::sign_feed(context_.self(), context_.signer, header);
 }
 
 void Feed::serve(Held request) {
@@ -137,12 +150,14 @@ void Feed::serve_held() {
 net::HttpReply Feed::from_memory(const protocol::FeedRange& range) const {
   std::vector<SharedBytes> body;
   size_t bytes = 0;
-  for (auto recent = recent_.end() - (last_ - range.first + 1); recent != recent_.end(); ++recent) {
+  auto recent = recent_.end() - (last_ - range.first + 1);
+  for (; recent != recent_.end(); ++recent) {
     if (body.size() == range.count || bytes > protocol::kMaxFeedBytes) break;
-    bytes += body.emplace_back((*recent)[static_cast<size_t>(range.part)])->size();
+    bytes += body.emplace_back(recent->files[static_cast<size_t>(range.part)])->size();
   }
   const bool complete = body.size() == range.count;
-  return seals_reply(std::move(body), complete);
+  return seals_reply(std::move(body), complete,
+                     range.part == ledger::Part::scan ? std::prev(recent)->signature : "");
 }
 
 void Feed::serve_from_archive(Held request) {
@@ -165,7 +180,8 @@ void Feed::serve_from_archive(Held request) {
           return request.respond(ask_another("unavailable", "that seal cannot be read here"));
         }
         request.respond(seals_reply({share_counted(std::move(read.body), busy_bytes_)},
-                                    read.seals == request.range.count));
+                                    read.seals == request.range.count,
+                                    read.last_header ? sign(*read.last_header) : ""));
       });
 }
 

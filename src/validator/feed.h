@@ -36,10 +36,14 @@ class Feed {
     Instant until;
   };
 
-  // Ready to send, and indexed by Part. Wallets do not read the evidence, so it is not kept.
-  using Recent = std::array<SharedBytes, 2>;
+  struct Recent {
+    // Ready to send, and indexed by Part. Wallets do not read the evidence, so it is not kept.
+    std::array<SharedBytes, 2> files;
+    std::string signature;
+  };
 
   void remember(const ledger::Sealed& sealed);
+  std::string sign(const ledger::SealHeader& header) const;
   void serve(Held request);
   void serve_held();
   net::HttpReply from_memory(const protocol::FeedRange& range) const;

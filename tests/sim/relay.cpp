@@ -1,5 +1,7 @@
 #include "sim/relay.h"
 
+#include "protocol/feed_signature.h"
+
 namespace pledger::sim {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr int kBadGateway = 502;
 
 Response response_of(const net::HttpReply& reply) {
   Response response{static_cast<int>(reply.status)};
+  response.feed_signature =
+      net::find_header(reply.headers, protocol::kFeedSignatureHeader).value_or("");
   for (const net::SharedBytes& piece : reply.body) {
     response.body.insert(response.body.end(), piece->begin(), piece->end());
   }

@@ -61,13 +61,14 @@ void Auctioneer::close(const auction::LotId& lot, std::optional<MemberId> winner
 }
 
 void Auctioneer::start(decltype(Errand::decide) decide, Done done) {
-  advance(std::make_shared<Errand>(Errand{std::move(decide), std::move(done)}));
+  wallet_.follower().catch_up(
+      next_step(std::make_shared<Errand>(Errand{std::move(decide), std::move(done)})));
 }
 
-void Auctioneer::advance(const ErrandPtr& errand) {
-  wallet_.follower().catch_up(lifetime_.guard([this, errand] {
+Task Auctioneer::next_step(const ErrandPtr& errand) {
+  return lifetime_.guard([this, errand] {
     if (const Result<> going = attempt(errand); !going) errand->done(fail(going.error()));
-  }));
+  });
 }
 
 Result<> Auctioneer::attempt(const ErrandPtr& errand) {
@@ -100,15 +101,16 @@ Result<> Auctioneer::attempt(const ErrandPtr& errand) {
 // Whatever the verdict, the next look at the ledger says whether to stop or to prove again.
 void Auctioneer::send(const ErrandPtr& errand, const ledger::Transaction& transaction) {
   book_.expect(transaction.statement);
-  auto on_reply = lifetime_.guard(
-      [this, errand, statement = transaction.statement](const protocol::Reply& reply) {
-        const bool is_invalid = reply.answer == protocol::Answer::invalid;
-        if (is_invalid || reply.receipt.verdict != ledger::Verdict::committed)
-          book_.abandon(statement);
-        if (is_invalid)
-          return errand->done(fail("internal", "a validator called the proof invalid"));
-        advance(errand);
-      });
+  auto on_reply = lifetime_.guard([this, errand, statement = transaction.statement](
+                                      const protocol::Reply& reply) {
+    const bool is_invalid = reply.answer == protocol::Answer::invalid;
+    const bool has_committed = !is_invalid && reply.receipt.verdict == ledger::Verdict::committed;
+    if (!has_committed) book_.abandon(statement);
+    if (is_invalid) return errand->done(fail("internal", "a validator called the proof invalid"));
+    // A Confirm here would show a relay that this was no request of the pool.
+    wallet_.follower().when_reached(reply.receipt.position + (has_committed ? 1 : 0),
+                                    next_step(errand));
+  });
   wallet_.store().when_durable(
       lifetime_.guard([this, transaction, on_reply = std::move(on_reply)]() mutable {
         wallet_.client().submit(transaction, std::move(on_reply));

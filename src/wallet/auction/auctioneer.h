@@ -37,7 +37,7 @@ class Auctioneer {
   using ErrandPtr = std::shared_ptr<Errand>;
 
   void start(decltype(Errand::decide) decide, Done done);
-  void advance(const ErrandPtr& errand);
+  Task next_step(const ErrandPtr& errand);
   Result<> attempt(const ErrandPtr& errand);
   void send(const ErrandPtr& errand, const ledger::Transaction& transaction);
 

@@ -44,7 +44,10 @@ std::optional<protocol::Reply> reply_in(const Response& response, const crypto::
 
 std::shared_ptr<const Client::Validators> Client::Validators::of(const ledger::Charter& charter) {
   auto validators = std::make_shared<Validators>(Validators{.ledger = ledger::id_of(charter)});
-  for (const auto& validator : charter.validators) validators->keys.push_back(validator.envelope);
+  for (const auto& validator : charter.validators) {
+    validators->keys.push_back(validator.envelope);
+    validators->signers.push_back(validator.signer);
+  }
   return validators;
 }
 

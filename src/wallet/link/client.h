@@ -26,6 +26,7 @@ class Client {
   struct Validators {
     ledger::LedgerId ledger;
     std::vector<crypto::ExchangeKey> keys;
+    std::vector<crypto::SignerKey> signers;
 
     static std::shared_ptr<const Validators> of(const ledger::Charter& charter);
   };
@@ -57,6 +58,7 @@ class Client {
   bool overloaded() const;
   // How long the oldest open call has waited.
   Duration longest_wait() const;
+  const Validators& validators() const { return *validators_; }
   const Counts& counts() const { return counts_; }
 
  private:

@@ -1,10 +1,18 @@
 #include "wallet/link/https_transport.h"
 
+#include "protocol/feed_signature.h"
+
 namespace pledger::wallet {
 namespace {
 
 // The genesis is one file, which may be far larger than a usual reply.
 constexpr size_t kMaxBodyBytes = 1 << 30;
+
+Response response_of(net::HttpResponse response) {
+  const auto signature = net::find_header(response.headers, protocol::kFeedSignatureHeader);
+  return {static_cast<int>(response.status), std::move(response.body),
+          std::string(signature.value_or(""))};
+}
 
 class HttpsTransport final : public Transport {
  public:
@@ -46,11 +54,10 @@ class HttpsTransport final : public Transport {
 
   void send(uint32_t server, const net::HttpRequest& request, Duration timeout,
             Callback<Response> done) {
-    client(server).request(
-        request, timeout, [done = std::move(done)](Result<net::HttpResponse> response) mutable {
-          done(response ? Response{static_cast<int>(response->status), std::move(response->body)}
-                        : Response{});
-        });
+    client(server).request(request, timeout,
+                           [done = std::move(done)](Result<net::HttpResponse> response) mutable {
+                             done(response ? response_of(std::move(*response)) : Response{});
+                           });
   }
 
   net::EventLoop& loop_;

@@ -14,6 +14,7 @@ struct Response {
 
   int status = kNone;
   Bytes body;
+  std::string feed_signature;
 };
 
 // Used from one loop. Each `done` runs once, on that loop, later than the call and by `timeout`.

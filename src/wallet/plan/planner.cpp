@@ -91,12 +91,15 @@ std::vector<Job> Planner::plan(Instant now) {
   backlog_.promote_deferred(total_);
   backlog_.refused.sort_arrivals();
   for (const Want& want : backlog_.covered.sort_arrivals()) demand_.record(want);
-  cut_mixtures();
+  // Otherwise they wait for `tidy`: to split one as it arrives would show who received it.
+  if (!backlog_.covered.empty() || has_blocked()) cut_mixtures();
   const bool afresh = std::exchange(holds_are_stale_, false);
   for (const bool of_files : {false, true}) plan_class(of_files, afresh);
   for (const Side side : kSides) merge_before_drained(side);
   return std::exchange(started_, {});
 }
+
+bool Planner::has_blocked() const { return blocked_[0].size() + blocked_[1].size() > 0; }
 
 void Planner::cut_mixtures() {
   while (stock_.has_mixtures() && free_slots(false) > 0) {
@@ -157,17 +160,18 @@ size_t Planner::most_pieces_on_a_side() const {
 
 std::optional<Duration> Planner::time_to_tidy() const {
   const size_t pieces = most_pieces_on_a_side();
-  if (pieces <= kTidyPieces) return std::nullopt;
+  if (pieces <= kTidyPieces)
+    return stock_.has_mixtures() ? std::optional(kSlowTidying) : std::nullopt;
   return pieces <= kQuicklyTidied ? kQuickTidying : kSlowTidying;
 }
 
 std::vector<Job> Planner::tidy(Instant now) {
   demand_.advance(now);
   const size_t most = most_pieces_on_a_side() <= kQuicklyTidied ? kQuicklyTidied : kSlowMerges;
-  const bool is_waiting = blocked_[0].size() + blocked_[1].size() > 0;
+  cut_mixtures();
   for (const Side side : kSides) {
     const size_t enough = std::max(kTidyPieces, 2 * demand_.pieces_wanted(side, policy_));
-    while (!is_waiting && stock_.count(side) > enough && started_.size() < most &&
+    while (!has_blocked() && stock_.count(side) > enough && started_.size() < most &&
            has_idle_slots()) {
       auto merge = merge_smallest(side, stock_, {stock_.value(side).cents / kDustShare});
       if (!merge) break;

@@ -50,6 +50,7 @@ class Planner {
   bool has_idle_slots() const { return 2 * free_slots(true) > policy_.slots; }
   size_t most_pieces_on_a_side() const;
   void unsettle();
+  bool has_blocked() const;
   void cut_mixtures();
   void merge_before_drained(Side side);
   void plan_class(bool of_files, bool afresh);

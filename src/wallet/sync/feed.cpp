@@ -6,7 +6,8 @@ namespace pledger::wallet {
 namespace {
 
 constexpr size_t kReadingsAtOnce = 16;
-// A validator's word on its newest seal exposes a source that lags or lies.
+// A validator's word on its newest seal exposes a source that lags, and a validator that has signed
+// a false seal.
 constexpr Duration kAskInterval = std::chrono::seconds(3);
 
 Result<FetchedSeal> read_files(const FeedFile& scan_file,
@@ -31,7 +32,9 @@ Feed::Feed(Loop& loop, Workers& workers, Transport& transport, Client& client,
       ledger_(ledger),
       filler_(filler),
       audience_(loop, lifetime_.guard([this] { pump(); })),
-      scans_(loop, transport, ledger::Part::scan, FileStream::AtEnd::poll, [this] { pump(); }),
+      scans_(
+          loop, transport, ledger::Part::scan, FileStream::AtEnd::poll, [this] { pump(); },
+          client.validators().signers),
       genesis_details_(loop, transport, ledger::Part::detail, FileStream::AtEnd::stop,
                        [this] { pump(); }) {}
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "crypto/random.h"
+#include "protocol/feed_signature.h"
 
 namespace pledger::wallet {
 namespace {
@@ -31,12 +32,13 @@ Duration pause_after(uint32_t failures) { return 5ms * std::min(failures, 50U); 
 }  // namespace
 
 FileStream::FileStream(Loop& loop, Transport& transport, ledger::Part part, AtEnd at_end,
-                       Task on_ready)
+                       Task on_ready, std::span<const crypto::SignerKey> signers)
     : loop_(loop),
       transport_(transport),
       part_(part),
       at_end_(at_end),
-      on_ready_(std::move(on_ready)) {
+      on_ready_(std::move(on_ready)),
+      signers_(signers) {
   sources_.fill(crypto::random_below(transport.sources()));
   replace_source(1);
 }
@@ -117,8 +119,7 @@ void FileStream::ask(ledger::SealNumber first, uint64_t id, size_t lane) {
 void FileStream::on_response(const Ask& asked, Response response) {
   const bool is_at_end = response.status == Response::kNotYet && asked.first > known_;
   Request* request = find(asked.first, asked.request);
-  if (request != nullptr && response.status == Response::kOk &&
-      accept(asked, std::move(response.body))) {
+  if (request != nullptr && response.status == Response::kOk && accept(asked, response)) {
     first_lane_ = asked.lane;
     fill();
     on_ready_();
@@ -133,12 +134,16 @@ void FileStream::on_response(const Ask& asked, Response response) {
               lifetime_.guard([this, asked] { ask(asked.first, asked.request, asked.lane); }));
 }
 
-bool FileStream::accept(const Ask& asked, Bytes body) {
+bool FileStream::accept(const Ask& asked, Response& response) {
   const ledger::SealNumber first = asked.first;
-  const auto reply = std::make_shared<const Bytes>(std::move(body));
+  const auto reply = std::make_shared<const Bytes>(std::move(response.body));
   const auto files = protocol::split_feed_files(*reply);
   const uint32_t count = requests_.at(first).count;
   if (!files || files->empty() || files->size() > count) return false;
+  if (part_ == ledger::Part::scan &&
+      !protocol::is_signed_feed(signers_, *files, response.feed_signature)) {
+    return false;
+  }
   requests_.erase(first);
 
   ledger::SealNumber seal = first;

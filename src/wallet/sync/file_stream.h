@@ -20,8 +20,10 @@ class FileStream {
  public:
   enum class AtEnd : uint8_t { stop, poll };
 
-  // `on_ready` runs when `take` may have something new.
-  FileStream(Loop& loop, Transport& transport, ledger::Part part, AtEnd at_end, Task on_ready);
+  // `on_ready` runs when `take` may have something new. Scan files count only if one of `signers`
+  // has signed them. The caller checks other files against those.
+  FileStream(Loop& loop, Transport& transport, ledger::Part part, AtEnd at_end, Task on_ready,
+             std::span<const crypto::SignerKey> signers = {});
 
   // Drops all that was fetched, and goes on from `seal`.
   void seek(ledger::SealNumber seal);
@@ -55,7 +57,7 @@ class FileStream {
   void ask(ledger::SealNumber first, uint64_t request, size_t lane);
   void hedge_after(Duration delay, ledger::SealNumber first, uint64_t request);
   void on_response(const Ask& asked, Response response);
-  bool accept(const Ask& asked, Bytes body);
+  bool accept(const Ask& asked, Response& response);
   void learn_speed(Duration took, size_t seals, size_t bytes);
   void replace_source(size_t lane);
   Request* find(ledger::SealNumber first, uint64_t request);
@@ -65,6 +67,7 @@ class FileStream {
   ledger::Part part_;
   AtEnd at_end_;
   Task on_ready_;
+  std::span<const crypto::SignerKey> signers_;
   std::array<uint32_t, 2> sources_{};
   size_t first_lane_ = 0;
   ledger::SealNumber next_ = 0;  // Zero until the first `seek`.

@@ -291,6 +291,7 @@ TEST_F(FollowerTest, ASealWhoseLeavesDoNotGiveItsRootIsNeverShown) {
       seal.scan.rows[0].leaf.bytes[0] ^= 1;
       file = ledger::encode_seal(seal)[0];
     };
+    relay.has_validators_help = true;
   }
   add_strangers(1, 1);
   loop.run_for(1s);
@@ -299,7 +300,7 @@ TEST_F(FollowerTest, ASealWhoseLeavesDoNotGiveItsRootIsNeverShown) {
   expect_complete(*viewer, kMill);
 }
 
-TEST_F(FollowerTest, StopsIfAValidatorContradictsTheFeed) {
+TEST_F(FollowerTest, StopsIfOneValidatorContradictsWhatAnotherSigned) {
   const auto viewer = open(kMill);
   expect_complete(*viewer, kMill);
   for (FakeNetwork::Relay& relay : network.relays) {
@@ -308,6 +309,7 @@ TEST_F(FollowerTest, StopsIfAValidatorContradictsTheFeed) {
       ++seal.header.unix_time_ms;
       file = ledger::encode_seal(seal)[0];
     };
+    relay.has_validators_help = true;
   }
   add_strangers(1, 1);
   loop.run_for(5s);

@@ -1,6 +1,7 @@
 #include "wallet/testing/fake_network.h"
 
 #include "protocol/envelope.h"
+#include "protocol/feed_signature.h"
 
 namespace pledger::wallet {
 namespace {
@@ -17,7 +18,7 @@ constexpr Duration kLookInterval = 5ms;
 FakeNetwork::FakeNetwork(testing::VirtualLoop& loop, consortium::TestLedger& ledger,
                          uint32_t validator_count, uint32_t relay_count)
     : validators(validator_count), relays(relay_count), loop_(loop), ledger_(ledger) {
-  Client::Validators directory{.ledger = ledger.id()};
+  Client::Validators directory{.ledger = ledger.id(), .signers = {signer_.key()}};
   while (keys_.size() < validator_count) {
     directory.keys.push_back(crypto::exchange_key(keys_.emplace_back(crypto::random_key())));
   }
@@ -59,6 +60,7 @@ void FakeNetwork::post(uint32_t route, uint32_t validator, Bytes envelope, Durat
 
 void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pending& pending) {
   const auto opened = protocol::open_call(ledger_.id(), keys_[validator], envelope).value();
+  envelopes.push_back({loop_.now(), envelope.size(), opened.call.value()});
   const Health health = validators[validator].health;
   protocol::Reply reply = answer(health, opened.call);
   reply.seal = ledger_.seals().size();
@@ -103,14 +105,19 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
     return loop_.after(kLookInterval, [=, this] { serve(source, range, hold_until, pending); });
   }
   Bytes body;
+  ledger::SealHeader signed_header;
   const ledger::SealNumber end = std::min(range.first + range.count, last + 1);
   for (auto seal = range.first; seal < end && body.size() < max_reply_bytes; ++seal) {
     Bytes content = file(seal, range.part);
     if (relay.tamper) relay.tamper(seal, range.part, content);
     protocol::append_feed_file(body, content);
+    signed_header = ledger_.seals().at(seal - 1).header;
+    if (relay.has_validators_help)
+      signed_header = ledger::read_header(content).value_or(signed_header);
   }
   link_free_at_ = std::max(link_free_at_, loop_.now()) + std::ssize(body) * time_for_each_feed_byte;
-  respond(pending, link_free_at_ - loop_.now() + 2 * one_way, {Response::kOk, std::move(body)});
+  respond(pending, link_free_at_ - loop_.now() + 2 * one_way,
+          {Response::kOk, std::move(body), protocol::sign_feed(0, signer_, signed_header)});
 }
 
 const Bytes& FakeNetwork::file(ledger::SealNumber seal, ledger::Part part) {

@@ -29,6 +29,7 @@ class FakeNetwork final : public Transport {
     std::optional<ledger::SealNumber> stuck_at;
     // Changes a feed file on its way.
     std::function<void(ledger::SealNumber, ledger::Part, Bytes&)> tamper;
+    bool has_validators_help = false;  // One signs whatever it has changed.
   };
 
   // It seals every 250 ms. The ledger may also be used directly.
@@ -53,6 +54,13 @@ class FakeNetwork final : public Transport {
   size_t max_reply_bytes = protocol::kMaxFeedBytes;
   Duration time_for_each_feed_byte{};  // Replies share the link, and take turns.
 
+  struct Envelope {
+    Instant arrived;
+    size_t bytes = 0;
+    protocol::Call call;
+  };
+
+  std::vector<Envelope> envelopes;           // Those that a validator opened.
   std::vector<uint32_t> called;              // The validator of each envelope.
   std::vector<protocol::FeedRange> fetched;  // Each request for the feed.
 
@@ -71,6 +79,7 @@ class FakeNetwork final : public Transport {
   testing::VirtualLoop& loop_;
   consortium::TestLedger& ledger_;
   std::vector<crypto::Key> keys_;
+  crypto::Signer signer_{crypto::random_key()};  // Validator 0 signs the whole feed.
   std::shared_ptr<const Client::Validators> directory_;
   std::vector<ledger::SealFiles> files_;
   ledger::Position committed_ = 0;

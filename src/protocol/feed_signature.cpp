@@ -1,0 +1,48 @@
+#include "protocol/feed_signature.h"
+
+#include "crypto/hash.h"
+
+namespace pledger::protocol {
+namespace {
+
+constexpr uint8_t kFeedSignatureVersion = 1;
+
+struct FeedSignature {
+  uint32_t validator = 0;
+  crypto::Signature signature;
+};
+
+// A seal's hash covers the ledger's id, through the chain.
+auto message_of(const ledger::SealHash& seal) {
+  return crypto::hash<Digest<struct FeedMessageTag>>("pledger.feed", seal);
+}
+
+std::optional<ledger::SealHash> end_of_chain(std::span<const ByteView> scan_files) {
+  std::optional<ledger::SealHash> last;
+  for (const ByteView file : scan_files) {
+    const auto header = ledger::read_header(file);
+    if (!header || (last && header->previous != *last)) return std::nullopt;
+    last = ledger::hash_of(*header);
+  }
+  return last;
+}
+
+}  // namespace
+
+std::string sign_feed(uint32_t validator, const crypto::Signer& signer,
+                      const ledger::SealHeader& last) {
+  const FeedSignature made{validator, signer.sign(message_of(ledger::hash_of(last)))};
+  return to_hex(encode_versioned(kFeedSignatureVersion, made));
+}
+
+bool is_signed_feed(std::span<const crypto::SignerKey> validators,
+                    std::span<const ByteView> scan_files, std::string_view signature) {
+  const auto given =
+      decode_versioned<FeedSignature>(kFeedSignatureVersion, from_hex(signature).value_or(Bytes{}));
+  if (!given || given->validator >= validators.size()) return false;
+  const auto last = end_of_chain(scan_files);
+  return last &&
+         crypto::is_signed_by(validators[given->validator], message_of(*last), given->signature);
+}
+
+}  // namespace pledger::protocol

@@ -1,0 +1,21 @@
+// A relay or a cache could make up a seal whose hashes all agree, with a payment left out or told
+// twice. So a validator signs the last seal of each reply of scan files, and the hash chain carries
+// its word back to the others. A scan file's header has the hashes of the seal's other files.
+#pragma once
+
+#include "crypto/signature.h"
+#include "ledger/seal.h"
+
+namespace pledger::protocol {
+
+inline constexpr const char* kFeedSignatureHeader = "Seal-Signature";
+
+// The header's value. `signer` is that of validator number `validator`.
+std::string sign_feed(uint32_t validator, const crypto::Signer& signer,
+                      const ledger::SealHeader& last);
+
+// Whether the files' headers form a chain, and one of `validators` signed the last.
+bool is_signed_feed(std::span<const crypto::SignerKey> validators,
+                    std::span<const ByteView> scan_files, std::string_view signature);
+
+}  // namespace pledger::protocol
