@@ -99,7 +99,7 @@ struct OpenOptions {
 // Two openings for one draft share a blinding, so they would show the difference of their shares.
 Result<> hold_to_one_share(const fs::path& keys, const Founding& founding, notes::Amount share) {
   const fs::path record = keys / ("share-" + to_hex(founding_intake(founding).nonce));
-  const std::string line = to_string(share) + "\n";
+  const std::string line = "pledger-own-share/1 " + to_string(share) + "\n";
   if (const Result<Bytes> earlier = read_file(record); earlier && as_text(*earlier) != line) {
     return fail("conflict",
                 "this bank took another share in this draft; to change it, start from a new draft");

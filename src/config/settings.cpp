@@ -16,6 +16,10 @@ namespace {
 using std::chrono::milliseconds;
 using std::filesystem::path;
 
+// A file without one is of version 1.
+constexpr std::string_view kVersionKey = "version";
+constexpr int64_t kVersion = 1;
+
 tl::unexpected<Error> must_be(std::string_view kind) {
   return fail("bad_config", fmt::format("must be {}", kind));
 }
@@ -156,8 +160,13 @@ std::string as_comment(std::string_view help) {
 }  // namespace
 
 Result<> read_settings(const path& file, const Settings& settings) {
-  const auto table = parse(file);
+  auto table = parse(file);
   PLEDGER_TRY(table);
+  if (table->contains(kVersionKey) && (*table)[kVersionKey] != kVersion) {
+    return fail("bad_config",
+                fmt::format("{}: this release reads only version {}", file.string(), kVersion));
+  }
+  table->erase(kVersionKey);
   const path folder = std::filesystem::absolute(file).parent_path();
   for (const Setting& setting : settings) {
     if (path* const* given = std::get_if<path*>(&setting.value)) **given = resolve(folder, **given);
@@ -195,7 +204,8 @@ Result<> change_setting(std::string_view change, const Settings& settings) {
 }
 
 std::string format_settings(const Settings& settings) {
-  std::vector<std::string> entries;
+  std::vector<std::string> entries{
+      fmt::format("# Of this file's format.\n{} = {}\n", kVersionKey, kVersion)};
   for (const Setting& setting : settings) {
     entries.push_back(fmt::format("{}\n{} = {}\n", as_comment(setting.help), setting.key,
                                   std::visit(Format{}, setting.value)));

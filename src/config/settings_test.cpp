@@ -52,6 +52,11 @@ TEST_F(SettingsTest, AnAbsentKeyKeepsItsDefault) {
   EXPECT_EQ(load_text("id = 1").value().data, folder.path() / "default");
 }
 
+TEST_F(SettingsTest, AFileOfALaterVersionIsRefused) {
+  EXPECT_THAT(to_toml(Example{}), HasSubstr("\nversion = 1\n"));
+  EXPECT_THAT(load_text("version = 2\nid = 1").error().message, HasSubstr("only version 1"));
+}
+
 TEST_F(SettingsTest, TakesChangesFromACommandLine) {
   Example example;
   for (const char* change : {"id=7", "loud=true", "name=12=x", "peers=a:1,b:2"}) {

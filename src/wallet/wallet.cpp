@@ -7,7 +7,7 @@ namespace pledger::wallet {
 namespace {
 
 constexpr std::string_view kFormatTable = "wallet_format";
-constexpr uint8_t kFormatVersion = 1;  // Of the notes, requests, attempts and history.
+constexpr uint8_t kFormatVersion = 1;  // Of every table that has no version of its own.
 constexpr Duration kPatienceForSeal = std::chrono::seconds(2);
 
 tl::unexpected<Error> catching_up() {
