@@ -72,5 +72,10 @@ Opening gives the total times the generator. Baby steps and giant steps with a t
 capacity would make a small total in a large pool slow, so the table doubles as it goes. For a
 hundred billion that is 8.6 million point encodings in place of 6.3. On the same busy machine it
 measured 67 s on one thread (56 s of CPU), 25 and 18 s on four, and 13 s through a wallet's command
-line on all cores at low priority, shares included. So one core misses the aim of 60 s. libdecaf has
-no batch encoding, which would remove most of that time; we did not write our own field arithmetic.
+line on all cores at low priority, shares included. So one core missed the aim of 60 s.
+
+Nearly all of that was the square root in each encoding, and the table needs only a fingerprint. The
+square of x·y is the same for the four curve points behind a group element, and thousands of points can
+share its one division. That brought one thread to 15.6 s (one run, at a load average near 100). The
+price is reading libdecaf's limbs, which it calls internal: each batch checks X·Y = Z·T, and every
+candidate is confirmed by libdecaf itself, so a change of layout cannot give a wrong total.

@@ -3,6 +3,7 @@
 #include "consortium/discrete_log.h"
 
 #include "consortium/parallel.h"
+#include "crypto/fingerprints.h"
 
 namespace pledger::consortium {
 namespace {
@@ -13,14 +14,6 @@ constexpr int kIndexBits = 24;
 constexpr uint64_t kIndexMask = (uint64_t{1} << kIndexBits) - 1;
 
 Point times_generator(int64_t value) { return Point::generator_times(crypto::Scalar::of(value)); }
-
-// 40 bits of the encoding, above room for an index. The lowest bits are left out, since one of them
-// is always zero.
-uint64_t fingerprint(const Point& point) {
-  uint64_t bits = 0;
-  std::memcpy(&bits, point.encode().bytes.data(), sizeof bits);
-  return bits & ~kIndexMask;
-}
 
 class Search {
  public:
@@ -33,8 +26,7 @@ class Search {
   void grow_table(int64_t size) {
     const auto known = static_cast<int64_t>(table_.size());
     table_.resize(size);
-    walk(Point(), 1, known, size,
-         [&](int64_t i, const Point& point) { table_[i] = fingerprint(point) | i; });
+    walk(Point(), 1, known, size, [&](int64_t i, uint64_t print) { table_[i] = print | i; });
     std::ranges::sort(table_);
   }
 
@@ -42,8 +34,7 @@ class Search {
   void look(int64_t from, int64_t to) {
     const auto stride = static_cast<int64_t>(table_.size());
     walk(target_, -stride, from / stride, (to + stride - 1) / stride,
-         [&](int64_t giant, const Point& point) {
-           const uint64_t print = fingerprint(point);
+         [&](int64_t giant, uint64_t print) {
            for (auto entry = std::ranges::lower_bound(table_, print);
                 entry != table_.end() && (*entry & ~kIndexMask) == print; ++entry) {
              const int64_t candidate = giant * stride + static_cast<int64_t>(*entry & kIndexMask);
@@ -53,7 +44,8 @@ class Search {
   }
 
  private:
-  // Calls `visit(i, origin + i·stride·G)` for each i in [begin, end), until the search is over.
+  // Calls `visit(i, print)` for each i in [begin, end), until the search is over. `print` is the
+  // fingerprint of origin + i·stride·G, less its low bits.
   template <class Visit>
   void walk(const Point& origin, int64_t stride, int64_t begin, int64_t end,
             const Visit& visit) const {
@@ -62,9 +54,12 @@ class Search {
     for_each_index((end - begin + kChunk - 1) / kChunk, threads_, [&](size_t chunk) {
       if (is_over()) return;
       const int64_t first = begin + static_cast<int64_t>(chunk) * kChunk;
-      Point point = origin + times_generator(first * stride);
-      for (int64_t i = first; i < std::min(end, first + kChunk); ++i, point = point + step)
-        visit(i, point);
+      std::vector<Point> points = {origin + times_generator(first * stride)};
+      while (std::ssize(points) < std::min(end - first, kChunk))
+        points.push_back(points.back() + step);
+      for (int64_t i = first; const uint64_t print : crypto::fingerprints(points)) {
+        visit(i++, print & ~kIndexMask);
+      }
     });
   }
 

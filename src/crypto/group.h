@@ -47,6 +47,7 @@ class Point {
 
  private:
   friend class FixedBase;
+  friend std::vector<uint64_t> fingerprints(std::span<const Point> points);
   decaf_255_point_s value_;
 };
 
