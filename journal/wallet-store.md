@@ -52,5 +52,8 @@ Times never fall as sequence numbers rise, so bisection finds a period with no s
 
 Each block of 256 entries gets a summary when it is full: its kinds, and a bit for each run of four
 characters. That adds 2% to the file, and nothing to most commits. A full-text index would be written
-on every commit, and finds words, not the tail of an invoice number. A search for fewer than four
-characters that matches little still reads everything.
+on every commit, and finds words, not the tail of an invoice number.
+
+A search for under four characters at first read everything, which is the last row above. A second
+summary, of runs of one to three characters with three bits each, brought three such searches to 16, 20
+and 27 ms (one run, at a load average near 100). It is a table apart, so longer searches do not read it.

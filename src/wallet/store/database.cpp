@@ -160,7 +160,7 @@ Result<> set_up(sql::Connection& connection, const crypto::Key& key) {
     return connection.script(fmt::format("BEGIN; {} {} PRAGMA user_version = {}; COMMIT;",
                                          kRowsSchema, history_table::kSchema, kFormatVersion));
   }
-  if (*version == kFormatVersion) return {};
+  if (*version == kFormatVersion) return connection.script(history_table::kSchema);
   return fail("unknown_version", "the wallet's store was written by a later release");
 }
 

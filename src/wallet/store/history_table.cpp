@@ -9,56 +9,84 @@ namespace {
 
 constexpr size_t kRowsPerTurn = 1024;
 constexpr uint64_t kRowsPerBlock = 256;
-// A block has a bit for each run of four characters in it. Runs of three would not do: a few
-// hundred invoice numbers hold nearly all of them. Four summaries fit in a page.
-constexpr size_t kGramLength = 4;
-constexpr size_t kGramBytes = 976;
 
-std::vector<uint32_t> gram_bits(std::string_view text) {
+// A Bloom filter of a block's runs of characters, and the table that holds it.
+struct Summary {
+  size_t shortest_run;
+  size_t longest_run;
+  size_t bits_per_run;
+  size_t bytes;
+  const char* select_end;
+  const char* select_after;
+  const char* insert;
+};
+
+// A few hundred invoice numbers hold nearly every run of three digits, so a longer search goes by
+// runs of four. Four of these summaries fit in a page.
+constexpr Summary kLongRuns{4,
+                            4,
+                            1,
+                            976,
+                            "SELECT max(until) FROM blocks",
+                            "SELECT * FROM blocks WHERE until > ? ORDER BY until",
+                            "INSERT INTO blocks VALUES(?, ?, ?, ?)"};
+// A short search has few runs to rule a block out by, so each has more bits. Two fit in a page.
+constexpr Summary kShortRuns{1,
+                             3,
+                             3,
+                             1976,
+                             "SELECT max(until) FROM short_blocks",
+                             "SELECT * FROM short_blocks WHERE until > ? ORDER BY until",
+                             "INSERT INTO short_blocks VALUES(?, ?, ?, ?)"};
+
+std::vector<uint32_t> gram_bits(const Summary& summary, std::string_view text) {
+  constexpr uint64_t kMixer = 0x9E3779B97F4A7C15;
   std::vector<uint32_t> bits;
-  uint32_t gram = 0;
-  for (size_t at = 0; at < text.size(); ++at) {
-    gram = gram << 8 | static_cast<uint8_t>(absl::ascii_toupper(text[at]));
-    const uint64_t hash = gram * 0x9E3779B97F4A7C15ULL >> 32;
-    if (at + 1 >= kGramLength) bits.push_back(hash * (8 * kGramBytes) >> 32);
+  uint64_t recent = 0;
+  for (size_t end = 1; end <= text.size(); ++end) {
+    recent = recent << 8 | static_cast<uint8_t>(absl::ascii_toupper(text[end - 1]));
+    for (size_t run = summary.shortest_run; run <= std::min(end, summary.longest_run); ++run) {
+      uint64_t hash = recent & ((uint64_t{1} << 8 * run) - 1);
+      for (size_t bit = 0; bit < summary.bits_per_run; ++bit) {
+        hash *= kMixer;
+        bits.push_back((hash >> 32) * (8 * summary.bytes) >> 32);
+      }
+    }
   }
   return bits;
 }
 
-bool has_all(ByteView grams, std::span<const uint32_t> bits) {
-  return grams.size() != kGramBytes ||
+bool has_all(const Summary& summary, ByteView grams, std::span<const uint32_t> bits) {
+  return grams.size() != summary.bytes ||
          std::ranges::all_of(bits, [&](uint32_t bit) { return grams[bit / 8] >> bit % 8 & 1; });
 }
 
-Result<uint64_t> end_of_blocks(sql::Connection& connection) {
-  return connection.number("SELECT max(until) FROM blocks").map([](auto end) { return *end; });
-}
-
-Result<> summarise(sql::Connection& connection, Span block) {
+Result<> summarise(sql::Connection& connection, const Summary& summary, Span block) {
   uint64_t labels = 0;
-  Bytes grams(kGramBytes);
+  Bytes grams(summary.bytes);
   const auto take = [&](sql::Columns row) {
     labels |= row.number(0);
-    for (const uint32_t bit : gram_bits(as_text(row.bytes(1)))) grams[bit / 8] |= 1 << bit % 8;
+    for (const uint32_t bit : gram_bits(summary, as_text(row.bytes(1)))) {
+      grams[bit / 8] |= 1 << bit % 8;
+    }
     return true;
   };
   PLEDGER_TRY(
       connection.query("SELECT labels, text FROM history WHERE sequence >= ? AND sequence < ?",
                        take, block.from, block.until));
-  return connection.run("INSERT INTO blocks VALUES(?, ?, ?, ?)", block.until, block.from, labels,
-                        grams);
+  return connection.run(summary.insert, block.until, block.from, labels, grams);
 }
 
-Result<> summarise_full_blocks(sql::Connection& connection) {
+Result<> summarise_full_blocks(sql::Connection& connection, const Summary& summary) {
   while (true) {
-    const auto from = end_of_blocks(connection);
+    const auto from = connection.number(summary.select_end).map([](auto end) { return *end; });
     PLEDGER_TRY(from);
     const auto last = connection.number(
         "SELECT sequence FROM history WHERE sequence >= ? ORDER BY sequence LIMIT 1 OFFSET ?",
         *from, kRowsPerBlock - 1);
     PLEDGER_TRY(last);
     if (!*last) return {};
-    PLEDGER_TRY(summarise(connection, {*from, **last + 1}));
+    PLEDGER_TRY(summarise(connection, summary, {*from, **last + 1}));
   }
 }
 
@@ -95,13 +123,18 @@ Result<> append(sql::Connection& connection, std::span<const HistoryRow> rows) {
     PLEDGER_TRY(connection.run("INSERT INTO history VALUES(?, ?, ?, ?, ?)", row.sequence,
                                row.unix_time_ms, row.labels, as_bytes(row.text), row.body));
   }
-  return rows.empty() ? Result<>() : summarise_full_blocks(connection);
+  if (rows.empty()) return {};
+  PLEDGER_TRY(summarise_full_blocks(connection, kLongRuns));
+  return summarise_full_blocks(connection, kShortRuns);
 }
 
 Result<std::vector<Span>> spans_for(sql::Connection& connection, const HistoryQuery& query) {
   const auto bounds = bounds_of(connection, query);
   PLEDGER_TRY(bounds);
-  const std::vector<uint32_t> bits = gram_bits(query.containing);
+  const bool is_short =
+      !query.containing.empty() && query.containing.size() < kLongRuns.shortest_run;
+  const Summary& summary = is_short ? kShortRuns : kLongRuns;
+  const std::vector<uint32_t> bits = gram_bits(summary, query.containing);
   if (bounds->empty() || (bits.empty() && query.with_labels == 0)) return std::vector{*bounds};
 
   std::vector<Span> spans;
@@ -109,14 +142,13 @@ Result<std::vector<Span>> spans_for(sql::Connection& connection, const HistoryQu
   const auto take = [&](sql::Columns block) {
     unsummarised = block.number(0);
     if ((block.number(2) & query.with_labels) == query.with_labels &&
-        has_all(block.bytes(3), bits)) {
+        has_all(summary, block.bytes(3), bits)) {
       spans.push_back(
           {std::max(block.number(1), bounds->from), std::min(unsummarised, bounds->until)});
     }
     return unsummarised < bounds->until;
   };
-  PLEDGER_TRY(
-      connection.query("SELECT * FROM blocks WHERE until > ? ORDER BY until", take, bounds->from));
+  PLEDGER_TRY(connection.query(summary.select_after, take, bounds->from));
   spans.push_back({unsummarised, bounds->until});
   if (query.newest_first) std::ranges::reverse(spans);
   return spans;

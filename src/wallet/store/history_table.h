@@ -6,12 +6,15 @@
 
 namespace pledger::wallet::history_table {
 
-// Each full block of rows has a summary of its labels and its text, by which a search passes over
-// it. A summary is written once, so it costs a commit almost nothing.
+// Each full block of rows has summaries of its labels and its text, by which a search passes over
+// it. A summary is written once, so it costs a commit almost nothing. Missing ones are made anew.
 inline constexpr const char* kSchema = R"(
-  CREATE TABLE history(sequence INTEGER PRIMARY KEY, time INTEGER, labels INTEGER, text BLOB,
-                       body BLOB);
-  CREATE TABLE blocks(until INTEGER PRIMARY KEY, start INTEGER, labels INTEGER, grams BLOB);)";
+  CREATE TABLE IF NOT EXISTS history(sequence INTEGER PRIMARY KEY, time INTEGER, labels INTEGER,
+                                     text BLOB, body BLOB);
+  CREATE TABLE IF NOT EXISTS blocks(until INTEGER PRIMARY KEY, start INTEGER, labels INTEGER,
+                                    grams BLOB);
+  CREATE TABLE IF NOT EXISTS short_blocks(until INTEGER PRIMARY KEY, start INTEGER, labels INTEGER,
+                                          grams BLOB);)";
 
 // Sequence numbers from `from` until `until`.
 struct Span {

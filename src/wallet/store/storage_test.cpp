@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "testing/temp_dir.h"
 #include "wallet/store/database.h"
+#include "wallet/store/history_table.h"
 #include "wallet/store/memory_storage.h"
 
 namespace pledger::wallet {
@@ -83,6 +84,28 @@ TEST_F(DatabaseTest, ASearchFindsEveryRareRowAmongMany) {
   }
   EXPECT_EQ(database->history({.from_sequence = 1, .with_labels = 2}).value(),
             (std::vector{batch.history[1400], batch.history[700]}));
+}
+
+TEST(HistoryTable, ASearchOfAnyLengthPassesOverBlocksThatLackIt) {
+  auto connection = sql::Connection::open(":memory:").value();
+  ASSERT_TRUE(connection.script(history_table::kSchema));
+  std::vector<HistoryRow> rows;
+  for (uint64_t index = 0; index < 25'600; ++index) {
+    rows.push_back({index, index, 1, "INV-" + std::to_string(index * 7919) + "\nann"});
+  }
+  rows[9'000].text = "Q1-7V";
+  ASSERT_TRUE(history_table::append(connection, rows));
+  for (const char* text : {"q", "7v", "1-7", "q1-7v"}) {
+    uint64_t to_read = 0;
+    bool finds_it = false;
+    for (const auto spans = history_table::spans_for(connection, {.containing = text});
+         const history_table::Span& span : spans.value()) {
+      to_read += span.until - span.from;
+      finds_it |= span.from <= 9'000 && 9'000 < span.until;
+    }
+    EXPECT_TRUE(finds_it) << text;
+    EXPECT_LT(to_read, rows.size() / 20) << text;
+  }
 }
 
 TEST(HistoryQuery, SearchesForPlainTextInEitherCase) {
