@@ -44,6 +44,7 @@ Result<> Imports::load() {
     PLEDGER_TRY(rows);
     PLEDGER_TRY(entered);
     PLEDGER_CHECK(rows->has_value());
+    PLEDGER_TRY(forget_setbacks(import.id));
     open_[import.id] = {import, std::move(**rows), entered->value_or(0)};
     feed_later(import.id, {});
   }
@@ -100,6 +101,14 @@ void Imports::on_final(const Ticket& ticket) {
   while (const auto entry = unsettled_.extract(key_of(request_of(ticket)))) {
     settle(entry.mapped(), ticket);
   }
+}
+
+// They are found again with the tally, and a clerk may have tried one again meanwhile.
+Result<> Imports::forget_setbacks(const ImportId& id) {
+  return setbacks(id).map([&](const std::vector<Setback>& stale) {
+    for (const Setback& setback : stale)
+      store_.erase(kSetbacksTable, encode(id, setback.row.number));
+  });
 }
 
 void Imports::feed_later(const ImportId& id, Duration delay) {

@@ -68,6 +68,7 @@ class Imports {
     size_t index;
   };
 
+  Result<> forget_setbacks(const ImportId& id);
   void feed_later(const ImportId& id, Duration delay);
   Result<> feed(Open& open);
   void settle(const Place& place, const Ticket& ticket);
