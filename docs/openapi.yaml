@@ -113,6 +113,33 @@ paths:
       responses:
         "200": *done
         default: *error
+  /v1/consents:
+    get:
+      operationId: listChanges
+      x-role: approve
+      summary: The administrators' changes that were refused with `needs_consent`.
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                required: [changes]
+                properties:
+                  changes:
+                    type: array
+                    items: &change
+                      required: [administrator, change]
+                      properties: {administrator: {type: string}, change: {type: string}}
+        default: *error
+    post:
+      operationId: consent
+      x-role: approve
+      summary: Consent to a change by restating it. The administrator may then make it, once.
+      requestBody: {required: true, content: {application/json: {schema: *change}}}
+      responses:
+        "200": *done
+        default: *error
   /v1/policy:
     get:
       operationId: showPolicy
@@ -283,7 +310,9 @@ paths:
                   repayments: {$ref: "#/components/schemas/Sum"}
                   encoding: {type: string}
                   ref_to_check:
-                    description: A reference that another encoding would have read differently.
+                    description: >-
+                      A reference that another encoding would have read differently. If there is
+                      one, the file is entered only with `encoding` stated.
                     type: [string, "null"]
                   decimal: {enum: [point, comma]}
                   first_rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
@@ -1195,6 +1224,7 @@ components:
         - conflict # 409
         - last_administrator # 409
         - name_taken # 409
+        - needs_consent # 409
         - no_change # 409
         - not_awaiting_approval # 409
         - not_deployed # 409
@@ -1209,6 +1239,7 @@ components:
         - bad_share # 422
         - bad_signature # 422
         - columns_unclear # 422
+        - encoding_unclear # 422
         - false_receipt # 422
         - missing_share # 422
         - no_rows # 422

@@ -10,6 +10,12 @@ The approver restates the request's content instead of naming an id. An id would
 of the same content to be safe against a withdrawal and re-entry, and the restated form can be read in
 a script. One class, `Desk`, is the only way to the wallet, for single requests, files and second tries.
 
+At first an administrator could get round the rule alone, by raising the amount or by making a second
+account. Such changes now need an approver's consent. We do not hold the change to apply it later, which
+would mean keeping a password's hash and showing a new token to the wrong person. We keep only its
+description, and the administrator repeats the call. A party whose approvers have all gone is not
+locked out, since the wallet's operator, who has the seed anyway, can remove the amount.
+
 ## A file is saved whole, then fed in slices
 
 The wallet can enter a file in one call, but that looks up every row on its one loop. We save the file,
@@ -46,5 +52,6 @@ peaks at 0.8 GB. Both take 11 to 15 s. Streaming would need the server to tell w
   text nodes, and the content security policy requires Trusted Types, so a later `innerHTML` fails loudly.
 - **Each wallet's cookie has its own name**, since browsers share cookies between a host's ports and a
   local cluster runs many wallets on one host.
-- **Sign-in pauses stop at a minute.** A lock-out would let anyone keep a named clerk out for good with
-  a few guesses; someone who guesses without stopping can still keep that clerk waiting.
+- **Sign-in pauses are for a name and a source.** They were first for the name alone, so whoever guessed
+  without stopping kept that clerk out. Addresses alone fail behind a proxy, and a cookie alone fails on
+  a new machine, so both count.

@@ -25,9 +25,13 @@ Neither is good on a short file in a local code page; a few letters are not enou
 but never wrong on the two encodings that we expect nearly all files to have, and we already link it.
 We took ICU, and the preview now shows a reference that depends on the guess.
 
-That leaves a real gap: a clerk who ignores that line can enter a garbled reference. Refusing every
-non-Unicode file with a non-ASCII reference would close it, but would also refuse an ordinary German
-export. Asking both libraries and refusing when they differ was not built.
+That left a real gap: a clerk who ignored that line could enter a garbled reference, and then the same
+row again under its true spelling. Now such a file can be previewed, since totals do not depend on the
+guess, but not entered until the encoding is stated. Refusing every non-Unicode file with a non-ASCII
+reference would also have refused an ordinary German export. So we ask, of each of 17 code pages, whether
+it would read the operations the same and a reference differently. `Rückzahlung` leaves only code pages
+that agree on `Ü`. The test is on the cell as read: the first version looked at the normalised
+reference, and missed a Cyrillic `Я` misread as `ß`, which in capitals is `SS`.
 
 ## Other choices
 

@@ -1,6 +1,7 @@
 // Requests that wait for a second clerk.
 import { call, get, keepFresh } from "./api.js";
 import { column, contentOf, describe } from "./columns.js";
+import { consentsCard } from "./consents.js";
 import { button, h, hint, live, problemBox, show, table } from "./dom.js";
 import { capitalise, count, money } from "./format.js";
 
@@ -84,5 +85,8 @@ export function approvalsScreen(session, signal) {
     const waiting = await get("/v1/approvals", { limit: pageSize });
     list.update({ policy: await get("/v1/policy"), ...waiting });
   });
-  return h("section", { class: "card" }, list.element, problem.element, done);
+  return [
+    h("section", { class: "card" }, list.element, problem.element, done),
+    isApprover && consentsCard(session, signal),
+  ];
 }

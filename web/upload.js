@@ -12,6 +12,14 @@ const encodings = [
   "windows-1252",
   "windows-1250",
   "windows-1251",
+  "windows-1253",
+  "windows-1254",
+  "windows-1255",
+  "windows-1256",
+  "windows-1257",
+  "windows-1258",
+  "windows-874",
+  "macintosh",
   "Shift_JIS",
   "GB18030",
   "Big5",
@@ -51,7 +59,19 @@ function drawRefusal({ message, rows = [] }) {
   ];
 }
 
-function drawPreview(preview, enter) {
+// A misread reference would be another reference, so the clerk settles a guess before entering.
+function drawDoubt({ ref_to_check: ref }, confirmEncoding) {
+  return [
+    h(
+      "p",
+      { class: "problem", role: "alert" },
+      `The encoding is only a guess. Is the reference ${ref} spelled right? If not, set the encoding.`,
+    ),
+    button("It is spelled right", confirmEncoding),
+  ];
+}
+
+function drawPreview(preview, enter, confirmEncoding) {
   const { draws, repayments, earlier } = preview;
   const rows = draws.count + repayments.count;
   const sum = (label, { count: number, total }) =>
@@ -62,7 +82,6 @@ function drawPreview(preview, enter) {
     hint([
       rows > preview.first_rows.length && `These are the first of ${count(rows, "row")}. `,
       `Read as ${preview.encoding}, with a decimal ${preview.decimal}. `,
-      preview.ref_to_check && `If ${preview.ref_to_check} looks wrong, set the encoding. `,
       preview.need_approval > 0 && `${count(preview.need_approval, "row")} will need approval.`,
     ]),
     earlier
@@ -72,7 +91,9 @@ function drawPreview(preview, enter) {
           `${earlier.entered_by} uploaded these rows on ${when(earlier.entered_at)}. ` +
             "They are not entered twice.",
         )
-      : button(`Enter ${count(rows, "request")}`, enter, { class: "primary" }),
+      : preview.ref_to_check
+        ? drawDoubt(preview, confirmEncoding)
+        : button(`Enter ${count(rows, "request")}`, enter, { class: "primary" }),
   ];
 }
 
@@ -92,11 +113,11 @@ export function uploadScreen(session, signal) {
       show(result, h("p", { class: "done" }, `${query.name} is entered. You may leave this page.`));
       imports.refresh();
     });
-  const preview = async () => {
+  const preview = async (confirmed = {}) => {
     if (!file) return;
     const turn = ++previews;
     const { name, content } = file;
-    const query = { name, ...Object.fromEntries(new FormData(options)) };
+    const query = { name, ...Object.fromEntries(new FormData(options)), ...confirmed };
     show(result, hint(`Reading ${name}…`));
     try {
       const found = await call("POST", withQuery("/v1/import-previews", query), content);
@@ -104,8 +125,13 @@ export function uploadScreen(session, signal) {
       show(
         result,
         h("h3", {}, name),
-        drawPreview(found, () => enter(query, content)),
+        drawPreview(
+          found,
+          () => enter(query, content),
+          () => preview({ encoding: found.encoding }),
+        ),
       );
+      howToRead.open ||= found.ref_to_check !== null;
     } catch ({ details }) {
       if (turn !== previews) return;
       show(result, h("h3", {}, name), drawRefusal(details));
@@ -137,7 +163,7 @@ export function uploadScreen(session, signal) {
     event.preventDefault();
     choose(event.dataTransfer.files[0]);
   };
-  const options = optionsForm(headings, preview);
+  const options = optionsForm(headings, () => preview());
   const howToRead = h("details", {}, h("summary", {}, "How to read the file"), options);
   return [
     card(

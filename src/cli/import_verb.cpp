@@ -33,6 +33,7 @@ Result<Bytes> read_within_limit(const std::string& file) {
 Error print_refusal(const sheets::Refusal& refusal) {
   static const std::map<std::string, std::string> kHints = {
       {"columns_unclear", " (--reference-column, --operation-column, --amount-column)"},
+      {"encoding_unclear", " (--encoding)"},
       {"number_format_unclear", " (--decimal point or --decimal comma)"},
       {"unreadable_text", " (--encoding)"}};
   std::string listing;
@@ -47,8 +48,9 @@ Error print_refusal(const sheets::Refusal& refusal) {
 
 void print_preview(const sheets::Sheet& sheet) {
   fmt::print("Read as {}, with a decimal {}.\n", sheet.encoding, name_of(sheet.number_format));
-  if (const auto ref = sheets::ref_to_check(sheet)) {
-    fmt::print("If the reference {} looks wrong, state the --encoding.\n", *ref);
+  if (sheet.ref_to_check) {
+    fmt::print("To enter it, check the reference {:?} and state the --encoding.\n",
+               *sheet.ref_to_check);
   }
   for (const auto& [name, sum] :
        {std::pair("draws", sheet.draws), {"repayments", sheet.repayments}}) {
@@ -123,6 +125,9 @@ Result<> run_import(ImportOptions options) {
     fmt::print("{}\n", sheets::totals_json(sheet->draws, sheet->repayments).dump());
   }
   if (options.only_preview) return {};
+  if (const Result<> sure = check_encoding_is_sure(*sheet); !sure) {
+    return fail(print_refusal({sure.error()}));
+  }
   const auto caller = options.caller.connect();
   PLEDGER_TRY(caller);
   return upload(*caller, options, std::move(*content))

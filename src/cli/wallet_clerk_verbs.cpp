@@ -1,4 +1,4 @@
-// `pledger wallet clerks` and `policy`: an administrator's verbs.
+// `pledger wallet clerks`, `policy` and `consent`: who may do what.
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -81,6 +81,24 @@ void add_policy(CLI::App& wallet) {
   });
 }
 
+void print_changes(const json& list) {
+  for (const json& asked : list["changes"]) {
+    fmt::print("{} {:?}\n", text_of(asked, "administrator"), text_of(asked, "change"));
+  }
+}
+
+void add_consent(CLI::App& wallet) {
+  auto words = std::make_shared<std::vector<std::string>>();
+  CLI::App* verb =
+      wallet.add_subcommand("consent", "List administrators' changes, or consent to one");
+  verb->add_option("change", *words, "The administrator and the change, as listed")->expected(2);
+  on_call(*verb, [words](const Caller& caller) {
+    if (words->empty()) return caller.print(caller.api.get("/v1/consents"), print_changes);
+    const json body = {{"administrator", words->front()}, {"change", words->back()}};
+    return caller.print(caller.api.call("POST", "/v1/consents", body), [](const json&) {});
+  });
+}
+
 }  // namespace
 
 void add_clerk_verbs(CLI::App& wallet) {
@@ -97,6 +115,7 @@ void add_clerk_verbs(CLI::App& wallet) {
   add_bodiless(clerks, "token", "Print a new API token, which ends the last", "POST", "/token");
   add_bodiless(clerks, "revoke", "End a clerk's API token", "DELETE", "/token");
   add_policy(wallet);
+  add_consent(wallet);
 }
 
 }  // namespace pledger::cli

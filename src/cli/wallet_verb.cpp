@@ -4,6 +4,7 @@
 #include "base/files.h"
 #include "cli/stop_signal.h"
 #include "cli/wallet_calls.h"
+#include "service/desk/approvals.h"
 #include "service/folder/folder.h"
 #include "service/folder/vault.h"
 #include "service/server.h"
@@ -102,6 +103,15 @@ Result<> run(const fs::path& file) {
   return {};
 }
 
+// For when no approver can sign in to consent. Whoever can do this has the seed anyway.
+Result<> end_approvals(const std::filesystem::path& file) {
+  const auto config = config::load<service::Config>(file);
+  PLEDGER_TRY(config);
+  return service::unseal_seed(*config)
+      .and_then([&](const notes::Seed& seed) { return service::open_storage(*config, seed); })
+      .and_then([](const auto& storage) { return service::Approvals::remove_threshold(*storage); });
+}
+
 Result<> print_seed(const fs::path& file) {
   return config::load<Config>(file).and_then(service::unseal_seed).map([](const auto& seed) {
     fmt::print("{}\n", notes::export_seed(seed));
@@ -129,6 +139,8 @@ void add_wallet_verb(CLI::App& app) {
   add_configured(wallet, "seed", "Print the seed. Whoever has it can act as the party", print_seed);
   add_configured(wallet, "reset-admin", "While it is stopped, write new credentials to admin.toml",
                  service::reset_administrator);
+  add_configured(wallet, "end-approvals", "While it is stopped, remove the approval amount",
+                 end_approvals);
   add_configured(wallet, "renew", "Renew the certificate that clerks see, for the next start",
                  service::renew_certificate);
   on_call(*wallet.add_subcommand("backup", "Copy the running wallet's data, and print where to"),

@@ -1,10 +1,10 @@
 #include "sheets/sheet.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
+#include "sheets/doubt.h"
 #include "sheets/rows.h"
 #include "sheets/text.h"
 
@@ -29,7 +29,9 @@ tl::expected<Sheet, Refusal> read_table(const Text& text, const Layout& layout,
   if (lines.size() > kMaxRows) {
     return refuse({"too_large", fmt::format("the file has over {} rows: split it", kMaxRows)});
   }
-  return read_rows(lines, options);
+  auto sheet = read_rows(lines, options);
+  if (sheet && options.encoding.empty()) sheet->ref_to_check = ref_in_doubt(lines, text.encoding);
+  return sheet;
 }
 
 nlohmann::json json_of(const Sum& sum) {
@@ -56,12 +58,12 @@ tl::expected<Sheet, Refusal> read_sheet(ByteView file, const ReadOptions& option
   return sheet;
 }
 
-std::optional<std::string> ref_to_check(const Sheet& sheet) {
-  if (sheet.encoding.starts_with("UTF")) return std::nullopt;
-  for (const Row& row : sheet.rows) {
-    if (!std::ranges::all_of(row.request.ref, absl::ascii_isascii)) return row.request.ref;
-  }
-  return std::nullopt;
+Result<> check_encoding_is_sure(const Sheet& sheet) {
+  if (!sheet.ref_to_check) return {};
+  return fail("encoding_unclear",
+              fmt::format("the encoding {0} is only a guess, and the reference {1} depends on it: "
+                          "state {0} if that reference is right, or else the file's true encoding",
+                          sheet.encoding, sheets::quoted(*sheet.ref_to_check)));
 }
 
 nlohmann::json totals_json(const Sum& draws, const Sum& repayments) {

@@ -24,6 +24,8 @@ struct Sum {
 
 struct Sheet {
   std::string encoding;
+  // As it was read, if the encoding was guessed and another would have read it differently.
+  std::optional<std::string> ref_to_check;
   NumberFormat number_format{};
   std::vector<Row> rows;
   Sum draws;
@@ -45,9 +47,8 @@ struct Refusal {
 
 tl::expected<Sheet, Refusal> read_sheet(ByteView file, const ReadOptions& options);
 
-// A reference that another encoding would have read differently, for the clerk to look at. A short
-// file in a local code page has too little text for its encoding to be told for sure.
-std::optional<std::string> ref_to_check(const Sheet& sheet);
+// A sheet may be previewed on a guess, but not entered. Fails with `encoding_unclear`.
+Result<> check_encoding_is_sure(const Sheet& sheet);
 
 // For refusing a file before reading any of it.
 Result<> check_size(size_t file_bytes);

@@ -77,9 +77,35 @@ TEST(Sheet, OneAccentInAShortFileIsReadRightInTheCommonEncodings) {
     for (const std::string encoding : {"UTF-8", "windows-1252"}) {
       const auto sheet = read_sheet(as_bytes(encoded(text, encoding.c_str())), {}).value();
       EXPECT_EQ(sheet.rows.at(0).request.ref, ref);
-      EXPECT_EQ(ref_to_check(sheet).has_value(), encoding != "UTF-8");
+      EXPECT_EQ(sheet.ref_to_check.has_value(), encoding != "UTF-8");
     }
   }
+}
+
+TEST(Sheet, NoReferenceThatRestsOnAGuessMayBeEntered) {
+  const std::map<std::string, std::string> refs = {
+      {"ŘEČ-1", "windows-1250"}, {"СЧЁТ-1", "windows-1251"}, {"İĞ-1", "windows-1254"},
+      {"請求-1", "Shift_JIS"},   {"发票-1", "GB18030"},      {"청구-1", "EUC-KR"},
+      {"Я-1", "windows-1251"}};  // As windows-1252 this is ß, which is ASCII in capitals.
+  for (const auto& [ref, encoding] : refs) {
+    const std::string file = encoded(kHeadings + "A,draw,1\n" + ref + ",draw,5", encoding.c_str());
+    const auto guessed = read_sheet(as_bytes(file), {});
+    EXPECT_FALSE(guessed && check_encoding_is_sure(*guessed)) << ref;
+    const Sheet stated = read_sheet(as_bytes(file), {.encoding = encoding}).value();
+    EXPECT_TRUE(check_encoding_is_sure(stated));
+    EXPECT_EQ(stated.rows.at(1).request.ref, ref);
+  }
+}
+
+TEST(Sheet, AGuessWillDoWhereNoCodePageThatFitsTheFileChangesAReference) {
+  const auto in_doubt = [](const std::string& rows) {
+    const std::string file = encoded("ref,type,amount,buyer\n" + rows, "windows-1252");
+    return read_sheet(as_bytes(file), {.repay_word = "Rückzahlung"}).value().ref_to_check;
+  };
+  EXPECT_EQ(in_doubt("A,draw,1,Müller Söhne"), std::nullopt);
+  EXPECT_EQ(in_doubt("MÜ-1,Rückzahlung,1,"), std::nullopt);
+  EXPECT_EQ(in_doubt("MÜ-1,repay,1,"), "MÜ-1");
+  EXPECT_EQ(in_doubt("MÜ-1,Rückzahlung,1,\nÈ-1,draw,1,"), "È-1");  // Č-1 in windows-1250.
 }
 
 TEST(Sheet, AStatedEncodingIsUsedAndChecked) {

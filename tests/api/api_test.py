@@ -69,6 +69,10 @@ class ApiTest(unittest.TestCase):
                          [(4, "rejected"), (5, "conflict")])
         self.assertTrue(admin("beginImport", sheet)["repeat"])
         self.assertEqual(len(admin("listImports")["imports"]), 1)
+        no_policy = {"approval_above": None}
+        self.assertEqual(admin.refusal("setPolicy", no_policy)["code"], "needs_consent")
+        second("consent", second("listChanges")["changes"][0])
+        admin("setPolicy", no_policy)
 
     def read_reports(self, admin: Client) -> None:
         entries = admin("showHistory")["entries"]

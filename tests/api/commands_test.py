@@ -1,6 +1,7 @@
 """`pledger wallet` and `pledger import`, as a clerk and an operator type them."""
 
 import json
+import shlex
 import shutil
 import tempfile
 import unittest
@@ -77,6 +78,16 @@ class WalletTest(unittest.TestCase):
         second.write_text(
             self.login.read_text().replace(self.cluster.login("exporter-0001")["token"], token))
         pledger("wallet", "approve", "draw", "big", "500", "--login", second)
+        self.wallet("show", "draw", "big", "--wait=60")
+
+        self.wallet("policy", "--approval-above=200", exits=1)
+        asked = shlex.split(pledger("wallet", "consent", "--login", second).stdout)
+        pledger("wallet", "consent", *asked, "--login", second)
+        self.assertIn("200.00", self.wallet("policy", "--approval-above=200"))
+        self.cluster.run("stop", self.only)
+        pledger("wallet", "end-approvals", "--config", self.folder / "wallet.toml")
+        self.cluster.run("start", self.only)
+        self.assertIn("No request needs approval", self.wallet("policy"))
         self.wallet("show", "draw", "big", "--wait=60")
 
         self.assertEqual(self.drawn(), "557.00")

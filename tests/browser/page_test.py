@@ -89,6 +89,8 @@ class PageTest(unittest.TestCase):
         page.fill("#add-clerk", name="second", password=PASSWORD + "\n")
         page.expect("second", "#staff")
         page.look("clerks")
+        page.fill("#policy", above="20,000\n")
+        page.expect("An approver must consent")
 
         page.go("Overview")
         for ref, amount in (("large", "40,000"), ("larger", "90,000")):
@@ -103,6 +105,10 @@ class PageTest(unittest.TestCase):
         page.expect(r"Approve these 2 for \$130,000.00")
         self.assertNotRegex(page.text("nav"), "Upload|Clerks")
         page.look("approvals")
+        page.expect("raise the approval amount to 20000.00", "#consents")
+        page.click("Consent")
+        page.confirm()
+        page.persist(lambda: not page.text("#consents"), "the consent to be taken")
         page.click("Approve LARGE")
         self.assertEqual(page.confirm(), "Approve: Draw LARGE for $40,000.00?")
         page.persist(lambda: "LARGE " not in page.text("#approvals"), "the list to shorten")
@@ -145,6 +151,13 @@ class PageTest(unittest.TestCase):
 
         page.choose_file(file)
         page.expect("not entered twice", "#preview")
+
+        file.write_text("Beleg;Type;Amount\nRÉF-1;draw;1\n", encoding="windows-1252")
+        page.choose_file(file)
+        page.expect("Is the reference RÉF-1 spelled right", "#preview")
+        self.assertNotIn("Enter 1 request", page.text("#preview"))
+        page.click("It is spelled right")
+        page.expect("Enter 1 request", "#preview")
         page.go("Overview")
         page.expect(r"\$1,000.50", "#drawn")
 

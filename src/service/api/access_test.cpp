@@ -91,6 +91,31 @@ TEST_F(Access, GuessingIsSlowedForKnownAndUnknownNamesAlike) {
   EXPECT_EQ(sign_in("enterer", kPassword).status, 200);
 }
 
+TEST_F(Access, GuessingDoesNotKeepOutAnotherAddressOrTheClerksOwnBrowser) {
+  set_password(kPassword);
+  const Response earlier = sign_in("enterer", kPassword);
+  cut_power_and_restart();
+  for (const char* name : {"enterer", "viewer"}) {
+    while (sign_in(name, "a wrong guess").code() != "throttled") continue;
+  }
+  const auto attempt = [](const std::string& name) {
+    return request_by("", "POST /v1/session", json{{"name", name}, {"password", kPassword}}.dump());
+  };
+  const auto from_own_browser = [&](net::HttpRequest request) {
+    for (const auto& [header, value] : earlier.headers) {
+      if (header != "Set-Cookie" || value.find("Max-Age") == std::string::npos) continue;
+      request.headers.emplace_back("Cookie", value.substr(0, value.find(';')));
+    }
+    return send(std::move(request));
+  };
+  EXPECT_EQ(from_own_browser(attempt("enterer")).status, 200);
+  EXPECT_EQ(from_own_browser(attempt("viewer")).code(), "throttled");
+  net::HttpRequest from_elsewhere = attempt("enterer");
+  from_elsewhere.client_host = "127.0.0.2";
+  EXPECT_EQ(send(from_elsewhere).status, 200);
+  EXPECT_EQ(send(attempt("enterer")).code(), "throttled");
+}
+
 TEST_F(Access, NoPasswordSignsInAClerkThatHasNone) {
   EXPECT_EQ(sign_in("viewer", "").code(), "bad_credentials");
   EXPECT_EQ(set_password("short").code(), "weak_password");

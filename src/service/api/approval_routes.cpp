@@ -62,8 +62,34 @@ Result<> set_policy(Context& context, const Call::Ptr& call) {
     PLEDGER_TRY(amount);
     threshold = *amount;
   }
+  const auto& current = context.desk.approvals().threshold();
+  if (current && (!threshold || *threshold > *current)) {
+    PLEDGER_TRY(context.consents.require(
+        call->clerk.name, threshold ? "raise the approval amount to " + to_string(*threshold)
+                                    : "stop requiring approvals"));
+  }
   context.desk.approvals().set_threshold(threshold);
   context.reply_when_durable(call, policy_json(context));
+  return {};
+}
+
+Result<> list_changes(Context& context, const Call::Ptr& call) {
+  json changes = json::array();
+  for (const Consents::Asked& asked : context.consents.asked()) {
+    if (asked.has_consent) continue;
+    changes.push_back({{"administrator", asked.administrator}, {"change", asked.change}});
+  }
+  call->reply({{"changes", std::move(changes)}});
+  return {};
+}
+
+Result<> consent(Context& context, const Call::Ptr& call) {
+  Input body = Input::of_body(*call);
+  const std::string administrator = body.text("administrator");
+  const std::string change = body.text("change");
+  PLEDGER_TRY(body.check());
+  PLEDGER_TRY(context.consents.give(call->clerk.name, administrator, change));
+  call->reply(json::object());
   return {};
 }
 
@@ -73,6 +99,8 @@ Routes approval_routes() {
   return {{"GET", "/v1/approvals", Role::view, list},
           {"POST", "/v1/approvals/approve", Role::approve, decide<&Desk::approve>},
           {"POST", "/v1/approvals/reject", Role::view, decide<&Desk::reject>},
+          {"GET", "/v1/consents", Role::approve, list_changes},
+          {"POST", "/v1/consents", Role::approve, consent},
           {"GET", "/v1/policy", AnyClerk{}, show_policy},
           {"PUT", "/v1/policy", Role::administer, set_policy}};
 }

@@ -6,6 +6,13 @@ namespace {
 class Approval : public Story {
  protected:
   void SetUp() override { require_approval_above("100"); }
+
+  Response with_consent(std::string_view line, const json& body = {}) {
+    EXPECT_EQ(call("administrator", line, body).code(), "needs_consent") << line;
+    const json asked = call("approver", "GET /v1/consents").json()["changes"].back();
+    EXPECT_EQ(call("approver", "POST /v1/consents", asked).status, 200);
+    return call("administrator", line, body);
+  }
 };
 
 TEST_F(Approval, OnlyAnAmountAboveTheThresholdWaitsAndOnlyForAnotherClerk) {
@@ -32,7 +39,7 @@ TEST_F(Approval, ItBindsTheContentThatTheApproverSaw) {
 
 TEST_F(Approval, EnteringItAgainIsNoApproval) {
   enter(draw("a", "200"));
-  require_approval_above(nullptr);
+  ASSERT_EQ(with_consent("PUT /v1/policy", {{"approval_above", nullptr}}).status, 200);
   EXPECT_EQ(enter(draw("a", "200"), "both").json()["status"], "awaiting_approval");
   upload("a,draw,200\n", "both");
   EXPECT_EQ(drawn(), "300.00");
@@ -80,6 +87,43 @@ TEST_F(Approval, SeveralAreApprovedAllOrNone) {
   EXPECT_EQ(drawn(), "300.00");
   EXPECT_EQ(approve("120").status, 200);
   EXPECT_EQ(drawn(), "530.00");
+}
+
+TEST_F(Approval, NoAdministratorGetsRoundItAlone) {
+  const std::vector<std::pair<std::string, json>> ways = {
+      {"PUT /v1/policy", {{"approval_above", nullptr}}},
+      {"PUT /v1/policy", {{"approval_above", "100.01"}}},
+      {"POST /v1/clerks", {{"name", "puppet"}, {"roles", {"approve"}}}},
+      {"POST /v1/clerks", {{"name", "puppet"}, {"roles", {"enter"}}}},
+      {"POST /v1/clerks", {{"name", "puppet"}, {"roles", {"administer"}}}},
+      {"PATCH /v1/clerks/viewer", {{"roles", {"approve"}}}},
+      {"PATCH /v1/clerks/approver", {{"password", "one that I know too"}}},
+      {"POST /v1/clerks/enterer/token", {}}};
+  for (const auto& [line, body] : ways) {
+    ASSERT_EQ(call("almighty", line, body).code(), "needs_consent") << line;
+    const json asked = call("almighty", "GET /v1/consents").json()["changes"].back();
+    EXPECT_EQ(call("almighty", "POST /v1/consents", asked).code(), "own_request");
+    EXPECT_EQ(call("almighty", line, body).code(), "needs_consent") << line;
+  }
+  EXPECT_EQ(call("almighty", "DELETE /v1/clerks/both").status, 200);
+  EXPECT_EQ(call("almighty", "DELETE /v1/clerks/approver").code(), "needs_consent");
+  EXPECT_EQ(call("almighty", "DELETE /v1/clerks/approver/token").code(), "needs_consent");
+}
+
+TEST_F(Approval, AConsentHoldsOnceAndForOneChange) {
+  EXPECT_EQ(with_consent("POST /v1/clerks/enterer/token").status, 200);
+  EXPECT_EQ(call("administrator", "POST /v1/clerks/enterer/token").code(), "needs_consent");
+  call("approver", "POST /v1/consents",
+       {{"administrator", "administrator"}, {"change", "give enterer a new token"}});
+  EXPECT_EQ(call("administrator", "POST /v1/clerks/both/token").code(), "needs_consent");
+  EXPECT_EQ(call("almighty", "POST /v1/clerks/enterer/token").code(), "needs_consent");
+  EXPECT_EQ(call("administrator", "POST /v1/clerks/enterer/token").status, 200);
+}
+
+TEST_F(Approval, TighteningAndViewingNeedNoConsent) {
+  require_approval_above("50");
+  EXPECT_EQ(call("administrator", "DELETE /v1/clerks/enterer").status, 200);
+  EXPECT_EQ(call("administrator", "POST /v1/clerks/viewer/token").status, 200);
 }
 
 TEST_F(Approval, TheRuleAndWhatWaitsSurviveAPowerCut) {

@@ -30,6 +30,12 @@ Result<Clerk> named(const Context& context, const Call& call) {
   return *clerk;
 }
 
+Result<> check_consent(Context& context, const Call& call, const Clerk& before,
+                       const Clerk& after) {
+  if (!context.desk.approvals().threshold()) return {};
+  return context.consents.require(call.clerk.name, before, after);
+}
+
 Result<Change> read_change(Input& body) {
   const auto names = body.optional_texts("roles");
   Change change{.password = body.optional_text("password")};
@@ -76,6 +82,7 @@ Result<> add(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(name);
   return prepare(context, call, *change, [&context, call, name](auto apply) -> Result<> {
     const Clerk clerk = apply(Clerk{.name = *name});
+    PLEDGER_TRY(check_consent(context, *call, {.name = *name}, clerk));
     PLEDGER_TRY(context.staff.add(clerk));
     context.reply_when_durable(call, clerk_json(clerk), 201);
     return {};
@@ -90,6 +97,7 @@ Result<> update(Context& context, const Call::Ptr& call) {
     const auto before = named(context, *call);
     PLEDGER_TRY(before);
     const Clerk clerk = apply(*before);
+    PLEDGER_TRY(check_consent(context, *call, *before, clerk));
     PLEDGER_TRY(context.staff.update(clerk));
     if (clerk.password_hash != before->password_hash) context.sessions.end_all_of(clerk.name);
     context.reply_when_durable(call, clerk_json(clerk));
@@ -100,6 +108,7 @@ Result<> update(Context& context, const Call::Ptr& call) {
 Result<> remove(Context& context, const Call::Ptr& call) {
   const auto clerk = named(context, *call);
   PLEDGER_TRY(clerk);
+  PLEDGER_TRY(check_consent(context, *call, *clerk, {.name = clerk->name}));
   PLEDGER_TRY(context.staff.remove(clerk->name));
   context.sessions.end_all_of(clerk->name);
   context.reply_when_durable(call, json::object());
@@ -107,10 +116,12 @@ Result<> remove(Context& context, const Call::Ptr& call) {
 }
 
 Result<> set_token(Context& context, const Call::Ptr& call, std::optional<std::string> token) {
-  auto clerk = named(context, *call);
-  PLEDGER_TRY(clerk);
-  clerk->token = token ? std::optional(hash_token(*token)) : std::nullopt;
-  PLEDGER_TRY(context.staff.update(*clerk));
+  const auto before = named(context, *call);
+  PLEDGER_TRY(before);
+  Clerk clerk = *before;
+  clerk.token = token ? std::optional(hash_token(*token)) : std::nullopt;
+  PLEDGER_TRY(check_consent(context, *call, *before, clerk));
+  PLEDGER_TRY(context.staff.update(clerk));
   context.reply_when_durable(call, token ? json{{"token", *token}} : json::object());
   return {};
 }

@@ -1,15 +1,6 @@
 #include "service/api/context.h"
 
-#include "crypto/hash.h"
-
 namespace pledger::service {
-namespace {
-
-std::string cookie_tag(const notes::Seed& seed) {
-  return to_hex(crypto::hash<TokenHash>("pledger.cookie", seed.reveal())).substr(0, 8);
-}
-
-}  // namespace
 
 Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Proving& proving,
                  Listeners& listeners)
@@ -20,9 +11,10 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       listeners(listeners),
       auctioneer(notes::spending_key(this->setup.seed), wallet, proving, listeners.auctions),
       staff(wallet.store()),
+      consents(loop, staff),
       sessions(loop),
       throttle(loop),
-      gate(staff, sessions, cookie_tag(this->setup.seed)),
+      gate(staff, sessions, this->setup.seed),
       waiters(loop),
       desk(loop, wallet, [this](const Ticket& ticket) { on_final(ticket); }),
       imports(loop, desk, wallet.store()),

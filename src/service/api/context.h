@@ -4,6 +4,7 @@
 #include "service/api/events.h"
 #include "service/api/slots.h"
 #include "service/api/views.h"
+#include "service/clerks/consents.h"
 #include "service/clerks/throttle.h"
 #include "service/desk/imports.h"
 #include "service/desk/waiters.h"
@@ -63,6 +64,7 @@ struct Context {
   Listeners& listeners;
   wallet::Auctioneer auctioneer;
   Staff staff;
+  Consents consents;
   Sessions sessions;
   Throttle throttle;
   Gate gate;
@@ -71,9 +73,9 @@ struct Context {
   Imports imports;
   Events events;
   const Slots password_slots{64};
+  const Slots stranger_password_slots{64};  // Apart, so that guessing cannot use up the clerks'.
   const Slots upload_slots{4};
-  // A search for under four characters may read the whole history. The wallet's disk workers must
-  // outnumber these, or its writes would wait behind them.
+  // The wallet's disk workers must outnumber these, or its writes could wait behind them.
   const Slots search_slots{4};
   const Slots statement_slots{2};
   const Slots backup_slots{1};

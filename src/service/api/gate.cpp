@@ -5,8 +5,13 @@
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 
+#include "crypto/hash.h"
+
 namespace pledger::service {
 namespace {
+
+constexpr const char* kCookieRules = "Path=/; Secure; HttpOnly; SameSite=Strict";
+constexpr std::chrono::seconds kMarkLifetime = std::chrono::days(365);
 
 std::string header(const net::HttpRequest& request, std::string_view name) {
   return std::string(net::find_header(request.headers, name).value_or(""));
@@ -17,7 +22,25 @@ Result<Clerk> known(const Clerk* clerk) {
   return fail("not_signed_in", "sign in, or send a valid token as `Authorization: Bearer TOKEN`");
 }
 
+std::optional<std::string> cookie(const net::HttpRequest& request, const std::string& name) {
+  const std::string cookies = header(request, "Cookie");
+  for (absl::string_view one : absl::StrSplit(cookies, ';')) {
+    one = absl::StripAsciiWhitespace(one);
+    if (absl::ConsumePrefix(&one, name + "=")) return std::string(one);
+  }
+  return std::nullopt;
+}
+
+// Browsers send a host's cookies to all its ports, so each wallet's have names of their own.
+std::string cookie_name(const notes::Seed& seed) {
+  return "__Host-pledger-" +
+         to_hex(crypto::hash<TokenHash>("pledger.cookie", seed.reveal())).substr(0, 8);
+}
+
 }  // namespace
+
+Gate::Gate(const Staff& staff, Sessions& sessions, const notes::Seed& seed)
+    : staff_(staff), sessions_(sessions), seed_(seed), cookie_name_(cookie_name(seed)) {}
 
 Result<Clerk> Gate::identify(const net::HttpRequest& request) {
   constexpr const char* kBearer = "Bearer ";
@@ -37,17 +60,26 @@ Result<Clerk> Gate::identify(const net::HttpRequest& request) {
 }
 
 std::optional<std::string> Gate::session_secret(const net::HttpRequest& request) const {
-  const std::string cookies = header(request, "Cookie");
-  for (absl::string_view cookie : absl::StrSplit(cookies, ';')) {
-    cookie = absl::StripAsciiWhitespace(cookie);
-    if (absl::ConsumePrefix(&cookie, cookie_name_ + "=")) return std::string(cookie);
-  }
-  return std::nullopt;
+  return cookie(request, cookie_name_);
 }
 
 net::Headers Gate::set_cookie(std::string_view secret) const {
-  return {{"Set-Cookie", fmt::format("{}={}; Path=/; Secure; HttpOnly; SameSite=Strict{}",
-                                     cookie_name_, secret, secret.empty() ? "; Max-Age=0" : "")}};
+  return {{"Set-Cookie", fmt::format("{}={}; {}{}", cookie_name_, secret, kCookieRules,
+                                     secret.empty() ? "; Max-Age=0" : "")}};
+}
+
+net::Headers::value_type Gate::mark_familiar(const std::string& name) const {
+  return {"Set-Cookie", fmt::format("{}-seen={}; {}; Max-Age={}", cookie_name_, mark_of(name),
+                                    kCookieRules, kMarkLifetime.count())};
+}
+
+bool Gate::is_familiar(const net::HttpRequest& request, const std::string& name) const {
+  return hash_token(cookie(request, cookie_name_ + "-seen").value_or("")) ==
+         hash_token(mark_of(name));
+}
+
+std::string Gate::mark_of(const std::string& name) const {
+  return to_hex(crypto::hash<TokenHash>("pledger.familiar", seed_.reveal(), name));
 }
 
 }  // namespace pledger::service

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "notes/keys.h"
 #include "service/api/call.h"
 #include "service/clerks/sessions.h"
 #include "service/clerks/staff.h"
@@ -9,10 +10,7 @@ namespace pledger::service {
 // Tells which clerk a request is from: by its bearer token, or else by the page's cookie.
 class Gate {
  public:
-  // Browsers send a host's cookies to all its ports, so each wallet's has a `cookie_tag` of its
-  // own.
-  Gate(const Staff& staff, Sessions& sessions, const std::string& cookie_tag)
-      : staff_(staff), sessions_(sessions), cookie_name_("__Host-pledger-" + cookie_tag) {}
+  Gate(const Staff& staff, Sessions& sessions, const notes::Seed& seed);
 
   Result<Clerk> identify(const net::HttpRequest& request);
 
@@ -20,9 +18,17 @@ class Gate {
   // An empty secret removes the cookie.
   net::Headers set_cookie(std::string_view secret) const;
 
+  // A lasting cookie tells a browser that has signed in under a name from one that only guesses.
+  // It gives no access.
+  net::Headers::value_type mark_familiar(const std::string& name) const;
+  bool is_familiar(const net::HttpRequest& request, const std::string& name) const;
+
  private:
+  std::string mark_of(const std::string& name) const;
+
   const Staff& staff_;
   Sessions& sessions_;
+  const notes::Seed& seed_;
   std::string cookie_name_;
 };
 

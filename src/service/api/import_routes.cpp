@@ -84,8 +84,7 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   const sheets::Sheet& sheet = upload.sheet;
   json view = sheets::totals_json(sheet.draws, sheet.repayments);
   view["encoding"] = sheet.encoding;
-  const std::optional<std::string> doubtful = ref_to_check(sheet);
-  view["ref_to_check"] = doubtful ? json(*doubtful) : json();
+  view["ref_to_check"] = sheet.ref_to_check ? json(*sheet.ref_to_check) : json();
   view["decimal"] = name_of(sheet.number_format);
   view["earlier"] = *earlier ? import_json(context, **earlier) : json();
   view["need_approval"] = std::ranges::count_if(sheet.rows, [&](const sheets::Row& row) {
@@ -100,6 +99,7 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
 }
 
 Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
+  PLEDGER_TRY(check_encoding_is_sure(upload.sheet));
   const auto earlier = context.imports.find(upload.id);
   PLEDGER_TRY(earlier);
   const Import import = earlier->value_or(Import{upload.id, upload.name, call->clerk.name,

@@ -14,6 +14,30 @@ TEST_F(Import, AFileWithABadRowEntersNothing) {
   EXPECT_EQ(drawn(), "300.00");
 }
 
+TEST_F(Import, AReferenceThatRestsOnAGuessedEncodingWaitsForTheClerksWord) {
+  const std::string file = "reference,operation,amount\n\xC8-1,draw,5\n";
+  EXPECT_EQ(send(request_by("enterer", "POST /v1/imports", file)).code(), "encoding_unclear");
+  EXPECT_EQ(drawn(), "300.00");
+  send(request_by("enterer", "POST /v1/imports?encoding=windows-1250", file));
+  EXPECT_EQ(drawn(), "305.00");
+  EXPECT_EQ(get("/v1/history")["entries"][0]["ref"], "Č-1");
+}
+
+TEST_F(Import, ARefusedRowThatLaterCommittedIsNoSetbackAfterARestart) {
+  require_approval_above("800");
+  const std::string id = upload("a,draw,750\nkeeps it open,draw,900\n").json()["id"];
+  ASSERT_EQ(drawn(), "300.00");
+  ASSERT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"].size(), 1);
+  enter({{"operation", "repay"}, {"ref", "r"}, {"amount", "100"}});
+  json again = draw("a", "750");
+  again["try_again"] = true;
+  ASSERT_EQ(enter(again).json()["status"], "committed");
+  cut_power_and_restart();
+  loop.run_for(20s);
+  EXPECT_EQ(get("/v1/imports/" + id)["committed"], 1);
+  EXPECT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"], json::array());
+}
+
 TEST_F(Import, TheSameRowsCountOnceHoweverTheyComeAgain) {
   const std::string id = upload("a,draw,1\nb,draw,2\n").json()["id"];
   EXPECT_EQ(upload("A,Draw,1.00\nB,DRAW,$2\n", "both").json()["id"], id);

@@ -34,8 +34,12 @@ json session_json(const Context& context, const Clerk& clerk,
 template <class Then>
 Result<> with_password(Context& context, const Call::Ptr& call, const std::string& name,
                        std::string password, std::optional<std::string> new_password, Then then) {
-  PLEDGER_TRY(context.password_slots.take());  // An attempt that cannot be checked is not counted.
-  if (const auto pause = context.throttle.admit(name); pause.count() > 0) {
+  const bool is_familiar =
+      call->clerk.name == name || context.gate.is_familiar(call->request, name);
+  const std::string source(is_familiar ? Throttle::kFamiliar : call->request.client_host);
+  const Slots& slots = is_familiar ? context.password_slots : context.stranger_password_slots;
+  PLEDGER_TRY(slots.take());  // An attempt that cannot be checked is not counted.
+  if (const auto pause = context.throttle.admit(name, source); pause.count() > 0) {
     call->refuse({"throttled", fmt::format("too many attempts: wait {} s", pause.count())}, {},
                  {{"Retry-After", std::to_string(pause.count())}});
     return {};
@@ -47,12 +51,12 @@ Result<> with_password(Context& context, const Call::Ptr& call, const std::strin
     return new_password ? hash_password(*new_password) : hash;
   };
   return context.offload(
-      context.setup.hashing, context.password_slots, call, verify,
-      [&context, name, hash, then](std::optional<std::string> new_hash) -> Result<> {
+      context.setup.hashing, slots, call, verify,
+      [&context, name, source, hash, then](std::optional<std::string> new_hash) -> Result<> {
         // The clerk may have been removed, or given another password, while it was checked.
         const Clerk* clerk = context.staff.find(name);
         if (!new_hash || !clerk || clerk->password_hash != hash) return fail(kWrongPassword);
-        context.throttle.on_success(name);
+        context.throttle.on_success(name, source);
         return then(*clerk, *new_hash);
       });
 }
@@ -71,8 +75,9 @@ Result<> sign_in(Context& context, const Call::Ptr& call) {
   return with_password(context, call, *name, password, std::nullopt,
                        [&context, call](const Clerk& clerk, const std::string&) {
                          const std::string secret = context.sessions.begin(clerk.name);
-                         call->reply(session_json(context, clerk, secret), 200,
-                                     context.gate.set_cookie(secret));
+                         net::Headers cookies = context.gate.set_cookie(secret);
+                         cookies.push_back(context.gate.mark_familiar(clerk.name));
+                         call->reply(session_json(context, clerk, secret), 200, cookies);
                          return Result<>();
                        });
 }

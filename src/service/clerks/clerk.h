@@ -29,6 +29,8 @@ struct Clerk {
 
   // Whoever may enter or approve may also view. Administering gives no other right.
   bool may(Role role) const;
+  // It may, and it has a way to sign in.
+  bool can_act_as(Role role) const { return may(role) && (token || !password_hash.empty()); }
 };
 
 // Lower case, so that no two clerks' names differ only in case.

@@ -45,14 +45,30 @@ TEST(Throttle, AllowsAboutAGuessAMinuteAndForgivesASuccess) {
   Throttle throttle(loop);
   int guesses = 0;
   for (int second = 0; second < 3600; ++second) {
-    guesses += throttle.admit("a") == 0s;
+    guesses += throttle.admit("a", "here") == 0s;
     loop.run_for(1s);
   }
   EXPECT_GT(guesses, 60);
   EXPECT_LT(guesses, 70);
-  EXPECT_EQ(throttle.admit("b"), 0s);
-  throttle.on_success("a");
-  EXPECT_EQ(throttle.admit("a"), 0s);
+  EXPECT_EQ(throttle.admit("b", "here"), 0s);
+  throttle.on_success("a", "here");
+  EXPECT_EQ(throttle.admit("a", "here"), 0s);
+}
+
+TEST(Throttle, AGuesserMakesNoOtherSourceWaitAndGainsLittleByMoving) {
+  testing::VirtualLoop loop;
+  Throttle throttle(loop);
+  while (throttle.admit("a", "guesser") == 0s) continue;
+  EXPECT_EQ(throttle.admit("a", "clerk"), 0s);
+  throttle.on_success("a", "clerk");
+  EXPECT_GT(throttle.admit("a", "guesser"), 0s);
+
+  size_t guesses = 0;
+  for (int address = 0; address < 1000; ++address) {
+    guesses += throttle.admit("a", std::to_string(address)) == 0s;
+  }
+  EXPECT_LT(guesses, Throttle::kMaxAddressesPerName + Throttle::kFreeAttempts);
+  EXPECT_EQ(throttle.admit("a", std::string(Throttle::kFamiliar)), 0s);
 }
 
 }  // namespace

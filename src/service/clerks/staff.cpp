@@ -7,10 +7,6 @@ namespace {
 
 constexpr const char* kTable = "clerks.1";
 
-bool can_administer(const Clerk& clerk) {
-  return clerk.may(Role::administer) && (clerk.token || !clerk.password_hash.empty());
-}
-
 }  // namespace
 
 Result<> Staff::load() {
@@ -45,7 +41,7 @@ Result<> Staff::add(const Clerk& clerk) {
 }
 
 Result<> Staff::update(const Clerk& clerk) {
-  if (!can_administer(clerk)) PLEDGER_TRY(check_another_administers(clerk.name));
+  if (!clerk.can_act_as(Role::administer)) PLEDGER_TRY(check_another_administers(clerk.name));
   forget(clerk.name);
   save(clerk);
   return {};
@@ -60,7 +56,7 @@ Result<> Staff::remove(const std::string& name) {
 
 Result<> Staff::check_another_administers(const std::string& name) const {
   const bool another = std::ranges::any_of(clerks_, [&](const auto& named) {
-    return named.first != name && can_administer(named.second);
+    return named.first != name && named.second.can_act_as(Role::administer);
   });
   if (another) return {};
   return fail("last_administrator", "make another clerk an administrator first");

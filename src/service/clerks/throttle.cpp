@@ -8,9 +8,9 @@ constexpr std::chrono::minutes kMemory{15};
 
 }  // namespace
 
-std::chrono::seconds Throttle::admit(const std::string& name) {
+std::chrono::seconds Throttle::admit(const std::string& name, const std::string& source) {
   forget_old();
-  Attempts& attempts = attempts_[name];
+  Attempts& attempts = attempts_of(name, source);
   if (loop_.now() < attempts.next) {
     return std::chrono::ceil<std::chrono::seconds>(attempts.next - loop_.now());
   }
@@ -22,10 +22,24 @@ std::chrono::seconds Throttle::admit(const std::string& name) {
   return {};
 }
 
+void Throttle::on_success(const std::string& name, const std::string& source) {
+  attempts_[name].erase(source);
+}
+
+Throttle::Attempts& Throttle::attempts_of(const std::string& name, const std::string& source) {
+  BySource& sources = attempts_[name];
+  const bool has_own_count =
+      source == kFamiliar || sources.contains(source) || sources.size() < kMaxAddressesPerName;
+  return sources[has_own_count ? source : "others"];
+}
+
 void Throttle::forget_old() {
   if (loop_.now() - swept_ < std::chrono::minutes(1)) return;
   swept_ = loop_.now();
-  std::erase_if(attempts_, [&](const auto& entry) { return swept_ - entry.second.next > kMemory; });
+  for (auto& [name, sources] : attempts_) {
+    std::erase_if(sources, [&](const auto& entry) { return swept_ - entry.second.next > kMemory; });
+  }
+  std::erase_if(attempts_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 }  // namespace pledger::service

@@ -32,6 +32,11 @@ void Approvals::set_threshold(std::optional<notes::Amount> threshold) {
   }
 }
 
+Result<> Approvals::remove_threshold(wallet::Storage& storage) {
+  PLEDGER_TRY(storage.apply({.tables = {{kThresholdTable, {{kOnlyRow, std::nullopt}}}}}));
+  return storage.sync();
+}
+
 const Held* Approvals::find_waiting(const RequestKey& key) const {
   const auto found = sequences_.find(key);
   return found == sequences_.end() ? nullptr : &waiting_.at(found->second);

@@ -17,6 +17,9 @@ class Approvals {
   // Requests that already wait go on waiting.
   void set_threshold(std::optional<notes::Amount> threshold);
 
+  // Removes it from the storage of a wallet that is not running.
+  static Result<> remove_threshold(wallet::Storage& storage);
+
   const std::map<uint64_t, Held>& waiting() const { return waiting_; }  // By sequence.
   const Held* find_waiting(const RequestKey& key) const;
   // The last rejection under this key, even if it has been entered again since.

@@ -1,0 +1,95 @@
+#include "service/clerks/consents.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace pledger::service {
+namespace {
+
+// Administering counts, since an approver with a second such account could consent to itself.
+constexpr std::array kPowers = {Role::enter, Role::approve, Role::administer};
+
+std::vector<std::string> gains(const Clerk& before, const Clerk& after, bool is_own_account) {
+  std::vector<std::string> gains;
+  for (const Role role : kPowers) {
+    if (after.may(role) && !before.may(role)) {
+      gains.push_back(fmt::format("the role {}", to_string(role)));
+    }
+  }
+  const auto may = [&](Role role) { return after.may(role); };
+  if (is_own_account || std::ranges::none_of(kPowers, may)) return gains;
+  if (after.password_hash != before.password_hash) gains.emplace_back("a new password");
+  if (after.token && after.token != before.token) gains.emplace_back("a new token");
+  return gains;
+}
+
+}  // namespace
+
+Result<> Consents::require(const std::string& administrator, const std::string& change) {
+  if (!has_approver_besides(administrator, administrator)) return {};
+  const auto found = find(administrator, change);
+  if (found == asked_.end()) {
+    if (asked_.size() == kMaxAsked) asked_.pop_front();
+    asked_.push_back({administrator, change, loop_.now()});
+  } else if (found->has_consent) {
+    asked_.erase(found);
+    return {};
+  }
+  return fail("needs_consent",
+              fmt::format("an approver must consent before you {}: it is now among their "
+                          "approvals, so do it again once they have",
+                          change));
+}
+
+Result<> Consents::require(const std::string& administrator, const Clerk& before,
+                           const Clerk& after) {
+  std::vector<std::string> changes;
+  if (const auto gained = gains(before, after, after.name == administrator); !gained.empty()) {
+    changes.push_back(fmt::format("give {} {}", after.name, fmt::join(gained, " and ")));
+  }
+  // With nobody left to ask, the administrator could then do anything.
+  if (before.name != administrator && before.can_act_as(Role::approve) &&
+      !after.can_act_as(Role::approve) && !has_approver_besides(administrator, before.name)) {
+    changes.push_back(fmt::format("stop {} from approving", before.name));
+  }
+  if (changes.empty()) return {};
+  return require(administrator, fmt::to_string(fmt::join(changes, " and ")));
+}
+
+Result<> Consents::give(const std::string& approver, const std::string& administrator,
+                        const std::string& change) {
+  const auto found = find(administrator, change);
+  if (found == asked_.end()) return fail("not_awaiting_approval", "nobody has asked for this");
+  if (approver == administrator) {
+    return fail("own_request", "you asked for this change, so another clerk must consent");
+  }
+  found->has_consent = true;
+  return {};
+}
+
+const std::deque<Consents::Asked>& Consents::asked() {
+  forget_old();
+  return asked_;
+}
+
+void Consents::forget_old() {
+  while (!asked_.empty() && loop_.now() - asked_.front().at > kLifetime) asked_.pop_front();
+}
+
+std::deque<Consents::Asked>::iterator Consents::find(const std::string& administrator,
+                                                     const std::string& change) {
+  forget_old();
+  return std::ranges::find_if(asked_, [&](const Asked& one) {
+    return one.administrator == administrator && one.change == change;
+  });
+}
+
+bool Consents::has_approver_besides(const std::string& one, const std::string& other) const {
+  return std::ranges::any_of(staff_.all(), [&](const auto& named) {
+    return named.first != one && named.first != other && named.second.can_act_as(Role::approve);
+  });
+}
+
+}  // namespace pledger::service

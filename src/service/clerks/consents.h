@@ -1,0 +1,48 @@
+// While requests need a second clerk's approval, so does whatever would get round it: an
+// administrator who could hand out access alone could be both clerks.
+#pragma once
+
+#include <deque>
+
+#include "base/loop.h"
+#include "service/clerks/staff.h"
+
+namespace pledger::service {
+
+// An administrator's call is refused and noted, an approver consents, and the same call then
+// succeeds once. Kept in memory, so after a restart the administrator asks again.
+class Consents {
+ public:
+  static constexpr size_t kMaxAsked = 100;  // One more drops the oldest.
+  static constexpr std::chrono::hours kLifetime{24};
+
+  struct Asked {
+    std::string administrator;
+    std::string change;  // In words. A consent holds for these words and no others.
+    Instant at;
+    bool has_consent = false;
+  };
+
+  Consents(const Loop& loop, const Staff& staff) : loop_(loop), staff_(staff) {}
+
+  // Uses up a consent, or fails with `needs_consent`. It passes if no other clerk could consent.
+  Result<> require(const std::string& administrator, const std::string& change);
+  // The same, if this change to a clerk calls for it. A new clerk has no roles `before`, and a
+  // removed one none `after`.
+  Result<> require(const std::string& administrator, const Clerk& before, const Clerk& after);
+
+  Result<> give(const std::string& approver, const std::string& administrator,
+                const std::string& change);
+  const std::deque<Asked>& asked();
+
+ private:
+  void forget_old();
+  std::deque<Asked>::iterator find(const std::string& administrator, const std::string& change);
+  bool has_approver_besides(const std::string& one, const std::string& other) const;
+
+  const Loop& loop_;
+  const Staff& staff_;
+  std::deque<Asked> asked_;
+};
+
+}  // namespace pledger::service
