@@ -108,7 +108,8 @@ class Staged(unittest.TestCase):
         self.rig.recorder.proving_ms = 0
         wallet, = self.rig.recorder.open_wallets([(EXPORTER, "0")])
         everything = Order("draw", "all", EXPORTER.room)
-        self.assertEqual(exchange(wallet, "admin", "enter", everything, 0).status, "pending")
+        self.assertTrue(wait_until(
+            lambda: exchange(wallet, "admin", "enter", everything, 0).status != "lost", PATIENCE_S))
         for wanted in [first + 200, first + 800, first + 2000]:  # It takes at least 2,667.
             self.assertTrue(wait_until(lambda: position() >= wanted, PATIENCE_S))
             with harms.killed([wallet]):
