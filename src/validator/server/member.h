@@ -11,6 +11,7 @@ struct Member {
   Setup setup;
   net::Identity certificate;
   unsigned cores = 1;  // Its share of the machine.
+  bool shares_machine = false;
 };
 
 // Checks that the genesis, the keys and the addresses belong together, and changes nothing.

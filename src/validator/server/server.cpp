@@ -17,11 +17,17 @@ namespace {
 
 unsigned half_of(unsigned cores) { return std::clamp(cores / 2, 1U, 4U); }
 
+// Every commit waits for the other threads, so they come well ahead. But on a shared machine,
+// other programs would then starve the verifiers.
+net::Priority verifiers_priority(const Member& member) {
+  return member.shares_machine ? net::Priority::lower : net::Priority::low;
+}
+
 struct RealThreads {
-  explicit RealThreads(unsigned cores)
-      : helpers("helper", half_of(cores)),
-        verifiers("verifier", cores, net::Priority::lower),
-        readers("reader", half_of(cores), net::Priority::low) {}
+  explicit RealThreads(const Member& member)
+      : helpers("helper", half_of(member.cores)),
+        verifiers("verifier", member.cores, verifiers_priority(member)),
+        readers("reader", half_of(member.cores), net::Priority::low) {}
 
   Threads ports() { return {loop, feed_loop, helpers, verifiers, log, replay, archive, readers}; }
 
@@ -58,8 +64,8 @@ net::MeshOptions mesh_options(const Config& config, const Member& member) {
 
 class RunningServer final : public Server, public Transport {
  public:
-  RunningServer(std::unique_ptr<store::FileSystem> disk, unsigned cores)
-      : disk_(std::move(disk)), threads_(cores) {}
+  RunningServer(std::unique_ptr<store::FileSystem> disk, const Member& member)
+      : disk_(std::move(disk)), threads_(member) {}
 
   ~RunningServer() override {
     https_.reset();
@@ -132,7 +138,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   const auto identity = store::load_identity(**disk, ledger::id_of(charter));
   if (!identity && identity.error().code != store::kDiskFull) return fail(identity.error());
 
-  auto server = std::make_unique<RunningServer>(std::move(*disk), member->cores);
+  auto server = std::make_unique<RunningServer>(std::move(*disk), *member);
   PLEDGER_TRY(server->join(config, *member));
   PLEDGER_TRY(server->listen(config, *member));
   spdlog::info("validator {} of {} listens on {}", member->setup.self, charter.validators.size(),
