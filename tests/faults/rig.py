@@ -127,7 +127,7 @@ class Rig:
 
     def read_all_seals(self, validator: int) -> None:
         """A damaged seal is repaired when someone asks for it."""
-        last = self.recorder.validators.status(validator).get("seal", 0)
+        last = self.recorder.last_seal
         for part in range(len(PARTS)):
             seal = self.recorder.first_seal
 

@@ -153,7 +153,7 @@ class Recorder:
             def copy_more() -> bool:
                 nonlocal seal, reached
                 source = self.raw_client.dice.choice(self.validators.likely_ready())
-                parts = [self.validators.feed(source, seal, 32, part, timeout_s=30)
+                parts = [self.validators.fetch(source, seal, 32, part, timeout_s=30)
                          for part in range(len(PARTS))]
                 for files in zip(*parts):
                     copy.writelines(map(counted, files))
@@ -161,3 +161,4 @@ class Recorder:
                 return all(parts)
             while (seal <= newest or reached < end) and wait_until(copy_more, self.patience_s):
                 pass
+        self.last_seal = seal - 1

@@ -53,11 +53,16 @@ class Validators:
     def likely_ready(self) -> list[int]:
         return [one for one in self.ids if self.statuses.get(one, {}).get("ready")] or [*self.ids]
 
-    def feed(self, validator: int, first: int, count: int, part: int,
-             timeout_s: float = 3) -> list[bytes]:
+    def fetch(self, validator: int, first: int, count: int, part: int,
+              timeout_s: float) -> list[bytes]:
         path = f"/v1/seals/{first}/{count}/{PARTS[part]}"
         status, body = self.servers[validator].ask("GET", path, timeout_s=timeout_s)
-        files = Reader(body).lists() if status == 200 else []
+        return Reader(body).lists() if status == 200 else []
+
+    def feed(self, validator: int, first: int, count: int, part: int,
+             timeout_s: float = 3) -> list[bytes]:
+        """Fetches on the record, so the final ledger must have these files."""
+        files = self.fetch(validator, first, count, part, timeout_s)
         for seal, file in enumerate(files, first):
             self.tape.add(FeedRead(validator, seal, part, fingerprint(file)))
         return files
