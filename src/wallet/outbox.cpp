@@ -14,8 +14,6 @@ constexpr Duration kSaveWhileProving = 400ms;
 constexpr Duration kSaveProofAfter = 500ms;
 constexpr Duration kPauseAfterFault = 10s;
 constexpr Duration kCongestedWait = 1s;
-// A file's transactions go at the pace of their verdicts, so others do not queue behind thousands.
-constexpr size_t kMostPatientCalls = 128;
 constexpr size_t kMostAttempts = 32'768;
 
 }  // namespace
@@ -117,7 +115,7 @@ void Outbox::await_saving(Id id, Duration patience) {
 void Outbox::send_if_ready(Attempt& attempt) {
   if (attempt.stage != Stage::preparing || !attempt.is_durable || !attempt.transaction) return;
   if (attempt.job.refuses && !attempt.has_synced) return;
-  if (attempt.job.can_wait && patient_calls_ >= kMostPatientCalls) {
+  if (attempt.job.can_wait && patient_calls_ >= file_pace_.limit()) {
     return patient_queue_.push_back(attempt.job.id);
   }
   if (!attempt.job.refuses) return send(attempt);
@@ -156,7 +154,7 @@ void Outbox::end_call(Attempt& attempt) {
   if (patient_queue_.empty()) return;
   // Not from here, where a seal may be half read.
   parts_.ports.loop.post(lifetime_.guard([this] {
-    while (!patient_queue_.empty() && patient_calls_ < kMostPatientCalls) {
+    while (!patient_queue_.empty() && patient_calls_ < file_pace_.limit()) {
       Attempt* next = find(patient_queue_.front());
       patient_queue_.pop_front();
       if (next != nullptr) send_if_ready(*next);
@@ -165,6 +163,7 @@ void Outbox::end_call(Attempt& attempt) {
 }
 
 void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
+  if (attempt.job.can_wait) file_pace_.on_verdict(parts_.ports.loop.now() - attempt.sent_at);
   end_call(attempt);
   if (reply.answer == protocol::Answer::invalid) {
     return on_fault(attempt, {"invalid", "a validator found a transaction or its proof invalid"});

@@ -6,6 +6,7 @@
 
 #include "wallet/attempt.h"
 #include "wallet/confirmer.h"
+#include "wallet/file_pace.h"
 #include "wallet/holdings.h"
 #include "wallet/wallet.h"
 
@@ -94,6 +95,7 @@ class Outbox {
   // Of attempts that can wait: those that are ready to send, and how many have been.
   std::deque<Id> patient_queue_;
   size_t patient_calls_ = 0;
+  FilePace file_pace_;
   size_t proving_ = 0;
   std::optional<Error> fault_;
   Lifetime lifetime_;
