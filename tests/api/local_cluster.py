@@ -52,12 +52,12 @@ def is_ready(wallet_address: str, wallet_folder: Path) -> bool:
 
 
 class LocalCluster:
-    """Three validators, bank-01, and exporters that each have a limit of 1,000,000.00."""
+    """Three validators, banks, and exporters that each have a limit of 1,000,000.00."""
 
-    def __init__(self, exporters: int, proving_ms: int = 20) -> None:
+    def __init__(self, exporters: int, proving_ms: int = 20, banks: int = 1) -> None:
         self.scratch = tempfile.TemporaryDirectory(prefix="pledger-")
         self.folder = Path(self.scratch.name) / "cluster"
-        self.run("lay-out", "--validators=3", "--banks=1", f"--exporters={exporters}",
+        self.run("lay-out", "--validators=3", f"--banks={banks}", f"--exporters={exporters}",
                  f"--proving-ms={proving_ms}")
 
     def run(self, verb: str, *options: str) -> str:

@@ -6,9 +6,9 @@ namespace {
 constexpr size_t kHashesKept = 256;
 
 Error contradiction(ledger::SealNumber seal) {
-  return {"feed_contradicted", "a validator and the feed disagree about seal " +
-                                   std::to_string(seal) +
-                                   "; check the relays, then restore this wallet from its seed"};
+  return {"feed_contradicted",
+          "a validator and the feed disagree about seal " + std::to_string(seal) +
+              "; audit the validators, then restore this wallet from its seed"};
 }
 
 }  // namespace
