@@ -24,7 +24,9 @@ struct Response {
 // to enter and approve, `almighty` and `nobody`. Each has its name as its token, and no password.
 class TestService {
  public:
-  explicit TestService(notes::MemberId member = consortium::kMill);
+  explicit TestService(notes::MemberId member = consortium::kMill)
+      : TestService(member, consortium::TestLedger().genesis()) {}
+  TestService(notes::MemberId member, consortium::TestGenesis genesis);
 
   // Returns at once.
   std::shared_ptr<const Response> begin(net::HttpRequest request);
