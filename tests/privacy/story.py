@@ -109,7 +109,6 @@ class Story:
         eventually(lambda: exporter("listApprovals")["count"] == 1, "the row to be held")
         Client(exporter.login_file, token)("approve", {"requests": [order("draw", ref, amount)]})
         eventually(lambda: exporter("showImport", id=begun["id"])["committed"] == 1, "the import")
-        exporter("setPolicy", {"approval_above": None})
 
         other = plant.amount("mistake", "64550918273.19")
         for mistake in (order("draw", ref, other), order("draw", ref * 9, other),
