@@ -37,6 +37,13 @@ stays, for a validator that signs a false seal.
   two as soon as it arrived. It now waits for a request or for the housekeeping timer. A request that
   needs it before then takes one more proof.
 
+## The tests can fail
+
+One build had the signature check off, no padding, mixed notes cut at once, a Confirm only before
+refusals, the spending key printed, and a draw's memo in the clear in its unused box. Both
+`ForgedFeed` tests failed, as did the three `RelayView` tests of traffic, and the searches of
+validators' and wallets' disks, peers' messages, opened TLS, opened calls and logs.
+
 ## Left as it is
 
 A second copy of a wallet starts to fetch detail files at a seal that holds one of its member's

@@ -17,6 +17,18 @@ struct FirstSeal final : Witness {
   }
 };
 
+// Checking it takes this much CPU time.
+struct Laborious final : Witness {
+  explicit Laborious(std::clock_t ticks) : ticks(ticks) {}
+  ledger::ContractId contract() const override { return ledger::sample::kContract; }
+  Result<> satisfies(const ledger::LedgerId&, const ledger::Statement&) const override {
+    for (const std::clock_t start = std::clock(); std::clock() - start < ticks;) {
+    }
+    return {};
+  }
+  std::clock_t ticks;
+};
+
 const MockProver kProver(CpuCost{});
 const MockVerifier kVerifier(CpuCost{});
 
@@ -38,6 +50,19 @@ TEST(Mock, AProofBindsEveryByteAndTheLedger) {
     const auto altered = decode<ledger::Transaction>(bytes);
     EXPECT_FALSE(altered && kVerifier.verify({}, *altered));
     byte ^= 1;
+  }
+}
+
+// By CPU time, which the machine's other work does not change.
+TEST(Mock, ProvingCostsTheSameWhateverTheWitness) {
+  constexpr std::clock_t kCost = CLOCKS_PER_SEC / 5;
+  const MockProver prover(std::chrono::milliseconds(200));
+  for (const std::clock_t ticks : {std::clock_t{0}, kCost * 9 / 10}) {
+    const std::clock_t start = std::clock();
+    EXPECT_TRUE(prover.prove({}, ledger::sample::transaction(1, {1}).statement, Laborious(ticks)));
+    const std::clock_t spent = std::clock() - start;
+    EXPECT_GE(spent, kCost);
+    EXPECT_LT(spent, kCost + kCost * 9 / 10);
   }
 }
 

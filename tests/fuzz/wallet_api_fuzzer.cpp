@@ -41,25 +41,34 @@ std::unique_ptr<TestService> fresh_service() {
   return service;
 }
 
+// A change is on the disk or the ledger before it is answered.
+std::pair<size_t, size_t> marks_of(const TestService& service) {
+  return {service.storage->syncs(), service.ledger.seals().size()};
+}
+
 // Returns whether the call may have changed anything.
 bool make_call(TestService& service, const std::string& text) {
   const auto [line, body] =
       std::pair<std::string, std::string>(absl::StrSplit(text, absl::MaxSplits('\n', 1)));
+  const auto before = marks_of(service);
   const auto response = service.begin(TestService::request_by("almighty", line, body));
   // A disclosure or an act may wait for longer, but no call may be dropped without an answer.
   service.loop.run_until([&] { return response->status != 0; }, std::chrono::seconds(61));
   PLEDGER_CHECK(response->status != 0 || !response->is_over);
   PLEDGER_CHECK(response->status != 500);
-  if (response->status < 400) return !line.starts_with("GET ") || !response->is_over;
-  PLEDGER_CHECK(error_statuses().contains(response->code()));
-  return response->status == 401;  // It counts against the name.
+  if (response->status >= 400) PLEDGER_CHECK(error_statuses().contains(response->code()));
+  // Sessions and failed sign-ins are kept only in memory.
+  const bool touched_sessions =
+      response->status == 401 ||
+      (response->status < 400 && line.find("session") != std::string::npos);
+  return touched_sessions || !response->is_over || marks_of(service) != before;
 }
 
 }  // namespace
 }  // namespace pledger::service
 
-// Most inputs are refused, so a service is kept until one changes it. A crash then still replays
-// from its input alone.
+// Most inputs only read or are refused, so a service is kept until one changes it. A crash then
+// still replays from its input alone.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace pledger::service;
   static std::unique_ptr<TestService> service;

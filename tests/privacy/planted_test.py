@@ -98,13 +98,16 @@ class PlantedTest(unittest.TestCase):
     def test_opened_calls_and_replies(self) -> None:
         self.assert_only_public([way for exchange in self.exchanges() for way in exchange])
 
-    def test_validators_are_not_told_who_calls(self) -> None:
+    def test_validators_are_not_told_who_calls_and_relays_do_not_record_it(self) -> None:
         names = Planted()
         names.text("name", "exporter-0001")
         calls = [bytes(heard.asked) for validator in self.cluster.validators
                  for heard in self.cluster.taps.heard[f"to {validator.name}"]]
         transactions = [call for call, _ in self.exchanges() if call.startswith(TRANSACTION)]
         self.assertEqual(names.found_in(*calls, *transactions), set())
+        records = [file.read_bytes() for file in files_in(*self.cluster.relays)]
+        records += [self.story.monitoring[f"relay {relay.name}"] for relay in self.cluster.relays]
+        self.assertEqual(names.found_in(*records), set())
 
     def test_all_transactions_have_one_size_and_so_have_all_replies(self) -> None:
         exchanges = self.exchanges()
