@@ -54,7 +54,7 @@ def upload(wallet: Wallet, clerk: str, orders: list[Order], known_as: str) -> tu
         for order in orders:
             wallet.tape.add(Request(wallet.party.name, wallet.name, -1, clerk, "upload",
                                     order.operation, order.ref, order.amount, None, sent, sent,
-                                    "lost"))
+                                    "in_a_file"))
         code, view = wallet.ask("POST", "/v1/imports", "ref,operation,amount\n" + "".join(
             f"{order.ref},{order.operation},{to_text(order.amount)}\n" for order in orders), clerk)
     status = status_in(code, view)

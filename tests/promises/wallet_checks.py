@@ -10,7 +10,7 @@ from promises.record import BalanceRead, HistoryRead, Request
 
 SAVED = ["pending", "awaiting_approval"]
 # After these the call may be made again. Any other would show a clerk a failure.
-UNDECIDED = [*SAVED, "done", "not_awaiting_approval", "lost", "not_found"]
+UNDECIDED = [*SAVED, "in_a_file", "done", "not_awaiting_approval", "lost", "not_found"]
 
 
 def exactly_once(seen: Evidence) -> Cases:
