@@ -6,7 +6,7 @@ from pathlib import Path
 
 from promises.processes import Place, run
 
-ROUTER = "10.77.0.1"
+ROUTER = "172.29.0.1"
 PORT = 7400
 FIRST_TABLE = 1000
 
@@ -27,7 +27,7 @@ class Network:
         with self.lock:
             number = len(self.numbers)
             name = f"part{number}"
-            place = Place(f"10.77.{1 + number // 200}.{1 + number % 200}", PORT,
+            place = Place(f"172.29.{1 + number // 200}.{1 + number % 200}", PORT,
                           ("nsenter", f"--net=/run/netns/{name}"))
             self.numbers[place] = number
         ip([f"netns add {name}", f"link add name {name} type veth peer name eth0 netns {name}",

@@ -60,7 +60,8 @@ class Part:
         if self.process is None:
             with self.log.open("ab") as log:
                 self.process = subprocess.Popen(
-                    [*self.place.prefix, PLEDGER, self.kind, "run", "--config", self.config],
+                    [*self.place.prefix, PLEDGER, "--log-level=trace", self.kind, "run", "--config",
+                     self.config],
                     stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
     def signal(self, number: int) -> None:

@@ -24,6 +24,7 @@ RESTORED = "restored"  # Ends the name of a wallet that was made after the last 
 PLANTED = [REF_MARK.encode(), REF_MARK.upper().encode(), REF_MARK.encode().hex().encode(),
            base64.b64encode(REF_MARK.encode()[:12]), str(PLANTED_AMOUNT).encode(),
            to_text(PLANTED_AMOUNT).encode(), number(PLANTED_AMOUNT)]
+PATIENCE_ONCE_FAILED_S = 10
 QUIET_S = 1  # Several times the gap between seals.
 
 
@@ -53,6 +54,7 @@ class Recorder:
     def expect(self, holds: Callable[[], object], what: str) -> None:
         if not wait_until(holds, self.patience_s):
             self.tape.add(Mishap(f"waited {self.patience_s:g} s in vain for {what}"))
+            self.patience_s = min(self.patience_s, PATIENCE_ONCE_FAILED_S)
 
     def together(self, jobs: Iterable[Callable[[], object]]) -> None:
         crew = Crew(self.tape)
