@@ -20,7 +20,7 @@ SCHEDULES = {
     "tour": "each fault once, and alone",
     "storm": "several faults at once, at random",
     "edge": "kill the largest minority, split the cluster, and time the answers",
-    "soak": "storms, with one seed after another and 3 to 7 validators",
+    "soak": "storms, with one seed after another, 3 to 7 validators and varied ledgers",
 }
 
 
@@ -33,6 +33,9 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--validators", type=int, default=5, help="at least 3")
     parser.add_argument("--seconds", type=float, default=90, help="of a storm, and of --rate")
     parser.add_argument("--rate", type=int, default=0, help="tx/s that `pledger bench` adds")
+    parser.add_argument("--history-notes", type=int, default=0,
+                        help="age the ledger first, so that disks have checkpoints and runs")
+    parser.add_argument("--verifiers", type=int, default=2, help="of each proof; 0 is everyone")
     parser.add_argument("--only", nargs="+", default=[], help="a tour's faults, or their lanes")
     parser.add_argument("--storms", type=int, default=20, help="in a soak")
     parser.add_argument("--keep", type=Path, help="work in this new folder, and keep it")
@@ -43,7 +46,9 @@ def soak(options: argparse.Namespace) -> bool:
     failed = []
     for seed in range(options.seed, options.seed + options.storms):
         storm = ["storm", f"--seed={seed}", f"--validators={3 + seed % 5}",
-                 f"--seconds={options.seconds}", f"--rate={options.rate}"]
+                 f"--seconds={options.seconds}", f"--rate={options.rate}",
+                 f"--history-notes={400_000 if seed % 2 else 0}",
+                 f"--verifiers={2 if seed % 3 else 0}"]
         print("== scripts/faults", *storm, flush=True)
         if subprocess.run([sys.executable, "-B", "-m", "faults", *storm]).returncode != 0:
             failed.append(seed)
@@ -54,14 +59,16 @@ def soak(options: argparse.Namespace) -> bool:
 def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     crowd = Crowd(folder, options.rate, options.seconds, options.seed) if options.rate else None
     members = (crowd.members() if crowd else "") + workload_lines()
-    rig = Rig(Network(), folder, options.validators, options.seed, members)
+    history = f"--history-notes={options.history_notes}"
+    rig = Rig(Network(), folder, options.validators, options.seed, members,
+              [history, f"--verifiers={options.verifiers}"])
     rig.start_servers()
     rig.start_clients()
     schedule = {"tour": partial(schedules.tour, rig, options.seed, options.only),
                 "storm": partial(schedules.storm, rig, options.seed, options.seconds),
                 "edge": partial(quorum.walk_the_edge, rig)}[options.schedule]
-    rig.recorder.together([schedule, partial(crowd.play, rig.layout, rig.tape)] if crowd
-                          else [schedule])
+    playing = [partial(crowd.play, rig.layout, rig.tape, history)] if crowd else []
+    rig.recorder.together([schedule, *playing])
     rig.finish()
     return report(Evidence.load(rig.recorder.folder))
 

@@ -42,6 +42,18 @@ def kill_validators(chance: Chance) -> Lasting:
         yield
 
 
+@fault("validators", keeps_quorum=False)
+def kill_one_leader_after_another(chance: Chance) -> Lasting:
+    """Too quickly for each to be trusted again."""
+    everyone = chance.some(chance.rig.validators, len(chance.rig.validators))
+    for _ in range(8 if everyone else 0):
+        leaders = [one for one in everyone if one is chance.rig.leader()]
+        with killed(leaders or [chance.dice.choice(everyone)]):
+            time.sleep(chance.dice.uniform(0, 0.2))
+        time.sleep(chance.dice.uniform(0, 0.6))
+    yield
+
+
 @fault("validators")
 def stop_a_validator(chance: Chance) -> Lasting:
     with harms.stopped(chance.some(chance.rig.validators, 1)):
@@ -70,6 +82,21 @@ def kill_everything(chance: Chance) -> Lasting:
 @fault("validators")
 def wipe_validators(chance: Chance) -> Lasting:
     yield from lose_disks(chance.rig, chance.minority(), lambda part: chance.rig.disks[part].wipe())
+
+
+@fault("validators")
+def interrupt_a_rejoin(chance: Chance) -> Lasting:
+    """A wiped disk must stay blank, and its transfer resume, however often it is killed."""
+    victims = chance.minority()
+    with killed(victims):
+        for victim in victims:
+            chance.rig.disks[victim].wipe()
+    for _ in range(5):
+        time.sleep(chance.dice.uniform(0, 0.5))
+        with killed(victims):
+            pass
+    yield
+    await_trust(chance.rig, victims)
 
 
 @fault("validators")

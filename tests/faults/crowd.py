@@ -18,9 +18,10 @@ class Crowd:
         with self.workload.open() as lines:
             return "".join(line for line in lines if not line.startswith('{"at"'))
 
-    def play(self, layout: Path, tape: Tape) -> None:
+    def play(self, layout: Path, tape: Tape, history: str) -> None:
         files = [f"--workload={self.workload}", f"--results={self.results}"]
-        for step in [["play", f"--dir={layout}", "--prover=delay", "--no-sharing"], ["check"]]:
+        play = ["play", f"--dir={layout}", "--prover=delay", "--no-sharing", history]
+        for step in [play, ["check"]]:
             done = subprocess.run([PLEDGER, "bench", *step, *files], capture_output=True, text=True)
             if done.returncode != 0:
                 tape.add(Mishap(f"pledger bench {step[0]} failed: {done.stdout}{done.stderr}"))

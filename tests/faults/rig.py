@@ -1,6 +1,7 @@
 """A cluster with the promise check's clients on it, and what is asked of it at the end."""
 
 import subprocess
+from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
 
@@ -22,14 +23,14 @@ SEALS_OF_PROGRESS = 4
 
 class Rig:
     def __init__(self, network: Network, folder: Path, validators: int, seed: int,
-                 members: str) -> None:
+                 members: str, lay_out: Sequence[str] = ()) -> None:
         self.network = network
         self.layout = folder / "cluster"
         places = [self.network.add_machine() for _ in range(validators + RELAYS)]
         (folder / "members.jsonl").write_text(members)
         run(PLEDGER, "bench", "lay-out", "--workload", folder / "members.jsonl", "--dir",
             self.layout, "--validator-hosts", ",".join(map(str, places[:validators])),
-            "--relay-hosts", ",".join(map(str, places[validators:])))
+            "--relay-hosts", ",".join(map(str, places[validators:])), *lay_out)
         self.recorder = Recorder(self.layout, folder / "record", seed, PROVING_MS, PATIENCE_S,
                                  lambda _: self.network.add_machine())
         self.tape = self.recorder.tape
@@ -129,13 +130,14 @@ class Rig:
         """A damaged seal is repaired when someone asks for it."""
         last = self.recorder.last_seal
         for part in range(len(PARTS)):
-            seal = self.recorder.first_seal
+            seal = 1
 
             def read_on() -> bool:
                 nonlocal seal
-                count = last - seal + 1
-                seal += len(self.recorder.validators.feed(validator, seal, min(count, 1024), part))
-                return bool(seal > last)
+                while seal <= last and (
+                        files := self.recorder.validators.fetch(validator, seal, 1024, part, 30)):
+                    seal += len(files)
+                return seal > last
             self.recorder.expect(read_on, f"validator {validator} to serve every seal")
 
     def audit(self, validator: Part) -> None:
