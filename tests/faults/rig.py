@@ -23,14 +23,14 @@ SEALS_OF_PROGRESS = 4
 
 class Rig:
     def __init__(self, network: Network, folder: Path, validators: int, seed: int,
-                 members: str, lay_out: Sequence[str] = ()) -> None:
+                 members: str, options: Sequence[str] = ()) -> None:
         self.network = network
         self.layout = folder / "cluster"
         places = [self.network.add_machine() for _ in range(validators + RELAYS)]
         (folder / "members.jsonl").write_text(members)
-        run(PLEDGER, "bench", "lay-out", "--workload", folder / "members.jsonl", "--dir",
+        run(PLEDGER, "bench", *options, "lay-out", "--workload", folder / "members.jsonl", "--dir",
             self.layout, "--validator-hosts", ",".join(map(str, places[:validators])),
-            "--relay-hosts", ",".join(map(str, places[validators:])), *lay_out)
+            "--relay-hosts", ",".join(map(str, places[validators:])))
         self.recorder = Recorder(self.layout, folder / "record", seed, PROVING_MS, PATIENCE_S,
                                  lambda _: self.network.add_machine())
         self.tape = self.recorder.tape
