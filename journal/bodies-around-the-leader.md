@@ -15,6 +15,17 @@ still quick at 50,000.
 | **From each origin to all, with ids in the log** | Chosen |
 | As above, but ordered only once a majority has signed for its copy, as in Narwhal | Reasoned only. It adds a round trip and a sync before ordering starts. For crashes it is enough that an entry and its bodies share one write, so the entry's own acknowledgements prove that the bodies are held |
 
+The two built layouts were compared once on one 32-core machine that other work kept overloaded (load
+average 50 to 60): 20 validators, 1,500 tx/s for 9 s, one verifier. That is far below where the leader
+saturates, and the waits are mostly the machine's, so it decides nothing. The choice rests on the test
+with bare TCP, and on the chosen layout carrying 17,000 to 19,000 tx/s on 60 machines, where the other
+would need 1.4 GB/s from the leader over a link that gave about 80 MB/s.
+
+| Layout | CPU of the voting thread, leader and follower | p50 | p99 |
+| --- | --- | --- | --- |
+| Around the leader | 1.7 s and 0.6 s | 146 ms | 1,021 ms |
+| Through the leader | 2.1 s and 0.5 s | 162 ms | 819 ms |
+
 A body needs no separate proposal: whoever leads orders every body that it holds. So a new leader
 orders what its predecessor left behind at once, from its own memory. A body may be ordered twice,
 which is harmless, since the ledger gives a record its first receipt.
@@ -31,11 +42,30 @@ core on each of 60 machines, and it is ruin on one machine of 32 cores. Pacing t
 | Batches half their own latency apart | The idea was that overload would slow commits and so enlarge batches. It does, but only once the machine is full. 60 processes carried 2,000 tx/s with 2.4 records a batch, on about 24 cores, which left little for wallets |
 | Also a least gap, from a budget of a quarter of each validator's cores (an eighth on a shared machine) | Right for one machine. On 60 machines it was 12 ms, and by arithmetic three records in ten arrive within that of the last |
 | Entries paced by the proposer, and broadcasts by the core | Each was reasonable and they added up. On 60 machines, 2 ms apart with 0.5 ms syncs, the way from sending a body to its receipt took 15.6 ms on average |
-| **The gap as an average with a burst of four; entries made just as the broadcast leaves; origins told of commits at once** | Chosen |
+| **The gap as an average with a burst; entries made just as the broadcast leaves; origins told of commits at once** | Chosen. From submission to commit at 2,000 tx/s on 60 machines, p50 fell from 26 ms to 15.5, and p99 in steady spells from 38–40 ms to 31–33. The leader's broadcasts then took about 1.5 cores, its network tunnel included |
+
+With a burst of four, one record in ten still waited up to 10 ms for its batch, since arrivals are not
+even across validators. The burst is now eight, and the budget half of a dedicated machine's cores.
 
 A wrong guess: when the whole benchmark managed only 350 tx/s on 60 processes, we blamed this cost.
 The validators' own histograms showed 73 ms from intake to receipt while wallets waited 3 s. The
 queue was in the relays, which were busy with TLS handshakes.
+
+## Bulk traffic on the same link
+
+With 50 feed subscribers on each validator, every seal sent 6 MB at once and p99 rose from 32 ms to
+105 ms: votes queued behind it on the machine's link. Separate threads had not been enough. Feed replies
+are now spread over 220 ms. Seals for a validator that is catching up are as large, so they go in paced
+pieces too, by reasoning rather than measurement. That slowed a local transfer from 200 MB/s to 60.
+
+## What limits it now
+
+Near 18,000 tx/s a follower spends about 1.5 cores on proofs, 0.5 on bodies (0.19 of it decoding two
+curve points a transaction, 0.17 signatures), 0.25 on replay, 0.18 on voting and 0.45 on its tunnel.
+Closing a seal of 6,000 transactions stops replay for 17 ms to encode and hash and 10 ms to write, on a
+quiet thread, and for several times that on the busy machines. Neither glibc's allocator settings nor
+jemalloc made a difference that we could measure. Two things were not built: writing the archive on
+another thread, and having signers add up a batch's ciphertexts so that others decode one sum.
 
 ## Two holes found by reading
 

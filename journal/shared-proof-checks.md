@@ -17,6 +17,22 @@ The number is set in the genesis, so all four run on the same code.
 | 3 | 0.2 and 2 | three operators |
 | all | 4 and 40 | nothing admits it |
 
+All four were run once with 7 validators at 300 tx/s for 9 s, on one machine that other work kept
+overloaded (load average 63 to 82, rising from row to row). The CPU figures hold; the waits are mostly
+the machine's, and show only that more verifiers suffer more when CPU is short.
+
+| Verifiers | Verifying CPU on two of the seven | p50 | p99 |
+| --- | --- | --- | --- |
+| 1 | 0.8 s, 0.8 s | 19 ms | 51 ms |
+| 2 | 1.7 s, 1.9 s | 53 ms | 175 ms |
+| 3 | 3.4 s, 1.7 s | 65 ms | 197 ms |
+| all | 5.4 s, 5.4 s | 1,023 ms | 1,494 ms; a quarter were answered `unknown` |
+
+With two, on 60 machines 2 ms apart, a batch had its signatures in 4.2 ms on average at 2,000 tx/s,
+which is the round trip and one proof. One batch in 300 needed a second request, in a run in which 29
+validators were killed. Near 18,000 tx/s it took 21 to 44 ms, and 2% more proofs were verified than
+the two for each transaction.
+
 Proofs stay in the seals and `pledger audit` checks every one, so operators who lie together are found
 out afterwards.
 
@@ -52,8 +68,15 @@ Two mistakes showed in a test on virtual time, with three sites of three, 80 ms 
 | Lateness counted from when that peer was asked: a near peer that won as the second had been charged for the first's delay | 47 to 63 |
 | The tenth percentile too: with only a quarter of the peers near, the quartile was itself a far one | 12 at most, in 15 runs |
 
+A third showed when 60 processes were starved of CPU. Later waits were capped at 500 ms, so a first
+wait of 4 s was followed by shorter ones, and one origin sent 34 further requests for 28 batches. Waits
+no longer shrink.
+
 ## Priority
 
 Verifiers first ran at nice 10. With compilers running on the same machine they got almost no time:
 60 processes fell from 2,000 tx/s to 163 in one run, and a batch's check rose from 40 ms to 400 ms.
-They now run at nice 3, below voting and above a wallet's provers.
+So they moved to nice 3, everywhere. In the next runs on 60 machines, near 18,000 tx/s, a body waited
+6 ms to be unpacked instead of 2, and replay took 13 to 23 ms instead of 7. Those machines were also
+slower, so the cause is not proven. Verifiers now run at nice 10 on a machine of their own, and at 3
+beside other validators. A longer scheduler slice for them changed little in a small test of waking.
