@@ -73,6 +73,10 @@ Wrong guesses:
   pay out what it had just drawn, since the new cash had been cut into 64. A side that nobody is
   spending is now left whole. The same look found that payments from drawn cash, and repayments from
   paid-in cash, did not fan out at all.
+- That a flood from one clerk is always a file. At 2,300 requests a second on real machines, any stall
+  made one, and at a file's pace the wallet never caught up. A party that is already streaming now has
+  no such files. On virtual time, with a 200 ms commit and a stall twice a second, a whole wallet
+  takes 3,000 unshared requests a second, and is level 4 s after a cold start.
 - That merging promptly after hundreds of grants would save the whole-balance draw a round. It does
   after a few quiet seconds, but not 2.5 s after the last grant, when the merges are still in flight.
 

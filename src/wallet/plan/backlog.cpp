@@ -31,9 +31,9 @@ void Queue::push_to_file(Want want) {
   ++file_rows_;
 }
 
-Wave Queue::sort_arrivals() {
+Wave Queue::sort_arrivals(bool is_streaming) {
   Wave arrivals = std::exchange(arrivals_, {});
-  if (arrivals.size() >= kFlood) {
+  if (!is_streaming && arrivals.size() >= kFlood) {
     std::map<uint64_t, size_t> rows;
     for (const Want& want : arrivals) ++rows[want.lane];
     const auto in_file = [&](const Want& want) { return rows[want.lane] >= kRowsOfAFile; };

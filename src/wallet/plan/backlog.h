@@ -17,8 +17,8 @@ class Queue {
  public:
   void push(const Want& want);
   // Finds the files among what was pushed as single requests since the last call: a flood from one
-  // clerk is one. Returns those that stay single.
-  Wave sort_arrivals();
+  // clerk is one, unless the party `is_streaming`. Returns those that stay single.
+  Wave sort_arrivals(bool is_streaming);
 
   // Neither counts arrivals that are not sorted yet.
   bool empty() const { return singles_.empty() && file_rows_ == 0; }

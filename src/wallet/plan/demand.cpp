@@ -11,6 +11,7 @@ constexpr double kJustNowSeconds = 0.2;
 // A request keeps two or three pieces busy for about 1.3 s, and needs some to choose from.
 constexpr double kPiecesPerRate = 5.0;
 constexpr double kForgotten = 0.01;  // Of a request.
+constexpr double kStream = 200;
 constexpr double kSeveral = 3.5;
 constexpr double kDrainSeconds = 5;
 constexpr size_t kMostPieces = 16'384;
@@ -48,6 +49,8 @@ double Demand::per_second(Side side) const {
 double Demand::per_second() const {
   return per_second(Side::room) + per_second(Side::paired);  // Each request counts on one.
 }
+
+bool Demand::is_streaming() const { return lately_[Side::room] + lately_[Side::paired] >= kStream; }
 
 double Demand::usual_amount(Side side) const {
   return lately_[side] < kForgotten ? 0 : std::exp(log_amounts_[side] / lately_[side]);

@@ -16,6 +16,8 @@ class Demand {
 
   double per_second(Side side) const;
   double per_second() const;
+  // Whether hundreds of single requests have come lately.
+  bool is_streaming() const;
   // The geometric mean of recent amounts, in cents, or 0.
   double usual_amount(Side side) const;
   double mean_amount(Side side) const;

@@ -89,8 +89,10 @@ Duration Planner::gathering_time() const {
 std::vector<Job> Planner::plan(Instant now) {
   demand_.advance(now);
   backlog_.promote_deferred(total_);
-  backlog_.refused.sort_arrivals();
-  for (const Want& want : backlog_.covered.sort_arrivals()) demand_.record(want);
+  // After any stall a fast stream looks like a flood, and at a file's pace it would never catch up.
+  const bool is_streaming = demand_.is_streaming();
+  backlog_.refused.sort_arrivals(is_streaming);
+  for (const Want& want : backlog_.covered.sort_arrivals(is_streaming)) demand_.record(want);
   // Otherwise they wait for `tidy`: to split one as it arrives would show who received it.
   if (!backlog_.covered.empty() || has_blocked()) cut_mixtures();
   const bool afresh = std::exchange(holds_are_stale_, false);

@@ -210,6 +210,24 @@ TEST(Planner, AStreamOfSmallRequestsDoesNotStarveALargeOne) {
   }
 }
 
+TEST(Planner, AFloodIsAFileUnlessItComesInAFastStream) {
+  const auto flood_can_wait = [](size_t earlier_requests) {
+    Planner planner({.slots = kManySlots});
+    for (uint16_t index = 0; index < 2000; ++index) {
+      planner.add({{0, 0, index}, pool::as_room({1'000})});
+    }
+    Ticket ticket = 0;
+    const auto enter = [&](size_t count) {
+      while (count-- > 0) planner.admit({++ticket, Operation::draw, {500}});
+      return planner.plan(Instant{});
+    };
+    while (ticket < earlier_requests) enter(10);
+    return enter(300).at(0).can_wait;
+  };
+  EXPECT_TRUE(flood_can_wait(10));
+  EXPECT_FALSE(flood_can_wait(500));
+}
+
 TEST(Planner, ADrawDoesNotOvertakeIntoADeadlock) {
   Party party;
   party.open_room(100, 1);
