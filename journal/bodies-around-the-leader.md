@@ -47,6 +47,10 @@ core on each of 60 machines, and it is ruin on one machine of 32 cores. Pacing t
 With a burst of four, one record in ten still waited up to 10 ms for its batch, since arrivals are not
 even across validators. The burst is now eight, and the budget half of a dedicated machine's cores.
 
+The rule cannot tell distance from overload. With three sites 80 ms apart, records waited 37 ms on
+average for their batches while followers were two-thirds idle. Pacing on the latency above the least
+seen should remove that; it was not built.
+
 A wrong guess: when the whole benchmark managed only 350 tx/s on 60 processes, we blamed this cost.
 The validators' own histograms showed 73 ms from intake to receipt while wallets waited 3 s. The
 queue was in the relays, which were busy with TLS handshakes.
