@@ -10,8 +10,13 @@ namespace pledger::service {
 namespace {
 
 constexpr size_t kMaxCalls = 4;
-// Even a service that nothing changes gathers timers and a record of its fetches.
-constexpr size_t kMostInputsForOneService = 2000;
+// A fresh service costs as much as dozens of calls, so under libFuzzer inputs share one. A crash
+// that does not replay from its input alone needed what an earlier one had changed.
+#ifdef PLEDGER_LIBFUZZER
+constexpr size_t kInputsForOneService = 50;
+#else
+constexpr size_t kInputsForOneService = 1;
+#endif
 
 // The same keys every time, so that the seeds' signatures and openings fit.
 consortium::TestGenesis seeded_genesis() {
@@ -41,45 +46,29 @@ std::unique_ptr<TestService> fresh_service() {
   return service;
 }
 
-// A change is on the disk or the ledger before it is answered.
-std::pair<size_t, size_t> marks_of(const TestService& service) {
-  return {service.storage->syncs(), service.ledger.seals().size()};
-}
-
-// Returns whether the call may have changed anything.
-bool make_call(TestService& service, const std::string& text) {
+void make_call(TestService& service, const std::string& text) {
   const auto [line, body] =
       std::pair<std::string, std::string>(absl::StrSplit(text, absl::MaxSplits('\n', 1)));
-  const auto before = marks_of(service);
   const auto response = service.begin(TestService::request_by("almighty", line, body));
   // A disclosure or an act may wait for longer, but no call may be dropped without an answer.
   service.loop.run_until([&] { return response->status != 0; }, std::chrono::seconds(61));
   PLEDGER_CHECK(response->status != 0 || !response->is_over);
   PLEDGER_CHECK(response->status != 500);
   if (response->status >= 400) PLEDGER_CHECK(error_statuses().contains(response->code()));
-  // Sessions and failed sign-ins are kept only in memory.
-  const bool touched_sessions =
-      response->status == 401 ||
-      (response->status < 400 && line.find("session") != std::string::npos);
-  return touched_sessions || !response->is_over || marks_of(service) != before;
 }
 
 }  // namespace
 }  // namespace pledger::service
 
-// Most inputs only read or are refused, so a service is kept until one changes it. A crash then
-// still replays from its input alone.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace pledger::service;
   static std::unique_ptr<TestService> service;
   static size_t inputs = 0;
   spdlog::set_level(spdlog::level::off);
-  if (!service) service = fresh_service();
+  if (inputs++ % kInputsForOneService == 0) service = fresh_service();
 
   const std::vector<std::string> calls = absl::StrSplit(std::string(pledger::as_text({data, size})),
                                                         absl::MaxSplits('\f', kMaxCalls - 1));
-  bool is_spoilt = ++inputs % kMostInputsForOneService == 0;
-  for (const std::string& call : calls) is_spoilt |= make_call(*service, call);
-  if (is_spoilt) service.reset();
+  for (const std::string& call : calls) make_call(*service, call);
   return 0;
 }
