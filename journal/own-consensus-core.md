@@ -59,3 +59,5 @@ seeds each, with the first version of the storm, which drew every kind of fault 
 
 Random runs missed half of them, so a clean storm says little about the rare rules: the staged
 tests carry those. The storm now draws a few kinds of fault for each seed.
+
+With that storm, 40,000 seeds at each of 3, 4, 5 and 6 voters and 500 at 60 broke no promise.

@@ -55,3 +55,15 @@ Long seeds now hold three proofs until their roots are at the window's edge.
 The first takes about a thousand seeds, because a restarted node is not trusted, which hides most
 lost acknowledgements. A subtler bug in ordering may well pass a million: the core's staged tests
 are the guard there.
+
+A second run, at `e2911ed` and with more faults a seed, caught them at seeds 148, 1, 648, 6, 5
+and 29.
+
+## Runs during development
+
+| Commit | Validators | Seeds | Violations | CPU a seed |
+| --- | --- | --- | --- | --- |
+| `7ebda68` | 3 to 6 | 20,000 | 1: the minority behind a 2 s queue, above | 0.15 to 0.16 s |
+| `b981d31` | 3 to 6 | 30,000 | 0 | 0.12 to 0.14 s |
+| `b981d31` | 60 | 1,000 | 0 | 1.3 s |
+| `e2911ed` | 3 to 6 | 40,000 | 0 | 0.08 to 0.12 s |
