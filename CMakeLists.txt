@@ -13,3 +13,6 @@ foreach(part_list IN LISTS part_lists)
   add_subdirectory(${part})
 endforeach()
 add_subdirectory(packaging)
+
+# A contract is deployed with no change to a validator, and a validator can read no note.
+pledger_must_not_link(pledger_validator_server "notes|pool|auction|consortium|wallet")

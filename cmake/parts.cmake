@@ -18,3 +18,25 @@ function(pledger_part name)
                          PROPERTIES TIMEOUT 900 ENVIRONMENT RC_PARAMS=seed=1)
   endif()
 endfunction()
+
+# Debian's own Python is the one that has Debian's Python packages.
+function(pledger_python_test name)
+  add_test(NAME ${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}.py -v)
+  set_tests_properties(${name} PROPERTIES TIMEOUT 900 ENVIRONMENT
+                       "PLEDGER=${CMAKE_BINARY_DIR}/pledger;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/api:${PROJECT_SOURCE_DIR}/tests")
+endfunction()
+
+# Stops the configuration if `target` links, however indirectly, a part whose name matches.
+function(pledger_must_not_link target pattern)
+  set(unvisited ${target})
+  while(unvisited)
+    list(POP_FRONT unvisited part)
+    if(part MATCHES "^pledger_(${pattern})")
+      message(FATAL_ERROR "${target} must not link ${part}")
+    endif()
+    if(part MATCHES "^pledger_" AND TARGET ${part})
+      get_target_property(links ${part} LINK_LIBRARIES)
+      list(APPEND unvisited ${links})
+    endif()
+  endwhile()
+endfunction()
