@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <semaphore>
 
-#include "cpu_time.h"
+#include "../meters.h"
 #include "net/mesh.h"
 #include "net/ports.h"
 
@@ -31,7 +31,7 @@ std::array<net::MeshOptions, 2> make_pair(const net::ReservedPorts& ports) {
 
 double cpu_seconds_of(net::EventLoop& loop) {
   double seconds = 0;
-  loop.call([&] { seconds = cpu_seconds(CLOCK_THREAD_CPUTIME_ID); });
+  loop.call([&] { seconds = seconds_of(CLOCK_THREAD_CPUTIME_ID); });
   return seconds;
 }
 

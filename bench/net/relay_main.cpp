@@ -4,7 +4,8 @@
 #include <CLI/CLI.hpp>
 #include <random>
 
-#include "cpu_time.h"
+#include "../meters.h"
+#include "base/percentile.h"
 #include "protocol/routes.h"
 #include "relay/test_rig.h"
 
@@ -91,8 +92,8 @@ void report(const Options& options, const std::vector<std::unique_ptr<Driver>>& 
   }
   PLEDGER_CHECK(!waits.empty());
   std::ranges::sort(waits);
-  const auto added_ms = [&](size_t percent) {
-    return waits[waits.size() * percent / 100] / 1.0ms - options.hold_ms;
+  const auto added_ms = [&](double percent) {
+    return percentile(waits, percent / 100) / 1.0ms - options.hold_ms;
   };
   fmt::print(
       "{} calls/s, outcomes {}; added wait p50 {:.2f} ms, p99 {:.2f} ms; relay {:.2f} cores\n",
@@ -117,9 +118,9 @@ void run(const Options& options) {
     drivers.push_back(std::make_unique<Driver>(options, rig, drivers.size()));
   for (const auto& driver : drivers) driver->start();
   std::this_thread::sleep_for(std::chrono::seconds(options.warm_up_seconds));
-  const double before = cpu_seconds(relay_clock);
+  const double before = seconds_of(relay_clock);
   std::this_thread::sleep_for(std::chrono::seconds(options.seconds));
-  const double relay_cpu_s = cpu_seconds(relay_clock) - before;
+  const double relay_cpu_s = seconds_of(relay_clock) - before;
   std::this_thread::sleep_for(2500ms);
   report(options, drivers, relay_cpu_s);
 }

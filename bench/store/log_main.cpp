@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/percentile.h"
 #include "ledger/sample.h"
 #include "store/log.h"
 #include "store/stored_ledger.h"
@@ -55,7 +56,7 @@ void write_log(store::FileSystem& disk, uint64_t rate, std::chrono::seconds leng
     waits_ms.push_back((Clock::now() - start) / 1.0ms);
   }
   std::ranges::sort(waits_ms);
-  const auto at = [&](double share) { return waits_ms[share * (waits_ms.size() - 1)]; };
+  const auto at = [&](double share) { return percentile(waits_ms, share); };
   fmt::print("log sync, ms: p50 {:.2f}, p99 {:.2f}, p99.9 {:.2f}, max {:.2f}\n", at(0.5), at(0.99),
              at(0.999), at(1));
 }

@@ -1,11 +1,11 @@
 // What a transaction costs the ledger's thread, and the store's background work, at a given number
 // of nullifiers. The folder is kept, so a second run measures opening it.
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 #include <future>
 
+#include "../meters.h"
 #include "base/check.h"
 #include "crypto/random.h"
 #include "crypto/sodium.h"
@@ -31,12 +31,6 @@ std::vector<ledger::SpentEntry> random_entries(size_t count) {
     if (at % ledger::kNullifiersPerTx == 0) entries[at].spend.id.emplace();
   }
   return entries;
-}
-
-double seconds_of(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return time.tv_sec + 1e-9 * time.tv_nsec;
 }
 
 template <class Work>
@@ -160,8 +154,6 @@ int main(int argc, char** argv) {
                background_seconds() * pledger::ledger::kNullifiersPerTx / fill_millions);
   }
   if (thousands > 0) replay(*spent, thousands * 1000);
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  fmt::print("peak memory {} MiB\n", usage.ru_maxrss / 1024);
+  fmt::print("peak memory {:.0f} MB\n", pledger::peak_megabytes());
   return 0;
 }

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "../meters.h"
 #include "contracts/pool/request.h"
 #include "ledger/genesis.h"
 #include "net/address.h"
@@ -37,18 +38,5 @@ Result<> run_wallet(const std::filesystem::path& folder, bool is_bank, unsigned 
 Result<> time_history(const std::filesystem::path& folder, uint64_t entries);
 Result<> time_many_stores(const std::filesystem::path& folder, size_t stores);
 void compare_troubles();
-
-class Stopwatch {
- public:
-  double seconds() const {
-    return std::chrono::duration<double>(std::chrono::steady_clock::now() - start_).count();
-  }
-  // Of the whole process.
-  double cpu_seconds() const { return 1.0 * (std::clock() - cpu_start_) / CLOCKS_PER_SEC; }
-
- private:
-  std::chrono::steady_clock::time_point start_ = std::chrono::steady_clock::now();
-  std::clock_t cpu_start_ = std::clock();
-};
 
 }  // namespace pledger::wallet_bench

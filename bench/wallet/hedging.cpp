@@ -1,6 +1,7 @@
 // The real client on a modelled network in virtual time, where a healthy commit takes 24 ms.
 #include <fmt/format.h>
 
+#include "base/percentile.h"
 #include "cases.h"
 #include "testing/seeded_random.h"
 #include "wallet/testing/fake_network.h"
@@ -41,7 +42,7 @@ std::string measure(const Trouble& trouble, Duration gap, bool confirms) {
   }
   loop.run_until([&] { return waits.size() == kAttempts; }, kAttempts * gap + 10min);
   std::ranges::sort(waits);
-  return fmt::format("{:5} ms {:4.2f}x", waits.at(kAttempts * 99 / 100) / 1ms,
+  return fmt::format("{:5} ms {:4.2f}x", percentile(waits, 0.99) / 1ms,
                      1.0 * client.counts().envelopes / client.counts().calls);
 }
 

@@ -2,7 +2,6 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sched.h>
-#include <sys/resource.h>
 
 #include <future>
 
@@ -22,12 +21,6 @@ unsigned usable_cores() {
   cpu_set_t cores;
   sched_getaffinity(0, sizeof cores, &cores);
   return CPU_COUNT(&cores);
-}
-
-double peak_megabytes() {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  return 1024e-6 * usage.ru_maxrss;
 }
 
 // Both ways on every open socket, with HTTP and TLS, without the headers of TCP and IP.

@@ -1,11 +1,10 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
-#include <thread>
-
 #include "base/check.h"
 #include "base/codec.h"
 #include "cases.h"
+#include "consortium/parallel.h"
 #include "wallet/history.h"
 #include "wallet/store/database.h"
 
@@ -37,13 +36,7 @@ template <class Work>
 void in_parallel(const char* what, size_t count, Work work) {
   constexpr size_t kThreads = 16;
   const Stopwatch watch;
-  std::vector<std::jthread> threads(kThreads);
-  for (size_t first = 0; first < kThreads; ++first) {
-    threads[first] = std::jthread([&, first] {
-      for (size_t index = first; index < count; index += kThreads) work(index);
-    });
-  }
-  threads.clear();
+  consortium::for_each_index(count, kThreads, work);
   fmt::print("{}: {} in {:.2f} s on {} threads, {:.0f} µs of CPU each\n", what, count,
              watch.seconds(), kThreads, 1e6 * watch.cpu_seconds() / count);
 }

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "base/files.h"
+#include "base/temp_dir.h"
 #include "bench/generate.h"
-#include "testing/temp_dir.h"
 
 namespace pledger::bench {
 namespace {
@@ -69,7 +69,7 @@ TEST_F(CheckTest, CatchesWrongRepeatsAndMissingAnswers) {
 }
 
 TEST(WorkloadFile, ReadsWhatItWritesAndNamesABadLine) {
-  const testing::TempDir folder;
+  const TempDir folder;
   const auto file = folder.path() / "workload.jsonl";
   const Workload made = generate({.banks = 2, .exporters = 9, .rate = 100, .seconds = 2});
   ASSERT_TRUE(write_workload(file, made));

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 
+#include "base/percentile.h"
 #include "bench/check.h"
 
 namespace pledger::bench {
@@ -100,9 +101,7 @@ void print_proofs(const Measures& measures, size_t requests) {
 std::string describe_spread(std::vector<double> values, double scale, std::string_view unit) {
   if (values.empty()) return "none";
   std::ranges::sort(values);
-  const auto at = [&](double share) {
-    return values[size_t(std::ceil(share * values.size())) - 1] * scale;
-  };
+  const auto at = [&](double share) { return percentile(values, share) * scale; };
   return fmt::format("p50 {1:.3f} {0}  p99 {2:.3f} {0}  max {3:.3f} {0}  ({4})", unit, at(0.5),
                      at(0.99), at(1), values.size());
 }

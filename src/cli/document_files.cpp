@@ -5,17 +5,12 @@ namespace pledger::cli {
 using nlohmann::json;
 
 Result<json> read_json(const std::filesystem::path& file) {
-  constexpr int kMaxDepth =
-      16;  // Copying or printing JSON recurses, and these files come from others.
   const Result<Bytes> bytes = read_file(file);
   PLEDGER_TRY(bytes);
-  bool is_too_deep = false;
-  const auto keep = [&](int depth, json::parse_event_t, json&) {
-    return !(is_too_deep |= depth > kMaxDepth);
-  };
-  json document = json::parse(as_text(*bytes), keep, false);
-  if (is_too_deep || !document.is_object())
+  json document = consortium::parse_untrusted(as_text(*bytes));
+  if (!document.is_object()) {
     return fail("bad_document", file.string() + " is not one of pledger's JSON files");
+  }
   return document;
 }
 

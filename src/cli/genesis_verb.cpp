@@ -1,7 +1,9 @@
-// `pledger member keys` and `pledger genesis`: founding a real consortium, with no ledger running.
+// `pledger genesis`: founding a real consortium, with no ledger running.
 #include <fmt/format.h>
 
+#include "base/clocks.h"
 #include "cli/document_files.h"
+#include "cli/member_files.h"
 #include "cli/verbs.h"
 #include "consortium/ceremony.h"
 #include "consortium/documents.h"
@@ -14,34 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using namespace consortium;
-
-constexpr const char* kSeedFile = "seed";
-constexpr const char* kMemberFile = "member.json";
-
-struct KeysOptions {
-  fs::path folder;
-  std::string name;
-  std::string role;
-};
-
-Result<> make_keys(const KeysOptions& options) {
-  const Result<notes::Role> role = notes::parse_role(options.role);
-  PLEDGER_TRY(role);
-  PLEDGER_TRY(notes::check_name(options.name));
-  const fs::path seed_file = options.folder / kSeedFile;
-  if (std::error_code ignored; fs::exists(seed_file, ignored)) {
-    return fail("exists",
-                seed_file.string() + " exists, and is never overwritten; choose another --dir");
-  }
-  const notes::Seed seed = notes::random_seed();
-  PLEDGER_TRY(write_file(seed_file, as_bytes(notes::export_seed(seed) + "\n"), Access::owner_only));
-  PLEDGER_TRY(
-      write_json(options.folder / kMemberFile,
-                 to_document(enrolment_of(options.name, *role, notes::spending_key(seed)))));
-  fmt::print("Publish {}. Keep {} secret and safe: it spends and restores everything.\n",
-             (options.folder / kMemberFile).string(), seed_file.string());
-  return {};
-}
 
 void print_draft(const Founding& founding) {
   const auto banks = std::ranges::count_if(
@@ -72,18 +46,16 @@ Result<> draft(const DraftOptions& options) {
   PLEDGER_TRY(capacity);
   PLEDGER_TRY(members);
   PLEDGER_TRY(validators);
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  const Founding founding{
-      {.name = options.name,
-       .nonce = crypto::random<decltype(ledger::Charter::nonce)>(),
-       .validators = *validators,
-       .verifiers = options.verifiers == "all"
-                        ? ledger::kEveryValidatorVerifies
-                        : static_cast<uint32_t>(std::stoul(options.verifiers)),
-       .founded_unix_ms = static_cast<uint64_t>(now / std::chrono::milliseconds(1))},
-      *capacity,
-      static_cast<uint64_t>(options.interval_days * kDayMs),
-      *members};
+  const Founding founding{{.name = options.name,
+                           .nonce = crypto::random<decltype(ledger::Charter::nonce)>(),
+                           .validators = *validators,
+                           .verifiers = options.verifiers == "all"
+                                            ? ledger::kEveryValidatorVerifies
+                                            : static_cast<uint32_t>(std::stoul(options.verifiers)),
+                           .founded_unix_ms = wall_clock_ms()},
+                          *capacity,
+                          static_cast<uint64_t>(options.interval_days * kDayMs),
+                          *members};
   PLEDGER_TRY(check(founding));
   print_draft(founding);
   return write_json(options.out, to_document(founding));
@@ -110,9 +82,7 @@ Result<> hold_to_one_share(const fs::path& keys, const Founding& founding, notes
 Result<> open(const OpenOptions& options) {
   const auto founding = read_json(options.draft).and_then(read_founding);
   const auto share = notes::parse_amount(options.share);
-  const auto seed = read_file(options.keys / kSeedFile).and_then([](const Bytes& text) {
-    return notes::import_seed(as_text(text));
-  });
+  const auto seed = read_seed(options.keys / kSeedFile);
   PLEDGER_TRY(founding);
   PLEDGER_TRY(share);
   PLEDGER_TRY(seed);
@@ -121,7 +91,7 @@ Result<> open(const OpenOptions& options) {
   PLEDGER_TRY(opening);
   PLEDGER_TRY(hold_to_one_share(options.keys, *founding, *share));
   print_draft(*founding);
-  fmt::print("Publish {}, which hides your share. \n", options.out.string());
+  fmt::print("Publish {}, which hides your share.\n", options.out.string());
   return write_json(options.out, to_document(OpeningFile{*opening}));
 }
 
@@ -196,17 +166,6 @@ void add_assemble(CLI::App& genesis) {
 }
 
 }  // namespace
-
-void add_member_verb(CLI::App& app) {
-  auto options = std::make_shared<KeysOptions>();
-  CLI::App* verb = app.add_subcommand("member", "Prepare to found or join a consortium")
-                       ->require_subcommand(1)
-                       ->add_subcommand("keys", "Make a member's seed and its public file");
-  verb->add_option("--dir", options->folder, "A new folder for them")->required();
-  verb->add_option("--name", options->name, "The member's name")->required();
-  verb->add_option("--role", options->role, "bank or exporter")->required();
-  on_run(*verb, [options] { return make_keys(*options); });
-}
 
 void add_genesis_verb(CLI::App& app) {
   CLI::App* genesis =

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
+#include "cli/options.h"
 #include "cli/stop_signal.h"
-#include "cli/verbs.h"
 #include "validator/server/keys.h"
 #include "validator/server/member.h"
 #include "validator/server/server.h"
@@ -13,13 +13,9 @@ using validator::Config;
 
 CLI::App& add_with_config(CLI::App& parent, const std::string& name, const std::string& help,
                           std::function<Result<>(const Config&)> action) {
-  auto file = std::make_shared<std::string>();
-  CLI::App* verb = parent.add_subcommand(name, help);
-  verb->add_option("--config", *file, "The validator's TOML file")->required();
-  on_run(*verb, [file, action = std::move(action)] {
-    return config::load<Config>(*file).and_then(action);
+  return add_configured(parent, name, help, [action = std::move(action)](const auto& file) {
+    return config::load<Config>(file).and_then(action);
   });
-  return *verb;
 }
 
 Result<> run(const Config& config) {

@@ -1,7 +1,8 @@
 // `pledger wallet`: the verbs that work on a wallet's folder.
 #include <fmt/format.h>
 
-#include "base/files.h"
+#include "cli/member_files.h"
+#include "cli/options.h"
 #include "cli/stop_signal.h"
 #include "cli/wallet_calls.h"
 #include "service/desk/approvals.h"
@@ -19,31 +20,15 @@ struct InitOptions {
   std::string folder;
   std::string seed_file;
   std::string listen = to_string(Config().listen);
-  std::vector<std::string> relays;
-  std::vector<std::string> validators;
   service::NewWallet wallet;
 };
-
-Result<> parse_into(std::vector<net::Address>& addresses, const std::vector<std::string>& texts) {
-  for (const std::string& text : texts) {
-    PLEDGER_TRY(net::parse_address(text).map([&](auto address) { addresses.push_back(address); }));
-  }
-  return {};
-}
-
-Result<notes::Seed> seed_for(const InitOptions& options) {
-  if (options.seed_file.empty()) return notes::random_seed();
-  return read_file(options.seed_file).and_then([](const Bytes& text) {
-    return notes::import_seed(as_text(text));
-  });
-}
 
 Result<> init(InitOptions options) {
   Config& config = options.wallet.config;
   PLEDGER_TRY(net::parse_address(options.listen).map([&](auto at) { config.listen = at; }));
-  PLEDGER_TRY(parse_into(config.relays, options.relays));
-  PLEDGER_TRY(parse_into(config.validators, options.validators));
-  PLEDGER_TRY(seed_for(options).map([&](const auto& seed) { options.wallet.seed = seed; }));
+  const auto seed = options.seed_file.empty() ? notes::random_seed() : read_seed(options.seed_file);
+  PLEDGER_TRY(seed);
+  options.wallet.seed = *seed;
   const fs::path folder = options.folder;
   PLEDGER_TRY(service::create_folder(folder, options.wallet));
   fmt::print(
@@ -70,23 +55,13 @@ void add_init(CLI::App& wallet, const char* name, const char* help, bool needs_s
            "Holds the passphrase that seals the seed; a random one is written if it is absent")
       ->required();
   add_path(verb, "--charter", config.charter, "The ledger's charter")->required();
-  verb.add_option("--relay", options->relays, "HOST:PORT of each relay");
+  add_addresses(verb, "--relay", config.relays, "Each relay");
   add_path(verb, "--relay-authority", config.relay_authority, "Vouches for the relays");
   add_path(verb, "--relay-certificate", config.relay_certificate, "This member's, with its key");
-  verb.add_option("--validator", options->validators,
-                  "Without relays: HOST:PORT of each, in order");
+  add_addresses(verb, "--validator", config.validators, "Without relays: each, in order");
   verb.add_option("--listen", options->listen, "Where to serve clerks")->capture_default_str();
   verb.add_option("--host", options->wallet.hosts, "Each name by which clerks reach it");
   on_run(verb, [options] { return init(*options); });
-}
-
-CLI::App& add_configured(CLI::App& wallet, const char* name, const char* help,
-                         std::function<Result<>(const fs::path&)> action) {
-  auto file = std::make_shared<fs::path>();
-  CLI::App& verb = *wallet.add_subcommand(name, help);
-  add_path(verb, "--config", *file, "The wallet's wallet.toml")->required();
-  on_run(verb, [file, action = std::move(action)] { return action(*file); });
-  return verb;
 }
 
 Result<> check(const fs::path& file) {
@@ -104,7 +79,7 @@ Result<> run(const fs::path& file) {
 }
 
 // For when no approver can sign in to consent. Whoever can do this has the seed anyway.
-Result<> end_approvals(const std::filesystem::path& file) {
+Result<> end_approvals(const fs::path& file) {
   const auto config = config::load<service::Config>(file);
   PLEDGER_TRY(config);
   return service::unseal_seed(*config)

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "base/clocks.h"
 #include "base/files.h"
 #include "cluster/files.h"
 #include "crypto/random.h"
@@ -88,8 +89,7 @@ class Builder {
     charter.name = "test cluster";
     charter.test = true;
     charter.nonce = crypto::random<decltype(charter.nonce)>();
-    charter.founded_unix_ms =
-        std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+    charter.founded_unix_ms = wall_clock_ms();
     charter.verifiers = plan_.verifiers.value_or(peers_.size() > 1 ? 2 : 1);
     for (uint32_t id = 0; id < peers_.size(); ++id) {
       const auto info = validator::make_keys(

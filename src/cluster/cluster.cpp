@@ -83,10 +83,8 @@ void Cluster::stop() {
 
 Result<> Cluster::start(Part part) {
   if (pid_of(part)) return {};
-  std::vector<std::string> command =
-      options_.prefix ? options_.prefix(part) : std::vector<std::string>();
-  command.insert(command.end(), {options_.program, std::string(to_string(part.kind)), "run",
-                                 "--config", layout_.config_of(part)});
+  const std::vector<std::string> command = {options_.program, std::string(to_string(part.kind)),
+                                            "run", "--config", layout_.config_of(part)};
   const auto process =
       Process::spawn(command, layout_.log_of(part),
                      options_.detached ? process::Tie::detached : process::Tie::dies_with_us);
@@ -118,8 +116,6 @@ void Cluster::kill(Part part) {
 }
 
 void Cluster::pause(Part part) { send_signal(layout_, part, SIGSTOP); }
-
-void Cluster::resume(Part part) { send_signal(layout_, part, SIGCONT); }
 
 std::optional<int> Cluster::pid_of(Part part) const {
   const auto process = find_process(layout_, part);

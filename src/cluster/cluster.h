@@ -10,8 +10,6 @@ struct RunOptions {
   std::filesystem::path program;
   // Otherwise the processes end with this object, or with this process if it dies first.
   bool detached = false;
-  // A command to put before a part's own, such as `ip netns exec NAME`. It must exec the rest.
-  std::function<std::vector<std::string>(Part)> prefix;
 };
 
 // The processes of a layout on this machine, those that another process started included. Any
@@ -35,8 +33,7 @@ class Cluster {
   Result<> await_ready(Part part, std::chrono::seconds limit = std::chrono::minutes(2)) const;
   void stop(Part part);  // Like `kill`, it returns once the process is gone.
   void kill(Part part);
-  void pause(Part part);
-  void resume(Part part);
+  void pause(Part part);  // Until it is stopped or killed.
 
   std::optional<int> pid_of(Part part) const;  // If it is running or paused.
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/files.h"
-#include "testing/temp_dir.h"
+#include "base/temp_dir.h"
 
 namespace pledger::config {
 namespace {
@@ -31,7 +31,7 @@ class SettingsTest : public ::testing::Test {
     EXPECT_TRUE(write_file(folder.path() / "a.toml", as_bytes(text)));
     return load<Example>(folder.path() / "a.toml");
   }
-  testing::TempDir folder;
+  TempDir folder;
 };
 
 TEST_F(SettingsTest, ReadsBackWhatItWrote) {

@@ -6,6 +6,7 @@
 namespace pledger::consortium {
 namespace {
 
+using namespace std::string_literals;
 using enum pool::Operation;
 using ledger::Verdict;
 using notes::Amount;
@@ -148,6 +149,15 @@ TEST_F(Governance, EveryProposalSurvivesItsFileAndNoDamagedFileIsRead) {
     }
   }
   EXPECT_FALSE(read_proposal(Json::array()));
+}
+
+TEST(UntrustedJson, HasNoNameTwiceInOneObjectAndIsNotDeep) {
+  const char* plain = R"({"a":[{"a":1},{"a":{"b":2}}],"b":{"a":3}})";
+  EXPECT_EQ(parse_untrusted(plain), Json::parse(plain));
+  for (const std::string& text : {R"({"a":1,"b":{},"a":2})"s, R"({"a":[{"b":1,"b":1}]})"s, "{"s,
+                                  std::string(20, '[') + std::string(20, ']')}) {
+    EXPECT_TRUE(parse_untrusted(text).is_null()) << text;
+  }
 }
 
 }  // namespace

@@ -10,6 +10,10 @@ namespace pledger::consortium {
 
 using Json = nlohmann::json;
 
+// Null unless `text` is JSON that is safe to use: no name twice in an object, since a proxy or a
+// log might read the other value, and not deep, since copying and printing recurse.
+Json parse_untrusted(std::string_view text);
+
 template <class T>
 std::string hex_of(const T& value) {
   return to_hex(encode(value));

@@ -24,6 +24,12 @@ std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
              : read_received(*seal.pool, key, self, finding.sender, *finding.scan);
 }
 
+Json balances_json(const pool::Balances& balances) {
+  return {{"limit", to_string(balances.limit())},
+          {"drawn", to_string(balances.drawn)},
+          {"cash", to_string(balances.cash)}};
+}
+
 Json decision_json(const pool::Decision& decision, const notes::Registry& registry) {
   const pool::Request& request = decision.request;
   Json fields{{"operation", to_string(request.operation)},

@@ -12,6 +12,8 @@ std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
                                           const wallet::Finding& finding,
                                           const notes::ViewingKey& key);
 
+consortium::Json balances_json(const pool::Balances& balances);
+
 consortium::Json decision_json(const pool::Decision& decision, const notes::Registry& registry);
 
 // Both throw as the readers of consortium/json.h do.

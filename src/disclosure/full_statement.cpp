@@ -12,12 +12,6 @@ namespace {
 
 constexpr const char* kKind = "statement";
 
-Json balances_json(const pool::Balances& balances) {
-  return {{"limit", to_string(balances.limit())},
-          {"drawn", to_string(balances.drawn)},
-          {"cash", to_string(balances.cash)}};
-}
-
 Json entry_json(const wallet::HistoryEntry& entry, const notes::Registry& registry) {
   const Overloaded fields{
       [&](const pool::Decision& decision) { return decision_json(decision, registry); },

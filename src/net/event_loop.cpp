@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <future>
 
+#include "base/clocks.h"
 #include "net/detail/reactor.h"
 #include "net/detail/thread_name.h"
 
@@ -20,9 +21,7 @@ Instant EventLoop::now() const {
   return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());
 }
 
-uint64_t EventLoop::unix_time_ms() const {
-  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
-}
+uint64_t EventLoop::unix_time_ms() const { return wall_clock_ms(); }
 
 void EventLoop::post(Task task) {
   if (!reactor_->stopped) asio::post(reactor_->context, std::move(task));

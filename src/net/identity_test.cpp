@@ -2,14 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include "base/temp_dir.h"
 #include "net/tls.h"
-#include "testing/temp_dir.h"
 
 namespace pledger::net {
 namespace {
 
 TEST(Identity, SurvivesItsFileWhichOnlyItsOwnerReads) {
-  const testing::TempDir folder;
+  const TempDir folder;
   const Identity authority = make_authority("office");
   ASSERT_TRUE(write_identity(folder.path() / "a.pem", authority));
   const Identity read = read_identity(folder.path() / "a.pem").value();

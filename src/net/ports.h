@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "base/result.h"
-#include "net/detail/descriptor.h"
 
 namespace pledger::net {
 

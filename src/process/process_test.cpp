@@ -6,14 +6,14 @@
 #include <future>
 
 #include "base/files.h"
+#include "base/temp_dir.h"
 #include "testing/eventually.h"
-#include "testing/temp_dir.h"
 
 namespace pledger::process {
 namespace {
 
 TEST(Process, OutlivesTheThreadThatStartedItAndIsFoundAgainByItsFile) {
-  const testing::TempDir folder;
+  const TempDir folder;
   const auto log = folder.path() / "log";
   const Process started =
       std::async(std::launch::async, [&] {
@@ -32,7 +32,7 @@ TEST(Process, OutlivesTheThreadThatStartedItAndIsFoundAgainByItsFile) {
 }
 
 TEST(Process, AnOldFileDoesNotNameALaterProcessWithTheSameId) {
-  const testing::TempDir folder;
+  const TempDir folder;
   ASSERT_TRUE(write_file(folder.path() / "pid", as_bytes(std::to_string(getpid()) + "\n1\n")));
   EXPECT_FALSE(Process::load(folder.path() / "pid").value().is_alive());
 }

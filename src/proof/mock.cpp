@@ -1,7 +1,6 @@
 #include "proof/mock.h"
 
-#include <ctime>
-
+#include "base/clocks.h"
 #include "crypto/hash.h"
 
 namespace pledger::proof {
@@ -9,21 +8,15 @@ namespace {
 
 using Block = Digest<struct BlockTag>;
 
-std::chrono::nanoseconds thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 // Works until its scope has used `cost` of this thread's CPU time, whatever else it did.
 class Burn {
  public:
   explicit Burn(CpuCost cost) {
-    if (cost > CpuCost::zero()) until_ = thread_cpu_time() + cost;
+    if (cost > CpuCost::zero()) until_ = read_clock(CLOCK_THREAD_CPUTIME_ID) + cost;
   }
   ~Burn() {
     Block block;
-    while (until_ && thread_cpu_time() < *until_) {
+    while (until_ && read_clock(CLOCK_THREAD_CPUTIME_ID) < *until_) {
       for (int round = 0; round < 100; ++round) block = crypto::hash<Block>("pledger.burn", block);
     }
   }

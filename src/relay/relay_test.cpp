@@ -99,9 +99,9 @@ TEST_F(RelayTest, TheFeedGoesRoundAValidatorThatAcceptsAndNeverAnswers) {
   validators[0].reset();
   net::EventLoop loop("paused");
   std::optional<net::Listener> listener;
-  std::vector<net::Descriptor> held;
+  std::vector<Descriptor> held;
   loop.call([&] {
-    const auto hold = [&](net::Descriptor socket) { held.push_back(std::move(socket)); };
+    const auto hold = [&](Descriptor socket) { held.push_back(std::move(socket)); };
     listener.emplace(net::Listener::open(loop, config.validators[0], hold).value());
   });
   EXPECT_TRUE(start()) << process::end_of_log(log);

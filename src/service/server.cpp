@@ -9,6 +9,7 @@
 #include "service/api/routes.h"
 #include "service/api/service.h"
 #include "service/folder/vault.h"
+#include "status/survey.h"
 #include "wallet/link/https_transport.h"
 
 namespace pledger::service {
@@ -26,22 +27,17 @@ struct Materials {
 };
 
 Result<net::Tls> read_client_tls(const Config& config, const ledger::Charter& charter) {
-  net::TlsOptions options;
   if (config.relays.empty()) {
     if (config.validators.size() != charter.validators.size()) {
       return fail("bad_config", fmt::format("set `relays`, or all {} of the charter's `validators`",
                                             charter.validators.size()));
     }
-    options.any_host = true;  // Each has an authority of its own, which the charter pins.
-    for (const auto& validator : charter.validators) {
-      options.roots_pem.push_back(validator.authority_pem);
-    }
-    return net::Tls::make(options);
+    return status::trust_validators(charter);
   }
   if (config.relay_authority.empty()) return fail("bad_config", "`relays` needs `relay_authority`");
   const auto authority = read_file(config.relay_authority);
   PLEDGER_TRY(authority);
-  options.roots_pem.emplace_back(as_text(*authority));
+  net::TlsOptions options{.roots_pem = {std::string(as_text(*authority))}};
   if (!config.relay_certificate.empty()) {
     const auto identity = net::read_identity(config.relay_certificate);
     PLEDGER_TRY(identity);

@@ -2,11 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "base/temp_dir.h"
 #include "ledger/sample.h"
 #include "store/filler.h"
 #include "store/memory_file_system.h"
 #include "store/stored_ledger.h"
-#include "testing/temp_dir.h"
 
 namespace pledger::store {
 namespace {
@@ -71,7 +71,7 @@ TEST_F(AgeingTest, RefusesARealLedgerAUsedOneAndTooSmallADisk) {
 }
 
 TEST_F(AgeingTest, ValidatorsThatShareFilesDoNotDisturbOneAnother) {
-  const testing::TempDir temp;
+  const TempDir temp;
   ASSERT_TRUE(age(*open_folder(temp.path() / "aged").value(), genesis_, 300));
   ASSERT_TRUE(age(*open_folder(temp.path() / "one").value(), genesis_, 0));
   for (const char* name : {"one", "two"}) {

@@ -4,10 +4,10 @@
 
 #include <future>
 
+#include "base/temp_dir.h"
 #include "store/memory_file_system.h"
 #include "store/names.h"
 #include "store/sample_history.h"
-#include "testing/temp_dir.h"
 
 namespace pledger::store {
 namespace {
@@ -79,7 +79,7 @@ TEST_F(ArchiveTest, ALostFileIsRepairedToo) {
 }
 
 TEST_F(ArchiveTest, IsReadAndSyncedWhileItGrows) {
-  const testing::TempDir temp;
+  const TempDir temp;
   const auto disk = open_folder(temp.path()).value();
   const auto archive = open(*disk);
   const auto follow = [&] {

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "base/temp_dir.h"
 #include "store/checked_file.h"
 #include "store/identity.h"
 #include "store/memory_file_system.h"
-#include "testing/temp_dir.h"
 
 namespace pledger::store {
 namespace {
@@ -35,12 +35,12 @@ void expect_the_contract(FileSystem& disk) {
 TEST(FileSystem, TheFakeAndTheRealOneAgree) {
   MemoryFileSystem fake;
   expect_the_contract(fake);
-  const testing::TempDir temp;
+  const TempDir temp;
   expect_the_contract(*open_folder(temp.path() / "new" / "folder/").value());
 }
 
 TEST(FileSystem, AFolderHasOneOwnerAndAnyNumberOfViewers) {
-  const testing::TempDir temp;
+  const TempDir temp;
   auto owner = open_folder(temp.path()).value();
   EXPECT_EQ(open_folder(temp.path()).error().code, "folder_in_use");
   EXPECT_EQ(view_folder(temp.path()).value()->open("a", Open::create).error().code, kIoError);

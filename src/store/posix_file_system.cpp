@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/descriptor.h"
 #include "store/file_system.h"
 
 namespace pledger::store {
@@ -26,32 +27,21 @@ Result<> checked(int status, std::string_view action, const fs::path& path) {
   return {};
 }
 
-class Descriptor {
- public:
-  explicit Descriptor(int number) : number_(number) {}
-  Descriptor(const Descriptor&) = delete;
-  Descriptor& operator=(const Descriptor&) = delete;
-  ~Descriptor() { ::close(number_); }
-  operator int() const { return number_; }
-
- private:
-  int number_;
-};
-
 class PosixFile final : public File {
  public:
   PosixFile(int descriptor, fs::path path) : descriptor_(descriptor), path_(std::move(path)) {}
 
   Result<uint64_t> size() const override {
     struct stat status{};
-    PLEDGER_TRY(checked(::fstat(descriptor_, &status), "measure", path_));
+    PLEDGER_TRY(checked(::fstat(descriptor_.get(), &status), "measure", path_));
     return status.st_size;
   }
 
   Result<Bytes> read(uint64_t offset, size_t size) const override {
     Bytes bytes(size);
     for (size_t done = 0; done < size;) {
-      const ssize_t count = ::pread(descriptor_, bytes.data() + done, size - done, offset + done);
+      const ssize_t count =
+          ::pread(descriptor_.get(), bytes.data() + done, size - done, offset + done);
       if (count == 0) return fail(kDamaged, path_.string() + " is cut short");
       if (count < 0 && errno == EIO) return fail(kDamaged, path_.string() + " has a bad sector");
       if (count < 0 && errno != EINTR) return failure("read", path_);
@@ -63,17 +53,17 @@ class PosixFile final : public File {
   Result<> write(uint64_t offset, ByteView bytes) override {
     for (size_t done = 0; done < bytes.size();) {
       const ssize_t count =
-          ::pwrite(descriptor_, bytes.data() + done, bytes.size() - done, offset + done);
+          ::pwrite(descriptor_.get(), bytes.data() + done, bytes.size() - done, offset + done);
       if (count < 0 && errno != EINTR) return failure("write", path_);
       done += std::max<ssize_t>(count, 0);
     }
     return {};
   }
 
-  Result<> sync() override { return checked(::fdatasync(descriptor_), "sync", path_); }
+  Result<> sync() override { return checked(::fdatasync(descriptor_.get()), "sync", path_); }
 
   // Without its flags for waiting, this call leaves any error for `sync` to report.
-  void start_sync() override { ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE); }
+  void start_sync() override { ::sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
 
  private:
   Descriptor descriptor_;
@@ -90,7 +80,7 @@ class PosixFileSystem final : public FileSystem {
     if (mode == Open::create) PLEDGER_TRY(remove(name));
     int flags = O_CLOEXEC | (mode == Open::read ? O_RDONLY : O_RDWR);
     if (mode == Open::create) flags |= O_CREAT | O_EXCL;
-    const int descriptor = ::openat(folder_, name.c_str(), flags, 0640);
+    const int descriptor = ::openat(folder_.get(), name.c_str(), flags, 0640);
     if (descriptor < 0) return failure("open", path_ / name);
     return std::make_unique<PosixFile>(descriptor, path_ / name);
   }
@@ -109,25 +99,26 @@ class PosixFileSystem final : public FileSystem {
 
   Result<> rename(const std::string& from, const std::string& to) override {
     PLEDGER_TRY(require_writable());
-    return checked(::renameat(folder_, from.c_str(), folder_, to.c_str()), "rename", path_ / from);
+    return checked(::renameat(folder_.get(), from.c_str(), folder_.get(), to.c_str()), "rename",
+                   path_ / from);
   }
 
   Result<> remove(const std::string& name) override {
     PLEDGER_TRY(require_writable());
-    if (::unlinkat(folder_, name.c_str(), 0) == 0 || errno == ENOENT) return {};
+    if (::unlinkat(folder_.get(), name.c_str(), 0) == 0 || errno == ENOENT) return {};
     return failure("remove", path_ / name);
   }
 
-  Result<> sync_names() override { return checked(::fsync(folder_), "sync", path_); }
+  Result<> sync_names() override { return checked(::fsync(folder_.get()), "sync", path_); }
 
   Result<uint64_t> free_bytes() override {
     struct statvfs status{};
-    PLEDGER_TRY(checked(::fstatvfs(folder_, &status), "measure", path_));
+    PLEDGER_TRY(checked(::fstatvfs(folder_.get(), &status), "measure", path_));
     return uint64_t{status.f_bavail} * status.f_frsize;
   }
 
   Result<> lock() {
-    if (::flock(folder_, LOCK_EX | LOCK_NB) == 0) return {};
+    if (::flock(folder_.get(), LOCK_EX | LOCK_NB) == 0) return {};
     if (errno != EWOULDBLOCK) return failure("lock", path_);
     return fail("folder_in_use", "another process is using " + path_.string() + "; stop it first");
   }

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/descriptor.h"
 #include "net/address.h"
-#include "net/detail/descriptor.h"
 #include "net/event_loop.h"
 
 namespace pledger::net {

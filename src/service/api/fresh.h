@@ -6,11 +6,6 @@
 
 namespace pledger::service {
 
-// Null if the body is not JSON, which every reader of fields then refuses.
-inline nlohmann::json body_of(const Call& call) {
-  return nlohmann::json::parse(as_text(call.request.body), nullptr, false);
-}
-
 // Runs `answer(view)` once the wallet shows all that had committed before now. It answers the
 // call, or returns the error that refuses it.
 template <class Answer>

@@ -1,10 +1,10 @@
 #include "service/api/input.h"
 
 #include <absl/strings/numbers.h>
-#include <absl/time/time.h>
 #include <fmt/format.h>
 
-#include <set>
+#include "consortium/json.h"
+#include "consortium/times.h"
 
 #include "sheets/text.h"
 
@@ -12,27 +12,9 @@ namespace pledger::service {
 
 using nlohmann::json;
 
-Input Input::of_body(const Call& call) {
-  constexpr size_t kMaxContainers = 2'000;
-  size_t containers = 0;
-  std::set<std::pair<size_t, std::string>> names;  // With the container that each is in.
-  std::vector<size_t> open;
-  bool is_plain = true;
-  // A repeated name is refused, since a proxy or a log might read the other of its values.
-  const auto watch = [&](int depth, json::parse_event_t event, const json& parsed) {
-    using enum json::parse_event_t;
-    if (event == object_start || event == array_start) {
-      open.resize(depth);
-      open.push_back(++containers);
-      is_plain = is_plain && containers <= kMaxContainers;
-    } else if (event == key && is_plain) {
-      is_plain = names.emplace(open[depth - 1], parsed.get<std::string>()).second;
-    }
-    return is_plain;
-  };
-  json body = json::parse(as_text(call.request.body), watch, false);
-  return Input(is_plain ? std::move(body) : json());
-}
+json body_of(const Call& call) { return consortium::parse_untrusted(as_text(call.request.body)); }
+
+Input Input::of_body(const Call& call) { return Input(body_of(call)); }
 
 Input Input::of_query(const Call& call) { return Input(json(call.request.query())); }
 
@@ -94,15 +76,10 @@ std::optional<uint64_t> Input::number(const std::string& name, uint64_t least, u
 }
 
 std::optional<uint64_t> Input::time_ms(const std::string& name) {
-  const absl::Time latest = absl::FromCivil(absl::CivilYear(10'000), absl::UTCTimeZone());
   const std::optional<std::string> text = optional_text(name);
   if (!text) return std::nullopt;
-  for (const char* format : {absl::RFC3339_full, "%Y-%m-%d"}) {
-    absl::Time time;
-    if (absl::ParseTime(format, *text, &time, nullptr) && time >= absl::UnixEpoch() &&
-        time < latest) {
-      return absl::ToUnixMillis(time);
-    }
+  for (const char* midnight : {"", "T00:00:00Z"}) {
+    if (const auto time = consortium::parse_time(*text + midnight)) return *time;
   }
   complain(fmt::format("`{}` must be like 2027-03-31 or 2027-03-31T17:00:00Z", name));
   return std::nullopt;

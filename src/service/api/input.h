@@ -4,6 +4,9 @@
 
 namespace pledger::service {
 
+// Null if the body is not plain JSON, which every reader of fields then refuses.
+nlohmann::json body_of(const Call& call);
+
 // The named values of a JSON body or a query. Read them all, then `check` before using any: it
 // reports the first that was missing or ill-formed, and any that was never read.
 class Input {

@@ -90,5 +90,16 @@ TEST_F(Requests, BadInputGetsItsCodeAndChangesNothing) {
   EXPECT_EQ(get("/v1/history")["entries"].size(), get("/v1/statement")["entries"].size());
 }
 
+TEST(Body, IsReadAsStrictlyOnEveryRoute) {
+  TestService service;
+  const auto code_for = [&](const std::string& body) {
+    return service.send(service.request_by("viewer", "POST /v1/governance/proposals", body)).code();
+  };
+  EXPECT_EQ(code_for(R"({"action":"freeze"})"), "");
+  EXPECT_EQ(code_for(R"({"action":"reopen","action":"freeze"})"), "bad_document");
+  const std::string deep = std::string(100'000, '[') + std::string(100'000, ']');
+  EXPECT_EQ(code_for(R"({"action":"freeze","more":)" + deep + "}"), "bad_document");
+}
+
 }  // namespace
 }  // namespace pledger::service

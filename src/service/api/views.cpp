@@ -50,12 +50,6 @@ std::string time_text(uint64_t unix_ms) {
                           absl::UTCTimeZone());
 }
 
-json balances_json(const pool::Balances& balances) {
-  return {{"limit", to_string(balances.limit())},
-          {"drawn", to_string(balances.drawn)},
-          {"cash", to_string(balances.cash)}};
-}
-
 json Views::request(const pool::Request& request) const {
   return {{"operation", to_string(request.operation)},
           {"ref", request.ref},

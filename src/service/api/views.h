@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "disclosure/entries.h"
 #include "service/desk/ticket.h"
 #include "wallet/history.h"
 
@@ -11,7 +12,7 @@ namespace pledger::service {
 // RFC 3339, in UTC.
 std::string time_text(uint64_t unix_ms);
 
-nlohmann::json balances_json(const pool::Balances& balances);
+using disclosure::balances_json;
 
 // Names members as `state` knows them. Any thread may use it.
 class Views {

@@ -1,8 +1,8 @@
 // For tests and fuzzers: one party's service on virtual time, in front of a ledger in memory.
 #pragma once
 
+#include "base/temp_dir.h"
 #include "service/api/service.h"
-#include "testing/temp_dir.h"
 #include "wallet/store/memory_storage.h"
 #include "wallet/testing/fake_network.h"
 
@@ -51,7 +51,7 @@ class TestService {
   void open();
 
   notes::MemberId member_;
-  testing::TempDir data_;
+  TempDir data_;
   wallet::PooledProving proving_;
   std::unique_ptr<Service> service_;
 };

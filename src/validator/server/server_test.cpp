@@ -3,11 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "base/files.h"
+#include "base/temp_dir.h"
 #include "ledger/sample.h"
 #include "net/http_client.h"
 #include "net/ports.h"
 #include "testing/eventually.h"
-#include "testing/temp_dir.h"
 #include "validator/server/keys.h"
 #include "validator/server/member.h"
 
@@ -38,7 +38,7 @@ class ServerTest : public ::testing::Test {
     return response && response->status == 200;
   }
 
-  testing::TempDir dir_;
+  TempDir dir_;
   net::ReservedPorts ports_ = net::ReservedPorts::reserve(6).value();
   net::Address first_{"127.0.0.1", ports_.first()};
   ledger::Genesis genesis_{{.name = "test"}, ledger::sample::founding()};

@@ -6,7 +6,7 @@
 
 #include "base/codec.h"
 #include "base/files.h"
-#include "testing/temp_dir.h"
+#include "base/temp_dir.h"
 #include "wallet/store/database.h"
 #include "wallet/store/history_table.h"
 #include "wallet/store/memory_storage.h"
@@ -29,7 +29,7 @@ class DatabaseTest : public ::testing::Test {
     return storage.get("table", as_bytes(row)).value();
   }
 
-  testing::TempDir folder;
+  TempDir folder;
   crypto::Key key = crypto::random_key();
 };
 

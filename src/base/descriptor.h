@@ -4,7 +4,7 @@
 
 #include <utility>
 
-namespace pledger::net {
+namespace pledger {
 
 // A file descriptor that is closed unless someone takes it over.
 class Descriptor {
@@ -22,4 +22,4 @@ class Descriptor {
   int number_;
 };
 
-}  // namespace pledger::net
+}  // namespace pledger
