@@ -25,6 +25,7 @@ replicated state. Remembering its results might save 15% more; that was not buil
 | --- | --- | --- |
 | A wallet refused a request that was covered throughout. Receipts run ahead of the feed, so it counted its own draw and missed the grant ordered before it. By reading, it could also give a reason that had stopped being true | 8 of 100 seeds | The reason must also hold on sealed balances |
 | A restart of all never ended. One validator's seals were damaged below the start of its log, so it waited for a copy before voting; its peers held those seals only as entries, which could not commit without its vote | 1 of 3,600 | After 5 s with no peer that has them, it gives up its log and is blank |
+| Another restart of all never ended. A blank validator waited for as many seals as the first peer to answer had, but that peer's copy of one was damaged and the rest held it only as entries | once in the million-seed run at `eabf109` (seed 1751854) | It waits for the fewest that any peer with the whole history has |
 | A validator was still behind 20 s after its link had healed, since lost requests had raised its patience to 30 s | 1 of about 12,000 | Patience is capped at 8 s |
 
 Three reports were the simulator's own mistakes: it read the ledger from a validator that was

@@ -49,7 +49,8 @@ void CatchUp::receive(ValidatorId from, SealCopies copies) {
   is_stranded_ = head.closed_at.index < history_.log_base && copies.last <= head.number &&
                  context_.now() - absorbed_at_ > kStrandedAfter;
   newest_known_ = std::max(newest_known_, copies.last);
-  if (copies.whole_history && !vouched_) vouched_ = copies.last;
+  // The fewest will do: a peer with more may hold the only copy of some, and that one damaged.
+  if (copies.whole_history) vouched_ = std::min(copies.last, vouched_.value_or(copies.last));
   const ledger::SealNumber first = copies.first;
   // A reply that comes late is as good as any other.
   if (first + copies.seals.size() < next_ || first > newest_known_ + 1) return;

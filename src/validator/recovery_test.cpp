@@ -3,6 +3,7 @@
 #include "ledger/sample.h"
 #include "protocol/routes.h"
 #include "store/ageing.h"
+#include "validator/messages.h"
 #include "validator/operator_command.h"
 #include "validator/testing/story.h"
 
@@ -165,6 +166,19 @@ TEST(Recovery, AllRestartThoughTheOnlySyncedCopyOfSomeSealsIsLost) {
   ASSERT_TRUE(story.settle());
   EXPECT_EQ(story.status(2).seal_hash, before);
   EXPECT_EQ(story.metric(2, "restarts_total"), 1);
+}
+
+TEST(Recovery, ABlankValidatorDoesNotWaitForSealsThatOnlyOnePeerClaims) {
+  Story story(3);
+  story.cluster.kill(2);
+  story.cluster.disk(2) = {};
+  story.cluster.cut_off({2});
+  story.cluster.start(2);
+  story.loop.run_for(100ms);
+  const SealCopies unreadable{.first = 2, .last = 4, .whole_history = true};
+  story.cluster.node(2).receive(0, *encode_message(unreadable));
+  story.cluster.heal();
+  EXPECT_TRUE(story.settle());
 }
 
 TEST(Recovery, CatchingUpResumesSoonAfterLongSilence) {
