@@ -6,7 +6,6 @@ import socket
 import ssl
 import subprocess
 import tempfile
-import time
 import tomllib
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager
@@ -14,16 +13,15 @@ from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
+from promises.crew import wait_until
+
 SOURCE = Path(__file__).parents[2]
 PATIENCE_S = 120  # For sanitizers on a busy machine. A passing test never waits this long.
 
 
 def eventually(holds: Callable[[], object], what: str) -> None:
-    deadline = time.monotonic() + PATIENCE_S
-    while not holds():
-        if time.monotonic() > deadline:
-            raise AssertionError(f"gave up waiting for {what}")
-        time.sleep(0.05)
+    if not wait_until(holds, PATIENCE_S):
+        raise AssertionError(f"gave up waiting for {what}")
 
 
 def pledger(*arguments: str | Path, exits: int = 0) -> subprocess.CompletedProcess[str]:
