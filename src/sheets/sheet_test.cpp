@@ -88,7 +88,8 @@ TEST(Sheet, NoReferenceThatRestsOnAGuessMayBeEntered) {
       {"請求-1", "Shift_JIS"},   {"发票-1", "GB18030"},      {"청구-1", "EUC-KR"},
       {"Я-1", "windows-1251"}};  // As windows-1252 this is ß, which is ASCII in capitals.
   for (const auto& [ref, encoding] : refs) {
-    const std::string file = encoded(kHeadings + "A,draw,1\n" + ref + ",draw,5", encoding.c_str());
+    const std::string rows = "A,draw,1\n" + ref + ",draw,5";
+    const std::string file = encoded(kHeadings + rows, encoding.c_str());
     const auto guessed = read_sheet(as_bytes(file), {});
     EXPECT_FALSE(guessed && check_encoding_is_sure(*guessed)) << ref;
     const Sheet stated = read_sheet(as_bytes(file), {.encoding = encoding}).value();

@@ -89,9 +89,9 @@ TEST_F(DatabaseTest, ASearchFindsEveryRareRowAmongMany) {
 TEST(HistoryTable, ASearchOfAnyLengthPassesOverBlocksThatLackIt) {
   auto connection = sql::Connection::open(":memory:").value();
   ASSERT_TRUE(connection.script(history_table::kSchema));
-  std::vector<HistoryRow> rows;
-  for (uint64_t index = 0; index < 25'600; ++index) {
-    rows.push_back({index, index, 1, "INV-" + std::to_string(index * 7919) + "\nann"});
+  std::vector<HistoryRow> rows(25'600);
+  for (uint64_t index = 0; index < rows.size(); ++index) {
+    rows[index] = {index, index, 1, "INV-" + std::to_string(index * 7919) + "\nann"};
   }
   rows[9'000].text = "Q1-7V";
   ASSERT_TRUE(history_table::append(connection, rows));
