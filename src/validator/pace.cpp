@@ -12,6 +12,8 @@ constexpr double kShareForEntries = 0.125;
 // Arrivals bunch by chance, and at light load none should wait for that.
 constexpr int kBurstOfBatches = 8;
 constexpr Duration kLongestBatchGap = 200ms;
+// For a validator with a fraction of a core. Any longer, and wallets take the wait for overload.
+constexpr Duration kLongestLeastBatchGap = 360ms;
 constexpr Duration kLongestEntryGap = 30ms;
 
 Duration gap_for(Duration cost, double cores) {
@@ -23,7 +25,8 @@ Duration gap_for(Duration cost, double cores) {
 Pace pace_of_batches(const Context& context) {
   const Duration gap =
       gap_for(kCostOfBody * context.size(), context.setup.policy.cores_for_overhead);
-  return {std::min(gap, kLongestBatchGap), kLongestBatchGap, kBurstOfBatches};
+  const Duration least = std::min(gap, kLongestLeastBatchGap);
+  return {least, std::max(least, kLongestBatchGap), kBurstOfBatches};
 }
 
 // The core spaces its broadcasts, so entries need no least gap of their own.

@@ -38,7 +38,7 @@ void plan_cores(const Config& config, Member& member) {
                            : std::max(1U, std::thread::hardware_concurrency()) / sharing;
   member.shares_machine = sharing > 1 && config.cores == 0;
   member.cores = std::ceil(cores);
-  member.setup.policy.cores_for_overhead = cores / (member.shares_machine ? 8 : 2);
+  member.setup.policy.cores_for_overhead = cores / (member.shares_machine ? 16 : 2);
 }
 
 }  // namespace
