@@ -72,10 +72,6 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     return true;
   }
 
-  void broadcast(const SharedBytes& frame) override {
-    for (PeerId peer = 0; peer < peers_.size(); ++peer) send(peer, frame);
-  }
-
   bool is_connected(PeerId peer) const override {
     return peer < peers_.size() && peers_[peer].link && peers_[peer].link->is_greeted();
   }

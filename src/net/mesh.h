@@ -47,7 +47,6 @@ class Mesh {
   // False if the frame was dropped, since the peer is not connected or its queue is full.
   // A frame has from 1 to `max_frame_bytes` bytes.
   virtual bool send(PeerId to, SharedBytes frame) = 0;
-  virtual void broadcast(const SharedBytes& frame) = 0;  // To all but this one.
 
   virtual bool is_connected(PeerId peer) const = 0;
   virtual size_t queued_bytes(PeerId peer) const = 0;

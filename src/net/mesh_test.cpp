@@ -37,9 +37,6 @@ class Member {
   bool send(PeerId to, const Bytes& frame) {
     return ask([&] { return mesh_->send(to, share(frame)); });
   }
-  void broadcast(const Bytes& frame) {
-    loop.call([&] { mesh_->broadcast(share(frame)); });
-  }
   size_t queued_for(PeerId peer) {
     return ask([&] { return mesh_->queued_bytes(peer); });
   }
@@ -111,7 +108,8 @@ TEST_F(MeshTest, FramesOfEverySizeArriveWholeAndInOrderFromTheRightPeer) {
     Bytes& frame = sent.emplace_back(size);
     for (size_t at = 0; at < size; ++at)
       frame[at] = static_cast<uint8_t>(at * 31 + at / 256 + size);
-    one.broadcast(frame);
+    one.send(0, frame);
+    one.send(2, frame);
   }
   EXPECT_TRUE(eventually([&] { return zero.frames_from(1).size() == sent.size(); }));
   EXPECT_TRUE(eventually([&] { return two.frames_from(1).size() == sent.size(); }));
