@@ -8,6 +8,7 @@
 #include "proof/mock.h"
 #include "protocol/envelope.h"
 #include "store/identity.h"
+#include "validator/messages.h"
 #include "validator/node.h"
 #include "validator/server/member.h"
 #include "validator/storage.h"
@@ -55,6 +56,7 @@ net::MeshOptions mesh_options(const Config& config, const Member& member) {
                            .self = member.setup.self,
                            .listen = config.peer_listen,
                            .identity = member.certificate,
+                           .version = kWireVersion,
                            .digest = to_bytes(ledger::id_of(charter))};
   for (size_t id = 0; id < config.peers.size(); ++id) {
     options.peers.push_back({config.peers[id], charter.validators[id].authority_pem});
