@@ -27,6 +27,8 @@ net::HttpReply ask_another(std::string_view code, std::string_view reason) {
   return net::error_reply(503, code, std::string(reason) + "; ask another validator");
 }
 
+net::HttpReply too_many_readers() { return ask_another("busy", "too many are reading old seals"); }
+
 struct Read {
   Bytes body;
   size_t seals = 0;
@@ -161,16 +163,12 @@ net::HttpReply Feed::from_memory(const protocol::FeedRange& range) const {
 }
 
 void Feed::serve_from_archive(Held request) {
-  if (*busy_bytes_ > kMaxBusyBytes) {
-    return request.respond(ask_another("busy", "too many are reading old seals"));
-  }
+  if (*busy_bytes_ > kMaxBusyBytes) return request.respond(too_many_readers());
   *busy_bytes_ += kBytesOfWaitingRead;
   context_.threads.readers.run(
       [this, archive = archive_, last = last_, request = std::move(request)]() mutable {
         *busy_bytes_ -= kBytesOfWaitingRead;
-        if (*busy_bytes_ > kMaxBusyBytes) {
-          return request.respond(ask_another("busy", "too many are reading old seals"));
-        }
+        if (*busy_bytes_ > kMaxBusyBytes) return request.respond(too_many_readers());
         Read read = read_range(*archive, request.range, last);
         if (read.next_is_damaged) {
           context_.threads.loop.post(
