@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "validator/seal_reading.h"
+
 namespace pledger::validator {
 namespace {
 
@@ -67,11 +69,7 @@ void Agreement::reply_from_archive(ValidatorId to, ledger::SealNumber number) {
   if (std::exchange(reading_, true)) return;
   offload(
       context_.threads.readers, context_.threads.loop,
-      [archive = archive_, number] {
-        return archive->read(number, ledger::Part::scan).and_then([](const Bytes& file) {
-          return ledger::read_header(file);
-        });
-      },
+      [archive = archive_, number] { return archived_header(*archive, number); },
       lifetime_.guard([this, to](const Result<ledger::SealHeader>& header) {
         reading_ = false;
         if (header) context_.send(to, SealClaim{header->number, ledger::hash_of(*header)});

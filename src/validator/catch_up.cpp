@@ -1,5 +1,6 @@
 #include "validator/catch_up.h"
 
+#include "validator/seal_reading.h"
 #include "validator/seal_server.h"
 
 namespace pledger::validator {
@@ -165,19 +166,6 @@ bool CatchUp::ask(const SealsWanted& wanted) {
   requests_[wanted.first] = {wanted.count, peer, now + patience_};
   context_.send(peer, wanted);
   return true;
-}
-
-Result<std::vector<FetchedSeal>> read_copies(SealCopies copies) {
-  std::vector<FetchedSeal> seals;
-  for (ledger::SealFiles& files : copies.seals) {
-    auto seal = ledger::read_seal(files);
-    PLEDGER_TRY(seal);
-    if (seal->header.number != copies.first + seals.size()) {
-      return fail("malformed", "a seal does not have the number that was given");
-    }
-    seals.push_back({std::move(*seal), std::move(files)});
-  }
-  return seals;
 }
 
 }  // namespace pledger::validator

@@ -23,8 +23,9 @@ class CatchUp {
 
   bool has_whole_history() const;
   bool is_behind() const;
-  // Seals from before its log are lost, and no peer has them. Peers may hold them only as entries,
-  // which cannot commit again without this validator's vote, so it must give up its log.
+  // Seals from before its log are lost, none has been absorbed for a while, and the peer that
+  // answered last lacks them too. Peers may hold them only as entries, which cannot commit again
+  // without this validator's vote, so it must give up its log.
   bool is_stranded() const { return is_stranded_; }
 
   // The leader's log now starts after this entry.
@@ -66,8 +67,5 @@ class CatchUp {
   std::vector<Instant> shunned_until_;
   Lifetime lifetime_;
 };
-
-// Checks that the files hold whole seals with these numbers. It blocks.
-Result<std::vector<FetchedSeal>> read_copies(SealCopies copies);
 
 }  // namespace pledger::validator

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "validator/catch_up.h"
+#include "validator/seal_reading.h"
 
 namespace pledger::validator {
 namespace {
@@ -14,10 +14,7 @@ Result<> repair(store::Archive& archive, SealCopies copies) {
   const auto seals = read_copies(std::move(copies));
   PLEDGER_TRY(seals);
   const FetchedSeal& copy = seals->front();
-  const auto next =
-      archive.read(copy.seal.header.number + 1, ledger::Part::scan).and_then([](const Bytes& file) {
-        return ledger::read_header(file);
-      });
+  const auto next = archived_header(archive, copy.seal.header.number + 1);
   if (next && next->previous != ledger::hash_of(copy.seal.header)) {
     return fail("malformed", "the copy is not the seal that the next one follows");
   }
