@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "consortium/governance.h"
+
 namespace pledger::wallet {
 namespace {
 
@@ -56,9 +58,7 @@ void AuctionBook::expect(const ledger::Statement& statement) {
 void AuctionBook::abandon(const ledger::Statement& statement) { drop_attempt(leaf_of(statement)); }
 
 void AuctionBook::on_seal(const SealView& seal, std::span<const Finding> findings) {
-  if (findings.empty() ||
-      !seal.fields.contains(ledger::kSystem, ledger::kContractsField, auction::contract()))
-    return;
+  if (findings.empty() || !consortium::is_deployed(seal.fields, auction::contract())) return;
   for (const Finding& finding : findings) read(seal, finding);
 }
 
