@@ -16,7 +16,7 @@ using SealHash = Digest<struct SealHashTag>;
 // A committed record's place in the order, from 0. It is also the index of its leaf.
 using Position = uint64_t;
 
-// Seals count from 1. Seal 0 is the empty tree, which only a genesis may name.
+// Seals count from 1. Seal 0 is in no window, so only an act's transactions can name it.
 using SealNumber = uint64_t;
 
 inline constexpr size_t kWindowSeals = 64;

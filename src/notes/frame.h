@@ -31,7 +31,7 @@ struct Framed {
   std::vector<HeldNote> kept;
 };
 
-// Fails only if the frame does not fit a transaction.
+// Fails only if the frame does not fit a transaction, or the receiver's key is unusable.
 Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::Anchor& anchor,
                         const ledger::Transcript& transcript);
 

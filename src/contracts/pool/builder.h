@@ -36,8 +36,8 @@ struct Built {
   Effects effects;
 };
 
-// Draws a fresh salt. It fails only on a plan that does not fit a transaction; the prover checks
-// the rest. Thread-safe.
+// Draws a fresh salt. It fails on a stranger's key, as check_request does, and as notes::assemble
+// does; the prover checks the rest. Thread-safe.
 Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan);
 
 // Blocks for as long as the prover takes.

@@ -54,8 +54,8 @@ class Store {
   void history(HistoryQuery query, Callback<Result<std::vector<HistoryRow>>> done);
   void back_up(std::filesystem::path file, Callback<Result<>> done);
 
-  // Why writes are not reaching the disk. They are tried again, so freeing space is enough.
-  // Take no new work meanwhile: unsaved writes stay in memory.
+  // Why writes are not reaching the disk. A failed write is tried again; a failed sync needs a
+  // restart. Take no new work meanwhile: unsaved writes stay in memory.
   const std::optional<Error>& failure() const { return failure_; }
 
  private:
