@@ -56,7 +56,7 @@ Result<size_t> search_file(const std::filesystem::path& path,
   const auto file = read_file(path);
   PLEDGER_TRY(file);
   for (const std::string& secret : secrets) {
-    if (::memmem(file->data(), file->size(), secret.data(), secret.size()) != nullptr) {
+    if (as_text(*file).find(secret) != std::string_view::npos) {
       return fail("leak", fmt::format("{} holds a private value", path.string()));
     }
   }
