@@ -122,6 +122,12 @@ def refuse_the_64th_root(seen: Evidence) -> None:
         made.root = anchor.header.root
 
 
+@breaks("seals_do_not_bunch")
+def close_seals_in_a_burst(seen: Evidence) -> None:
+    for seal in seen.ledger.seals[-8:]:
+        seal.header.time_ms = seen.ledger.seals[-1].header.time_ms
+
+
 @breaks("transcripts_decide")
 def pass_a_counters_cap(seen: Evidence) -> None:
     made = seen.made[commit(seen).transaction]

@@ -23,6 +23,7 @@ def fingerprint(file: bytes) -> str:
 class Header:
     number: int
     previous: str
+    time_ms: int
     end: int  # Positions taken, up to and including this seal.
     root: str
     parts: list[str]
@@ -32,8 +33,8 @@ class Header:
     def read(scan: bytes) -> "Header":
         reader = Reader(scan).version()
         seal, previous = reader.number(), reader.take(32).hex()
-        reader.take(24)
-        return Header(seal, previous, reader.number(), reader.take(32).hex(),
+        reader.take(16)
+        return Header(seal, previous, reader.number(), reader.number(), reader.take(32).hex(),
                       [reader.take(32).hex() for _ in PARTS],
                       digest("pledger.seal", reader.since(1)).hex())
 

@@ -10,6 +10,8 @@ from promises.record import Audit, Call, FeedRead, Minority, Mishap, Note, Searc
 from promises.validators import VERDICTS
 
 REFUSALS = VERDICTS[1:]
+SEAL_GAP_MS = 250
+CLOCK_SKEW_MS = 1000  # Between one leader and the next.
 
 
 def commits_last(seen: Evidence) -> Cases:
@@ -76,6 +78,14 @@ def recent_roots_are_accepted(seen: Evidence) -> Cases:
         made = seen.made[call.transaction]
         yield any(not seen.ledger.is_recent(made.anchor, made.root, head)
                   for head in seen.ledger.heads_at(call.position)), (call, made)
+
+
+def seals_do_not_bunch(seen: Evidence) -> Cases:
+    """Or 64 roots would not outlast a slow proof."""
+    earliest_ms = 0
+    for seal in seen.ledger.seals:
+        yield seal.header.time_ms >= earliest_ms - CLOCK_SKEW_MS, seal.header
+        earliest_ms = max(earliest_ms, seal.header.time_ms) + SEAL_GAP_MS
 
 
 def transcripts_decide(seen: Evidence) -> Cases:
@@ -170,7 +180,7 @@ def edge_of_the_window(seen: Evidence) -> tuple[int, int]:
 
 CHECKS = [
     commits_last, refusals_are_final, one_chain, reads_are_a_prefix, no_nullifier_twice,
-    spent_is_true, only_recent_roots_commit, recent_roots_are_accepted, transcripts_decide,
-    invalid_means_invalid, nothing_is_dropped, not_taken_means_not_taken, confirms_are_current,
-    order_follows_time, minorities_refuse, validators_recover, audits_agree, nothing_private_shows,
-    nothing_crashes_or_hangs]
+    spent_is_true, only_recent_roots_commit, recent_roots_are_accepted, seals_do_not_bunch,
+    transcripts_decide, invalid_means_invalid, nothing_is_dropped, not_taken_means_not_taken,
+    confirms_are_current, order_follows_time, minorities_refuse, validators_recover, audits_agree,
+    nothing_private_shows, nothing_crashes_or_hangs]

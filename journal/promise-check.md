@@ -1,0 +1,76 @@
+# A promise check that shares no code with the product
+
+## The problem
+
+The simulator runs the real ledger, validator and wallet, and its checks link the same code. A
+mistake in the codec, in a hash or in the meaning of a receipt would be made on both sides. It also
+leaves out sockets, HAProxy, SQLite and the clerks' service. We needed a second opinion that could be
+pointed at real processes, on one machine or sixty.
+
+## Choices
+
+Only the chosen option of each was built. The others were reasoned about.
+
+| Question | Chosen | Instead of | Why |
+| --- | --- | --- | --- |
+| Language | Python, with libsodium through `ctypes` | C++ on our own libraries | Reading seals and sealing envelopes again took about 300 lines, and makes agreement mean something. The price is some hundreds of calls a second, so `pledger bench` supplies the bulk |
+| The raw client's transactions | Made by hand, with the mock prover's key | Real ones from the pool's builder | Any nullifier, root or transcript can be chosen, with no wallet code. It works only while proofs are mocks, and refuses a ledger that is not a test |
+| Checking the order | Each answer against the final ledger | A search for a linearisation | Every receipt names its position, so the order is known and the check is linear |
+| A party's true history | A wallet restored from the seed, held against every answer, counterparty and position | Opening the boxes in Python | That would be a second wallet. A bug that misled sender, receiver and restore alike would pass |
+| Partitions | A router namespace with blackhole routes | Loopback proxies; nftables | Packets vanish silently, one way at a time, under real TCP. It needs no root and no further kernel module |
+| Full disks | A `tmpfs` shrunk to what it holds | Loop devices | Real `ENOSPC` with no root. But a sync costs nothing and a kill loses no write, so power cuts are left to the simulator and to separate machines |
+
+## What it found
+
+Both were on a clerk's side of the wallet, and neither lost or doubled money.
+
+1. **Balances that the party never had.** The first run, with no fault at all, broke
+   `balances_are_a_prefix` in 54 of 1,058 reads. Balances were the sealed state plus the wallet's own
+   unsealed commits. So a draw at position 177 showed without the grant at 176. The simulator held only
+   the history to the prefix rule. Balances now wait for the seal, as the history does.
+2. **A committed request that could be rejected.** After a restore from a backup, a request that had
+   been approved and committed since was shown as awaiting approval, and rejecting it succeeded. A clerk
+   would then have entered it again under another reference. We saw this while writing the checks of
+   approvals, staged it, and it failed. The desk now drops what the ledger has answered.
+
+No storm broke a promise of the validators. That was not our guess: we expected full disks and
+damaged files to stop some of them for good.
+
+## Where the check itself was wrong
+
+- It took `not_signed_in` for a failure, in four storms. A wallet whose database is removed starts
+  with no clerks and refuses everyone, which is safe. That answer is now allowed only from a wallet
+  whose store the harness has changed.
+- It missed the planted bug that logs an amount, which logs at the debug level. Every part now runs at
+  the most verbose level.
+- One staged test required a wallet to save a request within 4 s, which failed under the sanitizers
+  on a loaded machine. It now sends again, as a clerk would.
+
+## That it can fail
+
+Besides the doctored records, we built the simulator's planted bugs into real processes, once each.
+
+| Bug | Caught by |
+| --- | --- |
+| Answer from a stale replica | `confirms_are_current`, in 6 of 608 calls |
+| A shorter window of roots | `recent_roots_are_accepted`, in 15 of 93 refusals |
+| Trust a restarted disk | The staged majority that forgot a commit |
+| Log an amount | `nothing_private_shows` |
+| Skip the nullifier check | `no_nullifier_twice`, in 49 of 387 transactions, and seven other checks |
+| Acknowledge before syncing | Not tried: the harness cannot lose a write |
+
+## The edge of the quorum
+
+`scripts/faults edge --validators 60`, twice, on one 32-core machine that others kept at a load average
+of 100 to 265 (first run, 300 tx/s added) and 45 to 120 (second, 200 tx/s). Times are seconds from the
+fault. The first run was cut short during its audits, so only the second was checked; it broke nothing.
+
+| Fault | First commit | The last of the majority commits | The last of the minority says `unavailable` | All commit after healing |
+| --- | --- | --- | --- | --- |
+| 29 killed, with the leader | 0.51; 0.28 | 3.11; 0.70 | | |
+| 29 with the leader, and 31 | 1.08; 0.65 | 5.56; 4.31 | 1.37; 1.22 | 18.44; 3.39 |
+| 31 with the leader, and 29 | 0.89; 0.08 | 5.16; 1.97 | 2.26; 1.19 | 7.52; 7.48 |
+| 30 and 30 | | | 1.60; 1.27 | 4.14; 1.31 |
+
+One figure passed the 2 s that we aim for. We did not find out why the slowest validator of a majority
+takes seconds. With six validators, and splits held for 65 s, all committed within 0.91 s of healing.
