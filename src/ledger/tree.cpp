@@ -28,14 +28,14 @@ const TreeHash& empty_subtree(size_t level) {
   return empty.at(level);
 }
 
-Root root_from_path(const TreeHash& leaf, Position position, const TreePath& path) {
-  if (position >> kTreeDepth != 0) return {};  // Or one leaf would have many positions.
+std::optional<Root> root_from_path(const TreeHash& leaf, Position position, const TreePath& path) {
+  if (position >> kTreeDepth != 0) return std::nullopt;
   TreeHash node = leaf;
   for (size_t level = 0; level < kTreeDepth; ++level) {
     node = is_right_child(position, level) ? parent_of(path[level], node)
                                            : parent_of(node, path[level]);
   }
-  return {node.bytes};
+  return Root{node.bytes};
 }
 
 void Frontier::append(const TreeHash& leaf, const Observer& observer) {

@@ -15,7 +15,8 @@ using TreePath = std::array<TreeHash, kTreeDepth>;
 
 TreeHash parent_of(const TreeHash& left, const TreeHash& right);
 const TreeHash& empty_subtree(size_t level);
-Root root_from_path(const TreeHash& leaf, Position position, const TreePath& path);
+// None for a position beyond the tree, or one leaf would have many.
+std::optional<Root> root_from_path(const TreeHash& leaf, Position position, const TreePath& path);
 
 // Enough of the tree to append to it: left[level] is a complete subtree that awaits its right
 // sibling where that bit of `size` is set, and zero elsewhere.

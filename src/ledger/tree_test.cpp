@@ -35,7 +35,7 @@ TEST(Tree, APathHoldsForOnePositionOnly) {
   const Root root{node(kTreeDepth, 0, 9).bytes};
   EXPECT_EQ(root_from_path(leaf(5), 5, path), root);
   EXPECT_NE(root_from_path(leaf(5), 4, path), root);
-  EXPECT_NE(root_from_path(leaf(5), 5 + (uint64_t{1} << kTreeDepth), path), root);
+  EXPECT_FALSE(root_from_path(leaf(5), 5 + (uint64_t{1} << kTreeDepth), path));
 }
 
 }  // namespace

@@ -201,7 +201,7 @@ TEST_F(Attack, SpendingInAnotherLedgerOrContract) {
 TEST_F(Attack, PassingACommitmentOffAsALeaf) {
   notes::Input& input = witness.plan.inputs[0];
   const ledger::TreeHash disguised{input.held.commitments[input.held.slot].bytes};
-  witness.plan.anchor.root = ledger::root_from_path(disguised, input.position, input.path);
+  witness.plan.anchor.root = ledger::root_from_path(disguised, input.position, input.path).value();
   EXPECT_THAT(broken_rule(), HasSubstr("in the tree"));
 }
 

@@ -28,7 +28,7 @@ RequestWitness sample_grant() {
   notes::Input input{.held = {{0, {{Amount{1000}}, 4}, {{3}}, {{4}}}}, .position = 5, .index = 3};
   input.held.commitments[0] = commitment_of(witness.state->scope(), input.held.note);
   const ledger::TreeHash leaf = ledger::leaf_of(contract(), input.held.commitments);
-  witness.plan = {{6, ledger::root_from_path(leaf, input.position, input.path)},
+  witness.plan = {{6, ledger::root_from_path(leaf, input.position, input.path).value()},
                   {input},
                   {{{Operation::grant, "G-1", {100}, 1}}},
                   {{{.room = {150}}}}};
