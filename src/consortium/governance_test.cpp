@@ -65,6 +65,15 @@ TEST_F(Governance, AdmissionNeedsNewNamesAndKeysThatTheMemberHolds) {
   }
 }
 
+TEST_F(Governance, TwoNewBanksCannotShareAVotingKey) {
+  const notes::SpendingKey key = notes::spending_key(notes::random_seed());
+  const Enrolment first = enrolment_of("dogwood", notes::Role::bank, key);
+  const Enrolment second = enrolment_of("elm", notes::Role::bank, key);
+  const auto proposal = propose(ledger.view(), Admit{{first, second}});
+  ASSERT_FALSE(proposal);
+  EXPECT_EQ(proposal.error().message, "elm has another bank's voting key");
+}
+
 TEST_F(Governance, FreezingAndSuspendingBarOnlyDrawsAndGrantsFromTheirOwnCommit) {
   ledger.commit(kAlder, {draw, "DEBT", {100}});
   const std::array<std::pair<Measure, Measure>, 2> bars{

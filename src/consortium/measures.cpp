@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include <set>
+
 #include "consortium/scripts.h"
 #include "consortium/total.h"
 #include "crypto/hash.h"
@@ -24,10 +26,14 @@ ledger::Query require_newest_registry(const pool::State& pool) {
   return ledger::Equals{notes::kRegistriesField, encode(pool.registry().root())};
 }
 
-Result<> check_admission(const PublicView& view, const Enrolment& enrolment) {
+// `new_governors` gathers the voting keys that this act admits.
+Result<> check_admission(const PublicView& view, const Enrolment& enrolment,
+                         std::set<crypto::SignerKey>& new_governors) {
   PLEDGER_TRY(check(enrolment));
-  if (enrolment.bank &&
-      view.fields.contains(ledger::kSystem, ledger::kGovernorsField, enrolment.bank->governor)) {
+  if (!enrolment.bank) return {};
+  const crypto::SignerKey& governor = enrolment.bank->governor;
+  if (view.fields.contains(ledger::kSystem, ledger::kGovernorsField, governor) ||
+      !new_governors.insert(governor).second) {
     return fail("bad_key", enrolment.name + " has another bank's voting key");
   }
   return {};
@@ -40,8 +46,9 @@ Steps carry_out(const PublicView& view, const Admit& admit) {
   std::vector<notes::Member> members = view.pool->registry().members();
   ledger::Script records{pool::contract(), {require_newest_registry(*view.pool)}};
   ledger::Script votes{ledger::kSystem};
+  std::set<crypto::SignerKey> new_governors;
   for (const Enrolment& enrolment : admit.members) {
-    PLEDGER_TRY(check_admission(view, enrolment));
+    PLEDGER_TRY(check_admission(view, enrolment, new_governors));
     members.push_back(member_of(enrolment, static_cast<notes::MemberId>(members.size())));
     records.transcript.push_back(record_member(members.back()));
     if (enrolment.bank)
