@@ -59,8 +59,7 @@ class Driver {
                                                std::plus{}, [&](auto id) { return traffic_[id]; });
     for (auto& lane : lanes_) lane->loop().post([&lane, start] { lane->play(start); });
     const std::chrono::seconds patience(options_.patience_s);
-    const auto& requests = workload_.requests;
-    const std::chrono::duration<double> span(requests.empty() ? 0 : requests.back().at_s);
+    const std::chrono::duration<double> span(span_s());
     std::this_thread::sleep_for(start + span - feed_loop_.now());
     if (!finish_steps(patience)) return;
     // Other drivers' last grants may still be on their way.
@@ -86,6 +85,8 @@ class Driver {
   }
 
  private:
+  double span_s() const { return workload_.requests.empty() ? 0 : workload_.requests.back().at_s; }
+
   Result<> open_feed() {
     auto transport = options_.direct_feed
                          ? open_direct_transport(feed_loop_, layout_)
@@ -102,7 +103,9 @@ class Driver {
   }
 
   Result<> open_wallets() {
-    const auto middle = parties_.begin() + parties_.size() / 10;
+    // The busiest parties would need hundreds of cores.
+    const auto middle =
+        std::ranges::find_if(parties_, [&](MemberId party) { return traffic_[party] <= span_s(); });
     const std::set<MemberId> on_cpu(
         middle, std::ranges::next(middle, options_.cpu_prover_wallets, parties_.end()));
     const auto open_group = [&](Lane& lane, const std::vector<MemberId>& group) -> Result<> {

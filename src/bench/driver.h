@@ -10,7 +10,7 @@ namespace pledger::bench {
 
 struct PlayOptions {
   bool delay_prover = false;
-  // With the delay prover, this many wallets of middling traffic still use the real one.
+  // With the delay prover, this many wallets of up to a request a second still use the real one.
   uint32_t cpu_prover_wallets = 0;
   uint32_t prover_cores = 0;  // 0 means all.
   bool share_transactions = true;
