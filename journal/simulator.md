@@ -35,7 +35,17 @@ as the real database does.
 A fourth asked too much: a follower behind a link with a 2 s queue took 2.9 s to learn that it was
 in a minority, and answered `unknown` meanwhile. Echoing the follower's clock would close that, at
 the price of more `unavailable` across distant sites and under load. It was not built; the check
-now counts from the last message that came late.
+was changed to count from the last message that came late.
+
+An independent review found that this narrowed the promise (the old check could be met, at that
+price), that it lost nothing where no message is late, and that it excused too much, since any late
+message restarted the 2 s: now only a leader's message or one from the other side counts, and for
+no longer than its delay. A planted 3 s `quorum_timeout` fails the old, changed and tightened checks
+in the same 4 of 1,000 seeds (first 325), and with 5 s splits among pauses and slow links in 60, 67
+and 69 of 400. Polling `in_quorum` under those faults, with no bug planted, found one gap that is
+still open, in 1 of 1,500 seeds: a leader woke from a pause, took waiting acknowledgements as fresh,
+and kept a follower in its minority from knowing for 2.3 s, which all three checks would report if
+a call came just then.
 
 The first workload almost never reached a stale root (2 in 400 seeds), since that takes 64 seals.
 Long seeds now hold three proofs until their roots are at the window's edge.

@@ -97,7 +97,7 @@ void Relays::on_machine(ValidatorId id, const Deliver& deliver, Callback<Machine
 std::optional<Duration> Relays::time_to_know_of_minority(ValidatorId id) {
   const std::optional<Duration> since = validators_.in_minority_since(id);
   if (!since) return std::nullopt;
-  return world_.now() - std::max(*since, validators_[id].old_news_at);
+  return world_.now() - std::max(*since, validators_[id].misled_until);
 }
 
 void Relays::post(ValidatorId to, const net::SharedBytes& envelope, const Deliver& deliver) {

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "validator/messages.h"
 #include "validator/storage.h"
 
 namespace pledger::sim {
@@ -23,6 +24,12 @@ validator::Policy draw_policy(Dice& dice) {
   policy.sizes.run_nullifiers = dice.any_of({100, 1000});
   policy.order.max_in_flight = dice.any_of({4, 4096});
   return policy;
+}
+
+bool is_leaders_word(ByteView bytes) {
+  const validator::Message message = validator::decode_message(bytes).value();
+  const auto* ordering = std::get_if<order::Message>(&message);
+  return ordering != nullptr && std::holds_alternative<order::Append>(ordering->body);
 }
 
 }  // namespace
@@ -134,13 +141,23 @@ void Validators::send(ValidatorId from, ValidatorId to, validator::SharedBytes m
 
 void Validators::carry(ValidatorId from, ValidatorId to, validator::SharedBytes message,
                        Duration sent_at) {
-  auto read = [this, from, &machine = machines_[to], sent_at, message = std::move(message)] {
-    if (world_.now() - sent_at > kOldNews) machine.old_news_at = world_.now();
-    machine.node->receive(from, *message);
+  auto read = [this, from, to, sent_at, message = std::move(message)] {
+    allow_for_old_news(from, to, *message, world_.now() - sent_at);
+    machines_[to].node->receive(from, *message);
   };
   world_.carry(world_.between_validators, [this, from, to, read = std::move(read)]() mutable {
     if (!is_cut(from, to) && is_up(to)) machines_[to].process->post(std::move(read));
   });
+}
+
+// Only two kinds of late message can hide a split: a leader's word, and one from the other side
+// that waited out a pause. Neither hides it for longer than it was delayed.
+void Validators::allow_for_old_news(ValidatorId from, ValidatorId to, ByteView message,
+                                    Duration delay) {
+  const std::optional<Duration> since = minority_since_[to];
+  if (!since || delay <= kOldNews || !(is_cut(from, to) || is_leaders_word(message))) return;
+  Duration& until = machines_[to].misled_until;
+  until = std::max(until, std::min(world_.now(), *since + delay));
 }
 
 void Validators::cut(const ValidatorIds& from, const ValidatorIds& to) {

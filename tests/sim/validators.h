@@ -17,7 +17,7 @@ struct Machine {
   Duration slowest_work = 300us;
   std::optional<uint64_t> link_bytes_per_second;
   Duration link_busy_until{};
-  Duration old_news_at{};  // When it last read a message that a pause or a slow link had held up.
+  Duration misled_until{};         // Late messages may have hidden a split from it until then.
   bool has_damaged_seals = false;  // Perhaps: nothing notices until they are read.
 
   // While it is up.
@@ -54,6 +54,7 @@ class Validators {
   bool is_cut(ValidatorId from, ValidatorId to) const { return cuts_[from * size() + to]; }
   void send(ValidatorId from, ValidatorId to, validator::SharedBytes message);
   void carry(ValidatorId from, ValidatorId to, validator::SharedBytes message, Duration sent_at);
+  void allow_for_old_news(ValidatorId from, ValidatorId to, ByteView message, Duration delay);
 
   World& world_;
   const proof::MockVerifier verifier_{proof::CpuCost::zero()};
