@@ -15,16 +15,17 @@ still quick at 50,000.
 | **From each origin to all, with ids in the log** | Chosen |
 | As above, but ordered only once a majority has signed for its copy, as in Narwhal | Reasoned only. It adds a round trip and a sync before ordering starts. For crashes it is enough that an entry and its bodies share one write, so the entry's own acknowledgements prove that the bodies are held |
 
-The two built layouts were compared once on one 32-core machine that other work kept overloaded (load
-average 50 to 60): 20 validators, 1,500 tx/s for 9 s, one verifier. That is far below where the leader
-saturates, and the waits are mostly the machine's, so it decides nothing. The choice rests on the test
-with bare TCP, and on the chosen layout carrying 17,000 to 19,000 tx/s on 60 machines, where the other
-would need 1.4 GB/s from the leader over a link that gave about 80 MB/s.
+Both layouts ran once on 60 machines of 4 cores, with 10,000 tx/s offered for 10 s.
 
-| Layout | CPU of the voting thread, leader and follower | p50 | p99 |
-| --- | --- | --- | --- |
-| Around the leader | 1.7 s and 0.6 s | 146 ms | 1,021 ms |
-| Through the leader | 2.1 s and 0.5 s | 162 ms | 819 ms |
+| Layout | Committed | Submission to commit, p50 | p99 | The leader's voting thread and tunnel |
+| --- | --- | --- | --- | --- |
+| Through the leader | 5,990 tx/s, with 28,556 answers of `busy` | 1,848 ms | 6,444 ms | 0.86 and 0.69 cores; followers 72% idle |
+| Around the leader | all that was offered | 67 ms | 230 ms | 0.44 and 0.54 cores |
+
+So the bare test had predicted the limit of 6,000 almost exactly. The second row covers only the first
+6 s, because our script stopped the relays early; other runs of that layout committed 17,000 to
+19,000 tx/s. An earlier comparison on one overloaded machine (20 validators, 1,500 tx/s) showed no
+difference, since it was far below that limit.
 
 A body needs no separate proposal: whoever leads orders every body that it holds. So a new leader
 orders what its predecessor left behind at once, from its own memory. A body may be ordered twice,

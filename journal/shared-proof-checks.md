@@ -28,6 +28,19 @@ the machine's, and show only that more verifiers suffer more when CPU is short.
 | 3 | 3.4 s, 1.7 s | 65 ms | 197 ms |
 | all | 5.4 s, 5.4 s | 1,023 ms | 1,494 ms; a quarter were answered `unknown` |
 
+Then once each on 60 machines of 4 cores at 10,000 tx/s. These cover 6 s from a cold start, because our
+script stopped the relays early, and the machines' hosts were busy.
+
+| Verifiers | Verifying cores on one follower | Submission to commit, p50 | p99 |
+| --- | --- | --- | --- |
+| 1 | 0.33 | 75 ms | 187 ms |
+| 2 | 0.75 | 67 ms | 230 ms |
+| 3 | 1.36 | 92 ms | 409 ms |
+
+The second verifier costs little waiting, since it works beside the first. `all` cannot run on four
+cores even at 2,000 tx/s. Five validators of 8 cores carried that, with 4.3 cores each on proofs, a
+p50 of 49 ms and a p99 of 172 ms.
+
 With two, on 60 machines 2 ms apart, a batch had its signatures in 4.2 ms on average at 2,000 tx/s,
 which is the round trip and one proof. One batch in 300 needed a second request, in a run in which 29
 validators were killed. Near 18,000 tx/s it took 21 to 44 ms, and 2% more proofs were verified than
