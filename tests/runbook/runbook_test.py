@@ -48,8 +48,11 @@ class RunbookTest(unittest.TestCase):
         self.cleanup.callback(validator.run, "umount --lazy /var/lib/pledger")
         self.site.set_up()
         with self.clerks_at_work():
-            validator.run("used=$(df --output=used /var/lib/pledger | tail -1)\n"
-                          "mount -o remount,size=${used// /}k /var/lib/pledger")
+            # A tmpfs refuses a size that it has outgrown since it was measured.
+            validator.run("for _ in {1..100}; do\n"
+                          "  used=$(df --output=used /var/lib/pledger | tail -1)\n"
+                          "  mount -o remount,size=${used// /}k /var/lib/pledger && exit\n"
+                          "done; false")
             eventually(lambda: "nearly full" in validator.follow("A full disk"), "the warning")
             self.await_commits()
             validator.run("mount -o remount,size=2g /var/lib/pledger")
