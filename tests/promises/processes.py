@@ -83,9 +83,9 @@ class Part:
         self.tape.add(Mishap(f"{self.name} {what}. Its log ends:\n{self.log.read_text()[-1500:]}"))
 
     def kill(self, may_have_ended: bool = False) -> None:
-        if self.has_ended() and not may_have_ended:
-            self.complain("ended by itself")
         if self.process is not None:
+            if self.has_ended() and not may_have_ended:
+                self.complain(f"ended by itself, with status {self.process.returncode}")
             self.process.kill()
             self.process.wait()
         self.process = None
