@@ -25,3 +25,43 @@ say little more than "far too slow".
 With 33 parties at 100 requests a second, the same build had a p99 of 1.029 s. So the design was
 sound and the trouble was CPU: the run on 5 validators used 640 core-seconds, of which proof checks
 explain 110. Opening the wallets took 14 s.
+
+## Against the tuned code
+
+`baseline` and `795a8e1` alternately, three runs each with fresh seeds, on a 32-CPU AMD EPYC virtual
+machine that ran nothing else: `PLEDGER=PROGRAM SPAN=10 bench/one-machine roomy sixty-unshared`. That
+is 3,040 parties at 2,000 requests a second for 10 s. Every answer was right.
+
+| | `baseline` | `795a8e1` |
+| --- | --- | --- |
+| 5 validators, shared transactions: entry to answer, p99 | 1.63, 1.41, 1.34 s | 1.08, 1.07, 1.08 s |
+| submission to commit, p99 | 427, 245, 192 ms | 37, 33, 34 ms |
+| proofs a request | 0.82 | 0.85 to 0.86 |
+| 60 validators, no sharing: ledger tx/s | 500, 557, 502 | 1,762, 1,791, 1,717 |
+| entry to answer, p50 | 12.6, 11.4, 14.0 s | 1.64, 1.62, 1.63 s |
+| entry to answer, p99 | 34.6, 38.2, 38.2 s | 8.2, 7.2, 8.7 s |
+| proved again | 1,706, 1,079, 2,991 | 0, 0, 0 |
+
+So much of the baseline's 4 s on five validators was probably the compilers beside it. The other two
+pairings (5 without sharing, 60 with) were not compared.
+
+## Sixty processes still miss 2,000 tx/s
+
+`bench/cpu-by-thread` showed 8.5 cores of proof checks, 6.8 in helpers (by `perf`, mostly libsodium,
+which checks bodies' signatures) and 3.4 voting. We varied the least gap between one validator's
+batches, in runs of 15 s. † marks a run in which the host held back the CPUs.
+
+| Gap | Ledger tx/s | Submission to commit, p50 |
+| --- | --- | --- |
+| 180 ms | 1,699; 1,440†; 1,357† with all data in memory | 446, 712†, 756† ms |
+| **360 ms** | 1,891; 521† (39% of CPU time stolen) | 382, 2,592† ms |
+| 630 ms | 1,417; 1,296† | 757, 805† ms |
+
+We kept 360 ms, on thin evidence: one quiet run of each. Two guesses were wrong.
+
+- **The disk**, since it took 380 MB/s with 64 threads blocked. Data in memory was no faster.
+- **The busiest wallet's window alone**, which halves when an answer takes 750 ms. That fits the 630 ms
+  runs, which left a third of the CPU idle, and banks' grants having a p99 of 2.2 s beside everyone's
+  8 s. But traffic spread more evenly missed too (1,793 to 1,920 tx/s), with slower commits.
+
+Not tried: checking a body's signatures in batches, and fewer origins on a shared machine.

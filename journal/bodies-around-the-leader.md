@@ -41,7 +41,7 @@ core on each of 60 machines, and it is ruin on one machine of 32 cores. Pacing t
 | Rule | What happened |
 | --- | --- |
 | Batches half their own latency apart | The idea was that overload would slow commits and so enlarge batches. It does, but only once the machine is full. 60 processes carried 2,000 tx/s with 2.4 records a batch, on about 24 cores, which left little for wallets |
-| Also a least gap, from a budget of a quarter of each validator's cores (an eighth on a shared machine) | Right for one machine. On 60 machines it was 12 ms, and by arithmetic three records in ten arrive within that of the last |
+| Also a least gap, from a budget of a quarter of each validator's cores (an eighth on a shared machine; later a sixteenth, see [the baseline](baseline.md)) | Right for one machine. On 60 machines it was 12 ms, and by arithmetic three records in ten arrive within that of the last |
 | Entries paced by the proposer, and broadcasts by the core | Each was reasonable and they added up. On 60 machines, 2 ms apart with 0.5 ms syncs, the way from sending a body to its receipt took 15.6 ms on average |
 | **The gap as an average with a burst; entries made just as the broadcast leaves; origins told of commits at once** | Chosen. From submission to commit at 2,000 tx/s on 60 machines, p50 fell from 26 ms to 15.5, and p99 in steady spells from 38–40 ms to 31–33. The leader's broadcasts then took about 1.5 cores, its network tunnel included |
 
