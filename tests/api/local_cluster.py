@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import socket
 import ssl
 import subprocess
@@ -31,10 +32,10 @@ def pledger(*arguments: str | Path, exits: int = 0) -> subprocess.CompletedProce
     return done
 
 
-def reserve_address(cleanup: ExitStack) -> str:
+def reserve_address(cleanup: ExitStack, port: int = 0) -> str:
     """A bound socket that never listens keeps the port from all but our own server."""
     holder = cleanup.enter_context(socket.socket())
-    holder.bind(("127.0.0.1", 0))
+    holder.bind(("127.0.0.1", port))
     holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     return f"127.0.0.1:{holder.getsockname()[1]}"
 
@@ -57,6 +58,11 @@ class LocalCluster:
         self.folder = Path(self.scratch.name) / "cluster"
         self.run("lay-out", "--validators=3", f"--banks={banks}", f"--exporters={exporters}",
                  f"--proving-ms={proving_ms}")
+        # Another test could lay its cluster out on ports that ours is not listening on yet.
+        self.ports = ExitStack()
+        settings = "".join(file.read_text() for file in self.folder.rglob("*.toml"))
+        for port in set(re.findall(r"127\.0\.0\.1:(\d+)", settings)):
+            reserve_address(self.ports, int(port))
 
     def run(self, verb: str, *options: str) -> str:
         return pledger("cluster", verb, self.folder, *options).stdout
@@ -74,7 +80,7 @@ class LocalCluster:
         return "".join(log.read_text() for log in self.folder.glob("*/*/log"))
 
     def close(self) -> None:
-        with self.scratch:
+        with self.scratch, self.ports:
             self.run("stop")
             if "Sanitizer" in (logs := self.logs()) or "runtime error" in logs:
                 raise AssertionError(logs)
