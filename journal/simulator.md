@@ -25,7 +25,7 @@ replicated state. Remembering its results might save 15% more; that was not buil
 | --- | --- | --- |
 | A wallet refused a request that was covered throughout. Receipts run ahead of the feed, so it counted its own draw and missed the grant ordered before it. By reading, it could also give a reason that had stopped being true | 8 of 100 seeds | The reason must also hold on sealed balances |
 | A restart of all never ended. One validator's seals were damaged below the start of its log, so it waited for a copy before voting; its peers held those seals only as entries, which could not commit without its vote | 1 of 3,600 | After 5 s with no peer that has them, it gives up its log and is blank |
-| Another restart of all never ended. A blank validator waited for as many seals as the first peer to answer had, but that peer's copy of one was damaged and the rest held it only as entries | once in the million-seed run at `eabf109` (seed 1751854) | It waits for the fewest that any peer with the whole history has |
+| Another restart of all never ended. A blank validator waited for as many seals as the first peer to answer had, but that peer's copy of one was damaged and the rest held it only as entries | twice in the million-seed run at `eabf109` (seeds 1751854 and 1458702; the second was not traced, but passes since) | It waits for the fewest that any peer with the whole history has |
 | A validator was still behind 20 s after its link had healed, since lost requests had raised its patience to 30 s | 1 of about 12,000 | Patience is capped at 8 s |
 
 Three reports were the simulator's own mistakes: it read the ledger from a validator that was
@@ -78,3 +78,7 @@ and 29.
 | `b981d31` | 3 to 6 | 30,000 | 0 | 0.12 to 0.14 s |
 | `b981d31` | 60 | 1,000 | 0 | 1.3 s |
 | `e2911ed` | 3 to 6 | 40,000 | 0 | 0.08 to 0.12 s |
+| `eabf109` | 3 to 6 | 1,000,008 | 2: the restart that never ended, above | 0.08 to 0.12 s |
+| `eabf109` | 60 | 1,007 | 0 | 0.7 to 1.2 s |
+| `77cd7c0`, with the two fixes that led to `7b60f01` | 3 to 6 | 1,000,000 new ones | 0 | 0.08 to 0.11 s |
+| The same | 60 | 1,000 | 0 | 0.7 to 1.2 s |

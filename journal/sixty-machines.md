@@ -38,7 +38,8 @@ on the tunnel. Proof checks run at the lowest priority, so they are where the qu
 - We expected the leader or the nullifier set to give way first. Neither ever did. Every collapse was
   on the clients' side of the validators.
 - From an idle share of 20% we predicted a ceiling of 27,000 tx/s. The idle time was in slivers between
-  bursts, and the ceiling was about 20,000.
+  bursts, and waits grew to seconds from about 19,000. Offered 40,000, with batches twice as large,
+  it committed 24,500.
 - The figures made before the design gave etcd a p99 of 0.84 s or more at 2,000 tx/s. Once it had
   settled, we measured 0.18 to 0.25 s, which made a tenth of it a much harder target.
 
