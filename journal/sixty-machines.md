@@ -4,8 +4,8 @@
 
 One machine cannot say whether 60 validators carry ten times the peak: 60 processes on 32 cores
 managed 354 tx/s at the baseline. So each change was judged on 60 virtual machines of 4 cores, and the
-bottleneck was followed from one part to the next. We had two sets of machines. The second was about
-a third slower, with a 3 ms round trip instead of 2 and up to 13% of its CPU time taken by the host.
+bottleneck was followed from one part to the next. We had two sets of machines. The second was
+slower, with a 3 ms round trip instead of 2 and up to 13% of its CPU time taken by the host.
 
 ## Following the bottleneck at 20,000 tx/s offered
 
