@@ -7,6 +7,7 @@
 #include <set>
 
 #include "bench/lane.h"
+#include "bench/meeting.h"
 #include "bench/shares.h"
 #include "net/worker_pool.h"
 #include "store/filler.h"
@@ -77,11 +78,15 @@ class Driver {
   }
 
   Result<Instant> start_time() const {
-    if (options_.start_unix_s == 0) return feed_loop_.now() + 100ms;
-    const Duration wait(int64_t(options_.start_unix_s * 1e6) -
-                        int64_t(feed_loop_.unix_time_ms()) * 1000);
-    if (wait < 0s) return fail("late", "the wallets were not ready by the time to start");
-    return feed_loop_.now() + wait;
+    if (options_.meet_at.empty()) return feed_loop_.now() + 100ms;
+    const auto place = net::parse_address(options_.meet_at);
+    PLEDGER_TRY(place);
+    const auto office = layout_.read_office();
+    PLEDGER_TRY(office);
+    const auto start = meet({*place, *office, options_.drivers}, options_.driver);
+    PLEDGER_TRY(start);
+    return feed_loop_.now() +
+           std::chrono::duration_cast<Duration>(*start - std::chrono::system_clock::now());
   }
 
  private:

@@ -20,7 +20,7 @@ struct PlayOptions {
   // This driver plays one of `drivers` shares of the parties, of about equal traffic.
   uint32_t driver = 0;
   uint32_t drivers = 1;
-  double start_unix_s = 0;  // For drivers that must start together. 0 means once wallets are ready.
+  std::string meet_at;  // HOST:PORT of driver 0, for drivers that must start together.
 
   uint32_t patience_s = 120;  // It gives up after this long with no answer at all.
 };

@@ -153,7 +153,7 @@ void add_bench_verb(CLI::App& app) {
   step->get_option("--results")->required();
   step->add_option("--drivers", options->play.drivers, "How many share the workload");
   step->add_option("--driver", options->play.driver, "Which this is, from 0");
-  step->add_option("--start-at", options->play.start_unix_s, "The Unix time at which all start");
+  step->add_option("--meet-at", options->play.meet_at, "HOST:PORT of driver 0; all start together");
 
   step = add_step("check", "Join the drivers' results, report them and check them", check);
   step->add_option("--results", options->all_results, "Each driver's file")->required();

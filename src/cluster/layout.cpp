@@ -33,7 +33,7 @@ Result<Layout> Layout::open(const fs::path& folder) {
   PLEDGER_TRY(config::read_settings(folder / kAddressesFile, settings_of(layout.addresses_)));
   const auto charter = read_file(folder / kCharterFile).and_then(ledger::decode_charter);
   PLEDGER_TRY(charter);
-  const auto office = net::read_identity(folder / kOfficeFile).and_then(net::ClientIssuer::make);
+  const auto office = layout.read_office().and_then(net::ClientIssuer::make);
   PLEDGER_TRY(office);
   const auto tls = status::trust_validators(*charter);
   PLEDGER_TRY(tls);
@@ -44,6 +44,10 @@ Result<Layout> Layout::open(const fs::path& folder) {
   layout.office_ = *office;
   layout.validator_tls_ = *tls;
   return layout;
+}
+
+Result<net::Identity> Layout::read_office() const {
+  return net::read_identity(folder_ / kOfficeFile);
 }
 
 std::vector<Part> Layout::parts() const {

@@ -86,6 +86,8 @@ class Layout {
 
   Result<std::vector<notes::Seed>> read_seeds() const;  // By member id.
 
+  Result<net::Identity> read_office() const;  // The authority of relays and members.
+
   // Reaches the relays as this member, with a fresh certificate.
   Result<net::Tls> member_tls(const std::string& member) const { return office_->issue(member); }
   // Reaches validators directly.

@@ -1,0 +1,77 @@
+#include "bench/meeting.h"
+
+#include <condition_variable>
+#include <set>
+
+#include "base/codec.h"
+#include "net/http_client.h"
+#include "net/http_server.h"
+
+namespace pledger::bench {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::system_clock;
+
+constexpr auto kAskingGap = 100ms;
+// Driver 0 answers for the first half of this, so that every other has many chances to ask.
+constexpr auto kNotice = 3s;
+
+Result<net::Tls> tls_for(const Meeting& meeting) {
+  return net::issue(meeting.authority, {.name = "driver", .hosts = {meeting.place.host}})
+      .and_then([&](const net::Identity& identity) {
+        return net::Tls::make({identity, {meeting.authority.certificate_pem}});
+      });
+}
+
+Result<Clock::time_point> host(const Meeting& meeting, const net::Tls& tls) {
+  std::mutex mutex;
+  std::condition_variable arrival;
+  std::set<Bytes> guests;
+  std::optional<Clock::time_point> start;
+  const auto greet = [&](net::HttpRequest request, const net::Responder& responder) {
+    const std::scoped_lock lock(mutex);
+    guests.insert(std::move(request.body));
+    arrival.notify_one();
+    if (!start) return responder.send({.status = 204});
+    const auto since_epoch = std::chrono::duration_cast<Duration>(start->time_since_epoch());
+    responder.send({.body = {net::share(encode(int64_t{since_epoch.count()}))}});
+  };
+  const auto server =
+      net::HttpServer::open({.listen = {"0.0.0.0", meeting.place.port}, .tls = tls}, greet);
+  PLEDGER_TRY(server);
+  {
+    std::unique_lock lock(mutex);
+    const auto all_came = [&] { return guests.size() + 1 >= meeting.drivers; };
+    if (!arrival.wait_for(lock, meeting.patience, all_came)) {
+      return fail("not_ready", "some drivers did not get ready");
+    }
+    start = std::chrono::floor<Duration>(Clock::now() + kNotice);
+  }
+  std::this_thread::sleep_for(kNotice / 2);
+  return *start;
+}
+
+Result<Clock::time_point> visit(const Meeting& meeting, const net::Tls& tls, uint32_t driver) {
+  const net::HttpRequest request{.method = "POST", .target = "/ready", .body = encode(driver)};
+  for (const auto deadline = Clock::now() + meeting.patience; Clock::now() < deadline;) {
+    const auto response = net::fetch(meeting.place, tls, request);
+    if (response && response->status == 200) {
+      const auto since_epoch = decode<int64_t>(response->body);
+      PLEDGER_TRY(since_epoch);
+      return Clock::time_point(Duration(*since_epoch));
+    }
+    std::this_thread::sleep_for(kAskingGap);
+  }
+  return fail("not_ready", "driver 0 gave no time to start");
+}
+
+}  // namespace
+
+Result<Clock::time_point> meet(const Meeting& meeting, uint32_t driver) {
+  const auto tls = tls_for(meeting);
+  PLEDGER_TRY(tls);
+  return driver == 0 ? host(meeting, *tls) : visit(meeting, *tls, driver);
+}
+
+}  // namespace pledger::bench
