@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <deque>
 
+#include "bench/check.h"
 #include "bench/report.h"
 #include "contracts/pool/cut.h"
 #include "wallet/plan/testing/rehearsal.h"
@@ -11,14 +12,33 @@
 namespace pledger::bench {
 namespace {
 
+using wallet::plan::Job;
 using wallet::plan::Policy;
 using wallet::plan::Rehearsal;
 
+// Waits of up to one, two and three rounds of proving end about here.
+constexpr std::array kRoundEndsS{1.15, 2.8, 4.1};
+
+// They never reach the planner.
+void drop_repeats(Workload& workload) {
+  std::set<std::tuple<MemberId, Operation, std::string>> refs;
+  std::erase_if(workload.requests, [&](const Request& request) {
+    return !refs.emplace(request.party, request.operation, request.ref).second;
+  });
+}
+
+std::string describe(const pool::Balances& balances) {
+  const auto side = wallet::plan::side_of(balances).value();
+  return fmt::format("{}{}", "rpdc"[static_cast<size_t>(side)],
+                     wallet::plan::most_on(side, balances).cents);
+}
+
 class Play {
  public:
-  Play(const Workload& workload, const Policy& policy) : workload_(workload) {
+  Play(const Workload& workload, const Policy& policy, const Rehearsal::Timing& timing)
+      : workload_(workload), results_(workload) {
     for (const pool::Balances& opening : opening_balances(workload)) {
-      Rehearsal& party = parties_.emplace_back(loop_, policy, Rehearsal::Timing{});
+      Rehearsal& party = parties_.emplace_back(loop_, policy, timing);
       for (const auto& note : pool::cut(opening.room, pool::kOpeningPieces, pool::as_room)) {
         party.open(note);
       }
@@ -28,41 +48,68 @@ class Play {
     }
   }
 
-  void run() {
-    std::set<std::tuple<MemberId, Operation, std::string>> refs;
-    for (const Request& request : workload_.requests) {
-      if (!refs.emplace(request.party, request.operation, request.ref).second) continue;
-      ++entered_;
-      loop_.after(Duration(std::llround(request.at_s * 1e6)), [&] { enter(request); });
-    }
-    loop_.run_until([&] { return answered_ == entered_; }, std::chrono::hours(24));
+  // Prints each of the party's jobs: its requests, counted from 1, its inputs and its outputs.
+  void trace(MemberId party) {
+    parties_[party].on_start = [this](const Job& job) {
+      std::string line = fmt::format("{:.3f} {} [{}]", now_s(), job.refuses ? "refuse" : "serve",
+                                     fmt::join(job.tickets, " "));
+      for (const auto& input : job.inputs) line += " " + describe(input.balances);
+      line += " ->";
+      for (const auto& [balances, count] : job.outputs) {
+        line += fmt::format(" {}/{}", describe(balances), count);
+      }
+      fmt::print("{}\n", line);
+    };
   }
+
+  void run() {
+    for (size_t index = 0; index < workload_.requests.size(); ++index) {
+      const auto at = Duration(std::llround(workload_.requests[index].at_s * 1e6));
+      loop_.after(at, [this, index] { enter(index); });
+    }
+    loop_.run_until([&] { return answered_ == workload_.requests.size(); }, std::chrono::hours(24));
+    loop_.run_for(std::chrono::seconds(1));
+    for (MemberId party = 0; party < parties_.size(); ++party) {
+      const pool::Balances& balances = parties_[party].balances();
+      if (!workload_.is_bank(party)) results_.closings[party] = {balances.limit(), balances.drawn};
+    }
+  }
+
+  const Results& results() const { return results_; }
 
   void print() const {
     for (const auto& [kind, waits] : waits_) {
-      fmt::print("{:<10}{}\n", kind, describe_spread(waits, 1, "s"));
+      std::string late;
+      for (const double end_s : kRoundEndsS) {
+        const auto count = std::ranges::count_if(waits, [&](double wait) { return wait > end_s; });
+        late += fmt::format("  {:.2f}% over {} s", 100.0 * count / waits.size(), end_s);
+      }
+      fmt::print("{:<10}{}{}\n", kind, describe_spread(waits, 1, "s"), late);
     }
     Rehearsal::Counts all;
     for (const Rehearsal& party : parties_) {
       all.proofs += party.counts().proofs;
       all.housekeeping_proofs += party.counts().housekeeping_proofs;
     }
-    fmt::print("{:.3f} proofs a request, {} for housekeeping; {} refused, {} unanswered\n",
-               double(all.proofs) / entered_, all.housekeeping_proofs, refused_,
-               entered_ - answered_);
+    fmt::print("{:.3f} proofs a request, {} for housekeeping\n",
+               double(all.proofs) / workload_.requests.size(), all.housekeeping_proofs);
   }
 
  private:
-  void enter(const Request& request) {
+  double now_s() const {
+    return std::chrono::duration<double>(loop_.now().time_since_epoch()).count();
+  }
+
+  void enter(size_t index) {
+    const Request& request = workload_.requests[index];
     const wallet::plan::Want want{.operation = request.operation,
                                   .amount = request.amount,
                                   .to = request.to,
                                   .lane = std::hash<std::string>{}(request.clerk)};
-    parties_[request.party].enter(want, [this, &request, at = loop_.now()](bool committed) {
+    parties_[request.party].enter(want, [this, &request, index, at_s = now_s()](bool committed) {
       ++answered_;
-      refused_ += committed ? 0 : 1;
-      waits_[request.ref.substr(0, request.ref.find('-'))].push_back(
-          std::chrono::duration<double>(loop_.now() - at).count());
+      results_.answers[index] = {committed ? Outcome::committed : Outcome::refused, at_s, now_s()};
+      waits_[request.ref.substr(0, request.ref.find('-'))].push_back(now_s() - at_s);
       if (!committed || !request.to) return;
       parties_[*request.to].receive({pool::change_for_receiver(request.operation, request.amount)});
     });
@@ -71,33 +118,58 @@ class Play {
   const Workload& workload_;
   testing::VirtualLoop loop_;
   std::deque<Rehearsal> parties_;
+  Results results_;
   std::map<std::string, std::vector<double>> waits_;  // By the first word of the ref.
-  size_t entered_ = 0;
   size_t answered_ = 0;
-  size_t refused_ = 0;
 };
+
+struct Options {
+  std::string workload;
+  std::string results;
+  std::string traced;
+  Policy policy{.slots = 1 << 20};
+  Rehearsal::Timing timing;
+};
+
+Result<> play(const Options& options) {
+  auto workload = read_workload(options.workload);
+  PLEDGER_TRY(workload);
+  drop_repeats(*workload);
+  Play play(*workload, options.policy, options.timing);
+  if (!options.traced.empty()) {
+    const auto party = Directory(*workload).find(options.traced);
+    PLEDGER_TRY(party);
+    play.trace(*party);
+  }
+  play.run();
+  play.print();
+  const auto problems = check(*workload, play.results());
+  if (!problems.empty()) return fail("wrong_answer", problems.front());
+  fmt::print("every answer is right\n");
+  if (options.results.empty()) return {};
+  return write_results(options.results, *workload, play.results());
+}
 
 }  // namespace
 }  // namespace pledger::bench
 
 int main(int argc, char** argv) {
   using namespace pledger;
-  std::string file;
-  wallet::plan::Policy policy{.slots = 1 << 20};
+  bench::Options options;
+  auto& policy = options.policy;
   CLI::App app("Plays a workload through the note planner on virtual time");
-  app.add_option("workload", file)->required();
+  app.add_option("workload", options.workload)->required();
+  app.add_option("--results", options.results, "Where to write the answers, without repeats");
+  app.add_option("--trace", options.traced, "A party whose transactions to print");
   app.add_option("--slots", policy.slots, "Proofs at once for each party");
   app.add_option("--spare-slots", policy.spare_slots, "More, for single requests beside a file");
   app.add_option("--pieces", policy.max_pieces_in_note, "The most in one note; 1 is plain notes");
   app.add_flag("!--no-sharing", policy.share_transactions, "One request for each transaction");
+  app.add_option("--commit-us", options.timing.commit, "From a proof to its receipt");
+  app.add_option("--seal-us", options.timing.seal_interval, "From one seal to the next");
   CLI11_PARSE(app, argc, argv);
 
-  const auto workload = bench::read_workload(file);
-  if (!workload) {
-    fmt::print(stderr, "{}\n", workload.error().message);
-    return 1;
-  }
-  bench::Play play(*workload, policy);
-  play.run();
-  play.print();
+  const auto played = bench::play(options);
+  if (!played) fmt::print(stderr, "{}\n", played.error().message);
+  return played ? 0 : 1;
 }

@@ -10,8 +10,7 @@ bool Attempt::overlaps(const pool::Effects& other) const {
   };
   const auto is_decided = [&](const pool::Decision& mine) {
     return std::ranges::any_of(other.decisions, [&](const pool::Decision& theirs) {
-      const pool::Request &a = mine.request, &b = theirs.request;
-      return a.operation == b.operation && a.ref == b.ref && a.round == b.round;
+      return mine.request.identity() == theirs.request.identity();
     });
   };
   return std::ranges::any_of(job.inputs, is_spent) || std::ranges::any_of(decisions, is_decided);

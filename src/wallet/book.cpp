@@ -18,7 +18,8 @@ Result<> Book::load() {
 }
 
 SharedRecord Book::find_unsealed(Operation operation, const std::string& ref) const {
-  auto newest = unsealed_.upper_bound({operation, ref, std::numeric_limits<uint16_t>::max()});
+  constexpr uint16_t kLastRound = std::numeric_limits<uint16_t>::max();
+  auto newest = unsealed_.upper_bound(std::tie(operation, ref, kLastRound));
   if (newest == unsealed_.begin()) return nullptr;
   const pool::Request& request = (--newest)->second->request();
   return request.operation == operation && request.ref == ref ? newest->second : nullptr;
@@ -33,7 +34,7 @@ Result<SharedRecord> Book::find(Operation operation, const std::string& ref) con
 }
 
 SharedRecord Book::with_marker(const pool::Request& request) const {
-  const auto found = unsealed_.find(marker_of(request));
+  const auto found = unsealed_.find(request.identity());
   return found != unsealed_.end() ? found->second : nullptr;
 }
 
@@ -50,7 +51,7 @@ SharedRecord Book::add(RequestState state, uint64_t file) {
 SharedRecord Book::remember(Record::Saved saved) {
   auto record = std::make_shared<Record>(Record{.saved = std::move(saved)});
   next_ticket_ = std::max(next_ticket_, record->saved.ticket + 1);
-  unsealed_.emplace(marker_of(record->request()), record);
+  unsealed_.emplace(record->request().identity(), record);
   pending_.emplace(record->saved.ticket, record);
   return record;
 }
@@ -88,7 +89,7 @@ std::string Book::archive(const pool::Decision& decision, ledger::Position posit
     set_covered(*record, false);
     decide(decision, position);
     store_.erase(kPendingTable, encode(record->saved.ticket));
-    unsealed_.erase(marker_of(request));
+    unsealed_.erase(unsealed_.find(request.identity()));
   } else {
     record = std::make_shared<Record>();
     record->saved.state = {request, {}, unix_time_ms, decision.outcome, position};

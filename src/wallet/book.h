@@ -64,16 +64,11 @@ class Book {
                       uint64_t unix_time_ms);
 
  private:
-  using Marker = std::tuple<Operation, std::string, uint16_t>;
-  static Marker marker_of(const pool::Request& request) {
-    return {request.operation, request.ref, request.round};
-  }
-
   SharedRecord remember(Record::Saved saved);
 
   Store& store_;
   Callback<SharedRecord> on_outcome_;
-  std::map<Marker, SharedRecord> unsealed_;
+  std::map<pool::Request::Identity, SharedRecord, std::less<>> unsealed_;
   std::map<plan::Ticket, SharedRecord> pending_;
   std::set<plan::Ticket> covered_;
   InFlight in_flight_;

@@ -6,6 +6,19 @@
 namespace pledger::consortium {
 namespace {
 
+// What the effects add to the member's balances.
+pool::Balances change_of(const pool::Effects& effects) {
+  pool::Balances change = effects.opened;
+  for (const auto& [request, outcome] : effects.decisions) {
+    if (outcome == pool::Outcome::committed)
+      change += change_for_sender(request.operation, request.amount);
+  }
+  for (const pool::Transfer& transfer : effects.received) {
+    change += change_for_receiver(transfer.operation, transfer.amount);
+  }
+  return change;
+}
+
 void take_in(Restored& restored, ledger::Position position, const pool::Effects& effects) {
   for (const notes::PieceId& piece : effects.spent) PLEDGER_CHECK(restored.unspent.erase(piece));
   for (const notes::HeldNote& held : effects.notes) {
@@ -85,7 +98,7 @@ notes::Input TestLedger::input(const notes::HeldNote& held, ledger::Position pos
 
 pool::Plan TestLedger::plan(notes::MemberId member, std::vector<pool::Decision> decisions) const {
   pool::Plan plan{.anchor = anchor(), .decisions = std::move(decisions)};
-  pool::Balances left = pool::change_of({.decisions = plan.decisions});
+  pool::Balances left = change_of({.decisions = plan.decisions});
   for (const auto& [id, piece] : restore(member).unspent) {
     if (plan.inputs.size() + plan.decisions.size() >= ledger::kNullifiersPerTx) break;
     plan.inputs.push_back(input(piece.held, id.position, id.index));

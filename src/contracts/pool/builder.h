@@ -15,6 +15,13 @@ struct Output {
   bool operator==(const Output&) const = default;
 };
 
+inline notes::Content content_of(const Output& output) {
+  return {output.balances.values(), output.count};
+}
+inline Balances balances_of(const Output& output, uint16_t piece) {
+  return Balances::of(notes::piece_values(content_of(output), piece));
+}
+
 // The relation holds when:
 // - inputs and decisions are at most 6 together, and decisions at most 5. Either may be empty;
 // - every `to` is the same member, in refusals too;

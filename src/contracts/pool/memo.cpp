@@ -51,7 +51,8 @@ std::optional<OwnMemo> decode_own_memo(ByteView bytes) {
 }
 
 Bytes marker_label(const Request& request) {
-  return encode(Label::request, request.operation, request.ref, request.round);
+  return std::apply([](const auto&... parts) { return encode(Label::request, parts...); },
+                    request.identity());
 }
 
 Bytes opening_label(ByteView intake, uint32_t number) {

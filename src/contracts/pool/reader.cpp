@@ -5,18 +5,6 @@
 
 namespace pledger::pool {
 
-Balances change_of(const Effects& effects) {
-  Balances change = effects.opened;
-  for (const auto& [request, outcome] : effects.decisions) {
-    if (outcome == Outcome::committed)
-      change += change_for_sender(request.operation, request.amount);
-  }
-  for (const Transfer& transfer : effects.received) {
-    change += change_for_receiver(transfer.operation, transfer.amount);
-  }
-  return change;
-}
-
 std::optional<Effects> read_own(const State& state, const notes::ViewingKey& key, MemberId self,
                                 const ledger::ScanRow& row, const ledger::DetailRow& detail) {
   auto own = notes::open_own(state.scope(), state.registry(), key, self, row, detail);

@@ -25,9 +25,6 @@ struct Effects {
   bool operator==(const Effects&) const = default;
 };
 
-// What the effects add to the member's balances.
-Balances change_of(const Effects& effects);
-
 // Both are thread-safe, check the notes against the row's leaf, and return nothing for a row that
 // is not the pool's or not this member's. `state` may be from any seal that knows the members.
 

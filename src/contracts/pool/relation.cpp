@@ -114,6 +114,4 @@ ledger::Transcript transcript_of(const State& state, const notes::Frame& frame,
           ledger::AddToSum{kOutstandingField, state.encrypt(drawn_change, randomness)}};
 }
 
-notes::Content content_of(const Output& output) { return {output.balances.values(), output.count}; }
-
 }  // namespace pledger::pool

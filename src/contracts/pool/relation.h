@@ -26,6 +26,4 @@ struct RequestWitness final : proof::Witness {
 ledger::Transcript transcript_of(const State& state, const notes::Frame& frame,
                                  Amount drawn_change);
 
-notes::Content content_of(const Output& output);
-
 }  // namespace pledger::pool

@@ -1,6 +1,8 @@
 // What members ask of the pool, and the rules that need no cryptography.
 #pragma once
 
+#include <tuple>
+
 #include "notes/note.h"
 #include "notes/ref.h"
 
@@ -43,7 +45,6 @@ constexpr bool has_counterparty(Operation operation) {
   return operation != Operation::draw && operation != Operation::repay;
 }
 
-// Its marker comes from `operation`, `ref` and `round`, so only one such request ever commits.
 struct Request {
   Operation operation{};
   std::string ref;  // As notes::normalise_ref gives it.
@@ -51,6 +52,10 @@ struct Request {
   std::optional<MemberId> to;  // For grant, release and pay.
   uint16_t round = 0;          // Raised only to try again after a refusal.
   bool operator==(const Request&) const = default;
+
+  // What its marker comes from. Of all requests with one identity, only one ever gets an outcome.
+  using Identity = std::tuple<Operation, std::string, uint16_t>;
+  auto identity() const { return std::tie(operation, ref, round); }
 };
 
 // Committed, or the reason for a refusal.

@@ -11,9 +11,8 @@ void for_each_output_piece(const Job& job, Visit visit) {
   for (size_t slot = 0; slot < job.outputs.size(); ++slot) {
     const pool::Output& output = job.outputs[slot];
     const Side side = side_of(output.balances).value();
-    const notes::Content content{.values = output.balances.values(), .count = output.count};
     for (uint16_t index = 0; index < output.count; ++index) {
-      const Amount value = most_on(side, Balances::of(notes::piece_values(content, index)));
+      const Amount value = most_on(side, pool::balances_of(output, index));
       visit(side, Shelf::Item{value, {job.id, static_cast<uint8_t>(slot), index}});
     }
   }

@@ -5,14 +5,14 @@
 namespace pledger::wallet::plan {
 
 void Rehearsal::open(const pool::Output& note) {
-  const notes::Content content{.values = note.balances.values(), .count = note.count};
   const ledger::Position position = next_position_++;
   for (uint16_t index = 0; index < note.count; ++index) {
-    const Piece piece{{position, 0, index}, Balances::of(notes::piece_values(content, index))};
+    const Piece piece{{position, 0, index}, pool::balances_of(note, index)};
     PLEDGER_CHECK(piece.balances != Balances{});
     unspent_.emplace(piece.id, piece.balances);
     planner_.add(piece);
   }
+  balances_ += note.balances;
 }
 
 void Rehearsal::receive(const pool::Output& note) {
@@ -29,20 +29,18 @@ void Rehearsal::enter(Want want, Done done) {
   plan_soon(planner_.gathering_time());
 }
 
-Balances Rehearsal::balances() const {
-  Balances sum;
-  for (const auto& [id, balances] : unspent_) sum += balances;
-  return sum;
-}
-
 void Rehearsal::admit(const Want& want) {
-  covers(planner_.projected(), want.needs()) ? planner_.admit(want) : planner_.refuse(want);
+  covered_.erase(want.ticket);
+  if (!covers(planner_.projected(), want.needs())) return planner_.refuse(want);
+  covered_.insert(want.ticket);
+  planner_.admit(want);
 }
 
 void Rehearsal::plan_soon(Duration delay) {
   if (std::exchange(will_plan_, true)) return;
   loop_.after(delay, [this] {
     will_plan_ = false;
+    for (const Job& refusal : std::exchange(waiting_refusals_, {})) send(refusal);
     run(planner_.plan(loop_.now()));
     tidy_later();
   });
@@ -62,6 +60,7 @@ void Rehearsal::tidy_later() {
 void Rehearsal::run(std::vector<Job> jobs) {
   for (Job& job : jobs) {
     check(job);
+    on_start(job);
     ++counts_.proofs;
     counts_.housekeeping_proofs += job.tickets.empty() ? 1 : 0;
     counts_.most_proofs_at_once = std::max(counts_.most_proofs_at_once, ++proving_);
@@ -69,7 +68,7 @@ void Rehearsal::run(std::vector<Job> jobs) {
     loop_.after(timing_.proof, [this, job = std::move(job)] {
       --proving_;
       if (planner_.on_proved(job.can_wait)) plan_soon();
-      loop_.after(timing_.commit, [this, job] { judge(job); });
+      send(job);
     });
   }
 }
@@ -99,6 +98,18 @@ void Rehearsal::check(const Job& job) {
   PLEDGER_CHECK(left == Balances{});
 }
 
+// A refusal waits until the sealed balances lack its amounts, or all earlier requests are sealed.
+void Rehearsal::send(const Job& job) {
+  const auto is_undecided = [&](Ticket ticket) {
+    return covers(balances_, pending_.at(ticket).want.needs()) && !covered_.empty() &&
+           *covered_.begin() < ticket;
+  };
+  if (job.refuses && std::ranges::any_of(job.tickets, is_undecided)) {
+    return waiting_refusals_.push_back(job);
+  }
+  loop_.after(timing_.commit, [this, job] { judge(job); });
+}
+
 void Rehearsal::judge(const Job& job) {
   if (fails()) {
     planner_.abandon(job);
@@ -113,7 +124,9 @@ void Rehearsal::judge(const Job& job) {
   for (const Ticket ticket : job.tickets) pending_.extract(ticket).mapped().done(!job.refuses);
   at_next_seal([this, job] {
     planner_.finish(job);
+    for (const Ticket ticket : job.tickets) covered_.erase(ticket);
     for (const Piece& input : job.inputs) {
+      balances_ -= input.balances;
       unspent_.erase(input.id);
       busy_.erase(input.id);
     }

@@ -1,6 +1,8 @@
 // For tests and benchmarks: one member's planner, with a model of the prover and the ledger.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <functional>
 #include <map>
 #include <set>
@@ -36,12 +38,13 @@ class Rehearsal {
   void enter(Want want, Done done);
 
   // Of sealed pieces.
-  Balances balances() const;
+  const Balances& balances() const { return balances_; }
   size_t pieces() const { return unspent_.size(); }
   const Counts& counts() const { return counts_; }
 
   // Asked once for each job: whether the ledger turns it down.
   std::function<bool()> fails = [] { return false; };
+  std::function<void(const Job&)> on_start = [](const Job&) {};
 
  private:
   struct Pending {
@@ -55,6 +58,7 @@ class Rehearsal {
   void tidy_later();
   void run(std::vector<Job> jobs);
   void check(const Job& job);
+  void send(const Job& job);
   void judge(const Job& job);
   void at_next_seal(Task task);
 
@@ -63,7 +67,10 @@ class Rehearsal {
   Policy policy_;
   Planner planner_;
   std::map<Ticket, Pending> pending_;
-  std::map<notes::PieceId, Balances> unspent_;
+  std::set<Ticket> covered_;  // Until their seal.
+  std::vector<Job> waiting_refusals_;
+  absl::btree_map<notes::PieceId, Balances> unspent_;
+  Balances balances_;
   std::set<notes::PieceId> busy_;
   Counts counts_;
   size_t proving_ = 0;
