@@ -73,6 +73,21 @@ TEST(Election, AMinorityKnowsItWithinASecond) {
   }
 }
 
+TEST(Election, ALeaderThatWakesDoesNotTakeWaitingAcknowledgementsAsFresh) {
+  Solo leader(3);
+  leader.win({{1}, {2}});
+  ASSERT_EQ(leader.status().role, Role::leader);
+  leader.now += 1200ms;
+  for (const NodeId id : {1, 2}) {
+    const Ack ack{.serial = leader.last<Append>(id)->serial};
+    leader.core.receive(id, {leader.core.term(), 1, Standing::trusted, Solo::kNonce, ack},
+                        leader.now);
+  }
+  leader.wait({});
+  EXPECT_EQ(leader.status().role, Role::follower);
+  EXPECT_FALSE(leader.status().in_quorum);
+}
+
 TEST(Election, CommitsResumeSoonAfterHoursOfAnEvenSplit) {
   Running cluster(4);
   cluster.isolate({0, 1});

@@ -72,8 +72,10 @@ bool Leader::advance(Instant now) {
 
   advance_commit();
   confirm_reads();
+  // Before counting contact again: after a pause, acknowledgements that waited would look fresh.
+  if (now - *local_.quorum_contact_at >= local_.config.step_down_timeout) return false;
   if (now >= heartbeat_at_) check_contact(now);
-  return now - *local_.quorum_contact_at < local_.config.step_down_timeout;
+  return true;
 }
 
 template <class SupportOf>
