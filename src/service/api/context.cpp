@@ -17,7 +17,7 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       gate(staff, sessions, this->setup.seed),
       waiters(loop),
       desk(loop, wallet, [this](const Ticket& ticket) { on_final(ticket); }),
-      imports(loop, desk, wallet.store()),
+      imports(loop, desk, wallet),
       events(loop, wallet, gate) {}
 
 void Context::on_final(const Ticket& ticket) {

@@ -69,6 +69,23 @@ TEST_F(Import, ItCarriesOnAfterPowerCutsAndCountsEachRowOnce) {
   EXPECT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"][0]["row"], 1'202);
 }
 
+TEST_F(Import, ARestartNeverShowsAnAnsweredRowAsPending) {
+  require_approval_above("10");
+  std::string rows = "keeps it open,draw,20\n";
+  for (int row = 0; row < 600; ++row) rows += fmt::format("r{},draw,0.01\n", row);
+  const std::string path = "/v1/imports/" + upload(rows).json()["id"].get<std::string>();
+  ASSERT_EQ(drawn(), "306.00");
+  const json before = get(path);
+
+  cut_power_and_restart();
+  for (const std::string& target : {path, path + "/setbacks", std::string("/v1/imports")}) {
+    EXPECT_EQ(call("viewer", "GET " + target).code(), "catching_up");
+  }
+  wait_until_ready();
+  for (int look = 0; look < 20 && get(path).contains("error"); ++look) loop.run_for(5ms);
+  EXPECT_EQ(get(path), before);
+}
+
 TEST_F(Import, ARejectedRowIsNotPutForwardAgainByARestartOrAnUpload) {
   require_approval_above("10");
   const std::string rows = "a,draw,20\nb,draw,30\n";

@@ -34,6 +34,11 @@ ImportId id_of(const sheets::Sheet& sheet) {
   return {hasher.finish()};
 }
 
+Result<Import> Imports::Open::counted() const {
+  if (followed >= entered) return import;
+  return fail("catching_up", "the wallet is counting an import's rows: try again in a moment");
+}
+
 Result<> Imports::load() {
   const auto imports = store_.list_as<Import>(kImportsTable);
   PLEDGER_TRY(imports);
@@ -46,7 +51,7 @@ Result<> Imports::load() {
     PLEDGER_CHECK(rows->has_value());
     PLEDGER_TRY(forget_setbacks(import.id));
     open_[import.id] = {import, std::move(**rows), entered->value_or(0)};
-    feed_later(import.id, {});
+    wallet_.when_ready(lifetime_.guard([this, id = import.id] { feed_later(id, {}); }));
   }
   return {};
 }
@@ -67,7 +72,7 @@ Result<> Imports::begin(Import import, std::vector<sheets::Row> rows) {
 }
 
 Result<std::optional<Import>> Imports::find(const ImportId& id) const {
-  if (const auto found = open_.find(id); found != open_.end()) return found->second.import;
+  if (const auto found = open_.find(id); found != open_.end()) return found->second.counted();
   return store_.get_as<Import>(kImportsTable, encode(id));
 }
 
@@ -77,7 +82,10 @@ Result<std::vector<Import>> Imports::newest(size_t limit) const {
   std::ranges::sort(*imports, std::greater(), &Import::entered_ms);
   imports->resize(std::min(limit, imports->size()));
   for (Import& import : *imports) {
-    if (open_.contains(import.id)) import = open_.at(import.id).import;
+    if (!open_.contains(import.id)) continue;
+    auto counted = open_.at(import.id).counted();
+    PLEDGER_TRY(counted);
+    import = std::move(*counted);
   }
   return imports;
 }

@@ -43,12 +43,15 @@ class Imports {
  public:
   static constexpr size_t kMaxOpenRows = 2 * sheets::kMaxRows;
 
-  Imports(Loop& loop, Desk& desk, wallet::Store& store) : loop_(loop), desk_(desk), store_(store) {}
+  Imports(Loop& loop, Desk& desk, wallet::Wallet& wallet)
+      : loop_(loop), desk_(desk), wallet_(wallet), store_(wallet.store()) {}
   Result<> load();
 
   // For an `id` that `find` does not know.
   Result<> begin(Import import, std::vector<sheets::Row> rows);
 
+  // After a restart these two fail with `catching_up` until an open import's rows are counted
+  // again.
   Result<std::optional<Import>> find(const ImportId& id) const;
   Result<std::vector<Import>> newest(size_t limit) const;
   size_t awaiting_approval(const ImportId& id) const;
@@ -62,6 +65,8 @@ class Imports {
     std::vector<sheets::Row> rows;
     uint64_t entered = 0;  // Rows that the desk has taken, in this run or an earlier one.
     size_t followed = 0;   // Rows that are in `import.tally` or in `unsettled_`.
+
+    Result<Import> counted() const;
   };
   struct Place {
     ImportId import;
@@ -75,6 +80,7 @@ class Imports {
 
   Loop& loop_;
   Desk& desk_;
+  wallet::Wallet& wallet_;
   wallet::Store& store_;
   std::map<ImportId, Open> open_;
   std::multimap<RequestKey, Place> unsettled_;
