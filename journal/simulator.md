@@ -24,7 +24,7 @@ replicated state. Remembering its results might save 15% more; that was not buil
 | Fault | How often | Fix |
 | --- | --- | --- |
 | A wallet refused a request that was covered throughout. Receipts run ahead of the feed, so it counted its own draw and missed the grant ordered before it. By reading, it could also give a reason that had stopped being true | 8 of 100 seeds | The reason must also hold on sealed balances |
-| A restart of all never ended. One validator's seals were damaged below the start of its log, so it waited for a copy before voting; its peers held those seals only as entries, which could not commit without its vote | 1 of 3,600 | After 5 s with no peer that has them, it gives up its log and is blank |
+| A restart of all never ended. One validator's seals were damaged below the start of its log, so it waited for a copy before voting; its peers held those seals only as entries, which could not commit without its vote | 1 of 3,600 | After 5 s with no peer that has them, it votes without replaying. The first fix erased its log instead, which lost a commit in a staged test where the other copy was on a disk that had been rolled back |
 | Another restart of all never ended. A blank validator waited for as many seals as the first peer to answer had, but that peer's copy of one was damaged and the rest held it only as entries | twice in the million-seed run at `eabf109` (seeds 1751854 and 1458702; the second was not traced, but passes since) | It waits for the fewest that any peer with the whole history has |
 | A validator was still behind 20 s after its link had healed, since lost requests had raised its patience to 30 s | 1 of about 12,000 | Patience is capped at 8 s |
 
@@ -42,10 +42,11 @@ price), that it lost nothing where no message is late, and that it excused too m
 message restarted the 2 s: now only a leader's message or one from the other side counts, and for
 no longer than its delay. A planted 3 s `quorum_timeout` fails the old, changed and tightened checks
 in the same 4 of 1,000 seeds (first 325), and with 5 s splits among pauses and slow links in 60, 67
-and 69 of 400. Polling `in_quorum` under those faults, with no bug planted, found one gap that is
-still open, in 1 of 1,500 seeds: a leader woke from a pause, took waiting acknowledgements as fresh,
+and 69 of 400. Polling `in_quorum` under those faults, with no bug planted, found one gap,
+in 1 of 1,500 seeds: a leader woke from a pause, took waiting acknowledgements as fresh,
 and kept a follower in its minority from knowing for 2.3 s, which all three checks would report if
-a call came just then.
+a call came just then. A leader now resigns before it counts contact again if the last count is
+`step_down_timeout` old, so waiting acknowledgements can add 0.6 s at most.
 
 The first workload almost never reached a stale root (2 in 400 seeds), since that takes 64 seals.
 Long seeds now hold three proofs until their roots are at the window's edge.

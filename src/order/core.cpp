@@ -28,7 +28,6 @@ struct Core::Parts {
       : local(config, std::move(saved), nonce),
         holds_bodies(std::move(holds)),
         election(local, now),
-        handed_out(local.commit),
         heard_at(config.voters) {}
 
   void stand_down(Instant now) {
@@ -81,7 +80,7 @@ struct Core::Parts {
   }
 
   void hand_out(Output& output) {
-    while (handed_out < local.commit) {
+    while (local.log.base().index <= handed_out && handed_out < local.commit) {
       const Entry& entry = local.log.at(++handed_out);
       output.committed.push_back({{handed_out, entry.term}, entry.payload});
     }
@@ -102,7 +101,7 @@ struct Core::Parts {
   std::optional<Follower> follower;  // Kept while its leader is silent, until the term ends.
   bool leader_is_live = false;
   bool write_failed = false;
-  Index handed_out;
+  Index handed_out = 0;  // Below the log's base while the host lacks seals.
   ReadId read_handed_out = 0;
   std::vector<std::optional<Instant>> heard_at;
   Instant drained_at;
@@ -204,7 +203,7 @@ void Core::restore(Point point) {
   Local& local = parts.local;
   if (point.index <= parts.handed_out) return;
   if (point.term > local.term()) parts.raise_term(point.term, parts.drained_at);
-  if (!local.log.matches(point)) {
+  if (point.index >= local.log.base().index && !local.log.matches(point)) {
     PLEDGER_CHECK(point.index > local.commit);
     local.log.reset(point);
     if (parts.follower) parts.follower->log_replaced();

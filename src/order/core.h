@@ -88,6 +88,7 @@ class Core {
   // Leave a few seconds of log, or followers that lag a little must fetch seals.
   void compact(Index index);
   // The host's durable seals now reach `point`, so entries up to it will not be handed out.
+  // Nothing is handed out until they reach the log's base, though the node votes and may lead.
   void restore(Point point);
 
   // The operator's promise that at most `count` disks are old or empty. If it is false, commits

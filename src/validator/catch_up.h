@@ -6,8 +6,6 @@
 
 namespace pledger::validator {
 
-inline constexpr const char* kStranded = "stranded";
-
 // Fetches the seals that this validator lacks, several runs at a time from any peers, and has
 // replay absorb them. All of its progress is in the archive, so it resumes after a restart.
 class CatchUp {
@@ -25,7 +23,7 @@ class CatchUp {
   bool is_behind() const;
   // Seals from before its log are lost, none has been absorbed for a while, and the peer that
   // answered last lacks them too. Peers may hold them only as entries, which cannot commit again
-  // without this validator's vote, so it must give up its log.
+  // without this validator's vote, so it must vote before it has them.
   bool is_stranded() const { return is_stranded_; }
 
   // The leader's log now starts after this entry.

@@ -84,13 +84,9 @@ Result<OrderLog> OrderLog::open(store::FileSystem& disk, const ledger::LedgerId&
   auto log = read();
   if (log || log.error().code != store::kDamaged) return log;
   spdlog::error("{}; this validator is blank until it has caught up", log.error().message);
-  PLEDGER_TRY(erase(disk, ledger));
-  return read();
-}
-
-Result<> OrderLog::erase(store::FileSystem& disk, const ledger::LedgerId& ledger) {
   PLEDGER_TRY(store::save_identity(disk, {ledger, true}));
-  return store::Log::erase(disk);
+  PLEDGER_TRY(store::Log::erase(disk));
+  return read();
 }
 
 Result<> OrderLog::write(std::span<const LogChange> changes) {

@@ -26,9 +26,6 @@ class OrderLog {
   static Result<OrderLog> open(store::FileSystem& disk, const ledger::LedgerId& ledger,
                                uint64_t segment_bytes, LogContents& contents);
 
-  // Marks the disk blank first.
-  static Result<> erase(store::FileSystem& disk, const ledger::LedgerId& ledger);
-
   // Durable on return. After a failure it can be called again with the same changes, and more.
   Result<> write(std::span<const LogChange> changes);
 

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
 #include "ledger/sample.h"
 #include "protocol/routes.h"
 #include "store/ageing.h"
@@ -148,24 +150,73 @@ TEST(Recovery, DamageAnywhereIsRepairedFromPeers) {
   }
 }
 
+// From a blank disk it fetches and syncs the seals, which the others have synced only as entries.
+void leave_the_only_synced_seals_with(Story& story, ValidatorId id) {
+  ASSERT_TRUE(story.fill_seals(0, 3));
+  story.cluster.kill(id);
+  story.cluster.disk(id) = {};
+  story.cluster.start(id);
+  ASSERT_TRUE(story.settle());
+}
+
+void lose_seals(store::FileSystem& disk) {
+  const std::vector<std::string> indexes = disk.list("index-").value();
+  for (const std::string& name : indexes) ASSERT_TRUE(disk.remove(name));
+}
+
 TEST(Recovery, AllRestartThoughTheOnlySyncedCopyOfSomeSealsIsLost) {
   Story story(3, 2, Policy{});
-  ASSERT_TRUE(story.fill_seals(0, 3));
-  // From a blank disk it fetches and syncs the seals, which the others have synced only as entries.
-  story.cluster.kill(2);
-  story.cluster.disk(2) = {};
-  story.cluster.start(2);
-  ASSERT_TRUE(story.settle());
+  leave_the_only_synced_seals_with(story, 2);
   const ledger::SealHash before = story.status(0).seal_hash;
 
   for (const ValidatorId id : {0, 1, 2}) cut_power(story, id);
-  store::FileSystem& disk = story.cluster.disk(2);
-  const std::vector<std::string> indexes = disk.list("index-").value();
-  for (const std::string& name : indexes) ASSERT_TRUE(disk.remove(name));
+  lose_seals(story.cluster.disk(2));
   for (const ValidatorId id : {0, 1, 2}) story.cluster.start(id);
   ASSERT_TRUE(story.settle());
   EXPECT_EQ(story.status(2).seal_hash, before);
-  EXPECT_EQ(story.metric(2, "restarts_total"), 1);
+  EXPECT_EQ(story.metric(2, "restarts_total"), 0);
+}
+
+TEST(Recovery, AValidatorThatLostItsSealsKeepsTheOnlyCopyOfACommit) {
+  Story story(3, 2, Policy{});
+  leave_the_only_synced_seals_with(story, 2);
+  cut_power(story, 1);
+  store::MemoryFileSystem backup = story.cluster.disk(0);
+  backup.cut_power(1);
+  ASSERT_TRUE(story.settle());
+  const protocol::Reply reply = story.call(0, story.transaction());
+  ASSERT_TRUE(is_committed(reply));
+
+  for (const ValidatorId id : {0, 2}) cut_power(story, id);
+  story.cluster.disk(0) = backup;
+  lose_seals(story.cluster.disk(2));
+  for (const ValidatorId id : {0, 1, 2}) story.cluster.start(id);
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.status(0).position, reply.receipt.position + 1);
+}
+
+TEST(Recovery, ALeaderThatCannotGetItsSealsLeavesTheOthersToServe) {
+  Story story(3, 2, Policy{});
+  leave_the_only_synced_seals_with(story, 2);
+  for (const ValidatorId id : {0, 1, 2}) cut_power(story, id);
+  lose_seals(story.cluster.disk(2));
+  story.cluster.set_network([](ValidatorId, ValidatorId to, ByteView bytes) {
+    const Message message = decode_message(bytes).value();
+    const auto* copies = std::get_if<SealCopies>(&message);
+    const auto* vote = std::get_if<order::Message>(&message);
+    const bool is_lost =
+        (copies != nullptr && !copies->seals.empty()) ||
+        (vote != nullptr && to == 2 && vote->standing != order::Standing::trusted &&
+         std::holds_alternative<order::Canvass>(vote->body));
+    return is_lost ? std::nullopt : std::optional(1ms);
+  });
+  for (const ValidatorId id : {0, 1, 2}) story.cluster.start(id);
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(2).order.leader == 2; }, 10s));
+
+  story.loop.run_for(7s);
+  const ledger::SealNumber before = story.status(0).seal;
+  EXPECT_TRUE(story.fill_seals(0, 2));
+  EXPECT_EQ(story.status(0).seal, before + 2);
 }
 
 TEST(Recovery, ABlankValidatorDoesNotWaitForSealsThatOnlyOnePeerClaims) {
@@ -207,6 +258,16 @@ TEST(Recovery, AFullDiskAcknowledgesNothingAndFreeingSpaceIsEnough) {
   story.cluster.disk(full).fail_after(UINT64_MAX);
   ASSERT_TRUE(story.settle());
   EXPECT_TRUE(is_committed(story.call(origin, transaction)));
+}
+
+TEST(Recovery, AFailingDiskWithSpaceIsAProblemAndIsNotCalledLow) {
+  Story story(3);
+  const ValidatorId failing = story.follower();
+  story.cluster.disk(failing).fail_after(0);
+  ASSERT_TRUE(is_committed(story.call(story.leader(), story.transaction())));
+  const auto status = nlohmann::json::parse(story.get(failing, "/v1/status").body);
+  EXPECT_EQ(status["disk_low"], false);
+  EXPECT_EQ(status["problem"], "it cannot write its log");
 }
 
 TEST(Recovery, AValidatorWhoseDiskFillsCatchesUpOnceThereIsSpace) {

@@ -8,6 +8,7 @@ namespace pledger::validator {
 namespace {
 
 constexpr Duration kTickGap = 50ms;
+constexpr Duration kHistoryPatience = 3s;
 
 CatchUp::History history_of(const Storage& storage) {
   const order::Saved& saved = storage.log_contents.saved;
@@ -164,8 +165,10 @@ void Replica::progressed(Result<Progress> progress) {
 }
 
 void Replica::update_state() {
-  if (!ordering_.has_started() && catch_up_.has_whole_history()) ordering_.start();
+  const bool may_vote = catch_up_.has_whole_history() || catch_up_.is_stranded();
+  if (may_vote && !ordering_.has_started()) ordering_.start();
   if (!commit_when_trusted_) {
+    untrusted_at_ = context_.now();
     const order::Status order = ordering_.core().status(context_.now());
     if (order.standing == order::Standing::trusted) commit_when_trusted_ = order.commit;
   }
@@ -175,6 +178,13 @@ void Replica::update_state() {
   feed_.set_state(state);
   spdlog::info("{} at seal {}", state == Feed::State::live ? "ready" : "not ready",
                head().seal.number);
+}
+
+// A stranded validator votes only so that the others can commit. Until it has its seals it can
+// replay nothing, so its log would grow without bound, and as leader it would close no seal.
+void Replica::withdraw_if_history_is_late() {
+  if (catch_up_.has_whole_history() || context_.now() - untrusted_at_ < kHistoryPatience) return;
+  fault({"stranded", "the seals that the log follows are still missing"});
 }
 
 void Replica::fault(Error error) {
@@ -187,8 +197,8 @@ void Replica::tick() {
   context_.metrics.body_bytes.Set(bodies_.bytes());
   ticker_.ring_by(tick_due_);
   catch_up_.tick();
-  if (catch_up_.is_stranded()) fault({kStranded, "no peer has the seals that the log follows"});
   update_state();
+  withdraw_if_history_is_late();
   intake_.tick();
   spreading_.tick();
   confirmations_.answer_due();

@@ -43,6 +43,7 @@ class Replica {
   void body_held(const BodyId& id);
   void progressed(Result<Progress> progress);
   void update_state();
+  void withdraw_if_history_is_late();
   void fault(Error error);
   void tick();
 
@@ -51,6 +52,7 @@ class Replica {
   Callback<Error> on_fault_;
   bool faulted_ = false;
   std::optional<order::Index> commit_when_trusted_;
+  Instant untrusted_at_;  // When the core was last seen not to trust this node.
   Feed::State feed_state_ = Feed::State::closed;
   Instant tick_due_;
 

@@ -19,10 +19,8 @@ Status Supervisor::status() const {
 
 // Passing through each thread that writes the disk waits out the last replica's work there.
 void Supervisor::open() {
-  const auto open_disk = [&context = context_, erase = must_erase_,
-                          drop_log = must_erase_log_]() -> Result<Storage> {
+  const auto open_disk = [&context = context_, erase = must_erase_]() -> Result<Storage> {
     if (erase) PLEDGER_TRY(erase_storage(context.disk, context.rules.ledger()));
-    if (drop_log) PLEDGER_TRY(OrderLog::erase(context.disk, context.rules.ledger()));
     return open_storage(context.disk, context.setup, context.verifier);
   };
   const Threads& threads = context_.threads;
@@ -35,7 +33,7 @@ void Supervisor::open() {
 
 void Supervisor::opened(Result<Storage> storage) {
   if (!storage) return restart(storage.error());
-  must_erase_ = must_erase_log_ = false;
+  must_erase_ = false;
   problem_.reset();
   replica_ = std::make_unique<Replica>(context_, std::move(*storage), feed_, [this](Error error) {
     context_.threads.loop.post([this, error = std::move(error)] { restart(error); });
@@ -47,7 +45,6 @@ void Supervisor::restart(const Error& error) {
   replica_.reset();
   feed_.reset(nullptr, 0);
   must_erase_ |= error.code == kDiverged;
-  must_erase_log_ |= error.code == kStranded;
   if (std::exchange(problem_, error.message) != error.message) {
     spdlog::error("{}; {}", error.message,
                   must_erase_ ? "erasing this copy of the ledger to fetch it from peers"

@@ -24,7 +24,6 @@ class Supervisor {
   std::unique_ptr<Replica> replica_;
   std::optional<std::string> problem_;
   bool must_erase_ = false;
-  bool must_erase_log_ = false;
 };
 
 }  // namespace pledger::validator
