@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr size_t kManySlots = 1 << 20;
 
 // A round is a proof, a commit and at most one seal's wait.
+constexpr Duration kSealWait = 300ms;
 constexpr Duration rounds(int count) { return count * 1300ms - 250ms; }
 
 class Party {
@@ -29,8 +30,9 @@ class Party {
       --unanswered_;
       refused += committed ? 0 : 1;
       if (committed) change += want.change();
-      (want.in_file ? slowest_row : slowest_single) =
-          std::max(want.in_file ? slowest_row : slowest_single, loop.now() - at);
+      Duration& slowest =
+          !committed ? slowest_refusal : (want.in_file ? slowest_row : slowest_single);
+      slowest = std::max(slowest, loop.now() - at);
     });
   }
   void draw(int64_t cents, bool in_file = false) {
@@ -48,6 +50,7 @@ class Party {
   size_t refused = 0;
   Duration slowest_row{};
   Duration slowest_single{};
+  Duration slowest_refusal{};
 
  private:
   size_t unanswered_ = 0;
@@ -143,6 +146,7 @@ TEST(Planner, RequestsThatFillTheLimitToTheCentTakeAtMostThreeRounds) {
     EXPECT_EQ(party.refused, 1U);
     EXPECT_EQ(party.rehearsal.balances().room, Amount{});
     EXPECT_LE(party.slowest_single, rounds(3)) << amounts.size();
+    EXPECT_LE(party.slowest_refusal, party.slowest_single + kSealWait);
   }
 }
 
