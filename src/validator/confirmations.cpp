@@ -22,12 +22,22 @@ void Confirmations::read_confirmed(const order::ConfirmedRead& read) {
   answer_due();
 }
 
+void Confirmations::forget_ends() {
+  for (Waiting& waiting : waiting_) waiting.end.reset();
+}
+
 void Confirmations::answer_due() {
   const Head& head = replay_.head();
+  for (Waiting& waiting : waiting_) {
+    if (waiting.end || !waiting.index || *waiting.index > head.applied) continue;
+    waiting.index = head.applied;
+    waiting.end = head.end;
+    witness_.want(head.applied);
+  }
   for (; !waiting_.empty(); waiting_.pop_front()) {
     Waiting& first = waiting_.front();
-    if (first.index && *first.index <= head.applied) {
-      first.respond({Answer::confirmed, {.position = head.end}});
+    if (first.end && *first.index <= witness_.through()) {
+      first.respond({Answer::confirmed, {.position = *first.end}});
     } else if (first.give_up_at <= context_.now()) {
       first.respond({Answer::unavailable});
     } else {

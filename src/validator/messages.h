@@ -55,6 +55,21 @@ struct SealClaim {
   bool wants_reply = false;
 };
 
+// Of a ledger's last seal, and of every body and receipt since.
+using ReplayHash = Digest<struct ReplayHashTag>;
+
+// What the sender's replay had come to after one entry.
+struct Mark {
+  order::Index index = 0;
+  ReplayHash hash;
+};
+
+// Asks for one Mark, once the receiver has replayed `first`: of `last`, or as near as it has come.
+struct MarkWanted {
+  order::Index first = 0;
+  order::Index last = 0;
+};
+
 // Part of an encoded Message.
 struct Piece {
   uint64_t message = 0;  // The same in all its pieces.
@@ -64,7 +79,7 @@ struct Piece {
 };
 
 using Message = std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted,
-                             Proposal, SealsWanted, SealCopies, SealClaim, Piece>;
+                             Proposal, SealsWanted, SealCopies, SealClaim, Piece, Mark, MarkWanted>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

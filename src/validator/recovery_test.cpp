@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
@@ -303,6 +303,58 @@ TEST(Recovery, AValidatorThatDiffersFromTheMajorityStopsAndTakesTheirLedger) {
   ASSERT_TRUE(story.settle());
   EXPECT_EQ(story.metric(odd, "restarts_total"), 1);
   EXPECT_EQ(story.metric(story.leader(), "restarts_total"), 0);
+}
+
+TEST(Recovery, AValidatorThatDiffersGivesNoReceiptSealOrConfirmationOfItsOwn) {
+  const FixedVerdict credulous(true);
+  for (const bool odd_leads : {false, true}) {
+    Story story(3, ledger::kEveryValidatorVerifies);
+    const ValidatorId odd = story.follower();
+    story.restart_with(odd, credulous);
+    if (odd_leads) {
+      const ValidatorId old = story.leader();
+      story.cluster.kill(old);
+      story.loop.run_for(200ms);
+      story.cluster.start(old);
+      ASSERT_TRUE(story.settle());
+    }
+    ASSERT_EQ(story.leader() == odd, odd_leads);
+    // Nobody compares seals, so it stays wrong throughout.
+    story.cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+      return is_a<SealClaim>(bytes) ? std::nullopt : std::optional(1ms);
+    });
+    const ValidatorId sound = (odd + 1) % 3;
+    const ledger::SealNumber next = story.status(sound).seal + 1;
+    ledger::Transaction forged = story.transaction();
+    forged.proof = story.transaction().proof;
+
+    std::vector<Answer> answers;
+    const auto note = [&](const protocol::Reply& reply) { answers.push_back(reply.answer); };
+    story.cluster.call(odd, forged, note);
+    story.loop.run_for(50ms);
+    story.cluster.call(odd, protocol::Confirm{}, note);
+    EXPECT_TRUE(is_committed(story.call(sound, story.transaction())));
+    EXPECT_NE(story.get(odd, protocol::feed_path({next})).status, 200);
+    story.loop.run_for(1s);
+    ASSERT_EQ(story.status(odd).position, story.status(sound).position + 1);
+    EXPECT_THAT(answers, ::testing::UnorderedElementsAre(Answer::unknown, Answer::unavailable));
+    EXPECT_FALSE(story.status(odd).ready);
+  }
+}
+
+TEST(Recovery, AFollowerAsksNobodyToWitnessAReceiptUnlessTheLeadersMarkIsLost) {
+  for (const bool is_lost : {false, true}) {
+    Story story(5);
+    const ValidatorId leader = story.leader();
+    const ValidatorId origin = story.follower();
+    size_t questions = 0;
+    story.cluster.set_network([&](ValidatorId from, ValidatorId, ByteView bytes) {
+      questions += from == origin && is_a<MarkWanted>(bytes);
+      return is_lost && from == leader && is_a<Mark>(bytes) ? std::nullopt : std::optional(1ms);
+    });
+    EXPECT_TRUE(is_committed(story.call(origin, story.transaction())));
+    EXPECT_EQ(questions > 0, is_lost);
+  }
 }
 
 TEST(Recovery, TheOperatorsPromiseLetsAClusterRestartWithoutEveryValidator) {

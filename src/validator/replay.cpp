@@ -1,5 +1,6 @@
 #include "validator/replay.h"
 
+#include "crypto/hash.h"
 #include "validator/body_exchange.h"
 
 namespace pledger::validator {
@@ -26,7 +27,10 @@ size_t size_of(const CommittedEntry& entry) {
 class Replay::Runner {
  public:
   Runner(const Context& context, std::shared_ptr<store::StoredLedger> stored)
-      : context_(context), stored_(std::move(stored)), ledger_(stored_->ledger()) {}
+      : context_(context),
+        stored_(std::move(stored)),
+        ledger_(stored_->ledger()),
+        hash_{ledger_.head_hash().bytes} {}
 
   template <class Items>
   Result<Progress> run(Items& items) {
@@ -45,6 +49,7 @@ class Replay::Runner {
   Result<> step(CommittedEntry& entry) {
     if (entry.point.index <= ledger_.head().closed_at.index) return {};
     applied_ = entry.point.index;
+    progress_.marks.push_back({{applied_, hash_}});
     if (const auto* close = std::get_if<CloseSeal>(&entry.work)) {
       progress_.closed_seal = true;
       auto sealed = ledger_.seal({entry.point.index, entry.point.term}, close->unix_time_ms,
@@ -62,6 +67,7 @@ class Replay::Runner {
       return {};
     }
     progress_.absorbed = progress_.closed_seal = true;
+    progress_.marks.push_back({{fetched.seal.header.closed_at.index}});
     return keep({fetched.seal.header, std::move(fetched.files)});
   }
 
@@ -70,14 +76,19 @@ class Replay::Runner {
     unsealed_bytes_ += body.batch.size();
     auto receipts = ledger_.apply(committed.records ? std::move(*committed.records)
                                                     : prepare_again(context_, body));
+    mark(crypto::hash<ReplayHash>("pledger.replay", hash_, committed.id, receipts));
+    progress_.marks.back().origins.push_back(body.origin());
     if (body.origin() == context_.self()) {
-      progress_.judged.push_back({committed.id, std::move(receipts)});
+      progress_.judged.push_back({committed.id, std::move(receipts), applied_});
     }
   }
+
+  void mark(const ReplayHash& hash) { progress_.marks.back().mark.hash = hash_ = hash; }
 
   Result<> keep(ledger::Sealed sealed) {
     PLEDGER_TRY(stored_->keep(sealed.files));
     unsealed_bytes_ = 0;
+    mark({ledger::hash_of(sealed.header).bytes});
     progress_.seals.push_back(std::make_shared<const ledger::Sealed>(std::move(sealed)));
     return {};
   }
@@ -85,6 +96,7 @@ class Replay::Runner {
   const Context& context_;
   std::shared_ptr<store::StoredLedger> stored_;
   ledger::Ledger& ledger_;
+  ReplayHash hash_;
   order::Index applied_ = 0;
   size_t unsealed_bytes_ = 0;
   Progress progress_;

@@ -30,15 +30,22 @@ struct Head {
 struct Judged {
   BodyId body;
   std::vector<ledger::Receipt> receipts;  // One for each admitted record.
+  order::Index index = 0;
+};
+
+struct MarkedEntry {
+  Mark mark;
+  std::vector<ValidatorId> origins;  // Of its bodies.
 };
 
 struct Progress {
   Head head;
   std::vector<Judged> judged;  // Only this validator's own bodies.
   std::vector<SharedSealed> seals;
-  bool closed_seal = false;  // A CloseSeal ran, even if it found nothing to seal.
-  bool absorbed = false;     // Entries were skipped, and their receipts with them.
-  bool mismatched = false;   // A peer's seal did not follow this ledger's last.
+  std::vector<MarkedEntry> marks;  // One for each entry replayed or seal absorbed.
+  bool closed_seal = false;        // A CloseSeal ran, even if it found nothing to seal.
+  bool absorbed = false;           // Entries were skipped, and their receipts with them.
+  bool mismatched = false;         // A peer's seal did not follow this ledger's last.
 };
 
 // Runs the ledger on the replay thread, and reports to the loop. After an error it runs no more.

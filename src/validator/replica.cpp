@@ -25,6 +25,7 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
       checks_(context),
       exchange_(context, bodies_, checks_, std::bind_front(&Replica::body_held, this)),
       replay_(context, storage.ledger, std::bind_front(&Replica::progressed, this)),
+      witness_(context, head(), known_leader(), std::bind_front(&Replica::release_witnessed, this)),
       catch_up_(context, replay_, history_of(storage), known_leader()),
       ordering_(context, bodies_, exchange_, replay_, storage.log, std::move(storage.log_contents),
                 ordering_events()),
@@ -39,7 +40,7 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
             return Intake::Conditions{is_ready(), upkeep_.has_disk_space(), head().seal.number};
           },
           std::bind_front(&Spreading::add, &spreading_)),
-      confirmations_(context, ordering_, replay_),
+      confirmations_(context, ordering_, replay_, witness_),
       upkeep_(context, storage.ledger, ordering_, std::bind_front(&Replica::fault, this)),
       seal_server_(context, storage.archive(), std::bind_front(&Replica::report_damage, this)),
       joiner_(context.size()),
@@ -84,6 +85,8 @@ void Replica::receive(ValidatorId from, Message message) {
                  [&](SealCopies& copies) { take_seals(from, std::move(copies)); },
                  [&](const SealClaim& claim) { agreement_.receive(from, claim); },
                  [&](const Piece& piece) { join(from, piece); },
+                 [&](const Mark& mark) { witness_.receive(from, mark); },
+                 [&](const MarkWanted& wanted) { witness_.receive(from, wanted); },
              },
              message);
 }
@@ -128,13 +131,14 @@ Status Replica::status() const {
           .position = head().end};
 }
 
-// The core trusts this node once its rejoin has committed, which replay reaches a little later.
+// The core trusts this node once its rejoin has committed, which is witnessed a little later.
 bool Replica::is_trusted() const {
-  return !faulted_ && commit_when_trusted_ && head().applied >= *commit_when_trusted_;
+  return !faulted_ && commit_when_trusted_ && witness_.through() >= *commit_when_trusted_;
 }
 
 bool Replica::is_ready() const {
-  return is_trusted() && ordering_.core().available(context_.now()) && !catch_up_.is_behind();
+  return is_trusted() && ordering_.core().available(context_.now()) && !catch_up_.is_behind() &&
+         !witness_.is_stuck();
 }
 
 // While it fetches seals, a new body would reach it in one of them before any entry named it.
@@ -150,17 +154,45 @@ void Replica::body_held(const BodyId& id) {
 void Replica::progressed(Result<Progress> progress) {
   if (!progress) return fault(progress.error());
   if (faulted_) return;
-  for (const Judged& judged : progress->judged) spreading_.judged(judged);
-  if (progress->absorbed) spreading_.give_up();
-  confirmations_.answer_due();
+  if (progress->absorbed) {
+    spreading_.give_up();
+    confirmations_.forget_ends();
+  }
   sealing_.progressed(*progress);
   upkeep_.progressed(*progress);
   agreement_.progressed(*progress);
   catch_up_.progressed(*progress);
-  if (!progress->seals.empty()) {
-    feed_.publish(std::move(progress->seals));
-    intake_.seal_reached();
+  if (!progress->seals.empty()) intake_.seal_reached();
+  await_witness(std::move(*progress));
+}
+
+void Replica::await_witness(Progress progress) {
+  witness_.progressed(progress);
+  for (Judged& judged : progress.judged) {
+    witness_.want(judged.index);
+    unwitnessed_receipts_.push_back(std::move(judged));
   }
+  for (const SharedSealed& sealed : progress.seals) {
+    witness_.want(sealed->header.closed_at.index);
+    unwitnessed_seals_.push_back(sealed);
+  }
+  release_witnessed();
+}
+
+void Replica::release_witnessed() {
+  if (faulted_) return;
+  const order::Index through = witness_.through();
+  auto& receipts = unwitnessed_receipts_;
+  for (; !receipts.empty() && receipts.front().index <= through; receipts.pop_front()) {
+    spreading_.judged(receipts.front());
+  }
+  std::vector<SharedSealed> seals;
+  for (auto& held = unwitnessed_seals_;
+       !held.empty() && held.front()->header.closed_at.index <= through; held.pop_front()) {
+    seals.push_back(std::move(held.front()));
+  }
+  if (!seals.empty()) feed_.publish(std::move(seals));
+  confirmations_.answer_due();
   update_state();
 }
 
@@ -171,6 +203,9 @@ void Replica::update_state() {
     untrusted_at_ = context_.now();
     const order::Status order = ordering_.core().status(context_.now());
     if (order.standing == order::Standing::trusted) commit_when_trusted_ = order.commit;
+  }
+  if (commit_when_trusted_ && *commit_when_trusted_ <= head().applied) {
+    witness_.want(*commit_when_trusted_);
   }
   Feed::State state = Feed::State::closed;
   if (is_trusted()) state = is_ready() ? Feed::State::live : Feed::State::cut_off;

@@ -12,6 +12,7 @@
 #include "validator/status.h"
 #include "validator/storage.h"
 #include "validator/upkeep.h"
+#include "validator/witness.h"
 
 namespace pledger::validator {
 
@@ -42,6 +43,8 @@ class Replica {
   void take_seals(ValidatorId from, SealCopies copies);
   void body_held(const BodyId& id);
   void progressed(Result<Progress> progress);
+  void await_witness(Progress progress);
+  void release_witnessed();
   void update_state();
   void withdraw_if_history_is_late();
   void fault(Error error);
@@ -55,11 +58,14 @@ class Replica {
   Instant untrusted_at_;  // When the core was last seen not to trust this node.
   Feed::State feed_state_ = Feed::State::closed;
   Instant tick_due_;
+  std::deque<Judged> unwitnessed_receipts_;
+  std::deque<SharedSealed> unwitnessed_seals_;
 
   BodyStore bodies_;
   ProofChecks checks_;
   BodyExchange exchange_;
   Replay replay_;
+  Witness witness_;
   CatchUp catch_up_;
   Ordering ordering_;
   Proposer proposer_;
