@@ -171,6 +171,8 @@ Instant Core::next_broadcast() const {
   return parts_->leader ? parts_->leader->next_broadcast() : Instant{};
 }
 
+void Core::set_pace(Duration per_voter) { parts_->local.pace_per_voter = per_voter; }
+
 ReadId Core::read() { return ++parts_->local.last_read; }
 
 void Core::synced(uint64_t sequence) {

@@ -70,6 +70,8 @@ class Core {
   void hurry(NodeId voter, Index index);
   // On a leader: nothing that is proposed leaves before this.
   Instant next_broadcast() const;
+  // Replaces `Config::pace_per_voter`, from the next broadcast on.
+  void set_pace(Duration per_voter);
   // Starts a linearizable read. The core keeps asking, across leaders, until `Output::read`
   // covers the id; the host gives up when it likes.
   ReadId read();

@@ -157,8 +157,8 @@ Instant Leader::broadcast(Instant now) {
     has_more = has_more || has_news(voter, now);
   }
   if (may_send || sent > 0) ++next_serial_;
-  if (may_send) paced_until_ = now + sent * config.pace_per_voter;
-  return has_more ? std::min(heartbeat_at_, paced_until_) : heartbeat_at_;
+  if (may_send) paced_until_ = now + sent * local_.pace_per_voter;
+  return has_more ? next_broadcast() : heartbeat_at_;
 }
 
 Append Leader::next_append(Progress& voter, bool is_heartbeat, Instant now) {

@@ -15,7 +15,7 @@ class Leader {
 
   std::optional<Point> propose(Command command);
   void hurry(NodeId voter, Index index);
-  Instant next_broadcast() const { return paced_until_; }
+  Instant next_broadcast() const { return std::min(heartbeat_at_, paced_until_); }
   void on_ack(const Sender& from, const Ack& ack, Instant now);
 
   // Commits and confirms what it can. Returns false once the quorum is lost.

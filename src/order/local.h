@@ -13,7 +13,8 @@ struct Local {
       : config(given),
         log(std::move(saved)),
         recovery(config, nonce, log.hard_state().blank),
-        commit(log.base().index) {}
+        commit(log.base().index),
+        pace_per_voter(config.pace_per_voter) {}
 
   Term term() const { return log.hard_state().term; }
   const Quorum& quorum() const { return recovery.quorum(); }
@@ -33,6 +34,7 @@ struct Local {
   Log log;
   Recovery recovery;
   Index commit;
+  Duration pace_per_voter;
   ReadId last_read = 0;
   ConfirmedRead confirmed_read;
   std::optional<Instant> quorum_contact_at;

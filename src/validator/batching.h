@@ -7,31 +7,38 @@
 
 namespace pledger::validator {
 
-// Cuts the records that were taken into batches. A record that follows a quiet spell leaves at
-// once; under load, batches are spaced by how long the last ones took to commit.
+// Divides the records that were taken into batches, which end at the pace. Records are passed on
+// as they come, so that their proofs are checked while their batch is still open.
 class Batching {
  public:
-  using Cut = Callback<Batch, std::vector<SubmissionKey>>;
-
-  Batching(Context& context, Cut on_cut);
-
-  void add(Submission submission);
-  void batch_settled_after(Duration latency) { pace_.finished_after(latency); }
-
- private:
-  struct Queued {
-    Submission submission;
-    Instant since;
+  struct Events {
+    Callback<Records> grew;
+    // With its last records, if any, and the keys of all.
+    Callback<Records, std::vector<SubmissionKey>> cut;
   };
 
-  void cut();
-  void schedule();
+  Batching(Context& context, const Pace& pace, Events events);
+
+  void add(Submission submission);
+
+ private:
+  void pass_on();
+  bool has_room_for(const Submission& submission) const;
+  Instant cut_due() const;
+  void cut(Records last);
 
   Context& context_;
-  Cut on_cut_;
-  std::deque<Queued> queue_;
-  Pace pace_;
-  Alarm alarm_;
+  const Pace& pace_;
+  Events events_;
+  std::deque<Submission> fresh_;
+  // Of the open batch.
+  std::vector<SubmissionKey> keys_;
+  std::vector<Instant> joined_at_;
+  size_t bytes_ = 0;
+
+  Instant paid_until_;
+  Alarm fresh_alarm_;
+  Alarm cut_alarm_;  // Apart from the last, or each record would set a new timer.
 };
 
 }  // namespace pledger::validator

@@ -38,7 +38,7 @@ void Intake::consider(Submission submission, Respond respond, Instant give_up_at
     return conditions.ready ? hold(found->second, std::move(respond)) : respond({Answer::unknown});
   }
   if (!conditions.ready) return respond({Answer::unavailable});
-  if (!conditions.has_disk_space || is_full()) return respond({Answer::busy});
+  if (!conditions.has_room || is_full()) return respond({Answer::busy});
   if (anchor_of(submission.record) > conditions.seal) {
     if (context_.now() >= give_up_at) return respond({Answer::unavailable});
     if (early_.size() >= kMaxEarly) return respond({Answer::busy});

@@ -14,7 +14,7 @@ class Intake {
  public:
   struct Conditions {
     bool ready = false;
-    bool has_disk_space = true;
+    bool has_room = true;  // On its disk, and among the proofs that wait.
     ledger::SealNumber seal = 0;
   };
 

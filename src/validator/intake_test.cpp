@@ -146,6 +146,20 @@ TEST(Intake, AFloodGetsBusyAndWhatGotBusyNeverCommits) {
   EXPECT_EQ(story.status(0).position - before, answers.count(Answer::judged));
 }
 
+TEST(Intake, AValidatorWhoseVerifiersAreBehindSaysBusyUntilTheyCatchUp) {
+  Story story(3);
+  story.cluster.set_proof_time(0, [] { return 200ms; });
+  for (int sent = 0; sent < 20; ++sent) {
+    story.cluster.call(0, story.transaction(), [](protocol::Reply) {});
+  }
+  story.loop.run_for(100ms);
+  const ledger::Transaction transaction = story.transaction();
+  EXPECT_EQ(story.call(0, transaction).answer, Answer::busy);
+  EXPECT_TRUE(is_committed(story.call(1, transaction)));
+  story.loop.run_for(100ms);
+  EXPECT_TRUE(is_committed(story.call(0, story.transaction())));
+}
+
 TEST(Intake, BelowTheDiskReserveItSaysBusyAndStaysUp) {
   Policy policy = tiny_policy();
   policy.disk_reserve_bytes = 1 << 20;

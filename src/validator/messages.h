@@ -10,14 +10,33 @@ namespace pledger::validator {
 inline constexpr uint8_t kWireVersion = 1;
 inline constexpr size_t kMaxIdsInMessage = 1024;
 
-// Asks a validator of another operator to verify a batch's proofs.
+// Asks a validator of another operator to verify a batch's proofs. A batch comes in parts as its
+// origin takes the records, and is signed after the last.
 struct CheckRequest {
-  Bytes batch;
+  uint64_t salt = 0;
+  uint32_t first = 0;  // The place of `records` in the batch.
+  Records records;
+  bool is_last = false;
+  // With a longer backlog than this, the receiver declines a first part.
+  std::optional<uint32_t> patience_us;
 };
 
 struct CheckReply {
-  BatchHash batch;
+  uint64_t salt = 0;
   Attestation attestation;
+};
+
+struct CheckDeclined {
+  uint64_t salt = 0;
+};
+
+// These find the peers that are near and awake.
+struct Ping {
+  uint64_t serial = 0;
+};
+
+struct Pong {
+  uint64_t serial = 0;
 };
 
 // From a body's origin to everyone, or in reply to BodiesWanted. A leader orders what it gets.
@@ -79,7 +98,8 @@ struct Piece {
 };
 
 using Message = std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted,
-                             Proposal, SealsWanted, SealCopies, SealClaim, Piece, Mark, MarkWanted>;
+                             Proposal, SealsWanted, SealCopies, SealClaim, Piece, Mark, MarkWanted,
+                             CheckDeclined, Ping, Pong>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

@@ -22,6 +22,7 @@ Metrics::Metrics()
     : batches(counter("batches", "Batches that this validator made")),
       proofs_verified(counter("proofs_verified", "Proofs that this validator verified")),
       hedges(counter("hedges", "Further signers asked because one was slow")),
+      checks_declined(counter("checks_declined", "Batches of peers declined for a backlog")),
       bodies_fetched(counter("bodies_fetched", "Bodies asked for because they had not arrived")),
       seals_fetched(counter("seals_fetched", "Seals taken from peers")),
       bad_messages(counter("bad_messages", "Messages from peers that were refused")),

@@ -41,6 +41,7 @@ class Metrics {
   prometheus::Counter& batches;
   prometheus::Counter& proofs_verified;
   prometheus::Counter& hedges;
+  prometheus::Counter& checks_declined;
   prometheus::Counter& bodies_fetched;
   prometheus::Counter& seals_fetched;
   prometheus::Counter& bad_messages;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "crypto/random.h"
-#include "validator/pace.h"
 
 namespace pledger::validator {
 namespace {
@@ -14,7 +13,6 @@ order::Config config_of(const Context& context) {
   order::Config config = context.setup.policy.order;
   config.self = context.self();
   config.voters = context.size();
-  config.pace_per_voter = broadcast_gap_per_voter(context);
   return config;
 }
 
@@ -30,9 +28,11 @@ order::Saved load_bodies(LogContents contents, BodyStore& bodies, Instant now) {
 
 }  // namespace
 
-Ordering::Ordering(Context& context, BodyStore& bodies, BodyExchange& exchange, Replay& replay,
-                   std::shared_ptr<OrderLog> log, LogContents contents, Events events)
+Ordering::Ordering(Context& context, const Pace& pace, BodyStore& bodies, BodyExchange& exchange,
+                   Replay& replay, std::shared_ptr<OrderLog> log, LogContents contents,
+                   Events events)
     : context_(context),
+      pace_(pace),
       bodies_(bodies),
       replay_(replay),
       events_(std::move(events)),
@@ -78,6 +78,7 @@ bool Ordering::admits(ByteView command) const {
 void Ordering::drain() {
   const Instant now = context_.now();
   events_.before_output(now);
+  core_.set_pace(pace_.broadcast_gap_per_voter());
   order::Output output = core_.drain(now);
   wake_alarm_.ring_by(output.wake_at);
   if (output.write) write(std::move(*output.write));

@@ -3,6 +3,7 @@
 #include "order/core.h"
 #include "validator/log_writer.h"
 #include "validator/missing_bodies.h"
+#include "validator/pace.h"
 #include "validator/replay.h"
 #include "validator/timing.h"
 
@@ -20,8 +21,8 @@ class Ordering {
     Callback<order::Index> seals_wanted;
   };
 
-  Ordering(Context& context, BodyStore& bodies, BodyExchange& exchange, Replay& replay,
-           std::shared_ptr<OrderLog> log, LogContents contents, Events events);
+  Ordering(Context& context, const Pace& pace, BodyStore& bodies, BodyExchange& exchange,
+           Replay& replay, std::shared_ptr<OrderLog> log, LogContents contents, Events events);
 
   // Until then the core is silent, as if this validator were still down.
   void start();
@@ -47,6 +48,7 @@ class Ordering {
   void notice_leader();
 
   Context& context_;
+  const Pace& pace_;
   BodyStore& bodies_;
   Replay& replay_;
   Events events_;

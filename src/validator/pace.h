@@ -5,32 +5,46 @@
 
 namespace pledger::validator {
 
-// Spaces out pieces of work by how long they take to finish. When anything on their way is
-// overloaded they take longer, so fewer and larger ones are made, and their fixed costs fall.
-// The gap is an average: after a lull, `burst` pieces may start together.
-class Pace {
- public:
-  Pace(Duration shortest, Duration longest, int burst)
-      : shortest_(shortest), longest_(longest), burst_(burst) {}
+inline constexpr Duration kCostOfProof = 2ms;
 
-  Instant next() const { return paid_until_ - (burst_ - 1) * gap(); }
-  void started(Instant now) { paid_until_ = std::max(paid_until_, now) + gap(); }
-  void finished_after(Duration latency) { latency_.add(latency); }
+// How far a latency is above the least of the last few seconds. That part is time spent in queues,
+// while the rest is distance.
+class Queueing {
+ public:
+  void add(Duration latency);
+  void tick(Instant now);
+  Duration get() const;
 
  private:
-  Duration gap() const { return std::clamp(latency_.get() / 2, shortest_, longest_); }
-
-  Duration shortest_;
-  Duration longest_;
-  int burst_;
-  Instant paid_until_;
-  TypicalTime latency_;
+  TypicalTime typical_;
+  Duration least_ = Duration::max();
+  Duration least_before_ = Duration::max();
+  Instant window_end_;
 };
 
-// Every validator pays for each body and each broadcast of the leader, whatever its size. These
-// keep that within Policy::cores_for_overhead.
-Pace pace_of_batches(const Context& context);
-Pace pace_of_entries();
-Duration broadcast_gap_per_voter(const Context& context);
+// Says how far apart this validator's batches, and a leader's broadcasts, should be. Every
+// validator pays for each of them whatever its size, so they get the CPU time that the ledger's
+// records leave over. They also move apart while they meet queues on their way.
+class Pace {
+ public:
+  explicit Pace(const Context& context) : context_(context) {}
+
+  void tick(ledger::Position ledger_end);
+  void batch_settled_after(Duration latency) { batches_.add(latency); }
+  void entry_committed_after(Duration latency) { entries_.add(latency); }
+
+  Duration batch_gap() const;
+  Duration broadcast_gap_per_voter() const;
+
+ private:
+  double cores_for_overhead() const;
+  Duration cost_of_record() const;
+
+  const Context& context_;
+  Queueing batches_;
+  Queueing entries_;
+  std::optional<std::pair<Instant, ledger::Position>> last_tick_;
+  double cores_for_records_ = 0;
+};
 
 }  // namespace pledger::validator

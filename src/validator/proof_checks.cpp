@@ -5,7 +5,8 @@
 namespace pledger::validator {
 namespace {
 
-constexpr size_t kMaxWaitingRecords = 2048;
+// So few are soon done, even if the whole process has just been held up.
+constexpr size_t kFewRecords = 16;
 
 }  // namespace
 
@@ -31,9 +32,9 @@ void ProofChecks::verify(Records records, Callback<Records, Places> done) {
   job->valid.resize(count);
   job->unchecked = count;
   job->done = std::move(done);
-  waiting_records_ += count;
+  waiting_since_.insert(waiting_since_.end(), count, context_.now());
   const auto finish = lifetime_.guard([this, job, count] {
-    waiting_records_ -= count;
+    waiting_since_.erase(waiting_since_.begin(), std::next(waiting_since_.begin(), count));
     job->finish();
   });
   if (count == 0) context_.threads.loop.post(finish);
@@ -46,15 +47,30 @@ void ProofChecks::verify(Records records, Callback<Records, Places> done) {
   }
 }
 
-void ProofChecks::serve(ValidatorId from, const CheckRequest& request) {
-  if (waiting_records_ > kMaxWaitingRecords) return;
-  auto records = decode_batch(request.batch);
-  if (!records) return context_.refuse(from, records.error());
-  const BatchHash batch = context_.rules.hash_of(request.batch);
-  verify(std::move(*records), [this, from, batch](const Records&, Places bad) {
-    context_.send(from, CheckReply{batch, context_.rules.attest(batch, std::move(bad),
-                                                                context_.self(), context_.signer)});
-  });
+Duration ProofChecks::backlog() const {
+  return waiting_since_.empty() ? Duration{} : context_.now() - waiting_since_.front();
+}
+
+bool ProofChecks::is_behind() const {
+  return waiting_records() > kFewRecords && backlog() > context_.setup.policy.longest_backlog;
+}
+
+void BatchCheck::add(Records records) {
+  const auto first = static_cast<uint32_t>(batch_.records.size());
+  batch_.records.insert(batch_.records.end(), records.begin(), records.end());
+  ++parts_unchecked_;
+  checks_.verify(std::move(records),
+                 lifetime_.guard([this, first](const Records&, const Places& bad) {
+                   for (const uint32_t place : bad) bad_.push_back(first + place);
+                   if (--parts_unchecked_ > 0 || !done_) return;
+                   std::ranges::sort(bad_);
+                   std::exchange(done_, {})(std::move(bad_));
+                 }));
+}
+
+void BatchCheck::close(Records last, Callback<Places> done) {
+  done_ = std::move(done);
+  add(std::move(last));
 }
 
 }  // namespace pledger::validator

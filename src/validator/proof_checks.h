@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
+
 #include "validator/context.h"
 
 namespace pledger::validator {
 
-// Verifies proofs on all the verifier threads, for this validator and for its peers.
+// Verifies proofs on all the verifier threads, in the order given.
 class ProofChecks {
  public:
   explicit ProofChecks(Context& context) : context_(context) {}
@@ -12,15 +14,38 @@ class ProofChecks {
   // Calls `done` on the loop with the records, and the places of those with a bad proof.
   void verify(Records records, Callback<Records, Places> done);
 
-  // Verifies and signs a peer's batch. With too much waiting it stays silent, and the peer asks
-  // another.
-  void serve(ValidatorId from, const CheckRequest& request);
+  size_t waiting_records() const { return waiting_since_.size(); }
+  // How long the record at the head of the queue has waited.
+  Duration backlog() const;
+  // Whether a new record would be verified much sooner on a validator with time to spare.
+  bool is_behind() const;
 
  private:
   struct Job;
 
   Context& context_;
-  size_t waiting_records_ = 0;
+  // Any check that ends takes the oldest away, so one stalled thread does not look like a queue.
+  std::deque<Instant> waiting_since_;
+  Lifetime lifetime_;
+};
+
+// Verifies a batch whose records come a few at a time.
+class BatchCheck {
+ public:
+  BatchCheck(ProofChecks& checks, uint64_t salt) : checks_(checks), batch_{salt} {}
+
+  const Batch& batch() const { return batch_; }
+  void add(Records records);
+  // No more records follow. `done` gets the places of those with a bad proof, in a later task,
+  // and may destroy this.
+  void close(Records last, Callback<Places> done);
+
+ private:
+  ProofChecks& checks_;
+  Batch batch_;
+  Places bad_;
+  size_t parts_unchecked_ = 0;
+  Callback<Places> done_;
   Lifetime lifetime_;
 };
 

@@ -7,13 +7,13 @@ constexpr Duration kRetryDelay = 10ms;
 
 }  // namespace
 
-Proposer::Proposer(Context& context, const BodyStore& bodies, BodyExchange& exchange,
+Proposer::Proposer(Context& context, Pace& pace, const BodyStore& bodies, BodyExchange& exchange,
                    Ordering& ordering)
     : context_(context),
+      pace_(pace),
       bodies_(bodies),
       exchange_(exchange),
       ordering_(ordering),
-      pace_(pace_of_entries()),
       alarm_(context.threads.loop, [this] { propose_if_due(context_.now()); }) {}
 
 void Proposer::offer(const BodyId& id) {
@@ -41,7 +41,7 @@ void Proposer::leader_changed() {
 void Proposer::committed(order::Index index) {
   for (; !uncommitted_.empty() && uncommitted_.front().first <= index; uncommitted_.pop_front()) {
     const Duration latency = context_.now() - uncommitted_.front().second;
-    pace_.finished_after(latency);
+    pace_.entry_committed_after(latency);
     context_.metrics.observe(Stage::commit, latency);
   }
 }
@@ -66,12 +66,9 @@ bool Proposer::propose(const std::vector<BodyId>& ids, Instant now) {
   if (!point) return false;
   for (const BodyId& id : ids) core.hurry(bodies_.find(id)->origin(), point->index);
   uncommitted_.emplace_back(point->index, now);
-  pace_.started(now);
   return true;
 }
 
-Instant Proposer::due() const {
-  return std::max({pace_.next(), ordering_.core().next_broadcast(), retry_at_});
-}
+Instant Proposer::due() const { return std::max(ordering_.core().next_broadcast(), retry_at_); }
 
 }  // namespace pledger::validator

@@ -22,22 +22,26 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
       feed_(feed),
       on_fault_(std::move(on_fault)),
       tick_due_(context.now()),
+      pace_(context),
       checks_(context),
+      cosigning_(context, checks_),
       exchange_(context, bodies_, checks_, std::bind_front(&Replica::body_held, this)),
       replay_(context, storage.ledger, std::bind_front(&Replica::progressed, this)),
       witness_(context, head(), known_leader(), std::bind_front(&Replica::release_witnessed, this)),
       catch_up_(context, replay_, history_of(storage), known_leader()),
-      ordering_(context, bodies_, exchange_, replay_, storage.log, std::move(storage.log_contents),
-                ordering_events()),
-      proposer_(context, bodies_, exchange_, ordering_),
+      ordering_(context, pace_, bodies_, exchange_, replay_, storage.log,
+                std::move(storage.log_contents), ordering_events()),
+      proposer_(context, pace_, bodies_, exchange_, ordering_),
       sealing_(context, ordering_, replay_),
-      signing_(context, checks_, known_leader()),
-      spreading_(context, signing_, exchange_, bodies_, ordering_, proposer_,
+      signer_choice_(context),
+      signing_(context, checks_, signer_choice_, known_leader()),
+      spreading_(context, pace_, signing_, exchange_, bodies_, ordering_, proposer_,
                  std::bind_front(&Intake::settle, &intake_)),
       intake_(
           context,
           [this] {
-            return Intake::Conditions{is_ready(), upkeep_.has_disk_space(), head().seal.number};
+            return Intake::Conditions{is_ready(), upkeep_.has_disk_space() && !checks_.is_behind(),
+                                      head().seal.number};
           },
           std::bind_front(&Spreading::add, &spreading_)),
       confirmations_(context, ordering_, replay_, witness_),
@@ -71,8 +75,11 @@ Ordering::Events Replica::ordering_events() {
 void Replica::receive(ValidatorId from, Message message) {
   std::visit(Overloaded{
                  [&](order::Message& inner) { ordering_.receive(from, std::move(inner)); },
-                 [&](const CheckRequest& request) { checks_.serve(from, request); },
+                 [&](CheckRequest& request) { cosigning_.receive(from, std::move(request)); },
                  [&](CheckReply& reply) { signing_.receive(from, std::move(reply)); },
+                 [&](const CheckDeclined& declined) { signing_.receive(from, declined); },
+                 [&](const Ping& ping) { context_.send(from, Pong{ping.serial}); },
+                 [&](const Pong& pong) { signer_choice_.receive(from, pong); },
                  [&](BodyCopy& copy) {
                    if (wants_bodies()) exchange_.receive(from, std::move(copy));
                  },
@@ -234,6 +241,8 @@ void Replica::tick() {
   catch_up_.tick();
   update_state();
   withdraw_if_history_is_late();
+  pace_.tick(head().end);
+  signer_choice_.tick();
   intake_.tick();
   spreading_.tick();
   confirmations_.answer_due();

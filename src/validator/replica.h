@@ -3,6 +3,7 @@
 #include "validator/agreement.h"
 #include "validator/catch_up.h"
 #include "validator/confirmations.h"
+#include "validator/cosigning.h"
 #include "validator/feed.h"
 #include "validator/intake.h"
 #include "validator/seal_repair.h"
@@ -61,8 +62,10 @@ class Replica {
   std::deque<Judged> unwitnessed_receipts_;
   std::deque<SharedSealed> unwitnessed_seals_;
 
+  Pace pace_;
   BodyStore bodies_;
   ProofChecks checks_;
+  Cosigning cosigning_;
   BodyExchange exchange_;
   Replay replay_;
   Witness witness_;
@@ -70,6 +73,7 @@ class Replica {
   Ordering ordering_;
   Proposer proposer_;
   Sealing sealing_;
+  SignerChoice signer_choice_;
   Signing signing_;
   Spreading spreading_;
   Intake intake_;

@@ -13,8 +13,7 @@ struct Secrets {
 
 // Local policy. Tests lower the sizes, to reach every path with a few seals.
 struct Policy {
-  // The node fills in `self` and `voters`, and slows the pace if it has few cores.
-  order::Config order{.pace_per_voter = std::chrono::microseconds(60)};
+  order::Config order;  // The node fills in `self` and `voters`, and slows the pace under load.
   store::Sizes sizes;
   uint64_t log_segment_bytes = 16 << 20;
   size_t seals_in_log = 12;       // A follower that lags by more must fetch seals.
@@ -22,7 +21,11 @@ struct Policy {
   // So many bytes of bodies close a seal even if nothing in them committed.
   size_t max_unsealed_bytes = 32 << 20;
   uint64_t disk_reserve_bytes = 0;
-  double cores_for_overhead = 2;  // On messages and signatures. With less, batches wait longer.
+  // For what bodies and entries cost whatever their size. With less, batches wait longer. The
+  // ledger's records take their own cost out of the first, down to the second.
+  double cores_for_overhead = 2;
+  double least_cores_for_overhead = 0.25;
+  Duration longest_backlog = std::chrono::milliseconds(60);  // Of proofs. Then it answers `busy`.
 };
 
 // What a Node is started with.

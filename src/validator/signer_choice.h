@@ -4,26 +4,33 @@
 
 namespace pledger::validator {
 
-// Learns which peers sign quickly, and spreads requests evenly over those.
+// Pings the peers in turn, to learn which are near and awake. So no client's record waits while a
+// far or silent peer is tried again.
 class SignerChoice {
  public:
-  explicit SignerChoice(size_t validators) : delays_(validators) {}
+  explicit SignerChoice(const Context& context) : context_(context), peers_(context.size()) {}
 
-  // `candidates` must not be empty.
-  ValidatorId choose(std::vector<ValidatorId> candidates, Instant now) const;
+  // At least one of `candidates`, which must not be empty.
+  std::vector<ValidatorId> nearest(std::vector<ValidatorId> candidates) const;
+  // Until it answers another ping.
+  void avoid(ValidatorId peer) { peers_[peer].round_trip.reset(); }
 
-  // How much later than this validator's own check the peer's came, or has still not come.
-  void observe(ValidatorId peer, Duration lateness, Instant now);
+  void receive(ValidatorId from, const Pong& pong);
+  void tick();
 
  private:
-  struct Delay {
-    Duration lateness{};
-    Instant observed_at;
+  struct Peer {
+    std::optional<Duration> round_trip;
+    std::optional<Instant> pinged_at;
+    std::optional<uint64_t> awaited_serial;
   };
 
-  Duration expected(ValidatorId peer, Instant now) const;
+  void ping(ValidatorId id);
+  Duration expected_round_trip(ValidatorId id) const;
 
-  std::vector<Delay> delays_;
+  const Context& context_;
+  std::vector<Peer> peers_;
+  uint64_t next_serial_ = 0;
 };
 
 }  // namespace pledger::validator

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "validator/proof_checks.h"
 #include "validator/signer_choice.h"
@@ -8,44 +9,58 @@
 
 namespace pledger::validator {
 
-// Gathers the signatures for this validator's batches. It and its co-signers verify at the same
-// time, and a co-signer that is late is joined by another.
+// Gathers the signatures for this validator's batches. It and its co-signers verify each record
+// as it comes. A co-signer that declines is replaced, and one that is late is joined by another.
 class Signing {
  public:
   // The first attestation is this validator's own.
   using Done = Callback<BodyCopy>;
 
-  Signing(Context& context, ProofChecks& checks, KnownLeader leader)
-      : context_(context), checks_(checks), leader_(std::move(leader)), choice_(context.size()) {}
+  Signing(Context& context, ProofChecks& checks, SignerChoice& choice, KnownLeader leader)
+      : context_(context), checks_(checks), choice_(choice), leader_(std::move(leader)) {}
 
-  // Keeps asking until the batch has its signatures.
-  void sign(Batch batch, Done done);
+  // Adds to the open batch, or opens one.
+  void add(Records records);
+  // Ends that batch with these records, and keeps asking until it has its signatures.
+  void sign(Records last, Done done);
   void receive(ValidatorId from, CheckReply reply);
+  void receive(ValidatorId from, const CheckDeclined& declined);
 
  private:
   struct Round {
-    Bytes batch;
+    Round(ProofChecks& checks, uint64_t salt) : check(checks, salt) {}
+
+    BatchCheck check;
+    std::set<ValidatorId> awaited;
+    std::set<ValidatorId> declined;
+    // The rest are set once the batch is closed.
     Done done;
-    Instant started;
-    std::optional<Instant> checked;  // By this validator.
+    Bytes bytes;
+    BatchHash hash;
+    Instant closed_at;
+    std::optional<Instant> checked_at;  // By this validator.
     std::vector<Attestation> attestations;
-    std::map<ValidatorId, Instant> awaited;  // When each was first asked.
+
+    uint64_t salt() const { return check.batch().salt; }
   };
 
-  void checked_here(const BatchHash& hash, Places bad);
-  void hedge_after(Duration delay, const BatchHash& hash);
-  void ask_more(Round& round);
+  Round& open_round();
+  void send_part(const Round& round, const Records& records, bool is_last) const;
+  void checked_here(Round& round, Places bad);
+  void hedge_after(Duration delay, uint64_t salt);
+  void ask(Round& round, size_t count);
+  uint32_t patience_us(const Round& round) const;
   size_t cosigners_missing(const Round& round) const;
   bool could_sign(const Round& round, ValidatorId peer) const;
-  Duration lateness(const Round& round, Instant asked_at) const;
-  void finish_if_signed(const BatchHash& hash);
+  void finish_if_signed(Round& round);
 
   Context& context_;
   ProofChecks& checks_;
+  SignerChoice& choice_;
   KnownLeader leader_;
-  SignerChoice choice_;
-  TypicalTime typical_lateness_;
-  std::map<BatchHash, Round> rounds_;
+  TypicalTime typical_lateness_;      // Of a co-signer's check, after this validator's own.
+  std::map<uint64_t, Round> rounds_;  // By salt.
+  Round* open_ = nullptr;
   Lifetime lifetime_;
 };
 

@@ -122,13 +122,133 @@ TEST(Signing, NearPeersSignAndShareTheWork) {
   Story story(9);
   story.cluster.set_network(
       [](ValidatorId from, ValidatorId to, ByteView) { return from / 3 == to / 3 ? 1ms : 40ms; });
+  story.loop.run_for(4s);
   for (int sent = 0; sent < 80; ++sent) {
     story.cluster.call(0, story.transaction(), [](protocol::Reply) {});
     story.loop.run_for(100ms);
   }
   EXPECT_GE(story.metric(1, "proofs_verified_total"), 15);
   EXPECT_GE(story.metric(2, "proofs_verified_total"), 15);
-  EXPECT_LE(story.metric(0, "hedges_total"), 12);
+  EXPECT_EQ(story.metric(0, "hedges_total"), 0);
+}
+
+// Batches of validator 0 then stay open for most of 100 ms.
+Story story_with_slow_batches() {
+  Policy policy = tiny_policy();
+  policy.cores_for_overhead = policy.least_cores_for_overhead = 0.006;
+  return Story(3, 2, policy);
+}
+
+void use_up_burst_of_batches(Story& story) {
+  for (int sent = 0; sent < 8; ++sent) {
+    story.cluster.call(0, story.transaction(), [](protocol::Reply) {});
+    story.loop.run_for(1ms);
+  }
+  story.loop.run_for(10ms);
+}
+
+// A bad proof between good ones, 5 ms apart, all in one batch that is still open.
+std::shared_ptr<std::array<Answer, 4>> send_in_parts(Story& story) {
+  auto answers = std::make_shared<std::array<Answer, 4>>();
+  answers->fill(Answer::unknown);
+  for (size_t at = 0; at < answers->size(); ++at) {
+    story.cluster.call(0, at == 2 ? forged(story) : story.transaction(),
+                       [answers, at](protocol::Reply got) { answers->at(at) = got.answer; });
+    story.loop.run_for(5ms);
+  }
+  return answers;
+}
+
+constexpr std::array kAnswersToParts{Answer::judged, Answer::judged, Answer::invalid,
+                                     Answer::judged};
+
+TEST(Signing, ProofsAreVerifiedWhileTheirBatchIsOpen) {
+  Story story = story_with_slow_batches();
+  use_up_burst_of_batches(story);
+  const auto answers = send_in_parts(story);
+  EXPECT_EQ(story.metric(0, "batches_total"), 8);
+  EXPECT_EQ(total(story, "proofs_verified_total"), 2 * 12);
+
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(*answers, kAnswersToParts);
+  EXPECT_EQ(story.metric(0, "batches_total"), 9);
+  EXPECT_EQ(total(story, "proofs_verified_total"), 2 * 12);
+}
+
+TEST(Signing, ACosignerNamesABadProofInALaterPart) {
+  const FixedVerdict careless(true);
+  Story story = story_with_slow_batches();
+  story.restart_with(0, careless);
+  use_up_burst_of_batches(story);
+  const auto answers = send_in_parts(story);
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(*answers,
+            (std::array{Answer::judged, Answer::judged, Answer::unknown, Answer::judged}));
+}
+
+TEST(Signing, ALostPartCostsOneMoreRequest) {
+  for (int lost = 0; lost < 5; ++lost) {
+    Story story = story_with_slow_batches();
+    use_up_burst_of_batches(story);
+    int parts = 0;
+    story.cluster.set_network([&](ValidatorId, ValidatorId, ByteView bytes) {
+      return is_a<CheckRequest>(bytes) && parts++ == lost ? std::nullopt : std::optional(1ms);
+    });
+    const auto answers = send_in_parts(story);
+    ASSERT_TRUE(story.settle());
+    EXPECT_EQ(*answers, kAnswersToParts);
+    EXPECT_EQ(story.metric(0, "hedges_total"), 1);
+    EXPECT_EQ(story.metric(0, "bad_messages_total"), 0);
+  }
+}
+
+TEST(Signing, PartsCannotAddUpToMoreThanABatch) {
+  Story story(3);
+  const Records most(kMaxBatchRecords, story.transaction());
+  story.cluster.node(1).receive(0, *encode_message(CheckRequest{7, 0, most}));
+  story.cluster.node(1).receive(
+      0, *encode_message(CheckRequest{7, kMaxBatchRecords, {story.transaction()}, true}));
+  story.loop.run_for(10ms);
+  EXPECT_EQ(story.metric(1, "bad_messages_total"), 1);
+  EXPECT_EQ(story.metric(1, "proofs_verified_total"), kMaxBatchRecords);
+}
+
+TEST(Signing, APeerWithABacklogDeclinesAndNoProofIsWasted) {
+  Story story(4);
+  story.cluster.set_proof_time(1, [] { return 1s; });
+  story.cluster.call(1, story.transaction(), [](protocol::Reply) {});
+  story.loop.run_for(20ms);
+  for (int sent = 0; sent < 30; ++sent) {
+    ASSERT_TRUE(is_committed(story.call(0, story.transaction())));
+  }
+  ASSERT_TRUE(story.fill_seals(0, 4));
+  EXPECT_GT(story.metric(1, "checks_declined_total"), 0);
+  EXPECT_EQ(story.metric(0, "hedges_total"), 0);
+  EXPECT_EQ(total(story, "proofs_verified_total"), 2 * 35);
+}
+
+TEST(Signing, WhenEveryPeerHasABacklogOneMustStillSign) {
+  Story story(7);
+  for (ValidatorId id = 1; id < 7; ++id) {
+    story.cluster.set_proof_time(id, [] { return 300ms; });
+    story.cluster.call(id, story.transaction(), [](protocol::Reply) {});
+  }
+  story.loop.run_for(100ms);
+  EXPECT_TRUE(is_committed(story.call(0, story.transaction())));
+  EXPECT_GE(total(story, "checks_declined_total"), 3);
+}
+
+TEST(Signing, APeerThatWasAvoidedIsUsedAgainOnceItAnswersAPing) {
+  Story story(3);
+  const ValidatorId origin = story.leader();
+  const ValidatorId sleeper = story.follower();
+  story.cluster.pause(sleeper);
+  ASSERT_TRUE(story.fill_seals(origin, 10));
+  story.cluster.resume(sleeper);
+  story.loop.run_for(4s);
+  const double before = story.metric(sleeper, "proofs_verified_total");
+  ASSERT_TRUE(story.fill_seals(origin, 10));
+  EXPECT_GT(story.metric(sleeper, "proofs_verified_total"), before);
 }
 
 }  // namespace

@@ -11,21 +11,24 @@ constexpr Duration kPatience = 10s;
 
 }  // namespace
 
-Spreading::Spreading(Context& context, Signing& signing, BodyExchange& exchange,
+Spreading::Spreading(Context& context, Pace& pace, Signing& signing, BodyExchange& exchange,
                      const BodyStore& bodies, const Ordering& ordering, Proposer& proposer,
                      Settle settle)
     : context_(context),
+      pace_(pace),
       signing_(signing),
       exchange_(exchange),
       bodies_(bodies),
       ordering_(ordering),
       proposer_(proposer),
       settle_(std::move(settle)),
-      batching_(context, std::bind_front(&Spreading::sign, this)) {}
+      batching_(context, pace,
+                {.grew = std::bind_front(&Signing::add, &signing),
+                 .cut = std::bind_front(&Spreading::sign, this)}) {}
 
-void Spreading::sign(Batch batch, std::vector<SubmissionKey> keys) {
-  signing_.sign(std::move(batch), [this, keys = std::move(keys), cut_at = context_.now()](
-                                      BodyCopy copy) { spread(std::move(copy), keys, cut_at); });
+void Spreading::sign(Records last, std::vector<SubmissionKey> keys) {
+  signing_.sign(std::move(last), [this, keys = std::move(keys), cut_at = context_.now()](
+                                     BodyCopy copy) { spread(std::move(copy), keys, cut_at); });
 }
 
 void Spreading::spread(BodyCopy copy, const std::vector<SubmissionKey>& keys, Instant cut_at) {
@@ -60,7 +63,7 @@ void Spreading::judged(const Judged& judged) {
   if (!found) return;
   const Spread& spread = found.mapped();
   context_.metrics.observe(Stage::order, context_.now() - spread.sent_at);
-  batching_.batch_settled_after(context_.now() - spread.cut_at);
+  pace_.batch_settled_after(context_.now() - spread.cut_at);
   const bool all_judged = judged.receipts.size() == spread.keys.size();
   for (size_t place = 0; place < spread.keys.size(); ++place) {
     settle_(spread.keys[place],

@@ -12,8 +12,8 @@ class Spreading {
  public:
   using Settle = Callback<SubmissionKey, Outcome>;
 
-  Spreading(Context& context, Signing& signing, BodyExchange& exchange, const BodyStore& bodies,
-            const Ordering& ordering, Proposer& proposer, Settle settle);
+  Spreading(Context& context, Pace& pace, Signing& signing, BodyExchange& exchange,
+            const BodyStore& bodies, const Ordering& ordering, Proposer& proposer, Settle settle);
 
   void add(Submission submission) { batching_.add(std::move(submission)); }
   void judged(const Judged& judged);
@@ -31,13 +31,14 @@ class Spreading {
     Instant reminded_at;
   };
 
-  void sign(Batch batch, std::vector<SubmissionKey> keys);
+  void sign(Records last, std::vector<SubmissionKey> keys);
   void spread(BodyCopy copy, const std::vector<SubmissionKey>& keys, Instant cut_at);
   std::vector<SubmissionKey> settle_bad(const Body& body, const std::vector<SubmissionKey>& keys);
   void remind_leader_of_those_before(Instant time);
   void give_up_those_before(Instant time);
 
   Context& context_;
+  Pace& pace_;
   Signing& signing_;
   BodyExchange& exchange_;
   const BodyStore& bodies_;

@@ -74,20 +74,6 @@ TEST(Spreading, TheOriginRemindsALeaderThatMissedItsBody) {
   EXPECT_EQ(copies_for_leader, 2);
 }
 
-TEST(Spreading, BatchesGrowWhenCommitsAreSlow) {
-  const auto batches_at = [](Duration delay) {
-    Story story(3);
-    story.cluster.set_network([&](ValidatorId, ValidatorId, ByteView) { return delay; });
-    for (int sent = 0; sent < 200; ++sent) {
-      story.cluster.call(0, story.transaction(), [](protocol::Reply) {});
-      story.loop.run_for(10ms);
-    }
-    return story.metric(0, "batches_total");
-  };
-  EXPECT_EQ(batches_at(1ms), 200);
-  EXPECT_LT(batches_at(30ms), 70);
-}
-
 TEST(Spreading, TheOriginHearsOfItsCommitWithoutWaitingForABroadcast) {
   Policy policy = tiny_policy();
   policy.order.pace_per_voter = 10ms;

@@ -38,7 +38,11 @@ void plan_cores(const Config& config, Member& member) {
                            : std::max(1U, std::thread::hardware_concurrency()) / sharing;
   member.shares_machine = sharing > 1 && config.cores == 0;
   member.cores = std::ceil(cores);
-  member.setup.policy.cores_for_overhead = cores / (member.shares_machine ? 16 : 2);
+  Policy& policy = member.setup.policy;
+  policy.cores_for_overhead = cores / (member.shares_machine ? 16 : 2);
+  policy.least_cores_for_overhead = policy.cores_for_overhead / (member.shares_machine ? 1 : 8);
+  // Sending a wallet to another validator on the same cores gains nothing.
+  if (member.shares_machine) policy.longest_backlog = std::chrono::milliseconds(500);
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ Operators make_operators(size_t validators, uint32_t verifiers) {
   return operators;
 }
 
-class Cluster::Machine final : public Transport {
+class Cluster::Machine final : public Transport, public Workers {
  public:
   Machine(Cluster& cluster, ValidatorId id)
       : verifier(&cluster.verifier_), cluster_(cluster), id_(id) {}
@@ -49,6 +49,8 @@ class Cluster::Machine final : public Transport {
   }
   bool reaches(ValidatorId peer) const override { return cluster_.is_up(peer); }
   size_t queued_bytes(ValidatorId) const override { return 0; }
+  // As the verifiers.
+  void run(Task check) override { process->after(proof_time(), std::move(check)); }
 
   void deliver(Duration delay, Callback<Node&> event) {
     if (node) process->after(delay, [this, event = std::move(event)]() mutable { event(*node); });
@@ -56,6 +58,7 @@ class Cluster::Machine final : public Transport {
 
   store::MemoryFileSystem disk;
   const proof::Verifier* verifier;
+  std::function<Duration()> proof_time = [] { return Duration{}; };
   std::optional<Process> process;
   std::optional<Node> node;
 
@@ -90,7 +93,8 @@ void Cluster::start(ValidatorId id) {
   Process& one = machine.process.emplace(loop_);
   machine.node.emplace(
       Setup{genesis_, id, secrets_[id], policy_},
-      Ports{{one, one, one, one, one, one, one, one}, machine, machine.disk, *machine.verifier});
+      Ports{
+          {one, one, one, machine, one, one, one, one}, machine, machine.disk, *machine.verifier});
 }
 
 void Cluster::kill(ValidatorId id) {
@@ -111,6 +115,10 @@ store::MemoryFileSystem& Cluster::disk(ValidatorId id) { return machines_[id]->d
 
 void Cluster::set_verifier(ValidatorId id, const proof::Verifier& verifier) {
   machines_[id]->verifier = &verifier;
+}
+
+void Cluster::set_proof_time(ValidatorId id, std::function<Duration()> time) {
+  machines_[id]->proof_time = std::move(time);
 }
 
 void Cluster::cut_off(const std::vector<ValidatorId>& side) {

@@ -43,6 +43,8 @@ class Cluster {
   store::MemoryFileSystem& disk(ValidatorId id);
   // For its next start. Every validator begins with a MockVerifier that costs nothing.
   void set_verifier(ValidatorId id, const proof::Verifier& verifier);
+  // How long a check that starts now takes to finish, its queue included. It starts as nothing.
+  void set_proof_time(ValidatorId id, std::function<Duration()> time);
 
   void set_network(Network network) { network_ = std::move(network); }
   // Messages between these and the rest are lost, with no closed connection to tell.

@@ -1,0 +1,5 @@
+if(PLEDGER_TESTS)
+  find_package(CLI11 REQUIRED)
+  add_executable(flow_bench flow_main.cpp ${PROJECT_SOURCE_DIR}/tests/sim/cheap/curves.cpp)
+  target_link_libraries(flow_bench PRIVATE pledger_validator_testing CLI11::CLI11)
+endif()

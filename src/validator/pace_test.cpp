@@ -1,0 +1,78 @@
+#include <gtest/gtest.h>
+
+#include "validator/testing/story.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+void send(Story& story, ValidatorId id) {
+  story.cluster.call(id, story.transaction(), [](protocol::Reply) {});
+}
+
+// How many batches validator 0 makes of 200 records, 10 ms apart.
+double batches_of_a_stream(Story& story, const std::function<void()>& meanwhile = [] {}) {
+  const double before = story.metric(0, "batches_total");
+  for (int sent = 0; sent < 200; ++sent) {
+    send(story, 0);
+    meanwhile();
+    story.loop.run_for(10ms);
+  }
+  return story.metric(0, "batches_total") - before;
+}
+
+void set_delay(Story& story, Duration delay) {
+  story.cluster.set_network([delay](ValidatorId, ValidatorId, ByteView) { return delay; });
+}
+
+TEST(Pace, DistanceAloneHoldsUpNoRecord) {
+  Story story(3);
+  set_delay(story, 30ms);
+  story.loop.run_for(4s);
+  EXPECT_EQ(batches_of_a_stream(story), 200);
+}
+
+TEST(Pace, BatchesGrowWhenCommitsBecomeSlow) {
+  Story story(3);
+  EXPECT_EQ(batches_of_a_stream(story), 200);
+  set_delay(story, 30ms);
+  EXPECT_LT(batches_of_a_stream(story), 70);
+}
+
+TEST(Pace, BatchesGrowWhileTheLedgersRecordsNeedTheCores) {
+  Policy policy = tiny_policy();
+  policy.cores_for_overhead = 0.5;
+  policy.least_cores_for_overhead = 0.01;
+  Story story(3, 2, policy);
+  EXPECT_EQ(batches_of_a_stream(story), 200);
+  const auto crowd = [&] {
+    for (int sent = 0; sent < 5; ++sent) send(story, 1);
+  };
+  EXPECT_LT(batches_of_a_stream(story, crowd), 100);
+  story.loop.run_for(11s);
+  EXPECT_EQ(batches_of_a_stream(story), 200);
+}
+
+TEST(Pace, UnderSteadyLoadOnlyHeartbeatsGoWithoutAnEntry) {
+  Policy policy = tiny_policy();
+  policy.order.pace_per_voter = 3ms;
+  Story story(3, 2, policy);
+  const ValidatorId leader = story.leader();
+  const ValidatorId watched = story.follower();
+  int messages = 0;
+  story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    messages += from == leader && to == watched && is_a<order::Message>(bytes) ? 1 : 0;
+    return 10ms;
+  });
+  const order::Index before = story.status(leader).order.last;
+  for (int sent = 0; sent < 500; ++sent) {
+    send(story, leader);
+    story.loop.run_for(2ms);
+  }
+  EXPECT_GT(messages, 150);
+  EXPECT_LE(messages, story.status(leader).order.last - before + 1s / policy.order.heartbeat);
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing
