@@ -1,5 +1,7 @@
 #include "validator/pace.h"
 
+#include "validator/proof_checks.h"
+
 namespace pledger::validator {
 namespace {
 

@@ -5,8 +5,6 @@
 
 namespace pledger::validator {
 
-inline constexpr Duration kCostOfProof = 2ms;
-
 // How far a latency is above the least of the last few seconds. That part is time spent in queues,
 // while the rest is distance.
 class Queueing {

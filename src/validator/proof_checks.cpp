@@ -6,7 +6,7 @@ namespace pledger::validator {
 namespace {
 
 // So few are soon done, even if the whole process has just been held up.
-constexpr size_t kFewRecords = 16;
+constexpr size_t kFewRecords = 8;
 
 }  // namespace
 
@@ -33,7 +33,10 @@ void ProofChecks::verify(Records records, Callback<Records, Places> done) {
   job->unchecked = count;
   job->done = std::move(done);
   waiting_since_.insert(waiting_since_.end(), count, context_.now());
-  const auto finish = lifetime_.guard([this, job, count] {
+  const auto finish = lifetime_.guard([this, job, count, queued = std::ssize(waiting_since_),
+                                       since = context_.now()] {
+    if (count > 0)
+      wait_per_record_.add(std::max(context_.now() - since - kCostOfProof, Duration{}) / queued);
     waiting_since_.erase(waiting_since_.begin(), std::next(waiting_since_.begin(), count));
     job->finish();
   });
@@ -48,7 +51,9 @@ void ProofChecks::verify(Records records, Callback<Records, Places> done) {
 }
 
 Duration ProofChecks::backlog() const {
-  return waiting_since_.empty() ? Duration{} : context_.now() - waiting_since_.front();
+  if (waiting_since_.empty()) return {};
+  return std::max(context_.now() - waiting_since_.front(),
+                  wait_per_record_.get() * std::ssize(waiting_since_));
 }
 
 bool ProofChecks::is_behind() const {

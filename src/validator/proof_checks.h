@@ -3,8 +3,11 @@
 #include <deque>
 
 #include "validator/context.h"
+#include "validator/timing.h"
 
 namespace pledger::validator {
+
+inline constexpr Duration kCostOfProof = 2ms;
 
 // Verifies proofs on all the verifier threads, in the order given.
 class ProofChecks {
@@ -15,7 +18,7 @@ class ProofChecks {
   void verify(Records records, Callback<Records, Places> done);
 
   size_t waiting_records() const { return waiting_since_.size(); }
-  // How long the record at the head of the queue has waited.
+  // About how long a new record would wait for a verifier.
   Duration backlog() const;
   // Whether a new record would be verified much sooner on a validator with time to spare.
   bool is_behind() const;
@@ -26,6 +29,7 @@ class ProofChecks {
   Context& context_;
   // Any check that ends takes the oldest away, so one stalled thread does not look like a queue.
   std::deque<Instant> waiting_since_;
+  TypicalTime wait_per_record_;  // In the queue, for each that was ahead.
   Lifetime lifetime_;
 };
 

@@ -2,7 +2,6 @@
 
 #include "base/codec.h"
 #include "crypto/random.h"
-#include "validator/pace.h"
 
 namespace pledger::validator {
 namespace {
