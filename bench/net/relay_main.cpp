@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 
 struct Options {
   uint32_t validators = 60;
+  uint32_t paused = 0;
   uint32_t members = 3040;
   uint32_t rate = 20'000;
   uint32_t seconds = 10;
@@ -108,6 +109,7 @@ void run(const Options& options) {
         holder.after(std::chrono::milliseconds(options.hold_ms),
                      [responder] { responder.send({200, {}, {net::share(Bytes(100))}}); });
       });
+  for (uint32_t id = 0; id < options.paused; ++id) rig.pause(id);
   rig.config.threads = options.relay_threads;
   PLEDGER_CHECK(rig.start());
   clockid_t relay_clock{};
@@ -133,6 +135,7 @@ int main(int argc, char** argv) {
   CLI::App app("The cost of a relay");
   app.option_defaults()->always_capture_default();
   app.add_option("--validators", options.validators);
+  app.add_option("--paused", options.paused, "Validators that accept and never answer");
   app.add_option("--members", options.members);
   app.add_option("--rate", options.rate);
   app.add_option("--seconds", options.seconds);

@@ -27,6 +27,9 @@ struct Reply {
   // The validator's newest seal, which vouches for a feed that came through a cache.
   ledger::SealNumber seal = 0;
   ledger::SealHash seal_hash;
+  // What wallets choose validators and time their hedges by. The rest of a call's wait is the way.
+  uint32_t held_us = 0;        // How long the validator held this call.
+  uint32_t usual_wait_us = 0;  // How long it has held records lately, or 0 if it has had none.
 };
 
 }  // namespace pledger::protocol

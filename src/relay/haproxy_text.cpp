@@ -32,7 +32,8 @@ defaults
   timeout connect 5s
   timeout client 60s
   timeout http-request 10s
-  timeout http-keep-alive 60s
+  # Longer than a wallet keeps an idle connection.
+  timeout http-keep-alive 5m
   timeout server 10s
   # All members share the connections to a validator, so a connection says nothing of the sender.
   http-reuse always

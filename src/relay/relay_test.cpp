@@ -2,7 +2,6 @@
 
 #include <future>
 
-#include "net/detail/socket.h"
 #include "protocol/envelope.h"
 #include "relay/test_rig.h"
 
@@ -96,21 +95,13 @@ TEST_F(RelayTest, TheFeedComesFromWhicheverValidatorIsReady) {
 }
 
 TEST_F(RelayTest, TheFeedGoesRoundAValidatorThatAcceptsAndNeverAnswers) {
-  validators[0].reset();
-  net::EventLoop loop("paused");
-  std::optional<net::Listener> listener;
-  std::vector<Descriptor> held;
-  loop.call([&] {
-    const auto hold = [&](Descriptor socket) { held.push_back(std::move(socket)); };
-    listener.emplace(net::Listener::open(loop, config.validators[0], hold).value());
-  });
+  pause(0);
   EXPECT_TRUE(start()) << process::end_of_log(log);
   const net::Tls bank = member("bank-01");
   for (int count = 0; count < 4; ++count) {
     const auto response = send(bank, kFeed);
     EXPECT_TRUE(response && response->status == 200);
   }
-  loop.stop();
 }
 
 TEST_F(RelayTest, PassesNothingToAServerThatTheCharterDoesNotVouchFor) {

@@ -2,6 +2,7 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
+#include "net/detail/socket.h"
 #include "net/http_client.h"
 #include "net/http_server.h"
 #include "net/ports.h"
@@ -40,6 +41,7 @@ class TestRig {
 
   ~TestRig() {
     if (haproxy) haproxy->kill();
+    paused_loop_.stop();
   }
 
   void serve(uint32_t id, const net::Identity& authority) {
@@ -48,6 +50,15 @@ class TestRig {
     validators[id] = net::HttpServer::open({.listen = config.validators[id], .tls = tls.value()},
                                            std::bind_front(handler_, id))
                          .value();
+  }
+
+  // From now on it accepts connections and says nothing, as a paused process does.
+  void pause(uint32_t id) {
+    validators[id].reset();
+    paused_loop_.call([&] {
+      const auto hold = [this](Descriptor socket) { held_.push_back(std::move(socket)); };
+      paused_.push_back(net::Listener::open(paused_loop_, config.validators[id], hold).value());
+    });
   }
 
   // Returns once it answers.
@@ -68,6 +79,9 @@ class TestRig {
   Handler handler_;
   net::ReservedPorts ports_;
   TempDir temp_;
+  net::EventLoop paused_loop_{"paused"};
+  std::vector<net::Listener> paused_;
+  std::vector<Descriptor> held_;
 
  public:
   // A name that would break a configuration that did not quote it.

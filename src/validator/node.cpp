@@ -90,7 +90,7 @@ struct Node::Parts {
 
   void post(std::string_view path, const Bytes& body, HttpRespond respond) {
     if (protocol::parse_call_path(path) == context.self()) {
-      serve_call(context, supervisor, body, std::move(respond));
+      calls.serve(body, std::move(respond));
     } else if (path == kMaxOldDisksPath) {
       reply_from_loop(std::move(respond), [this, body] { return lower_max_old_disks(body); });
     } else {
@@ -101,6 +101,7 @@ struct Node::Parts {
   Context context;
   Feed feed;
   uint64_t challenge = crypto::random<uint64_t>();
+  Calls calls{context, supervisor};
   Supervisor supervisor;  // Last, since it starts at once.
 };
 

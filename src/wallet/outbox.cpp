@@ -14,6 +14,7 @@ constexpr Duration kSaveWhileProving = 400ms;
 constexpr Duration kSaveProofAfter = 500ms;
 constexpr Duration kPauseAfterFault = 10s;
 constexpr Duration kCongestedWait = 1s;
+constexpr Duration kLookForRoom = 20ms;
 constexpr size_t kMostAttempts = 32'768;
 
 }  // namespace
@@ -39,8 +40,21 @@ auto Outbox::with_attempt(Id id, Step step) {
 
 void Outbox::start(plan::Job job, std::vector<pool::Decision> decisions) {
   const Id id = job.id;
-  Attempt& attempt = attempts_[id] = {.job = std::move(job), .decisions = std::move(decisions)};
-  prepare(attempt, true);
+  held_back_.emplace_back(id, job.can_wait);
+  attempts_[id] = {.job = std::move(job), .decisions = std::move(decisions)};
+  if (held_back_.size() == 1) prepare_held_back();
+}
+
+// A proof names a root that soon expires, so it is made only when the link will soon carry it.
+void Outbox::prepare_held_back() {
+  while (!held_back_.empty() && proving_ < parts_.client.room()) {
+    const auto [id, can_wait] = held_back_.front();
+    held_back_.pop_front();
+    Attempt* attempt = find(id);
+    attempt != nullptr ? prepare(*attempt, true) : owner_.on_proved(can_wait);
+  }
+  if (held_back_.empty()) return;
+  parts_.ports.loop.after(kLookForRoom, lifetime_.guard([this] { prepare_held_back(); }));
 }
 
 void Outbox::prepare(Attempt& attempt, bool in_slot) {
@@ -214,8 +228,9 @@ std::optional<plan::Job> Outbox::on_sealed(const ledger::TreeHash& leaf,
 }
 
 bool Outbox::is_congested() const {
-  return attempts_.size() >= kMostAttempts || (!attempts_.empty() && parts_.client.overloaded() &&
-                                               parts_.client.longest_wait() > kCongestedWait);
+  return attempts_.size() >= kMostAttempts || !held_back_.empty() ||
+         (!attempts_.empty() && parts_.client.overloaded() &&
+          parts_.client.longest_wait() > kCongestedWait);
 }
 
 void Outbox::drop(Id id) {

@@ -69,6 +69,7 @@ class Outbox {
   template <class Step>
   auto with_attempt(Id id, Step step);
 
+  void prepare_held_back();
   void prepare(Attempt& attempt, bool in_slot);
   void on_built(Id id, const pool::State::Ptr& state, Result<pool::Built> built, Task free_slot);
   void await_saving(Id id, Duration patience);
@@ -91,6 +92,8 @@ class Outbox {
   std::map<ledger::TreeHash, Id> by_leaf_;
   // Attempts from before a restart that were proved afresh. They may yet commit in their place.
   std::map<ledger::TreeHash, pool::Effects> superseded_;
+  // Those whose proofs wait for room in the link, with whether each is one that can wait.
+  std::deque<std::pair<Id, bool>> held_back_;
   std::set<Id> refusals_in_review_;
   // Of attempts that can wait: those that are ready to send, and how many have been.
   std::deque<Id> patient_queue_;

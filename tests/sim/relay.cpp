@@ -37,6 +37,12 @@ class Relays::Connection final : public wallet::Transport {
     });
   }
 
+  void ping(uint32_t route, Duration timeout, Callback<Response> done) override {
+    send(route, [&relays = relays_, deliver = expect(timeout, std::move(done))] {
+      relays.send_back(deliver, {Response::kOk});
+    });
+  }
+
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
            Callback<Response> done) override {
     send(source, [&relays = relays_, range, deliver = expect(timeout, std::move(done))] {

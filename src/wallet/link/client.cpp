@@ -1,43 +1,34 @@
 #include "wallet/link/client.h"
 
-#include "crypto/random.h"
 #include "protocol/envelope.h"
 
 namespace pledger::wallet {
 namespace {
 
 using namespace std::chrono_literals;
-using protocol::Answer;
 
 // Longer than a validator holds a call before it answers `unknown`.
-constexpr Duration kCopyTimeout =
-    4s;  // The answers to other calls may soon show that a copy is overdue after all.
-constexpr Duration kSecondLook = 250ms;
+constexpr Duration kCopyTimeout = 4s;
+// The answers to other calls may soon show that a copy is overdue after all.
+constexpr Duration kSecondLook = 50ms;
+constexpr Duration kProbeGap = 250ms;
+// With a proof's second among them, the last of these still goes out within a few round trips.
+constexpr size_t kWindowsInHand = 6;
+constexpr uint32_t kCopiesByOneRoute = 3;
 
 // With no more records out than this, the loop has time to seal, and a hand-over only adds a wait.
 constexpr size_t kMostSealedOnLoop = 8;
 
 // A hedge has a proof verified twice, so there are few.
-constexpr Budget::Terms kHedges{.for_each_answer = 0.1, .most = 64, .interval = 2s, .allowance = 3};
+constexpr Budget::Terms kHedges{
+    .for_each_answer = 0.05, .most = 64, .interval = 10s, .allowance = 3};
 // Enough to get past half of the validators refusing, or to probe through an election. When
 // nothing is answered, a wallet sends four calls a second however many it has.
 constexpr Budget::Terms kRetries{
-    .for_each_answer = 2, .most = 64, .interval = 250ms, .allowance = 24};
+    .for_each_answer = 2, .most = 256, .interval = 250ms, .allowance = 24};
 
 CallKind kind_of(const protocol::Call& call) {
   return std::holds_alternative<protocol::Confirm>(call) ? CallKind::confirm : CallKind::record;
-}
-
-bool is_final(CallKind kind, Answer answer) {
-  if (kind == CallKind::confirm) return answer == Answer::confirmed;
-  return answer == Answer::judged || answer == Answer::invalid;
-}
-
-// Only a sealed reply counts: a relay could make up anything else.
-std::optional<protocol::Reply> reply_in(const Response& response, const crypto::Key& reply_key) {
-  if (response.status != Response::kOk) return std::nullopt;
-  const auto reply = protocol::open_reply(reply_key, response.body);
-  return reply ? std::optional(*reply) : std::nullopt;
 }
 
 }  // namespace
@@ -58,9 +49,9 @@ Client::Client(Loop& loop, Transport& transport, std::shared_ptr<const Validator
       workers_(workers),
       validators_(std::move(validators)),
       roster_(validators_->keys.size()),
+      routes_(loop, transport),
       hedges_(kHedges, loop.now()),
-      retries_(kRetries, loop.now()),
-      route_(crypto::random_below(transport.routes())) {}
+      retries_(kRetries, loop.now()) {}
 
 Client::CallId Client::submit(ledger::Record record, Done done) {
   const CallId id = begin(std::move(record), std::move(done));
@@ -72,6 +63,7 @@ Client::CallId Client::submit(ledger::Record record, Done done) {
 Client::CallId Client::confirm(Done done) {
   const CallId id = begin(protocol::Confirm{}, std::move(done));
   send_copy(id, calls_.at(id));
+  routes_.survey_if_due();
   return id;
 }
 
@@ -81,6 +73,11 @@ void Client::cancel(CallId call) {
 }
 
 bool Client::overloaded() const { return pace_.overloaded(loop_.now()) || !unsent_.empty(); }
+
+size_t Client::room() const {
+  const size_t most = kWindowsInHand * window_.size(loop_.now());
+  return most - std::min(most, window_.out() + unsent_.size());
+}
 
 Duration Client::longest_wait() const {
   return calls_.empty() ? Duration{} : loop_.now() - calls_.begin()->second.began;
@@ -102,7 +99,7 @@ std::optional<Client::OpenCall> Client::end(CallId id) {
 }
 
 void Client::send_unsent() {
-  for (; !unsent_.empty() && window_.has_room(); unsent_.pop_front()) {
+  for (; !unsent_.empty() && window_.out() < window_.size(loop_.now()); unsent_.pop_front()) {
     const auto call = calls_.find(unsent_.front());
     if (call == calls_.end()) continue;
     window_.enter();
@@ -111,14 +108,32 @@ void Client::send_unsent() {
 }
 
 void Client::send_again(CallId id, OpenCall& open) {
+  if (!routes_.has_replied_since(open.last_route, open.last_sent) && !open.waiting_on.empty()) {
+    routes_.check(open.last_route);
+  }
   const Duration until_lost = open.last_sent + pace_.lost_after(loop_.now()) - loop_.now();
-  if (kind_of(*open.call) == CallKind::record && !open.waiting_on.empty() && until_lost > 0s) {
-    const bool may_hedge = !window_.was_cut_lately(loop_.now()) && hedges_.spend(loop_.now());
-    return may_hedge ? send_copy(id, open)
-                     : send_after(id, open, std::min(until_lost, kSecondLook));
+  if (kind_of(*open.call) == CallKind::record && !open.waiting_on.empty() && until_lost > 0s &&
+      !routes_.is_down(open.last_route)) {
+    return may_hedge(id, open) ? send_copy(id, open)
+                               : send_after(id, open, std::min(until_lost, kSecondLook));
   }
   overdue_.emplace_back(id, open.timer);
   send_overdue();
+}
+
+// Until a later record has been answered, the whole cluster may have stalled, and copies would only
+// slow its recovery. So only a call now and then tries.
+bool Client::may_hedge(CallId id, const OpenCall& open) {
+  const Instant now = loop_.now();
+  if (window_.was_cut_lately(now)) return false;
+  if (newest_answered_ > open.last_sent) {
+    roster_.on_overdue(open.waiting_on.back());
+  } else if (probe_ != id) {
+    if (now < next_probe_) return false;
+    probe_ = id;
+    next_probe_ = now + kProbeGap;
+  }
+  return hedges_.spend(now);
 }
 
 void Client::send_overdue() {
@@ -139,27 +154,41 @@ void Client::send_overdue() {
 void Client::send_copy(CallId id, OpenCall& open) {
   const Instant now = loop_.now();
   const CallKind kind = kind_of(*open.call);
-  if (open.copies == 0) {
+  const uint32_t route = next_route(open);
+  const bool explores = kind == CallKind::confirm && open.copies == 0;
+  const uint32_t validator = explores ? roster_.explore(now) : roster_.choose(now, open.waiting_on);
+  if (open.copies++ == 0) {
     open.first_sent = now;
-    open.route = route_;
+    open.first_route = route;
   }
   open.last_sent = now;
-  const bool explores = kind == CallKind::confirm && open.copies == 0;
-  const uint32_t validator =
-      explores ? roster_.explore(now) : roster_.choose(now, open.waiting_on, now - open.first_sent);
-  // Silence may be the relay's as well as the validator's, so each copy changes both.
-  const uint32_t route = (open.route + open.copies++) % transport_.routes();
+  open.last_route = route;
   ++counts_.envelopes;
   if (!open.waiting_on.empty()) ++counts_.hedges;
   open.waiting_on.push_back(validator);
   roster_.on_sent(validator);
-
+  routes_.on_sent(route);
+  if (kind == CallKind::record) strain_.on_sent(now);
   seal_and_post({id, kind, validator, route, now}, open.call);
+  send_after(id, open, hedge_delay(open));
+}
 
-  const bool searching = kind == CallKind::confirm && !roster_.trusts_any(now);
-  send_after(id, open,
-             searching ? pace_.search_delay(now, now - open.first_sent)
-                       : pace_.hedge_delay(kind, now, open.waiting_on.size()));
+// Silence or an error may be the relay's as well as the validator's, unless it has carried a reply
+// meanwhile. A relay might pass on all calls but one, so that excuses it only for a few copies.
+uint32_t Client::next_route(const OpenCall& open) const {
+  const bool is_excused = open.copies % kCopiesByOneRoute != 0 &&
+                          routes_.has_replied_since(open.last_route, open.last_sent);
+  return open.copies == 0 || is_excused ? routes_.best() : routes_.after(open.last_route);
+}
+
+Duration Client::hedge_delay(const OpenCall& open) const {
+  const Instant now = loop_.now();
+  const size_t copies = open.waiting_on.size();
+  if (kind_of(*open.call) == CallKind::record) {
+    return pace_.record_hedge(now, roster_.expected_wait(open.waiting_on.back(), now), copies);
+  }
+  return roster_.trusts_any(now) ? pace_.confirm_hedge(now, copies)
+                                 : pace_.search_delay(now, now - open.first_sent);
 }
 
 void Client::seal_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call) {
@@ -181,62 +210,6 @@ void Client::send_after(CallId id, OpenCall& open, Duration delay) {
     const auto call = calls_.find(id);
     if (call != calls_.end() && call->second.timer == timer) send_again(id, call->second);
   }));
-}
-
-void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const Response& response) {
-  roster_.on_returned(copy.validator);
-  const auto reply = reply_in(response, reply_key);
-  if (reply) {
-    route_ = copy.route;
-    if (observer_) observer_(*reply);
-  }
-  if (reply && is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);
-  on_setback(copy,
-             reply ? reply->answer == Answer::busy : response.status == Response::kTooManyCalls);
-}
-
-void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
-  const Instant now = loop_.now();
-  std::optional<OpenCall> call = end(copy.call);
-  // A late copy of a record may have found it committed already, so its time says nothing.
-  if (call || copy.kind == CallKind::confirm) pace_.on_answer(copy.kind, now, now - copy.sent);
-  if (copy.kind == CallKind::confirm) roster_.on_confirm(copy.validator, now, now - copy.sent);
-  if (!call) return;
-  for (const uint32_t earlier : call->waiting_on) {
-    if (earlier == copy.validator) break;
-    roster_.on_setback(earlier, now);
-  }
-  roster_.on_answer(copy.validator, now);
-  retries_.on_answer();
-  if (copy.kind == CallKind::record) {
-    hedges_.on_answer();
-    window_.on_answer(now, copy.sent, !unsent_.empty());
-  }
-  send_overdue();
-  send_unsent();
-  call->done(reply);
-}
-
-void Client::on_setback(const Copy& copy, bool is_busy) {
-  const Instant now = loop_.now();
-  roster_.on_setback(copy.validator, now);
-  if (is_busy) {
-    ++counts_.busy;
-    pace_.on_busy(now);
-  }
-  const auto call = calls_.find(copy.call);
-  if (call == calls_.end()) return;
-  OpenCall& open = call->second;
-  // One validator may be busy on its own, as when its disk is full.
-  if (is_busy ? open.busy_answers > 0 : now - copy.sent > Window::kLate) {
-    window_.on_congestion(now, copy.sent);
-  }
-  const bool was_newest = open.waiting_on.back() == copy.validator;
-  open.waiting_on.erase(std::ranges::find(open.waiting_on, copy.validator));
-  if (!was_newest) return;  // A later copy has already taken its place.
-  send_after(copy.call, open,
-             is_busy ? Pace::busy_delay(++open.busy_answers)
-                     : Pace::retry_delay(++open.setbacks, now - open.first_sent));
 }
 
 }  // namespace pledger::wallet

@@ -8,6 +8,7 @@
 #include "protocol/call.h"
 #include "wallet/link/pace.h"
 #include "wallet/link/roster.h"
+#include "wallet/link/routes.h"
 #include "wallet/link/throttle.h"
 #include "wallet/link/transport.h"
 
@@ -44,7 +45,7 @@ class Client {
 
   // The answer is `judged` or `invalid`.
   CallId submit(ledger::Record record, Done done);
-  // The answer is `confirmed`. It also finds a validator that answers and opens a connection, so
+  // The answer is `confirmed`. It also finds a quick validator and a near relay, so
   // a `submit` in the next seconds is quick even if half of the validators are silent.
   CallId confirm(Done done);
   // Stops sending. A record that was already sent may still commit.
@@ -53,9 +54,10 @@ class Client {
   // Tells `observer` of every sealed reply, final or not.
   void observe(Done observer) { observer_ = std::move(observer); }
 
-  // Whether validators said `busy` lately, or records wait their turn: more attempts would only
-  // queue.
+  // Whether most validators were late or `busy` just now, or records wait their turn.
   bool overloaded() const;
+  // How many more records the caller may be making or have submitted, if none is to go stale here.
+  size_t room() const;
   // How long the oldest open call has waited.
   Duration longest_wait() const;
   const Validators& validators() const { return *validators_; }
@@ -70,10 +72,12 @@ class Client {
     Instant last_sent;
     std::vector<uint32_t> waiting_on;  // The validators that hold a copy.
     uint32_t copies = 0;
-    uint32_t route = 0;
+    uint32_t first_route = 0;
+    uint32_t last_route = 0;
     uint32_t setbacks = 0;
     uint32_t busy_answers = 0;
-    uint64_t timer = 0;  // Only the newest timer counts.
+    uint32_t scouts = 0;  // Confirms before this one that found only slow validators.
+    uint64_t timer = 0;   // Only the newest timer counts.
   };
   struct Copy {
     CallId call;
@@ -87,24 +91,33 @@ class Client {
   std::optional<OpenCall> end(CallId id);
   void send_unsent();
   void send_again(CallId id, OpenCall& open);
+  bool may_hedge(CallId id, const OpenCall& open);
   void send_overdue();
   void send_copy(CallId id, OpenCall& open);
+  uint32_t next_route(const OpenCall& open) const;
+  Duration hedge_delay(const OpenCall& open) const;
   void send_after(CallId id, OpenCall& open, Duration delay);
   void seal_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call);
   void on_response(const Copy& copy, const crypto::Key& reply_key, const Response& response);
   void on_answer(const Copy& copy, const protocol::Reply& reply);
+  void learn_from(const Copy& copy, const protocol::Reply& reply);
   void on_setback(const Copy& copy, bool is_busy);
+  void on_strain(Strain::Sign sign, const Copy& copy);
 
   Loop& loop_;
   Transport& transport_;
   Workers* workers_;
   std::shared_ptr<const Validators> validators_;
   Roster roster_;
+  Routes routes_;
   Pace pace_;
+  Strain strain_;
   Window window_;
-  Budget hedges_;   // For records that may yet be answered.
-  Budget retries_;  // For all other copies.
-  uint32_t route_;  // The last one that carried a sealed reply.
+  Budget hedges_;                             // For records that may yet be answered.
+  Budget retries_;                            // For all other copies.
+  Instant newest_answered_ = Instant::min();  // When the youngest answered record was sent.
+  CallId probe_ = 0;                          // The one that hedges while none is answered.
+  Instant next_probe_ = Instant::min();
   std::map<CallId, OpenCall> calls_;
   std::deque<CallId> unsent_;                        // Waiting for the window.
   std::deque<std::pair<CallId, uint64_t>> overdue_;  // Waiting for `retries_`, with their timers.

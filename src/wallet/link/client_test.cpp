@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/percentile.h"
 #include "testing/seeded_random.h"
 #include "wallet/testing/fake_network.h"
 
@@ -46,6 +47,21 @@ class ClientTest : public ::testing::Test {
     }
     std::ranges::sort(waits);
     return waits[296];
+  }
+
+  // The waits of one wallet's records, which start at once, in order of length.
+  std::vector<Duration> stream(int per_second, Duration span) {
+    const auto count = static_cast<size_t>(per_second * span / 1s);
+    std::vector<Duration> waits;
+    for (int64_t call = 0; std::cmp_less(call, count); ++call) {
+      loop.after(call * Duration(1s) / per_second, [&] {
+        client.submit(draw,
+                      [&, sent = loop.now()](const auto&) { waits.push_back(loop.now() - sent); });
+      });
+    }
+    EXPECT_TRUE(loop.run_until([&] { return waits.size() == count; }, span + 1min));
+    std::ranges::sort(waits);
+    return waits;
   }
 
   testing::SeededRandom random{1};
@@ -177,7 +193,7 @@ TEST_F(ClientTest, ManyCallsProbeAnOutageAsOneAndResumeTogether) {
   size_t answers = 0;
   for (int call = 0; call < 500; ++call) client.submit(draw, [&](const auto&) { ++answers; });
   loop.run_for(10s);
-  EXPECT_LT(client.counts().envelopes, 200U);
+  EXPECT_LT(client.counts().envelopes - 500, 72U);  // Copies after the first of each.
   set_first(60, {up});
   EXPECT_TRUE(loop.run_until([&] { return answers == 500; }, 600ms));
 }
@@ -191,6 +207,94 @@ TEST_F(ClientTest, ABurstIsSpreadOverValidatorsEvenWithHalfSilent) {
   loop.run_for({});
   EXPECT_GT(std::set(network.called.begin(), network.called.end()).size(), 40U);
   EXPECT_TRUE(loop.run_until([&] { return answers == 100; }, 1200ms));
+}
+
+TEST_F(ClientTest, AFastStreamDoesNotQueueInTheWalletFromAColdStart) {
+  network.commit_time = 200ms;
+  EXPECT_LE(stream(2000, 500ms).back(), 210ms);
+}
+
+TEST_F(ClientTest, AFewLateOrBusyValidatorsDoNotHoldUpAStream) {
+  network.commit_time = 80ms;
+  set_first(10, {busy});
+  set_first(2, {.extra_hold = 900ms});
+  const std::vector<Duration> waits = stream(500, 4s);
+  EXPECT_LE(percentile(waits, 0.99), 110ms);
+  EXPECT_FALSE(client.overloaded());
+}
+
+TEST_F(ClientTest, SlowValidatorsAreAvoidedWithoutHedges) {
+  network.commit_time = 80ms;
+  set_first(10, {.extra_hold = 60ms});
+  stream(200, 2s);
+  const uint64_t hedges = client.counts().hedges;
+  EXPECT_LE(percentile(stream(200, 5s), 0.99), 90ms);
+  EXPECT_EQ(client.counts().hedges, hedges);
+}
+
+TEST_F(ClientTest, AQuietWalletLooksFurtherWhenItsConfirmFindsASlowValidator) {
+  set_first(10, {.extra_hold = 20ms});
+  EXPECT_LE(p99_of_one_a_minute(), 25ms);
+}
+
+TEST_F(ClientTest, AValidatorThatClaimsToBeQuickestDoesNotDrawAWalletsRecords) {
+  set_first(60, {.extra_hold = 30ms});
+  set_first(1, {});
+  for (int count = 0; count < 200; ++count) attempt();
+  EXPECT_LT(std::ranges::count(network.called, 0U), 80);  // Of 400.
+}
+
+TEST_F(ClientTest, AStallOfTheWholeClusterCausesNoStormOfHedges) {
+  stream(500, 2s);
+  const uint64_t hedges = client.counts().hedges;
+  network.commit_time = 400ms;
+  stream(500, 300ms);
+  EXPECT_LE(client.counts().hedges - hedges, 8U);  // For 150 records.
+}
+
+TEST_F(ClientTest, AQuietWalletUsesTheNearRelayAndDoesNotHedgeForDistance) {
+  network.commit_time = 160ms;
+  set_first(40, {up, 80ms});
+  for (const size_t far : {0, 1}) {
+    network.relays = {{}, {}};
+    network.relays[far].extra_delay = 80ms;
+    for (int count = 0; count < 20; ++count) attempt(), loop.run_for(1min);
+    network.envelopes.clear();
+    EXPECT_LE(p99_of_one_a_minute(), 245ms);
+    EXPECT_EQ(std::ranges::count(network.envelopes, network.envelopes.back().bytes,
+                                 &FakeNetwork::Envelope::bytes),
+              300);
+  }
+}
+
+TEST_F(ClientTest, AStreamSoonLeavesASiteThatIsCutOffWithItsRelay) {
+  network.commit_time = 160ms;
+  network.relays[1].extra_delay = 80ms;
+  for (int count = 0; count < 3; ++count) attempt();
+  stream(200, 3s);
+  set_first(20, {silent});
+  network.relays[0].silent = true;
+  EXPECT_LE(stream(200, 2s).back(), 2s);
+  EXPECT_LE(percentile(stream(200, 2s), 0.99), 250ms);
+}
+
+TEST_F(ClientTest, ANearRelayThatAnswersPingsAndDropsCallsIsLeft) {
+  network.relays[0].drops_calls = true;
+  network.relays[1].extra_delay = 80ms;
+  for (int count = 0; count < 5; ++count) attempt();
+  EXPECT_LE(percentile(stream(20, 3s), 0.99), 110ms);
+}
+
+TEST_F(ClientTest, UnderOverloadABusyWalletsProofsGetOutBeforeTheyExpire) {
+  network.verifying_time = 2ms;
+  network.longest_queue = 60ms;
+  std::deque<Client> others;
+  while (others.size() < 40) others.emplace_back(loop, network, network.directory());
+  for (int call = 0; call < 4000; ++call) {
+    loop.after(call * 2ms, [&, call] { others[call % 40].submit(draw, [](const auto&) {}); });
+  }
+  EXPECT_LE(stream(400, 2s).back(), 10s);
+  EXPECT_LT(network.called.size(), 3 * 4800U);
 }
 
 TEST_F(ClientTest, AFalseProofIsFinal) {

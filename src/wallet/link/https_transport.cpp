@@ -7,6 +7,8 @@ namespace {
 
 // The genesis is one file, which may be far larger than a usual reply.
 constexpr size_t kMaxBodyBytes = 1 << 30;
+// Just under a relay's. A handshake costs the relay as much as twenty calls.
+constexpr Duration kIdleLimit = std::chrono::minutes(4);
 
 Response response_of(net::HttpResponse response) {
   const auto signature = net::find_header(response.headers, protocol::kFeedSignatureHeader);
@@ -29,6 +31,10 @@ class HttpsTransport final : public Transport {
          timeout, std::move(done));
   }
 
+  void ping(uint32_t route, Duration timeout, Callback<Response> done) override {
+    send(route, {.target = "/readyz"}, timeout, std::move(done));
+  }
+
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
            Callback<Response> done) override {
     send(source, {.target = protocol::feed_path(range)}, timeout, std::move(done));
@@ -47,6 +53,7 @@ class HttpsTransport final : public Transport {
                                              .tls = endpoints_->tls,
                                              .max_body_bytes = kMaxBodyBytes,
                                              .posts_are_idempotent = true,
+                                             .idle_limit = kIdleLimit,
                                              .http2 = true});
     }
     return *client;

@@ -10,16 +10,20 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kSamples = 15;
-constexpr size_t kWitnessesOfSlowness = 3;
-constexpr Duration kSampleLife = 10s;
+constexpr Duration kRecordSampleLife = 10s;
+// A Confirm's time is mostly distance, which lasts.
+constexpr Duration kConfirmSampleLife = 10min;
 constexpr Duration kOverloadMemory = 1s;
 constexpr Duration kLongestDelay = 1s;
 // A healthy commit takes less, and a hedge sent then still commits within 100 ms.
 constexpr Duration kLeastRecordHedge = 50ms;
 constexpr Duration kLeastConfirmHedge = 60ms;
+// Several tries must fit in the time of a proof.
+constexpr Duration kLongestConfirmHedge = 350ms;
 constexpr Duration kLeastRetryDelay = 20ms;
 // If half of the validators refuse at once, all of these miss once in 250 calls.
 constexpr uint32_t kImmediateRetries = 7;
+constexpr uint32_t kImmediateRetriesAfterBusy = 2;
 
 // From half to all of it, so that wallets that failed together do not return together.
 Duration jittered(Duration delay) {
@@ -27,53 +31,53 @@ Duration jittered(Duration delay) {
   return Duration(half + crypto::random_below(half + 1));
 }
 
-}  // namespace
-
-void Pace::on_answer(CallKind kind, Instant now, Duration latency) {
-  auto& samples = samples_[static_cast<size_t>(kind)];
-  if (samples.size() == kSamples) samples.erase(samples.begin());
-  samples.push_back({now, latency});
-}
-
-bool Pace::overloaded(Instant now) const {
-  return last_busy_ && now - *last_busy_ < kOverloadMemory;
-}
-
-std::vector<Duration> Pace::sorted_latencies(CallKind kind, Instant now) const {
-  std::vector<Duration> latencies;
-  for (const Sample& sample : samples_[static_cast<size_t>(kind)]) {
-    if (now - sample.at < kSampleLife) latencies.push_back(sample.latency);
-  }
-  std::ranges::sort(latencies);
-  return latencies;
-}
-
-Duration Pace::usual_latency(CallKind kind, Instant now) const {
-  const std::vector<Duration> latencies = sorted_latencies(kind, now);
-  if (!latencies.empty()) return latencies[(latencies.size() - 1) / 2];
-  // A quiet wallet has only its Confirm to go by. One slow answer may be one slow validator.
-  const std::vector<Duration> confirms = sorted_latencies(CallKind::confirm, now);
-  return confirms.size() >= kWitnessesOfSlowness ? confirms.front() : Duration{};
-}
-
-Duration Pace::first_hedge(CallKind kind, Instant now) const {
-  const Duration least = kind == CallKind::record ? kLeastRecordHedge : kLeastConfirmHedge;
-  return std::max(2 * usual_latency(kind, now), overloaded(now) ? kLongestDelay : least);
-}
-
-Duration Pace::hedge_delay(CallKind kind, Instant now, size_t copies) const {
-  const Duration first = first_hedge(kind, now);
+Duration backed_off(Duration first, size_t copies) {
   Duration delay = first;
   for (size_t copy = 1; copy < copies; ++copy) delay = std::min(3 * delay, kLongestDelay);
   return std::max(delay, first);
 }
 
+}  // namespace
+
+void Pace::Latencies::add(Instant now, Duration latency) {
+  if (samples_.size() == kSamples) samples_.erase(samples_.begin());
+  samples_.push_back(latency);
+  newest_ = now;
+  std::vector<Duration> sorted = samples_;
+  std::ranges::sort(sorted);
+  median_ = sorted[(sorted.size() - 1) / 2];
+}
+
+Duration Pace::Latencies::usual(Instant now, Duration life) const {
+  return now - newest_ < life ? median_ : Duration{};
+}
+
+void Pace::on_answer(CallKind kind, Instant now, Duration latency) {
+  (kind == CallKind::record ? records_ : confirms_).add(now, latency);
+}
+
+bool Pace::overloaded(Instant now) const {
+  return last_overload_ && now - *last_overload_ < kOverloadMemory;
+}
+
+// A validator's own word on how slow it is cannot put a copy off for longer than a lost one.
+Duration Pace::record_hedge(Instant now, Duration expected, size_t copies) const {
+  const Duration usual = std::max(expected, records_.usual(now, kRecordSampleLife));
+  return backed_off(std::clamp(2 * usual, kLeastRecordHedge, lost_after(now)), copies);
+}
+
+Duration Pace::confirm_hedge(Instant now, size_t copies) const {
+  if (overloaded(now)) return kLongestDelay;
+  const Duration usual = confirms_.usual(now, kConfirmSampleLife);
+  return backed_off(std::clamp(2 * usual, kLeastConfirmHedge, kLongestConfirmHedge), copies);
+}
+
 Duration Pace::lost_after(Instant now) const {
-  return std::max(4 * usual_latency(CallKind::record, now), kLongestDelay);
+  return std::max(4 * records_.usual(now, kRecordSampleLife), kLongestDelay);
 }
 
 Duration Pace::search_delay(Instant now, Duration age) const {
-  return std::max(std::min(age / 3, kLongestDelay), first_hedge(CallKind::confirm, now));
+  return std::max(std::min(age / 3, kLongestDelay), confirm_hedge(now, 1));
 }
 
 Duration Pace::retry_delay(uint32_t setbacks, Duration age) {
@@ -82,9 +86,11 @@ Duration Pace::retry_delay(uint32_t setbacks, Duration age) {
   return jittered(std::clamp(age / 6, kLeastRetryDelay, kLongestDelay));
 }
 
-Duration Pace::busy_delay(uint32_t busy_answers) {
-  constexpr uint32_t kMostDoublings = 8;
-  return jittered(kLeastRetryDelay / 2 * (1 << std::min(busy_answers - 1, kMostDoublings)));
+Duration Pace::busy_delay(Instant now, uint32_t busy_answers) const {
+  if (busy_answers <= kImmediateRetriesAfterBusy && !overloaded(now)) return {};
+  // While others get through, a long pause would only let this one's proof go stale.
+  const uint32_t most_doublings = records_.usual(now, kOverloadMemory) > 0s ? 4 : 8;
+  return jittered(kLeastRetryDelay / 2 * (1 << std::min(busy_answers - 1, most_doublings)));
 }
 
 }  // namespace pledger::wallet

@@ -1,7 +1,6 @@
 // When to send a call again.
 #pragma once
 
-#include <array>
 #include <optional>
 #include <vector>
 
@@ -12,17 +11,18 @@ namespace pledger::wallet {
 enum class CallKind : uint8_t { confirm, record };
 
 // A hedge is a second copy sent while the first is unanswered. It waits a multiple of the time that
-// answers take just now, so one slow validator is passed over, and a slow cluster gets no more
-// load.
+// answers take just now, so one slow validator is passed over, and a slow or distant cluster gets
+// no more load.
 class Pace {
  public:
   // `latency` counts from the sending of the copy that was answered.
   void on_answer(CallKind kind, Instant now, Duration latency);
-  void on_busy(Instant now) { last_busy_ = now; }
+  void on_overload(Instant now) { last_overload_ = now; }
   bool overloaded(Instant now) const;
 
-  // While this many copies are unanswered.
-  Duration hedge_delay(CallKind kind, Instant now, size_t copies) const;
+  // While this many copies are unanswered, and the newest should take `expected`.
+  Duration record_hedge(Instant now, Duration expected, size_t copies) const;
+  Duration confirm_hedge(Instant now, size_t copies) const;
   // After this a record's copy is taken for lost, and the next is a retry rather than a hedge.
   Duration lost_after(Instant now) const;
   // For a Confirm that began `age` ago, while no validator is known to answer.
@@ -30,19 +30,25 @@ class Pace {
   // After the call's n-th error, `unknown` or `unavailable`.
   static Duration retry_delay(uint32_t setbacks, Duration age);
   // After the call's n-th `busy`.
-  static Duration busy_delay(uint32_t busy_answers);
+  Duration busy_delay(Instant now, uint32_t busy_answers) const;
 
  private:
-  struct Sample {
-    Instant at;
-    Duration latency;
-  };
-  std::vector<Duration> sorted_latencies(CallKind kind, Instant now) const;
-  Duration usual_latency(CallKind kind, Instant now) const;
-  Duration first_hedge(CallKind kind, Instant now) const;
+  // The median of the last few.
+  class Latencies {
+   public:
+    void add(Instant now, Duration latency);
+    // Zero if the newest is older than `life`.
+    Duration usual(Instant now, Duration life) const;
 
-  std::array<std::vector<Sample>, 2> samples_;  // By kind, oldest first.
-  std::optional<Instant> last_busy_;
+   private:
+    std::vector<Duration> samples_;  // Oldest first.
+    Duration median_{};
+    Instant newest_;
+  };
+
+  Latencies records_;
+  Latencies confirms_;
+  std::optional<Instant> last_overload_;
 };
 
 }  // namespace pledger::wallet

@@ -9,36 +9,50 @@
 
 namespace pledger::wallet {
 
-// Every choice is drawn at random from the best rank, and none depends on what is sent.
+// Every choice is drawn at random from the best rank, and none depends on what is sent. All that
+// are about as quick share a rank, so a validator gains little by claiming to be the quickest.
 class Roster {
  public:
   explicit Roster(size_t validators) : standings_(validators) {}
 
   // Any validator that has not failed lately.
   uint32_t explore(Instant now) const;
-  // One that has just answered quickly, if there is one outside `taken`, which have kept the
-  // call waiting for `waited`.
-  uint32_t choose(Instant now, std::span<const uint32_t> taken, Duration waited) const;
-  bool trusts_any(Instant now) const;
+  // One that has just answered and is quick, if there is one outside `taken`.
+  uint32_t choose(Instant now, std::span<const uint32_t> taken) const;
 
-  void on_sent(uint32_t validator) { ++standings_[validator].copies_out; }
-  void on_returned(uint32_t validator) { --standings_[validator].copies_out; }
-  void on_answer(uint32_t validator, Instant now);
-  void on_confirm(uint32_t validator, Instant now, Duration latency);
-  // It failed, refused, or was overtaken by a later copy.
-  void on_setback(uint32_t validator, Instant now);
+  bool trusts_any(Instant now) const;
+  // Whether the few that have answered lately are all slower than validators used to be.
+  bool trusts_only_slow(Instant now) const;
+  // How long a record should take there, from sending to receipt. Zero if nothing is known.
+  Duration expected_wait(uint32_t validator, Instant now) const;
+
+  void on_sent(uint32_t validator);
+  void on_returned(uint32_t validator);
+  void on_answer(uint32_t validator, Instant now, Duration expected_wait);
+  // It has kept a copy waiting far longer than expected.
+  void on_overdue(uint32_t validator) { standings_[validator].answered_at.reset(); }
+  // It replied that it cannot serve just now.
+  void on_declined(uint32_t validator, Instant now);
+  // No reply came.
+  void on_failed(uint32_t validator, Instant now);
 
  private:
   struct Standing {
-    Instant trusted_until = Instant::min();
+    std::optional<Instant> answered_at;
+    Duration expected_wait{};
+    Instant resting_until = Instant::min();
     Instant shunned_until = Instant::min();
-    std::optional<Duration> confirm_latency;
     uint32_t copies_out = 0;
+
+    bool answered_within(Duration span, Instant now) const {
+      return answered_at && now - *answered_at < span;
+    }
   };
 
-  Duration slow_above(Instant now) const;
+  std::vector<Duration> expected_waits(Duration answered_within, Instant now) const;
 
   std::vector<Standing> standings_;
+  uint32_t copies_out_ = 0;
 };
 
 }  // namespace pledger::wallet

@@ -1,34 +1,73 @@
 #include "wallet/link/throttle.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace pledger::wallet {
 namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kStrainFades = 500ms;
+constexpr double kLeastStrain = 2.5;
+
 constexpr double kSmallestWindow = 2;
 constexpr double kLargestWindow = 2048;
-constexpr Duration kCautionLasts = 3s;
+constexpr Duration kCautionLasts = 2s;
+constexpr Duration kCutLasts = 6s;
+// A proof is good for 16 s, so what is already proved must get out in a few round trips.
+constexpr double kRoundTripsToDrain = 12;
+constexpr Duration kFloorLasts = 6s;
 
 }  // namespace
+
+void Strain::fade(Instant now) {
+  const double share = std::exp(-1.0 * (now - std::exchange(as_of_, now)) / kStrainFades);
+  sent_ *= share;
+  served_ *= share;
+  strained_ *= share;
+}
+
+void Strain::on_sent(Instant now) {
+  fade(now);
+  ++sent_;
+}
+
+void Strain::on_served(Instant now) {
+  fade(now);
+  ++served_;
+}
+
+bool Strain::on_strained(Sign sign, uint32_t validator, Instant now) {
+  fade(now);
+  // A slow validator answers a whole batch at once.
+  if (std::exchange(last_strained_, validator) != validator || served_ < 1) ++strained_;
+  // `busy` comes sooner than a receipt, so at first it is all that has come.
+  const double presumed_served = sign == Sign::busy ? sent_ - strained_ : 0;
+  return strained_ > std::max({served_, presumed_served, kLeastStrain});
+}
+
+size_t Window::size(Instant now) const {
+  return static_cast<size_t>(last_cut_ && now - *last_cut_ < kCutLasts ? size_ : kLargestWindow);
+}
 
 bool Window::was_cut_lately(Instant now) const {
   return last_cut_ && now - *last_cut_ < kCautionLasts;
 }
 
-void Window::on_answer(Instant now, Instant sent, bool is_full) {
-  if (now - sent > kLate) return on_congestion(now, sent);
-  if (was_cut_lately(now)) {
-    if (is_full) size_ += 1 / size_;
-  } else if (is_full || size_ < kUsual) {
-    size_ = std::min(size_ + 1, kLargestWindow);
-  }
+void Window::on_answer(Instant now) {
+  if (last_cut_) size_ = std::min(size_ + (was_cut_lately(now) ? 1 / size_ : 1), kLargestWindow);
 }
 
-void Window::on_congestion(Instant now, Instant sent) {
+void Window::on_overload(Instant now, Instant sent, size_t waiting) {
   if (last_cut_ && sent <= *last_cut_) return;
-  size_ = std::max(std::min<double>(size_, out_) / 2, kSmallestWindow);
+  const double to_drain = static_cast<double>(out_ + waiting) / kRoundTripsToDrain;
+  if (to_drain > floor_ || now >= floor_until_) {
+    floor_ = to_drain;
+    floor_until_ = now + kFloorLasts;
+  }
+  const double half = static_cast<double>(std::min(size(now), out_)) / 2;
+  size_ = std::clamp(std::max(half, floor_), kSmallestWindow, kLargestWindow);
   last_cut_ = now;
 }
 

@@ -7,30 +7,51 @@
 
 namespace pledger::wallet {
 
-// How many records may be out at once. It halves when they come back late or are turned away, and
-// grows with each answer, slowly for a while after that.
-class Window {
+// Tells an overloaded cluster from a few slow or busy validators, by whether most copies of the
+// last second or so came back late or were turned away.
+class Strain {
  public:
   // A queue this long serves nobody, and a validator gives up holding a call not much later.
   static constexpr Duration kLate = std::chrono::milliseconds(750);
 
+  enum class Sign : uint8_t { late, busy };
+
+  void on_sent(Instant now);
+  void on_served(Instant now);
+  // Returns whether the cluster is overloaded.
+  bool on_strained(Sign sign, uint32_t validator, Instant now);
+
+ private:
+  void fade(Instant now);
+
+  double sent_ = 0;
+  double served_ = 0;
+  double strained_ = 0;
+  Instant as_of_;
+  std::optional<uint32_t> last_strained_;
+};
+
+// How many records may be out at once. It starts wide open, halves when the cluster is overloaded,
+// grows slowly for a while after that, and is soon wide open again.
+class Window {
+ public:
   size_t out() const { return out_; }
-  bool has_room() const { return out_ < static_cast<size_t>(size_); }
+  size_t size(Instant now) const;
   bool was_cut_lately(Instant now) const;
   void enter() { ++out_; }
   void leave() { --out_; }
 
-  // `is_full` tells whether the window was holding anything back.
-  void on_answer(Instant now, Instant sent, bool is_full);
-  // For a copy that went out at `sent`. Copies that were out together count once.
-  void on_congestion(Instant now, Instant sent);
+  void on_answer(Instant now);
+  // For a copy that went out at `sent`, while `waiting` records have not been sent. Copies that
+  // were out together count once.
+  void on_overload(Instant now, Instant sent, size_t waiting);
 
  private:
-  static constexpr double kUsual = 128;
-
-  double size_ = kUsual;
+  double size_ = 0;  // Since the last cut.
   size_t out_ = 0;
   std::optional<Instant> last_cut_;
+  double floor_ = 0;
+  Instant floor_until_ = Instant::min();
 };
 
 // Pays for copies of a call after its first. Answers earn them, and time earns a few.

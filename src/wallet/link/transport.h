@@ -26,6 +26,8 @@ class Transport {
   virtual uint32_t routes() const = 0;
   virtual void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
                     Callback<Response> done) = 0;
+  // The relay itself answers, with kOk if it can reach any validator that is ready.
+  virtual void ping(uint32_t route, Duration timeout, Callback<Response> done) = 0;
 
   // How many servers offer the feed: the relays, or the validators without them.
   virtual uint32_t sources() const = 0;

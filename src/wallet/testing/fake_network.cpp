@@ -50,28 +50,43 @@ void FakeNetwork::post(uint32_t route, uint32_t validator, Bytes envelope, Durat
                        Callback<Response> done) {
   called.push_back(validator);
   const Pending pending = expect(timeout, std::move(done));
-  const auto [health, extra_delay] = validators.at(validator);
-  if (relays.at(route).silent || health == Health::silent) return;
-  if (health == Health::refusing) return respond(pending, 2 * one_way, {kBadGateway});
-  loop_.after(one_way + extra_delay, [=, this, envelope = std::move(envelope)] {
+  const Validator& to = validators.at(validator);
+  const Relay& relay = relays.at(route);
+  if (relay.silent || relay.drops_calls || to.health == Health::silent) return;
+  if (to.health == Health::refusing) {
+    return respond(pending, 2 * one_way + relay.extra_delay, {kBadGateway});
+  }
+  const Duration delay = one_way + relay.extra_delay + to.extra_delay;
+  loop_.after(delay, [=, this, envelope = std::move(envelope)] {
     take_call(validator, envelope, pending);
   });
+}
+
+void FakeNetwork::ping(uint32_t route, Duration timeout, Callback<Response> done) {
+  const Pending pending = expect(timeout, std::move(done));
+  const Relay& relay = relays.at(route);
+  if (!relay.silent) respond(pending, one_way + relay.extra_delay, {Response::kOk});
 }
 
 void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pending& pending) {
   const auto opened = protocol::open_call(ledger_.id(), keys_[validator], envelope).value();
   envelopes.push_back({loop_.now(), envelope.size(), opened.call.value()});
-  const Health health = validators[validator].health;
+  const Duration queue = std::max(verifier_free_at_ - loop_.now(), Duration{});
+  const bool is_full =
+      queue > longest_queue && std::holds_alternative<ledger::Record>(*opened.call);
+  const Health health = is_full ? Health::busy : validators[validator].health;
   protocol::Reply reply = answer(health, opened.call);
   reply.seal = ledger_.seals().size();
   reply.seal_hash = ledger::hash_of(ledger_.seals().back().header);
   if (health == Health::losing_replies && reply.answer == Answer::judged) return;
-  Duration delay = one_way;
+  const Duration wait = queue + verifying_time + commit_time + validators[validator].extra_hold;
+  reply.usual_wait_us = wait.count();
   if (reply.answer == Answer::judged) {
-    verifier_free_at_ = std::max(verifier_free_at_, loop_.now()) + verifying_time;
-    delay += verifier_free_at_ - loop_.now() + commit_time;
+    verifier_free_at_ = loop_.now() + queue + verifying_time;
+    reply.held_us = wait.count();
   }
-  respond(pending, delay, {Response::kOk, protocol::seal_reply(opened.reply_key, reply)});
+  respond(pending, one_way + Duration(reply.held_us),
+          {Response::kOk, protocol::seal_reply(opened.reply_key, reply)});
 }
 
 protocol::Reply FakeNetwork::answer(Health health, const Result<protocol::Call>& call) {

@@ -21,10 +21,13 @@ class FakeNetwork final : public Transport {
   };
   struct Validator {
     Health health = Health::up;
-    Duration extra_delay{};
+    Duration extra_delay{};  // On the way to it.
+    Duration extra_hold{};   // Inside it, for records.
   };
   struct Relay {
     bool silent = false;
+    Duration extra_delay{};  // For calls and pings.
+    bool drops_calls = false;
     // Its feed ends at this seal.
     std::optional<ledger::SealNumber> stuck_at;
     // Changes a feed file on its way.
@@ -42,6 +45,7 @@ class FakeNetwork final : public Transport {
   uint32_t sources() const override { return relays.size(); }
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<Response> done) override;
+  void ping(uint32_t route, Duration timeout, Callback<Response> done) override;
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
            Callback<Response> done) override;
 
@@ -49,8 +53,10 @@ class FakeNetwork final : public Transport {
   std::vector<Relay> relays;
   Duration one_way = std::chrono::milliseconds(2);
   Duration commit_time = std::chrono::milliseconds(20);
-  // Each record's envelope takes its turn for this long, in one queue that never refuses.
+  // Each record's envelope takes its turn for this long, in one queue.
   Duration verifying_time{};
+  // Past this, the queue refuses with `busy`.
+  Duration longest_queue = Duration::max();
   size_t max_reply_bytes = protocol::kMaxFeedBytes;
   Duration time_for_each_feed_byte{};  // Replies share the link, and take turns.
 

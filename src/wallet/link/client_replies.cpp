@@ -1,0 +1,108 @@
+// What the client learns and does when a copy of a call comes back.
+#include "protocol/envelope.h"
+#include "wallet/link/client.h"
+
+namespace pledger::wallet {
+namespace {
+
+using protocol::Answer;
+
+// Further Confirms that a quiet wallet sends in search of a quicker validator.
+constexpr uint32_t kMostScouts = 2;
+
+bool is_final(CallKind kind, Answer answer) {
+  if (kind == CallKind::confirm) return answer == Answer::confirmed;
+  return answer == Answer::judged || answer == Answer::invalid;
+}
+
+// Only a sealed reply counts: a relay could make up anything else.
+std::optional<protocol::Reply> reply_in(const Response& response, const crypto::Key& reply_key) {
+  if (response.status != Response::kOk) return std::nullopt;
+  const auto reply = protocol::open_reply(reply_key, response.body);
+  return reply ? std::optional(*reply) : std::nullopt;
+}
+
+}  // namespace
+
+void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const Response& response) {
+  roster_.on_returned(copy.validator);
+  routes_.on_returned(copy.route);
+  const auto reply = reply_in(response, reply_key);
+  if (!reply) {
+    const bool is_limited = response.status == Response::kTooManyCalls;
+    if (!is_limited && !routes_.is_down(copy.route)) roster_.on_failed(copy.validator, loop_.now());
+    return on_setback(copy, is_limited);
+  }
+  routes_.on_reply(copy.route);
+  if (observer_) observer_(*reply);
+  if (is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);
+  roster_.on_declined(copy.validator, loop_.now());
+  on_setback(copy, reply->answer == Answer::busy);
+}
+
+void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {
+  const Instant now = loop_.now();
+  const Duration latency = now - copy.sent;
+  const Duration way = latency - std::min<Duration>(latency, Duration(reply.held_us));
+  const Duration usual = way + Duration(reply.usual_wait_us);
+  // A Confirm waits for a quorum and for the validator's replay, as a record does too.
+  roster_.on_answer(copy.validator, now,
+                    copy.kind == CallKind::confirm ? std::max(usual, latency) : usual);
+  // A late copy of a record may have found it committed already, so its time says nothing.
+  if (copy.kind == CallKind::confirm || calls_.contains(copy.call)) {
+    pace_.on_answer(copy.kind, now, latency);
+  }
+  if (copy.kind == CallKind::confirm) return;
+  newest_answered_ = std::max(newest_answered_, copy.sent);
+  if (latency > Strain::kLate) return on_strain(Strain::Sign::late, copy);
+  strain_.on_served(now);
+  window_.on_answer(now);
+}
+
+void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
+  learn_from(copy, reply);
+  std::optional<OpenCall> call = end(copy.call);
+  if (!call) return;
+  for (const uint32_t earlier : call->waiting_on) {
+    if (earlier == copy.validator) break;
+    roster_.on_overdue(earlier);
+  }
+  routes_.on_answer(call->first_route, copy.route);
+  retries_.on_answer();
+  if (copy.kind == CallKind::record) hedges_.on_answer();
+  if (copy.kind == CallKind::confirm && call->scouts < kMostScouts &&
+      roster_.trusts_only_slow(loop_.now())) {
+    calls_.at(confirm([](const protocol::Reply&) {})).scouts = call->scouts + 1;
+  }
+  send_overdue();
+  send_unsent();
+  call->done(reply);
+}
+
+void Client::on_setback(const Copy& copy, bool is_busy) {
+  const Instant now = loop_.now();
+  if (is_busy) ++counts_.busy;
+  const auto call = calls_.find(copy.call);
+  if (call == calls_.end()) return;
+  if (is_busy) {
+    on_strain(Strain::Sign::busy, copy);
+  } else if (copy.kind == CallKind::record && now - copy.sent > Strain::kLate) {
+    on_strain(Strain::Sign::late, copy);
+  }
+  OpenCall& open = call->second;
+  const bool was_newest = open.waiting_on.back() == copy.validator;
+  open.waiting_on.erase(std::ranges::find(open.waiting_on, copy.validator));
+  if (!was_newest) return;  // A later copy has already taken its place.
+  send_after(copy.call, open,
+             is_busy ? pace_.busy_delay(now, ++open.busy_answers)
+                     : Pace::retry_delay(++open.setbacks, now - open.first_sent));
+}
+
+void Client::on_strain(Strain::Sign sign, const Copy& copy) {
+  const Instant now = loop_.now();
+  if (!strain_.on_strained(sign, copy.validator, now)) return;
+  pace_.on_overload(now);
+  window_.on_overload(now, copy.sent, unsent_.size());
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,110 @@
+#include "wallet/link/routes.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "crypto/random.h"
+
+namespace pledger::wallet {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The first pings include handshakes, so the next follow soon.
+constexpr Duration kFirstSurveyGap = 500ms;
+constexpr Duration kLongestSurveyGap = 2min;
+constexpr Duration kPingTimeout = 4s;
+constexpr Duration kPingSlack = 50ms;
+// Less than the way to another site, and more than a busy moment adds.
+constexpr Duration kAsNear = 25ms;
+// A relay may answer pings and still lose calls.
+constexpr uint32_t kLossesToShun = 4;
+constexpr Duration kShunningLasts = 10s;
+// One connection is served by one of a relay's threads, so a busy wallet uses several relays.
+constexpr uint32_t kCopiesBeforeSpilling = 64;
+
+}  // namespace
+
+Routes::Routes(Loop& loop, Transport& transport)
+    : loop_(loop),
+      transport_(transport),
+      routes_(transport.routes()),
+      favourite_(crypto::random_below(routes_.size())),
+      survey_gap_(kFirstSurveyGap) {}
+
+std::vector<uint32_t> Routes::ranked() const {
+  Duration nearest = kPingTimeout;
+  for (uint32_t id = 0; id < routes_.size(); ++id) {
+    if (!is_down(id)) nearest = std::min(nearest, routes_[id].round_trip.value_or(kPingTimeout));
+  }
+  const auto rank_of = [&, now = loop_.now()](uint32_t id) {
+    const Route& route = routes_[id];
+    return std::tuple(
+        is_down(id),
+        now<route.shunned_until, route.round_trip.value_or(kPingTimeout)> nearest + kAsNear,
+        route.copies_out / kCopiesBeforeSpilling,
+        (id + routes_.size() - favourite_) % routes_.size());
+  };
+  std::vector<uint32_t> ids(routes_.size());
+  std::iota(ids.begin(), ids.end(), 0);
+  std::ranges::sort(ids, {}, rank_of);
+  return ids;
+}
+
+uint32_t Routes::after(uint32_t route) const {
+  const std::vector<uint32_t> ids = ranked();
+  const auto next = std::ranges::find(ids, route) + 1;
+  const bool is_last = next == ids.end() || is_down(route);
+  return is_last ? ids[ids.front() == route ? 1 % ids.size() : 0] : *next;
+}
+
+bool Routes::has_replied_since(uint32_t route, Instant then) const {
+  return routes_[route].replied_at > then;
+}
+
+bool Routes::is_down(uint32_t id) const {
+  const Route& route = routes_[id];
+  return route.has_failed ||
+         (route.pinged_at && route.round_trip && route.replied_at < *route.pinged_at &&
+          loop_.now() > *route.pinged_at + 2 * *route.round_trip + kPingSlack);
+}
+
+void Routes::survey_if_due() {
+  if (loop_.now() < next_survey_) return;
+  next_survey_ = loop_.now() + survey_gap_;
+  survey_gap_ = std::min(3 * survey_gap_, kLongestSurveyGap);
+  for (uint32_t id = 0; id < routes_.size(); ++id) check(id);
+}
+
+void Routes::check(uint32_t route) {
+  if (routes_.size() == 1 || routes_[route].pinged_at) return;
+  routes_[route].pinged_at = loop_.now();
+  transport_.ping(route, kPingTimeout, lifetime_.guard([this, route](const Response& response) {
+    on_ping(route, response);
+  }));
+}
+
+void Routes::on_ping(uint32_t id, const Response& response) {
+  Route& route = routes_[id];
+  const Duration took = loop_.now() - *route.pinged_at;
+  route.pinged_at.reset();
+  route.has_failed = response.status != Response::kOk;
+  if (route.has_failed) {
+    next_survey_ = std::min(next_survey_, loop_.now() + kShunningLasts);
+    return;
+  }
+  // A quick ping proves that a relay is near. A slow one may have met a busy moment.
+  route.round_trip = std::min(took, route.round_trip ? 2 * *route.round_trip + 1ms : took);
+}
+
+void Routes::on_answer(uint32_t first, uint32_t last) {
+  routes_[last].has_failed = false;
+  routes_[last].losses = 0;
+  if (first == last) return;
+  favourite_ = last;
+  if (++routes_[first].losses >= kLossesToShun) {
+    routes_[first].shunned_until = loop_.now() + kShunningLasts;
+  }
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,57 @@
+// Which relay carries the next copy of a call.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "wallet/link/transport.h"
+
+namespace pledger::wallet {
+
+// A wallet keeps to one near relay while that works. It pings them all now and then, which measures
+// their distance and keeps a connection to each ready, and pings one that has gone quiet at once.
+class Routes {
+ public:
+  Routes(Loop& loop, Transport& transport);
+
+  uint32_t best() const { return ranked().front(); }
+  // The best after `route`, so that a call's copies take all in turn.
+  uint32_t after(uint32_t route) const;
+  bool has_replied_since(uint32_t route, Instant then) const;
+  // Whether it has left a ping unanswered.
+  bool is_down(uint32_t route) const;
+
+  void survey_if_due();
+  void check(uint32_t route);
+
+  void on_sent(uint32_t route) { ++routes_[route].copies_out; }
+  void on_returned(uint32_t route) { --routes_[route].copies_out; }
+  // It carried a sealed reply.
+  void on_reply(uint32_t route) { routes_[route].replied_at = loop_.now(); }
+  // A call that first went by `first` was answered by way of `last`.
+  void on_answer(uint32_t first, uint32_t last);
+
+ private:
+  struct Route {
+    std::optional<Duration> round_trip;
+    std::optional<Instant> pinged_at;  // While a ping is out.
+    bool has_failed = false;
+    Instant replied_at = Instant::min();
+    Instant shunned_until = Instant::min();
+    uint32_t losses = 0;  // Calls in a row that another route had to carry.
+    uint32_t copies_out = 0;
+  };
+
+  std::vector<uint32_t> ranked() const;
+  void on_ping(uint32_t id, const Response& response);
+
+  Loop& loop_;
+  Transport& transport_;
+  std::vector<Route> routes_;
+  uint32_t favourite_;  // Among equals.
+  Instant next_survey_ = Instant::min();
+  Duration survey_gap_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::wallet
