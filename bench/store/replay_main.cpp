@@ -44,25 +44,22 @@ double background_seconds() {
   return seconds_of(CLOCK_PROCESS_CPUTIME_ID) - seconds_of(CLOCK_THREAD_CPUTIME_ID);
 }
 
-class MeteredStore final : public ledger::SpentSet {
+// Saves and merges as a validator does, on another thread.
+class KeptStore {
  public:
-  explicit MeteredStore(const std::filesystem::path& folder)
-      : disk_(store::open_folder(folder).value()), store_(NullifierStore::open(*disk_).value()) {}
+  explicit KeptStore(const std::filesystem::path& folder)
+      : disk_(store::open_folder(folder).value()),
+        store_(NullifierStore::open(*disk_).value()),
+        state_(store_->saved_state()) {}
 
-  NullifierStore::Spends find(std::span<const ledger::Nullifier> nullifiers) override {
-    NullifierStore::Spends spends;
-    finding += timed(CLOCK_THREAD_CPUTIME_ID, [&] { spends = store_->find(nullifiers); });
-    return spends;
-  }
-
-  void add(std::vector<ledger::SpentEntry> entries) override {
-    adding += timed(CLOCK_THREAD_CPUTIME_ID,
-                    [&] { add_in_lots(std::move(entries), NullifierStore::kRunEntries); });
-  }
+  NullifierStore& spent() { return *store_; }
 
   void fill(uint64_t count, size_t lot) {
     constexpr size_t kStep = kSealRows * ledger::kNullifiersPerTx;
-    for (uint64_t done = 0; done < count; done += kStep) add_in_lots(random_entries(kStep), lot);
+    for (uint64_t done = 0; done < count; done += kStep) {
+      store_->add(random_entries(kStep));
+      save_if_it_has(lot);
+    }
     settle();
   }
 
@@ -71,19 +68,15 @@ class MeteredStore final : public ledger::SpentSet {
     maintenance_.get();
   }
 
-  double finding = 0;
-  double adding = 0;
-
- private:
-  void add_in_lots(std::vector<ledger::SpentEntry> entries, size_t lot) {
-    store_->add(std::move(entries));
+  void save_if_it_has(size_t lot) {
     if (store_->added_since_freeze() >= lot) save_in_background();
   }
 
+ private:
   // It waits for the last lot, so that every merge is done and counted, however fast the input.
   void save_in_background() {
     if (maintenance_.valid()) maintenance_.get();
-    store_->freeze({});
+    store_->freeze(state_);
     maintenance_ = std::async(std::launch::async, [this] {
       while (store_->needs_maintenance()) PLEDGER_CHECK(store_->maintain().has_value());
     });
@@ -91,41 +84,55 @@ class MeteredStore final : public ledger::SpentSet {
 
   std::unique_ptr<store::FileSystem> disk_;
   std::unique_ptr<NullifierStore> store_;
+  Bytes state_;  // Kept as it was, so that a validator can still start from the folder.
   std::future<void> maintenance_;
 };
 
+// The queries of a pool's draw: a value, a member of a set, and an encrypted sum.
+ledger::Transcript pool_like_transcript() {
+  return {ledger::Equals{"terms", {}},
+          ledger::Contains{.field = "registries", .item = Bytes(32), .expected = false},
+          ledger::AddToSum{"outstanding", crypto::Ciphertext{}.encode()}};
+}
+
 // Preparing is the workers' job in a validator, so it is not timed.
-std::vector<ledger::Prepared> next_batch(const ledger::LedgerId& id,
-                                         const ledger::SealHeader& head) {
+std::vector<ledger::Prepared> next_batch(const ledger::LedgerId& id, const ledger::SealHeader& head,
+                                         const ledger::Transcript& transcript) {
   const auto first = crypto::random<uint64_t>();
   std::vector<ledger::Prepared> batch;
   batch.reserve(kBatchRows);
   for (size_t row = 0; row < kBatchRows; ++row) {
-    const auto transaction = ledger::sample::transaction(first + row, {head.number, head.root});
+    const auto transaction =
+        ledger::sample::transaction(first + row, {head.number, head.root}, transcript);
     batch.push_back(ledger::prepare(id, transaction).value());
   }
   return batch;
 }
 
-void replay(MeteredStore& spent, uint64_t transactions) {
+void replay(KeptStore& store, uint64_t transactions, const ledger::Transcript& transcript) {
   const ledger::LedgerId id;
-  ledger::Ledger ledger(id, spent);
+  ledger::Ledger ledger(id, store.spent());
   PLEDGER_CHECK(ledger.found(ledger::sample::founding()).has_value());
   const double background_before = background_seconds();
   double replaying = 0;
+  double longest_close = 0;
   for (uint64_t done = kBatchRows; done <= transactions; done += kBatchRows) {
-    const auto batch = next_batch(id, ledger.head());
-    replaying += timed(CLOCK_THREAD_CPUTIME_ID, [&] {
-      ledger.apply(batch);
-      if (done % kSealRows == 0) ledger.seal({done, 1}, 0);
+    const auto batch = next_batch(id, ledger.head(), transcript);
+    replaying += timed(CLOCK_THREAD_CPUTIME_ID, [&] { ledger.apply(batch); });
+    if (done % kSealRows != 0) continue;
+    const double closing = timed(CLOCK_THREAD_CPUTIME_ID, [&] {
+      ledger.seal({done, 1}, 0);
+      store.save_if_it_has(NullifierStore::kRunEntries);
     });
+    replaying += closing;
+    longest_close = std::max(longest_close, closing);
   }
   PLEDGER_CHECK(ledger.end() == transactions + 1);
-  spent.settle();
+  store.settle();
   const double scale = 1e6 / transactions;
-  fmt::print("CPU us/tx: replay {:.2f} (find {:.2f}, add {:.2f}), background {:.2f}\n",
-             replaying * scale, spent.finding * scale, spent.adding * scale,
-             (background_seconds() - background_before) * scale);
+  fmt::print("CPU us/tx: replay {:.2f}, background {:.2f}; longest closing of a seal {:.2f} ms\n",
+             replaying * scale, (background_seconds() - background_before) * scale,
+             longest_close * 1e3);
 }
 
 }  // namespace
@@ -138,13 +145,15 @@ int main(int argc, char** argv) {
   uint64_t fill_millions = 0;
   uint64_t thousands = 2000;
   bool bulk = false;
+  bool bare = false;
   app.add_option("folder", folder)->required();
   app.add_option("--fill", fill_millions, "Millions of nullifiers to add first");
   app.add_flag("--bulk", bulk, "Fill as ageing does, not in the lots of a running validator");
   app.add_option("--replay", thousands, "Thousands of transactions")->capture_default_str();
+  app.add_flag("--bare", bare, "Leave transcripts empty");
   CLI11_PARSE(app, argc, argv);
 
-  std::optional<MeteredStore> spent;
+  std::optional<KeptStore> spent;
   const size_t fill_lot = bulk ? NullifierStore::kBulkEntries : NullifierStore::kRunEntries;
   fmt::print("opened in {:.2f} s\n", timed(CLOCK_MONOTONIC, [&] { spent.emplace(folder); }));
   if (fill_millions > 0) {
@@ -153,7 +162,8 @@ int main(int argc, char** argv) {
     fmt::print("filled in {:.1f} s; background CPU {:.2f} us/tx\n", seconds,
                background_seconds() * pledger::ledger::kNullifiersPerTx / fill_millions);
   }
-  if (thousands > 0) replay(*spent, thousands * 1000);
+  if (thousands > 0)
+    replay(*spent, thousands * 1000, bare ? pledger::ledger::Transcript{} : pool_like_transcript());
   fmt::print("peak memory {:.0f} MB\n", pledger::peak_megabytes());
   return 0;
 }

@@ -21,10 +21,9 @@ struct ZeroVerifier final : proof::Verifier {
 };
 
 struct ForgetfulSet final : ledger::SpentSet {
-  std::vector<std::optional<ledger::Spend>> find(std::span<const ledger::Nullifier> all) override {
-    return std::vector<std::optional<ledger::Spend>>(all.size());
-  }
-  void add(std::vector<ledger::SpentEntry>) override {}
+  std::optional<ledger::Spend> find(const ledger::Nullifier&) override { return {}; }
+  void add(std::span<const ledger::SpentEntry>) override {}
+  void forget_from(ledger::Position) override {}
 };
 
 class AuditTest : public ::testing::Test {

@@ -1,34 +1,36 @@
 #pragma once
 
-#include "ledger/seal.h"
-#include "ledger/spent_set.h"
+#include "ledger/seal_file.h"
+#include "ledger/tree.h"
 
 namespace pledger::ledger {
 
-// The seal in the making: what has committed since the last one.
+// The seal in the making: what has committed since the last one. Each record is encoded, hashed
+// and added to the tree as it comes, so that closing the seal holds up no receipt.
 class Draft {
  public:
-  explicit Draft(Position start) : start_(start) {}
+  Draft() : Draft(Frontier{}) {}
+  // It makes room for files a little larger than `like`.
+  explicit Draft(const Frontier& start, const SealFiles& like = {});
 
-  Position end() const { return start_ + seal_.scan.rows.size(); }
-  bool empty() const { return seal_.scan.rows.empty(); }
-  const Spend* find(const Nullifier& nullifier) const;
+  const Frontier& frontier() const { return frontier_; }
+  Position end() const { return frontier_.size; }
+  const std::vector<Refusal>& refusals() const { return refusals_; }
 
-  // Returns the record's own position.
-  Position add(const Prepared& prepared);
-  void add(const Refusal& refusal) { seal_.evidence.refusals.push_back(refusal); }
+  void add(const Prepared& prepared);
+  void add(const Refusal& refusal) { refusals_.push_back(refusal); }
 
-  // Rows and evidence; the header and the field changes are the caller's to fill.
-  Seal& seal() { return seal_; }
-  std::vector<SpentEntry> take_spends() { return std::move(spends_); }
+  // Fills in the header's end, root and part hashes. Nothing may be added afterwards.
+  SealFiles close(SealHeader& header, const std::vector<FieldChange>& changes);
 
  private:
-  void add_rows(const Statement& statement, const Prepared::Effects& effects);
+  void add_rows(const Statement& statement, const TreeHash& leaf);
 
-  Position start_;
-  Seal seal_;
-  std::vector<SpentEntry> spends_;
-  absl::flat_hash_map<Nullifier, uint32_t> spend_index_;
+  Frontier frontier_;
+  SealFileWriter scan_;
+  SealFileWriter detail_;
+  SealFileWriter evidence_;
+  std::vector<Refusal> refusals_;
 };
 
 }  // namespace pledger::ledger

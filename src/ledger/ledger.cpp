@@ -8,21 +8,22 @@
 #include "base/overloaded.h"
 #include "ledger/draft.h"
 #include "ledger/replay.h"
+#include "ledger/spends.h"
 #include "ledger/window.h"
 
 namespace pledger::ledger {
 
 class Ledger::State {
  public:
-  // What the spent set holds for each of a record's nullifiers.
-  using Lookups = std::span<const std::optional<Spend>>;
-
   State(const LedgerId& ledger, SpentSet& spent_set) : id(ledger), spent(spent_set) {}
 
-  Receipt judge(const Prepared& prepared, Lookups lookups) {
+  void foresee(const Prepared& prepared) {
+    for (const auto& transaction : prepared.transactions) spent.foresee(transaction.spends);
+  }
+
+  Receipt judge(const Prepared& prepared) {
     const auto* act = std::get_if<Act>(&prepared.record);
-    return act != nullptr ? judge_act(*act, prepared, lookups)
-                          : judge_transaction(prepared, lookups);
+    return act != nullptr ? judge_act(*act, prepared) : judge_transaction(prepared);
   }
 
   Receipt enact(const Motion& motion, const Prepared& prepared) {
@@ -41,13 +42,12 @@ class Ledger::State {
   }
 
   // The one way in which a seal becomes the head, whether it was made here or fetched.
-  void advance(const Seal& seal, const Frontier& grown, std::vector<SpentEntry> spends) {
-    spent.add(std::move(spends));
-    fields.advance(seal.scan.changes);
-    window.advance(seal.header.root, seal.evidence.refusals);
+  void advance(const SealHeader& header, const Frontier& grown,
+               std::span<const FieldChange> changes, std::span<const Refusal> refusals) {
+    fields.advance(changes);
+    window.advance(header.root, refusals);
     frontier = grown;
-    head = seal.header;
-    draft = Draft(head.end);
+    head = header;
   }
 
   Frontier grown_by(const Scan& scan) const {
@@ -62,19 +62,20 @@ class Ledger::State {
   Frontier frontier;
   Window window;
   Replay fields;
-  Draft draft{0};
+  Draft draft;
 
  private:
-  Receipt judge_transaction(const Prepared& prepared, Lookups lookups) {
+  Receipt judge_transaction(const Prepared& prepared) {
     const Statement& statement = std::get<Transaction>(prepared.record).statement;
+    const std::span<const Nullifier> spends = prepared.transactions.front().spends;
     // First, or a late retry of a committed spend would look like a failure.
-    const Spend* first = spend_of(prepared.transactions.front().spends.front(), lookups.front());
-    if (first != nullptr && first->id == prepared.id) return {Verdict::committed, first->position};
+    const std::optional<Spend> first = spent.find(spends.front());
+    if (first && first->id == prepared.id) return {Verdict::committed, first->position};
     if (const Receipt* earlier = window.refusal_of(prepared.id)) return *earlier;
 
     std::span<const crypto::Ciphertext> addends = prepared.addends;
     const Receipt receipt = !window.holds(statement.anchor) ? refuse(Verdict::stale_root)
-                            : any_spent(prepared, lookups)
+                            : first || any_spent(spends.subspan(1))
                                 ? refuse(Verdict::spent)
                                 : settle(prepared, run(statement, addends));
     if (receipt.verdict != Verdict::committed && !window.has_left(statement.anchor.seal)) {
@@ -85,7 +86,7 @@ class Ledger::State {
     return receipt;
   }
 
-  Receipt judge_act(const Act& act, const Prepared& prepared, Lookups lookups) {
+  Receipt judge_act(const Act& act, const Prepared& prepared) {
     const uint64_t sequence = act.motion.sequence;
     if (is_listed(kActsField, encode(sequence)) || !is_listed(kActsField, encode(sequence - 1))) {
       return refuse(Verdict::out_of_turn);
@@ -95,7 +96,9 @@ class Ledger::State {
     if (2 * signed_by <= fields.current().entries(kSystem, kGovernorsField).size()) {
       return refuse(Verdict::under_signed);
     }
-    return any_spent(prepared, lookups) ? refuse(Verdict::spent) : enact(act.motion, prepared);
+    const bool is_spent = std::ranges::any_of(
+        prepared.transactions, [&](const auto& one) { return any_spent(one.spends); });
+    return is_spent ? refuse(Verdict::spent) : enact(act.motion, prepared);
   }
 
   bool is_listed(const char* system_field, ByteView item) const {
@@ -113,23 +116,17 @@ class Ledger::State {
       return refuse(Verdict::transcript_failed);
     }
     fields.keep();
-    return {Verdict::committed, draft.add(prepared)};
+    Position position = draft.end();
+    for (const auto& effects : prepared.transactions) spent.add(spends_of(effects, position++));
+    draft.add(prepared);
+    return {Verdict::committed, draft.end() - 1};
   }
 
   Receipt refuse(Verdict verdict) const { return {verdict, draft.end()}; }
 
-  const Spend* spend_of(const Nullifier& nullifier, const std::optional<Spend>& stored) const {
-    return stored && stored->position < head.end ? &*stored : draft.find(nullifier);
-  }
-
-  bool any_spent(const Prepared& prepared, Lookups lookups) const {
-    auto stored = lookups.begin();
-    for (const auto& transaction : prepared.transactions) {
-      for (const Nullifier& nullifier : transaction.spends) {
-        if (spend_of(nullifier, *stored++) != nullptr) return true;
-      }
-    }
-    return false;
+  bool any_spent(std::span<const Nullifier> nullifiers) {
+    return std::ranges::any_of(
+        nullifiers, [&](const Nullifier& nullifier) { return spent.find(nullifier).has_value(); });
   }
 };
 
@@ -140,7 +137,7 @@ Ledger::Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoi
   state_->frontier = checkpoint->frontier;
   state_->window = Window(checkpoint->header.number, checkpoint->window, checkpoint->refusals);
   state_->fields.advance(checkpoint->fields);
-  state_->draft = Draft(checkpoint->header.end);
+  state_->draft = Draft(checkpoint->frontier);
 }
 
 Ledger::~Ledger() = default;
@@ -158,20 +155,13 @@ Result<Sealed> Ledger::found(const Motion& founding, uint64_t unix_time_ms) {
 }
 
 std::vector<Receipt> Ledger::apply(std::span<const Prepared> records) {
-  std::vector<Nullifier> nullifiers;
-  nullifiers.reserve(records.size() * kNullifiersPerTx);
-  for (const Prepared& record : records) {
-    for (const auto& one : record.transactions) {
-      nullifiers.insert(nullifiers.end(), one.spends.begin(), one.spends.end());
-    }
-  }
-  const auto stored = state_->spent.find(nullifiers);
-  State::Lookups rest = stored;
+  // Each record's lookups are fetched from memory while the one before it is judged and hashed.
+  if (!records.empty()) state_->foresee(records.front());
   std::vector<Receipt> receipts;
   receipts.reserve(records.size());
-  for (const Prepared& record : records) {
-    receipts.push_back(state_->judge(record, rest));
-    rest = rest.subspan(record.transactions.size() * kNullifiersPerTx);
+  for (size_t at = 0; at < records.size(); ++at) {
+    if (at + 1 < records.size()) state_->foresee(records[at + 1]);
+    receipts.push_back(state_->judge(records[at]));
   }
   return receipts;
 }
@@ -181,19 +171,17 @@ void Ledger::carry(std::span<const Refusal> refusals) {
 }
 
 std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bool even_if_empty) {
-  if (state_->draft.empty() && !even_if_empty) return std::nullopt;
-  Seal seal = std::move(state_->draft.seal());
-  const Frontier grown = state_->grown_by(seal.scan);
-  seal.scan.changes = state_->fields.unsealed_changes();
-  seal.header = {.number = head().number + 1,
-                 .previous = head_hash(),
-                 .closed_at = closed_at,
-                 .unix_time_ms = std::max(unix_time_ms, head().unix_time_ms),
-                 .end = grown.size,
-                 .root = grown.root()};
-  SealFiles files = encode_seal(seal);
-  state_->advance(seal, grown, state_->draft.take_spends());
-  return Sealed{seal.header, std::move(files)};
+  if (end() == head().end && !even_if_empty) return std::nullopt;
+  SealHeader header{.number = head().number + 1,
+                    .previous = head_hash(),
+                    .closed_at = closed_at,
+                    .unix_time_ms = std::max(unix_time_ms, head().unix_time_ms)};
+  Draft& draft = state_->draft;
+  const std::vector<FieldChange> changes = state_->fields.unsealed_changes();
+  SealFiles files = draft.close(header, changes);
+  state_->advance(header, draft.frontier(), changes, draft.refusals());
+  draft = Draft(state_->frontier, files);
+  return Sealed{header, std::move(files)};
 }
 
 Result<> Ledger::absorb(const Seal& seal) {
@@ -204,9 +192,12 @@ Result<> Ledger::absorb(const Seal& seal) {
     return fail("diverged",
                 fmt::format("seal {} does not follow seal {}", header.number, head().number));
   }
-  auto spends = spends_of(seal);
+  const auto spends = spends_of(seal);
   PLEDGER_TRY(spends);
-  state_->advance(seal, grown, std::move(*spends));
+  if (end() > head().end) state_->spent.forget_from(head().end);
+  state_->spent.add(*spends);
+  state_->advance(header, grown, seal.scan.changes, seal.evidence.refusals);
+  state_->draft = Draft(grown);
   return {};
 }
 

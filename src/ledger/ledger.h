@@ -26,7 +26,8 @@ struct Sealed {
 // The replicated state machine: deterministic, with no I/O, for one thread at a time.
 class Ledger {
  public:
-  // Starts before the genesis, or at a checkpoint. `spent` must outlive it.
+  // Starts before the genesis, or at a checkpoint. `spent` must hold just the nullifiers up to
+  // there, and outlive the ledger.
   Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoint>& checkpoint = {});
   ~Ledger();
 
@@ -58,8 +59,5 @@ class Ledger {
   class State;
   std::unique_ptr<State> state_;
 };
-
-// The nullifiers that a seal adds to the spent set.
-Result<std::vector<SpentEntry>> spends_of(const Seal& seal);
 
 }  // namespace pledger::ledger

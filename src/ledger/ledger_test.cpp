@@ -134,14 +134,25 @@ TEST(Replicas, AbsorbingReplacesUnsealedWorkAndGivesTheSameVerdicts) {
   EXPECT_EQ(behind.ledger.seal({}, 0).value().files, ahead.ledger.seal({}, 0).value().files);
 }
 
-TEST(Replicas, ACheckpointIgnoresNullifiersStoredAfterIt) {
+TEST(Replicas, AbsorbingTakesBackTheNullifiersOfUnsealedWork) {
+  Chain ahead;
+  Chain behind;
+  const Transaction dropped = transaction(1, ahead.anchor());
+  behind.submit(dropped);
+  ahead.submit(transaction(2, ahead.anchor()));
+  ahead.seal();
+  ASSERT_TRUE(behind.ledger.absorb(*read_seal(ahead.seals.back().files)));
+  EXPECT_EQ(behind.submit(dropped), ahead.submit(dropped));
+  EXPECT_EQ(behind.ledger.seal({}, 0).value().files, ahead.ledger.seal({}, 0).value().files);
+}
+
+TEST(Replicas, ALedgerGoesOnFromItsCheckpoint) {
   Chain chain;
-  const Checkpoint checkpoint = chain.ledger.checkpoint();
+  Chain twin;
+  Ledger restarted(twin.id, twin.spent, twin.ledger.checkpoint());
   const Prepared prepared = *prepare(chain.id, transaction(1, chain.anchor()));
   chain.ledger.apply({&prepared, 1});
   chain.seal();
-
-  Ledger restarted(chain.id, chain.spent, checkpoint);
   restarted.apply({&prepared, 1});
   EXPECT_EQ(restarted.seal({1, 1}, 1).value().files, chain.seals.back().files);
 }

@@ -2,30 +2,26 @@
 
 #include <fmt/format.h>
 
-#include "crypto/hash.h"
+#include "ledger/seal_file.h"
 
 namespace pledger::ledger {
 namespace {
 
-constexpr uint8_t kSealVersion = 1;
-
-size_t index_of(Part part) { return static_cast<size_t>(part); }
-
-size_t preamble_size(Part part) {
-  return part == Part::scan ? encoded_size(kSealVersion, SealHeader{}) : sizeof kSealVersion;
-}
-
-PartHash hash_of(Part part, ByteView file) {
-  return crypto::hash<PartHash>("pledger.part", part, file.subspan(preamble_size(part)));
-}
-
 template <class Content>
 Result<Content> read_part(const SealHeader& header, Part part, ByteView file) {
-  if (file.size() < preamble_size(part) || file[0] != kSealVersion ||
-      hash_of(part, file) != header.parts[index_of(part)]) {
+  const auto content = checked_content(header, part, file);
+  if (!content) {
     return fail("damaged", fmt::format("a file of seal {} does not match its hash", header.number));
   }
-  return decode<Content>(file.subspan(preamble_size(part)));
+  return decode<Content>(*content);
+}
+
+template <class Item, class... Rest>
+Bytes write_part(SealHeader& header, Part part, const std::vector<Item>& list,
+                 const Rest&... rest) {
+  SealFileWriter writer(part, preamble_size(part) + encoded_size(list, rest...));
+  for (const Item& item : list) writer.add(item);
+  return std::move(writer).finish(header, rest...);
 }
 
 Transaction join(const Remainder& rest, const ScanRow& scan, const DetailRow& detail) {
@@ -40,13 +36,18 @@ SealHash hash_of(const SealHeader& header) {
   return crypto::hash<SealHash>("pledger.seal", header);
 }
 
+size_t size_of(const SealFiles& files) {
+  size_t bytes = 0;
+  for (const Bytes& file : files) bytes += file.size();
+  return bytes;
+}
+
 SealFiles encode_seal(Seal& seal) {
-  SealFiles files{encode(kSealVersion, seal.header, seal.scan), encode(kSealVersion, seal.detail),
-                  encode(kSealVersion, seal.evidence)};
-  for (const Part part : kParts) {
-    seal.header.parts[index_of(part)] = hash_of(part, files[index_of(part)]);
-  }
-  write_header(seal.header, files);
+  auto& [header, scan, detail, evidence] = seal;
+  SealFiles files{write_part(header, Part::scan, scan.rows, scan.changes),
+                  write_part(header, Part::detail, detail.rows),
+                  write_part(header, Part::evidence, evidence.records, evidence.refusals)};
+  write_header(header, files);
   return files;
 }
 

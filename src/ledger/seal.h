@@ -14,6 +14,7 @@ using PartHash = Digest<struct PartHashTag>;
 enum class Part : uint8_t { scan, detail, evidence };
 constexpr Part last_value(Part) { return Part::evidence; }
 inline constexpr std::array kParts{Part::scan, Part::detail, Part::evidence};
+constexpr size_t index_of(Part part) { return static_cast<size_t>(part); }
 
 // The consensus log entry that closed a seal. Zero for the genesis and for filler.
 struct LogPoint {
@@ -49,8 +50,8 @@ struct DetailRow {
 
 // What every wallet reads. `changes` has the last value of each entry that was written.
 struct Scan {
-  std::vector<FieldChange> changes;
   std::vector<ScanRow> rows;
+  std::vector<FieldChange> changes;
 };
 
 // What restores and viewers read as well.
@@ -92,6 +93,8 @@ struct Seal {
 
 // A seal's files, indexed by Part. Each starts with a version; the scan file then has the header.
 using SealFiles = std::array<Bytes, kParts.size()>;
+
+size_t size_of(const SealFiles& files);
 
 // Encodes the seal, and fills in its header's part hashes.
 SealFiles encode_seal(Seal& seal);

@@ -2,18 +2,17 @@
 
 namespace pledger::ledger {
 
-std::vector<std::optional<Spend>> MemorySpentSet::find(std::span<const Nullifier> nullifiers) {
-  std::vector<std::optional<Spend>> found;
-  found.reserve(nullifiers.size());
-  for (const Nullifier& nullifier : nullifiers) {
-    const auto entry = spends_.find(nullifier);
-    found.push_back(entry == spends_.end() ? std::nullopt : std::optional(entry->second));
-  }
-  return found;
+std::optional<Spend> MemorySpentSet::find(const Nullifier& nullifier) {
+  const auto entry = spends_.find(nullifier);
+  return entry == spends_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-void MemorySpentSet::add(std::vector<SpentEntry> entries) {
+void MemorySpentSet::add(std::span<const SpentEntry> entries) {
   for (const auto& [nullifier, spend] : entries) spends_.insert_or_assign(nullifier, spend);
+}
+
+void MemorySpentSet::forget_from(Position first) {
+  absl::erase_if(spends_, [&](const auto& entry) { return entry.second.position >= first; });
 }
 
 }  // namespace pledger::ledger

@@ -19,19 +19,24 @@ struct SpentEntry {
   Spend spend;
 };
 
-// The exact, permanent set of sealed nullifiers. It may hold entries from beyond the ledger's last
-// seal, which the ledger ignores, and may be given an entry twice. It throws if it cannot answer.
+// The exact set of committed nullifiers, unsealed ones included. It throws if it cannot answer.
 class SpentSet {
  public:
   virtual ~SpentSet() = default;
-  virtual std::vector<std::optional<Spend>> find(std::span<const Nullifier> nullifiers) = 0;
-  virtual void add(std::vector<SpentEntry> entries) = 0;
+  // A hint that these will soon be looked up, so that their memory can arrive meanwhile.
+  virtual void foresee(std::span<const Nullifier>) {}
+  virtual std::optional<Spend> find(const Nullifier& nullifier) = 0;
+  // In the order of their positions.
+  virtual void add(std::span<const SpentEntry> entries) = 0;
+  // Takes back the entries at and after `first`, none of which is sealed.
+  virtual void forget_from(Position first) = 0;
 };
 
 class MemorySpentSet final : public SpentSet {
  public:
-  std::vector<std::optional<Spend>> find(std::span<const Nullifier> nullifiers) override;
-  void add(std::vector<SpentEntry> entries) override;
+  std::optional<Spend> find(const Nullifier& nullifier) override;
+  void add(std::span<const SpentEntry> entries) override;
+  void forget_from(Position first) override;
 
  private:
   absl::flat_hash_map<Nullifier, Spend> spends_;

@@ -46,6 +46,7 @@ class Ager {
       if (progress) progress(rows_to(head.number) * ledger::kNotesPerTx);
     }
     if (maintenance_.valid()) PLEDGER_TRY(maintenance_.get());
+    if (writing_.valid()) PLEDGER_TRY(writing_.get());
     PLEDGER_TRY(stored_.save());
     return maintain();  // Now, so that those who share these files do not each merge them.
   }
@@ -64,7 +65,10 @@ class Ager {
     header.root = frontier_.root();
     ledger::write_header(header, filler.files);
     PLEDGER_TRY(ledger.absorb(filler.seal));
-    return stored_.keep(filler.files);
+    if (writing_.valid()) PLEDGER_TRY(writing_.get());
+    PLEDGER_TRY(stored_.hold(std::make_shared<const ledger::SealFiles>(std::move(filler.files))));
+    writing_ = std::async(std::launch::async, [this] { return stored_.archive().write_held(); });
+    return {};
   }
 
   Result<> maintain() {
@@ -91,6 +95,7 @@ class Ager {
   const uint64_t rows_;
   ledger::Frontier frontier_;
   std::future<Result<>> maintenance_;
+  std::future<Result<>> writing_;
 };
 
 // Returns the number of rows in the genesis seal.

@@ -54,9 +54,8 @@ TEST_F(AgeingTest, FillersNullifiersAreReallySpent) {
   MemoryFileSystem disk;
   ASSERT_TRUE(age(disk, genesis_, 30));
   const auto nullifiers = make_filler(id_, 2, 10).seal.detail.rows.back().nullifiers;
-  for (const auto& spend : NullifierStore::open(disk).value()->find(nullifiers)) {
-    EXPECT_EQ(spend.value().position, 10);
-  }
+  const auto store = NullifierStore::open(disk).value();
+  for (const auto& nullifier : nullifiers) EXPECT_EQ(store->find(nullifier).value().position, 10);
 }
 
 TEST_F(AgeingTest, RefusesARealLedgerAUsedOneAndTooSmallADisk) {

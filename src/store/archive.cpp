@@ -18,6 +18,12 @@ constexpr uint64_t kSegmentSeals = 1 << 16;  // Bounds the index that opening re
 
 std::string seal_name(SealNumber number) { return "seal " + std::to_string(number); }
 
+Result<SealNumber> number_of(const SealFiles& files) {
+  return ledger::read_header(files[index_of(ledger::Part::scan)]).map([](const auto& header) {
+    return header.number;
+  });
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Archive>> Archive::open(FileSystem& disk, uint64_t segment_bytes) {
@@ -50,7 +56,23 @@ Result<> Archive::find_last() {
 
 SealNumber Archive::last() const {
   const std::lock_guard lock(mutex_);
+  return durable_ + unsynced_.size() + held_.size();
+}
+
+SealNumber Archive::last_written() const {
+  const std::lock_guard lock(mutex_);
   return durable_ + unsynced_.size();
+}
+
+size_t Archive::held_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return held_bytes_;
+}
+
+std::shared_ptr<const SealFiles> Archive::find_held(SealNumber number) const {
+  const std::lock_guard lock(mutex_);
+  const SealNumber first = durable_ + unsynced_.size() + 1;
+  return number >= first && number - first < held_.size() ? held_[number - first] : nullptr;
 }
 
 SealNumber Archive::durable() const {
@@ -89,10 +111,11 @@ Result<Bytes> Archive::read_in_place(SealNumber number, size_t part) const {
 
 Result<Bytes> Archive::read(SealNumber number, ledger::Part part) const {
   if (number == 0 || number > last()) return fail(kNotFound, "there is no " + seal_name(number));
-  auto bytes = read_in_place(number, static_cast<size_t>(part));
+  if (const auto held = find_held(number)) return (*held)[index_of(part)];
+  auto bytes = read_in_place(number, index_of(part));
   if (bytes) return bytes;
   auto repaired = load_checked<SealFiles>(disk_, numbered_name(kRepairPrefix, number), kVersion);
-  if (repaired) return std::move((*repaired)[static_cast<size_t>(part)]);
+  if (repaired) return std::move((*repaired)[index_of(part)]);
   if (is_lost(bytes.error())) return damaged(seal_name(number));
   return bytes;
 }
@@ -102,16 +125,48 @@ Result<SealFiles> Archive::read(SealNumber number) const {
   for (const ledger::Part part : ledger::kParts) {
     auto bytes = read(number, part);
     PLEDGER_TRY(bytes);
-    files[static_cast<size_t>(part)] = std::move(*bytes);
+    files[index_of(part)] = std::move(*bytes);
   }
   return files;
 }
 
 Result<> Archive::put(const SealFiles& files) {
-  const auto header = ledger::read_header(files[static_cast<size_t>(ledger::Part::scan)]);
-  PLEDGER_TRY(header);
-  const SealNumber number = header->number;
-  if (number == last() + 1) return append(number, files);
+  const auto number = number_of(files);
+  PLEDGER_TRY(number);
+  if (*number != last() + 1) return repair(*number, files);
+  PLEDGER_TRY(write_held());
+  const std::lock_guard writing(write_mutex_);
+  return append(*number, files).map([&](Unsynced written) {
+    const std::lock_guard lock(mutex_);
+    unsynced_.push_back(std::move(written));
+  });
+}
+
+Result<> Archive::hold(std::shared_ptr<const SealFiles> files) {
+  const auto number = number_of(*files);
+  PLEDGER_TRY(number);
+  if (*number != last() + 1) return repair(*number, *files);
+  const std::lock_guard lock(mutex_);
+  held_bytes_ += ledger::size_of(*files);
+  held_.push_back(std::move(files));
+  return {};
+}
+
+Result<> Archive::write_held() {
+  const std::lock_guard writing(write_mutex_);
+  for (SealNumber number = last_written() + 1, newest = last(); number <= newest; ++number) {
+    const auto files = find_held(number);
+    auto written = append(number, *files);
+    PLEDGER_TRY(written);
+    const std::lock_guard lock(mutex_);
+    unsynced_.push_back(std::move(*written));
+    held_.pop_front();
+    held_bytes_ -= ledger::size_of(*files);
+  }
+  return {};
+}
+
+Result<> Archive::repair(SealNumber number, const SealFiles& files) {
   const auto held = read(number);
   if (held && *held == files) return {};
   if (held) return fail("diverged", "the archive holds a different " + seal_name(number));
@@ -120,23 +175,20 @@ Result<> Archive::put(const SealFiles& files) {
   return save_checked(disk_, numbered_name(kRepairPrefix, number), kVersion, files);
 }
 
-Result<> Archive::append(SealNumber number, const SealFiles& files) {
+Result<Archive::Unsynced> Archive::append(SealNumber number, const SealFiles& files) {
   if (!tail_ || tail_bytes_ >= segment_bytes_ || number - tail_segment_ >= kSegmentSeals) {
     PLEDGER_TRY(start_segment(number));
   }
   Slot slot{.offset = tail_bytes_};
-  uint64_t end = tail_bytes_;
+  std::array<ByteView, ledger::kParts.size()> pieces;
   for (size_t part = 0; part < files.size(); ++part) {
-    PLEDGER_TRY(tail_->write(end, files[part]));
+    pieces[part] = files[part];
     slot.sizes[part] = files[part].size();
     slot.checksums[part] = checksum_of(files[part]);
-    end += files[part].size();
   }
-  tail_->start_sync();
-  tail_bytes_ = end;
-  const std::lock_guard lock(mutex_);
-  unsynced_.push_back({{tail_segment_, slot}, tail_});
-  return {};
+  PLEDGER_TRY(tail_->write_bulk(tail_bytes_, pieces));
+  tail_bytes_ += ledger::size_of(files);
+  return Unsynced{{tail_segment_, slot}, tail_};
 }
 
 Result<> Archive::start_segment(SealNumber number) {
@@ -155,7 +207,8 @@ Result<> Archive::start_segment(SealNumber number) {
 }
 
 Result<> Archive::sync() {
-  const std::lock_guard only_one(sync_mutex_);
+  PLEDGER_TRY(write_held());
+  const std::lock_guard writing(write_mutex_);
   if (lost_writes_) return fail(*lost_writes_);
   std::unique_lock lock(mutex_);
   const std::vector<Unsynced> seals(unsynced_.begin(), unsynced_.end());

@@ -9,7 +9,7 @@
 
 namespace pledger::store {
 
-// One thread at a time may `put`, while any others call the rest.
+// One thread at a time may add the next seal, while any others call the rest.
 class Archive {
  public:
   static constexpr uint64_t kSegmentBytes = 256 << 20;
@@ -25,12 +25,18 @@ class Archive {
   Result<Bytes> read(ledger::SealNumber number, ledger::Part part) const;
   Result<ledger::SealFiles> read(ledger::SealNumber number) const;
 
-  // Appends seal last() + 1 without waiting for the disk. An older seal is repaired, durably, if
+  // Appends seal last() + 1 without syncing it. An older seal is repaired, durably, if
   // it is damaged. The caller has checked that the files are this ledger's. A failure changes
   // nothing.
   Result<> put(const ledger::SealFiles& files);
 
-  // Makes every seal that was put durable. After kDiskFull, try again; after others, open again.
+  // As `put`, but a new seal is only kept in memory, where it can be read, for another thread to
+  // write by `write_held` or `sync`.
+  Result<> hold(std::shared_ptr<const ledger::SealFiles> files);
+  size_t held_bytes() const;
+  Result<> write_held();
+
+  // Makes every seal so far durable. After kDiskFull, try again; after others, open again.
   Result<> sync();
 
  private:
@@ -53,25 +59,29 @@ class Archive {
   Result<> find_last();
   Result<Place> locate(ledger::SealNumber number) const;
   Result<Bytes> read_in_place(ledger::SealNumber number, size_t part) const;
-  Result<> append(ledger::SealNumber number, const ledger::SealFiles& files);
+  std::shared_ptr<const ledger::SealFiles> find_held(ledger::SealNumber number) const;
+  ledger::SealNumber last_written() const;
+  Result<Unsynced> append(ledger::SealNumber number, const ledger::SealFiles& files);
+  Result<> repair(ledger::SealNumber number, const ledger::SealFiles& files);
   Result<> start_segment(ledger::SealNumber number);
   Result<> sync_oldest(std::span<const Unsynced> seals);
 
   FileSystem& disk_;
   const uint64_t segment_bytes_;
 
-  // These belong to `put`. Each opening starts its own segment, so older files never change.
+  std::mutex write_mutex_;  // Held to write or sync a segment, and for these four.
+  // Each opening starts its own segment, so older files never change.
   std::shared_ptr<File> tail_;
   ledger::SealNumber tail_segment_ = 0;
   uint64_t tail_bytes_ = 0;
-
-  std::mutex sync_mutex_;
   std::optional<Error> lost_writes_;
 
   mutable std::mutex mutex_;  // Never held over I/O.
   std::vector<ledger::SealNumber> segments_;
   ledger::SealNumber durable_ = 0;
   std::deque<Unsynced> unsynced_;  // From durable_ + 1. An index lists only synced seals.
+  std::deque<std::shared_ptr<const ledger::SealFiles>> held_;  // After those.
+  size_t held_bytes_ = 0;
 };
 
 }  // namespace pledger::store

@@ -35,6 +35,26 @@ class ArchiveTest : public ::testing::Test {
   const sample::History history_{kSeals};
 };
 
+TEST_F(ArchiveTest, HeldSealsCanBeReadAndOutwaitAFullDisk) {
+  MemoryFileSystem disk;
+  auto archive = open(disk);
+  disk.set_capacity(10'000);
+  for (const auto& seal : history_.seals) {
+    ASSERT_TRUE(archive->hold(std::make_shared<const ledger::SealFiles>(seal.files)));
+  }
+  EXPECT_EQ(disk.used_bytes(), 0);
+  EXPECT_EQ(archive->sync().error().code, kDiskFull);
+  EXPECT_GT(archive->held_bytes(), 0);
+  for (const auto& seal : history_.seals) EXPECT_EQ(archive->read(seal.header.number), seal.files);
+
+  disk.set_capacity(1 << 20);
+  ASSERT_TRUE(archive->sync());
+  EXPECT_EQ(archive->held_bytes(), 0);
+  disk.cut_power(1);
+  archive = open(disk);
+  for (const auto& seal : history_.seals) EXPECT_EQ(archive->read(seal.header.number), seal.files);
+}
+
 TEST_F(ArchiveTest, RefusesGapsAndOtherHistories) {
   MemoryFileSystem disk;
   const auto archive = open(disk);

@@ -23,9 +23,16 @@ class File {
   virtual Result<Bytes> read(uint64_t offset, size_t size) const = 0;
   // Until `sync`, a power cut may keep any part of it. So may a failure.
   virtual Result<> write(uint64_t offset, ByteView bytes) = 0;
+  // The same, for many bytes that will not be read soon. They reach the disk a little at a time,
+  // so that no sync of another file meets a backlog. Not while another call on this file runs.
+  virtual Result<> write_bulk(uint64_t offset, std::span<const ByteView> pieces) {
+    for (const ByteView piece : pieces) {
+      PLEDGER_TRY(write(offset, piece));
+      offset += piece.size();
+    }
+    return {};
+  }
   virtual Result<> sync() = 0;
-  // Starts writing back without waiting, so that no later sync on this disk meets a backlog.
-  virtual void start_sync() {}
 };
 
 enum class Open {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <random>
 #include <set>
 
 #include "base/temp_dir.h"
@@ -37,6 +38,23 @@ TEST(FileSystem, TheFakeAndTheRealOneAgree) {
   expect_the_contract(fake);
   const TempDir temp;
   expect_the_contract(*open_folder(temp.path() / "new" / "folder/").value());
+}
+
+TEST(FileSystem, BulkWritesOfAnySizeAndPlaceReadBack) {
+  const TempDir temp;
+  const auto disk = open_folder(temp.path()).value();
+  const auto file = disk->open("bulk", Open::create).value();
+  std::mt19937 random(1);
+  Bytes expected;
+  for (const size_t size : {1 << 17, 4095, 1 << 16, 1, 2'500'000, 0, 70'001, 1 << 20}) {
+    Bytes bytes(size);
+    std::ranges::generate(bytes, std::ref(random));
+    const size_t cut = random() % (size + 1);
+    const std::array pieces{ByteView(bytes).first(cut), ByteView(), ByteView(bytes).subspan(cut)};
+    ASSERT_TRUE(file->write_bulk(expected.size(), pieces));
+    expected.insert(expected.end(), bytes.begin(), bytes.end());
+    ASSERT_TRUE(read_whole(*disk, "bulk") == expected) << size;
+  }
 }
 
 TEST(FileSystem, AFolderHasOneOwnerAndAnyNumberOfViewers) {

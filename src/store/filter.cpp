@@ -9,7 +9,7 @@
 namespace pledger::store {
 namespace {
 
-constexpr size_t kBytesPerEntry = 3;  // About one absent key in 6,000 passes.
+constexpr size_t kBytesPerEntry = 3;  // About one absent key in 20,000 passes.
 constexpr size_t kHugePageBytes = 2 << 20;
 
 }  // namespace

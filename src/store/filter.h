@@ -8,15 +8,18 @@
 
 namespace pledger::store {
 
-// A key sets one bit in each of the eight 32-bit lanes of one block.
-struct alignas(32) FilterBlock {
-  std::array<uint32_t, 8> lanes{};
+// A key sets one bit in each of the sixteen 32-bit lanes of one block.
+struct alignas(64) FilterBlock {
+  using Lanes = std::array<uint32_t, 16>;
+  Lanes lanes{};
 
   // Uses the low half of the hash; the high half chooses the block.
   static FilterBlock of(uint64_t hash) {
-    // The odd multipliers that Apache Parquet specifies for this kind of filter.
-    constexpr std::array<uint32_t, 8> kMultipliers{0x47b6137b, 0x44974d91, 0x8824ad5b, 0xa2b7289d,
-                                                   0x705495c7, 0x2df1424b, 0x9efc4947, 0x5c6bfb31};
+    // Any unrelated odd numbers would do. These are SHA-256's first round constants, made odd.
+    constexpr Lanes kMultipliers{0x428a2f99, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5,
+                                 0x3956c25b, 0x59f111f1, 0x923f82a5, 0xab1c5ed5,
+                                 0xd807aa99, 0x12835b01, 0x243185bf, 0x550c7dc3,
+                                 0x72be5d75, 0x80deb1ff, 0x9bdc06a7, 0xc19bf175};
     FilterBlock key;
     for (size_t lane = 0; lane < key.lanes.size(); ++lane) {
       key.lanes[lane] = 1U << ((static_cast<uint32_t>(hash) * kMultipliers[lane]) >> 27);

@@ -29,7 +29,7 @@ Result<std::unique_ptr<NullifierStore>> NullifierStore::open(FileSystem& disk, s
   if (const auto loaded = store->load(); !loaded) {
     if (!is_lost(loaded.error())) return fail(loaded.error());
     PLEDGER_TRY(erase(disk));
-    store->key_ = crypto::random<HashKey>();
+    store->hashes_ = RecentHashes(crypto::random<HashKey>());
   }
   PLEDGER_TRY(store->remove_unlisted_runs());
   return store;
@@ -43,7 +43,7 @@ Result<> NullifierStore::load() {
   auto tree = RunTree::load(disk_, file->runs);
   PLEDGER_TRY(tree);
   for (const RunLabel& label : file->runs) next_run_ = std::max(next_run_, label.number + 1);
-  key_ = file->key;
+  hashes_ = RecentHashes(file->key);
   saved_state_ = std::move(file->state);
   tree_ = std::move(*tree);
   has_merge_ = tree_.most_crowded().size() >= RunTree::kRunsPerMerge;
@@ -64,52 +64,46 @@ Result<> NullifierStore::remove_unlisted_runs() {
   return {};
 }
 
-NullifierStore::Spends NullifierStore::find(std::span<const ledger::Nullifier> nullifiers) {
-  std::vector<PackedEntry> wanted;
-  wanted.reserve(nullifiers.size());
-  for (const ledger::Nullifier& nullifier : nullifiers) {
-    wanted.push_back({keyed_hash(key_, nullifier.bytes.data()), nullifier.bytes.data()});
-  }
-  Spends spends(nullifiers.size());
-  active_.find(wanted, spends);
+void NullifierStore::foresee(std::span<const ledger::Nullifier> nullifiers) {
   const std::lock_guard lock(mutex_);
-  if (frozen_) frozen_->find(wanted, spends);
-  for (const auto& [at, run] : tree_.suspects(wanted)) {
-    if (spends[at]) continue;
-    const auto found = run->find(disk_, wanted[at].hash, nullifiers[at]);
-    if (!found) throw NullifiersUnreadable(note_failure(found.error()).message);
-    spends[at] = *found;
-  }
-  return spends;
-}
-
-void NullifierStore::Unsaved::find(std::span<const PackedEntry> wanted, Spends& spends) const {
-  for (size_t at = 0; at < wanted.size(); ++at) {
-    if (at + kPrefetchAhead < wanted.size()) index.prefetch(wanted[at + kPrefetchAhead]);
-    if (const auto found = index.find(wanted[at]); found != index.end())
-      spends[at] = found->spend();
+  for (const ledger::Nullifier& nullifier : nullifiers) {
+    const uint64_t hash = hashes_.of(nullifier);
+    active_.prefetch(hash);
+    tree_.prefetch(hash);
   }
 }
 
-void NullifierStore::add(std::vector<ledger::SpentEntry> entries) {
-  size_t at = active_.entries.size();
-  unpack_into(active_.entries, key_, active_.packed.emplace_back(pack(entries)));
-  for (; at < active_.entries.size(); ++at) {
-    if (at + kPrefetchAhead < active_.entries.size()) {
-      active_.index.prefetch(active_.entries[at + kPrefetchAhead]);
+std::optional<ledger::Spend> NullifierStore::find(const ledger::Nullifier& nullifier) {
+  const PackedEntry wanted{hashes_.of(nullifier), nullifier.bytes.data()};
+  if (auto spend = active_.find(wanted)) return spend;
+  const std::lock_guard lock(mutex_);
+  if (auto spend = frozen_ ? frozen_->unsaved.find(wanted) : std::nullopt) return spend;
+  const auto found = tree_.find(disk_, wanted);
+  if (!found) throw NullifiersUnreadable(note_failure(found.error()).message);
+  return *found;
+}
+
+void NullifierStore::add(std::span<const ledger::SpentEntry> entries) {
+  for (size_t at = 0; at < entries.size(); ++at) {
+    if (at + kPrefetchAhead < entries.size()) {
+      active_.prefetch(hashes_.of(entries[at + kPrefetchAhead].nullifier));
     }
-    active_.index.insert(active_.entries[at]);
+    active_.add(hashes_.of(entries[at].nullifier), entries[at]);
   }
-  added_ = active_.entries.size();
+  // Ordering this store would wait for the writes above, each of which misses the cache.
+  added_.store(active_.entries().size(), std::memory_order_relaxed);
+}
+
+void NullifierStore::forget_from(ledger::Position first) {
+  active_.forget_from(first);
+  added_ = active_.entries().size();
 }
 
 void NullifierStore::freeze(Bytes state) {
   PLEDGER_CHECK(!has_frozen_);
-  auto frozen = std::make_unique<Unsaved>(std::exchange(active_, {}));
-  frozen->state = std::move(state);
-  // The next lot will be as large, and growing to that by doubling would pause the ledger.
-  active_.entries.reserve(added_ + added_ / 8);
-  active_.index.reserve(added_);
+  UnsavedEntries next(room_for(std::max<size_t>(added_, run_entries_)));
+  auto frozen =
+      std::make_unique<Frozen>(Frozen{std::exchange(active_, std::move(next)), std::move(state)});
   added_ = 0;
   const std::lock_guard lock(mutex_);
   frozen_ = std::move(frozen);
@@ -132,9 +126,9 @@ Result<> NullifierStore::maintain(const std::function<Result<>()>& before_saving
 }
 
 Result<> NullifierStore::save_frozen() {
-  PLEDGER_TRY(extend(tree_, {}, frozen_->entries, frozen_->state));
+  PLEDGER_TRY(extend(tree_.runs(), {}, frozen_->unsaved.entries(), frozen_->state));
   std::unique_lock lock(mutex_);
-  const std::unique_ptr<Unsaved> saved = std::move(frozen_);
+  const std::unique_ptr<Frozen> saved = std::move(frozen_);
   lock.unlock();
   saved_state_ = std::move(saved->state);
   has_frozen_ = false;
@@ -142,27 +136,28 @@ Result<> NullifierStore::save_frozen() {
 }
 
 Result<> NullifierStore::merge(const RunTree::Runs& runs) {
-  RunTree rest = tree_;
+  RunTree::Runs rest = tree_.runs();
   std::vector<Bytes> packed;
   std::vector<PackedEntry> entries;
-  entries.reserve(runs.size() * (runs.front()->label().entries + run_entries_ / 8));
+  entries.reserve(runs.size() * room_for(runs.front()->label().entries));
   for (const auto& run : runs) {
     auto content = run->read_entries(disk_);
     if (!content) return fail(note_failure(content.error()));
-    unpack_into(entries, key_, packed.emplace_back(std::move(*content)));
-    rest.erase(*run);
+    unpack_into(entries, hashes_.key(), packed.emplace_back(std::move(*content)));
+    std::erase(rest, run);
   }
   PLEDGER_TRY(extend(std::move(rest), runs.front()->label().range, entries, saved_state_));
   return remove_unlisted_runs();
 }
 
-// Makes `tree` with the entries added the current one, on disk and then in memory.
-Result<> NullifierStore::extend(RunTree tree, HashRange range, std::span<const PackedEntry> entries,
-                                const Bytes& state) {
-  auto saved = write_runs(tree, range, entries).and_then([&] { return disk_.sync_names(); });
+// Makes these runs, with the entries added, the current tree, on disk and then in memory.
+Result<> NullifierStore::extend(RunTree::Runs runs, HashRange range,
+                                std::span<const PackedEntry> entries, const Bytes& state) {
+  auto saved = write_runs(runs, range, entries).and_then([&] { return disk_.sync_names(); });
+  RunTree tree(std::move(runs));
   if (saved) {
-    saved =
-        save_checked(disk_, kCheckpointName, kVersion, CheckpointFile{key_, tree.labels(), state});
+    saved = save_checked(disk_, kCheckpointName, kVersion,
+                         CheckpointFile{hashes_.key(), tree.labels(), state});
   }
   if (!saved) {
     if (saved.error().code == kDiskFull) PLEDGER_TRY(remove_unlisted_runs());
@@ -176,19 +171,19 @@ Result<> NullifierStore::extend(RunTree tree, HashRange range, std::span<const P
 
 // Many entries go straight to deep ranges. So the further a bulk load runs ahead of the disk, the
 // fewer times it is merged.
-Result<> NullifierStore::write_runs(RunTree& tree, HashRange range,
+Result<> NullifierStore::write_runs(RunTree::Runs& runs, HashRange range,
                                     std::span<const PackedEntry> entries) {
   if (entries.empty()) return {};
   if (entries.size() <= 2 * run_entries_) {
     return Run::write(disk_, next_run_++, range, entries).map([&](Run run) {
-      tree.insert(std::move(run));
+      runs.push_back(std::make_shared<const Run>(std::move(run)));
     });
   }
   std::array<std::vector<PackedEntry>, 4> quarters;
   for (auto& quarter : quarters) quarter.reserve(entries.size() * 9 / 32);
   for (const PackedEntry& entry : entries) quarters[range.part_of(entry.hash, 4)].push_back(entry);
   for (uint32_t quarter = 0; quarter < quarters.size(); ++quarter) {
-    PLEDGER_TRY(write_runs(tree, range.child(quarter), quarters[quarter]));
+    PLEDGER_TRY(write_runs(runs, range.child(quarter), quarters[quarter]));
   }
   return {};
 }

@@ -2,13 +2,12 @@
 // saved together with a checkpoint; after a crash the archive supplies them again.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <atomic>
 #include <mutex>
 #include <stdexcept>
 
 #include "store/run_tree.h"
+#include "store/unsaved_entries.h"
 
 namespace pledger::store {
 
@@ -21,8 +20,6 @@ class NullifiersUnreadable : public std::runtime_error {
 // One thread may find, add and freeze, while another maintains.
 class NullifierStore final : public ledger::SpentSet {
  public:
-  using Spends = std::vector<std::optional<ledger::Spend>>;
-
   static constexpr size_t kRunEntries = 640'000;  // Their filter just fits one huge page.
   // Freezing this many at once writes deep runs directly, which halves what a bulk load writes.
   static constexpr size_t kBulkEntries = 15 * kRunEntries;
@@ -37,8 +34,10 @@ class NullifierStore final : public ledger::SpentSet {
   // `maintain` runs.
   const Bytes& saved_state() const { return saved_state_; }
 
-  Spends find(std::span<const ledger::Nullifier> nullifiers) override;
-  void add(std::vector<ledger::SpentEntry> entries) override;
+  void foresee(std::span<const ledger::Nullifier> nullifiers) override;
+  std::optional<ledger::Spend> find(const ledger::Nullifier& nullifier) override;
+  void add(std::span<const ledger::SpentEntry> entries) override;
+  void forget_from(ledger::Position first) override;  // Never back past a `freeze`.
 
   size_t added_since_freeze() const { return added_; }
   bool has_frozen() const { return has_frozen_; }
@@ -51,35 +50,33 @@ class NullifierStore final : public ledger::SpentSet {
   Result<> maintain(const std::function<Result<>()>& before_saving = {});
 
  private:
-  struct Unsaved {
-    std::vector<Bytes> packed;
-    std::vector<PackedEntry> entries;
-    absl::flat_hash_set<PackedEntry, PackedEntry::Hash> index;
+  struct Frozen {
+    UnsavedEntries unsaved;
     Bytes state;
-
-    void find(std::span<const PackedEntry> wanted, Spends& spends) const;
   };
 
-  NullifierStore(FileSystem& disk, size_t run_entries) : disk_(disk), run_entries_(run_entries) {}
+  NullifierStore(FileSystem& disk, size_t run_entries)
+      : disk_(disk), run_entries_(run_entries), active_(room_for(run_entries)) {}
+  static size_t room_for(size_t entries) { return entries + entries / 8; }
   Result<> load();
   Result<> remove_unlisted_runs();
   Result<> save_frozen();
   Result<> merge(const RunTree::Runs& runs);
-  Result<> extend(RunTree tree, HashRange range, std::span<const PackedEntry> entries,
+  Result<> extend(RunTree::Runs runs, HashRange range, std::span<const PackedEntry> entries,
                   const Bytes& state);
-  Result<> write_runs(RunTree& tree, HashRange range, std::span<const PackedEntry> entries);
+  Result<> write_runs(RunTree::Runs& runs, HashRange range, std::span<const PackedEntry> entries);
   Error note_failure(Error error);
 
   FileSystem& disk_;
   const size_t run_entries_;
-  HashKey key_;
-  Unsaved active_;
+  RecentHashes hashes_{HashKey{}};
+  UnsavedEntries active_;
 
   Bytes saved_state_;
   uint64_t next_run_ = 1;
 
   std::mutex mutex_;  // Held to change these two, and to read them while `maintain` may run.
-  std::unique_ptr<Unsaved> frozen_;
+  std::unique_ptr<Frozen> frozen_;
   RunTree tree_;
 
   std::atomic<size_t> added_ = 0;

@@ -30,13 +30,12 @@ std::vector<ledger::SpentEntry> entries(uint64_t from, uint64_t to) {
 
 // Of the serials from `from` to `to`, exactly those below `held` are found.
 void expect_holds(NullifierStore& store, uint64_t held, uint64_t from, uint64_t to) {
-  std::vector<ledger::Nullifier> nullifiers;
-  NullifierStore::Spends expected;
   for (uint64_t serial = from; serial < to; ++serial) {
-    nullifiers.push_back(entry(serial).nullifier);
-    expected.push_back(serial < held ? std::optional(entry(serial).spend) : std::nullopt);
+    const auto [nullifier, spend] = entry(serial);
+    if (serial % 2 == 0) store.foresee({&nullifier, 1});
+    ASSERT_TRUE(store.find(nullifier) == (serial < held ? std::optional(spend) : std::nullopt))
+        << serial << " of " << held << " held";
   }
-  EXPECT_TRUE(store.find(nullifiers) == expected) << held << " held";
 }
 
 void settle(NullifierStore& store) {
@@ -70,6 +69,18 @@ TEST(NullifierStore, IsExactThroughAnyMixOfSavesMergesAndPowerCuts) {
   }
 }
 
+TEST(NullifierStore, ForgottenEntriesAreNeitherFoundNorSaved) {
+  MemoryFileSystem disk;
+  const auto store = NullifierStore::open(disk, kRunEntries).value();
+  store->add(entries(0, 3000));
+  store->forget_from(entry(20).spend.position);
+  expect_holds(*store, 20, 0, 3000);
+  store->add(entries(20, 40));
+  store->freeze({});
+  settle(*store);
+  expect_holds(*NullifierStore::open(disk, kRunEntries).value(), 40, 0, 3000);
+}
+
 TEST(NullifierStore, GroundNullifiersSpreadEvenly) {
   MemoryFileSystem disk;
   const auto store = NullifierStore::open(disk, 1000).value();
@@ -89,12 +100,12 @@ TEST(NullifierStore, ANewNullifierAlmostNeverCostsARead) {
   size_t reads = 0;
   for (const auto& fresh : entries(20'000, 40'000)) {
     try {
-      store->find({&fresh.nullifier, 1});
+      store->find(fresh.nullifier);
     } catch (const NullifiersUnreadable&) {
       ++reads;
     }
   }
-  EXPECT_LT(reads, 30);
+  EXPECT_LT(reads, 10);
 }
 
 TEST(NullifierStore, AFullSizeRunIsLoadedAgain) {

@@ -11,7 +11,8 @@ constexpr size_t kPositionBytes = ledger::kTreeDepth / 8;
 constexpr size_t kFlagAt = kPositionAt + kPositionBytes;
 constexpr size_t kIdAt = kFlagAt + 1;
 
-size_t entry_bytes(bool has_id) { return kIdAt + (has_id ? ledger::RecordId::kSize : 0); }
+constexpr size_t entry_bytes(bool has_id) { return kIdAt + (has_id ? ledger::RecordId::kSize : 0); }
+static_assert(entry_bytes(true) == kMaxPackedBytes);
 
 }  // namespace
 
@@ -19,6 +20,20 @@ uint64_t keyed_hash(const HashKey& key, const uint8_t* nullifier) {
   uint64_t hash = 0;
   crypto_shorthash(reinterpret_cast<uint8_t*>(&hash), nullifier, ledger::Nullifier::kSize,
                    key.bytes.data());
+  return hash;
+}
+
+RecentHashes::RecentHashes(const HashKey& key) : key_(key) {
+  const ledger::Nullifier zero;
+  recent_.fill({zero, keyed_hash(key, zero.bytes.data())});
+}
+
+uint64_t RecentHashes::of(const ledger::Nullifier& nullifier) {
+  auto& [known, hash] = recent_[nullifier.bytes.front() % recent_.size()];
+  if (std::memcmp(&known, &nullifier, sizeof known) != 0) {
+    known = nullifier;
+    hash = keyed_hash(key_, nullifier.bytes.data());
+  }
   return hash;
 }
 
@@ -33,19 +48,16 @@ ledger::Spend PackedEntry::spend() const {
   return spend;
 }
 
-Bytes pack(std::span<const ledger::SpentEntry> entries) {
-  size_t size = 0;
-  for (const auto& entry : entries) size += entry_bytes(entry.spend.id.has_value());
-  Bytes packed(size);
-  uint8_t* out = packed.data();
-  for (const auto& [nullifier, spend] : entries) {
-    std::memcpy(out, nullifier.bytes.data(), ledger::Nullifier::kSize);
-    std::memcpy(out + kPositionAt, &spend.position, kPositionBytes);
-    out[kFlagAt] = spend.id.has_value();
-    if (spend.id) std::memcpy(out + kIdAt, spend.id->bytes.data(), ledger::RecordId::kSize);
-    out += entry_bytes(spend.id.has_value());
-  }
-  return packed;
+const uint8_t* append_packed(Bytes& packed, const ledger::SpentEntry& entry) {
+  const auto& [nullifier, spend] = entry;
+  const size_t start = packed.size();
+  packed.resize(start + entry_bytes(spend.id.has_value()));
+  uint8_t* out = &packed[start];
+  std::memcpy(out, nullifier.bytes.data(), ledger::Nullifier::kSize);
+  std::memcpy(out + kPositionAt, &spend.position, kPositionBytes);
+  out[kFlagAt] = spend.id.has_value();
+  if (spend.id) std::memcpy(out + kIdAt, spend.id->bytes.data(), ledger::RecordId::kSize);
+  return out;
 }
 
 void unpack_into(std::vector<PackedEntry>& entries, const HashKey& key, ByteView packed) {
@@ -55,10 +67,9 @@ void unpack_into(std::vector<PackedEntry>& entries, const HashKey& key, ByteView
   }
 }
 
-std::optional<ledger::Spend> find_packed(ByteView packed, const ledger::Nullifier& nullifier) {
-  const PackedEntry wanted{.start = nullifier.bytes.data()};
+std::optional<ledger::Spend> find_packed(ByteView packed, const PackedEntry& wanted) {
   while (!packed.empty()) {
-    const PackedEntry entry{.start = packed.data()};
+    const PackedEntry entry{wanted.hash, packed.data()};
     if (entry == wanted) return entry.spend();
     packed = packed.subspan(entry.bytes().size());
   }

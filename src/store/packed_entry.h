@@ -11,6 +11,18 @@ using HashKey = Blob<16, struct HashKeyTag>;
 // because each disk places nullifiers by a hash under its own random key.
 uint64_t keyed_hash(const HashKey& key, const uint8_t* nullifier);
 
+// `keyed_hash`, remembered for the last few nullifiers: each is foreseen, looked up and then added.
+class RecentHashes {
+ public:
+  explicit RecentHashes(const HashKey& key);
+  const HashKey& key() const { return key_; }
+  uint64_t of(const ledger::Nullifier& nullifier);
+
+ private:
+  HashKey key_;
+  std::array<std::pair<ledger::Nullifier, uint64_t>, 128> recent_;
+};
+
 // Points at an entry's bytes. To be compared or hashed, the nullifier alone is enough.
 struct PackedEntry {
   uint64_t hash = 0;
@@ -27,10 +39,13 @@ struct PackedEntry {
   };
 };
 
-Bytes pack(std::span<const ledger::SpentEntry> entries);
+inline constexpr size_t kMaxPackedBytes = 71;
 
-// Both take entries back to back, as `pack` wrote them.
+// Returns where the entry starts.
+const uint8_t* append_packed(Bytes& packed, const ledger::SpentEntry& entry);
+
+// Both take entries back to back.
 void unpack_into(std::vector<PackedEntry>& entries, const HashKey& key, ByteView packed);
-std::optional<ledger::Spend> find_packed(ByteView packed, const ledger::Nullifier& nullifier);
+std::optional<ledger::Spend> find_packed(ByteView packed, const PackedEntry& wanted);
 
 }  // namespace pledger::store

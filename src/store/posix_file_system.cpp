@@ -14,6 +14,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr size_t kBlockBytes = 4096;  // Direct writes start and end at multiples of this.
+constexpr size_t kLeastDirectBytes = 64 << 10;
+
+struct alignas(kBlockBytes) DirectBuffer {
+  std::array<uint8_t, 1 << 20> bytes;
+};
+
 tl::unexpected<Error> failure(std::string_view action, const fs::path& path, int number = errno) {
   const char* code = kIoError;
   if (number == ENOSPC || number == EDQUOT) code = kDiskFull;
@@ -25,6 +32,17 @@ tl::unexpected<Error> failure(std::string_view action, const fs::path& path, int
 Result<> checked(int status, std::string_view action, const fs::path& path) {
   if (status != 0) return failure(action, path);
   return {};
+}
+
+// Fills `out` from the pieces, taken as one, starting `skipped` bytes in.
+void gather(std::span<const ByteView> pieces, size_t skipped, std::span<uint8_t> out) {
+  for (const ByteView piece : pieces) {
+    const ByteView rest = piece.subspan(std::min(skipped, piece.size()));
+    skipped -= piece.size() - rest.size();
+    const size_t count = std::min(rest.size(), out.size());
+    std::copy_n(rest.begin(), count, out.begin());
+    out = out.subspan(count);
+  }
 }
 
 class PosixFile final : public File {
@@ -60,12 +78,36 @@ class PosixFile final : public File {
     return {};
   }
 
+  // Whole blocks go around the page cache, which would take fresh memory for each of them.
+  Result<> write_bulk(uint64_t offset, std::span<const ByteView> pieces) override {
+    uint64_t end = offset;
+    for (const ByteView piece : pieces) end += piece.size();
+    if (end - offset < kLeastDirectBytes) return File::write_bulk(offset, pieces);
+    const auto buffer = std::make_unique_for_overwrite<DirectBuffer>();
+    for (uint64_t at = offset; at < end;) {
+      const bool whole_blocks = at % kBlockBytes == 0 && end - at >= kBlockBytes;
+      const size_t size =
+          whole_blocks ? std::min(buffer->bytes.size(), (end - at) / kBlockBytes * kBlockBytes)
+                       : std::min(end - at, kBlockBytes - at % kBlockBytes);
+      const std::span part = std::span(buffer->bytes).first(size);
+      gather(pieces, at - offset, part);
+      PLEDGER_TRY(whole_blocks ? write_direct(at, part) : write(at, part));
+      at += size;
+    }
+    return {};
+  }
+
   Result<> sync() override { return checked(::fdatasync(descriptor_.get()), "sync", path_); }
 
-  // Without its flags for waiting, this call leaves any error for `sync` to report.
-  void start_sync() override { ::sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
-
  private:
+  // Some file systems refuse the flag, and others the alignment or a write that was cut short.
+  Result<> write_direct(uint64_t offset, ByteView blocks) {
+    if (::fcntl(descriptor_.get(), F_SETFL, O_DIRECT) != 0) return write(offset, blocks);
+    const bool written = write(offset, blocks).has_value();
+    PLEDGER_TRY(checked(::fcntl(descriptor_.get(), F_SETFL, 0), "write", path_));
+    return written ? Result<>{} : write(offset, blocks);
+  }
+
   Descriptor descriptor_;
   fs::path path_;
 };

@@ -97,14 +97,13 @@ Result<Run> Run::load(FileSystem& disk, const RunLabel& label) {
   return run;
 }
 
-Result<std::optional<ledger::Spend>> Run::find(FileSystem& disk, uint64_t hash,
-                                               const ledger::Nullifier& nullifier) const {
-  const size_t page = label_.range.part_of(hash, pages_.size());
+Result<std::optional<ledger::Spend>> Run::find(FileSystem& disk, const PackedEntry& wanted) const {
+  const size_t page = label_.range.part_of(wanted.hash, pages_.size());
   const uint32_t start = page_start(page);
   const auto bytes = read_range(disk, name(), kPagesOffset + start, pages_[page].end - start);
   PLEDGER_TRY(bytes);
   if (checksum_of(*bytes) != pages_[page].checksum) return damaged(name());
-  return find_packed(*bytes, nullifier);
+  return find_packed(*bytes, wanted);
 }
 
 Result<Bytes> Run::read_entries(FileSystem& disk) const {

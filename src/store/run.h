@@ -18,12 +18,11 @@ struct HashRange {
   HashRange child(uint32_t quarter) const {
     return {static_cast<uint8_t>(depth + 1), prefix * 4 + quarter};
   }
-  // Different for every range, and small for shallow ones.
-  size_t index() const { return (size_t{1} << (2 * depth)) | prefix; }
   // Which of `parts` equal parts of the range holds the hash.
   size_t part_of(uint64_t hash, size_t parts) const {
     return (((hash << (2 * depth)) >> 32) * parts) >> 32;
   }
+  auto operator<=>(const HashRange&) const = default;
 };
 
 // What the checkpoint records of a run. The file has a version, the pages, their table, and then
@@ -46,13 +45,10 @@ class Run {
 
   const RunLabel& label() const { return label_; }
   std::string name() const;
-  const FilterBlock& filter_block(uint64_t hash) const {
-    return filter_.blocks()[label_.range.part_of(hash, filter_.blocks().size())];
-  }
+  std::span<const FilterBlock> filter() const { return filter_.blocks(); }
 
   // Reads one page.
-  Result<std::optional<ledger::Spend>> find(FileSystem& disk, uint64_t hash,
-                                            const ledger::Nullifier& nullifier) const;
+  Result<std::optional<ledger::Spend>> find(FileSystem& disk, const PackedEntry& wanted) const;
   // All its packed entries.
   Result<Bytes> read_entries(FileSystem& disk) const;
 

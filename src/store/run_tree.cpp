@@ -2,14 +2,39 @@
 
 #include <algorithm>
 #include <future>
+#include <map>
 
 namespace pledger::store {
+
+namespace {
+
+RunTree::Runs find_most_crowded(const RunTree::Runs& runs) {
+  std::map<HashRange, RunTree::Runs> ranges{{HashRange{}, {}}};
+  for (const auto& run : runs) ranges[run->label().range].push_back(run);
+  return std::ranges::max_element(ranges, {}, [](const auto& range) { return range.second.size(); })
+      ->second;
+}
+
+}  // namespace
+
+RunTree::RunTree(Runs oldest_first)
+    : runs_(std::move(oldest_first)), most_crowded_(find_most_crowded(runs_)) {
+  for (const auto& run : runs_) depth_ = std::max(depth_, run->label().range.depth);
+  paths_.resize(size_t{1} << (2 * depth_));
+  for (const auto& run : runs_) {
+    const HashRange range = run->label().range;
+    const size_t covered = paths_.size() >> (2 * range.depth);
+    for (auto& path : std::span(paths_).subspan(range.prefix * covered, covered)) {
+      path.push_back({run->filter(), range, run.get()});
+    }
+  }
+}
 
 // Most of a restart is reading filters into fresh memory, so large ones load side by side.
 Result<RunTree> RunTree::load(FileSystem& disk, std::span<const RunLabel> labels) {
   constexpr size_t kLoadsAtOnce = 8;
   constexpr uint32_t kEntriesWorthAThread = 100'000;
-  RunTree tree;
+  Runs runs;
   std::vector<std::future<Result<Run>>> loads;
   for (size_t at = 0; at < labels.size(); ++at) {
     while (loads.size() < std::min(at + kLoadsAtOnce, labels.size())) {
@@ -20,57 +45,31 @@ Result<RunTree> RunTree::load(FileSystem& disk, std::span<const RunLabel> labels
     }
     auto run = loads[at].get();
     PLEDGER_TRY(run);
-    tree.insert(std::move(*run));
+    runs.push_back(std::make_shared<const Run>(std::move(*run)));
   }
-  return tree;
-}
-
-void RunTree::insert(Run run) {
-  const size_t index = run.label().range.index();
-  if (index >= ranges_.size()) ranges_.resize(index + 1);
-  ranges_[index].push_back(std::make_shared<const Run>(std::move(run)));
-}
-
-void RunTree::erase(const Run& run) {
-  std::erase_if(ranges_[run.label().range.index()],
-                [&](const auto& held) { return held.get() == &run; });
+  return RunTree(std::move(runs));
 }
 
 std::vector<RunLabel> RunTree::labels() const {
   std::vector<RunLabel> labels;
-  for (const Runs& runs : ranges_) {
-    for (const auto& run : runs) labels.push_back(run->label());
-  }
+  labels.reserve(runs_.size());
+  for (const auto& run : runs_) labels.push_back(run->label());
   return labels;
 }
 
-const RunTree::Runs& RunTree::most_crowded() const {
-  return *std::ranges::max_element(ranges_, {}, &Runs::size);
+void RunTree::prefetch(uint64_t hash) const {
+  for (const Probe& probe : path_of(hash)) __builtin_prefetch(&probe.block(hash));
 }
 
-// Nearly every probe misses the cache. Listing them first lets many misses overlap.
-std::vector<RunTree::Suspect> RunTree::suspects(std::span<const PackedEntry> wanted) const {
-  constexpr size_t kPrefetchAhead = 32;
-  std::vector<std::pair<const FilterBlock*, Suspect>> probes;
-  probes.reserve(wanted.size() * 4 * kRunsPerMerge);
-  for (uint8_t depth = 0; HashRange{depth}.index() < ranges_.size(); ++depth) {
-    for (size_t at = 0; at < wanted.size(); ++at) {
-      const size_t index = HashRange::holding(wanted[at].hash, depth).index();
-      if (index >= ranges_.size()) continue;
-      for (const auto& run : ranges_[index]) {
-        probes.push_back({&run->filter_block(wanted[at].hash), {at, run.get()}});
-      }
-    }
+Result<std::optional<ledger::Spend>> RunTree::find(FileSystem& disk,
+                                                   const PackedEntry& wanted) const {
+  const FilterBlock key = FilterBlock::of(wanted.hash);
+  for (const Probe& probe : path_of(wanted.hash)) {
+    if (!probe.block(wanted.hash).may_hold(key)) continue;
+    auto found = probe.run->find(disk, wanted);
+    if (!found || found->has_value()) return found;
   }
-  std::vector<FilterBlock> keys(wanted.size());
-  std::ranges::transform(wanted, keys.begin(), FilterBlock::of, &PackedEntry::hash);
-  std::vector<Suspect> suspects;
-  for (size_t at = 0; at < probes.size(); ++at) {
-    if (at + kPrefetchAhead < probes.size()) __builtin_prefetch(probes[at + kPrefetchAhead].first);
-    const auto& [block, suspect] = probes[at];
-    if (block->may_hold(keys[suspect.at])) suspects.push_back(suspect);
-  }
-  return suspects;
+  return std::nullopt;
 }
 
 }  // namespace pledger::store

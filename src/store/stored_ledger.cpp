@@ -5,6 +5,8 @@
 namespace pledger::store {
 namespace {
 
+constexpr size_t kMaxHeldBytes = 64 << 20;
+
 // The checkpoint file's version covers this.
 struct SavedState {
   ledger::LedgerId id;
@@ -64,11 +66,20 @@ Result<> StoredLedger::keep(const ledger::SealFiles& files) {
   return archive_->put(files).map([&] { cut_checkpoint_if_due(); });
 }
 
+Result<> StoredLedger::hold(std::shared_ptr<const ledger::SealFiles> files) {
+  return archive_->hold(std::move(files)).map([&] { cut_checkpoint_if_due(); });
+}
+
 void StoredLedger::cut_checkpoint_if_due() {
   const ledger::SealNumber head = ledger_->head().number;
   const bool due = nullifiers_->added_since_freeze() >= sizes_.checkpoint_nullifiers ||
                    head - checkpoint_seal_ >= sizes_.checkpoint_seals;
-  if (due && !nullifiers_->has_frozen() && head <= archive_->last()) cut_checkpoint();
+  if (due && !nullifiers_->has_frozen() && is_all_archived()) cut_checkpoint();
+}
+
+// The nullifiers include unsealed ones, which no checkpoint may have.
+bool StoredLedger::is_all_archived() const {
+  return ledger_->end() == ledger_->head().end && ledger_->head().number <= archive_->last();
 }
 
 void StoredLedger::cut_checkpoint() {
@@ -78,14 +89,16 @@ void StoredLedger::cut_checkpoint() {
 
 bool StoredLedger::needs_maintenance() const { return nullifiers_->needs_maintenance(); }
 
-bool StoredLedger::overloaded() const { return nullifiers_->overloaded(); }
+bool StoredLedger::overloaded() const {
+  return nullifiers_->overloaded() || archive_->held_bytes() > kMaxHeldBytes;
+}
 
 Result<> StoredLedger::maintain() {
   return nullifiers_->maintain([&] { return archive_->sync(); });
 }
 
 Result<> StoredLedger::save() {
-  PLEDGER_CHECK(ledger_->head().number <= archive_->last());
+  PLEDGER_CHECK(is_all_archived());
   while (nullifiers_->has_frozen()) PLEDGER_TRY(maintain());
   if (ledger_->head().number > checkpoint_seal_) cut_checkpoint();
   while (nullifiers_->has_frozen()) PLEDGER_TRY(maintain());

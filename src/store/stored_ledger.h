@@ -16,7 +16,7 @@ struct Sizes {
   size_t run_nullifiers = NullifierStore::kRunEntries;
 };
 
-// It keeps no thread. One thread uses `ledger` and `keep`; another calls `maintain`.
+// It keeps no thread. One thread uses `ledger`, `keep` and `hold`; another calls `maintain`.
 class StoredLedger {
  public:
   // Loads the checkpoint and absorbs the seals after it, from the first if the checkpoint or the
@@ -28,20 +28,24 @@ class StoredLedger {
   ledger::Ledger& ledger() { return *ledger_; }  // It may throw NullifiersUnreadable.
   Archive& archive() { return *archive_; }
 
-  // Call it with each seal that the ledger has just founded, sealed or absorbed. It does not wait
-  // for the disk. After a failure, call it again with the same files before the next seal.
+  // Call it with each seal that the ledger has just founded, sealed or absorbed. It does not sync.
+  // After a failure, call it again with the same files before the next seal.
   Result<> keep(const ledger::SealFiles& files);
+  // The same, but leaves the writing to whoever calls the archive's `write_held` or `sync`.
+  Result<> hold(std::shared_ptr<const ledger::SealFiles> files);
 
-  // Whether `maintain` has work. Thread-safe and cheap, as is `overloaded`.
+  // Whether `maintain` has work. Thread-safe and cheap, as are the next and `overloaded`.
   bool needs_maintenance() const;
+  // Whether that includes a checkpoint. Merges alone can wait.
+  bool checkpoint_awaits() const { return nullifiers_->has_frozen(); }
   // Saves a checkpoint that is due, or else merges some nullifier files: under a second of work.
   // After a failure such as kDiskFull nothing is lost, and it can be called again.
   Result<> maintain();
-  // So many nullifiers await `maintain` that catching up should pause, to bound memory.
+  // So many nullifiers or seals await the disk that the ledger should pause, to bound memory.
   bool overloaded() const;
 
   // Saves a checkpoint at the head, so that the next `open` has nothing to absorb. For the
-  // ledger's thread, with no `maintain` running.
+  // ledger's thread, with nothing unsealed and no `maintain` running.
   Result<> save();
 
  private:
@@ -49,6 +53,7 @@ class StoredLedger {
   Result<> restore(FileSystem& disk);
   Result<> absorb_tail();
   void cut_checkpoint_if_due();
+  bool is_all_archived() const;
   void cut_checkpoint();
 
   const ledger::LedgerId id_;

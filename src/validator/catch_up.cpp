@@ -84,7 +84,7 @@ void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
   }
   size_t bytes = 0;
   for (FetchedSeal& fetched : *seals) {
-    const size_t size = size_of(fetched.files);
+    const size_t size = ledger::size_of(fetched.files);
     bytes += size;
     const ledger::SealNumber number = fetched.seal.header.number;
     if (arrived_.try_emplace(number, std::move(fetched)).second) arrived_bytes_ += size;
@@ -134,7 +134,7 @@ void CatchUp::absorb_arrived() {
   next_ = std::max(next_, replay_.head().seal.number + 1);
   while (!arrived_.empty() && arrived_.begin()->first <= next_ && !replay_.overloaded()) {
     auto first = arrived_.extract(arrived_.begin());
-    arrived_bytes_ -= size_of(first.mapped().files);
+    arrived_bytes_ -= ledger::size_of(first.mapped().files);
     if (first.key() < next_) continue;
     ++next_;
     replay_.absorb(std::move(first.mapped()));

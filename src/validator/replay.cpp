@@ -86,10 +86,11 @@ class Replay::Runner {
   void mark(const ReplayHash& hash) { progress_.marks.back().mark.hash = hash_ = hash; }
 
   Result<> keep(ledger::Sealed sealed) {
-    PLEDGER_TRY(stored_->keep(sealed.files));
+    const auto shared = std::make_shared<const ledger::Sealed>(std::move(sealed));
+    PLEDGER_TRY(stored_->hold({shared, &shared->files}));
     unsealed_bytes_ = 0;
-    mark({ledger::hash_of(sealed.header).bytes});
-    progress_.seals.push_back(std::make_shared<const ledger::Sealed>(std::move(sealed)));
+    mark({ledger::hash_of(shared->header).bytes});
+    progress_.seals.push_back(shared);
     return {};
   }
 
@@ -132,18 +133,12 @@ void Replay::apply(std::vector<CommittedEntry> entries) {
 }
 
 void Replay::absorb(FetchedSeal fetched) {
-  const size_t bytes = size_of(fetched.files);
+  const size_t bytes = ledger::size_of(fetched.files);
   run(bytes, std::array{std::move(fetched)});
 }
 
 bool Replay::overloaded() const {
   return waiting_bytes_ > kMaxWaitingBytes || stored_->overloaded();
-}
-
-size_t size_of(const ledger::SealFiles& files) {
-  size_t bytes = 0;
-  for (const Bytes& file : files) bytes += file.size();
-  return bytes;
 }
 
 order::Point point_of(const ledger::SealHeader& header) {

@@ -78,7 +78,6 @@ class Replay {
   Lifetime lifetime_;
 };
 
-size_t size_of(const ledger::SealFiles& files);
 order::Point point_of(const ledger::SealHeader& header);
 
 }  // namespace pledger::validator

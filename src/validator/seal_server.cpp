@@ -1,7 +1,5 @@
 #include "validator/seal_server.h"
 
-#include "validator/replay.h"
-
 namespace pledger::validator {
 namespace {
 
@@ -24,7 +22,7 @@ Read read_run(const store::Archive& archive, SealCopies copies, size_t count) {
       if (files.error().code == store::kDamaged) damaged = number;
       break;
     }
-    bytes += size_of(*files);
+    bytes += ledger::size_of(*files);
     copies.seals.push_back(std::move(*files));
   }
   return {encode_message(std::move(copies)), damaged};

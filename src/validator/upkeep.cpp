@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kMeasureGap = 500ms;
 constexpr Duration kPause = 1s;
+// Merges fall due in waves, and one after another they would take a whole core from the verifiers.
+constexpr Duration kMergeGap = 2s;
 
 }  // namespace
 
@@ -32,9 +34,16 @@ void Upkeep::work() {
     measure_disk();
   } else if (wants_sync && !stored_->overloaded()) {
     sync_seals();
-  } else if (stored_->needs_maintenance()) {
+  } else if (maintenance_is_due()) {
     maintain();
+  } else if (stored_->archive().held_bytes() > 0) {
+    write_seals();
   }
+}
+
+bool Upkeep::maintenance_is_due() const {
+  return stored_->checkpoint_awaits() ||
+         (stored_->needs_maintenance() && context_.now() >= merge_at_);
 }
 
 template <class Job, class Done>
@@ -61,8 +70,15 @@ void Upkeep::sync_seals() {
       });
 }
 
+void Upkeep::write_seals() {
+  run([stored = stored_] { return stored->archive().write_held(); }, [](const Result<>&) {});
+}
+
 void Upkeep::maintain() {
-  run([stored = stored_] { return stored->maintain(); }, [](const Result<>&) {});
+  run([stored = stored_] { return stored->maintain(); },
+      [this, merging = !stored_->checkpoint_awaits()](const Result<>&) {
+        if (merging) merge_at_ = context_.now() + kMergeGap;
+      });
 }
 
 void Upkeep::measure_disk() {

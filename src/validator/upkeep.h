@@ -6,8 +6,8 @@
 
 namespace pledger::validator {
 
-// The work that follows sealing, on the archive thread: makes seals durable and then lets the log
-// go, saves checkpoints, and watches the free space.
+// The work that follows sealing, on the archive thread: writes seals, makes them durable and
+// then lets the log go, saves checkpoints, and watches the free space.
 class Upkeep {
  public:
   Upkeep(Context& context, std::shared_ptr<store::StoredLedger> stored, Ordering& ordering,
@@ -27,6 +27,8 @@ class Upkeep {
   template <class Job, class Done>
   void run(Job job, Done done);
   void sync_seals();
+  void write_seals();
+  bool maintenance_is_due() const;
   void maintain();
   void measure_disk();
   void pause_after(const Error& error);
@@ -41,6 +43,7 @@ class Upkeep {
   std::optional<uint64_t> free_bytes_;
   Instant paused_until_;
   Instant measure_at_;
+  Instant merge_at_;
   Lifetime lifetime_;
 };
 

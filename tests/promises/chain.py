@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from promises import wire
-from promises.wire import Reader, counted, digest, number
+from promises.wire import Reader, digest, number
 
 PARTS = ["scan", "detail", "evidence"]
 HEADER_BYTES = 200
@@ -64,7 +64,7 @@ class Seal:
 
 def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator[Row]:
     details, records = Reader(detail).version(), Reader(evidence).version()
-    position = end - details.number(4)
+    position = first = end - details.number(4)
     for _ in records.each():
         if records.number(1):
             for step in wire.read_motion(records):
@@ -79,7 +79,7 @@ def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator
             contract, anchor, root = records.take(32), records.number(), records.take(32)
             records.transcript()
             nullifiers = details.take(32 * wire.NULLIFIERS)
-            delivery_at = len(scan) - (end - position) * SCAN_ROW_BYTES + 32
+            delivery_at = 1 + HEADER_BYTES + 4 + (position - first) * SCAN_ROW_BYTES + 32
             statement = (records.since(start), nullifiers, records.take(wire.NOTES_BYTES),
                          scan[delivery_at:delivery_at + wire.DELIVERY_BYTES],
                          details.take(wire.OWN_BOX_BYTES))
@@ -94,7 +94,7 @@ def read_seal(files: list[bytes]) -> Seal:
     header = Header.read(scan)
     contents = [scan[1 + HEADER_BYTES:], detail[1:], evidence[1:]]
     return Seal(header,
-                [digest("pledger.part", number(part, 1), counted(content)).hex()
+                [digest("pledger.part", number(part, 1), content[4:], content[:4]).hex()
                  for part, content in enumerate(contents)],
                 [fingerprint(file) for file in files], Reader(detail).version().number(4),
                 list(read_rows(scan, detail, evidence, header.end)))
