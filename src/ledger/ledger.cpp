@@ -146,7 +146,7 @@ Result<Sealed> Ledger::found(const Motion& founding, uint64_t unix_time_ms) {
   if (end() != 0 || founding.sequence != 0) {
     return fail("bad_genesis", "the founding act must be act 0 of an empty ledger");
   }
-  const auto prepared = prepare(state_->id, Act{founding, {}}, SIZE_MAX);
+  const auto prepared = prepare(state_->id, Act{founding, {}}, {}, SIZE_MAX);
   PLEDGER_TRY(prepared);
   if (state_->enact(founding, *prepared).verdict != Verdict::committed) {
     return fail("bad_genesis", "a step of the founding act does not hold; do the shares add up?");

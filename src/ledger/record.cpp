@@ -8,11 +8,12 @@
 namespace pledger::ledger {
 namespace {
 
-Result<> add_addends(const Transcript& transcript, Prepared& prepared) {
+Result<> add_addends(const Transcript& transcript, Prepared& prepared, const Hint& hint = {}) {
   for (const Query& query : transcript) {
     const auto* sum = std::get_if<AddToSum>(&query);
     if (sum == nullptr) continue;
-    const auto addend = crypto::Ciphertext::decode(sum->addend);
+    const auto addend = hint ? crypto::decode_with_hint(sum->addend, *hint)
+                             : crypto::Ciphertext::decode(sum->addend);
     if (!addend) return fail("invalid", "the transcript holds an invalid curve point");
     prepared.addends.push_back(*addend);
   }
@@ -23,13 +24,13 @@ Result<> add_step(const Script& script, Prepared& prepared) {
   return add_addends(script.transcript, prepared);
 }
 
-Result<> add_step(const Transaction& transaction, Prepared& prepared) {
+Result<> add_step(const Transaction& transaction, Prepared& prepared, const Hint& hint = {}) {
   const Statement& statement = transaction.statement;
   if (encoded_size(statement.transcript) > kMaxTranscriptBytes) {
     return fail("invalid", "the transcript is longer than 1,024 bytes");
   }
   prepared.transactions.push_back(effects_of(statement));
-  return add_addends(statement.transcript, prepared);
+  return add_addends(statement.transcript, prepared, hint);
 }
 
 Result<> add_act(const Act& act, Prepared& prepared) {
@@ -78,14 +79,24 @@ Prepared::Effects effects_of(const Statement& statement) {
   return effects;
 }
 
-Result<Prepared> prepare(const LedgerId& ledger, Record record, size_t max_act_bytes) {
+Hint hint_for(const Record& record) {
+  const auto* transaction = std::get_if<Transaction>(&record);
+  if (transaction == nullptr) return {};
+  for (const Query& query : transaction->statement.transcript) {
+    if (const auto* sum = std::get_if<AddToSum>(&query)) return crypto::hint_for(sum->addend);
+  }
+  return {};
+}
+
+Result<Prepared> prepare(const LedgerId& ledger, Record record, const Hint& hint,
+                         size_t max_act_bytes) {
   Prepared prepared{.record = std::move(record)};
   if (const auto* act = std::get_if<Act>(&prepared.record)) {
     if (encoded_size(*act) > max_act_bytes) return fail("invalid", "the act is over 512 KiB");
     prepared.id = id_of(ledger, act->motion);
     PLEDGER_TRY(add_act(*act, prepared));
   } else {
-    PLEDGER_TRY(add_step(std::get<Transaction>(prepared.record), prepared));
+    PLEDGER_TRY(add_step(std::get<Transaction>(prepared.record), prepared, hint));
     prepared.id = prepared.transactions.front().id;
   }
   if (repeats_a_nullifier(prepared)) return fail("invalid", "a nullifier is repeated");

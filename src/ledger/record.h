@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "crypto/hints.h"
 #include "ledger/act.h"
 
 namespace pledger::ledger {
@@ -31,8 +32,12 @@ struct Prepared {
 
 Prepared::Effects effects_of(const Statement& statement);
 
+// Spares `prepare` the decoding of a transaction's first addend, and never changes its result.
+using Hint = std::optional<crypto::CiphertextHint>;
+Hint hint_for(const Record& record);
+
 // Fails on an oversized transcript or act, a repeated nullifier or an invalid point.
-Result<Prepared> prepare(const LedgerId& ledger, Record record,
+Result<Prepared> prepare(const LedgerId& ledger, Record record, const Hint& hint = {},
                          size_t max_act_bytes = kMaxActBytes);
 
 }  // namespace pledger::ledger

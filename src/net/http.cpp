@@ -38,6 +38,12 @@ std::map<std::string, std::string> HttpRequest::query() const {
   return values;
 }
 
+size_t body_size(const HttpReply& reply) {
+  size_t size = 0;
+  for (const SharedBytes& piece : reply.body) size += piece->size();
+  return size;
+}
+
 HttpReply make_reply(unsigned status, std::string_view content_type, std::string_view body) {
   return {status, {{"Content-Type", std::string(content_type)}}, {share(body)}};
 }

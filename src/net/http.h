@@ -43,6 +43,8 @@ struct HttpReply {
   std::vector<SharedBytes> body;  // Sent one after another.
 };
 
+size_t body_size(const HttpReply& reply);
+
 HttpReply make_reply(unsigned status, std::string_view content_type, std::string_view body);
 
 // {"error":{"code":...,"message":...}}, which is also the form of the server's own refusals.

@@ -11,7 +11,25 @@ auto message_of(const BatchHash& batch, const Places& bad) {
   return crypto::hash<Digest<struct AttestedTag>>("pledger.attestation", batch, bad);
 }
 
+Digest<struct TaggedTag> tagged_of(const BatchHash& batch, const Attestation& attestation) {
+  return crypto::hash<Digest<TaggedTag>>("pledger.tagged", batch, attestation);
+}
+
+bool fits(const ledger::Charter& charter, const Attestation& attestation) {
+  return attestation.signer < charter.validators.size() &&
+         attestation.bad.size() <= kMaxBatchRecords;
+}
+
 }  // namespace
+
+std::vector<PairTag> SignedBody::tags_for(ValidatorId receiver) const {
+  std::vector<PairTag> theirs;
+  for (const Attestation& attestation : std::span(body->attestations).subspan(1)) {
+    const PairTags& all = tags.at(attestation.signer);
+    theirs.push_back(receiver < all.size() ? all[receiver] : PairTag{});
+  }
+  return theirs;
+}
 
 BodyRules::BodyRules(const ledger::Charter& charter)
     : charter_(charter), ledger_(ledger::id_of(charter)) {}
@@ -37,19 +55,38 @@ Attestation BodyRules::attest(const BatchHash& batch, Places bad, ValidatorId se
 }
 
 bool BodyRules::holds(const BatchHash& batch, const Attestation& attestation) const {
-  return attestation.signer < charter_.validators.size() &&
-         attestation.bad.size() <= kMaxBatchRecords &&
+  return fits(charter_, attestation) &&
          crypto::is_signed_by(charter_.validators[attestation.signer].signer,
                               message_of(batch, attestation.bad), attestation.signature);
 }
 
-Result<> BodyRules::check(const BodyId& id, const Body& body) const {
-  const std::vector<Attestation>& all = body.attestations;
-  const BatchHash batch = hash_of(body.batch);
-  if (id_of(batch, all) != id) return fail("bad_body", "its contents do not match its id");
+// Whoever holds a body must be able to pass it on, as its own word and the others' signatures.
+// So the origin's signature is checked by those whose word would only repeat a co-signer's, and a
+// tag counts only if another operator, which had to check the signature, brought it.
+Result<> BodyRules::check(const BodyCopy& copy, ValidatorId sender,
+                          const PairKeys& receiver) const {
+  const std::vector<Attestation>& all = copy.body->attestations;
+  PLEDGER_TRY(check_signers(all));
+  const BatchHash batch = hash_of(copy.body->batch);
+  if (id_of(batch, all) != copy.id) return fail("bad_body", "its contents do not match its id");
+  bool needs_origin = false;
+  for (size_t place = 1; place < all.size(); ++place) {
+    const Attestation& one = all[place];
+    const bool is_senders = same_operator(one.signer, sender);
+    const bool is_tagged =
+        !is_senders && place <= copy.tags.size() &&
+        receiver.is_tagged_by(one.signer, tagged_of(batch, one), copy.tags[place - 1]);
+    if (!is_tagged && !holds(batch, one)) return fail("bad_body", "a signature is wrong");
+    needs_origin = needs_origin || is_senders || same_operator(one.signer, receiver.self());
+  }
+  if (needs_origin && !holds(batch, all.front())) return fail("bad_body", "a signature is wrong");
+  return {};
+}
+
+Result<> BodyRules::check_signers(const std::vector<Attestation>& all) const {
   if (all.size() != signers_needed()) return fail("bad_body", "it has too few or too many signers");
   for (auto next = all.begin(); next != all.end(); ++next) {
-    if (!holds(batch, *next)) return fail("bad_body", "a signature is wrong");
+    if (!fits(charter_, *next)) return fail("bad_body", "an attestation is out of bounds");
     const auto is_colleague = [&](const Attestation& earlier) {
       return same_operator(earlier.signer, next->signer);
     };
@@ -60,15 +97,20 @@ Result<> BodyRules::check(const BodyId& id, const Body& body) const {
   return {};
 }
 
-std::vector<ledger::Prepared> BodyRules::prepare(Records records) const {
+std::vector<ledger::Prepared> BodyRules::prepare(Records records, const Hints& hints) const {
   std::vector<ledger::Prepared> all;
   all.reserve(records.size());
-  for (ledger::Record& record : records) {
-    if (auto prepared = ledger::prepare(ledger_, std::move(record))) {
+  for (size_t place = 0; place < records.size(); ++place) {
+    const ledger::Hint hint = place < hints.size() ? hints[place] : std::nullopt;
+    if (auto prepared = ledger::prepare(ledger_, std::move(records[place]), hint)) {
       all.push_back(std::move(*prepared));
     }
   }
   return all;
+}
+
+PairTags tags_of(const BatchHash& batch, const Attestation& attestation, const PairKeys& signer) {
+  return signer.tags_for(tagged_of(batch, attestation));
 }
 
 BodyId id_of(const BatchHash& batch, const std::vector<Attestation>& attestations) {
@@ -91,6 +133,12 @@ Result<Records> admitted_records(const Body& body) {
     bad.insert(bad.end(), attestation.bad.begin(), attestation.bad.end());
   }
   return decode_batch(body.batch).map([&](Records&& all) { return without(std::move(all), bad); });
+}
+
+Hints hints_for(const Records& records) {
+  Hints hints;
+  for (const ledger::Record& record : records) hints.push_back(ledger::hint_for(record));
+  return hints;
 }
 
 bool is_named(const Places& places, size_t place) {

@@ -2,9 +2,11 @@
 // becomes a body, which travels to everyone while the log orders only its id.
 #pragma once
 
+#include <map>
+
 #include "ledger/genesis.h"
 #include "ledger/record.h"
-#include "validator/ports.h"
+#include "validator/pair_keys.h"
 
 namespace pledger::validator {
 
@@ -37,6 +39,26 @@ struct Body {
 };
 using SharedBody = std::shared_ptr<const Body>;
 
+using Hints = std::vector<ledger::Hint>;  // One for each admitted record.
+
+// From a body's origin to everyone, or in reply to BodiesWanted. A leader orders what it gets.
+struct BodyCopy {
+  BodyId id;
+  SharedBody body;
+  // Only the origin sends these. They spare the receiver work, and may be missing or wrong.
+  Hints hints;
+  std::vector<PairTag> tags;  // Each co-signer's, for this receiver.
+};
+
+// A body as its origin first has it.
+struct SignedBody {
+  BodyId id;
+  SharedBody body;
+  std::map<ValidatorId, PairTags> tags;  // By co-signer.
+
+  std::vector<PairTag> tags_for(ValidatorId receiver) const;
+};
+
 // The rules for bodies that all validators of one ledger share. Thread-safe.
 class BodyRules {
  public:
@@ -51,16 +73,22 @@ class BodyRules {
   Attestation attest(const BatchHash& batch, Places bad, ValidatorId self,
                      const crypto::Signer& signer) const;
   bool holds(const BatchHash& batch, const Attestation& attestation) const;
-  // Fails unless the body has this id, and the signatures of enough different operators.
-  Result<> check(const BodyId& id, const Body& body) const;
+  // Fails unless the body has its id, and enough different operators vouch for it. The peer that
+  // sent it may be one, since a validator sends only bodies that it has checked.
+  Result<> check(const BodyCopy& copy, ValidatorId sender, const PairKeys& receiver) const;
 
   // Whether a record cannot be prepared is the same everywhere, so it is just left out.
-  std::vector<ledger::Prepared> prepare(Records records) const;
+  std::vector<ledger::Prepared> prepare(Records records, const Hints& hints = {}) const;
 
  private:
+  Result<> check_signers(const std::vector<Attestation>& all) const;
+
   const ledger::Charter& charter_;
   ledger::LedgerId ledger_;
 };
+
+// A co-signer's tags cover its signature too, so the origin cannot spoil that for others.
+PairTags tags_of(const BatchHash& batch, const Attestation& attestation, const PairKeys& signer);
 
 BodyId id_of(const BatchHash& batch, const std::vector<Attestation>& attestations);
 
@@ -68,6 +96,8 @@ Result<Records> decode_batch(ByteView batch);
 
 // The records that no signer named as bad.
 Result<Records> admitted_records(const Body& body);
+
+Hints hints_for(const Records& records);
 
 bool is_named(const Places& places, size_t place);
 Records without(Records records, const Places& places);

@@ -7,12 +7,37 @@ namespace {
 constexpr size_t kMaxLooseBytes = 128 << 20;
 constexpr size_t kMaxQueuedBytes = 16 << 20;
 
-Result<Records> checked_records(const BodyRules& rules, const BodyCopy& copy) {
-  PLEDGER_TRY(rules.check(copy.id, *copy.body));
+// Unpacking this much takes less than waking a helper, and being woken by it.
+constexpr size_t kMostBytesUnpackedAtOnce = 16 << 10;
+
+Result<Records> checked_records(const Context& context, ValidatorId from, const BodyCopy& copy) {
+  if (from != context.self()) PLEDGER_TRY(context.rules.check(copy, from, context.pair_keys));
   return admitted_records(*copy.body);
 }
 
+Result<PreparedRecords> unpacked(const Context& context, ValidatorId from, const BodyCopy& copy) {
+  return checked_records(context, from, copy).map([&](Records&& records) {
+    return context.rules.prepare(std::move(records), copy.hints);
+  });
+}
+
 }  // namespace
+
+// After the leader, in the order of its broadcasts, so that the followers who get an entry first
+// are those who got its bodies first.
+void BodyExchange::spread(const SignedBody& own, std::optional<ValidatorId> leader) {
+  BodyCopy copy{own.id, own.body, hints_for(admitted_records(*own.body).value())};
+  const auto send_to = [&](ValidatorId peer) {
+    if (peer == context_.self()) return;
+    copy.tags = own.tags_for(peer);
+    context_.send(peer, copy);
+  };
+  if (leader) send_to(*leader);
+  for (ValidatorId peer = 0; peer < context_.size(); ++peer) {
+    if (peer != leader) send_to(peer);
+  }
+  receive(context_.self(), std::move(copy));
+}
 
 void BodyExchange::receive(ValidatorId from, BodyCopy copy) {
   if (store_.holds(copy.id) || store_.loose_bytes() + checking_bytes_ > kMaxLooseBytes) return;
@@ -20,6 +45,9 @@ void BodyExchange::receive(ValidatorId from, BodyCopy copy) {
   checking_bytes_ += copy.body->batch.size();
   if (context_.rules.everyone_verifies() && from != context_.self()) {
     verify_and_unpack(from, copy, context_.now());
+  } else if (copy.body->batch.size() <= kMostBytesUnpackedAtOnce) {
+    const Instant arrived = context_.now();
+    finish(from, copy, arrived, unpacked(context_, from, copy));
   } else {
     unpack(from, copy, context_.now());
   }
@@ -43,11 +71,7 @@ void BodyExchange::fetch(ValidatorId holder, std::vector<BodyId> ids) {
 void BodyExchange::unpack(ValidatorId from, const BodyCopy& copy, Instant arrived) {
   offload(
       context_.threads.helpers, context_.threads.loop,
-      [&rules = context_.rules, copy] {
-        return checked_records(rules, copy).map([&](Records&& records) {
-          return rules.prepare(std::move(records));
-        });
-      },
+      [&context = context_, from, copy] { return unpacked(context, from, copy); },
       lifetime_.guard([this, from, copy, arrived](Result<PreparedRecords> records) {
         finish(from, copy, arrived, std::move(records));
       }));
@@ -56,11 +80,12 @@ void BodyExchange::unpack(ValidatorId from, const BodyCopy& copy, Instant arrive
 // A bad proof that its signer let through is left out, as on every other validator.
 void BodyExchange::verify_and_unpack(ValidatorId from, const BodyCopy& copy, Instant arrived) {
   auto verified = lifetime_.guard([this, from, copy, arrived](Records records, const Places& bad) {
-    finish(from, copy, arrived, context_.rules.prepare(without(std::move(records), bad)));
+    finish(from, copy, arrived,
+           context_.rules.prepare(without(std::move(records), bad), copy.hints));
   });
   offload(
       context_.threads.helpers, context_.threads.loop,
-      [&rules = context_.rules, copy] { return checked_records(rules, copy); },
+      [&context = context_, from, copy] { return checked_records(context, from, copy); },
       lifetime_.guard([this, from, copy, arrived, verified](Result<Records> records) {
         if (!records) return finish(from, copy, arrived, fail(records.error()));
         checks_.verify(std::move(*records), verified);

@@ -14,6 +14,8 @@ class BodyExchange {
   BodyExchange(Context& context, BodyStore& store, ProofChecks& checks, Callback<BodyId> on_held)
       : context_(context), store_(store), checks_(checks), on_held_(std::move(on_held)) {}
 
+  // Sends this validator's own body to everyone, the leader first, and holds it.
+  void spread(const SignedBody& own, std::optional<ValidatorId> leader);
   void receive(ValidatorId from, BodyCopy copy);
   void serve(ValidatorId from, const BodiesWanted& wanted) const;
 

@@ -13,7 +13,8 @@ Context::Context(Setup given, const Ports& ports)
       disk(ports.disk),
       verifier(ports.verifier),
       rules(setup.genesis->charter),
-      signer(setup.secrets.signer) {}
+      signer(setup.secrets.signer),
+      pair_keys(setup.genesis->charter, setup.self, setup.secrets.envelope) {}
 
 ValidatorId Context::size() const { return setup.genesis->charter.validators.size(); }
 
@@ -21,13 +22,10 @@ void Context::send(ValidatorId to, const Message& message) const {
   transport.send(to, encode_message(message));
 }
 
-// In the order of the leader's broadcasts, so that the followers who get an entry first are those
-// who got its bodies first.
-void Context::broadcast(const Message& message, std::optional<ValidatorId> first) const {
+void Context::broadcast(const Message& message) const {
   const SharedBytes bytes = encode_message(message);
-  if (first && first != self()) transport.send(*first, bytes);
   for (ValidatorId peer = 0; peer < size(); ++peer) {
-    if (peer != self() && peer != first) transport.send(peer, bytes);
+    if (peer != self()) transport.send(peer, bytes);
   }
 }
 

@@ -18,7 +18,7 @@ struct Context {
 
   // The rest are for the node's loop.
   void send(ValidatorId to, const Message& message) const;
-  void broadcast(const Message& message, std::optional<ValidatorId> first = {}) const;
+  void broadcast(const Message& message) const;
   std::vector<ValidatorId> reachable_peers() const;
   void refuse(ValidatorId from, const Error& error);
 
@@ -29,6 +29,7 @@ struct Context {
   const proof::Verifier& verifier;
   const BodyRules rules;
   const crypto::Signer signer;
+  const PairKeys pair_keys;
   Metrics metrics;
 
  private:

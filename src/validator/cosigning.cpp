@@ -56,9 +56,9 @@ void Cosigning::go_on(ValidatorId from, std::unique_ptr<BatchCheck>& check, Chec
 
 void Cosigning::sign(ValidatorId origin, const Batch& batch, Places bad) const {
   const BatchHash hash = context_.rules.hash_of(encode(batch));
-  context_.send(origin,
-                CheckReply{batch.salt, context_.rules.attest(hash, std::move(bad), context_.self(),
-                                                             context_.signer)});
+  const Attestation own =
+      context_.rules.attest(hash, std::move(bad), context_.self(), context_.signer);
+  context_.send(origin, CheckReply{batch.salt, own, tags_of(hash, own, context_.pair_keys)});
 }
 
 }  // namespace pledger::validator

@@ -24,6 +24,7 @@ struct CheckRequest {
 struct CheckReply {
   uint64_t salt = 0;
   Attestation attestation;
+  PairTags tags;
 };
 
 struct CheckDeclined {
@@ -37,12 +38,6 @@ struct Ping {
 
 struct Pong {
   uint64_t serial = 0;
-};
-
-// From a body's origin to everyone, or in reply to BodiesWanted. A leader orders what it gets.
-struct BodyCopy {
-  BodyId id;
-  SharedBody body;
 };
 
 struct BodiesWanted {

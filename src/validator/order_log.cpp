@@ -22,7 +22,7 @@ class OrderLog::Reader {
       error_ = change.error();
       return;
     }
-    for (BodyCopy& copy : change->bodies) bodies_[copy.id] = std::move(copy.body);
+    for (auto& [id, body] : change->bodies) bodies_[id] = std::move(body);
     order::Write& write = change->write;
     summary_.add(segment, write);
     if (write.first == 0) return;

@@ -7,10 +7,15 @@
 
 namespace pledger::validator {
 
+struct LoggedBody {
+  BodyId id;
+  SharedBody body;
+};
+
 // One change to the consensus log, with the bodies that its entries name. The two become durable
 // together, so no entry is ever on a disk without its bodies.
 struct LogChange {
-  std::vector<BodyCopy> bodies;
+  std::vector<LoggedBody> bodies;
   order::Write write;
 };
 

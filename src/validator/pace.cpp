@@ -7,7 +7,7 @@ namespace {
 
 // Measured CPU time on a follower, its network included. An entry takes two messages, a sync and
 // the waking of three threads.
-constexpr Duration kCostOfBody = 200us;
+constexpr Duration kCostOfBody = 130us;
 constexpr Duration kCostOfEntry = 250us;
 constexpr Duration kCostOfCarryingRecord = 35us;
 constexpr double kShareForEntries = 0.125;

@@ -9,8 +9,7 @@ constexpr size_t kLeastBytesInLongestWait = 4 << 20;
 }  // namespace
 
 void ReplyPacer::send(net::HttpReply reply, HttpRespond respond) {
-  size_t bytes = 0;
-  for (const net::SharedBytes& piece : reply.body) bytes += piece->size();
+  const size_t bytes = net::body_size(reply);
   if (queue_.empty()) {
     bytes_in_longest_wait_ = kLeastBytesInLongestWait;
     next_ = std::max(next_, loop_.now());

@@ -49,6 +49,7 @@ void Signing::receive(ValidatorId from, CheckReply reply) {
   round.awaited.erase(from);
   typical_lateness_.add(context_.now() - round.checked_at.value_or(context_.now()));
   round.attestations.push_back(std::move(reply.attestation));
+  round.tags[from] = std::move(reply.tags);
   finish_if_signed(round);
 }
 
@@ -149,8 +150,9 @@ void Signing::finish_if_signed(Round& round) {
   if (round.attestations.size() < context_.rules.signers_needed()) return;
   const auto finished = rounds_.extract(round.salt());
   const BodyId id = id_of(round.hash, round.attestations);
-  round.done(
-      {id, std::make_shared<const Body>(std::move(round.bytes), std::move(round.attestations))});
+  round.done({id,
+              std::make_shared<const Body>(std::move(round.bytes), std::move(round.attestations)),
+              std::move(round.tags)});
 }
 
 }  // namespace pledger::validator

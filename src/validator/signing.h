@@ -14,7 +14,7 @@ namespace pledger::validator {
 class Signing {
  public:
   // The first attestation is this validator's own.
-  using Done = Callback<BodyCopy>;
+  using Done = Callback<SignedBody>;
 
   Signing(Context& context, ProofChecks& checks, SignerChoice& choice, KnownLeader leader)
       : context_(context), checks_(checks), choice_(choice), leader_(std::move(leader)) {}
@@ -40,6 +40,7 @@ class Signing {
     Instant closed_at;
     std::optional<Instant> checked_at;  // By this validator.
     std::vector<Attestation> attestations;
+    std::map<ValidatorId, PairTags> tags;
 
     uint64_t salt() const { return check.batch().salt; }
   };

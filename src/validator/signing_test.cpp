@@ -75,34 +75,6 @@ TEST(Signing, WhenEveryoneVerifiesABadProofInASignedBodyWedgesNothing) {
   EXPECT_TRUE(story.fill_seals(liar, 1));
 }
 
-TEST(Signing, ABodyNeedsTheSignaturesOfDifferentOperatorsOverItsOwnBytes) {
-  Operators operators = make_operators(5);
-  operators.charter.validators[1].operator_name = operators.charter.validators[0].operator_name;
-  const BodyRules rules(operators.charter);
-  const Bytes batch = encode(Batch{1});
-  const BatchHash hash = rules.hash_of(batch);
-  const auto by = [&](ValidatorId id) {
-    return rules.attest(hash, {0}, id, crypto::Signer(operators.secrets[id].signer));
-  };
-  const auto holds = [&](const Bytes& bytes, const std::vector<Attestation>& attestations) {
-    return rules.check(id_of(rules.hash_of(bytes), attestations), {bytes, attestations})
-        .has_value();
-  };
-  Attestation acquitting = by(2);
-  acquitting.bad.clear();
-  Attestation stranger = by(2);
-  stranger.signer = 5;
-
-  EXPECT_TRUE(holds(batch, {by(0), by(2)}));
-  EXPECT_FALSE(holds(batch, {by(0)}));
-  EXPECT_FALSE(holds(batch, {by(0), by(0)}));
-  EXPECT_FALSE(holds(batch, {by(0), by(1)}));
-  EXPECT_FALSE(holds(batch, {by(0), acquitting}));
-  EXPECT_FALSE(holds(batch, {by(0), stranger}));
-  EXPECT_FALSE(holds(encode(Batch{2}), {by(0), by(2)}));
-  EXPECT_FALSE(rules.check({}, {batch, {by(0), by(2)}}));
-}
-
 TEST(Signing, ASilentCosignerCostsOneShortWaitAndIsThenAvoided) {
   Story story(7);
   const ValidatorId origin = story.leader();

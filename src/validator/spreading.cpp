@@ -28,17 +28,17 @@ Spreading::Spreading(Context& context, Pace& pace, Signing& signing, BodyExchang
 
 void Spreading::sign(Records last, std::vector<SubmissionKey> keys) {
   signing_.sign(std::move(last), [this, keys = std::move(keys), cut_at = context_.now()](
-                                     BodyCopy copy) { spread(std::move(copy), keys, cut_at); });
+                                     const SignedBody& copy) { spread(copy, keys, cut_at); });
 }
 
-void Spreading::spread(BodyCopy copy, const std::vector<SubmissionKey>& keys, Instant cut_at) {
+void Spreading::spread(const SignedBody& copy, const std::vector<SubmissionKey>& keys,
+                       Instant cut_at) {
   const Instant now = context_.now();
   context_.metrics.observe(Stage::check, now - cut_at);
   std::vector<SubmissionKey> admitted = settle_bad(*copy.body, keys);
   if (admitted.empty()) return;
   spread_[copy.id] = {copy.body, std::move(admitted), cut_at, now, now};
-  context_.broadcast(copy, ordering_.core().leader());
-  exchange_.receive(context_.self(), std::move(copy));
+  exchange_.spread(copy, ordering_.core().leader());
 }
 
 // A proof that only a co-signer calls bad may fare better with the next one.

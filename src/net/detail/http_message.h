@@ -32,10 +32,4 @@ inline bool breaks_line(char letter) { return letter == '\r' || letter == '\n'; 
 
 inline bool may_have_body(unsigned status) { return status != 204 && status != 304; }
 
-inline size_t body_size(const HttpReply& reply) {
-  size_t size = 0;
-  for (const SharedBytes& piece : reply.body) size += piece->size();
-  return size;
-}
-
 }  // namespace pledger::net
