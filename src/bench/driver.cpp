@@ -6,11 +6,11 @@
 #include <numeric>
 #include <set>
 
+#include "bench/known_filler.h"
 #include "bench/lane.h"
 #include "bench/meeting.h"
 #include "bench/shares.h"
 #include "net/worker_pool.h"
-#include "store/filler.h"
 #include "wallet/sync/feed.h"
 
 namespace pledger::bench {
@@ -98,11 +98,12 @@ class Driver {
                          : open_transport(feed_loop_, layout_, workload_.name_of(parties_.front()));
     PLEDGER_TRY(transport);
     feed_transport_ = std::move(*transport);
-    feed_loop_.call([this] {
-      const uint64_t filler = store::filler_seals(options_.history_notes);
+    auto filler = known_filler(layout_, options_.history);
+    PLEDGER_TRY(filler);
+    feed_loop_.call([&] {
       feed_client_.emplace(feed_loop_, *feed_transport_, validators_);
       feed_.emplace(feed_loop_, scanning_, *feed_transport_, *feed_client_, validators_->ledger,
-                    wallet::SealRange{2, 1 + filler});
+                    std::move(*filler));
     });
     return {};
   }

@@ -14,8 +14,8 @@ struct PlayOptions {
   uint32_t cpu_prover_wallets = 0;
   uint32_t prover_cores = 0;  // 0 means all.
   bool share_transactions = true;
-  bool direct_feed = false;    // The feed, which is public, does not pass the relays. Calls do.
-  uint64_t history_notes = 0;  // As the ledger was aged. Wallets hash those seals and skip them.
+  bool direct_feed = false;  // The feed, which is public, does not pass the relays. Calls do.
+  cluster::History history;  // As the ledger was aged.
 
   // This driver plays one of `drivers` shares of the parties, of about equal traffic.
   uint32_t driver = 0;

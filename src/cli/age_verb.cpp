@@ -2,6 +2,8 @@
 
 #include "base/files.h"
 #include "cli/verbs.h"
+#include "cluster/hoard.h"
+#include "cluster/layout.h"
 #include "store/ageing.h"
 
 namespace pledger::cli {
@@ -10,16 +12,26 @@ namespace {
 struct AgeOptions {
   std::filesystem::path folder;
   std::filesystem::path genesis;
+  std::filesystem::path seeds;
   uint64_t notes = 0;
 };
+
+Result<store::FillerOwners> owners_of(const ledger::Genesis& genesis, const AgeOptions& options) {
+  if (options.seeds.empty()) return store::FillerOwners();
+  return cluster::read_seeds(options.seeds).and_then([&](const auto& seeds) {
+    return cluster::make_hoard(genesis, seeds, options.notes);
+  });
+}
 
 Result<> run_age(const AgeOptions& options) {
   const auto genesis = read_file(options.genesis).and_then(ledger::decode_genesis);
   PLEDGER_TRY(genesis);
+  const auto owners = owners_of(*genesis, options);
+  PLEDGER_TRY(owners);
   const auto disk = store::open_folder(options.folder);
   PLEDGER_TRY(disk);
   uint64_t tenths_shown = 0;
-  PLEDGER_TRY(store::age(**disk, *genesis, options.notes, [&](uint64_t done) {
+  PLEDGER_TRY(store::age(**disk, *genesis, options.notes, *owners, [&](uint64_t done) {
     const uint64_t tenths = done * 10 / options.notes;
     if (std::exchange(tenths_shown, tenths) != tenths) fmt::print(stderr, "{} notes\n", done);
   }));
@@ -37,6 +49,8 @@ void add_age_verb(CLI::App& app) {
   verb->add_option("--history-notes", options->notes, "The same number on every validator")
       ->required()
       ->check(CLI::Range(int64_t{0}, int64_t{1'000'000'000'000}));
+  verb->add_option("--owned-by", options->seeds,
+                   "A cluster's seeds file. The notes then hold its members' opening balances");
   on_run(*verb, [options] { return run_age(*options); });
 }
 

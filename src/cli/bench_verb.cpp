@@ -31,7 +31,7 @@ path measures_beside(const path& results) { return results.string() + ".measures
 Result<bench::Workload> prepare(Options& options) {
   auto workload = bench::read_workload(options.workload);
   if (workload) options.plan.consortium = workload->opening;
-  options.plan.history_notes = options.play.history_notes;
+  options.plan.history = options.play.history;
   options.play.delay_prover = options.prover == "delay";
   return workload;
 }
@@ -107,7 +107,9 @@ void add_play_options(CLI::App& verb, Options& options) {
   verb.add_flag("!--no-sharing", options.play.share_transactions,
                 "One transaction for each request, to measure the ledger's rate");
   verb.add_flag("--direct-feed", options.play.direct_feed, "Read the feed from validators");
-  verb.add_option("--history-notes", options.play.history_notes, "Notes that age the ledger");
+  verb.add_option("--history-notes", options.play.history.notes, "Notes that age the ledger");
+  verb.add_flag("--owned-history", options.play.history.owned,
+                "Those notes are unspent in the parties' wallets");
   verb.add_option("--patience", options.play.patience_s, "Seconds with no answer to give up after");
 }
 

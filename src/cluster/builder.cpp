@@ -6,6 +6,7 @@
 #include "base/clocks.h"
 #include "base/files.h"
 #include "cluster/files.h"
+#include "cluster/hoard.h"
 #include "crypto/random.h"
 #include "service/folder/folder.h"
 #include "status/survey.h"
@@ -188,16 +189,22 @@ class Builder {
                                   {config, made_.seeds[member - members.begin()]});
   }
 
+  Result<> age(const fs::path& data) const {
+    const auto owners = plan_.history.owned
+                            ? make_hoard(made_.genesis, made_.seeds, plan_.history.notes)
+                            : store::FillerOwners();
+    PLEDGER_TRY(owners);
+    return store::open_folder(data).and_then([&](const auto& disk) {
+      return store::age(*disk, made_.genesis, plan_.history.notes, *owners);
+    });
+  }
+
   // The first validator checks the genesis and makes the history. The others share its files.
   Result<> make_ledgers() const {
     const auto first = config::load<validator::Config>(layout_.config_of({Kind::validator, 0}));
     PLEDGER_TRY(first);
     PLEDGER_TRY(validator::init(*first));
-    if (plan_.history_notes > 0) {
-      PLEDGER_TRY(store::open_folder(first->data).and_then([&](const auto& disk) {
-        return store::age(*disk, made_.genesis, plan_.history_notes);
-      }));
-    }
+    if (plan_.history.notes > 0) PLEDGER_TRY(age(first->data));
     for (uint32_t id = 1; id < peers_.size(); ++id) {
       const auto config = config::load<validator::Config>(layout_.config_of({Kind::validator, id}));
       PLEDGER_TRY(config);

@@ -83,10 +83,18 @@ std::string Layout::wallet_path(const std::string& member) {
 }
 
 Result<std::vector<notes::Seed>> Layout::read_seeds() const {
-  const auto file = read_file(folder_ / kSeedsFile);
-  PLEDGER_TRY(file);
+  return cluster::read_seeds(folder_ / kSeedsFile);
+}
+
+Result<ledger::Genesis> Layout::read_genesis() const {
+  return read_file(folder_ / kGenesisFile).and_then(ledger::decode_genesis);
+}
+
+Result<std::vector<notes::Seed>> read_seeds(const fs::path& file) {
+  const auto text = read_file(file);
+  PLEDGER_TRY(text);
   const std::vector<std::string> lines =
-      absl::StrSplit(std::string(as_text(*file)), '\n', absl::SkipEmpty());
+      absl::StrSplit(std::string(as_text(*text)), '\n', absl::SkipEmpty());
   std::vector<notes::Seed> seeds;
   for (const std::string& line : lines) {
     PLEDGER_TRY(notes::import_seed(line).map([&](const auto& seed) { seeds.push_back(seed); }));

@@ -23,6 +23,12 @@ inline constexpr unsigned kPortsOfValidator = 2;
 // A relay takes one for members and then one for its metrics.
 inline constexpr unsigned kPortsOfRelay = 2;
 
+// The filler that ages a ledger.
+struct History {
+  uint64_t notes = 0;
+  bool owned = false;  // Whether the notes are the members' own: see hoard.h.
+};
+
 struct Plan {
   consortium::TestConsortium consortium;
   uint32_t validators = 5;
@@ -33,7 +39,7 @@ struct Plan {
   std::vector<net::Address> relay_hosts;
 
   std::optional<uint32_t> verifiers;  // By default two, or as many as a majority can muster.
-  uint64_t history_notes = 0;
+  History history;
 
   std::vector<std::string> wallets;  // The members that get a `pledger wallet` on this machine.
   std::chrono::milliseconds proving_time{1000};
@@ -84,7 +90,8 @@ class Layout {
     return folder_ / wallet_path(member);
   }
 
-  Result<std::vector<notes::Seed>> read_seeds() const;  // By member id.
+  Result<std::vector<notes::Seed>> read_seeds() const;
+  Result<ledger::Genesis> read_genesis() const;
 
   Result<net::Identity> read_office() const;  // The authority of relays and members.
 
@@ -105,6 +112,9 @@ class Layout {
   net::Tls validator_tls_;
   std::shared_ptr<net::ReservedPorts> ports_;
 };
+
+// A cluster's `seeds` file, by member id.
+Result<std::vector<notes::Seed>> read_seeds(const std::filesystem::path& file);
 
 // `banks` named bank-01 onwards, and `exporters` named exporter-0001 onwards, each of which has a
 // limit of 1,000,000.00 from one bank and has drawn nothing.

@@ -101,9 +101,10 @@ TEST(Scanner, FindsOwnRowsAndThoseOfMembersThatItHasMet) {
                          ledger::ScanRow{}, row_between(4, all[0])};
   Scanner scanner(key_of(0), 0);
   scanner.meet(Registry::of(members(4)).value());
-  EXPECT_THAT(scanner.find(rows), testing::ElementsAre(Match{0, 2}, Match{1, 0}));
+  EXPECT_THAT(scanner.find(tags_of(rows)), testing::ElementsAre(Match{0, 2}, Match{1, 0}));
   scanner.meet(Registry::of(all).value());
-  EXPECT_THAT(scanner.find(rows), testing::ElementsAre(Match{0, 2}, Match{1, 0}, Match{4, 4}));
+  EXPECT_THAT(scanner.find(tags_of(rows)),
+              testing::ElementsAre(Match{0, 2}, Match{1, 0}, Match{4, 4}));
 }
 
 TEST(Scanner, IsNotFooledByAnotherSpellingOfASendersKey) {
@@ -112,7 +113,8 @@ TEST(Scanner, IsNotFooledByAnotherSpellingOfASendersKey) {
   all[3].keys.exchange.bytes.back() ^= 0x80;  // X25519 ignores this bit.
   Scanner scanner(key_of(0), 0);
   scanner.meet(Registry::of(all).value());
-  EXPECT_THAT(scanner.find(std::vector{row_between(2, all[0])}), testing::ElementsAre(Match{0, 2}));
+  EXPECT_THAT(scanner.find(tags_of(std::vector{row_between(2, all[0])})),
+              testing::ElementsAre(Match{0, 2}));
 }
 
 }  // namespace

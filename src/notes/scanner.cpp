@@ -15,6 +15,12 @@ std::vector<T> column(std::span<const ledger::ScanRow> rows, T ledger::Delivery:
 
 }  // namespace
 
+TagColumns tags_of(std::span<const ledger::ScanRow> rows) {
+  using ledger::Delivery;
+  return {column(rows, &Delivery::salt), column(rows, &Delivery::own_tag),
+          column(rows, &Delivery::peer_tag)};
+}
+
 Scanner::Scanner(const ViewingKey& key, MemberId self)
     : key_(key), self_(self), own_tag_key_(Channel::own(key).tag_key()) {}
 
@@ -31,14 +37,13 @@ void Scanner::meet(const Registry& registry) {
   }
 }
 
-std::vector<Match> Scanner::find(std::span<const ledger::ScanRow> rows) const {
-  using ledger::Delivery;
-  const std::vector<ledger::Salt> salts = column(rows, &Delivery::salt);
+std::vector<Match> Scanner::find(const TagColumns& tags) const {
   std::vector<Match> matches;
-  for (const TagHit hit : find_tags({&own_tag_key_, 1}, salts, column(rows, &Delivery::own_tag))) {
+  for (const TagHit hit : find_tags({&own_tag_key_, 1}, tags.salts, tags.own)) {
     matches.push_back({hit.salt, self_});
   }
-  for (const TagHit hit : find_tags(sender_tag_keys_, salts, column(rows, &Delivery::peer_tag))) {
+  const auto salts = std::span(tags.salts).first(tags.peer.size());
+  for (const TagHit hit : find_tags(sender_tag_keys_, salts, tags.peer)) {
     matches.push_back({hit.salt, senders_[hit.key]});
   }
   std::ranges::sort(matches, {}, [](Match match) { return std::pair(match.row, match.sender); });

@@ -14,6 +14,14 @@ struct Match {
   bool operator==(const Match&) const = default;
 };
 
+// What a scanner reads of some rows. It is public, so many scanners may share one.
+struct TagColumns {
+  std::vector<ledger::Salt> salts;
+  std::vector<ledger::Tag> own;
+  std::vector<ledger::Tag> peer;  // May be emptied if no row has a counterparty.
+};
+TagColumns tags_of(std::span<const ledger::ScanRow> rows);
+
 // `find` may run on many threads at once; `meet` needs the scanner to itself.
 class Scanner {
  public:
@@ -23,11 +31,14 @@ class Scanner {
   // Call it with the registry as of a seal, or a later one, before scanning that seal.
   void meet(const Registry& registry);
 
-  size_t counterparties() const { return senders_.size(); }
+  // The pairs of a key and a tag that `find` would test.
+  size_t work_for(const TagColumns& tags) const {
+    return tags.own.size() + senders_.size() * tags.peer.size();
+  }
 
   // In row order. Tags are 64 bits, and any contract can write one, so a match is only a reason to
   // try the box: pass over a row that no contract's reader opens.
-  std::vector<Match> find(std::span<const ledger::ScanRow> rows) const;
+  std::vector<Match> find(const TagColumns& tags) const;
 
  private:
   ViewingKey key_;

@@ -6,7 +6,6 @@
 #include <future>
 
 #include "store/checked_file.h"
-#include "store/filler.h"
 #include "store/names.h"
 #include "store/stored_ledger.h"
 
@@ -23,27 +22,29 @@ constexpr std::array kHistoryPrefixes{kSealsPrefix, kRepairPrefix, kIndexPrefix,
 
 class Ager {
  public:
-  Ager(StoredLedger& stored, const ledger::LedgerId& id, uint64_t founding_rows, uint64_t rows)
+  Ager(StoredLedger& stored, const ledger::LedgerId& id, uint64_t founding_rows, uint64_t notes,
+       const FillerOwners& owners)
       : stored_(stored),
         id_(id),
         founding_rows_(founding_rows),
-        rows_(rows),
+        notes_(notes),
+        owners_(owners),
         frontier_(stored.ledger().checkpoint().frontier) {}
 
   Result<> run(const AgeingProgress& progress) {
     const ledger::SealHeader& head = stored_.ledger().head();
-    if (head.closed_at != ledger::LogPoint{} || head.end != founding_rows_ + rows_to(head.number)) {
+    if (!is_on_the_way(head)) {
       return fail("not_fresh", "this ledger has other history; age an empty folder");
     }
+    const SealNumber last = 1 + filler_seals(notes_);
     std::deque<std::future<Filler>> coming;
-    for (SealNumber next = head.number + 1; rows_to(head.number) < rows_; coming.pop_front()) {
-      for (; coming.size() < kFillersAhead && rows_to(next - 1) < rows_; ++next) {
-        const size_t rows = rows_to(next) - rows_to(next - 1);
-        coming.push_back(std::async(std::launch::async, make_filler, id_, next, rows));
+    for (SealNumber next = head.number + 1; head.number < last; coming.pop_front()) {
+      for (; coming.size() < kFillersAhead && next <= last; ++next) {
+        coming.push_back(std::async(std::launch::async, [this, next] { return make(next); }));
       }
       PLEDGER_TRY(append(coming.front().get()));
       PLEDGER_TRY(maintain_in_background());
-      if (progress) progress(rows_to(head.number) * ledger::kNotesPerTx);
+      if (progress) progress(filler_rows_to(notes_, head.number) * ledger::kNotesPerTx);
     }
     if (maintenance_.valid()) PLEDGER_TRY(maintenance_.get());
     if (writing_.valid()) PLEDGER_TRY(writing_.get());
@@ -52,8 +53,15 @@ class Ager {
   }
 
  private:
-  // Filler rows up to and including a seal.
-  uint64_t rows_to(SealNumber number) const { return std::min(rows_, (number - 1) * kFillerRows); }
+  Filler make(SealNumber number) const {
+    return make_filler(id_, number, filler_rows_in(notes_, number), owners_);
+  }
+
+  bool is_on_the_way(const ledger::SealHeader& head) const {
+    return head.closed_at == ledger::LogPoint{} &&
+           head.end == founding_rows_ + filler_rows_to(notes_, head.number) &&
+           (head.number == 1 || head.parts == make(head.number).seal.header.parts);
+  }
 
   Result<> append(Filler filler) {
     ledger::Ledger& ledger = stored_.ledger();
@@ -92,7 +100,8 @@ class Ager {
   StoredLedger& stored_;
   const ledger::LedgerId id_;
   const uint64_t founding_rows_;
-  const uint64_t rows_;
+  const uint64_t notes_;
+  const FillerOwners& owners_;
   ledger::Frontier frontier_;
   std::future<Result<>> maintenance_;
   std::future<Result<>> writing_;
@@ -129,7 +138,7 @@ Result<> link_all(FileSystem& source, std::string_view prefix, const std::filesy
 }  // namespace
 
 Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
-             const AgeingProgress& progress) {
+             const FillerOwners& owners, const AgeingProgress& progress) {
   if (!genesis.charter.test) return fail("not_a_test", "only a test ledger can be aged");
   const ledger::LedgerId id = id_of(genesis.charter);
   const auto stored = StoredLedger::open(disk, id, kBulkSizes);
@@ -146,7 +155,7 @@ Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
                 fmt::format("{} notes need {:.1f} GB more, and the disk has {:.1f} GB", notes,
                             1e-9 * rows_left * kAgedBytesPerRow, 1e-9 * *free_bytes));
   }
-  return Ager(**stored, id, *founding_rows, rows).run(progress);
+  return Ager(**stored, id, *founding_rows, notes, owners).run(progress);
 }
 
 Result<> share_history(const std::filesystem::path& from, const std::filesystem::path& to) {

@@ -5,6 +5,7 @@
 
 #include "ledger/genesis.h"
 #include "store/file_system.h"
+#include "store/filler.h"
 
 namespace pledger::store {
 
@@ -15,7 +16,7 @@ using AgeingProgress = std::function<void(uint64_t notes_done)>;
 // interrupted, and refuses a genesis that is not a test's, or a ledger with any other history.
 // It leaves the disk's identity alone: call `init_disk` before or after.
 Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
-             const AgeingProgress& progress = {});
+             const FillerOwners& owners = {}, const AgeingProgress& progress = {});
 
 // Gives `to`, which has no seal beyond the genesis, the seals and nullifiers of `from` as hard
 // links, which take no space and are never written again. Neither folder may be in use.

@@ -1,6 +1,9 @@
 // Filler seals age a test ledger. Their rows are pseudo-random bytes of the real size.
 #pragma once
 
+#include <algorithm>
+#include <functional>
+
 #include "ledger/seal.h"
 
 namespace pledger::store {
@@ -15,12 +18,29 @@ constexpr uint64_t filler_seals(uint64_t notes) {
   return (filler_rows(notes) + kFillerRows - 1) / kFillerRows;
 }
 
+// Filler rows up to and including a seal.
+constexpr uint64_t filler_rows_to(uint64_t notes, ledger::SealNumber number) {
+  return std::min(filler_rows(notes), (number - 1) * kFillerRows);
+}
+constexpr size_t filler_rows_in(uint64_t notes, ledger::SealNumber number) {
+  return filler_rows_to(notes, number) - filler_rows_to(notes, number - 1);
+}
+
+// These depend on no other seal, and are thread-safe.
+ledger::Scan filler_scan(const ledger::LedgerId& ledger, ledger::SealNumber number, size_t rows);
+ledger::Detail filler_detail(const ledger::LedgerId& ledger, ledger::SealNumber number,
+                             size_t rows);
+
+// Writes members' notes over a seal's pseudo-random rows. It must be thread-safe and deterministic.
+using FillerOwners = std::function<void(ledger::SealNumber, ledger::Scan&, ledger::Detail&)>;
+
 struct Filler {
   ledger::Seal seal;
   ledger::SealFiles files;
 };
 
-// The slow part, which depends on no other seal. Of the header, only `number` and `parts` are set.
-Filler make_filler(const ledger::LedgerId& ledger, ledger::SealNumber number, size_t rows);
+// Of the header, only `number` and `parts` are set.
+Filler make_filler(const ledger::LedgerId& ledger, ledger::SealNumber number, size_t rows,
+                   const FillerOwners& owners = {});
 
 }  // namespace pledger::store

@@ -27,7 +27,7 @@ class Reader {
   std::pair<MemberId, pool::Effects> read(const ledger::Seal& seal, size_t row) const {
     const ledger::ScanRow& scan = seal.scan.rows[row];
     MemberId sender = 0;
-    while (scanners_.at(sender).find({&scan, 1}).empty()) ++sender;
+    while (scanners_.at(sender).find(notes::tags_of({&scan, 1})).empty()) ++sender;
     return {sender, read_own(state_, keys_[sender], sender, scan, seal.detail.rows[row]).value()};
   }
 

@@ -62,7 +62,7 @@ std::vector<Sighting> TestLedger::scan(notes::MemberId member) const {
   scanner.meet(state_->registry());
   std::vector<Sighting> sightings;
   for (const auto& [header, scan, detail, evidence] : seals_) {
-    for (const auto [row, sender] : scanner.find(scan.rows)) {
+    for (const auto [row, sender] : scanner.find(notes::tags_of(scan.rows))) {
       sightings.push_back(
           {header.end - scan.rows.size() + row, sender, &scan.rows[row], &detail.rows[row]});
     }
@@ -145,6 +145,11 @@ void TestLedger::enact(const Proposal& proposal) {
   const auto receipt = submit(act_of(view(), proposal, endorsements).value());
   PLEDGER_CHECK(receipt.value().verdict == ledger::Verdict::committed);
   seal();
+}
+
+void TestLedger::absorb(const ledger::SealFiles& files) {
+  PLEDGER_CHECK(ledger_.absorb(ledger::read_seal(files).value()).has_value());
+  keep({.files = files});
 }
 
 void TestLedger::keep(const ledger::Sealed& sealed) {

@@ -69,6 +69,8 @@ class TestLedger {
   // The same, without looking at proofs.
   Result<ledger::Receipt> apply(ledger::Record record);
   void seal();
+  // Takes a seal that was made elsewhere.
+  void absorb(const ledger::SealFiles& files);
   void set_time(uint64_t unix_time_ms) { unix_time_ms_ = unix_time_ms; }
   // Plans, proves, submits and seals a request that must commit.
   void commit(notes::MemberId member, const pool::Request& request);

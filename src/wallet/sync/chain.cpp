@@ -11,6 +11,8 @@ Error contradiction(ledger::SealNumber seal) {
               "; audit the validators, then restore this wallet from its seed"};
 }
 
+Error other_filler() { return {"other_filler", "the ledger was aged with other options"}; }
+
 }  // namespace
 
 Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t rows, ByteView file) {
@@ -31,8 +33,8 @@ Result<SharedSeal> resume_view(const ledger::LedgerId& ledger, const ledger::Sea
   return view;
 }
 
-Chain::Chain(const ledger::LedgerId& ledger, const SharedSeal& from, SealRange filler)
-    : ledger_(ledger), filler_(filler) {
+Chain::Chain(const ledger::LedgerId& ledger, const SharedSeal& from, KnownFiller filler)
+    : ledger_(ledger), filler_(std::move(filler)) {
   hashes_.push_back(from ? ledger::hash_of(from->header) : ledger::SealHash{ledger.bytes});
   if (!from) return;
   number_ = from->header.number;
@@ -42,26 +44,29 @@ Chain::Chain(const ledger::LedgerId& ledger, const SharedSeal& from, SealRange f
 }
 
 Result<SharedSeal> Chain::extend(FetchedSeal seal) {
-  auto tree = grow(seal);
-  if (!tree) return fail(tree.error());
-  const ledger::SealHash hash = ledger::hash_of(seal.header);
-  if (awaited_ && awaited_->seal == next()) {
-    if (awaited_->hash != hash) return fail("bad_seal", "a validator vouches for another seal");
-    awaited_.reset();
+  TreeStep tree = grow(seal.scan);
+  const ledger::Frontier& grown = tree.frontier();
+  if (filler_.is_made(next())) {
+    seal.header = {
+        .number = next(), .unix_time_ms = unix_time_ms_, .end = grown.size, .root = grown.root()};
+  } else if (const Result<> follows = check(seal.header, grown); !follows) {
+    return filler_.contains(next()) ? fail(other_filler()) : fail(follows.error());
   }
   ++number_;
-  tree_ = std::move(*tree);
-  hashes_.push_back(hash);
+  unix_time_ms_ = seal.header.unix_time_ms;
+  tree_ = std::move(tree);
+  hashes_.push_back(ledger::hash_of(seal.header));
   if (hashes_.size() > kHashesKept) hashes_.pop_front();
   for (ledger::FieldChange& change : seal.scan.changes) {
     fields_.apply(change);
     changes_.push_back(std::move(change));
   }
-  if (filler_.contains(number_) && number_ != filler_.last) return nullptr;
+  if (filler_.is_unscanned(number_) && number_ != filler_.last) return nullptr;
   return view_of(std::move(seal));
 }
 
 Result<> Chain::vouch(ledger::SealNumber seal, const ledger::SealHash& hash) {
+  if (filler_.is_made(seal)) return fail(other_filler());
   if (seal > number_) {
     if (!awaited_) awaited_ = {seal, hash};
     return {};
@@ -71,18 +76,31 @@ Result<> Chain::vouch(ledger::SealNumber seal, const ledger::SealHash& hash) {
   return fail(contradiction(seal));
 }
 
-Result<TreeStep> Chain::grow(const FetchedSeal& seal) const {
-  if (seal.header.number != next() || seal.header.previous != hashes_.back()) {
+TreeStep Chain::grow(const ledger::Scan& scan) const {
+  const auto keep =
+      filler_.is_unscanned(next()) ? TreeStep::Keep::for_old_leaves : TreeStep::Keep::everything;
+  const bool goes_on = filler_.is_unscanned(next()) && filler_.is_unscanned(number_);
+  TreeStep tree = goes_on ? tree_ : TreeStep(tree_.frontier(), keep);
+  for (const ledger::ScanRow& row : scan.rows) tree.append(row.leaf);
+  return tree;
+}
+
+Result<> Chain::check(const ledger::SealHeader& header, const ledger::Frontier& grown) {
+  // The hash of a seal that was made here is not known.
+  const bool is_linked = header.previous == hashes_.back() || filler_.is_made(number_);
+  if (header.number != next() || !is_linked) {
     return fail("bad_seal", "it does not follow the seal before it");
   }
-  const bool is_filler = filler_.contains(next());
-  const auto keep = is_filler ? TreeStep::Keep::for_old_leaves : TreeStep::Keep::everything;
-  TreeStep tree = is_filler && next() != filler_.first ? tree_ : TreeStep(tree_.frontier(), keep);
-  for (const ledger::ScanRow& row : seal.scan.rows) tree.append(row.leaf);
-  if (tree.frontier().size != seal.header.end || tree.frontier().root() != seal.header.root) {
+  if (grown.size != header.end || grown.root() != header.root) {
     return fail("bad_seal", "its leaves do not give its root");
   }
-  return tree;
+  if (awaited_ && awaited_->seal == next()) {
+    if (awaited_->hash != ledger::hash_of(header)) {
+      return fail("bad_seal", "a validator vouches for another seal");
+    }
+    awaited_.reset();
+  }
+  return {};
 }
 
 Result<SharedSeal> Chain::view_of(FetchedSeal seal) {
@@ -91,12 +109,15 @@ Result<SharedSeal> Chain::view_of(FetchedSeal seal) {
     if (!pool) return fail(pool.error());
     pool_ = std::move(*pool);
   }
-  if (filler_.contains(number_)) seal.scan.rows = std::vector<ledger::ScanRow>();
+  if (filler_.is_unscanned(number_)) seal.scan.rows = std::vector<ledger::ScanRow>();
+  notes::TagColumns tags = notes::tags_of(seal.scan.rows);
+  if (filler_.contains(number_)) tags.peer.clear();
   const ledger::Frontier frontier = tree_.frontier();
   tree_.finish();
   return std::make_shared<const SealView>(
       SealView{.header = seal.header,
                .rows = std::move(seal.scan.rows),
+               .tags = std::move(tags),
                .details = std::move(seal.detail.rows),
                .changes = std::exchange(changes_, {}),
                .tree = std::exchange(tree_, TreeStep(frontier, TreeStep::Keep::for_old_leaves)),

@@ -25,12 +25,12 @@ Result<FetchedSeal> read_files(const FeedFile& scan_file,
 }  // namespace
 
 Feed::Feed(Loop& loop, Workers& workers, Transport& transport, Client& client,
-           const ledger::LedgerId& ledger, SealRange filler)
+           const ledger::LedgerId& ledger, KnownFiller filler)
     : loop_(loop),
       workers_(workers),
       client_(client),
       ledger_(ledger),
-      filler_(filler),
+      filler_(std::move(filler)),
       audience_(loop, lifetime_.guard([this] { pump(); })),
       scans_(
           loop, transport, ledger::Part::scan, FileStream::AtEnd::poll, [this] { pump(); },
@@ -70,23 +70,34 @@ void Feed::pump() {
 }
 
 bool Feed::read_next() {
-  if (scans_.next() == 1 && !genesis_detail_) {
+  const ledger::SealNumber number = chain_->next() + readings_.size();
+  if (filler_.is_made(number)) {
+    read_aside([make = filler_.make, number] { return make(number); });
+    return true;
+  }
+  if (number == 1 && !genesis_detail_) {
     genesis_detail_ = genesis_details_.take();
     if (!genesis_detail_) return false;
   }
+  if (scans_.next() != number) scans_.seek(number);
   auto file = scans_.take();
   if (!file) return false;
-  const Reading reading = readings_.emplace_back(std::make_shared<Reading::element_type>());
-  offload(
-      workers_, loop_,
-      [file = std::move(*file), detail = std::exchange(genesis_detail_, {})] {
-        return read_files(file, detail);
-      },
-      lifetime_.guard([this, reading](Result<FetchedSeal> seal) {
-        *reading = std::move(seal);
-        pump();
-      }));
+  read_aside([file = std::move(*file), detail = std::exchange(genesis_detail_, {}),
+              make = filler_.contains(number) ? filler_.make : nullptr] {
+    auto seal = read_files(file, detail);
+    if (seal && make) seal->detail = make(file.seal).detail;
+    return seal;
+  });
   return true;
+}
+
+void Feed::read_aside(absl::AnyInvocable<Result<FetchedSeal>()> read) {
+  const Reading reading = readings_.emplace_back(std::make_shared<Reading::element_type>());
+  offload(workers_, loop_, std::move(read),
+          lifetime_.guard([this, reading](Result<FetchedSeal> seal) {
+            *reading = std::move(seal);
+            pump();
+          }));
 }
 
 void Feed::link_next() {

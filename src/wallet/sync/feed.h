@@ -12,10 +12,9 @@ namespace pledger::wallet {
 // It must outlive its subscribers.
 class Feed {
  public:
-  // The feed becomes the client's observer. `filler` names seals that are known to hold nothing for
-  // any subscriber, as in a benchmark's aged ledger: they are checked and hashed, and not scanned.
+  // The feed becomes the client's observer.
   Feed(Loop& loop, Workers& workers, Transport& transport, Client& client,
-       const ledger::LedgerId& ledger, SealRange filler = {});
+       const ledger::LedgerId& ledger, KnownFiller filler = {});
 
   // Subscribe before `start`.
   Audience& audience() { return audience_; }
@@ -27,6 +26,7 @@ class Feed {
 
   void pump();
   bool read_next();
+  void read_aside(absl::AnyInvocable<Result<FetchedSeal>()> read);
   void link_next();
   void reject(const Error& error);
   void stop(const Error& error);
@@ -37,7 +37,7 @@ class Feed {
   Workers& workers_;
   Client& client_;
   ledger::LedgerId ledger_;
-  SealRange filler_;
+  KnownFiller filler_;
   Lifetime lifetime_;
   Audience audience_;
   FileStream scans_;

@@ -137,6 +137,12 @@ struct World {
     EXPECT_EQ(history, ledger.restore(member).history);
   }
 
+  KnownFiller copied_filler(ledger::SealNumber last) const {
+    return {.last = last, .make = [this](ledger::SealNumber seal) {
+              return FetchedSeal{.scan = ledger.seals().at(seal - 1).scan};
+            }};
+  }
+
   std::set<ledger::SealNumber> details_fetched() const {
     std::set<ledger::SealNumber> seals;
     for (const auto& [first, count, part] : network.fetched) {
@@ -324,11 +330,30 @@ TEST_F(FollowerTest, DoesNotCatchUpWithoutAQuorumsWord) {
   EXPECT_EQ(viewer->follower->head()->anchor(), ledger.anchor());
 }
 
+TEST_F(FollowerTest, AFeedStopsIfTheFillerThatItMadeIsNotTheLedgers) {
+  add_strangers(10, 2);
+  KnownFiller other_leaf = copied_filler(11);
+  other_leaf.make = [make = other_leaf.make](ledger::SealNumber number) {
+    FetchedSeal seal = make(number);
+    if (number == 3) seal.scan.rows[0].leaf.bytes[0] ^= 1;
+    return seal;
+  };
+  const KnownFiller too_long{.last = 20, .make = [](auto) { return FetchedSeal{}; }};
+  for (const KnownFiller& filler : {other_leaf, too_long}) {
+    Client client(loop, network, network.directory());
+    Feed feed(loop, loop, network, client, ledger.id(), filler);
+    const auto mill = open(kMill, nullptr, &feed);
+    feed.start();
+    EXPECT_FALSE(catches_up(*mill));
+    EXPECT_EQ(mill->follower->failure().value().code, "other_filler");
+  }
+}
+
 TEST_F(FollowerTest, WalletsShareAFeedThatSkipsFillerAndLaterOpenAlone) {
   add_strangers(40, 9);
   trade(2);
   Client client(loop, network, network.directory());
-  auto feed = std::make_unique<Feed>(loop, loop, network, client, ledger.id(), SealRange{2, 41});
+  auto feed = std::make_unique<Feed>(loop, loop, network, client, ledger.id(), copied_filler(41));
   auto mill = open(kMill, nullptr, feed.get());
   auto press = open(kPress, nullptr, feed.get());
   feed->start();

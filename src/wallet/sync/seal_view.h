@@ -5,6 +5,7 @@
 
 #include "contracts/pool/state.h"
 #include "ledger/seal.h"
+#include "notes/scanner.h"
 #include "wallet/sync/tree_step.h"
 
 namespace pledger::wallet {
@@ -14,7 +15,8 @@ struct SealView {
   ledger::SealHeader header;
   // Empty, or one for each position from `tree.first()`.
   std::vector<ledger::ScanRow> rows;
-  // Only of the genesis, whose detail file every wallet reads.
+  notes::TagColumns tags;  // Of `rows`.
+  // Only of the genesis, whose detail file every wallet reads, and of filler that has owners.
   std::vector<ledger::DetailRow> details;
   std::vector<ledger::FieldChange> changes;
   TreeStep tree;

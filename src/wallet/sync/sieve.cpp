@@ -18,10 +18,10 @@ class Sieve::TagSearch {
     constexpr size_t kQuickPairs = 50'000;
     const std::shared_lock lock(mutex_, std::try_to_lock);
     if (!lock || members_met_ < seal.pool->registry().members().size() ||
-        scanner_->counterparties() * seal.rows.size() > kQuickPairs) {
+        scanner_->work_for(seal.tags) > kQuickPairs) {
       return std::nullopt;
     }
-    return scanner_->find(seal.rows);
+    return scanner_->find(seal.tags);
   }
 
   std::vector<notes::Match> find(const SealView& seal) {
@@ -30,7 +30,7 @@ class Sieve::TagSearch {
     if (self == nullptr) return {};
     if (!has_met(registry)) meet(registry, self->id);
     const std::shared_lock lock(mutex_);
-    return scanner_->find(seal.rows);
+    return scanner_->find(seal.tags);
   }
 
  private:

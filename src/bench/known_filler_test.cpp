@@ -1,0 +1,107 @@
+#include "bench/known_filler.h"
+
+#include <gtest/gtest.h>
+
+#include "cluster/hoard.h"
+#include "store/ageing.h"
+#include "store/memory_file_system.h"
+#include "store/stored_ledger.h"
+#include "wallet/sync/feed.h"
+#include "wallet/test_party.h"
+
+namespace pledger::bench {
+namespace {
+
+using namespace std::chrono_literals;
+using consortium::kAlder;
+using consortium::kMill;
+
+constexpr uint32_t kMembers = 100;
+constexpr uint64_t kNotesEach = 360;
+constexpr uint64_t kNotes = kMembers * kNotesEach;  // In three seals.
+
+consortium::TestConsortium many_members() {
+  consortium::TestConsortium members = consortium::sample_consortium(64);
+  while (members.members.size() < kMembers) {
+    const std::string name = "exporter-" + std::to_string(members.members.size());
+    members.members.push_back({name, notes::Role::exporter});
+    members.limits.push_back({name, members.members[kAlder].name, {5000}, {1000}});
+  }
+  return members;
+}
+
+class OwnedHistory : public ::testing::Test {
+ protected:
+  store::FillerOwners hoard() const {
+    return cluster::make_hoard(genesis_.genesis, genesis_.seeds, kNotes).value();
+  }
+
+  void age() {
+    ASSERT_TRUE(store::age(disk_, genesis_.genesis, kNotes, hoard()));
+    const auto archive = store::Archive::open(disk_).value();
+    for (ledger::SealNumber seal = 2; seal <= archive->last(); ++seal) {
+      world_.ledger.absorb(archive->read(seal).value());
+    }
+  }
+
+  // What a wallet has stored of its notes and their paths, once it is ready.
+  std::vector<std::vector<wallet::Row>> tables_of(notes::MemberId member, wallet::Feed* feed) {
+    auto& loop = world_.loop;
+    const auto wallet = wallet::Wallet::open(genesis_.seeds[member], world_.network.directory(),
+                                             {loop, loop, loop, *world_.proving, world_.network,
+                                              std::make_shared<wallet::MemoryStorage>(), feed})
+                            .value();
+    if (feed != nullptr) feed->start();
+    EXPECT_TRUE(loop.run_until([&] { return wallet->ready(); }, 60s));
+    std::vector<std::vector<wallet::Row>> tables;
+    for (const char* name : {"notes", "tree.leaves", "tree.nodes"}) {
+      EXPECT_FALSE(tables.emplace_back(wallet->store().list(name).value()).empty()) << name;
+    }
+    return tables;
+  }
+
+  wallet::TestWorld world_{many_members()};
+  const consortium::TestGenesis& genesis_ = world_.ledger.genesis();
+  store::MemoryFileSystem disk_;
+};
+
+TEST_F(OwnedHistory, ScanningFindsEveryNoteAndTheyAddUpToTheOpeningBalances) {
+  age();
+  for (const notes::MemberId member : {kAlder, kMill, kMembers - 1}) {
+    const consortium::Restored restored = world_.ledger.restore(member);
+    pool::Balances held;
+    for (const auto& [id, piece] : restored.unspent) held += piece.balances;
+    EXPECT_EQ(restored.unspent.size(), kNotesEach);
+    EXPECT_EQ(held, restored.balances);
+  }
+  EXPECT_EQ(world_.ledger.restore(kMill).balances, (pool::Balances{{70'000}, {30'000}, {30'000}}));
+}
+
+TEST_F(OwnedHistory, TheOpeningNotesAreSpentAndTheNewOnesCanBe) {
+  const pool::Plan with_opening_notes =
+      world_.ledger.plan(kMill, {{{pool::Operation::draw, "EARLY", {1}}}});
+  const ledger::Transaction early = world_.ledger.prove(kMill, with_opening_notes).value();
+  age();
+  EXPECT_EQ(world_.ledger.submit(early)->verdict, ledger::Verdict::spent);
+  wallet::TestParty mill(world_, kMill);
+  wallet::expect_can_spend_everything(mill);
+}
+
+TEST_F(OwnedHistory, ADriversWalletHoldsWhatARestoreFromTheSeedFinds) {
+  age();
+  wallet::Client client(world_.loop, world_.network, world_.network.directory());
+  wallet::Feed feed(world_.loop, world_.loop, world_.network, client, world_.ledger.id(),
+                    known_filler(world_.ledger.id(), kNotes, hoard()));
+  const auto in_a_driver = tables_of(kMill, &feed);
+  EXPECT_EQ(in_a_driver, tables_of(kMill, nullptr));
+}
+
+TEST_F(OwnedHistory, RefusesOtherSeedsAndALedgerThatWasAgedWithoutOwners) {
+  const std::vector strangers{notes::random_seed()};
+  EXPECT_EQ(cluster::make_hoard(genesis_.genesis, strangers, kNotes).error().code, "bad_seeds");
+  ASSERT_TRUE(store::age(disk_, genesis_.genesis, kNotes));
+  EXPECT_EQ(store::age(disk_, genesis_.genesis, kNotes, hoard()).error().code, "not_fresh");
+}
+
+}  // namespace
+}  // namespace pledger::bench

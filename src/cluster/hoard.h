@@ -1,0 +1,19 @@
+// Ages a test ledger with notes that its members really own.
+//
+// Members take the filler rows in turn. A member's first rows spend the pieces that the genesis
+// gave it, and all its rows together make notes of the same total, three to a row. The rows have no
+// proofs, but their leaves, tags, own boxes and nullifiers are those that a wallet reads, so a
+// restore from the seed finds the notes, and the pool's relation lets them be spent.
+#pragma once
+
+#include "ledger/genesis.h"
+#include "notes/keys.h"
+#include "store/filler.h"
+
+namespace pledger::cluster {
+
+// `seeds` are by member id. The result depends only on the arguments, and keeps 8 bytes a note.
+Result<store::FillerOwners> make_hoard(const ledger::Genesis& genesis,
+                                       std::span<const notes::Seed> seeds, uint64_t notes);
+
+}  // namespace pledger::cluster

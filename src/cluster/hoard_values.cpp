@@ -1,0 +1,54 @@
+#include "cluster/hoard_values.h"
+
+#include <absl/numeric/int128.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+namespace pledger::cluster {
+namespace {
+
+// The sum of eight random bytes is close to normal, with a sigma of 209. That is 2.18 doublings,
+// or 1.51 in natural logarithms.
+constexpr int64_t kStepsInDoubling = 96;
+constexpr int64_t kWholeShare = 256;
+
+int64_t log_normal(uint64_t random_bytes) {
+  int64_t steps = 0;
+  for (; random_bytes != 0; random_bytes >>= 8) steps += static_cast<uint8_t>(random_bytes);
+  return (kStepsInDoubling + steps % kStepsInDoubling) << (steps / kStepsInDoubling);
+}
+
+std::vector<int64_t> draw_weights(size_t count, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  std::vector<int64_t> weights(count);
+  for (size_t i = 0; i < count; ++i) {
+    const bool is_change = i % 2 == 1;
+    const int64_t share = is_change ? 1 + static_cast<uint8_t>(random()) : kWholeShare;
+    weights[i] = log_normal(random()) * share;
+  }
+  return weights;
+}
+
+}  // namespace
+
+std::vector<notes::Amount> hoard_values(notes::Amount total, size_t count, uint64_t seed) {
+  const std::vector<int64_t> weights = draw_weights(std::min<size_t>(count, total.cents), seed);
+  const absl::int128 whole = std::accumulate(weights.begin(), weights.end(), absl::int128());
+  const int64_t to_share = total.cents - std::ssize(weights);
+  std::vector<notes::Amount> values;
+  values.reserve(weights.size());
+  // Rounding the running sum, and not each value, leaves no remainder.
+  absl::int128 weight_so_far = 0;
+  int64_t shared = 0;
+  for (const int64_t weight : weights) {
+    weight_so_far += weight;
+    const auto now_shared = static_cast<int64_t>(weight_so_far * to_share / whole);
+    values.push_back({1 + now_shared - shared});
+    shared = now_shared;
+  }
+  return values;
+}
+
+}  // namespace pledger::cluster

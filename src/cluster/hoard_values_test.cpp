@@ -1,0 +1,39 @@
+#include "cluster/hoard_values.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace pledger::cluster {
+namespace {
+
+using notes::Amount;
+
+TEST(HoardValues, AddUpToTheTotalWithACentAtLeastInEach) {
+  for (const Amount total : {Amount{}, Amount{7}, Amount{100}, Amount{101}, notes::kMaxAmount}) {
+    const std::vector<Amount> values = hoard_values(total, 100, 1);
+    EXPECT_EQ(std::ssize(values), std::min<int64_t>(100, total.cents));
+    EXPECT_EQ(std::accumulate(values.begin(), values.end(), Amount{}), total);
+    EXPECT_TRUE(std::ranges::all_of(values, [](Amount value) { return value.cents >= 1; }));
+  }
+}
+
+TEST(HoardValues, HalfHaveTheSpreadOfTheBenchmarksAmountsAndTheRestAreHalfAsLarge) {
+  constexpr size_t kEach = 50'000;
+  const std::vector<Amount> values = hoard_values({1'000'000'000'000}, 2 * kEach, 1);
+  std::vector<Amount> amounts;
+  Amount change;
+  for (size_t i = 0; i < kEach; ++i) {
+    amounts.push_back(values[2 * i]);
+    change += values[2 * i + 1];
+  }
+  std::ranges::sort(amounts);
+  const double one_sigma = double(amounts[kEach * 841 / 1000].cents) / amounts[kEach / 2].cents;
+  EXPECT_NEAR(std::log(one_sigma), 1.5, 0.05);
+  EXPECT_NEAR(change.cents / 1e12, 1.0 / 3, 0.02);
+}
+
+}  // namespace
+}  // namespace pledger::cluster
