@@ -50,7 +50,7 @@ even across validators. The burst is now eight, and the budget half of a dedicat
 
 The rule cannot tell distance from overload. With three sites 80 ms apart, records waited 37 ms on
 average for their batches while followers were two-thirds idle. Pacing on the latency above the least
-seen should remove that; it was not built.
+seen should remove that; it was built [later](checks-as-records-come.md#pace).
 
 A wrong guess: when the whole benchmark managed only 350 tx/s on 60 processes, we blamed this cost.
 The validators' own histograms showed 73 ms from intake to receipt while wallets waited 3 s. The

@@ -66,6 +66,8 @@ out afterwards.
 
 ## Choosing a co-signer
 
+This is the first design. [Pings and declines](checks-as-records-come.md) replaced it.
+
 An origin keeps, for each peer, how much later than its own check the peer's came. It draws evenly
 from the peers within twice the tenth percentile, plus 4 ms. A record halves every 10 s, so a peer that
 was slow is tried again. Always taking the quickest would send every origin to the same few.
