@@ -10,8 +10,9 @@ Result<store::FillerOwners> owners_of(const cluster::Layout& layout,
   if (!history.owned) return store::FillerOwners();
   const auto genesis = layout.read_genesis();
   PLEDGER_TRY(genesis);
-  return layout.read_seeds().and_then(
-      [&](const auto& seeds) { return cluster::make_hoard(*genesis, seeds, history.notes); });
+  return layout.read_seeds().and_then([&](const auto& seeds) {
+    return cluster::make_hoard(*genesis, seeds, history.notes, history.spread);
+  });
 }
 
 }  // namespace

@@ -14,12 +14,13 @@ struct AgeOptions {
   std::filesystem::path genesis;
   std::filesystem::path seeds;
   uint64_t notes = 0;
+  double spread = cluster::kUsualSpread;
 };
 
 Result<store::FillerOwners> owners_of(const ledger::Genesis& genesis, const AgeOptions& options) {
   if (options.seeds.empty()) return store::FillerOwners();
   return cluster::read_seeds(options.seeds).and_then([&](const auto& seeds) {
-    return cluster::make_hoard(genesis, seeds, options.notes);
+    return cluster::make_hoard(genesis, seeds, options.notes, options.spread);
   });
 }
 
@@ -51,6 +52,8 @@ void add_age_verb(CLI::App& app) {
       ->check(CLI::Range(int64_t{0}, int64_t{1'000'000'000'000}));
   verb->add_option("--owned-by", options->seeds,
                    "A cluster's seeds file. The notes then hold its members' opening balances");
+  verb->add_option("--history-spread", options->spread,
+                   "Of owned notes' values, 0 to 3; default 1.5");
   on_run(*verb, [options] { return run_age(*options); });
 }
 

@@ -110,6 +110,8 @@ void add_play_options(CLI::App& verb, Options& options) {
   verb.add_option("--history-notes", options.play.history.notes, "Notes that age the ledger");
   verb.add_flag("--owned-history", options.play.history.owned,
                 "Those notes are unspent in the parties' wallets");
+  verb.add_option("--history-spread", options.play.history.spread,
+                  "Of owned notes' values, 0 to 3; default 1.5");
   verb.add_option("--patience", options.play.patience_s, "Seconds with no answer to give up after");
 }
 

@@ -190,9 +190,9 @@ class Builder {
   }
 
   Result<> age(const fs::path& data) const {
-    const auto owners = plan_.history.owned
-                            ? make_hoard(made_.genesis, made_.seeds, plan_.history.notes)
-                            : store::FillerOwners();
+    const auto owners = plan_.history.owned ? make_hoard(made_.genesis, made_.seeds,
+                                                         plan_.history.notes, plan_.history.spread)
+                                            : store::FillerOwners();
     PLEDGER_TRY(owners);
     return store::open_folder(data).and_then([&](const auto& disk) {
       return store::age(*disk, made_.genesis, plan_.history.notes, *owners);

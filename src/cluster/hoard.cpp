@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/hoard_values.h"
 #include "consortium/parallel.h"
 #include "contracts/pool/cut.h"
 #include "contracts/pool/memo.h"
@@ -56,14 +55,14 @@ class Owner {
   bool has_nothing() const { return pieces_.empty(); }
 
   // Pieces that so few rows cannot spend stay as they are.
-  void cut_into(size_t rows) {
+  void cut_into(size_t rows, double spread) {
     pieces_.resize(std::min(pieces_.size(), rows * ledger::kNullifiersPerTx));
     pool::Balances total;
     for (const OpeningPiece& piece : pieces_) total += piece.balances;
     const size_t count = rows * ledger::kNotesPerTx;
     const size_t of_debt = total.room == Amount{} ? count : count / 2;
-    debt_ = hoard_values(total.drawn, of_debt, 2 * uint64_t{id_});
-    room_ = hoard_values(total.room, count - debt_.size(), 2 * uint64_t{id_} + 1);
+    debt_ = hoard_values(total.drawn, of_debt, 2 * uint64_t{id_}, spread);
+    room_ = hoard_values(total.room, count - debt_.size(), 2 * uint64_t{id_} + 1, spread);
   }
 
   // Keeps the row's salt, its counterparty's tag and box, and any nullifiers to spare.
@@ -132,14 +131,17 @@ Result<std::vector<Owner>> read_owners(const ledger::Genesis& genesis,
 }  // namespace
 
 Result<store::FillerOwners> make_hoard(const ledger::Genesis& genesis,
-                                       std::span<const notes::Seed> seeds, uint64_t notes) {
+                                       std::span<const notes::Seed> seeds, uint64_t notes,
+                                       double spread) {
   if (notes > kMaxNotes) return fail("bad_option", "members can own at most a billion old notes");
+  if (!(spread >= 0 && spread <= kMaxSpread))
+    return fail("bad_option", "the spread of old notes is from 0 to 3");
   auto read = read_owners(genesis, seeds);
   PLEDGER_TRY(read);
   const auto owners = std::make_shared<std::vector<Owner>>(std::move(*read));
   const uint64_t rows = store::filler_rows(notes);
   consortium::for_each_index(owners->size(), 0, [&](size_t i) {
-    (*owners)[i].cut_into(rows / owners->size() + (i < rows % owners->size() ? 1 : 0));
+    (*owners)[i].cut_into(rows / owners->size() + (i < rows % owners->size() ? 1 : 0), spread);
   });
   const notes::Scope scope{id_of(genesis.charter), pool::contract()};
   return [owners, scope, notes](ledger::SealNumber number, ledger::Scan& scan,

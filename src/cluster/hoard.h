@@ -6,6 +6,7 @@
 // restore from the seed finds the notes, and the pool's relation lets them be spent.
 #pragma once
 
+#include "cluster/hoard_values.h"
 #include "ledger/genesis.h"
 #include "notes/keys.h"
 #include "store/filler.h"
@@ -14,6 +15,7 @@ namespace pledger::cluster {
 
 // `seeds` are by member id. The result depends only on the arguments, and keeps 8 bytes a note.
 Result<store::FillerOwners> make_hoard(const ledger::Genesis& genesis,
-                                       std::span<const notes::Seed> seeds, uint64_t notes);
+                                       std::span<const notes::Seed> seeds, uint64_t notes,
+                                       double spread = kUsualSpread);
 
 }  // namespace pledger::cluster

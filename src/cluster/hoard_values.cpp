@@ -3,38 +3,48 @@
 #include <absl/numeric/int128.h>
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 #include <numeric>
 #include <random>
+
+#include "base/check.h"
 
 namespace pledger::cluster {
 namespace {
 
-// The sum of eight random bytes is close to normal, with a sigma of 209. That is 2.18 doublings,
-// or 1.51 in natural logarithms.
-constexpr int64_t kStepsInDoubling = 96;
+// The sum of eight random bytes is close to normal, with a sigma of 209.
+constexpr double kStepsInDoublingAtSpreadOne = 209 * std::numbers::ln2;
+constexpr double kLeastSpread = 0.01;
 constexpr int64_t kWholeShare = 256;
 
-int64_t log_normal(uint64_t random_bytes) {
+// In integers, since the last bit of std::exp differs between processors.
+int64_t log_normal(uint64_t random_bytes, int64_t steps_in_doubling) {
   int64_t steps = 0;
   for (; random_bytes != 0; random_bytes >>= 8) steps += static_cast<uint8_t>(random_bytes);
-  return (kStepsInDoubling + steps % kStepsInDoubling) << (steps / kStepsInDoubling);
+  return (steps_in_doubling + steps % steps_in_doubling) << (steps / steps_in_doubling);
 }
 
-std::vector<int64_t> draw_weights(size_t count, uint64_t seed) {
+std::vector<int64_t> draw_weights(size_t count, uint64_t seed, double spread) {
+  PLEDGER_CHECK(spread <= kMaxSpread);
+  std::vector<int64_t> weights(count, 1);
+  if (spread < kLeastSpread) return weights;
+  const int64_t steps_in_doubling = std::lround(kStepsInDoublingAtSpreadOne / spread);
   std::mt19937_64 random(seed);
-  std::vector<int64_t> weights(count);
   for (size_t i = 0; i < count; ++i) {
     const bool is_change = i % 2 == 1;
     const int64_t share = is_change ? 1 + static_cast<uint8_t>(random()) : kWholeShare;
-    weights[i] = log_normal(random()) * share;
+    weights[i] = log_normal(random(), steps_in_doubling) * share;
   }
   return weights;
 }
 
 }  // namespace
 
-std::vector<notes::Amount> hoard_values(notes::Amount total, size_t count, uint64_t seed) {
-  const std::vector<int64_t> weights = draw_weights(std::min<size_t>(count, total.cents), seed);
+std::vector<notes::Amount> hoard_values(notes::Amount total, size_t count, uint64_t seed,
+                                        double spread) {
+  const std::vector<int64_t> weights =
+      draw_weights(std::min<size_t>(count, total.cents), seed, spread);
   const absl::int128 whole = std::accumulate(weights.begin(), weights.end(), absl::int128());
   const int64_t to_share = total.cents - std::ssize(weights);
   std::vector<notes::Amount> values;

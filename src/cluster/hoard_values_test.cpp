@@ -13,11 +13,17 @@ using notes::Amount;
 
 TEST(HoardValues, AddUpToTheTotalWithACentAtLeastInEach) {
   for (const Amount total : {Amount{}, Amount{7}, Amount{100}, Amount{101}, notes::kMaxAmount}) {
-    const std::vector<Amount> values = hoard_values(total, 100, 1);
-    EXPECT_EQ(std::ssize(values), std::min<int64_t>(100, total.cents));
-    EXPECT_EQ(std::accumulate(values.begin(), values.end(), Amount{}), total);
-    EXPECT_TRUE(std::ranges::all_of(values, [](Amount value) { return value.cents >= 1; }));
+    for (const double spread : {0.0, kUsualSpread, kMaxSpread}) {
+      const std::vector<Amount> values = hoard_values(total, 100, 1, spread);
+      EXPECT_EQ(std::ssize(values), std::min<int64_t>(100, total.cents));
+      EXPECT_EQ(std::accumulate(values.begin(), values.end(), Amount{}), total);
+      EXPECT_TRUE(std::ranges::all_of(values, [](Amount value) { return value.cents >= 1; }));
+    }
   }
+}
+
+TEST(HoardValues, NoSpreadGivesEqualValues) {
+  EXPECT_EQ(hoard_values({900}, 3, 1, 0), std::vector(3, Amount{300}));
 }
 
 TEST(HoardValues, HalfHaveTheSpreadOfTheBenchmarksAmountsAndTheRestAreHalfAsLarge) {

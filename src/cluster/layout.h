@@ -10,6 +10,7 @@
 
 #include <functional>
 
+#include "cluster/hoard_values.h"
 #include "consortium/test_genesis.h"
 #include "net/ports.h"
 #include "net/tls.h"
@@ -26,7 +27,8 @@ inline constexpr unsigned kPortsOfRelay = 2;
 // The filler that ages a ledger.
 struct History {
   uint64_t notes = 0;
-  bool owned = false;  // Whether the notes are the members' own: see hoard.h.
+  bool owned = false;            // Whether the notes are the members' own: see hoard.h.
+  double spread = kUsualSpread;  // Of their values, if so.
 };
 
 struct Plan {
