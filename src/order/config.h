@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/loop.h"
 #include "order/types.h"
 
@@ -14,7 +16,7 @@ struct Config {
   Duration heartbeat = std::chrono::milliseconds(50);
   // A leader that is silent for this long is replaced. Candidates then start one `turn` apart.
   Duration election_timeout = std::chrono::milliseconds(350);
-  Duration turn = std::chrono::milliseconds(2);
+  Duration turn = std::chrono::microseconds(500);
   // A leader that hears from no quorum for this long steps down.
   Duration step_down_timeout = std::chrono::milliseconds(600);
   // How long `Status::in_quorum` outlasts the last contact: enough to ride out an election.
@@ -26,5 +28,8 @@ struct Config {
   size_t max_in_flight = 4096;                   // Entries sent to a follower and not acknowledged.
   size_t max_uncommitted = 8192;                 // Past this, proposals are refused.
 };
+
+// Whether the bodies that a command names are durable on this disk. It must not call the core.
+using HoldsBodies = std::function<bool(ByteView command)>;
 
 }  // namespace pledger::order

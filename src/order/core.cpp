@@ -58,10 +58,11 @@ struct Core::Parts {
 
   void run_election(Instant now) {
     const Term term = local.term();
-    if (now >= election.wake_at()) leader_is_live = false;
-    const auto supporters = election.advance(now);
+    if (follower && follower->take_appointment()) election.appoint(now);
+    if (election.is_campaigning() || now >= election.wake_at()) leader_is_live = false;
+    const auto victory = election.advance(now);
     if (local.term() != term) follower.reset();
-    if (supporters) leader.emplace(local, *supporters, now);
+    if (victory) leader.emplace(local, *victory, now);
   }
 
   void advance(Instant now, Output& output) {
@@ -75,7 +76,7 @@ struct Core::Parts {
       output.fetch_seals = follower->take_seals_wanted();
       output.waiting_for_bodies = follower->is_waiting_for_bodies();
     }
-    output.write = local.log.take_write();
+    output.write = local.log.take_write(now);
     output.messages = std::exchange(local.outbox, {});
   }
 
@@ -127,8 +128,9 @@ void Core::receive(NodeId from, Message message, Instant now) {
   Parts& parts = *parts_;
   Local& local = parts.local;
   if (from >= local.config.voters || from == local.config.self || parts.write_failed) return;
-  const bool is_request =
-      std::holds_alternative<Canvass>(message.body) || std::holds_alternative<Append>(message.body);
+  const bool is_request = std::holds_alternative<Canvass>(message.body) ||
+                          std::holds_alternative<Append>(message.body) ||
+                          std::holds_alternative<Ping>(message.body);
   if (!is_request && message.to_nonce != local.recovery.nonce()) return;
 
   parts.heard_at[from] = now;
@@ -148,14 +150,28 @@ void Core::receive(NodeId from, Message message, Instant now) {
                    if (parts.leader) parts.leader->on_ack(sender, ack, now);
                  },
                  [](Outdated) {},
+                 [&](const Trial& trial) {
+                   if (parts.follower) parts.follower->on_trial(trial, now);
+                 },
+                 [&](const Ping& ping) { local.send(from, sender.nonce, Pong{ping.trial}); },
+                 [&](const Pong& pong) {
+                   if (parts.follower) parts.follower->on_pong(sender, pong, now);
+                   if (parts.leader) parts.leader->succession().on_pong(sender, pong, now);
+                 },
+                 [&](const Score& score) {
+                   if (parts.leader) parts.leader->succession().on_score(sender, score);
+                 },
              },
              message.body);
 }
 
 void Core::connection_closed(NodeId peer, Instant now) {
-  if (parts_->leader || leader() != peer) return;
-  parts_->leader_is_live = false;
-  parts_->election.leader_disconnected(now);
+  Parts& parts = *parts_;
+  if (parts.leader) return;
+  if (leader() != peer) return parts.election.other_disconnected(peer, now);
+  parts.leader_is_live = false;
+  parts.follower->leader_disconnected();
+  parts.election.leader_disconnected(now);
 }
 
 std::optional<Point> Core::propose(Bytes command) {
@@ -175,8 +191,8 @@ void Core::set_pace(Duration per_voter) { parts_->local.pace_per_voter = per_vot
 
 ReadId Core::read() { return ++parts_->local.last_read; }
 
-void Core::synced(uint64_t sequence) {
-  parts_->local.log.synced(sequence);
+void Core::synced(uint64_t sequence, Instant now) {
+  parts_->local.log.synced(sequence, now);
   parts_->write_failed = false;
 }
 

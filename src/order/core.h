@@ -4,7 +4,6 @@
 // `Output::wake_at`, the host calls `drain` and does the work that it returns. Not thread-safe.
 #pragma once
 
-#include <functional>
 #include <memory>
 
 #include "order/config.h"
@@ -47,9 +46,6 @@ struct Output {
   Instant wake_at;
 };
 
-// Whether the bodies that a command names are durable on this disk. It must not call the core.
-using HoldsBodies = std::function<bool(ByteView command)>;
-
 class Core {
  public:
   // `nonce` is random and new at each start. Follow with `restore` of the newest seal, if any.
@@ -77,7 +73,7 @@ class Core {
   ReadId read();
 
   // Every write up to `sequence` is durable.
-  void synced(uint64_t sequence);
+  void synced(uint64_t sequence, Instant now);
   // The node steps down and falls silent. The host either retries the write and reports it
   // `synced`, or starts a new core from the disk.
   void write_failed();

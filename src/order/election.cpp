@@ -13,6 +13,11 @@ bool is_behind(Point log, Point other) {
   return std::tie(log.term, log.index) < std::tie(other.term, other.index);
 }
 
+bool outranks(NodeId id, const Canvass& canvass, NodeId other_id, const Canvass& other) {
+  if (canvass.last != other.last) return is_behind(other.last, canvass.last);
+  return std::pair(canvass.turn, id) < std::pair(other.turn, other_id);
+}
+
 // Shorter than the election timeout, since voters did not all hear the leader's last message.
 Duration loyalty(const Config& config) { return config.election_timeout * 2 / 3; }
 
@@ -36,6 +41,7 @@ Duration Election::patience() const {
 
 void Election::wait(Duration span, Instant now) {
   stage_.reset();
+  favourite_.reset();
   opening_ = Stage::probe;
   campaign_at_ = now + span + turn() * local_.config.turn;
 }
@@ -44,6 +50,7 @@ void Election::leader_heard(NodeId leader, Instant now) {
   if (leader == last_leader_ && now < doubts_leader_until_) return;
   last_leader_ = leader;
   leaderless_terms_ = 0;
+  is_appointed_ = false;
   loyal_until_ = now + loyalty(local_.config);
   wait(local_.config.election_timeout, now);
   opening_ = Stage::pre_vote;
@@ -51,16 +58,31 @@ void Election::leader_heard(NodeId leader, Instant now) {
 
 void Election::leader_disconnected(Instant now) {
   loyal_until_ = now;
-  // The others need a moment to notice too, and its last messages may still be arriving.
-  const Duration moment = local_.config.heartbeat / 2;
-  doubts_leader_until_ = now + moment;
-  wait(moment, now);
+  // Its last messages may still be arriving.
+  doubts_leader_until_ = now + local_.config.heartbeat / 2;
+  wait({}, now);
   opening_ = Stage::pre_vote;
+  // Those who noticed sooner are still waiting for this node's support.
+  for (const auto& [id, refused] : std::exchange(refused_, {})) {
+    if (now - refused.at < loyalty(local_.config)) on_canvass(refused.from, refused.canvass, now);
+  }
+}
+
+void Election::other_disconnected(NodeId peer, Instant now) {
+  refused_.erase(peer);
+  if (favourite_ && favourite_->from.id == peer) leader_disconnected(now);
+}
+
+void Election::appoint(Instant now) {
+  leader_disconnected(now);
+  is_appointed_ = true;
+  begin(Stage::pre_vote, now);
 }
 
 void Election::term_raised(Instant now) {
   ++leaderless_terms_;
   owed_ballot_.reset();
+  refused_.clear();
   wait(patience(), now);
 }
 
@@ -70,17 +92,30 @@ void Election::on_canvass(const Sender& from, const Canvass& canvass, Instant no
   if (canvass.stage == Stage::vote) {
     if (cast_vote(from, canvass, now)) return;
   } else if (would_support(from, canvass, now)) {
-    if (canvass.stage == Stage::pre_vote) withdraw(now);
+    if (canvass.stage == Stage::pre_vote) give_way({from, canvass, now});
     return local_.send(from.id, from.nonce, Ballot{canvass.stage, true, local_.log.last()});
+  } else if (now < loyal_until_) {
+    if (canvass.stage == Stage::pre_vote) refused_[from.id] = {from, canvass, now};
+  } else if (!stage_ && opening_ == Stage::pre_vote) {
+    campaign_at_ = now;  // Its log is longer, so waiting for its turn would only hold others up.
   }
   local_.send(from.id, from.nonce, Ballot{canvass.stage, false, local_.log.last()});
 }
 
 bool Election::would_support(const Sender& from, const Canvass& canvass, Instant now) const {
   const Point last = local_.log.last();
-  if (now < loyal_until_ || is_behind(canvass.last, last) || stage_ == Stage::vote) return false;
-  if (stage_ != Stage::pre_vote || is_behind(last, canvass.last)) return true;
-  return std::pair(canvass.turn, from.id) < std::pair(turn(), local_.config.self);
+  const bool is_loyal = now < loyal_until_ && !canvass.is_appointed;
+  if (is_loyal || is_behind(canvass.last, last) || stage_ == Stage::vote) return false;
+  const Canvass own{.last = last, .turn = turn()};
+  return stage_ != Stage::pre_vote || outranks(from.id, canvass, local_.config.self, own);
+}
+
+void Election::give_way(const Candidacy& candidacy) {
+  const bool is_best = !favourite_ || outranks(candidacy.from.id, candidacy.canvass,
+                                               favourite_->from.id, favourite_->canvass);
+  const Candidacy best = is_best ? candidacy : *favourite_;
+  withdraw(candidacy.at);
+  favourite_ = best;
 }
 
 bool Election::cast_vote(const Sender& from, const Canvass& canvass, Instant now) {
@@ -91,6 +126,7 @@ bool Election::cast_vote(const Sender& from, const Canvass& canvass, Instant now
   owed_ballot_ = from;
   loyal_until_ = now + loyalty(local_.config);
   wait(patience(), now);
+  favourite_ = {from, canvass, now};
   return true;
 }
 
@@ -115,9 +151,7 @@ void Election::begin(Stage stage, Instant now) {
   }
   stage_ = stage;
   supporters_.assign(config.voters, std::nullopt);
-  for (NodeId id = 0; id < config.voters; ++id) {
-    if (id != config.self) local_.send(id, 0, Canvass{stage, local_.log.last(), turn()});
-  }
+  local_.send_to_all(Canvass{stage, local_.log.last(), turn(), is_appointed_});
 }
 
 bool Election::has_quorum() {
@@ -132,16 +166,20 @@ bool Election::has_quorum() {
   return local_.quorum().is_met_by(tally);
 }
 
-std::optional<Supporters> Election::advance(Instant now) {
+std::optional<Victory> Election::advance(Instant now) {
   if (owed_ballot_ && local_.log.hard_state_synced()) {
     const Sender candidate = *std::exchange(owed_ballot_, std::nullopt);
     local_.send(candidate.id, candidate.nonce, Ballot{Stage::vote, true, local_.log.last()});
   }
-  if (now >= campaign_at_ && !(stage_ && has_quorum())) begin(opening_, now);
+  if (now >= campaign_at_ && !(stage_ && has_quorum())) {
+    is_appointed_ = false;
+    begin(opening_, now);
+  }
   while (stage_ && has_quorum()) {
     if (stage_ == Stage::vote) {
+      Victory victory{std::move(supporters_), is_appointed_};
       leader_heard(local_.config.self, now);
-      return std::move(supporters_);
+      return victory;
     }
     begin(stage_ == Stage::probe ? Stage::pre_vote : Stage::vote, now);
   }

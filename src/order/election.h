@@ -5,6 +5,8 @@
 // that of others: else one that can send but not receive would keep them waiting for ever.
 #pragma once
 
+#include <map>
+
 #include "order/local.h"
 
 namespace pledger::order {
@@ -15,6 +17,11 @@ struct Supporter {
 };
 using Supporters = std::vector<std::optional<Supporter>>;  // By id.
 
+struct Victory {
+  Supporters supporters;
+  bool was_appointed = false;
+};
+
 class Election {
  public:
   Election(Local& local, Instant now);
@@ -24,22 +31,30 @@ class Election {
 
   void leader_heard(NodeId leader, Instant now);
   void leader_disconnected(Instant now);
+  void other_disconnected(NodeId peer, Instant now);
+  void appoint(Instant now);
   void term_raised(Instant now);
   void withdraw(Instant now);
 
   void on_canvass(const Sender& from, const Canvass& canvass, Instant now);
   void on_ballot(const Sender& from, const Ballot& ballot);
 
-  // Returns who voted for this node, once it has won.
-  std::optional<Supporters> advance(Instant now);
+  std::optional<Victory> advance(Instant now);
 
  private:
+  struct Candidacy {
+    Sender from;
+    Canvass canvass;
+    Instant at;
+  };
+
   NodeId turn() const;
   Duration patience() const;
   void wait(Duration span, Instant now);
   void begin(Stage stage, Instant now);
   bool has_quorum();
   bool would_support(const Sender& from, const Canvass& canvass, Instant now) const;
+  void give_way(const Candidacy& candidacy);
   bool cast_vote(const Sender& from, const Canvass& canvass, Instant now);
 
   Local& local_;
@@ -49,6 +64,10 @@ class Election {
   Instant doubts_leader_until_ = Instant::min();
   Stage opening_ = Stage::probe;
   unsigned leaderless_terms_ = 0;
+  bool is_appointed_ = false;
+  // The best that this node is waiting for. Each waits for a better, so none wait in a ring.
+  std::optional<Candidacy> favourite_;
+  std::map<NodeId, Candidacy> refused_;  // Pre-votes of this term, for loyalty's sake.
 
   std::optional<Stage> stage_;
   Supporters supporters_;

@@ -34,6 +34,43 @@ TEST(Election, SixtyVotersReplaceALeaderQuickly) {
 
 TEST(Election, AClosedConnectionSpeedsItUp) { EXPECT_LT(failover(1, kNear, 0, true), 150ms); }
 
+// Kills the leader and 28 others over `spread`. Each survivor notices each death up to 20 ms later.
+// Returns the longest time without a commit.
+Duration longest_gap(uint64_t seed, Duration spread) {
+  Running cluster(60, seed, kNear);
+  std::multimap<Instant, std::pair<NodeId, NodeId>> events;  // Who notices whose death.
+  const NodeId leader = *cluster.leader();
+  for (NodeId count = 0; count < 29; ++count) {
+    const NodeId dead = (leader + count * (1 + seed % 2)) % 60;
+    const Instant dies_at = cluster.now() + 50ms + Duration(cluster.random(spread.count() + 1));
+    events.emplace(dies_at, std::pair(dead, dead));
+    for (const NodeId id : cluster.all_but({dead})) {
+      events.emplace(dies_at + 3ms + Duration(cluster.random(17'000)), std::pair(id, dead));
+    }
+  }
+  Duration longest{};
+  for (Instant committed_at = cluster.now(), end = cluster.now() + 400ms; cluster.now() < end;) {
+    for (; !events.empty() && events.begin()->first <= cluster.now();
+         events.erase(events.begin())) {
+      const auto [id, dead] = events.begin()->second;
+      if (!cluster.node(id).core) continue;
+      id == dead ? cluster.crash(id) : cluster.touch(id).connection_closed(dead, cluster.now());
+    }
+    const size_t before = cluster.promises().committed().size();
+    cluster.load(2ms);
+    longest = std::max(longest, cluster.now() - committed_at);
+    if (cluster.promises().committed().size() > before) committed_at = cluster.now();
+  }
+  return longest;
+}
+
+TEST(Election, ManyDeathsNoticedAtOddTimesStopCommitsOnlyBriefly) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    EXPECT_LT(longest_gap(seed, 30ms), 90ms) << seed;
+    EXPECT_LT(longest_gap(seed, 150ms), 150ms) << seed;
+  }
+}
+
 TEST(Election, AWrongHintOrAReturningNodeDoesNotUnseatTheLeader) {
   Running cluster(5);
   const Nodes nodes = cluster.leader_and_next(2);

@@ -45,6 +45,7 @@ void Follower::on_append(Append append, bool is_for_this_start, Instant now) {
     local_.recovery.rejoin_committed_at(append.rejoined_at);
     local_.confirm(append.read);
   }
+  is_appointed_ |= append.hands_over;
   owes_ack_ |= append.wants_ack || !fits;
   if (append.serial < ack_.serial) return;
 
@@ -58,6 +59,20 @@ void Follower::on_append(Append append, bool is_for_this_start, Instant now) {
   local_.quorum_contact_at = std::max(local_.quorum_contact_at.value_or(contact_at), contact_at);
   local_.trusted_voters = append.trusted_voters;
   local_.recovery.note_trusted_voters(append.trusted_voters);
+}
+
+void Follower::on_pong(const Sender& from, const Pong& pong, Instant now) {
+  if (!sounding_) return;
+  sounding_->on_pong(from, pong, now);
+  const std::optional<Duration> result = sounding_->result();
+  if (!result) return;
+  const auto microseconds = std::min<int64_t>(*result / std::chrono::microseconds(1), UINT32_MAX);
+  local_.send(leader_.id, leader_.nonce, Score{pong.trial, static_cast<uint32_t>(microseconds)});
+  sounding_.reset();
+}
+
+bool Follower::take_appointment() {
+  return pending_.empty() && std::exchange(is_appointed_, false);
 }
 
 bool Follower::accept(Point previous, std::vector<Entry> entries) {

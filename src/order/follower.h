@@ -3,8 +3,7 @@
 
 #include <deque>
 
-#include "order/core.h"
-#include "order/local.h"
+#include "order/sounding.h"
 
 namespace pledger::order {
 
@@ -18,6 +17,12 @@ class Follower {
   std::vector<Bytes> missing(size_t limit) const;
 
   void on_append(Append append, bool is_for_this_start, Instant now);
+  void on_trial(const Trial& trial, Instant now) { sounding_.emplace(local_, trial.trial, now); }
+  void on_pong(const Sender& from, const Pong& pong, Instant now);
+  // A log that grew during an election could turn its voter against a candidate it had backed.
+  void leader_disconnected() { pending_.clear(); }
+  // True once: the leader has handed over to this node, and its whole log is here.
+  bool take_appointment();
   void bodies_arrived() { may_admit_ = true; }
   // The log was replaced or cut short, so it must be compared with the leader's afresh.
   void log_replaced();
@@ -44,6 +49,8 @@ class Follower {
   bool may_admit_ = false;
   Index leader_commit_ = 0;
   std::optional<Point> seals_wanted_;
+  std::optional<Sounding> sounding_;
+  bool is_appointed_ = false;
 
   Ack ack_;  // As last sent, but for `serial` and `resume`, which follow the newest Append.
   bool owes_ack_ = false;

@@ -4,14 +4,15 @@
 
 namespace pledger::order {
 
-Leader::Leader(Local& local, const Supporters& supporters, Instant now)
+Leader::Leader(Local& local, const Victory& victory, Instant now)
     : local_(local),
       voters_(local.config.voters, Progress(local.log.last().index, now)),
       first_index_(append(Noop{}).index),
+      succession_(local, victory.was_appointed, now),
       heartbeat_at_(now),
       paced_until_(now) {
   local_.quorum_contact_at = now;
-  for (const auto& supporter : supporters) {
+  for (const auto& supporter : victory.supporters) {
     if (!supporter) continue;
     // Starting from the end of its log saves a round trip when that is a little short.
     if (local_.log.matches(supporter->last)) {
@@ -74,8 +75,10 @@ bool Leader::advance(Instant now) {
   confirm_reads();
   // Before counting contact again: after a pause, acknowledgements that waited would look fresh.
   if (now - *local_.quorum_contact_at >= local_.config.step_down_timeout) return false;
-  if (now >= heartbeat_at_) check_contact(now);
-  return true;
+  if (now < heartbeat_at_) return true;
+  check_contact(now);
+  succession_.advance(is_slow(now), voters_, now);
+  return !hand_over(now);
 }
 
 template <class SupportOf>
@@ -121,6 +124,25 @@ void Leader::check_contact(Instant now) {
   local_.recovery.note_trusted_voters(local_.trusted_voters);
 }
 
+// Whether its disk, or a quorum's answer to its broadcasts, takes longer than a heartbeat. A voter
+// that was just heard from is not asked to answer one, so the heartbeat before the last is judged.
+bool Leader::is_slow(Instant now) {
+  const uint64_t answered = highest_supported(
+      [](const Progress& voter) { return Support{*voter.standing, 0, voter.acked_serial}; });
+  return answered < answer_due_for_ || local_.log.sync_time(now) > local_.config.heartbeat;
+}
+
+// The successor needs the whole log, or a voter that has more could refuse it.
+bool Leader::hand_over(Instant now) {
+  const std::optional<NodeId> successor = succession_.successor();
+  if (!successor) return false;
+  Progress& voter = voters_[*successor];
+  Append last = next_append(voter, false, now);
+  const bool is_whole = last.hands_over = voter.sent == local_.log.last().index;
+  local_.send(*successor, voter.nonce, std::move(last));
+  return is_whole;
+}
+
 bool Leader::is_responsive(const Progress& voter, Instant now) const {
   return now - voter.heard_at < local_.config.step_down_timeout;
 }
@@ -139,7 +161,10 @@ bool Leader::has_news(const Progress& voter, Instant now) const {
 Instant Leader::broadcast(Instant now) {
   const Config& config = local_.config;
   const bool is_heartbeat = now >= heartbeat_at_;
-  if (is_heartbeat) heartbeat_at_ = now + config.heartbeat;
+  if (is_heartbeat) {
+    heartbeat_at_ = now + config.heartbeat;
+    answer_due_for_ = std::exchange(heartbeat_serial_, next_serial_);
+  }
   const bool may_send = is_heartbeat || now >= paced_until_;
 
   const auto is_committed = [&](Index index) { return index <= local_.commit; };

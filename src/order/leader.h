@@ -5,20 +5,21 @@
 #pragma once
 
 #include "order/election.h"
-#include "order/progress.h"
+#include "order/succession.h"
 
 namespace pledger::order {
 
 class Leader {
  public:
-  Leader(Local& local, const Supporters& supporters, Instant now);
+  Leader(Local& local, const Victory& victory, Instant now);
 
   std::optional<Point> propose(Command command);
   void hurry(NodeId voter, Index index);
   Instant next_broadcast() const { return std::min(heartbeat_at_, paced_until_); }
   void on_ack(const Sender& from, const Ack& ack, Instant now);
+  Succession& succession() { return succession_; }
 
-  // Commits and confirms what it can. Returns false once the quorum is lost.
+  // Commits and confirms what it can. Returns false once the quorum is lost or it has handed over.
   bool advance(Instant now);
   // Sends what is due, and returns when more will be.
   Instant broadcast(Instant now);
@@ -34,6 +35,8 @@ class Leader {
   void advance_commit();
   void confirm_reads();
   void check_contact(Instant now);
+  bool is_slow(Instant now);
+  bool hand_over(Instant now);
 
   bool is_responsive(const Progress& voter, Instant now) const;
   bool has_news(const Progress& voter, Instant now) const;
@@ -47,6 +50,9 @@ class Leader {
   uint64_t next_serial_ = 1;
   uint64_t read_serial_ = 0;  // The broadcast that the newest read needs acknowledged.
   uint64_t confirmed_serial_ = 0;
+  uint64_t heartbeat_serial_ = 0;
+  uint64_t answer_due_for_ = 0;  // The serial of the heartbeat before.
+  Succession succession_;
   Instant heartbeat_at_;
   Instant paced_until_;
 };

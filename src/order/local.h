@@ -26,6 +26,11 @@ struct Local {
     outbox.push_back(
         {to, {term(), recovery.nonce(), recovery.standing(), to_nonce, std::move(body)}});
   }
+  void send_to_all(const Body& body) {
+    for (NodeId id = 0; id < config.voters; ++id) {
+      if (id != config.self) send(id, 0, body);
+    }
+  }
   void confirm(const ConfirmedRead& read) {
     if (read.through > confirmed_read.through && read.through <= last_read) confirmed_read = read;
   }

@@ -85,7 +85,7 @@ void Log::rewrite_from(Index index) {
   for (Unsynced& write : unsynced_) write.last = std::min(write.last, index - 1);
 }
 
-std::optional<Write> Log::take_write() {
+std::optional<Write> Log::take_write(Instant now) {
   if (!hard_state_changed_ && !base_changed_ && !entries_changed_) return std::nullopt;
   Write write{.sequence = ++sequence_, .first = std::max(written_index_, base_.index) + 1};
   if (std::exchange(hard_state_changed_, false)) {
@@ -96,16 +96,22 @@ std::optional<Write> Log::take_write() {
   write.entries.assign(entries_.begin() + (write.first - base_.index - 1), entries_.end());
   entries_changed_ = false;
   written_index_ = last().index;
-  unsynced_.push_back({sequence_, written_index_});
+  unsynced_.push_back({sequence_, written_index_, now});
   return write;
 }
 
-void Log::synced(uint64_t sequence) {
+void Log::synced(uint64_t sequence, Instant now) {
   PLEDGER_CHECK(sequence <= sequence_);
   synced_sequence_ = std::max(synced_sequence_, sequence);
   for (; !unsynced_.empty() && unsynced_.front().sequence <= sequence; unsynced_.pop_front()) {
     synced_index_ = std::max(synced_index_, unsynced_.front().last);
+    last_sync_time_ = now - unsynced_.front().taken_at;
   }
+}
+
+Duration Log::sync_time(Instant now) const {
+  if (unsynced_.empty()) return last_sync_time_;
+  return std::max(last_sync_time_, now - unsynced_.front().taken_at);
 }
 
 }  // namespace pledger::order

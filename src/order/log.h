@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/loop.h"
 #include "order/types.h"
 
 namespace pledger::order {
@@ -37,13 +38,16 @@ class Log {
   void reset(Point base);
 
   // Everything that has changed since the last call.
-  std::optional<Write> take_write();
-  void synced(uint64_t sequence);
+  std::optional<Write> take_write(Instant now);
+  void synced(uint64_t sequence, Instant now);
+  // How long the last write took, or the oldest unfinished one has taken if that is longer.
+  Duration sync_time(Instant now) const;
 
  private:
   struct Unsynced {
     uint64_t sequence;
     Index last;  // How much of today's log that write makes durable.
+    Instant taken_at;
   };
 
   void rewrite_from(Index index);
@@ -61,6 +65,7 @@ class Log {
   uint64_t synced_sequence_ = 0;
   uint64_t hard_state_sequence_ = 0;
   std::deque<Unsynced> unsynced_;
+  Duration last_sync_time_{};
 };
 
 }  // namespace pledger::order

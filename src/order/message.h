@@ -15,6 +15,8 @@ struct Canvass {
   Stage stage = Stage::probe;
   Point last;
   NodeId turn = 0;  // Between equal logs, the earlier turn goes first.
+  bool is_appointed =
+      false;  // The leader has handed over to the sender, so nobody owes it loyalty.
 };
 
 struct Ballot {
@@ -40,6 +42,7 @@ struct Append {
   bool wants_ack = false;       // Even if there is nothing new to acknowledge.
   uint32_t contact_age_ms = 0;  // Since the leader heard from both a quorum and the receiver.
   NodeId trusted_voters = 0;    // Those that the leader hears, itself included.
+  bool hands_over = false;      // The leader has resigned, and the receiver should campaign.
   // These two hold only for the start of the receiver that `Message::to_nonce` names.
   Index rejoined_at = 0;  // Where its rejoin has committed, or zero.
   ConfirmedRead read;
@@ -55,7 +58,22 @@ struct Ack {
 // Tells a leader or candidate of an earlier term that it is over.
 struct Outdated {};
 
-using Body = std::variant<Canvass, Ballot, Append, Ack, Outdated>;
+// A slow leader asks a rival for its Score: how long its Pings take to draw a majority's Pongs.
+struct Trial {
+  uint64_t trial = 0;
+};
+struct Ping {
+  uint64_t trial = 0;
+};
+struct Pong {
+  uint64_t trial = 0;
+};
+struct Score {
+  uint64_t trial = 0;
+  uint32_t microseconds = 0;
+};
+
+using Body = std::variant<Canvass, Ballot, Append, Ack, Outdated, Trial, Ping, Pong, Score>;
 
 struct Message {
   Term term = 0;

@@ -41,7 +41,7 @@ Ordering::Ordering(Context& context, const Pace& pace, BodyStore& bodies, BodyEx
             context.now()),
       writer_(context, std::move(log),
               [this](std::optional<uint64_t> sequence) {
-                sequence ? tell().synced(*sequence) : tell().write_failed();
+                sequence ? tell().synced(*sequence, context_.now()) : tell().write_failed();
               }),
       missing_(context, exchange),
       drain_alarm_(context.threads.loop, [this] { drain(); }),

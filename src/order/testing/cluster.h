@@ -57,6 +57,9 @@ class Cluster {
   explicit Cluster(const Config& config, uint64_t seed = 1, const Conditions& given = {});
 
   Conditions conditions;
+  // Added to what a node sends, and to its syncs.
+  std::function<Duration(NodeId from, NodeId to)> extra_delay;
+  std::function<Duration(NodeId)> extra_sync;
   // Sees each message as it is sent, and returns whether it gets through.
   std::function<bool(NodeId from, const Outgoing&)> filter;
 

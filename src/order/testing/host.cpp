@@ -27,7 +27,7 @@ void Cluster::drain(NodeId id) {
   if (node.core->leader() == id) promises_.on_leading(id, node.nonce, node.core->term());
   if (output.write) {
     node.unsynced.push_back(std::move(*output.write));
-    later(id, conditions.sync, [this, id] { sync(id); });
+    later(id, conditions.sync + (extra_sync ? extra_sync(id) : 0ms), [this, id] { sync(id); });
   }
   for (Outgoing& outgoing : output.messages) send(id, std::move(outgoing));
   for (const Committed& committed : output.committed) {
@@ -57,12 +57,14 @@ void Cluster::send(NodeId from, Outgoing outgoing) {
   for (int copy = 0; copy < copies; ++copy) {
     const Duration spread = random(100) < conditions.straggler_percent ? 2s : conditions.jitter;
     // It reaches whichever start of the receiver is running when it arrives.
-    loop_.after(conditions.delay + Duration(random(spread.count() + 1)), [=, this]() mutable {
-      const NodeId to = outgoing.to;
-      later(to, {}, [this, from, to, message = std::move(outgoing.message)]() mutable {
-        touch(to).receive(from, std::move(message), now());
-      });
-    });
+    const Duration extra = extra_delay ? extra_delay(from, outgoing.to) : 0ms;
+    loop_.after(conditions.delay + extra + Duration(random(spread.count() + 1)),
+                [=, this]() mutable {
+                  const NodeId to = outgoing.to;
+                  later(to, {}, [this, from, to, message = std::move(outgoing.message)]() mutable {
+                    touch(to).receive(from, std::move(message), now());
+                  });
+                });
   }
 }
 
@@ -72,7 +74,7 @@ void Cluster::sync(NodeId id) {
     touch(id).write_failed();
     return later(id, 100ms, [this, id] { sync(id); });
   }
-  touch(id).synced(node.unsynced.front().sequence);
+  touch(id).synced(node.unsynced.front().sequence, now());
   save_oldest_write(id);
 }
 

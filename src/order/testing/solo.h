@@ -55,7 +55,7 @@ class Solo {
   void sync(size_t count = SIZE_MAX) {
     for (; count > 0 && !unsynced.empty(); --count, unsynced.pop_front()) {
       apply(unsynced.front(), disk);
-      core.synced(unsynced.front().sequence);
+      core.synced(unsynced.front().sequence, now);
     }
     drain();
   }

@@ -1,0 +1,100 @@
+// Replacing a leader that is slow but live. All times are virtual.
+#include "order/testing/fixture.h"
+
+namespace pledger::order::testing {
+namespace {
+
+constexpr Conditions kNear{.delay = 1ms, .jitter = 1ms, .sync = 1ms};
+
+Term term_of(Running& cluster) { return cluster.status(*cluster.leader()).term; }
+
+bool is_among(const Nodes& nodes, NodeId id) { return std::ranges::count(nodes, id) > 0; }
+
+Duration time_to_commit(Running& cluster) {
+  const Instant start = cluster.now();
+  EXPECT_TRUE(cluster.commits_on({}));
+  return cluster.now() - start;
+}
+
+TEST(Succession, ALeaderOnASlowLinkHandsOverToAQuickVoterInOneTerm) {
+  for (const auto& [voters, others] : {std::pair<NodeId, NodeId>{3, 0}, {60, 9}}) {
+    for (const Duration delay : {100ms, 150ms}) {
+      Running cluster(voters, 1, kNear);
+      const Nodes slow = cluster.leader_and_next(others);
+      const Term term = term_of(cluster);
+      cluster.extra_delay = [&](NodeId from, NodeId) { return is_among(slow, from) ? delay : 0ms; };
+      cluster.load(2s, 10ms);
+
+      EXPECT_FALSE(is_among(slow, *cluster.leader()));
+      EXPECT_EQ(term_of(cluster), term + 1);
+      EXPECT_LT(time_to_commit(cluster), 20ms);
+    }
+  }
+}
+
+TEST(Succession, ALeaderWithASlowDiskHandsOver) {
+  Running cluster(5, 1, kNear);
+  const Nodes slow = cluster.leader_and_next(1);
+  cluster.extra_sync = [&](NodeId id) { return is_among(slow, id) ? 200ms : 0ms; };
+  cluster.load(2s, 10ms);
+  EXPECT_FALSE(is_among(slow, *cluster.leader()));
+}
+
+TEST(Succession, NothingThatTheOldLeaderTookIsDropped) {
+  Running cluster(5, 1, {.fetch_bodies = 20ms});
+  const NodeId slow = *cluster.leader();
+  cluster.extra_delay = [&](NodeId from, NodeId) { return from == slow ? 120ms : 0ms; };
+  std::vector<Bytes> taken;
+  for (; cluster.leader() == slow && taken.size() < 1000; cluster.run_for(5ms)) {
+    taken.push_back(cluster.propose(slow).value());
+  }
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.has_committed(taken.back()); }, 200ms));
+  EXPECT_NE(cluster.leader(), slow);
+  for (const Bytes& command : taken) EXPECT_TRUE(cluster.has_committed(command));
+}
+
+TEST(Succession, NobodyHandsOverAmongThreeDistantSitesOrEquallySlowDisks) {
+  for (const bool is_far : {true, false}) {
+    Running cluster(9, 1, {.jitter = 10ms, .sync = is_far ? 1ms : 150ms});
+    cluster.extra_delay = [&](NodeId from, NodeId to) {
+      return is_far && from % 3 != to % 3 ? 60ms : 0ms;
+    };
+    const Term term = term_of(cluster);
+    cluster.load(60s, 20ms);
+    EXPECT_EQ(term_of(cluster), term);
+  }
+}
+
+TEST(Succession, ABriefStallMovesNothing) {
+  Running cluster(5, 1, kNear);
+  const NodeId leader = *cluster.leader();
+  const Term term = term_of(cluster);
+  for (int stall = 0; stall < 20; ++stall) {
+    cluster.extra_delay = [&](NodeId from, NodeId) { return from == leader ? 150ms : 0ms; };
+    cluster.load(300ms, 10ms);
+    cluster.extra_delay = {};
+    cluster.load(700ms, 10ms);
+  }
+  EXPECT_EQ(term_of(cluster), term);
+}
+
+TEST(Succession, OverloadThatSlowsWhoeverLeadsCostsOneElection) {
+  Running cluster(5, 1, kNear);
+  const Term term = term_of(cluster);
+  cluster.extra_delay = [&](NodeId from, NodeId) { return from == cluster.leader() ? 120ms : 0ms; };
+  cluster.load(120s, 50ms);
+  EXPECT_EQ(term_of(cluster), term + 1);
+}
+
+TEST(Succession, ASuccessorThatLaterSlowsHandsOverToo) {
+  Running cluster(5, 1, kNear);
+  for (int round = 0; round < 3; ++round) {
+    const NodeId slow = *cluster.leader();
+    cluster.extra_delay = [slow](NodeId from, NodeId) { return from == slow ? 120ms : 0ms; };
+    cluster.load(8s, 20ms);
+    EXPECT_NE(cluster.leader(), slow);
+  }
+}
+
+}  // namespace
+}  // namespace pledger::order::testing
