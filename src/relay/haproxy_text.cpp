@@ -71,7 +71,7 @@ frontend metrics
   http-request return {not_found}
 
 # Any ready validator has the feed. Three failed checks outlast an election, during which none is
-# ready, while failed requests take a dead or paused validator out at once.
+# ready, while one failed request takes a dead or paused validator out at once.
 backend feed
   log global
   balance roundrobin
@@ -80,9 +80,9 @@ backend feed
   retries 3
   retry-on conn-failure empty-response response-timeout 503
   timeout server {feed_timeout_ms}ms
-  timeout connect 2s
+  timeout connect 1s
   timeout check 1s
-  default-server check inter 3s fastinter 1s downinter 500ms fall 3 rise 1 observe layer7 error-limit 3 on-error mark-down
+  default-server check inter 3s fastinter 500ms downinter 500ms fall 3 rise 1 observe layer7 error-limit 1 on-error mark-down
 {feed_servers}
 # Calls share a few HTTP/2 connections, so a burst or a stall starts no handshakes. The feed does
 # not, since one member who read a long reply slowly would hold up the others.

@@ -18,6 +18,7 @@ constexpr Duration kRangeTime = 500ms;
 
 // A busy ledger seals every 250 ms, so a poll that takes this long is probably stuck.
 constexpr Duration kPollHedge = 400ms;
+constexpr int kMostAsksOfPoll = 4;
 constexpr Duration kKnownSealHedge = 100ms;
 constexpr Duration kRangeHedge = 1500ms;
 constexpr Duration kPauseAfterBadFile = 200ms;
@@ -94,6 +95,19 @@ void FileStream::begin(ledger::SealNumber first, uint32_t count) {
   ask(first, id, first_lane_);
   const Duration least = count > 1 ? kRangeHedge : kPollHedge;
   hedge_after(first > known_ ? least : std::max(least, 3 * fetch_time_), first, id);
+  if (first <= known_) return;
+  for (int late = 2; late < kMostAsksOfPoll; ++late) {
+    loop_.after(late * kPollHedge, lifetime_.guard([this, first, id] { ask_afresh(first, id); }));
+  }
+}
+
+// When a site is lost, both sources may be in it, or be relays that still use its validators.
+void FileStream::ask_afresh(ledger::SealNumber first, uint64_t id) {
+  const Request* request = find(first, id);
+  if (request == nullptr) return;
+  const size_t spare = request->lane ^ 1;
+  replace_source(spare);
+  ask(first, id, spare, Repeat::never);
 }
 
 void FileStream::hedge_after(Duration delay, ledger::SealNumber first, uint64_t id) {
@@ -104,11 +118,12 @@ void FileStream::hedge_after(Duration delay, ledger::SealNumber first, uint64_t 
   }));
 }
 
-void FileStream::ask(ledger::SealNumber first, uint64_t id, size_t lane) {
+void FileStream::ask(ledger::SealNumber first, uint64_t id, size_t lane, Repeat repeat) {
   const Request* request = find(first, id);
   if (request == nullptr) return;
-  const Ask asked{first, id, lane, sources_[lane],
-                  first <= known_ ? std::optional(loop_.now()) : std::nullopt};
+  const Ask asked{
+      first, id, lane, sources_[lane], first <= known_ ? std::optional(loop_.now()) : std::nullopt,
+      repeat};
   transport_.get(asked.source, {first, request->count, part_},
                  timeout_after(request->failures) + (asked.began ? 3 * fetch_time_ : Duration{}),
                  lifetime_.guard([this, asked](Response response) {
@@ -127,7 +142,7 @@ void FileStream::on_response(const Ask& asked, Response response) {
   }
   const bool failed = !is_at_end && (request != nullptr || response.status != Response::kOk);
   if (failed && sources_[asked.lane] == asked.source) replace_source(asked.lane);
-  if (request == nullptr) return;
+  if (request == nullptr || asked.repeat == Repeat::never) return;
   request->failures = failed ? request->failures + 1 : 0;
   if (failed) hedge_after({}, asked.first, asked.request);
   loop_.after(pause_after(request->failures),

@@ -43,6 +43,7 @@ class FileStream {
     uint32_t failures = 0;
     bool hedged = false;
   };
+  enum class Repeat : uint8_t { until_answered, never };
   // One GET, and which of the two sources it went to.
   struct Ask {
     ledger::SealNumber first = 0;
@@ -50,11 +51,14 @@ class FileStream {
     size_t lane = 0;
     uint32_t source = 0;
     std::optional<Instant> began;  // None for a poll, whose time says nothing of the link.
+    Repeat repeat = Repeat::until_answered;
   };
 
   void fill();
   void begin(ledger::SealNumber first, uint32_t count);
-  void ask(ledger::SealNumber first, uint64_t request, size_t lane);
+  void ask(ledger::SealNumber first, uint64_t request, size_t lane,
+           Repeat repeat = Repeat::until_answered);
+  void ask_afresh(ledger::SealNumber first, uint64_t request);
   void hedge_after(Duration delay, ledger::SealNumber first, uint64_t request);
   void on_response(const Ask& asked, Response response);
   bool accept(const Ask& asked, Response& response);

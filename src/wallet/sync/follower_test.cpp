@@ -267,6 +267,20 @@ TEST_F(FollowerTest, KeepsUpWhenEitherRelayFallsSilentOrLags) {
   }
 }
 
+TEST(FollowerOfThreeRelays, APollThatMeetsTwoSilentOnesAsksTheThird) {
+  const testing::SeededRandom random(1);
+  testing::VirtualLoop loop;
+  consortium::TestLedger ledger;
+  FakeNetwork network(loop, ledger, 5, 3);
+  for (size_t alive = 0; alive < 3; ++alive) {
+    FileStream stream(loop, network, ledger::Part::detail, FileStream::AtEnd::poll, [] {});
+    network.relays = {{.silent = true}, {.silent = true}, {.silent = true}};
+    network.relays[alive] = {};
+    stream.seek(1);
+    EXPECT_TRUE(loop.run_until([&] { return stream.take().has_value(); }, 850ms));
+  }
+}
+
 TEST_F(FollowerTest, RestoresOverASlowLinkWithoutChokingIt) {
   trade(1);
   add_strangers(400, 20);
