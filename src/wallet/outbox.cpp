@@ -9,9 +9,9 @@ using Stage = Attempt::Stage;
 using namespace std::chrono_literals;
 
 // Early enough to be on disk when the proof is done, and late enough to share a sync.
-constexpr Duration kSaveWhileProving = 400ms;
+constexpr Duration kSaveWhileProving = 600ms;
 // Most verdicts come sooner, and then the proof is never written.
-constexpr Duration kSaveProofAfter = 500ms;
+constexpr Duration kSaveProofAfter = 1s;
 constexpr Duration kPauseAfterFault = 10s;
 constexpr Duration kCongestedWait = 1s;
 constexpr Duration kLookForRoom = 20ms;

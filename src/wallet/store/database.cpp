@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "wallet/store/history_table.h"
+#include "wallet/store/key_filter.h"
 
 namespace pledger::wallet {
 namespace {
@@ -23,8 +24,13 @@ constexpr const char* kSettings = R"(
   PRAGMA cache_size = 512;
   PRAGMA journal_size_limit = 4194304;)";
 constexpr const char* kCheckpointsOn = "PRAGMA wal_autocheckpoint = 500";
-constexpr const char* kRowsSchema =
-    "CREATE TABLE rows(name BLOB, key BLOB, value BLOB, PRIMARY KEY(name, key)) WITHOUT ROWID;";
+// Without the defaults, a REPLACE might fail on a null. SQLite would then keep a copy of each page
+// that it touches, and SQLCipher would encrypt every copy, which makes a write eight times as dear.
+constexpr const char* kRowsSchema = R"(
+  CREATE TABLE rows(name BLOB DEFAULT x'', key BLOB DEFAULT x'', value BLOB,
+                    PRIMARY KEY(name, key)) WITHOUT ROWID;)";
+// A few milliseconds' reading.
+constexpr uint64_t kKeysFilteredInOneWrite = 8192;
 
 class Database final : public Storage {
  public:
@@ -35,6 +41,7 @@ class Database final : public Storage {
     const auto lock = take_turn();
     Result<> written = write(batch);
     if (!written) (void)connection_.script("ROLLBACK");  // Some errors have already done so.
+    if (written) update_filters(batch);
     return written;
   }
 
@@ -46,6 +53,7 @@ class Database final : public Storage {
 
   Result<std::optional<Bytes>> get(std::string_view table, ByteView key) override {
     std::optional<Bytes> value;
+    if (filter_of(table).lacks(key)) return value;
     const auto take = [&](sql::Columns row) {
       value = to_bytes(row.bytes(0));
       return false;
@@ -126,6 +134,38 @@ class Database final : public Storage {
     return connection_.run("COMMIT");
   }
 
+  // A table has one from its first `get`. Every new request looks for a ref that is not there.
+  KeyFilter& filter_of(std::string_view table) {
+    const std::scoped_lock lock(filters_mutex_);
+    return filters_[std::string(table)];
+  }
+
+  void update_filters(const Batch& batch) {
+    std::unique_lock lock(filters_mutex_);
+    std::vector<std::pair<std::string_view, KeyFilter*>> filters;
+    filters.reserve(filters_.size());
+    for (auto& [table, filter] : filters_) filters.emplace_back(table, &filter);
+    lock.unlock();
+    for (const auto& [table, filter] : filters) {
+      if (const auto changes = batch.tables.find(table); changes != batch.tables.end()) {
+        for (const auto& [key, value] : changes->second) filter->add(key);
+      }
+      if (filter->wanted_from()) fill_some(table, *filter);
+    }
+  }
+
+  void fill_some(std::string_view table, KeyFilter& filter) {
+    std::vector<Bytes> keys;
+    const auto take = [&](sql::Columns row) {
+      keys.push_back(to_bytes(row.bytes(0)));
+      return keys.size() < kKeysFilteredInOneWrite;
+    };
+    if (connection_.query("SELECT key FROM rows WHERE name = ? AND key >= ? ORDER BY key", take,
+                          as_bytes(table), *filter.wanted_from())) {
+      filter.fill(keys, keys.size() < kKeysFilteredInOneWrite);
+    }
+  }
+
   Result<Bytes> read_main_file() {
     constexpr int64_t kChunkBytes = 64 << 10;
     auto lock = take_turn();
@@ -145,6 +185,8 @@ class Database final : public Storage {
   std::mutex turnstile_;
   std::mutex mutex_;
   std::mutex backup_mutex_;
+  std::mutex filters_mutex_;
+  std::map<std::string, KeyFilter> filters_;
   sql::Connection connection_;
   sqlite3_file* log_;
 };
