@@ -14,14 +14,21 @@ using namespace std::chrono_literals;
 
 class Subscriber {
  public:
-  Subscriber(net::EventLoop& loop, net::HttpClientOptions server)
-      : loop_(loop), client_(net::HttpClient::open(loop, std::move(server))) {
+  Subscriber(net::EventLoop& loop, const cluster::Layout& layout, size_t validator)
+      : loop_(loop), layout_(layout) {
+    turn_to(validator);
     loop.post([this] { find_head(); });
   }
 
   const std::vector<double>& lags_s() const { return lags_s_; }
 
  private:
+  void turn_to(size_t validator) {
+    const auto& validators = layout_.addresses().validators;
+    client_ = net::HttpClient::open(
+        loop_, {validators[validator % validators.size()], layout_.validator_tls()});
+  }
+
   void find_head() {
     client_->request({.target = "/v1/status"}, 10s, [this](Result<net::HttpResponse> response) {
       const auto status = nlohmann::json::parse(response ? response->body : Bytes{}, {}, false);
@@ -35,7 +42,11 @@ class Subscriber {
     const net::HttpRequest request{.target = protocol::feed_path({next_, 16})};
     client_->request(request, 5s, [this](Result<net::HttpResponse> response) {
       if (response && response->status == 200) take(response->body);
-      loop_.after(response && response->status < 300 ? 0ms : 100ms, [this] { poll(); });
+      if (response && response->status < 300) return loop_.post([this] { poll(); });
+      loop_.after(20ms, [this] {
+        turn_to(crypto::random<uint32_t>());
+        poll();
+      });
     });
   }
 
@@ -49,6 +60,7 @@ class Subscriber {
   }
 
   net::EventLoop& loop_;
+  const cluster::Layout& layout_;
   std::unique_ptr<net::HttpClient> client_;
   ledger::SealNumber next_ = 0;
   std::vector<double> lags_s_;
@@ -60,13 +72,10 @@ Result<std::vector<double>> measure_feed_lag(const cluster::Layout& layout, uint
                                              uint32_t seconds) {
   std::vector<std::unique_ptr<net::EventLoop>> loops(std::thread::hardware_concurrency());
   for (auto& loop : loops) loop = std::make_unique<net::EventLoop>("subscribers");
-  const auto& validators = layout.addresses().validators;
-  const uint32_t first = crypto::random_below(validators.size());
+  const size_t first = crypto::random<uint32_t>();
   std::deque<Subscriber> subscribers;
   for (uint32_t index = 0; index < count; ++index) {
-    subscribers.emplace_back(*loops[index % loops.size()],
-                             net::HttpClientOptions{validators[(first + index) % validators.size()],
-                                                    layout.validator_tls()});
+    subscribers.emplace_back(*loops[index % loops.size()], layout, first + index);
   }
   std::this_thread::sleep_for(std::chrono::seconds(seconds));
   for (auto& loop : loops) loop->stop();

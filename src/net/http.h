@@ -41,6 +41,8 @@ struct HttpReply {
   unsigned status = 200;
   Headers headers;
   std::vector<SharedBytes> body;  // Sent one after another.
+  // If not 0, the kernel spaces the connection's packets to this rate, until its next reply.
+  uint32_t bytes_per_s = 0;
 };
 
 size_t body_size(const HttpReply& reply);

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxRecentSeals = 256;
 constexpr size_t kMaxRecentBytes = 32 << 20;
 constexpr size_t kMaxWaiting = 16'000;
+constexpr size_t kMaxWaitingAtLeader = 8;
 constexpr size_t kMaxBusyBytes = 256 << 20;
 constexpr size_t kBytesOfWaitingRead = 256 << 10;
 constexpr Duration kHold = std::chrono::milliseconds(protocol::kFeedHoldMs);
@@ -98,9 +99,6 @@ void Feed::publish(std::vector<SharedSealed> seals) {
 
 void Feed::get(const protocol::FeedRange& range, HttpRespond respond) {
   loop_.post([this, range, respond = std::move(respond)]() mutable {
-    if (held_.size() + pacer_.waiting() >= kMaxWaiting) {
-      return respond(ask_another("busy", "too many are waiting"));
-    }
     serve({range, std::move(respond), loop_.now() + kHold});
   });
 }
@@ -126,11 +124,17 @@ std::string Feed::sign(const ledger::SealHeader& header) const {
   return protocol::sign_feed(context_.self(), context_.signer, header);
 }
 
+bool Feed::is_full() const {
+  const bool sheds = state_ == State::leading && context_.size() > 2;
+  return held_.size() + pacer_.waiting() >= (sheds ? kMaxWaitingAtLeader : kMaxWaiting);
+}
+
 void Feed::serve(Held request) {
   const protocol::FeedRange& range = request.range;
   if (state_ == State::closed) {
     return request.respond(ask_another("unavailable", "this validator is recovering"));
   }
+  if (is_full()) return request.respond(ask_another("busy", "too many are waiting"));
   if (range.first <= last_) {
     const bool is_recent =
         range.first + recent_.size() > last_ && range.part != ledger::Part::evidence;

@@ -17,6 +17,7 @@ class Feed {
     closed,   // The validator is not trusted.
     cut_off,  // Newer seals may exist, so a wallet that waits for one should ask elsewhere.
     live,
+    leading,  // Live, but every commit crosses its link, so it leaves crowds to the others.
   };
 
   // `on_damage` runs on the node's loop.
@@ -44,6 +45,7 @@ class Feed {
 
   void remember(const ledger::Sealed& sealed);
   std::string sign(const ledger::SealHeader& header) const;
+  bool is_full() const;
   void serve(Held request);
   void serve_held();
   net::HttpReply from_memory(const protocol::FeedRange& range) const;

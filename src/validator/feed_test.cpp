@@ -81,7 +81,7 @@ TEST(Feed, HoldsARequestUntilItsSealCloses) {
   EXPECT_EQ(story.get(1, protocol::feed_path({2})).status, 204);
   std::vector<net::HttpResponse> responses;
   for (int subscriber = 0; subscriber < 50; ++subscriber) {
-    story.cluster.request(1, {.target = protocol::feed_path({2, 8})},
+    story.cluster.request(story.follower(), {.target = protocol::feed_path({2, 8})},
                           [&](net::HttpResponse got) { responses.push_back(std::move(got)); });
   }
   story.loop.run_for(500ms);
@@ -94,6 +94,18 @@ TEST(Feed, HoldsARequestUntilItsSealCloses) {
     EXPECT_EQ(headers_in(response).at(0).number, 2);
     EXPECT_FALSE(is_immutable(response));
   }
+}
+
+TEST(Feed, TheLeaderServesAFewAndSendsACrowdElsewhere) {
+  Story story(3);
+  std::map<unsigned, size_t> by_status;
+  for (int subscriber = 0; subscriber < 50; ++subscriber) {
+    story.cluster.request(story.leader(), {.target = protocol::feed_path({2})},
+                          [&](const net::HttpResponse& got) { ++by_status[got.status]; });
+  }
+  ASSERT_TRUE(is_committed(story.call(0, story.transaction())));
+  story.loop.run_for(100ms);
+  EXPECT_EQ(by_status, (std::map<unsigned, size_t>{{200, 8}, {503, 42}}));
 }
 
 TEST(Feed, MemoryAndTheArchiveGiveTheSameBytes) {

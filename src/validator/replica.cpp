@@ -216,10 +216,10 @@ void Replica::update_state() {
   }
   Feed::State state = Feed::State::closed;
   if (is_trusted()) state = is_ready() ? Feed::State::live : Feed::State::cut_off;
+  if (is_ready() && ordering_.leads()) state = Feed::State::leading;
   if (std::exchange(feed_state_, state) == state) return;
   feed_.set_state(state);
-  spdlog::info("{} at seal {}", state == Feed::State::live ? "ready" : "not ready",
-               head().seal.number);
+  spdlog::info("{} at seal {}", is_ready() ? "ready" : "not ready", head().seal.number);
 }
 
 // A stranded validator votes only so that the others can commit. Until it has its seals it can

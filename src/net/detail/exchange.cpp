@@ -33,6 +33,7 @@ void Exchange::post(Callback<ServerSession&, RequestId> step) {
 
 void Exchange::reply(HttpReply reply) {
   post([reply = std::move(reply)](ServerSession& session, RequestId id) mutable {
+    session.limit_rate(reply.bytes_per_s);
     session.protocol().reply(id, std::move(reply));
   });
 }

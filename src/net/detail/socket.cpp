@@ -47,6 +47,7 @@ struct Socket::State {
 
   TcpSocket socket;
   std::optional<Resolver> resolver;
+  uint32_t bytes_per_s = 0;
   bool closed = false;
 };
 
@@ -86,6 +87,12 @@ void Socket::read_some(std::span<uint8_t> into, Callback<Result<size_t>> done) {
 void Socket::write_some(ByteView bytes, Callback<Result<size_t>> done) {
   state_->socket.async_write_some(asio::buffer(bytes.data(), bytes.size()),
                                   reporting_to(std::move(done)));
+}
+
+void Socket::limit_rate(uint32_t bytes_per_s) {
+  if (std::exchange(state_->bytes_per_s, bytes_per_s) == bytes_per_s) return;
+  const uint32_t rate = bytes_per_s == 0 ? UINT32_MAX : bytes_per_s;
+  ::setsockopt(state_->socket.native_handle(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
 }
 
 void Socket::end_sending() {

@@ -18,6 +18,7 @@ class Socket {
   void connect(const Address& address, Callback<Result<>> done);
   void read_some(std::span<uint8_t> into, Callback<Result<size_t>> done);
   void write_some(ByteView bytes, Callback<Result<size_t>> done);
+  void limit_rate(uint32_t bytes_per_s);  // Of sending. 0 lifts the limit.
   void end_sending();
   void close();
 

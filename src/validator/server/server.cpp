@@ -28,7 +28,8 @@ struct RealThreads {
   explicit RealThreads(const Member& member)
       : helpers("helper", half_of(member.cores)),
         verifiers("verifier", member.cores, verifiers_priority(member)),
-        readers("reader", half_of(member.cores), net::Priority::low) {}
+        readers("reader", half_of(member.cores), net::Priority::low),
+        archive("archive", 1, verifiers_priority(member)) {}
 
   Threads ports() { return {loop, feed_loop, helpers, verifiers, log, replay, archive, readers}; }
 
@@ -45,8 +46,8 @@ struct RealThreads {
   net::WorkerPool helpers;
   net::WorkerPool verifiers;
   net::WorkerPool readers;
+  net::WorkerPool archive;  // No commit waits for it, and a merge is long.
   net::WorkerPool log{"log", 1};
-  net::WorkerPool archive{"archive", 1};
   net::WorkerPool replay{"replay", 1};
 };
 
