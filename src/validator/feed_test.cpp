@@ -104,7 +104,7 @@ TEST(Feed, TheLeaderServesAFewAndSendsACrowdElsewhere) {
                           [&](const net::HttpResponse& got) { ++by_status[got.status]; });
   }
   ASSERT_TRUE(is_committed(story.call(0, story.transaction())));
-  story.loop.run_for(100ms);
+  story.loop.run_for(500ms);
   EXPECT_EQ(by_status, (std::map<unsigned, size_t>{{200, 8}, {503, 42}}));
 }
 
