@@ -2,9 +2,8 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
-#include <memory>
-#include <span>
 
 namespace pledger::store {
 
@@ -38,16 +37,7 @@ struct alignas(64) FilterBlock {
   }
 };
 
-// Empty at first. A large one lies in huge pages: probes are random, so with small pages each
-// would miss the TLB as well as the cache.
-class Filter {
- public:
-  explicit Filter(size_t entries);
-  std::span<FilterBlock> blocks() const { return blocks_; }
-
- private:
-  std::shared_ptr<void> memory_;
-  std::span<FilterBlock> blocks_;
-};
+// At three bytes an entry, about one absent key in 20,000 passes.
+constexpr size_t filter_blocks_for(size_t entries) { return entries * 3 / sizeof(FilterBlock) + 1; }
 
 }  // namespace pledger::store

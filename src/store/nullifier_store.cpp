@@ -1,5 +1,7 @@
 #include "store/nullifier_store.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "base/check.h"

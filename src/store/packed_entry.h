@@ -23,7 +23,7 @@ class RecentHashes {
   std::array<std::pair<ledger::Nullifier, uint64_t>, 128> recent_;
 };
 
-// Points at an entry's bytes. To be compared or hashed, the nullifier alone is enough.
+// Points at an entry's bytes. To be compared, the nullifier alone is enough.
 struct PackedEntry {
   uint64_t hash = 0;
   const uint8_t* start = nullptr;
@@ -34,9 +34,6 @@ struct PackedEntry {
   bool operator==(const PackedEntry& other) const {
     return hash == other.hash && std::memcmp(start, other.start, ledger::Nullifier::kSize) == 0;
   }
-  struct Hash {
-    size_t operator()(const PackedEntry& entry) const { return entry.hash; }
-  };
 };
 
 inline constexpr size_t kMaxPackedBytes = 71;

@@ -34,7 +34,9 @@ Result<> write_gently(File& file, std::initializer_list<ByteView> pieces) {
 }  // namespace
 
 Run::Run(const RunLabel& label)
-    : label_(label), pages_(label.entries / kEntriesPerPage + 1), filter_(label.entries) {}
+    : label_(label),
+      pages_(label.entries / kEntriesPerPage + 1),
+      filter_(filter_blocks_for(label.entries)) {}
 
 std::string Run::name() const { return numbered_name(kRunPrefix, label_.number); }
 
@@ -45,7 +47,7 @@ ByteView Run::page_in(ByteView all_pages, size_t page) const {
 // A counting sort into pages. Within a page, order does not matter.
 Bytes Run::lay_out(std::span<const PackedEntry> entries) {
   const HashRange range = label_.range;
-  const std::span<FilterBlock> blocks = filter_.blocks();
+  const std::span<FilterBlock> blocks = filter_.items();
   std::vector<uint32_t> cursors(pages_.size());
   for (const PackedEntry& entry : entries) {
     cursors[range.part_of(entry.hash, pages_.size())] += entry.bytes().size();
@@ -73,7 +75,7 @@ Result<Run> Run::write(FileSystem& disk, uint64_t number, HashRange range,
   Run run({.number = number, .range = range, .entries = static_cast<uint32_t>(entries.size())});
   const Bytes content = run.lay_out(entries);
   const ByteView table = memory_of<Page>(run.pages_);
-  const ByteView filter = memory_of(run.filter_.blocks());
+  const ByteView filter = memory_of(run.filter_.items());
   run.label_.table_offset = kPagesOffset + content.size();
   run.label_.table_checksum = checksum_of(table);
   run.label_.filter_checksum = checksum_of(filter);
@@ -86,7 +88,7 @@ Result<Run> Run::write(FileSystem& disk, uint64_t number, HashRange range,
 Result<Run> Run::load(FileSystem& disk, const RunLabel& label) {
   Run run(label);
   const auto table = memory_of<Page>(run.pages_);
-  const auto filter = memory_of(run.filter_.blocks());
+  const auto filter = memory_of(run.filter_.items());
   const auto bytes = read_range(disk, run.name(), label.table_offset, table.size() + filter.size());
   PLEDGER_TRY(bytes);
   std::memcpy(table.data(), bytes->data(), table.size());

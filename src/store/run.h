@@ -3,6 +3,7 @@
 
 #include "store/checked_file.h"
 #include "store/filter.h"
+#include "store/large_array.h"
 #include "store/packed_entry.h"
 
 namespace pledger::store {
@@ -45,7 +46,7 @@ class Run {
 
   const RunLabel& label() const { return label_; }
   std::string name() const;
-  std::span<const FilterBlock> filter() const { return filter_.blocks(); }
+  std::span<const FilterBlock> filter() const { return filter_.items(); }
 
   // Reads one page.
   Result<std::optional<ledger::Spend>> find(FileSystem& disk, const PackedEntry& wanted) const;
@@ -65,7 +66,7 @@ class Run {
 
   RunLabel label_;
   std::vector<Page> pages_;
-  Filter filter_;
+  LargeArray<FilterBlock> filter_;
 };
 
 }  // namespace pledger::store

@@ -1,7 +1,9 @@
-#include "store/filter.h"
+#include "store/large_array.h"
 
 #include <sys/mman.h>
 
+#include <array>
+#include <cstdint>
 #include <vector>
 
 #include "base/check.h"
@@ -9,30 +11,29 @@
 namespace pledger::store {
 namespace {
 
-constexpr size_t kBytesPerEntry = 3;  // About one absent key in 20,000 passes.
 constexpr size_t kHugePageBytes = 2 << 20;
+
+struct alignas(64) CacheLine {
+  std::array<uint8_t, 64> bytes{};
+};
 
 }  // namespace
 
-Filter::Filter(size_t entries) {
-  const size_t count = entries * kBytesPerEntry / sizeof(FilterBlock) + 1;
-  const size_t bytes = count * sizeof(FilterBlock);
+std::shared_ptr<void> allocate_large(size_t bytes) {
   // A last huge page is used only if it would be three quarters full.
   const size_t huge_bytes = (bytes + kHugePageBytes / 4) / kHugePageBytes * kHugePageBytes;
   if (huge_bytes == 0) {
-    const auto blocks = std::make_shared<std::vector<FilterBlock>>(count);
-    memory_ = blocks;
-    blocks_ = *blocks;
-    return;
+    const auto lines = std::make_shared<std::vector<CacheLine>>(bytes / sizeof(CacheLine) + 1);
+    return {lines, lines->data()};
   }
   // Its own mapping: in the heap, long-lived filters pin the gaps that merges leave between them.
   size_t mapped = std::max(bytes, huge_bytes) + kHugePageBytes;
   void* start = ::mmap(nullptr, mapped, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   PLEDGER_CHECK(start != MAP_FAILED);
-  memory_.reset(start, [mapped](void* mapping) { ::munmap(mapping, mapped); });
+  const std::shared_ptr<void> mapping(start, [mapped](void* all) { ::munmap(all, mapped); });
   std::align(kHugePageBytes, bytes, start, mapped);
   ::madvise(start, huge_bytes, MADV_HUGEPAGE);
-  blocks_ = {static_cast<FilterBlock*>(start), count};
+  return {mapping, start};
 }
 
 }  // namespace pledger::store
