@@ -132,11 +132,17 @@ class Driver {
     return {};
   }
 
+  bool is_feed_running() {
+    bool is_running = false;
+    feed_loop_.call([&] { is_running = feed_->is_running(); });
+    return is_running;
+  }
+
   // Gives up once no step has been taken for `patience`.
-  bool finish_steps(Duration patience) const {
+  bool finish_steps(Duration patience) {
     size_t seen = stage_->steps_left;
     Instant deadline = feed_loop_.now() + patience;
-    while (seen > 0 && feed_loop_.now() < deadline) {
+    while (seen > 0 && feed_loop_.now() < deadline && is_feed_running()) {
       std::this_thread::sleep_for(20ms);
       if (std::exchange(seen, stage_->steps_left) != seen) deadline = feed_loop_.now() + patience;
     }

@@ -67,7 +67,9 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
        *storage, &stage_.feed},
       {.share_transactions = stage_.options.share_transactions}, {.on_commit = on_commit});
   PLEDGER_TRY(wallet);
-  (*wallet)->when_ready([this] { --stage_.steps_left; });
+  // Writing out what it read of an aged ledger is no part of the run.
+  (*wallet)->when_ready(
+      [this, &store = (*wallet)->store()] { store.when_durable([this] { --stage_.steps_left; }); });
   parties_[party] = {std::move(*transport), std::move(*wallet)};
   ++(cpu_prover ? measures_.cpu_prover_wallets : measures_.delay_prover_wallets);
   return {};

@@ -20,6 +20,8 @@ class Feed {
   Audience& audience() { return audience_; }
   // Goes on after `from`, or from the genesis.
   void start(const SharedSeal& from = nullptr);
+  // False before `start`, and once an error has stopped it for good.
+  bool is_running() const { return chain_.has_value(); }
 
  private:
   using Reading = std::shared_ptr<std::optional<Result<FetchedSeal>>>;
