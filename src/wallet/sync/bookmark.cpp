@@ -48,11 +48,11 @@ void Bookmark::advance(const SealView& seal) {
   for (const ledger::FieldChange& change : seal.changes) unsaved_fields_[change.key] = change.value;
 }
 
-void Bookmark::save(const SealView& seal, bool reads_details) {
+void Bookmark::save(const SealView& seal, DetailNeed::Stage details) {
   // Once a store has the fields, they are kept up to date whoever opens it.
   if (cursor_.has_fields || fields_ == Fields::keep) save_fields(seal.fields);
   cursor_.frontier = seal.tree.frontier();
-  cursor_.reads_details = reads_details;
+  cursor_.details = details;
   store_.put(kCursor, {}, encode_versioned(kVersion, cursor_));
   unsaved_rows_ = 0;
 }

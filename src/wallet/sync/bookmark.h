@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wallet/store/store.h"
+#include "wallet/sync/detail_need.h"
 #include "wallet/sync/seal_view.h"
 
 namespace pledger::wallet {
@@ -20,20 +21,20 @@ class Bookmark {
   // The last seal that was read. Zero for none.
   ledger::SealNumber seal() const { return cursor_.header.number; }
   ledger::Position end() const { return cursor_.header.end; }
-  bool reads_details() const { return cursor_.reads_details; }
+  DetailNeed::Stage details() const { return cursor_.details; }
 
   // Moves on to the next seal, in memory.
   void advance(const SealView& seal);
   // Whether a restart would have much to read again.
   bool is_due() const { return unsaved_rows_ >= rows_between_saves_; }
-  void save(const SealView& seal, bool reads_details);
+  void save(const SealView& seal, DetailNeed::Stage details);
 
  private:
   struct Cursor {
     ledger::LedgerId ledger;
     ledger::SealHeader header;
     ledger::Frontier frontier;
-    bool reads_details = false;
+    DetailNeed::Stage details{};
     bool has_fields = false;
   };
 

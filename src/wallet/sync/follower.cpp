@@ -50,7 +50,8 @@ class FeedFollower final : public Follower {
     PLEDGER_TRY(head);
     PLEDGER_TRY(tree_.load());
     head_ = *head;
-    if (bookmark_.reads_details()) sieve_.read_details();
+    details_ = DetailNeed(bookmark_.details());
+    sieve_.read_details_to(details_.last());
     if (own_feed_) loop_.post(lifetime_.guard([this] { own_feed_->start(head_); }));
     return {};
   }
@@ -76,11 +77,13 @@ class FeedFollower final : public Follower {
     client_.confirm(
         lifetime_.guard([this, task = std::move(task)](const protocol::Reply& reply) mutable {
           confirmed_ = std::max(confirmed_, reply.receipt.position);
+          details_.on_confirmed(reply.seal);
+          sieve_.read_details_to(details_.last());
           when_reached(reply.receipt.position, std::move(task));
         }));
   }
 
-  Progress progress() const override { return {reached(), confirmed_, sieve_.reads_details()}; }
+  Progress progress() const override { return {reached(), confirmed_, details_.last() != 0}; }
   const std::optional<Error>& failure() const override { return failure_; }
 
  private:
@@ -108,7 +111,8 @@ class FeedFollower final : public Follower {
       if (std::ranges::any_of(findings, [&](const Finding& finding) {
             return needs_detail(*sifted->seal, finding);
           })) {
-        sieve_.read_details();
+        details_.on_other_copy(sifted->seal->header.number);
+        sieve_.read_details_to(details_.last());
         continue;
       }
       read(sifted->seal, findings);
@@ -133,9 +137,10 @@ class FeedFollower final : public Follower {
     is_telling_findings_ = !findings.empty();
     for (Listener* listener : listeners_) listener->on_seal(*seal, findings);
     is_telling_findings_ = false;
-    if (findings.empty() && !bookmark_.is_due()) return;
+    const bool has_restored = details_.on_read(seal->header.number);
+    if (findings.empty() && !has_restored && !bookmark_.is_due()) return;
     tree_.save();
-    bookmark_.save(*seal, sieve_.reads_details());
+    bookmark_.save(*seal, details_.stage());
   }
 
   void wake_waiters() {
@@ -153,6 +158,7 @@ class FeedFollower final : public Follower {
   Audience& audience_;
   Bookmark bookmark_;
   SparseTree tree_;
+  DetailNeed details_;
   Sieve sieve_;
   Audience::Id subscription_;
   SharedSeal head_;

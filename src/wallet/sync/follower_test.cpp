@@ -193,6 +193,69 @@ TEST_F(FollowerTest, AnOldBackupReadsOnAndLearnsWhatItsSuccessorDid) {
   EXPECT_TRUE(open(kMill, backup)->follower->progress().reads_details);
 }
 
+TEST_F(FollowerTest, ARestoreStopsReadingDetailsOnceNothingOfTheLostStoreCanCommit) {
+  trade(2);
+  const ledger::Transaction in_flight = attempt(kMill, {draw, "LATE", {1}});
+  auto viewer = open(kMill);
+  expect_complete(*viewer, kMill);
+  add_strangers(ledger::kWindowSeals - 1, 1);
+  commit(in_flight);
+  add_strangers(10, 1);
+  expect_complete(*viewer, kMill);
+
+  const auto storage = viewer->storage->after_power_cut();
+  viewer.reset();
+  network.fetched.clear();
+  viewer = open(kMill, storage);
+  commit(attempt(kMill, {draw, "OWN", {1}}, viewer.get()));
+  expect_complete(*viewer, kMill);
+  EXPECT_TRUE(details_fetched().empty());
+}
+
+TEST_F(FollowerTest, ASecondCopyStaysExactAndShowsNoMoreThanTwoOfItsSeals) {
+  trade(1);
+  auto viewer = open(kMill);
+  for (int round = 0; round < 4; ++round) {
+    expect_complete(*viewer, kMill);
+    add_strangers(100, 1);
+    expect_complete(*viewer, kMill);
+    const auto storage = viewer->storage;
+    viewer.reset();
+    trade(1);
+    viewer = open(kMill, storage);
+  }
+  expect_complete(*viewer, kMill);
+  const auto details = details_fetched();
+  const auto resumes = [&](auto seal) { return seal > 2 && !details.contains(seal - 1); };
+  EXPECT_EQ(std::ranges::count_if(details, resumes), 1);
+  EXPECT_TRUE(details.contains(ledger.anchor().seal));
+}
+
+TEST(FollowerPrivacy, WhereARestoreStopsReadingDetailsDoesNotDependOnItsLaterTransactions) {
+  const auto details = [](const std::set<int>& own_seals) {
+    World world;
+    std::unique_ptr<Viewer> viewer;
+    for (int seal = 2; seal < 140; ++seal) {
+      if (own_seals.contains(seal)) {
+        world.ledger.commit(kMill, {draw, std::to_string(seal), {1}});
+      } else {
+        world.add_strangers(1, 1);
+      }
+      if (seal == 40) {
+        viewer = world.open(kMill);
+        viewer->follower->catch_up([] {});
+      }
+      world.loop.run_for(250ms);
+    }
+    world.expect_complete(*viewer, kMill);
+    return world.details_fetched();
+  };
+  const auto after_only_one = details({5});
+  EXPECT_LT(*after_only_one.rbegin(), 120U);
+  EXPECT_EQ(details({5, 39}), after_only_one);
+  EXPECT_EQ(details({5, 6, 41, 104}), after_only_one);
+}
+
 TEST_F(FollowerTest, SurvivesAPowerCutAtEachWrite) {
   trade(5);
   network.max_reply_bytes = 1;

@@ -85,14 +85,17 @@ void Sieve::pop() {
   if (details_taken_ > 0) --details_taken_;
 }
 
-void Sieve::read_details() {
+void Sieve::read_details_to(ledger::SealNumber last) {
+  if (std::exchange(last_detail_, last) >= last) return;
+  details_taken_ = 0;
   details_.emplace(loop_, transport_, ledger::Part::detail, FileStream::AtEnd::stop,
                    [this] { fetch_details(); });
   fetch_details();
 }
 
 bool Sieve::lacks_detail(const Sifted& sifted) const {
-  return details_ && !sifted.detail && sifted.seal->details.size() != sifted.seal->rows.size();
+  return sifted.seal->header.number <= last_detail_ && !sifted.detail &&
+         sifted.seal->details.size() != sifted.seal->rows.size();
 }
 
 void Sieve::fetch_details() {
@@ -102,7 +105,7 @@ void Sieve::fetch_details() {
     if (!lacks_detail(*sifted)) continue;
     const ledger::SealNumber number = sifted->seal->header.number;
     if (details_->next() != number) details_->seek(number);
-    details_->know(queue_.back()->seal->header.number);
+    details_->know(std::min(last_detail_, queue_.back()->seal->header.number));
     auto file = details_->take();
     if (!file) return;
     // Every file is checked: fetching again only those that matter would show which do.

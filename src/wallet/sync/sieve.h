@@ -27,9 +27,9 @@ class Sieve {
   const Sifted* front() const;
   void pop();
 
-  // From the oldest seal on, reads every detail file, whether or not it has anything of interest.
-  void read_details();
-  bool reads_details() const { return details_.has_value(); }
+  // From the oldest seal up to `last`, reads every detail file, whether or not it has anything of
+  // interest. A later call moves that end.
+  void read_details_to(ledger::SealNumber last);
 
  private:
   class TagSearch;
@@ -45,6 +45,7 @@ class Sieve {
   std::shared_ptr<TagSearch> search_;
   std::deque<std::shared_ptr<Sifted>> queue_;
   std::optional<FileStream> details_;
+  ledger::SealNumber last_detail_ = 0;
   size_t details_taken_ = 0;  // Seals at the front of the queue that need no more fetching.
   Lifetime lifetime_;
 };
