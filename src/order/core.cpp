@@ -244,7 +244,7 @@ Term Core::term() const { return parts_->local.term(); }
 bool Core::available(Instant now) const {
   const Local& local = parts_->local;
   return local.recovery.standing() == Standing::trusted && !parts_->write_failed &&
-         parts_->is_recent(local.quorum_contact_at, now);
+         parts_->is_recent(local.current_at, now);
 }
 
 Status Core::status(Instant now) const {

@@ -95,7 +95,8 @@ class Core {
 
   std::optional<NodeId> leader() const;
   Term term() const;
-  // Whether to take clients' work: the node is trusted, can write, and is in a quorum.
+  // Whether to take clients' work: the node is trusted, can write, is in a quorum, and is
+  // less than `quorum_timeout` behind it.
   bool available(Instant now) const;
   Status status(Instant now) const;
 

@@ -55,10 +55,18 @@ void Follower::on_append(Append append, bool is_for_this_start, Instant now) {
   if (append.base.index > log.base().index && !log.matches(append.base)) {
     seals_wanted_ = append.base;
   }
-  const Instant contact_at = now - std::chrono::milliseconds(append.contact_age_ms);
-  local_.quorum_contact_at = std::max(local_.quorum_contact_at.value_or(contact_at), contact_at);
+  note_contact(append, now);
   local_.trusted_voters = append.trusted_voters;
   local_.recovery.note_trusted_voters(append.trusted_voters);
+}
+
+void Follower::note_contact(const Append& append, Instant now) {
+  const Instant at = now - std::chrono::milliseconds(append.contact_age_ms);
+  local_.quorum_contact_at = std::max(local_.quorum_contact_at, std::optional(at));
+  contacts_.push_back({at, append.commit.index});
+  while (!contacts_.empty() && now - contacts_.front().at >= local_.config.quorum_timeout) {
+    contacts_.pop_front();
+  }
 }
 
 void Follower::on_pong(const Sender& from, const Pong& pong, Instant now) {
@@ -103,7 +111,13 @@ bool Follower::admit(Entry& entry) {
 }
 
 void Follower::advance() {
-  if (verified_ < local_.log.base().index) return log_replaced();
+  verified_ < local_.log.base().index ? log_replaced() : admit_pending();
+  for (; !contacts_.empty() && contacts_.front().commit <= local_.commit; contacts_.pop_front()) {
+    local_.current_at = std::max(local_.current_at, std::optional(contacts_.front().at));
+  }
+}
+
+void Follower::admit_pending() {
   if (std::exchange(may_admit_, false)) {
     for (; !pending_.empty() && admit(pending_.front()); pending_.pop_front()) ++*verified_;
   }

@@ -33,6 +33,13 @@ class Follower {
   std::optional<Point> take_seals_wanted();
 
  private:
+  struct Contact {
+    Instant at;
+    Index commit = 0;
+  };
+
+  void note_contact(const Append& append, Instant now);
+  void admit_pending();
   Point received() const;
   bool has(Point point) const;
   bool holds_bodies_of(const Entry& entry) const;
@@ -48,6 +55,7 @@ class Follower {
   std::deque<Entry> pending_;  // From the leader, next after `verified_`, waiting for bodies.
   bool may_admit_ = false;
   Index leader_commit_ = 0;
+  std::deque<Contact> contacts_;  // Recent ones whose commit point this node has not reached.
   std::optional<Point> seals_wanted_;
   std::optional<Sounding> sounding_;
   bool is_appointed_ = false;

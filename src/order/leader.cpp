@@ -11,7 +11,7 @@ Leader::Leader(Local& local, const Victory& victory, Instant now)
       succession_(local, victory.was_appointed, now),
       heartbeat_at_(now),
       paced_until_(now) {
-  local_.quorum_contact_at = now;
+  local_.current_at = local_.quorum_contact_at = now;
   for (const auto& supporter : victory.supporters) {
     if (!supporter) continue;
     // Starting from the end of its log saves a round trip when that is a little short.
@@ -117,7 +117,7 @@ void Leader::check_contact(Instant now) {
   const Instant contact_at(Duration(highest_supported([](const Progress& voter) {
     return Support{*voter.standing, 0, uint64_t(voter.heard_at.time_since_epoch().count())};
   })));
-  local_.quorum_contact_at = std::max(*local_.quorum_contact_at, contact_at);
+  local_.current_at = local_.quorum_contact_at = std::max(*local_.quorum_contact_at, contact_at);
   local_.trusted_voters = std::ranges::count_if(voters_, [&](const Progress& voter) {
     return voter.standing == Standing::trusted && is_responsive(voter, now);
   });

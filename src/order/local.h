@@ -43,6 +43,8 @@ struct Local {
   ReadId last_read = 0;
   ConfirmedRead confirmed_read;
   std::optional<Instant> quorum_contact_at;
+  // The last such contact at which everything then committed is now committed here too.
+  std::optional<Instant> current_at;
   NodeId trusted_voters = 0;  // By the leader's last count.
   std::vector<Outgoing> outbox;
 };

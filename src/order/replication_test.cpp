@@ -242,5 +242,20 @@ TEST(Replication, MalformedMessagesChangeNothing) {
   EXPECT_EQ(leader.status().commit, 0);
 }
 
+TEST(Replication, AFollowerThatIsASecondBehindTakesNoWorkUntilItHasCaughtUp) {
+  Running cluster(3, 1, {.fetch_bodies = 2s});
+  const Nodes nodes = cluster.leader_and_next(2);
+  const Bytes command = cluster.propose(nodes[0]).value();
+  cluster.node(nodes[1]).disk.bodies.insert(command);
+  const auto is_available = [&] { return cluster.node(nodes[2]).core->available(cluster.now()); };
+  cluster.run_for(800ms);
+  EXPECT_TRUE(is_available());
+  cluster.run_for(400ms);
+  EXPECT_FALSE(is_available());
+  EXPECT_TRUE(cluster.status(nodes[2]).in_quorum);
+  cluster.run_for(900ms);
+  EXPECT_TRUE(is_available());
+}
+
 }  // namespace
 }  // namespace pledger::order::testing

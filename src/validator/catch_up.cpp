@@ -54,7 +54,8 @@ void CatchUp::receive(ValidatorId from, SealCopies copies) {
   if (copies.whole_history) vouched_ = std::min(copies.last, vouched_.value_or(copies.last));
   const ledger::SealNumber first = copies.first;
   // A reply that comes late is as good as any other.
-  if (first + copies.seals.size() < next_ || first > newest_known_ + 1) return;
+  const bool is_useful = first + copies.seals.size() >= next_ && first <= newest_known_ + 1;
+  if (!is_useful && !requests_.contains(first)) return;
   Request& request = requests_[first];
   if (request.count != 0 && request.give_up_at == Instant::max()) return;
   request = {std::max<uint32_t>(copies.seals.size(), 1), from};
@@ -80,8 +81,11 @@ void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
     shunned_until_[from] = context_.now() + kShunAfterNothing;
     // The only peer that had the newest may have gone, and the log will bring them anyway.
     newest_known_ = std::min(newest_known_, first - 1);
+    // After a split, half of the peers may be just as far behind.
+    next_peer_ = supplier_;
     return advance();
   }
+  supplier_ = from;
   size_t bytes = 0;
   for (FetchedSeal& fetched : *seals) {
     const size_t size = ledger::size_of(fetched.files);
@@ -162,7 +166,8 @@ bool CatchUp::ask(const SealsWanted& wanted) {
   std::erase_if(peers, [&](ValidatorId peer) { return shunned_until_[peer] > now; });
   if (peers.size() > 1) std::erase(peers, leader_());
   if (peers.empty()) return false;
-  const ValidatorId peer = any_of(peers);
+  const auto preferred = std::ranges::find(peers, std::exchange(next_peer_, std::nullopt));
+  const ValidatorId peer = preferred != peers.end() ? *preferred : any_of(peers);
   requests_[wanted.first] = {wanted.count, peer, now + patience_};
   context_.send(peer, wanted);
   return true;

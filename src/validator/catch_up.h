@@ -63,6 +63,8 @@ class CatchUp {
   Instant absorbed_at_;
   bool is_stranded_ = false;
   std::vector<Instant> shunned_until_;
+  std::optional<ValidatorId> supplier_;   // The peer that last gave some seals.
+  std::optional<ValidatorId> next_peer_;  // For the next request, in place of a random one.
   Lifetime lifetime_;
 };
 

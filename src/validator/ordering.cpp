@@ -7,8 +7,6 @@
 namespace pledger::validator {
 namespace {
 
-constexpr size_t kMaxEntriesFetchedAtOnce = 64;
-
 order::Config config_of(const Context& context) {
   order::Config config = context.setup.policy.order;
   config.self = context.self();
@@ -134,7 +132,7 @@ void Ordering::note_waiting(bool for_bodies, Instant now) {
 
 void Ordering::fetch_missing_bodies() {
   std::vector<BodyId> ids;
-  for (const Bytes& command : core_.missing(kMaxEntriesFetchedAtOnce)) {
+  for (const Bytes& command : core_.missing(kMaxIdsInMessage)) {
     for (const BodyId& id : bodies_of(decode_command(command))) {
       if (!bodies_.holds(id) && ids.size() < kMaxIdsInMessage) ids.push_back(id);
     }
