@@ -11,6 +11,27 @@ class FieldElement {
   using Limbs = std::array<uint64_t, 5>;  // Of 51 bits and any carry, lowest first.
   using Encoding = std::array<uint8_t, 32>;
 
+ private:
+  // Before the constructor, or Clang cannot use it in a constant.
+  static constexpr unsigned kLimbBits = 51;
+  static constexpr uint64_t kLimbMask = (uint64_t{1} << kLimbBits) - 1;
+  static constexpr uint64_t kWrap = 19;  // What 2²⁵⁵ is worth.
+
+  template <class Wide>
+  static constexpr Limbs carried(const std::array<Wide, 5>& wide) {
+    Limbs limbs{};
+    Wide carry = 0;
+#pragma GCC unroll 5
+    for (size_t at = 0; at < limbs.size(); ++at) {
+      carry += wide[at];
+      limbs[at] = carry & kLimbMask;
+      carry >>= kLimbBits;
+    }
+    limbs[0] += kWrap * static_cast<uint64_t>(carry);
+    return limbs;
+  }
+
+ public:
   constexpr FieldElement() = default;
   constexpr explicit FieldElement(const Limbs& limbs) : limbs_(carried(limbs)) {}
   // Ignores the top bit.
@@ -30,24 +51,6 @@ class FieldElement {
   bool is_negative() const { return encode()[0] % 2 == 1; }
 
  private:
-  static constexpr unsigned kLimbBits = 51;
-  static constexpr uint64_t kLimbMask = (uint64_t{1} << kLimbBits) - 1;
-  static constexpr uint64_t kWrap = 19;  // What 2²⁵⁵ is worth.
-
-  template <class Wide>
-  static constexpr Limbs carried(const std::array<Wide, 5>& wide) {
-    Limbs limbs{};
-    Wide carry = 0;
-#pragma GCC unroll 5
-    for (size_t at = 0; at < limbs.size(); ++at) {
-      carry += wide[at];
-      limbs[at] = carry & kLimbMask;
-      carry >>= kLimbBits;
-    }
-    limbs[0] += kWrap * static_cast<uint64_t>(carry);
-    return limbs;
-  }
-
   FieldElement squared(unsigned times) const;
   FieldElement to_ones(unsigned count) const;
 
