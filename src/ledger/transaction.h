@@ -28,7 +28,6 @@ struct Delivery {
   Salt salt;
   Tag own_tag;
   Tag peer_tag;
-  Digest<struct OneTimeKeyTag> one_time_key;
   PeerBox peer_box;
   bool operator==(const Delivery&) const = default;
 };

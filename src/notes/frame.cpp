@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "crypto/hash.h"
-#include "notes/scanner.h"
-
 namespace pledger::notes {
 namespace {
 
@@ -111,16 +108,8 @@ Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::An
   PLEDGER_TRY(own_box);
   PLEDGER_TRY(peer_box);
   statement.own_box = *own_box;
-  const crypto::Key one_time(
-      crypto::hash<crypto::KeyBytes>("one-time key", key.own.reveal(), frame.salt));
-  const auto shared =
-      frame.parcel ? crypto::shared_key(one_time, frame.parcel->receiver.member.keys.exchange)
-                   : one_time;
-  statement.delivery = {frame.salt,
-                        tag_of(own.tag_key(), frame.salt),
-                        sealed_sender(*shared, frame.sender.member.id),
-                        {crypto::exchange_key(one_time).bytes},
-                        *peer_box};
+  statement.delivery = {frame.salt, tag_of(own.tag_key(), frame.salt),
+                        tag_of(peer->tag_key(), frame.salt), *peer_box};
   return Framed{std::move(statement), std::move(made.kept)};
 }
 

@@ -14,15 +14,9 @@ struct Match {
   bool operator==(const Match&) const = default;
 };
 
-inline constexpr size_t kPairsInOneExchange = 80'000;
-
-// The sender's id and four zeros, encrypted under a one-time key's secret with the receiver.
-ledger::Tag sealed_sender(const crypto::Key& shared, uint64_t sender);
-
 // What a scanner reads of some rows. It is public, so many scanners may share one.
 struct TagColumns {
   std::vector<ledger::Salt> salts;
-  std::vector<crypto::ExchangeKey> one_time_keys;
   std::vector<ledger::Tag> own;
   std::vector<ledger::Tag> peer;  // May be emptied if no row has a counterparty.
 };
@@ -39,7 +33,7 @@ class Scanner {
 
   // The pairs of a key and a tag that `find` would test.
   size_t work_for(const TagColumns& tags) const {
-    return tags.own.size() + kPairsInOneExchange * tags.peer.size();
+    return tags.own.size() + senders_.size() * tags.peer.size();
   }
 
   // In row order. Tags are 64 bits, and any contract can write one, so a match is only a reason to
@@ -51,6 +45,8 @@ class Scanner {
   MemberId self_;
   size_t members_met_ = 0;
   TagKey own_tag_key_;
+  std::vector<MemberId> senders_;
+  std::vector<TagKey> sender_tag_keys_;
 };
 
 }  // namespace pledger::notes
