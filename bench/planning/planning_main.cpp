@@ -6,6 +6,7 @@
 
 #include "bench/check.h"
 #include "bench/report.h"
+#include "cluster/hoard_values.h"
 #include "contracts/pool/cut.h"
 #include "wallet/plan/testing/rehearsal.h"
 
@@ -18,6 +19,33 @@ using wallet::plan::Rehearsal;
 
 // Waits of up to one, two and three rounds of proving end about here.
 constexpr std::array kRoundEndsS{1.15, 2.8, 4.1};
+
+struct Options {
+  std::string workload;
+  std::string results;
+  std::string traced;
+  size_t hoard = 0;  // Notes for each party, or 0 for the cut of a test genesis.
+  bool equal = false;
+  Policy policy{.slots = 1 << 20};
+  Rehearsal::Timing timing;
+};
+
+std::vector<pool::Output> cut(Amount total, pool::Balances (*side)(Amount), size_t notes,
+                              const Options& options, uint64_t seed) {
+  if (notes == 0) return pool::cut(total, pool::kOpeningPieces, side);
+  std::vector<pool::Output> outputs;
+  if (!options.equal) {
+    for (const Amount value : cluster::hoard_values(total, notes, seed)) {
+      outputs.push_back({side(value)});
+    }
+    return outputs;
+  }
+  for (auto left = std::min<int64_t>(notes, total.cents); left > 0; --left) {
+    outputs.push_back({side({total.cents / left})});
+    total.cents -= total.cents / left;
+  }
+  return outputs;
+}
 
 // They never reach the planner.
 void drop_repeats(Workload& workload) {
@@ -35,15 +63,16 @@ std::string describe(const pool::Balances& balances) {
 
 class Play {
  public:
-  Play(const Workload& workload, const Policy& policy, const Rehearsal::Timing& timing)
-      : workload_(workload), results_(workload) {
+  Play(const Workload& workload, const Options& options) : workload_(workload), results_(workload) {
+    Rehearsal::Timing timing = options.timing;
+    timing.members = workload.opening.members.size();
     for (const pool::Balances& opening : opening_balances(workload)) {
-      Rehearsal& party = parties_.emplace_back(loop_, policy, timing);
-      for (const auto& note : pool::cut(opening.room, pool::kOpeningPieces, pool::as_room)) {
-        party.open(note);
-      }
-      for (const auto& note : pool::cut(opening.drawn, pool::kOpeningPieces, pool::as_debt)) {
-        party.open(note);
+      timing.seed = parties_.size() + 1;
+      Rehearsal& party = parties_.emplace_back(loop_, options.policy, timing);
+      const size_t notes = options.hoard / (opening.drawn > Amount{} ? 2 : 1);
+      for (const auto& [total, side] :
+           {std::pair{opening.room, &pool::as_room}, {opening.drawn, &pool::as_debt}}) {
+        for (const auto& note : cut(total, side, notes, options, timing.seed)) party.open(note);
       }
     }
   }
@@ -84,7 +113,7 @@ class Play {
         const auto count = std::ranges::count_if(waits, [&](double wait) { return wait > end_s; });
         late += fmt::format("  {:.2f}% over {} s", 100.0 * count / waits.size(), end_s);
       }
-      fmt::print("{:<10}{}{}\n", kind, describe_spread(waits, 1, "s"), late);
+      fmt::print("{:<16}{}{}\n", kind, describe_spread(waits, 1, "s"), late);
     }
     Rehearsal::Counts all;
     for (const Rehearsal& party : parties_) {
@@ -123,19 +152,11 @@ class Play {
   size_t answered_ = 0;
 };
 
-struct Options {
-  std::string workload;
-  std::string results;
-  std::string traced;
-  Policy policy{.slots = 1 << 20};
-  Rehearsal::Timing timing;
-};
-
 Result<> play(const Options& options) {
   auto workload = read_workload(options.workload);
   PLEDGER_TRY(workload);
   drop_repeats(*workload);
-  Play play(*workload, options.policy, options.timing);
+  Play play(*workload, options);
   if (!options.traced.empty()) {
     const auto party = Directory(*workload).find(options.traced);
     PLEDGER_TRY(party);
@@ -161,6 +182,8 @@ int main(int argc, char** argv) {
   app.add_option("workload", options.workload)->required();
   app.add_option("--results", options.results, "Where to write the answers, without repeats");
   app.add_option("--trace", options.traced, "A party whose transactions to print");
+  app.add_option("--hoard", options.hoard, "Opens each party with so many heavy-tailed notes");
+  app.add_flag("--equal", options.equal, "Makes those notes equal instead");
   app.add_option("--slots", policy.slots, "Proofs at once for each party");
   app.add_option("--spare-slots", policy.spare_slots, "More, for single requests beside a file");
   app.add_option("--pieces", policy.max_pieces_in_note, "The most in one note; 1 is plain notes");

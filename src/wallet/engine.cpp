@@ -66,7 +66,7 @@ void Engine::on_entered(Record& record) {
   } else {
     readmit_if_needed();
   }
-  dispatch_soon(planner_.gathering_time());
+  dispatch_soon();
 }
 
 std::optional<pool::Outcome> Engine::obstacle(const pool::Request& request,
@@ -103,6 +103,8 @@ void Engine::dispatch() {
   outbox_->review_refusals();
   readmit_if_needed();
   if (outbox_->is_congested()) return dispatch_soon(kCongestionPause);
+  const Duration gathering = planner_.time_to_gather(parts_.ports.loop.now());
+  if (gathering > Duration{}) return dispatch_soon(gathering);
   start_attempts(planner_.plan(parts_.ports.loop.now()));
   tidy_later();
 }
@@ -120,7 +122,7 @@ void Engine::start_attempts(std::vector<plan::Job> jobs) {
 }
 
 void Engine::tidy_later() {
-  const auto about = planner_.time_to_tidy();
+  const auto about = planner_.time_to_tidy(follower_->head()->pool->registry().members().size());
   if (!about || std::exchange(will_tidy_, true)) return;
   // At random, so that a merge does not say when its pieces came.
   const Duration delay = *about / 2 + Duration(crypto::random_below(about->count()));

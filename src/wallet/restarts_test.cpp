@@ -185,9 +185,9 @@ TEST(WalletRestarts, AnIdleWalletMergesItsDustAndThenRests) {
   TestWorld world(members);
   TestParty press(world, kPress);
   world.loop.run_for(150s);
-  EXPECT_EQ(world.ledger.restore(kPress).unspent.size(), 180U);
+  EXPECT_EQ(world.ledger.restore(kPress).unspent.size(), 60U);
   world.loop.run_for(60s);
-  EXPECT_EQ(press->counters().proofs, 14U);
+  EXPECT_EQ(press->counters().proofs, 38U);
 }
 
 TEST(WalletRestarts, TwoCopiesUnderRandomFaultsAgreeWithTheLedger) {

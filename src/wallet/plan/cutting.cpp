@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "wallet/plan/merging.h"
+#include "wallet/plan/restocking.h"
+
 namespace pledger::wallet::plan {
 namespace {
 
@@ -13,11 +16,10 @@ constexpr double kPiecesPerLoneRequest = 4;
 constexpr double kPiecesForLargest = kMaxInputs - 0.1;  // Of a band, which they must cover.
 constexpr double kPiecesPerSlot = 3;
 constexpr double kLastPieces = 3;  // In mean amounts.
-constexpr double kQuietPerSecond = 1;
-constexpr size_t kQuietChips = 24;  // With the rest, two rounds spend them all.
-constexpr double kLeastChip = 6;    // In usual amounts.
-
-Amount whole(double cents) { return {static_cast<int64_t>(cents)}; }
+// The rest of a large piece is cut in up to three, so that it is not all busy at once.
+constexpr double kLeastPart = 0.17;  // Of its side.
+constexpr double kMostParts = 3;
+constexpr double kCrumb = 0.15;  // In usual amounts. Less is swept up however few the pieces are.
 
 // What one draft leaves on one side.
 struct Change {
@@ -50,7 +52,7 @@ class SideCutter {
     } else if (blocked_.size() > changes_.size()) {
       cut_for_blocked();
     } else {
-      cut_for_rate(demand.pieces_wanted(side_, context_.policy));
+      cut_for_rate();
     }
   }
 
@@ -72,21 +74,19 @@ class SideCutter {
     }
   }
 
-  // Chips small pieces off until there are enough, and leaves the rest whole for large requests.
-  void cut_for_rate(size_t wanted) const {
-    // On a quiet side the next request may well want all of it, such as what a draw has just made.
-    const bool is_quiet = context_.demand.per_second(side_) < kQuietPerSecond;
-    const double piece =
-        std::max(total_ / static_cast<double>(2 * (is_quiet ? kQuietChips : wanted)),
-                 kLeastChip * context_.demand.usual_amount(side_));
-    const size_t have = context_.stock.count(side_) + changes_.size();
-    auto missing = static_cast<double>(wanted - std::min(wanted, have));
+  // Chips small pieces off until there are enough, and keeps the rest for large requests.
+  void cut_for_rate() const {
+    const double share_of_one_note = is_quiet(side_, context_.demand) ? 0 : 1;
+    const double chip = chip_size(side_, total_, context_);
+    double missing = chips_missing(side_, context_);
     for (const Change& change : changes_) {
-      const double share = change.has_two_notes ? 0.5 : (is_quiet ? 0 : 1);
-      const double chips = std::min(std::floor(share * real(change.value) / piece), missing);
+      const double share = change.has_two_notes ? 0.5 : share_of_one_note;
+      const double chips = std::min(std::floor(share * real(change.value) / chip), missing);
       if (change.has_two_notes) {
-        add_note(*change.draft, change.value - whole(chips * piece), 1);
-        add_note(*change.draft, whole(chips * piece), chips);
+        const Amount rest = change.value - whole(chips * chip);
+        const double parts = std::floor(real(rest) / (kLeastPart * total_));
+        add_note(*change.draft, rest, std::min(parts, kMostParts));
+        add_note(*change.draft, change.value - rest, chips);
       } else {
         add_note(*change.draft, change.value, 1 + chips);
       }
@@ -155,17 +155,24 @@ std::vector<Side> sweepable_sides(Operation operation) {
   return {Side::room, Side::paired};
 }
 
-void sweep_dust(Draft& draft, const CuttingContext& context, size_t drafts) {
-  if (draft.wants.empty()) return;
+void sweep_dust(Draft& draft, Side side, const CuttingContext& context, size_t drafts) {
   Stock& stock = context.stock;
-  for (const Side side : sweepable_sides(draft.wants.front().operation)) {
-    const size_t wanted = context.demand.pieces_wanted(side, context.policy);
-    Shelf& shelf = stock.sealed(side);
-    while (draft.free_positions() > 0 && stock.count(side) + drafts > wanted && shelf.size() > 1 &&
-           shelf.smallest().value.cents < stock.value(side).cents / kDustShare) {
-      draft.spend(Claim{side, true, shelf.take(shelf.smallest())}.piece());
-    }
+  Shelf& shelf = stock.sealed(side);
+  const size_t wanted = context.demand.pieces_wanted(side, context.policy);
+  const Amount crumb = whole(kCrumb * context.demand.usual_amount(side));
+  while (draft.free_positions() > 0 && shelf.size() > 1 &&
+         (stock.count(side) + drafts > wanted || shelf.smallest().value < crumb) &&
+         shelf.smallest().value.cents < stock.value(side).cents / kDustShare) {
+    draft.spend(Claim{side, true, shelf.take(shelf.smallest())}.piece());
   }
+}
+
+void use_spare_positions(Draft& draft, const CuttingContext& context, size_t drafts) {
+  const std::vector<Side> sides = sweepable_sides(draft.wants.front().operation);
+  if (const auto hoard = neediest_hoard(sides, context.stock, context.demand)) {
+    widen_reach(draft, *hoard, context.stock);
+  }
+  for (const Side side : sides) sweep_dust(draft, side, context, drafts);
 }
 
 // A spare output goes to the side that the draft spends, or else to the largest.
@@ -183,9 +190,12 @@ std::optional<Side> side_with_two_notes(const Draft& draft, const BySide<Amount>
 }  // namespace
 
 void cut(std::span<Draft> drafts, const CuttingContext& context) {
+  if (!drafts.empty() && context.blocked.empty() && !context.crowded) {
+    restock(drafts.front(), context);
+  }
   BySide<std::vector<Change>> changes;
   for (Draft& draft : drafts) {
-    if (context.blocked.empty()) sweep_dust(draft, context, drafts.size());
+    if (context.blocked.empty()) use_spare_positions(draft, context, drafts.size());
     const BySide<Amount> values = split_by_side(draft.left);
     const auto doubled = side_with_two_notes(draft, values);
     for (const Side side : kSides) {

@@ -14,7 +14,8 @@ struct CuttingContext {
   bool crowded = false;
 };
 
-// Fills spare positions with dust where a side has too many pieces, and sets the outputs.
+// Sets the outputs of drafts that serve requests. First it may change their inputs: for a larger
+// piece where a side has too few, and with more pieces where it has too many.
 void cut(std::span<Draft> drafts, const CuttingContext& context);
 
 // Moves `value` from what is left to a note of about so many pieces.

@@ -15,7 +15,8 @@ class Demand {
   void record(const Want& want);
 
   double per_second(Side side) const;
-  double per_second() const;
+  // About how many single requests came in the last three seconds.
+  double lately() const { return lately_[Side::room] + lately_[Side::paired]; }
   // Whether hundreds of single requests have come lately.
   bool is_streaming() const;
   // The geometric mean of recent amounts, in cents, or 0.
@@ -24,14 +25,17 @@ class Demand {
   // Whether several requests are coming so fast that they will soon need all of `value`.
   bool will_drain(Side side, Amount value) const;
   size_t pieces_wanted(Side side, const Policy& policy) const;
+  // How many to leave when merging: more than that while requests go on, and soon fewer after.
+  size_t pieces_kept(Side side) const;
 
  private:
   // Counts that fade: one remembers seconds, and one notices a sudden start.
   BySide<double> lately_;
   BySide<double> just_now_;
-  // Sums that fade with `lately_`.
-  BySide<double> amounts_;
-  BySide<double> log_amounts_;
+  // Of the last twenty or so amounts, however old.
+  BySide<double> samples_;
+  BySide<double> mean_;
+  BySide<double> mean_log_;
   Instant now_;
 };
 

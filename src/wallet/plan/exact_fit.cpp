@@ -1,178 +1,169 @@
 #include "wallet/plan/exact_fit.h"
 
 #include <algorithm>
-#include <deque>
+#include <random>
 
 #include "wallet/plan/cutting.h"
+#include "wallet/plan/second_round.h"
 
 namespace pledger::wallet::plan {
 namespace {
 
-constexpr size_t kMostCarried = 3;
+// No one way of laying suits all amounts, and trying one is cheap.
+constexpr size_t kLaidInAllTries = 20'000;  // Requests and pieces.
+constexpr size_t kMostTries = 100;
 
+// The choices of one try. They are drawn from its number alone, so that a replay makes the same.
+class Manner {
+ public:
+  explicit Manner(size_t attempt) : attempt_(attempt), random_(attempt + 1) {}
+
+  // That saves those requests a round, but costs a transaction one of its three notes.
+  bool serves_at_once() { return attempt_ < 3 || (attempt_ >= 6 && one_in(3)); }
+  // With more sealed pieces than this for each request, spare positions take dust.
+  size_t pieces_per_row() const { return std::array<size_t, 3>{2, 0, 6}.at(attempt_ % 3); }
+  // Whether to spend a small piece on a top-up, and keep the large ones for later.
+  bool tops_up_from_small() { return attempt_ >= 6 && one_in(2); }
+  // Dust that is merged first goes to the first bookings. The last may have no positions for it.
+  size_t early_merges(size_t most) { return attempt_ >= 6 ? random_() % (1 + most) : 0; }
+  size_t extra_pieces() { return attempt_ >= 6 ? random_() % 3 : 0; }
+
+ private:
+  bool one_in(unsigned count) { return random_() % count == 0; }
+
+  size_t attempt_;
+  std::minstd_rand random_;
+};
+
+// Lays the first round's transactions, from the largest sealed pieces down.
 class Layout {
  public:
-  Layout(Wave wave, Stock& stock, const Policy& policy)
+  Layout(const Wave& wave, Stock& stock, const Policy& policy, const Manner& manner,
+         bool may_put_off)
       : side_(source_of(wave.front().operation)),
         sealed_(stock.sealed(side_)),
-        coming_(stock.coming(side_)),
         policy_(policy),
-        rows_(wave.begin(), wave.end()) {
-    std::ranges::stable_sort(rows_, std::greater{}, &Want::amount);
+        manner_(manner),
+        may_put_off_(may_put_off),
+        second_(wave, sealed_, policy) {
+    if (sum_of(wave) > sealed_.total()) second_.expect(stock.coming(side_));
   }
 
+  // Leaves the stock as it was.
   ExactFit run(size_t slots) && {
-    carry_coming();
-    while ((!rows_.empty() || lack_ > Amount{}) && !sealed_.empty() && fit_.drafts.size() < slots) {
+    const size_t merges = std::min({sealed_.size() / kPositions, second_.rows() * 3, slots});
+    for (size_t left = manner_.early_merges(merges); left > 0; --left) merge_dust();
+    while (second_.book_expected() && !sealed_.empty() && drafts_.size() < slots) {
       lay_transaction();
     }
-    block(open_.wants);
-    block({rows_.begin(), rows_.end()});
-    std::ranges::stable_sort(fit_.blocked, std::greater{}, &Want::amount);
-    sealed_.put(untouched_);
-    return std::move(fit_);
+    sealed_.put(taken_);
+    ExactFit fit{.drafts = std::move(drafts_)};
+    std::tie(fit.bookings, fit.blocked) = std::move(second_).finish();
+    return fit;
   }
 
  private:
-  // A few coming pieces, such as the last change of an earlier layout, go to the first booking.
-  void carry_coming() {
-    if (coming_.empty() || coming_.size() > kMostCarried) return;
-    if (sum_of_largest(rows_.size()) <= sealed_.total()) return;
-    const Shelf::Items carried = coming_.take_largest(coming_.total(), kMostCarried);
-    coming_.put(carried);
-    if (!open_booking(sum_of(carried), kMaxInputs - carried.size())) return;
-    for (const Shelf::Item& item : carried) feed_booking(item.value);
+  void merge_dust() {
+    Draft& draft = drafts_.emplace_back();
+    while (draft.free_positions() > 0) spend(draft, sealed_.smallest());
+    second_.expect(pot(draft));
+    leave_whole(draft);
   }
 
   void lay_transaction() {
     Draft draft;
-    Shelf::Item last;
+    const bool from_small = second_.lack() > Amount{} && manner_.tops_up_from_small();
     do {
-      last = sealed_.take(sealed_.largest());
-      draft.spend(Claim{side_, true, last}.piece());
-    } while (pot(draft) < lack_ && draft.free_positions() > 0 && !sealed_.empty());
-    if (pot(draft) <= lack_ && draft.inputs.size() == 1) {
-      untouched_.push_back(last);
-      return feed_booking(last.value);
-    }
-    if (const Amount head = std::min(pot(draft), lack_); head > Amount{}) {
-      add_note(draft, head, 1);
-      feed_booking(head);
-    }
-    serve_inner_rows(draft);
+      const auto enough = sealed_.smallest_from(second_.lack() - pot(draft));
+      spend(draft, from_small && enough ? *enough : sealed_.largest());
+    } while (pot(draft) < second_.lack() && draft.free_positions() > 0 && !sealed_.empty());
+    top_up_bookings(draft);
+    if (manner_.serves_at_once() || pot(draft) > second_.most_for_one_booking())
+      serve_at_once(draft);
+    if (pot(draft) > Amount{}) sweep_dust(draft);
     hand_on(draft);
     leave_whole(draft);
     const bool changes_nothing = draft.wants.empty() && draft.inputs.size() == 1 &&
                                  draft.outputs.size() == 1 && draft.outputs.front().count == 1;
-    if (changes_nothing) return untouched_.push_back(last);
-    fit_.drafts.push_back(std::move(draft));
+    if (!changes_nothing) drafts_.push_back(std::move(draft));
   }
 
-  // Small requests go now, and large ones straddle, unless the pot is too large for them to absorb.
-  void serve_inner_rows(Draft& draft) {
-    while (!rows_.empty() && draft.free_positions() > 0 &&
-           draft.wants.size() < policy_.max_requests()) {
-      const bool takes_large = pot(draft) > sum_of_largest(most_straddlers());
-      const Want want = takes_large ? rows_.front() : rows_.back();
-      if (want.amount > pot(draft) || !may_share(draft.wants, want)) return;
-      takes_large ? rows_.pop_front() : rows_.pop_back();
-      draft.serve(want);
+  void top_up_bookings(Draft& draft) {
+    while (spare_notes(draft) > 0 && second_.lack() > Amount{} && second_.lack() < pot(draft)) {
+      cut_note(draft, side_, second_.lack(), 1, policy_);
+      second_.feed(second_.lack());
+      second_.book_expected();
     }
   }
 
-  // Cuts what is left in the pot for the next round.
+  // Small requests go now, unless the pot is too large for the next booking to absorb.
+  void serve_at_once(Draft& draft) {
+    if (spare_notes(draft) == 0 || second_.lack() >= pot(draft)) return;
+    while (draft.free_positions() > 0 && draft.wants.size() < policy_.max_requests()) {
+      const auto want =
+          second_.take_row(draft.wants, pot(draft), pot(draft) > second_.most_for_one_booking());
+      if (!want) return;
+      draft.serve(*want);
+    }
+  }
+
+  void sweep_dust(Draft& draft) {
+    while (draft.free_positions() > 0 &&
+           sealed_.size() > manner_.pieces_per_row() * second_.rows() &&
+           sealed_.smallest().value < pot(draft)) {
+      spend(draft, sealed_.smallest());
+    }
+  }
+
+  // Cuts what is left in the pot for the second round.
   void hand_on(Draft& draft) {
-    if (pot(draft) == Amount{}) return;
-    const bool has_spare_note = draft.outputs.empty();
-    if (has_spare_note && !rows_.empty() && pot(draft) > sum_of_largest(most_straddlers())) {
-      Booking whole{.wants = take_largest(pot(draft), policy_.max_requests(), false)};
-      whole.values.push_back(sum_of(whole.wants));
-      add_note(draft, whole.values.front(), 1);
-      fit_.bookings.push_back(std::move(whole));
+    while (spare_notes(draft) > 0 && pot(draft) > second_.most_for_one_booking()) {
+      const auto [value, count] = second_.book_within(pot(draft));
+      if (count == 0) break;
+      cut_note(draft, side_, value, count, policy_);
     }
-    const Amount tail = pot(draft);
-    if (tail == Amount{}) return;
-    if (open_booking(tail, kMaxInputs - 1)) {
-      add_note(draft, tail, 1);
-      return feed_booking(tail);
+    const Amount rest = pot(draft);
+    if (rest == Amount{}) return;
+    if (may_put_off_ && rest > second_.most_for_one_booking()) {
+      return cut_note(draft, side_, rest, second_.put_off(rest), policy_);
     }
-    // Too much for one booking: fan it out, and lay those requests again once it is sealed.
-    double pieces = 0;
-    for (Amount left = tail; left > Amount{} && !rows_.empty(); rows_.pop_front()) {
-      left -= rows_.front().amount;
-      pieces += pieces_for(rows_.front(), policy_);
-      fit_.blocked.push_back(rows_.front());
+    const double pieces = second_.pieces_to_absorb(rest);
+    cut_note(draft, side_, rest, pieces > 1 ? pieces + manner_.extra_pieces() : 1, policy_);
+    const pool::Output& note = draft.outputs.back();
+    for (uint16_t index = 0; index < note.count; ++index) {
+      second_.expect(most_on(side_, pool::balances_of(note, index)));
     }
-    add_note(draft, tail, pieces);
   }
 
-  // Books the fewest of the largest requests that absorb `value`, if `most` do.
-  bool open_booking(Amount value, size_t most) {
-    Wave wants = take_largest(value, std::min(most, policy_.max_requests()), true);
-    if (sum_of(wants) < value) {
-      rows_.insert(rows_.begin(), wants.begin(), wants.end());
-      return false;
-    }
-    lack_ = sum_of(wants);
-    open_ = {.wants = std::move(wants)};
-    return true;
-  }
-
-  void feed_booking(Amount value) {
-    open_.values.push_back(value);
-    lack_ -= value;
-    if (lack_ > Amount{}) return;
-    Booking booking = std::exchange(open_, {});
-    if (booking.wants.size() + booking.values.size() > kPositions) return block(booking.wants);
-    fit_.bookings.push_back(std::move(booking));
-  }
-
-  // The largest requests that may share, until they reach `value` or just before they pass it.
-  Wave take_largest(Amount value, size_t most, bool may_pass) {
-    Wave wants;
-    while (!rows_.empty() && wants.size() < most && value > Amount{} &&
-           may_share(wants, rows_.front()) && (may_pass || rows_.front().amount <= value)) {
-      value -= wants.emplace_back(rows_.front()).amount;
-      rows_.pop_front();
-    }
-    return wants;
-  }
-
-  size_t most_straddlers() const {
-    return rows_.front().to ? 1 : std::min(kMaxInputs - 1, policy_.max_requests());
-  }
-  Amount sum_of_largest(size_t count) const {
-    Amount sum;
-    for (size_t row = 0; row < std::min(count, rows_.size()); ++row) sum += rows_[row].amount;
-    return sum;
-  }
-  static bool may_share(const Wave& wants, const Want& want) {
-    return wants.empty() ||
-           (wants.front().operation == want.operation && wants.front().to == want.to);
+  void spend(Draft& draft, const Shelf::Item& item) {
+    draft.spend(Claim{side_, true, taken_.emplace_back(sealed_.take(item))}.piece());
   }
   Amount pot(const Draft& draft) const { return most_on(side_, draft.left); }
-  void add_note(Draft& draft, Amount value, double pieces) const {
-    cut_note(draft, side_, value, pieces, policy_);
-  }
-  void block(const Wave& wants) {
-    fit_.blocked.insert(fit_.blocked.end(), wants.begin(), wants.end());
+  // Beside one for the rest of the pot, and one for what its requests yield.
+  static size_t spare_notes(const Draft& draft) {
+    return ledger::kNotesPerTx - 1 - draft.outputs.size() - (draft.wants.empty() ? 0 : 1);
   }
 
   Side side_;
   Shelf& sealed_;
-  Shelf& coming_;
   const Policy& policy_;
-  std::deque<Want> rows_;   // The largest first.
-  Booking open_;            // The one that straddles the end of what is laid so far.
-  Amount lack_;             // What it still needs.
-  Shelf::Items untouched_;  // Sealed pieces that are booked as they are.
-  ExactFit fit_;
+  Manner manner_;
+  bool may_put_off_;  // Whether the requests for a counted note wait for another fit.
+  SecondRound second_;
+  Shelf::Items taken_;
+  std::vector<Draft> drafts_;
 };
 
 }  // namespace
 
-ExactFit fit_exactly(Wave wave, Stock& stock, const Policy& policy, size_t slots) {
-  return Layout(std::move(wave), stock, policy).run(slots);
+ExactFit fit_exactly(const Wave& wave, Stock& stock, const Policy& policy, size_t slots) {
+  const size_t laid = wave.size() + stock.count(source_of(wave.front().operation));
+  const size_t tries = std::min(kLaidInAllTries / laid, kMostTries);
+  for (size_t attempt = 0; attempt < tries; ++attempt) {
+    ExactFit fit = Layout(wave, stock, policy, Manner(attempt), false).run(slots);
+    if (fit.blocked.empty()) return fit;
+  }
+  return Layout(wave, stock, policy, Manner(0), true).run(slots);
 }
 
 Claims claim_pieces(const Booking& booking, Stock& stock) {

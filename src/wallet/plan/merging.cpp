@@ -25,7 +25,8 @@ Draft merge_last(Claims& claims, size_t count) {
 
 std::vector<Draft> prepare_for(const Want& want, Stock& stock, size_t slots) {
   const Side source = source_of(want.operation);
-  const Shelf::Items soon = stock.coming(source).take_closest(want.amount, kMaxInputs, kUsualWaste);
+  const Shelf::Items soon =
+      stock.coming(source).take_closest(want.amount, kMaxInputs, kUsualWaste * real(want.amount));
   for (const Shelf::Item& item : soon) stock.hold({source, false, item});
   if (!soon.empty()) return {};
 
@@ -51,6 +52,25 @@ std::vector<Draft> prepare_for(const Want& want, Stock& stock, size_t slots) {
     for (const Claim& claim : side) stock.hold(claim);
   }
   return merges;
+}
+
+std::optional<Side> neediest_hoard(std::span<const Side> sides, Stock& stock,
+                                   const Demand& demand) {
+  std::optional<std::pair<double, Side>> neediest;
+  for (const Side side : sides) {
+    const Shelf& shelf = stock.sealed(side);
+    if (shelf.size() <= std::max(kHoardPieces, demand.pieces_kept(side))) continue;
+    const std::pair reach{real(shelf.sum_of_largest(kMaxInputs)) / real(shelf.total()), side};
+    neediest = std::min(reach, neediest.value_or(reach));
+  }
+  return neediest ? std::optional(neediest->second) : std::nullopt;
+}
+
+void widen_reach(Draft& draft, Side side, Stock& stock) {
+  Shelf& shelf = stock.sealed(side);
+  while (draft.free_positions() > 0) {
+    draft.spend(Claim{side, true, shelf.take(shelf.nth_largest(kMaxInputs - 1))}.piece());
+  }
 }
 
 std::optional<Draft> merge_smallest(Side side, Stock& stock, Amount most) {

@@ -71,6 +71,13 @@ class Packer {
     return shelf.size() < kMaxInputs * rows_ ? 2 * spare : std::min(spare, kUsualWaste);
   }
 
+  // Each further input uses up a piece, so it is better to keep an average one busy.
+  double fair_change(const Shelf& shelf, Amount need) const {
+    if (shelf.empty()) return 0;
+    const double average = real(shelf.total()) / static_cast<double>(shelf.size());
+    return std::max(fair_waste(shelf) * real(need), average);
+  }
+
   std::optional<Draft> cover(const Want& first, Amount need, size_t requests) {
     const Side side = source_of(first.operation);
     const size_t most = kPositions - requests;
@@ -95,7 +102,7 @@ class Packer {
   Claims take_from(Side side, Amount need, size_t most, size_t requests) {
     Shelf& shelf = stock_.sealed(side);
     const auto items = crowded_ ? shelf.take_largest(need, most)
-                                : shelf.take_closest(need, most, fair_waste(shelf));
+                                : shelf.take_closest(need, most, fair_change(shelf, need));
     Claims claims;
     if (!crowded_ && requests > 1 && sum_of(items).cents / kMostCoverForSharing > need.cents) {
       shelf.put(items);

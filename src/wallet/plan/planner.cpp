@@ -8,16 +8,13 @@
 namespace pledger::wallet::plan {
 namespace {
 
-constexpr double kBusyPerSecond = 20;
-constexpr Duration kGatheringTime = std::chrono::milliseconds(20);
-// Two rounds of merging and a request reach this many pieces.
-constexpr size_t kTidyPieces = kMaxInputs * kPositions * kPositions;
-// One round brings this many down to that. With more, thousands of wallets could flood the ledger,
-// so they merge a few at a time.
-constexpr size_t kQuicklyTidied = kTidyPieces * kPositions;
-constexpr Duration kQuickTidying = std::chrono::seconds(1);
-constexpr Duration kSlowTidying = std::chrono::seconds(20);
-constexpr size_t kSlowMerges = 6;
+// Well below the 180 that three rounds can spend, since more may come while these are merged.
+constexpr size_t kUntidyPieces = 120;
+constexpr Duration kQuickTidying = std::chrono::milliseconds(500);
+constexpr Duration kSplittingMixtures = std::chrono::seconds(20);
+// Every member may have a hoard, and all together then make about 140 merges a second.
+constexpr Duration kHoardPauseByMember = std::chrono::milliseconds(7);
+constexpr Duration kLeastHoardPause = std::chrono::seconds(2);
 
 Balances sum_of(const std::vector<pool::Output>& outputs) {
   Balances sum;
@@ -37,6 +34,17 @@ void Planner::remove(const Piece& piece) {
   unsettle();
   stock_.remove(piece);
   total_ -= piece.balances;
+}
+
+void Planner::admit(const Want& want) {
+  gathering_.add(want);
+  backlog_.admit(want, total_);
+}
+
+// Its amount does not count, but it shows that a rush goes on.
+void Planner::refuse(const Want& want) {
+  gathering_.add({.in_file = want.in_file});
+  backlog_.refused.push(want);
 }
 
 void Planner::withdraw_waiting() {
@@ -81,9 +89,9 @@ size_t Planner::free_slots(bool can_wait) const {
   return policy_.slots + spare - std::min(policy_.slots + spare, proving_);
 }
 
-Duration Planner::gathering_time() const {
-  const bool is_busy = demand_.per_second() >= kBusyPerSecond;
-  return policy_.share_transactions && is_busy ? kGatheringTime : Duration{};
+Duration Planner::time_to_gather(Instant now) {
+  demand_.advance(now);
+  return gathering_.time_left(now, stock_, demand_);
 }
 
 std::vector<Job> Planner::plan(Instant now) {
@@ -114,8 +122,9 @@ void Planner::cut_mixtures() {
 
 // The last requests will need every piece, so those too small to serve one are merged meanwhile.
 void Planner::merge_before_drained(Side side) {
-  if (!demand_.will_drain(side, stock_.value(side))) return;
-  const Amount useless{static_cast<int64_t>(demand_.usual_amount(side) / 4)};
+  // It is only a guess, and too costly a one for a hoard.
+  if (stock_.count(side) > kHoardPieces || !demand_.will_drain(side, stock_.value(side))) return;
+  const Amount useless = whole(demand_.usual_amount(side) / 4);
   while (has_idle_slots()) {
     auto merge = merge_smallest(side, stock_, useless);
     if (!merge) break;
@@ -160,27 +169,41 @@ size_t Planner::most_pieces_on_a_side() const {
   return most;
 }
 
-std::optional<Duration> Planner::time_to_tidy() const {
+std::optional<Duration> Planner::time_to_tidy(size_t members) const {
   const size_t pieces = most_pieces_on_a_side();
-  if (pieces <= kTidyPieces)
-    return stock_.has_mixtures() ? std::optional(kSlowTidying) : std::nullopt;
-  return pieces <= kQuicklyTidied ? kQuickTidying : kSlowTidying;
+  if (pieces > kHoardPieces) {
+    return std::max(kLeastHoardPause, kHoardPauseByMember * static_cast<int64_t>(members));
+  }
+  if (pieces > kUntidyPieces) return kQuickTidying;
+  return stock_.has_mixtures() ? std::optional(kSplittingMixtures) : std::nullopt;
 }
 
 std::vector<Job> Planner::tidy(Instant now) {
   demand_.advance(now);
-  const size_t most = most_pieces_on_a_side() <= kQuicklyTidied ? kQuicklyTidied : kSlowMerges;
   cut_mixtures();
+  if (!has_blocked()) most_pieces_on_a_side() > kHoardPieces ? merge_in_hoard() : merge_surplus();
+  return std::exchange(started_, {});
+}
+
+void Planner::merge_in_hoard() {
+  const auto side = neediest_hoard(kSides, stock_, demand_);
+  if (!side || !has_idle_slots()) return;
+  Draft merge;
+  widen_reach(merge, *side, stock_);
+  leave_whole(merge);
+  start(std::move(merge), true);
+}
+
+void Planner::merge_surplus() {
   for (const Side side : kSides) {
-    const size_t enough = std::max(kTidyPieces, 2 * demand_.pieces_wanted(side, policy_));
-    while (!has_blocked() && stock_.count(side) > enough && started_.size() < most &&
-           has_idle_slots()) {
+    const size_t enough = demand_.pieces_kept(side);
+    if (stock_.count(side) <= kUntidyPieces) continue;
+    while (stock_.count(side) > enough && has_idle_slots()) {
       auto merge = merge_smallest(side, stock_, {stock_.value(side).cents / kDustShare});
       if (!merge) break;
       start(std::move(*merge), true);
     }
   }
-  return std::exchange(started_, {});
 }
 
 void Planner::start(Draft draft, bool can_wait) {

@@ -5,13 +5,14 @@
 // will need, and all that wait are planned afresh whenever pieces are sealed.
 #pragma once
 
+#include "wallet/plan/gathering.h"
 #include "wallet/plan/round.h"
 
 namespace pledger::wallet::plan {
 
 class Planner {
  public:
-  explicit Planner(const Policy& policy) : policy_(policy) {}
+  explicit Planner(const Policy& policy) : policy_(policy), gathering_(policy.share_transactions) {}
 
   // A piece that was sealed, and one that another copy of the wallet spent.
   void add(const Piece& piece);
@@ -20,18 +21,19 @@ class Planner {
   // What the member will have once every covered request has committed.
   Balances projected() const { return backlog_.projected(total_); }
   // A request that projected() covers. It gets a job however the notes are cut.
-  void admit(const Want& want) { backlog_.admit(want, total_); }
-  void refuse(const Want& want) { backlog_.refused.push(want); }
+  void admit(const Want& want);
+  void refuse(const Want& want);
   // Forgets the requests that have no job. After `remove` or `abandon`, call it before `plan`, and
   // admit them again: some may no longer be covered.
   void withdraw_waiting();
 
-  // How long to let requests gather before the next `plan`, so that they can share.
-  Duration gathering_time() const;
+  // Ask before each `plan`. Unless it is zero, let requests gather for so long and ask again.
+  Duration time_to_gather(Instant now);
   // The jobs to start now. Call it after any other call that changes the planner.
   std::vector<Job> plan(Instant now);
-  // If there are too many pieces, about how long to wait before `tidy`, which merges some.
-  std::optional<Duration> time_to_tidy() const;
+  // If there are too many pieces, about how long to wait before `tidy`, which merges some. The
+  // consortium's `members` share the ledger for this.
+  std::optional<Duration> time_to_tidy(size_t members) const;
   std::vector<Job> tidy(Instant now);
 
   // Carries on with a job from before a restart, under a new id and in no slot. Its inputs must
@@ -53,6 +55,8 @@ class Planner {
   bool has_blocked() const;
   void cut_mixtures();
   void merge_before_drained(Side side);
+  void merge_in_hoard();
+  void merge_surplus();
   void plan_class(bool of_files, bool afresh);
   void plan_refusals(bool of_files);
   void start(Draft draft, bool can_wait);
@@ -63,6 +67,7 @@ class Planner {
   Balances total_;  // Of the stock, held pieces included.
   Backlog backlog_;
   Demand demand_;
+  Gathering gathering_;
   std::array<Blocked, 2> blocked_;  // Singles, then files.
   bool holds_are_stale_ = false;
   size_t proving_ = 0;

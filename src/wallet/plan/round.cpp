@@ -118,7 +118,6 @@ Wave Round::serve_side(Side side, Wave wave, Wave& without_slot) {
     ExactFit fit = fit_exactly(wave, stock, parts_.policy, parts_.slots);
     if (fit.blocked.size() < wave.size()) return serve_exactly(std::move(fit));
     // Cutting that serves and books nothing could go on for ever.
-    put_back(fit.drafts, stock);
     packing = pack(wave, stock, parts_.policy, parts_.slots, is_crowded_);
   }
   cut(packing.drafts, {stock, parts_.demand, parts_.policy, packing.blocked, is_crowded_});
@@ -130,7 +129,10 @@ Wave Round::serve_side(Side side, Wave wave, Wave& without_slot) {
 }
 
 Wave Round::serve_exactly(ExactFit fit) {
-  for (Draft& draft : fit.drafts) start(std::move(draft));
+  for (Draft& draft : fit.drafts) {
+    for (const Piece& input : draft.inputs) parts_.stock.remove(input);
+    start(std::move(draft));
+  }
   for (Booking& booking : fit.bookings) redeem(std::move(booking), fit.blocked);
   return prepare(fit.blocked);
 }

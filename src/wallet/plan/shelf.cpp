@@ -25,8 +25,18 @@ std::optional<Shelf::Item> Shelf::largest_up_to(Amount value) const {
   return *std::prev(above);
 }
 
-Shelf::Items Shelf::take_closest(Amount need, size_t most, double waste) {
-  const double fair_change = waste * real(need);
+std::optional<Shelf::Item> Shelf::smallest_from(Amount value) const {
+  const auto found = first_from(value);
+  return found != items_.end() ? std::optional(*found) : std::nullopt;
+}
+
+size_t Shelf::count_from(Amount value, size_t most) const {
+  size_t count = 0;
+  for (auto item = first_from(value); item != items_.end() && count < most; ++item) ++count;
+  return count;
+}
+
+Shelf::Items Shelf::take_closest(Amount need, size_t most, double fair_change) {
   Items taken;
   if (sum_of_largest(most) < need) return taken;
   for (; need > Amount{}; --most) {

@@ -1,4 +1,5 @@
-// Pieces of one side, by value. Every operation is logarithmic in their number.
+// Pieces of one side, by value. Every operation is logarithmic in their number, or linear in the
+// few that it is asked for.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -28,13 +29,17 @@ class Shelf {
   Amount total() const { return total_; }
   const Item& smallest() const { return *items_.begin(); }
   const Item& largest() const { return *items_.rbegin(); }
+  const Item& nth_largest(size_t rank) const { return *std::next(items_.rbegin(), rank); }
   Amount sum_of_largest(size_t most) const { return sum_before(items_.end(), most); }
   std::optional<Item> largest_up_to(Amount value) const;
+  // Counts no further than `most`.
+  size_t count_from(Amount value, size_t most) const;
+  std::optional<Item> smallest_from(Amount value) const;
 
   // Both take at most `most` pieces that cover `need`, or nothing if there are none.
   // This keeps large pieces for large requests. It takes fewer pieces where that leaves no more
-  // change than `waste` times the need.
-  Items take_closest(Amount need, size_t most, double waste);
+  // change than `fair_change`.
+  Items take_closest(Amount need, size_t most, double fair_change);
   // This leaves no dust.
   Items take_largest(Amount need, size_t most);
 

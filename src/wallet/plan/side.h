@@ -1,6 +1,8 @@
 // The wallet keeps each note on one side, so that one number orders the pieces of a side.
 #pragma once
 
+#include <algorithm>
+
 #include "contracts/pool/request.h"
 
 namespace pledger::wallet::plan {
@@ -23,6 +25,9 @@ struct BySide {
 
 // For ratios and estimates only.
 inline double real(Amount amount) { return static_cast<double>(amount.cents); }
+inline Amount whole(double cents) {
+  return {static_cast<int64_t>(std::min(cents, real(notes::kMaxAmount)))};
+}
 
 Balances balances_on(Side side, Amount value);
 // At most three sides get a value: debt and cash pair up as far as they can.

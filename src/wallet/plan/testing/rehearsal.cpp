@@ -26,7 +26,7 @@ void Rehearsal::enter(Want want, Done done) {
   want.ticket = next_ticket_++;
   pending_.emplace(want.ticket, Pending{want, std::move(done)});
   admit(want);
-  plan_soon(planner_.gathering_time());
+  plan_soon();
 }
 
 void Rehearsal::admit(const Want& want) {
@@ -41,15 +41,17 @@ void Rehearsal::plan_soon(Duration delay) {
   loop_.after(delay, [this] {
     will_plan_ = false;
     for (const Job& refusal : std::exchange(waiting_refusals_, {})) send(refusal);
+    const Duration gathering = planner_.time_to_gather(loop_.now());
+    if (gathering > Duration{}) return plan_soon(gathering);
     run(planner_.plan(loop_.now()));
     tidy_later();
   });
 }
 
 void Rehearsal::tidy_later() {
-  const auto delay = planner_.time_to_tidy();
+  const auto delay = planner_.time_to_tidy(timing_.members);
   if (!delay || std::exchange(will_tidy_, true)) return;
-  loop_.after(*delay, [this] {
+  loop_.after(*delay / 2 + Duration(random_() % delay->count()), [this] {
     will_tidy_ = false;
     run(planner_.plan(loop_.now()));
     run(planner_.tidy(loop_.now()));

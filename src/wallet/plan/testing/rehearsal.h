@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <map>
+#include <random>
 #include <set>
 
 #include "testing/virtual_loop.h"
@@ -20,6 +21,8 @@ class Rehearsal {
     Duration commit = std::chrono::milliseconds(20);
     Duration seal_interval = std::chrono::milliseconds(255);
     Duration feed = std::chrono::milliseconds(20);
+    size_t members = 1;  // Of the consortium, who share the ledger for their merges.
+    uint32_t seed = 1;
   };
   struct Counts {
     size_t proofs = 0;
@@ -29,7 +32,7 @@ class Rehearsal {
   using Done = Callback<bool>;  // Whether the request committed.
 
   Rehearsal(testing::VirtualLoop& loop, const Policy& policy, const Timing& timing)
-      : loop_(loop), timing_(timing), policy_(policy), planner_(policy) {}
+      : loop_(loop), timing_(timing), policy_(policy), planner_(policy), random_(timing.seed) {}
 
   // A note that is already sealed, and one that has just committed.
   void open(const pool::Output& note);
@@ -66,6 +69,7 @@ class Rehearsal {
   Timing timing_;
   Policy policy_;
   Planner planner_;
+  std::mt19937 random_;
   std::map<Ticket, Pending> pending_;
   std::set<Ticket> covered_;  // Until their seal.
   std::vector<Job> waiting_refusals_;

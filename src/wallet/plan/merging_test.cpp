@@ -1,0 +1,71 @@
+#include <gtest/gtest.h>
+
+#include "wallet/plan/testing/party.h"
+
+namespace pledger::wallet::plan {
+namespace {
+
+constexpr size_t kHoard = 16'000;
+
+void open_hoard(Party& party) {
+  for (int note = 0; note < 4; ++note) party.rehearsal.open({pool::as_room({40'000}), kHoard / 4});
+}
+
+TEST(Merging, SixteenThousandSmallPiecesAreDrawnInSixRounds) {
+  Party party;
+  open_hoard(party);
+  party.draw(160'000);
+  ASSERT_TRUE(party.settle());
+  EXPECT_LE(party.slowest_single, rounds(6));
+  EXPECT_LT(party.rehearsal.counts().proofs, 3'220U);
+}
+
+TEST(Merging, TheWholeBalanceAfterHundredsOfGrantsTakesThreeRounds) {
+  Party party;
+  const auto amounts = uneven_amounts(500);
+  for (const int64_t cents : amounts) {
+    party.rehearsal.receive({pool::as_room({cents})});
+    party.loop.run_for(10ms);
+  }
+  party.loop.run_for(1500ms);
+  party.draw(sum(amounts));
+  ASSERT_TRUE(party.settle());
+  EXPECT_LE(party.slowest_single, rounds(3));
+}
+
+TEST(Merging, AnIdleHoardInALargeConsortiumMergesSeldomButWhereItCounts) {
+  Party party({.slots = kManySlots}, {.members = 3'040});
+  open_hoard(party);
+  party.rehearsal.receive({pool::as_room({10})});
+  party.loop.run_for(600s);
+  const size_t merges = party.rehearsal.counts().proofs;
+  EXPECT_GE(merges, 20U);
+  EXPECT_LE(merges, 40U);
+  party.draw(10 * 5 * static_cast<int64_t>(merges - 6));
+  ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.late, 0U);
+}
+
+TEST(Merging, RequestsMergeAHoardWithoutAProofOfTheirOwn) {
+  Party party({.slots = kManySlots}, {.members = 60'000});
+  open_hoard(party);
+  for (int count = 0; count < 30; ++count) {
+    party.draw(1);
+    ASSERT_TRUE(party.settle());
+  }
+  party.draw(1'000);
+  ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.late, 0U);
+  EXPECT_EQ(party.rehearsal.counts().housekeeping_proofs, 0U);
+}
+
+TEST(Merging, AFewQuickRequestsDoNotSetOffTheMergingOfAWholeHoard) {
+  Party party({.slots = kManySlots}, {.members = 3'040});
+  open_hoard(party);
+  for (int count = 0; count < 8; ++count) party.draw(3'000);
+  ASSERT_TRUE(party.settle());
+  EXPECT_LT(party.rehearsal.counts().proofs, 8 * 3'000 / 10 / 5 * 1.1);
+}
+
+}  // namespace
+}  // namespace pledger::wallet::plan
