@@ -60,6 +60,18 @@ TEST(ExactFit, HundredsOfRequestsFillTheLimitInThreeRounds) {
   }
 }
 
+TEST(ExactFit, OneRequestForMostOfTheLimitGetsTheLargePiecesWhole) {
+  for (uint32_t seed = 1; seed <= 5; ++seed) {
+    Party party;
+    auto amounts = uneven_amounts(200, seed);
+    amounts.push_back(9 * sum(amounts));
+    party.open_room(sum(amounts));
+    draw_all(party, amounts, {});
+    ASSERT_TRUE(party.settle());
+    EXPECT_LE(party.slowest_single, rounds(3)) << seed;
+  }
+}
+
 TEST(ExactFit, ARushThatTheLimitEasilyCoversIsNotHeldBack) {
   Party party;
   party.open_room(1'000'000'000);

@@ -21,7 +21,7 @@ class SecondRound {
   SecondRound(const Wave& wave, const Shelf& sealed, const Policy& policy);
 
   // Pieces whose values can no longer be chosen.
-  void expect(const Shelf& coming) ;
+  void expect(const Shelf& coming);
   void expect(Amount value);
   // Books requests on them until one lacks something. Returns whether any request is left.
   bool book_expected();
@@ -30,8 +30,8 @@ class SecondRound {
 
   // These concern the requests that are in no booking yet.
   size_t rows() const { return rows_.size(); }
-  // The largest piece that a booking of them could use up.
-  Amount most_for_one_booking() const { return sum_of_rows(0, most_straddlers()); }
+  // The largest piece that the open booking, or one of them, could use up.
+  Amount most_for_one_booking() const { return std::max(lack_, sum_of_rows(0, most_straddlers())); }
   // How many equal pieces `value` must be in for bookings to use them all up.
   double pieces_to_absorb(Amount value) const;
   // Gives up the largest or the smallest, if it is within `value` and may share with `company`.
