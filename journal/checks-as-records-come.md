@@ -75,6 +75,18 @@ only, and judged not worth a second path.
 ## When everyone verifies
 
 We had meant to overlap the origin's check with the others'. With batches of one that saves 2 ms, and
-it would let anyone who can reach a validator fill every log with forged proofs. It was not built. The
-model does not reproduce the p99 of 172 ms that five real machines showed, so the cause is something
-that it leaves out.
+it would let anyone who can reach a validator fill every log with forged proofs. It was not built.
+
+Five real machines had shown a p99 of 172 ms with proofs taking 54% of their cores. The model gives
+such a tail when one of the five is nearly full, or when the host holds up verifier threads
+(`--steal`), since one unfinished proof stops everything that is ordered after it. That makes these
+causes plausible, and does not prove them. A record meets the backlog twice here, so `busy` comes at
+half the backlog. The p99 in ms, at 2,000 tx/s:
+
+| `--taken-cores`, `--steal` | Before | `busy` at 60 ms | At 30 ms |
+| --- | --- | --- | --- |
+| 1.5, 0.13 | 85 | 74 | 77 |
+| 1.8, none | 261 | 25 | 25 |
+| 1.8, 0.13 | 118 | 166 | 101 |
+
+Running a stalled check again on another thread was not built.

@@ -20,11 +20,13 @@ struct Options {
   double rate = 8000;
   double cores = 4;
   double taken_cores = 0;  // By replay and the like, on the quickest machine.
+  double steal = 0;  // The share of a verifier thread's time for which its core is taken away.
   ValidatorId sites = 1;
   int seconds = 3;
 };
 
 constexpr Duration kProof = 2ms;
+constexpr Duration kMeanStall = 15ms;
 constexpr Duration kNearHop = 1500us;
 constexpr Duration kFarHop = 40ms;
 constexpr Duration kWarmUp = 2s;
@@ -76,7 +78,8 @@ class Model {
       // Most are near the best, and the worst takes twice as long over all but proofs.
       const double rank = (id * 7 % options.validators) / (options.validators - 1.0);
       machines_.push_back({1 + rank * rank * rank, options.cores});
-      story_.cluster.set_proof_time(id, [this, id] { return machines_[id].verify(now()); });
+      story_.cluster.set_proof_time(id,
+                                    [this, id] { return machines_[id].verify(now()) + stall(); });
     }
     story_.cluster.set_network(std::bind_front(&Model::delay, this));
     end_window();
@@ -98,6 +101,11 @@ class Model {
 
  private:
   Instant now() const { return story_.loop.now(); }
+
+  Duration stall() {
+    if (!std::bernoulli_distribution(options_.steal * kProof / kMeanStall)(random_)) return {};
+    return micros(std::exponential_distribution<>(1.0 / kMeanStall.count())(random_));
+  }
 
   Duration delay(ValidatorId from, ValidatorId to, ByteView bytes) {
     const Duration link = std::max(machines_[from].carry(now(), bytes.size()),
@@ -178,6 +186,7 @@ int main(int count, char** arguments) {
   app.add_option("--rate", options.rate, "Transactions a second");
   app.add_option("--cores", options.cores);
   app.add_option("--taken-cores", options.taken_cores);
+  app.add_option("--steal", options.steal);
   app.add_option("--sites", options.sites, "They are 80 ms apart");
   app.add_option("--seconds", options.seconds);
   CLI11_PARSE(app, count, arguments);

@@ -56,8 +56,11 @@ Duration ProofChecks::backlog() const {
                   wait_per_record_.get() * std::ssize(waiting_since_));
 }
 
+// When everyone verifies, a record meets the backlog twice: for its own proof, and then for those
+// of all the bodies that are ordered before it.
 bool ProofChecks::is_behind() const {
-  return waiting_records() > kFewRecords && backlog() > context_.setup.policy.longest_backlog;
+  const Duration wait = backlog() * (context_.rules.everyone_verifies() ? 2 : 1);
+  return waiting_records() > kFewRecords && wait > context_.setup.policy.longest_backlog;
 }
 
 void BatchCheck::add(Records records) {
