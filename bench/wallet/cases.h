@@ -38,5 +38,6 @@ Result<> run_wallet(const std::filesystem::path& folder, bool is_bank, unsigned 
 Result<> time_history(const std::filesystem::path& folder, uint64_t entries);
 Result<> time_many_stores(const std::filesystem::path& folder, size_t stores);
 void compare_troubles();
+void compare_loads();
 
 }  // namespace pledger::wallet_bench

@@ -34,6 +34,7 @@ int main(int argc, char** argv) {
   });
 
   app.add_subcommand("hedging", "Model calls to failing validators")->callback(compare_troubles);
+  app.add_subcommand("overload", "Model wallets that offer too much")->callback(compare_loads);
 
   CLI11_PARSE(app, argc, argv);
   if (!result) fmt::print(stderr, "{}\n", result.error().message);
