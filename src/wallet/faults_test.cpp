@@ -29,6 +29,21 @@ TEST(WalletFaults, NoOutageIsShownAsAFailureOrFreesANote) {
   }
 }
 
+TEST(WalletFaults, ThreeTimesWhatTheClusterTakesIsNotProvedAgainOrSentInAStorm) {
+  TestWorld world;
+  world.network.verifying_time = 50ms;
+  world.network.longest_queue = 100ms;
+  TestParty mill(world, kMill, {.share_transactions = false});
+  for (int count = 0; count < 1200; ++count) {
+    mill.enter(draw(std::to_string(count), 1, "clerk " + std::to_string(count)));
+    world.loop.run_for(16ms);
+  }
+  mill.settle(90s);
+  EXPECT_EQ(mill->counters().committed, 1200U);
+  EXPECT_EQ(mill->counters().proofs_again, 0U);
+  EXPECT_LT(mill->client().counts().busy, 2 * 1200U);
+}
+
 TEST(WalletFaults, TheFeedAnswersWhenEveryReplyIsLost) {
   TestWorld world;
   TestParty mill(world, kMill);

@@ -12,8 +12,6 @@ constexpr Duration kCopyTimeout = 4s;
 // The answers to other calls may soon show that a copy is overdue after all.
 constexpr Duration kSecondLook = 50ms;
 constexpr Duration kProbeGap = 250ms;
-// With a proof's second among them, the last of these still goes out within a few round trips.
-constexpr size_t kWindowsInHand = 6;
 constexpr uint32_t kCopiesByOneRoute = 3;
 
 // With no more records out than this, the loop has time to seal, and a hand-over only adds a wait.
@@ -75,7 +73,7 @@ void Client::cancel(CallId call) {
 bool Client::overloaded() const { return pace_.overloaded(loop_.now()) || !unsent_.empty(); }
 
 size_t Client::room() const {
-  const size_t most = kWindowsInHand * window_.size(loop_.now());
+  const size_t most = admission_.limit(loop_.now());
   return most - std::min(most, window_.out() + unsent_.size());
 }
 
@@ -108,6 +106,8 @@ void Client::send_unsent() {
 }
 
 void Client::send_again(CallId id, OpenCall& open) {
+  // Its pause has paid for it. From a budget, a busy wallet's records would go stale in the queue.
+  if (std::exchange(open.was_turned_away, false)) return send_copy(id, open);
   if (!routes_.has_replied_since(open.last_route, open.last_sent) && !open.waiting_on.empty()) {
     routes_.check(open.last_route);
   }
@@ -125,7 +125,7 @@ void Client::send_again(CallId id, OpenCall& open) {
 // slow its recovery. So only a call now and then tries.
 bool Client::may_hedge(CallId id, const OpenCall& open) {
   const Instant now = loop_.now();
-  if (window_.was_cut_lately(now)) return false;
+  if (window_.was_cut_lately(now) || pace_.overloaded(now)) return false;
   if (newest_answered_ > open.last_sent) {
     roster_.on_overdue(open.waiting_on.back());
   } else if (probe_ != id) {

@@ -76,8 +76,9 @@ class Client {
     uint32_t last_route = 0;
     uint32_t setbacks = 0;
     uint32_t busy_answers = 0;
-    uint32_t scouts = 0;  // Confirms before this one that found only slow validators.
-    uint64_t timer = 0;   // Only the newest timer counts.
+    bool was_turned_away = false;  // Its newest copy, by `busy`.
+    uint32_t scouts = 0;           // Confirms before this one that found only slow validators.
+    uint64_t timer = 0;            // Only the newest timer counts.
   };
   struct Copy {
     CallId call;
@@ -113,6 +114,7 @@ class Client {
   Pace pace_;
   Strain strain_;
   Window window_;
+  Admission admission_;
   Budget hedges_;                             // For records that may yet be answered.
   Budget retries_;                            // For all other copies.
   Instant newest_answered_ = Instant::min();  // When the youngest answered record was sent.

@@ -53,6 +53,7 @@ void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {
     pace_.on_answer(copy.kind, now, latency);
   }
   if (copy.kind == CallKind::confirm) return;
+  admission_.on_answer(now);
   newest_answered_ = std::max(newest_answered_, copy.sent);
   if (latency > Strain::kLate) return on_strain(Strain::Sign::late, copy);
   strain_.on_served(now);
@@ -93,8 +94,9 @@ void Client::on_setback(const Copy& copy, bool is_busy) {
   const bool was_newest = open.waiting_on.back() == copy.validator;
   open.waiting_on.erase(std::ranges::find(open.waiting_on, copy.validator));
   if (!was_newest) return;  // A later copy has already taken its place.
+  open.was_turned_away = is_busy;
   send_after(copy.call, open,
-             is_busy ? pace_.busy_delay(now, ++open.busy_answers)
+             is_busy ? pace_.busy_delay(now, ++open.busy_answers, now - open.first_sent)
                      : Pace::retry_delay(++open.setbacks, now - open.first_sent));
 }
 
@@ -102,7 +104,8 @@ void Client::on_strain(Strain::Sign sign, const Copy& copy) {
   const Instant now = loop_.now();
   if (!strain_.on_strained(sign, copy.validator, now)) return;
   pace_.on_overload(now);
-  window_.on_overload(now, copy.sent, unsent_.size());
+  admission_.on_overload(now);
+  if (sign == Strain::Sign::late) window_.on_lateness(now, copy.sent, unsent_.size());
 }
 
 }  // namespace pledger::wallet

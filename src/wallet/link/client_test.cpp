@@ -285,16 +285,22 @@ TEST_F(ClientTest, ANearRelayThatAnswersPingsAndDropsCallsIsLeft) {
   EXPECT_LE(percentile(stream(20, 3s), 0.99), 110ms);
 }
 
-TEST_F(ClientTest, UnderOverloadABusyWalletsProofsGetOutBeforeTheyExpire) {
-  network.verifying_time = 2ms;
-  network.longest_queue = 60ms;
-  std::deque<Client> others;
-  while (others.size() < 40) others.emplace_back(loop, network, network.directory());
-  for (int call = 0; call < 4000; ++call) {
-    loop.after(call * 2ms, [&, call] { others[call % 40].submit(draw, [](const auto&) {}); });
-  }
-  EXPECT_LE(stream(400, 2s).back(), 10s);
-  EXPECT_LT(network.called.size(), 3 * 4800U);
+TEST_F(ClientTest, AMomentInWhichAllAreBusyCostsLittleMore) {
+  stream(200, 1s);
+  set_first(60, {busy});
+  loop.after(80ms, [&] { set_first(60, {up}); });
+  EXPECT_LE(stream(200, 1s).back(), 200ms);
+}
+
+TEST_F(ClientTest, RoomForProofsShrinksUnderOverloadAndReturns) {
+  const size_t usual_room = client.room();
+  set_first(60, {busy});
+  submit();
+  EXPECT_FALSE(answered_within(1s));
+  EXPECT_LE(client.room(), 2U);
+  set_first(60, {up});
+  loop.run_for(15s);
+  EXPECT_EQ(client.room(), usual_room);
 }
 
 TEST_F(ClientTest, AFalseProofIsFinal) {

@@ -24,6 +24,8 @@ constexpr Duration kLeastRetryDelay = 20ms;
 // If half of the validators refuse at once, all of these miss once in 250 calls.
 constexpr uint32_t kImmediateRetries = 7;
 constexpr uint32_t kImmediateRetriesAfterBusy = 2;
+constexpr Duration kBusyPause = 700ms;
+constexpr Duration kOldRecord = 4s;
 
 // From half to all of it, so that wallets that failed together do not return together.
 Duration jittered(Duration delay) {
@@ -56,6 +58,11 @@ void Pace::on_answer(CallKind kind, Instant now, Duration latency) {
   (kind == CallKind::record ? records_ : confirms_).add(now, latency);
 }
 
+void Pace::on_overload(Instant now) {
+  if (!overloaded(now)) overload_began_ = now;
+  last_overload_ = now;
+}
+
 bool Pace::overloaded(Instant now) const {
   return last_overload_ && now - *last_overload_ < kOverloadMemory;
 }
@@ -86,11 +93,16 @@ Duration Pace::retry_delay(uint32_t setbacks, Duration age) {
   return jittered(std::clamp(age / 6, kLeastRetryDelay, kLongestDelay));
 }
 
-Duration Pace::busy_delay(Instant now, uint32_t busy_answers) const {
+Duration Pace::busy_delay(Instant now, uint32_t busy_answers, Duration age) const {
   if (busy_answers <= kImmediateRetriesAfterBusy && !overloaded(now)) return {};
-  // While others get through, a long pause would only let this one's proof go stale.
-  const uint32_t most_doublings = records_.usual(now, kOverloadMemory) > 0s ? 4 : 8;
-  return jittered(kLeastRetryDelay / 2 * (1 << std::min(busy_answers - 1, most_doublings)));
+  // In proportion to the trouble so far, so that a moment's `busy` costs only a moment.
+  const Duration trouble = overloaded(now) ? std::max(age, now - overload_began_) : age;
+  const bool others_get_through = records_.usual(now, 2 * kOverloadMemory) > 0s;
+  // An old record then tries more often than new ones, so that its proof does not go stale.
+  const Duration longest = !others_get_through ? 4 * kBusyPause
+                           : age > kOldRecord  ? kBusyPause / 2
+                                               : kBusyPause;
+  return jittered(std::clamp(trouble, 2 * kLeastRetryDelay, longest));
 }
 
 }  // namespace pledger::wallet

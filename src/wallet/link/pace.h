@@ -17,7 +17,7 @@ class Pace {
  public:
   // `latency` counts from the sending of the copy that was answered.
   void on_answer(CallKind kind, Instant now, Duration latency);
-  void on_overload(Instant now) { last_overload_ = now; }
+  void on_overload(Instant now);
   bool overloaded(Instant now) const;
 
   // While this many copies are unanswered, and the newest should take `expected`.
@@ -30,7 +30,7 @@ class Pace {
   // After the call's n-th error, `unknown` or `unavailable`.
   static Duration retry_delay(uint32_t setbacks, Duration age);
   // After the call's n-th `busy`.
-  Duration busy_delay(Instant now, uint32_t busy_answers) const;
+  Duration busy_delay(Instant now, uint32_t busy_answers, Duration age) const;
 
  private:
   // The median of the last few.
@@ -49,6 +49,7 @@ class Pace {
   Latencies records_;
   Latencies confirms_;
   std::optional<Instant> last_overload_;
+  Instant overload_began_;
 };
 
 }  // namespace pledger::wallet

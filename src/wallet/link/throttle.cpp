@@ -19,10 +19,17 @@ constexpr Duration kCutLasts = 6s;
 constexpr double kRoundTripsToDrain = 12;
 constexpr Duration kFloorLasts = 6s;
 
+constexpr size_t kMostInHand = 16'384;
+constexpr Duration kAdmissionIsLimitedFor = 12s;
+constexpr double kSecondsInHand = 1.3;
+constexpr double kEasingPerSecond = 0.15;
+
+double fading(Duration age, Duration span) { return std::exp(-1.0 * age / span); }
+
 }  // namespace
 
 void Strain::fade(Instant now) {
-  const double share = std::exp(-1.0 * (now - std::exchange(as_of_, now)) / kStrainFades);
+  const double share = fading(now - std::exchange(as_of_, now), kStrainFades);
   sent_ *= share;
   served_ *= share;
   strained_ *= share;
@@ -59,7 +66,7 @@ void Window::on_answer(Instant now) {
   if (last_cut_) size_ = std::min(size_ + (was_cut_lately(now) ? 1 / size_ : 1), kLargestWindow);
 }
 
-void Window::on_overload(Instant now, Instant sent, size_t waiting) {
+void Window::on_lateness(Instant now, Instant sent, size_t waiting) {
   if (last_cut_ && sent <= *last_cut_) return;
   const double to_drain = static_cast<double>(out_ + waiting) / kRoundTripsToDrain;
   if (to_drain > floor_ || now >= floor_until_) {
@@ -69,6 +76,23 @@ void Window::on_overload(Instant now, Instant sent, size_t waiting) {
   const double half = static_cast<double>(std::min(size(now), out_)) / 2;
   size_ = std::clamp(std::max(half, floor_), kSmallestWindow, kLargestWindow);
   last_cut_ = now;
+}
+
+double Admission::answers_per_second(Instant now) const {
+  return answers_ * fading(now - as_of_, 1s);
+}
+
+void Admission::on_answer(Instant now) {
+  answers_ = answers_per_second(now) + 1;
+  as_of_ = now;
+}
+
+size_t Admission::limit(Instant now) const {
+  if (!last_overload_ || now - *last_overload_ > kAdmissionIsLimitedFor) return kMostInHand;
+  const double calm_s = (now - *last_overload_) / 1.0s;
+  const double limit = answers_per_second(now) * (kSecondsInHand + kEasingPerSecond * calm_s) + 1 +
+                       std::exp2(calm_s / 2);
+  return std::min(static_cast<size_t>(limit), kMostInHand);
 }
 
 void Budget::on_answer() { copies_ = std::min(copies_ + terms_.for_each_answer, terms_.most); }

@@ -31,7 +31,7 @@ class Strain {
   std::optional<uint32_t> last_strained_;
 };
 
-// How many records may be out at once. It starts wide open, halves when the cluster is overloaded,
+// How many records may be out at once. It starts wide open, halves when most come back late,
 // grows slowly for a while after that, and is soon wide open again.
 class Window {
  public:
@@ -44,7 +44,7 @@ class Window {
   void on_answer(Instant now);
   // For a copy that went out at `sent`, while `waiting` records have not been sent. Copies that
   // were out together count once.
-  void on_overload(Instant now, Instant sent, size_t waiting);
+  void on_lateness(Instant now, Instant sent, size_t waiting);
 
  private:
   double size_ = 0;  // Since the last cut.
@@ -52,6 +52,24 @@ class Window {
   std::optional<Instant> last_cut_;
   double floor_ = 0;
   Instant floor_until_ = Instant::min();
+};
+
+// How many records may be in hand, from the start of their proofs to their answers. Under overload
+// it is what was answered in a little more than a proof's time, so a wallet slows down until
+// answers come promptly, and what it holds back is not yet proved and cannot go stale.
+class Admission {
+ public:
+  size_t limit(Instant now) const;
+
+  void on_answer(Instant now);
+  void on_overload(Instant now) { last_overload_ = now; }
+
+ private:
+  double answers_per_second(Instant now) const;
+
+  double answers_ = 0;
+  Instant as_of_;
+  std::optional<Instant> last_overload_;
 };
 
 // Pays for copies of a call after its first. Answers earn them, and time earns a few.
