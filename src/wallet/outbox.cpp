@@ -40,7 +40,7 @@ auto Outbox::with_attempt(Id id, Step step) {
 
 void Outbox::start(plan::Job job, std::vector<pool::Decision> decisions) {
   const Id id = job.id;
-  held_back_.emplace_back(id, job.can_wait);
+  held_back_.push_back({id, job.can_wait, parts_.follower.head()->pool});
   attempts_[id] = {.job = std::move(job), .decisions = std::move(decisions)};
   if (held_back_.size() == 1) prepare_held_back();
 }
@@ -48,10 +48,16 @@ void Outbox::start(plan::Job job, std::vector<pool::Decision> decisions) {
 // A proof names a root that soon expires, so it is made only when the link will soon carry it.
 void Outbox::prepare_held_back() {
   while (!held_back_.empty() && proving_ < parts_.client.room()) {
-    const auto [id, can_wait] = held_back_.front();
+    const HeldBack held = std::move(held_back_.front());
     held_back_.pop_front();
-    Attempt* attempt = find(id);
-    attempt != nullptr ? prepare(*attempt, true) : owner_.on_proved(can_wait);
+    Attempt* attempt = find(held.id);
+    if (attempt != nullptr && held.judged_under == parts_.follower.head()->pool) {
+      prepare(*attempt, true);
+      continue;
+    }
+    // Under new terms, as after a freeze, its requests must be judged again.
+    if (attempt != nullptr) owner_.on_dropped(remove(held.id));
+    owner_.on_proved(held.can_wait);
   }
   if (held_back_.empty()) return;
   parts_.ports.loop.after(kLookForRoom, lifetime_.guard([this] { prepare_held_back(); }));

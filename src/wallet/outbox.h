@@ -63,6 +63,12 @@ class Outbox {
 
  private:
   using Id = plan::JobId;
+  // An attempt whose proof waits for room in the link.
+  struct HeldBack {
+    Id id;
+    bool can_wait;
+    pool::State::Ptr judged_under;
+  };
 
   Attempt* find(Id id);
   // A callback that runs `step(attempt, arguments...)` if the attempt is still here.
@@ -92,8 +98,7 @@ class Outbox {
   std::map<ledger::TreeHash, Id> by_leaf_;
   // Attempts from before a restart that were proved afresh. They may yet commit in their place.
   std::map<ledger::TreeHash, pool::Effects> superseded_;
-  // Those whose proofs wait for room in the link, with whether each is one that can wait.
-  std::deque<std::pair<Id, bool>> held_back_;
+  std::deque<HeldBack> held_back_;
   std::set<Id> refusals_in_review_;
   // Of attempts that can wait: those that are ready to send, and how many have been.
   std::deque<Id> patient_queue_;
