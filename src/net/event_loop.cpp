@@ -9,13 +9,22 @@
 
 namespace pledger::net {
 
-EventLoop::EventLoop(const std::string& thread_name)
-    : reactor_(std::make_unique<Reactor>()), thread_([this, thread_name] {
+EventLoop::EventLoop(const std::string& thread_name, Duration rest)
+    : reactor_(std::make_unique<Reactor>()), thread_([this, thread_name, rest] {
         name_this_thread(thread_name);
-        reactor_->context.run();
+        run(rest);
       }) {}
 
 EventLoop::~EventLoop() { stop(); }
+
+void EventLoop::run(Duration rest) {
+  asio::io_context& context = reactor_->context;
+  while (rest > Duration{} && context.run_one() > 0) {
+    context.poll();
+    std::this_thread::sleep_for(rest);
+  }
+  context.run();
+}
 
 Instant EventLoop::now() const {
   return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now());

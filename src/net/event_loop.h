@@ -13,7 +13,9 @@ struct Reactor;
 // outlive those objects. `after` and `now`, like `post`, may be called from any thread.
 class EventLoop final : public Loop {
  public:
-  explicit EventLoop(const std::string& thread_name);
+  // With a `rest`, the loop sleeps that long whenever it runs out of work. Events then wait, and
+  // are handled together, which costs less than being woken for each.
+  explicit EventLoop(const std::string& thread_name, Duration rest = {});
   ~EventLoop() override;
 
   Instant now() const override;
@@ -32,6 +34,8 @@ class EventLoop final : public Loop {
   Reactor& reactor() { return *reactor_; }
 
  private:
+  void run(Duration rest);
+
   std::unique_ptr<Reactor> reactor_;
   std::thread thread_;
 };

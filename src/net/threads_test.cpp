@@ -31,6 +31,15 @@ TEST(EventLoop, RunsPostedTasksInOrderAndTimersByDeadline) {
   EXPECT_THAT(order, ::testing::ElementsAre(1, 2, 3, 6));
 }
 
+TEST(EventLoop, OneThatRestsStillRunsEveryTaskAndTimerAndStops) {
+  std::promise<int> finished;
+  int count = 0;
+  EventLoop loop("test", 2ms);
+  for (int posted = 0; posted < 10; ++posted) loop.call([&] { ++count; });
+  loop.after(5ms, [&] { finished.set_value(count); });
+  EXPECT_EQ(finished.get_future().get(), 10);
+}
+
 TEST(WorkerPool, LowPriorityTouchesOnlyItsOwnThreads) {
   const int before = getpriority(PRIO_PROCESS, 0);
   std::promise<int> niceness;

@@ -11,6 +11,10 @@
 namespace pledger::validator {
 namespace {
 
+// With so many validators on fewer cores, each message would wake a process whose caches are cold.
+constexpr double kCrowd = 16;
+constexpr Duration kRestInCrowd = std::chrono::milliseconds(8);
+
 Result<ledger::Genesis> read_genesis(const std::filesystem::path& file) {
   const auto bytes = read_file(file);
   PLEDGER_TRY(bytes);
@@ -43,6 +47,7 @@ void plan_cores(const Config& config, Member& member) {
   policy.least_cores_for_overhead = policy.cores_for_overhead / (member.shares_machine ? 1 : 8);
   // Sending a wallet to another validator on the same cores gains nothing.
   if (member.shares_machine) policy.longest_backlog = std::chrono::milliseconds(500);
+  if (member.shares_machine && sharing >= kCrowd && cores < 1) member.rest = kRestInCrowd;
 }
 
 }  // namespace

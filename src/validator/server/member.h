@@ -12,6 +12,7 @@ struct Member {
   net::Identity certificate;
   unsigned cores = 1;  // Its share of the machine.
   bool shares_machine = false;
+  Duration rest{};  // Of the thread that votes, between spells of work.
 };
 
 // Checks that the genesis, the keys and the addresses belong together, and changes nothing.

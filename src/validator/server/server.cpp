@@ -26,7 +26,8 @@ net::Priority verifiers_priority(const Member& member) {
 
 struct RealThreads {
   explicit RealThreads(const Member& member)
-      : helpers("helper", half_of(member.cores)),
+      : loop("vote", member.rest),
+        helpers("helper", half_of(member.cores)),
         verifiers("verifier", member.cores, verifiers_priority(member)),
         readers("reader", half_of(member.cores), net::Priority::low),
         archive("archive", 1, verifiers_priority(member)) {}
@@ -41,7 +42,7 @@ struct RealThreads {
     }
   }
 
-  net::EventLoop loop{"vote"};
+  net::EventLoop loop;
   net::EventLoop feed_loop{"feed"};
   net::WorkerPool helpers;
   net::WorkerPool verifiers;
