@@ -12,7 +12,8 @@ namespace pledger::store {
 namespace {
 
 constexpr uint8_t kVersion = 1;
-constexpr size_t kMaxSpares = 2;
+// A busy validator drops this many segments at once.
+constexpr size_t kMaxSpares = 5;
 
 struct SegmentHeader {
   // Starts each frame. It is random, so neither a reused file's old frames nor a client's bytes
