@@ -7,7 +7,7 @@
 namespace pledger::validator {
 
 // Shows one validator that another vouches for a digest. It proves nothing to a third, and takes
-// a five-hundredth of a signature's time to check.
+// one short hash to check.
 using PairTag = Blob<16, struct PairTagTag>;
 using PairTags = std::vector<PairTag>;  // One for each validator, by id.
 

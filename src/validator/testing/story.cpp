@@ -43,8 +43,10 @@ Story::Story(size_t validators, uint32_t verifiers, const Policy& policy)
   first_anchor_ = newest_anchor(0);
 }
 
-ledger::Transaction Story::transaction(const std::optional<ledger::Anchor>& anchor) {
-  auto transaction = ledger::sample::transaction(++serial_, anchor.value_or(first_anchor_));
+ledger::Transaction Story::transaction(const std::optional<ledger::Anchor>& anchor,
+                                       ledger::Transcript transcript) {
+  auto transaction =
+      ledger::sample::transaction(++serial_, anchor.value_or(first_anchor_), std::move(transcript));
   transaction.proof = proof::MockProver(proof::CpuCost{})
                           .prove(cluster.ledger(), transaction.statement, NoRules())
                           .value();

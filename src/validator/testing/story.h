@@ -18,7 +18,8 @@ class Story {
   explicit Story(size_t validators, uint32_t verifiers = 2, const Policy& policy = tiny_policy());
 
   // A new transaction with a good proof, anchored at the genesis unless told otherwise.
-  ledger::Transaction transaction(const std::optional<ledger::Anchor>& anchor = {});
+  ledger::Transaction transaction(const std::optional<ledger::Anchor>& anchor = {},
+                                  ledger::Transcript transcript = {});
   ledger::Anchor newest_anchor(ValidatorId id);
 
   // Each runs the loop until the answer comes. A validator that never answers gives `unknown`, or

@@ -1,0 +1,5 @@
+if(PLEDGER_TESTS)
+  find_package(benchmark REQUIRED)
+  add_executable(bodies_bench bodies_bench.cpp)
+  target_link_libraries(bodies_bench PRIVATE pledger_validator_testing benchmark::benchmark_main)
+endif()
