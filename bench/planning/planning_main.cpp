@@ -25,7 +25,7 @@ struct Options {
   std::string results;
   std::string traced;
   size_t hoard = 0;  // Notes for each party, or 0 for the cut of a test genesis.
-  bool equal = false;
+  double spread = cluster::kUsualSpread;
   Policy policy{.slots = 1 << 20};
   Rehearsal::Timing timing;
 };
@@ -34,15 +34,8 @@ std::vector<pool::Output> cut(Amount total, pool::Balances (*side)(Amount), size
                               const Options& options, uint64_t seed) {
   if (notes == 0) return pool::cut(total, pool::kOpeningPieces, side);
   std::vector<pool::Output> outputs;
-  if (!options.equal) {
-    for (const Amount value : cluster::hoard_values(total, notes, seed)) {
-      outputs.push_back({side(value)});
-    }
-    return outputs;
-  }
-  for (auto left = std::min<int64_t>(notes, total.cents); left > 0; --left) {
-    outputs.push_back({side({total.cents / left})});
-    total.cents -= total.cents / left;
+  for (const Amount value : cluster::hoard_values(total, notes, seed, options.spread)) {
+    outputs.push_back({side(value)});
   }
   return outputs;
 }
@@ -183,7 +176,8 @@ int main(int argc, char** argv) {
   app.add_option("--results", options.results, "Where to write the answers, without repeats");
   app.add_option("--trace", options.traced, "A party whose transactions to print");
   app.add_option("--hoard", options.hoard, "Opens each party with so many heavy-tailed notes");
-  app.add_flag("--equal", options.equal, "Makes those notes equal instead");
+  app.add_option("--spread", options.spread, "The sigma of their values; 0 makes them equal")
+      ->check(CLI::Range(0.0, cluster::kMaxSpread));
   app.add_option("--slots", policy.slots, "Proofs at once for each party");
   app.add_option("--spare-slots", policy.spare_slots, "More, for single requests beside a file");
   app.add_option("--pieces", policy.max_pieces_in_note, "The most in one note; 1 is plain notes");

@@ -76,7 +76,8 @@ class SideCutter {
 
   // Chips small pieces off until there are enough, and keeps the rest for large requests.
   void cut_for_rate() const {
-    const double share_of_one_note = is_quiet(side_, context_.demand) ? 0 : 1;
+    // On a quiet side the next request may well want all of it, such as what a draw has just made.
+    const double share_of_one_note = context_.demand.is_quiet(side_) ? 0 : 1;
     const double chip = chip_size(side_, total_, context_);
     double missing = chips_missing(side_, context_);
     for (const Change& change : changes_) {

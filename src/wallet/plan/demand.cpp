@@ -15,7 +15,8 @@ constexpr double kStream = 200;
 constexpr double kSeveral = 3.5;
 constexpr double kDrainSeconds = 2.5;
 constexpr double kSamples = 20;
-constexpr double kLull = 3;  // Steady traffic seldom falls to a third for a moment.
+constexpr double kQuietPerSecond = 1;
+constexpr double kMissedWhenOver = 12;  // Requests that a steady stream would have brought.
 constexpr size_t kMostPieces = 16'384;
 
 }  // namespace
@@ -37,6 +38,7 @@ void Demand::record(const Want& want) {
     const double weight = 1 / (samples_[side] = std::min(samples_[side] + 1, kSamples));
     mean_log_[side] += weight * (std::log(real(want.amount)) - mean_log_[side]);
     mean_[side] += weight * (real(want.amount) - mean_[side]);
+    newest_[side] = now_;
     ++lately_[side];
     ++just_now_[side];
   }
@@ -46,6 +48,8 @@ double Demand::per_second(Side side) const {
   // One request alone is no sudden start.
   return std::max(lately_[side] / kLatelySeconds, (just_now_[side] - 1) / kJustNowSeconds);
 }
+
+bool Demand::is_quiet(Side side) const { return per_second(side) < kQuietPerSecond; }
 
 bool Demand::is_streaming() const { return lately() >= kStream; }
 
@@ -61,8 +65,10 @@ bool Demand::will_drain(Side side, Amount value) const {
 }
 
 size_t Demand::pieces_kept(Side side) const {
-  const double rate = std::min(per_second(side), kLull * just_now_[side] / kJustNowSeconds);
-  return kIdlePieces + static_cast<size_t>(2 * kPiecesPerRate * rate);
+  const double rate = per_second(side);
+  const double missed = rate * std::chrono::duration<double>(now_ - newest_[side]).count();
+  if (is_quiet(side) || missed > kMissedWhenOver) return kIdlePieces;
+  return 2 * (kIdlePieces + static_cast<size_t>(kPiecesPerRate * rate));
 }
 
 size_t Demand::pieces_wanted(Side side, const Policy& policy) const {

@@ -15,6 +15,7 @@ class Demand {
   void record(const Want& want);
 
   double per_second(Side side) const;
+  bool is_quiet(Side side) const;
   // About how many single requests came in the last three seconds.
   double lately() const { return lately_[Side::room] + lately_[Side::paired]; }
   // Whether hundreds of single requests have come lately.
@@ -36,6 +37,7 @@ class Demand {
   BySide<double> samples_;
   BySide<double> mean_;
   BySide<double> mean_log_;
+  BySide<Instant> newest_;
   Instant now_;
 };
 

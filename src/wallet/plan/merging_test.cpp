@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "wallet/plan/merging.h"
 #include "wallet/plan/testing/party.h"
 
 namespace pledger::wallet::plan {
@@ -31,6 +32,20 @@ TEST(Merging, TheWholeBalanceAfterHundredsOfGrantsTakesThreeRounds) {
   party.draw(sum(amounts));
   ASSERT_TRUE(party.settle());
   EXPECT_LE(party.slowest_single, rounds(3));
+}
+
+TEST(Merging, WhatAFileLeavesIsMergedWithinMinutes) {
+  Party party({.slots = kManySlots}, {.members = 3'040});
+  const auto amounts = uneven_amounts(2000);
+  party.open_room(3 * sum(amounts));
+  notes::MemberId to = 0;
+  for (const int64_t cents : amounts) {
+    party.enter({.operation = Operation::grant, .amount = {cents}, .to = ++to, .in_file = true});
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_GT(party.rehearsal.pieces(), kHoardPieces);
+  party.loop.run_for(120s);
+  EXPECT_LE(party.rehearsal.pieces(), 120U);
 }
 
 TEST(Merging, AnIdleHoardInALargeConsortiumMergesSeldomButWhereItCounts) {

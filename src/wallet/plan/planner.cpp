@@ -15,6 +15,7 @@ constexpr Duration kSplittingMixtures = std::chrono::seconds(20);
 // Every member may have a hoard, and all together then make about 140 merges a second.
 constexpr Duration kHoardPauseByMember = std::chrono::milliseconds(7);
 constexpr Duration kLeastHoardPause = std::chrono::seconds(2);
+constexpr size_t kEarnedMergesAtOnce = 12;
 
 Balances sum_of(const std::vector<pool::Output>& outputs) {
   Balances sum;
@@ -171,7 +172,7 @@ size_t Planner::most_pieces_on_a_side() const {
 
 std::optional<Duration> Planner::time_to_tidy(size_t members) const {
   const size_t pieces = most_pieces_on_a_side();
-  if (pieces > kHoardPieces) {
+  if (pieces > kHoardPieces && earned_merges_ == 0) {
     return std::max(kLeastHoardPause, kHoardPauseByMember * static_cast<int64_t>(members));
   }
   if (pieces > kUntidyPieces) return kQuickTidying;
@@ -181,7 +182,15 @@ std::optional<Duration> Planner::time_to_tidy(size_t members) const {
 std::vector<Job> Planner::tidy(Instant now) {
   demand_.advance(now);
   cut_mixtures();
-  if (!has_blocked()) most_pieces_on_a_side() > kHoardPieces ? merge_in_hoard() : merge_surplus();
+  if (has_blocked()) return std::exchange(started_, {});
+  if (most_pieces_on_a_side() <= kHoardPieces) {
+    earned_merges_ = 0;
+    merge_surplus();
+  } else {
+    const size_t earned = std::min(earned_merges_, kEarnedMergesAtOnce);
+    earned_merges_ -= earned;
+    for (size_t left = std::max<size_t>(earned, 1); left > 0; --left) merge_in_hoard();
+  }
   return std::exchange(started_, {});
 }
 
@@ -212,6 +221,7 @@ void Planner::start(Draft draft, bool can_wait) {
   for (const Want& want : draft.wants) {
     job.tickets.push_back(want.ticket);
     backlog_.on_started(want);
+    earned_merges_ += want.in_file ? 1 : 0;
   }
   launch(std::move(job));
 }

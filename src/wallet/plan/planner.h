@@ -70,6 +70,9 @@ class Planner {
   Gathering gathering_;
   std::array<Blocked, 2> blocked_;  // Singles, then files.
   bool holds_are_stale_ = false;
+  // A file may leave thousands of pieces, so each of its rows earns a merge ahead of a hoard's
+  // pace.
+  size_t earned_merges_ = 0;
   size_t proving_ = 0;
   size_t proving_that_can_wait_ = 0;
   JobId next_job_ = 1;

@@ -5,7 +5,6 @@
 namespace pledger::wallet::plan {
 namespace {
 
-constexpr double kQuietPerSecond = 1;
 constexpr double kRestockedPerSecond = 0.5;  // More than one request alone gives.
 constexpr double kQuietChips = 24;           // With the rest, two rounds spend them all.
 constexpr double kLeastChip = 6;             // In usual amounts.
@@ -31,12 +30,10 @@ double useful_missing(Side side, const CuttingContext& context) {
 
 }  // namespace
 
-bool is_quiet(Side side, const Demand& demand) { return demand.per_second(side) < kQuietPerSecond; }
-
 double chip_size(Side side, double total, const CuttingContext& context) {
   const Demand& demand = context.demand;
   const double for_amounts = kLeastChip * demand.usual_amount(side);
-  if (is_quiet(side, demand)) return std::max(total / (2 * kQuietChips), for_amounts);
+  if (demand.is_quiet(side)) return std::max(total / (2 * kQuietChips), for_amounts);
   const auto wanted = static_cast<double>(demand.pieces_wanted(side, context.policy));
   return std::max(total / (2 * wanted), std::min(kLargestChip * total, for_amounts));
 }

@@ -8,8 +8,6 @@
 
 namespace pledger::wallet::plan {
 
-// On a quiet side the next request may well want all of it, such as what a draw has just made.
-bool is_quiet(Side side, const Demand& demand);
 // The size of the small pieces to cut from a side that holds `total`, and how many it lacks.
 double chip_size(Side side, double total, const CuttingContext& context);
 double chips_missing(Side side, const CuttingContext& context);
