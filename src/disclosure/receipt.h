@@ -2,18 +2,16 @@
 #pragma once
 
 #include "consortium/json.h"
-#include "contracts/pool/receipt.h"
-#include "disclosure/ledger_reader.h"
+#include "disclosure/locate.h"
 
 namespace pledger::disclosure {
 
-// For the request that this member's transaction at `position` decided.
-Result<consortium::Json> make_receipt(LedgerReader& reader, const proof::Prover& prover,
-                                      const notes::ViewingKey& key, ledger::Position position,
-                                      const pool::Decision& decision);
+// For a request that this member's transaction decided.
+Result<consortium::Json> make_receipt(const Located& found, const proof::Prover& prover,
+                                      const notes::ViewingKey& key, const pool::Decision& decision);
 
 // Needs no key. Fails with `false_receipt` or `bad_document`.
-Result<> check_receipt(LedgerReader& reader, const proof::Verifier& verifier,
+Result<> check_receipt(const Locate& locate, const proof::Verifier& verifier,
                        const consortium::Json& document);
 
 }  // namespace pledger::disclosure

@@ -1,17 +1,13 @@
 #include "protocol/envelope.h"
 
-#include <algorithm>
-
 #include "crypto/hash.h"
 #include "crypto/random.h"
+#include "protocol/padding.h"
 
 namespace pledger::protocol {
 namespace {
 
 constexpr uint8_t kEnvelopeVersion = 1;
-
-// Transcripts differ in length, so without this a relay could tell a bid from a drawdown.
-constexpr size_t kLeastRecordBytes = 1920;
 
 struct CallEnvelope {
   crypto::ExchangeKey ephemeral;
@@ -34,22 +30,6 @@ Keys derive_keys(const ledger::LedgerId& ledger, const crypto::Key& shared,
     return crypto::Key(crypto::hash<crypto::KeyBytes>(domain, shared.reveal(), ledger, ephemeral));
   };
   return {derive("pledger.call-key"), derive("pledger.reply-key")};
-}
-
-Bytes encode_padded(const Call& call) {
-  Bytes plain = encode(call);
-  if (std::holds_alternative<ledger::Record>(call)) {
-    plain.resize(std::max(plain.size(), kLeastRecordBytes));
-  }
-  return plain;
-}
-
-Result<Call> decode_padded(ByteView plain) {
-  Decoder decoder(plain);
-  Call call;
-  const auto is_zero = [](uint8_t byte) { return byte == 0; };
-  if (decoder.read(call) && std::ranges::all_of(decoder.rest(), is_zero)) return call;
-  return fail("malformed", "the envelope does not hold a call");
 }
 
 }  // namespace

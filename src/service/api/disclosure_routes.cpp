@@ -57,19 +57,21 @@ Result<> make_receipt(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(found);
   if (!*found || !(*found)->outcome)
     return fail("not_found", "no such request has been committed or refused");
-  return read_ledger(
-      context, call, [key = own_key(context), state = **found](LedgerReader& reader) {
-        return disclosure::make_receipt(reader, proof::MockProver(), key, state.position,
-                                        {state.request, *state.outcome})
-            .map([](const Json& receipt) { return Json{{"receipt", receipt}}; });
-      });
+  return read_ledger(context, call,
+                     [key = own_key(context), state = **found](LedgerReader& reader) {
+                       return disclosure::locate(reader, key, state.position)
+                           .and_then([&](const disclosure::Located& located) {
+                             return disclosure::make_receipt(located, proof::MockProver(), key,
+                                                             {state.request, *state.outcome});
+                           })
+                           .map([](const Json& receipt) { return Json{{"receipt", receipt}}; });
+                     });
 }
 
 Result<> check_receipt(Context& context, const Call::Ptr& call) {
   return read_ledger(context, call, [receipt = body_of(*call)](LedgerReader& reader) {
-    return disclosure::check_receipt(reader, proof::MockVerifier(), receipt).map([&] {
-      return Json{{"receipt", receipt}};
-    });
+    return disclosure::check_receipt(locate_as_stranger(reader), proof::MockVerifier(), receipt)
+        .map([&] { return Json{{"receipt", receipt}}; });
   });
 }
 

@@ -40,7 +40,7 @@ Result<ledger::ValidatorInfo> make_keys(const std::filesystem::path& folder,
     return fail("keys_exist", folder.string() + " already holds keys; choose another folder");
   }
   const Secrets secrets{crypto::random_key(), crypto::random_key()};
-  const net::Identity authority = net::make_authority(name + " authority");
+  const net::Identity authority = net::make_authority(name);
   const auto certificate = net::issue(authority, {.name = name});
   PLEDGER_TRY(certificate);
   ledger::ValidatorInfo info{name, operator_name, crypto::Signer(secrets.signer).key(),

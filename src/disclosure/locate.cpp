@@ -1,0 +1,35 @@
+#include "disclosure/locate.h"
+
+namespace pledger::disclosure {
+
+Result<Located> locate(LedgerReader& reader, const notes::ViewingKey& key,
+                       ledger::Position position) {
+  wallet::SharedSeal found;
+  std::optional<ledger::DetailRow> own_detail;
+  PLEDGER_TRY(reader.read(
+      key, [&](const wallet::SharedSeal& seal, std::span<const wallet::Finding> findings) {
+        if (position < seal->tree.first() || position >= seal->header.end) return;
+        found = seal;
+        for (const wallet::Finding& finding : findings) {
+          if (finding.position == position && finding.detail) own_detail = *finding.detail;
+        }
+      }));
+  if (!found) return fail("false_receipt", "the ledger has no record at this position");
+  const size_t row = position - found->tree.first();
+  const auto with = [&](const ledger::DetailRow& detail) {
+    return Located{
+        position, {found->rows.at(row), detail}, found->header.unix_time_ms, found->pool};
+  };
+  // Only a stranger asks for that one file, which would show which seal is the member's.
+  if (own_detail) return with(*own_detail);
+  return reader.details_of(*found).map(
+      [&](const ledger::Detail& detail) { return with(detail.rows.at(row)); });
+}
+
+Locate locate_as_stranger(LedgerReader& reader) {
+  return [&reader](ledger::Position position) {
+    return locate(reader, notes::viewing_key(notes::spending_key(notes::random_seed())), position);
+  };
+}
+
+}  // namespace pledger::disclosure

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "contracts/pool/receipt.h"
+#include "disclosure/ledger_reader.h"
+
+namespace pledger::disclosure {
+
+// One transaction, and what the ledger was when it was sealed.
+struct Located {
+  ledger::Position position = 0;
+  pool::Rows rows;
+  uint64_t unix_time_ms = 0;
+  pool::State::Ptr pool;
+};
+
+// `key` need not be the sender's. Fails with `false_receipt` if the ledger ends before `position`.
+Result<Located> locate(LedgerReader& reader, const notes::ViewingKey& key,
+                       ledger::Position position);
+
+using Locate = std::function<Result<Located>(ledger::Position)>;
+// Under a key that is nobody's.
+Locate locate_as_stranger(LedgerReader& reader);
+
+}  // namespace pledger::disclosure
