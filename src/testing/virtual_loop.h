@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "base/loop.h"
 
@@ -18,6 +19,7 @@ class VirtualLoop final : public Loop, public Workers {
     tasks_.emplace(now_ + std::max(delay, Duration{}), std::move(task));
   }
   void run(Task work) override { post(std::move(work)); }
+  void clear() { std::exchange(tasks_, {}); }
 
   // Runs tasks until `done()` holds or `limit` has passed, and returns whether it holds.
   template <class Done>

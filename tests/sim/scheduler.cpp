@@ -12,40 +12,12 @@ constexpr int64_t kMaxDriftPerMille = 50;
 
 }  // namespace
 
-bool Scheduler::is_later(const Event& first, const Event& second) {
-  return first.at != second.at ? first.at > second.at : first.order > second.order;
-}
-
-void Scheduler::add(Duration at, Process* owner, Task task) {
-  events_.push_back({at, ++added_, owner, std::move(task)});
-  std::ranges::push_heap(events_, is_later);
-}
-
-void Scheduler::drop_tasks_of(const Process* owner) {
-  const auto dropped =
-      std::ranges::partition(events_, [&](const Event& event) { return event.owner != owner; });
-  // Their destructors may add events.
-  const std::vector<Event> doomed(std::move_iterator(dropped.begin()),
-                                  std::move_iterator(dropped.end()));
-  events_.erase(dropped.begin(), dropped.end());
-  std::ranges::make_heap(events_, is_later);
-}
-
 bool Scheduler::run_for(Duration span) {
-  const Duration end = elapsed_ + span;
-  for (const uint64_t limit = steps_ + kMaxStepsInOneRun;
-       !events_.empty() && events_.front().at <= end; ++steps_) {
-    if (steps_ == limit) return false;
-    std::ranges::pop_heap(events_, is_later);
-    Event event = std::move(events_.back());
-    events_.pop_back();
-    elapsed_ = event.at;
-    running_ = event.owner;
-    event.owner != nullptr ? event.owner->run(std::move(event.task)) : event.task();
-  }
-  running_ = nullptr;
-  elapsed_ = end;
-  return true;
+  const uint64_t limit = steps_ + kMaxStepsInOneRun;
+  // It is asked once more than there are tasks.
+  const bool is_stuck = loop_.run_until([&] { return steps_++ == limit; }, span);
+  --steps_;
+  return !is_stuck;
 }
 
 class Process::Threads final : public Workers {
@@ -67,7 +39,8 @@ class Process::Threads final : public Workers {
 };
 
 Process::Process(Scheduler& scheduler, Dice& dice, std::string name)
-    : scheduler_(scheduler),
+    : VirtualProcess(scheduler.loop_),
+      scheduler_(scheduler),
       dice_(dice),
       name_(std::move(name)),
       origin_(dice.between(1s, 1000h)),
@@ -89,22 +62,13 @@ Workers& Process::add_workers(const Duration* slowest, bool in_order) {
 }
 
 void Process::at(Duration elapsed, Task task) {
-  if (is_alive_) scheduler_.add(elapsed, this, std::move(task));
+  after_in_world(elapsed - scheduler_.elapsed(), std::move(task));
 }
 
-void Process::run(Task task) { is_paused_ ? backlog_.push_back(std::move(task)) : task(); }
-
-void Process::resume() {
-  is_paused_ = false;
+void Process::execute(Task& task) {
   Process* const caller = std::exchange(scheduler_.running_, this);
-  for (Task& task : std::exchange(backlog_, {})) task();
+  task();
   scheduler_.running_ = caller;
-}
-
-void Process::kill() {
-  is_alive_ = false;
-  backlog_.clear();
-  scheduler_.drop_tasks_of(this);
 }
 
 }  // namespace pledger::sim

@@ -32,6 +32,7 @@ World::World(uint64_t seed, const Founding& given, bool is_traced)
 }
 
 World::~World() {
+  for (Process& process : processes_) process.kill();
   scheduler.clear();
   spdlog::default_logger()->sinks().clear();
 }

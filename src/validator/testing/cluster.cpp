@@ -4,8 +4,8 @@
 #include "crypto/random.h"
 #include "protocol/envelope.h"
 #include "protocol/routes.h"
+#include "testing/virtual_process.h"
 #include "validator/storage.h"
-#include "validator/testing/process.h"
 
 namespace pledger::validator::testing {
 namespace {
@@ -59,7 +59,7 @@ class Cluster::Machine final : public Transport, public Workers {
   store::MemoryFileSystem disk;
   const proof::Verifier* verifier;
   std::function<Duration()> proof_time = [] { return Duration{}; };
-  std::optional<Process> process;
+  std::optional<pledger::testing::VirtualProcess> process;
   std::optional<Node> node;
 
  private:
@@ -90,7 +90,7 @@ Cluster::~Cluster() = default;
 void Cluster::start(ValidatorId id) {
   Machine& machine = *machines_[id];
   PLEDGER_CHECK(!machine.node);
-  Process& one = machine.process.emplace(loop_);
+  auto& one = machine.process.emplace(loop_);
   machine.node.emplace(
       Setup{genesis_, id, secrets_[id], policy_},
       Ports{
