@@ -85,7 +85,7 @@ LongLedger::Draft LongLedger::draft(ledger::SealNumber number,
   ledger::Seal& seal = draft.seal;
   for (size_t row = 0; row < trades.size(); ++row) {
     const ledger::Statement& trade = trades[row];
-    seal.scan.rows[row] = {ledger::leaf_of(trade.contract, trade.notes), trade.delivery};
+    seal.scan.rows[row] = {ledger::leaf_of(trade), trade.delivery};
     seal.detail.rows[row] = {trade.nullifiers, trade.own_box};
   }
   seal.scan.changes.push_back({{pool::contract(), pool::kOutstandingField},

@@ -73,7 +73,7 @@ std::vector<const Transaction*> transactions_of(const Record& record) {
 }
 
 Prepared::Effects effects_of(const Statement& statement) {
-  Prepared::Effects effects{id_of(statement), leaf_of(statement.contract, statement.notes)};
+  Prepared::Effects effects{id_of(statement), leaf_of(statement)};
   std::ranges::transform(statement.nullifiers, effects.spends.begin(),
                          [&](const Nullifier& one) { return scoped(statement.contract, one); });
   return effects;

@@ -56,6 +56,9 @@ RecordId id_of(const Statement& statement);
 // The transaction's leaf in the note tree. The ledger hashes the contract in, so that no contract
 // can make another's notes.
 TreeHash leaf_of(const ContractId& contract, const Commitments& notes);
+inline TreeHash leaf_of(const Statement& statement) {
+  return leaf_of(statement.contract, statement.notes);
+}
 
 // A nullifier as the ledger stores it, so that no contract can block another's.
 Nullifier scoped(const ContractId& contract, const Nullifier& nullifier);

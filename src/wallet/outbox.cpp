@@ -106,7 +106,7 @@ void Outbox::on_built(Id id, const pool::State::Ptr& state, Result<pool::Built> 
     return free_slot();
   }
   const ledger::Statement& statement = built->statement;
-  save(*attempt, {ledger::leaf_of(statement.contract, statement.notes), std::move(built->effects)});
+  save(*attempt, {ledger::leaf_of(statement), std::move(built->effects)});
   await_saving(id, kSaveWhileProving);
   auto on_proof = with_attempt(id, [this](Attempt& proved, Result<ledger::Transaction> made) {
     if (!made) return on_fault(proved, made.error());

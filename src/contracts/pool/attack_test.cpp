@@ -40,7 +40,7 @@ TEST_F(Attack, TwoGrantsWithOneSaltStillHaveDifferentNullifiers) {
   const notes::ViewingKey mill = viewing_key(ledger.key(kMill));
   const auto nullifier_of_grant = [&] {
     const ledger::Statement sent = proved().statement;
-    const ledger::ScanRow row{ledger::leaf_of(sent.contract, sent.notes), sent.delivery};
+    const ledger::ScanRow row{ledger::leaf_of(sent), sent.delivery};
     const Effects effects = read_received(*ledger.state(), mill, kMill, kAlder, row).value();
     return piece_nullifier(ledger.state()->scope(), mill, effects.notes.at(0).note, 0);
   };
@@ -236,7 +236,7 @@ TEST_F(Attack, PaddedBytesAndInvalidPoints) {
 TEST_F(Attack, ABoxCopiedOntoAnotherLeafIsPassedOver) {
   const ledger::Statement sent = statement();
   const notes::ViewingKey mill = viewing_key(ledger.key(kMill));
-  ledger::ScanRow row{ledger::leaf_of(sent.contract, sent.notes), sent.delivery};
+  ledger::ScanRow row{ledger::leaf_of(sent), sent.delivery};
   ASSERT_TRUE(read_received(*ledger.state(), mill, kMill, kAlder, row));
 
   row.leaf = ledger::leaf_of(proof::contract_id("other/1"), sent.notes);

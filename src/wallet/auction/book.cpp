@@ -10,10 +10,6 @@ namespace {
 constexpr std::string_view kEntries = "auction_entries";
 constexpr std::string_view kAttempts = "auction_attempts";
 
-ledger::TreeHash leaf_of(const ledger::Statement& statement) {
-  return ledger::leaf_of(statement.contract, statement.notes);
-}
-
 }  // namespace
 
 Result<> AuctionBook::attach(Follower& follower, Store& store) {
