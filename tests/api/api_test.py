@@ -7,7 +7,8 @@ import unittest
 from decimal import Decimal
 
 from described import DESCRIPTION, OPERATIONS, Client, validate
-from local_cluster import PATIENCE_S, SOURCE, LocalCluster, eventually, running_cluster
+from local_cluster import SOURCE, LocalCluster, eventually, running_cluster
+from promises.program import PATIENCE_S
 
 PASSWORD = "a long enough password"
 

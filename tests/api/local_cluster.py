@@ -1,7 +1,6 @@
 """A real cluster for tests, run by the `pledger` that the environment variable PLEDGER names."""
 
 import json
-import os
 import re
 import socket
 import ssl
@@ -15,9 +14,9 @@ from pathlib import Path
 from typing import Any
 
 from promises.crew import wait_until
+from promises.program import PATIENCE_S, PLEDGER, met_sanitizer, run_exiting
 
 SOURCE = Path(__file__).parents[2]
-PATIENCE_S = 120  # For sanitizers on a busy machine. A passing test never waits this long.
 
 
 def eventually(holds: Callable[[], object], what: str) -> None:
@@ -26,10 +25,7 @@ def eventually(holds: Callable[[], object], what: str) -> None:
 
 
 def pledger(*arguments: str | Path, exits: int = 0) -> subprocess.CompletedProcess[str]:
-    done = subprocess.run([os.environ["PLEDGER"], *arguments], capture_output=True, text=True)
-    if done.returncode != exits:
-        raise AssertionError(f"{arguments} exited {done.returncode}:\n{done.stdout}{done.stderr}")
-    return done
+    return run_exiting(exits, PLEDGER, *arguments)
 
 
 def reserve_address(cleanup: ExitStack, port: int = 0) -> str:
@@ -82,7 +78,7 @@ class LocalCluster:
     def close(self) -> None:
         with self.scratch, self.ports:
             self.run("stop")
-            if "Sanitizer" in (logs := self.logs()) or "runtime error" in logs:
+            if met_sanitizer(logs := self.logs()):
                 raise AssertionError(logs)
 
 

@@ -1,7 +1,6 @@
 """A consortium founded as docs/governance.md says, in which each party keeps to its own folder."""
 
 import json
-import os
 import subprocess
 import tempfile
 from contextlib import ExitStack
@@ -10,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from local_cluster import eventually, is_ready, pledger, reserve_address
+from promises.program import configure, serve
 
 SHARES = {"alder": "600000.00", "birch": "300000.00", "cedar": "100000.00"}
 BANKS = list(SHARES)
@@ -69,7 +69,7 @@ class Consortium:
                           f'peer_listen = "{self.peers[index]}"\n'
                           f'client_listen = "{self.validators[index]}"\n')
         pledger("validator", "init", "--config", config)
-        self.spawn(f"{bank}-validator", "validator", "run", "--config", str(config))
+        self.spawn(f"{bank}-validator", "validator", config)
 
     def make_wallet(self, party: str, name: str | None = None) -> None:
         """Under another `name` it is a second copy, which restores from the seed."""
@@ -80,21 +80,19 @@ class Consortium:
         pledger("wallet", "init", home / "wallet", "--seed-file", self.folder / party / "keys/seed",
                 "--passphrase-file", home / "passphrase", "--charter", self.public / "charter",
                 "--listen", self.wallets[name], "--validator", *self.validators)
-        config = home / "wallet/wallet.toml"
-        config.write_text(config.read_text().replace("proving_ms = 1000", "proving_ms = 50"))
+        configure(home / "wallet/wallet.toml", proving_ms=50)
         self.start_wallet(name)
 
     def start_wallet(self, name: str) -> None:
-        self.spawn(name, "wallet", "run", "--config", f"{self.folder}/{name}/wallet/wallet.toml")
+        self.spawn(name, "wallet", self.folder / name / "wallet/wallet.toml")
         eventually(lambda: self.is_ready(name), f"the wallet of {name}")
 
     def is_ready(self, name: str) -> bool:
         assert self.processes[name].poll() is None, self.logs()
         return is_ready(self.wallets[name], self.folder / name / "wallet")
 
-    def spawn(self, name: str, *arguments: str) -> None:
-        with open(self.folder / f"{name}.log", "ab") as log:
-            self.processes[name] = subprocess.Popen([os.environ["PLEDGER"], *arguments], stderr=log)
+    def spawn(self, name: str, kind: str, config: Path) -> None:
+        self.processes[name] = serve(kind, config, self.folder / f"{name}.log")
 
     def crash_wallet(self, name: str) -> None:
         self.processes[name].kill()

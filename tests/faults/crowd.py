@@ -3,7 +3,7 @@
 import subprocess
 from pathlib import Path
 
-from promises.processes import PLEDGER, run
+from promises.program import PLEDGER, run
 from promises.record import Mishap, Tape
 
 

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from promises.processes import run
+from promises.program import run
 
 SIZE = "4g"  # It takes only the memory that its files do.
 

@@ -9,7 +9,8 @@ from contextlib import contextmanager
 from itertools import permutations, product
 
 from faults.rig import Rig
-from promises.processes import PLEDGER, Part, run
+from promises.processes import Part
+from promises.program import PLEDGER, run
 from promises.record import Minority
 from promises.wallets import Wallet
 

@@ -4,7 +4,8 @@ import threading
 from collections.abc import Iterable
 from pathlib import Path
 
-from promises.processes import Place, run
+from promises.processes import Place
+from promises.program import run
 
 ROUTER = "172.29.0.1"
 PORT = 7400

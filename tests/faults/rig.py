@@ -9,14 +9,14 @@ from faults.disk import Disk
 from faults.network import Network
 from promises.chain import PARTS
 from promises.forge import Forged
-from promises.processes import PLEDGER, Part, Place, configure, run
+from promises.processes import Part, Place
+from promises.program import PATIENCE_S, PLEDGER, configure, met_sanitizer, run
 from promises.record import Audit, Call
 from promises.recorder import Recorder, search
 
 RELAYS = 2
 PROVING_MS = 20
 MOVES_A_SECOND = 30
-PATIENCE_S = 120  # For sanitizers on a busy machine. A passing run never waits this long.
 MOST_AUDITS = 7
 SEALS_OF_PROGRESS = 4
 
@@ -119,7 +119,7 @@ class Rig:
     def stop_servers(self) -> None:
         self.recorder.together(part.stop for part in self.validators + self.relays)
         for part in [*self.validators, *self.relays, *self.recorder.wallets]:
-            if any(sign in part.log.read_text() for sign in ["Sanitizer", "runtime error"]):
+            if met_sanitizer(part.log.read_text()):
                 part.complain("met a sanitizer's error")
 
     def unmount(self) -> None:

@@ -1,8 +1,6 @@
 """A real cluster that logs everything, with a tap on every link between its parts."""
 
-import json
 import os
-import re
 import tomllib
 from http.client import HTTPConnection, HTTPSConnection
 from pathlib import Path
@@ -10,6 +8,7 @@ from typing import Any
 
 from described import Client
 from local_cluster import LocalCluster
+from promises.program import configure
 from taps import Taps, client_tls
 
 PARTIES = ["bank-01", "bank-02", "exporter-0001"]
@@ -22,14 +21,6 @@ def settings_of(folder: Path) -> Any:
 
 def config_of(folder: Path) -> Path:
     return folder / f"{folder.parent.name[:-1]}.toml"
-
-
-def reroute(folder: Path, setting: str, addresses: list[str]) -> None:
-    config = config_of(folder)
-    text, count = re.subn(rf"(?m)^{setting} = \[[^]]*\]", f"{setting} = {json.dumps(addresses)}",
-                          config.read_text())
-    assert count == 1
-    config.write_text(text)
 
 
 class TappedCluster(LocalCluster):
@@ -53,17 +44,17 @@ class TappedCluster(LocalCluster):
         return self.taps.open(PACKETS, inner)
 
     def tap_peers(self, validator: Path) -> None:
-        reroute(validator, "peers", [
+        configure(config_of(validator), peers=[
             self.tap("peers", settings_of(peer)["peer_listen"], peer / "keys/certificate.pem",
                      validator / "keys/certificate.pem") for peer in self.validators])
 
     def tap_validators(self, relay: Path) -> None:
-        reroute(relay, "validators", [
+        configure(config_of(relay), validators=[
             self.tap(f"to {one.name}", settings_of(one)["client_listen"],
                      one / "keys/certificate.pem") for one in self.validators])
 
     def tap_relays(self, wallet: Path) -> None:
-        reroute(wallet, "relays", [
+        configure(config_of(wallet), relays=[
             self.tap("members", settings_of(relay)["listen"],
                      relay / settings_of(relay)["certificate"], wallet / "member.pem")
             for relay in self.relays])

@@ -1,33 +1,15 @@
 """Running the parts of a cluster."""
 
-import json
-import os
-import re
 import signal
 import socket
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+from promises.program import serve
 from promises.record import Mishap, Tape
 
-PLEDGER = os.environ.get("PLEDGER", str(Path(__file__).parents[2] / "build/pledger"))
 TIME_TO_STOP_S = 60
-
-
-def run(*command: str | Path, feed: str = "") -> str:
-    done = subprocess.run(command, input=feed, capture_output=True, text=True)
-    if done.returncode != 0:
-        raise RuntimeError(f"{command} exited {done.returncode}:\n{done.stdout}{done.stderr}")
-    return done.stdout
-
-
-def configure(file: Path, **settings: object) -> None:
-    text = file.read_text()
-    for name, value in settings.items():
-        text, count = re.subn(f"(?m)^{name} = .*$", f"{name} = {json.dumps(value)}", text)
-        assert count == 1, f"{file} has no setting {name}"
-    file.write_text(text)
 
 
 @dataclass(frozen=True)
@@ -58,11 +40,8 @@ class Part:
 
     def start(self) -> None:
         if self.process is None:
-            with self.log.open("ab") as log:
-                self.process = subprocess.Popen(
-                    [*self.place.prefix, PLEDGER, "--log-level=trace", self.kind, "run", "--config",
-                     self.config],
-                    stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            self.process = serve(self.kind, self.config, self.log, self.place.prefix,
+                                 ["--log-level=trace"])
 
     def signal(self, number: int) -> None:
         if self.process is not None:

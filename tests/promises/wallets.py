@@ -9,7 +9,8 @@ from typing import Any
 
 from promises.https import Server
 from promises.parties import PARTIES, Party, balances_in, to_cents, to_text
-from promises.processes import PLEDGER, Part, Place, configure, run
+from promises.processes import Part, Place
+from promises.program import PLEDGER, configure, run
 from promises.record import BalanceRead, HistoryRead, StatementRead, Tape
 
 NEWEST_PAGE = 12

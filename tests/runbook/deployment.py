@@ -5,8 +5,9 @@ import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
-from local_cluster import PATIENCE_S, eventually, is_ready, pledger, reserve_address
+from local_cluster import eventually, is_ready, pledger, reserve_address
 from machine import Machine
+from promises.program import PATIENCE_S
 
 HOST = "127.0.0.1"
 
