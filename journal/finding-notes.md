@@ -19,9 +19,20 @@ From `notes_bench`, for seals of 500 rows. An exporter has 40 counterparties, an
 | Tags, through OpenSSL's AES | 0.125 µs | 9 to 12 µs | 2 s; 150 to 190 s |
 | Tags, with VAES (8e1989a) | 0.022 µs | 1.6 to 2.1 µs | 0.4 s; 26 to 35 s |
 
-Trial decryption was built only as that loop, not into a wallet. It would take 8 to 10% of a core to
-follow, and 160 s or more to restore on four. Tags cost in proportion to counterparties, so without
-VAES they would lose to it for a bank with more than about 13,000.
+Commit 2ed624c builds trial decryption into the real wallet: each row has a one-time key, under which
+the sender's id is encrypted for the receiver. The follower's tests pass on it. With
+`bench/wallet/run 1500000`, half a million rows, one run each:
+
+| | Tags | Trial decryption |
+| --- | --- | --- |
+| CPU for an exporter's restore | 2.1 s | 29.6 s |
+| CPU for a bank's | 4.0 s | 31.7 s, for 17% more rows than the exporter's |
+| Following 2,000 tx/s, of a core | exporter 0.5 to 0.8%, bank 1.2% | 10.1 to 11.1% for either |
+| Bytes a transaction | 242 | 274 |
+
+So it misses both targets for following, and by multiplying takes about 230 s on four cores to restore
+over 50 million notes. Tags cost in proportion to counterparties, so without VAES they would lose to
+it for a bank with more than about 13,000.
 
 OpenSSL's tags met every target for one wallet. The VAES path came from the benchmark, where 3,040
 wallets share a machine and test 490 million pairs a second at the peak. It is hand-written AES
@@ -46,12 +57,44 @@ work; I had expected them to matter more than moving and hashing the bytes.
   sits beside 3,040 members. Each field is now shared until it changes. This was reasoned, not timed.
 - **The genesis would have made every wallet read detail files for ever.** Opening notes are
   transactions under the member's key that its wallet did not make. So everyone reads the genesis's
-  detail file, and it triggers nothing. A restored wallet does pay 963 bytes a transaction from then
-  on, against 241.
+  detail file, and it triggers nothing.
 - **Fixed ranges choked a slow link.** Four ranges of 2 MB were hedged and timed out, and the copies
   slowed the rest. A test at 100 kB/s caught it; ranges now shrink to half a second each.
 - **A bank took 1.6 s to start**, reading again up to 750,000 rows since its last saved cursor. It is
   now saved after 100,000 on average.
+
+## When a restored wallet stops reading details
+
+A wallet needs the detail row of any transaction of its own that it did not make, and must not ask for
+that row alone. At first it read every detail file for ever from the first such seal: 963 bytes a
+transaction against a target of 256. That showed a relay one seal with a transaction of the member.
+Only the last option below was built.
+
+| Option | Why not |
+| --- | --- |
+| Stop after some time without such a transaction | The stop dates the last one, and each new start shows another |
+| Stop at fixed seals | A second copy shows one seal in each period, without bound |
+| Read all details in every restore, and then stop | It shows nothing, but a store cannot tell new from lost. Every new wallet would fetch four times the bytes, as would 3,040 wallets in a benchmark's first seconds |
+| Put the own box in the scan file | Every wallet pays 528 bytes more |
+| **Stop once, 72 seals after the start; begin again only for good** | Chosen |
+
+A lost store's transactions name a root from before the start, so they commit within the window of 64
+seals or never. Eight more allow for a validator that lags. Exactness does not rest on that number: a
+later transaction just turns the reading on again. The price is that a store which is restored and
+then meets a live copy shows two seals where it showed one. A restored exporter and bank now follow at
+241.6 bytes a transaction, from 18 s after their start.
+
+While writing this down I saw an older leak, which is not mended: the cursor is saved at seals with
+something for the wallet, so where a restarted wallet reads on from often shows one such seal.
+
+## A driver's scanning
+
+At 20,000 tx/s a driver's `scan` threads took 0.6 to 0.8 of a core for 250 wallets, and I expected tags
+to be most of it. They run at 1.7 billion pairs a second, which for 247 exporters and 3 banks is 0.23 of
+a core. A profile of one driver's share of that load puts most of the rest in the group operations and
+key exchanges of its own 1,667 transactions a second, which those threads also build and seal. I found
+no easy gain. The salts and tags are now copied into columns once for all wallets, which
+[owned history](owned-history.md) needed; that was not timed by itself.
 
 ## The tree
 

@@ -36,8 +36,9 @@ TEST(HoardValues, HalfHaveTheSpreadOfTheBenchmarksAmountsAndTheRestAreHalfAsLarg
     change += values[2 * i + 1];
   }
   std::ranges::sort(amounts);
-  const double one_sigma = double(amounts[kEach * 841 / 1000].cents) / amounts[kEach / 2].cents;
-  EXPECT_NEAR(std::log(one_sigma), 1.5, 0.05);
+  const Amount median = amounts[kEach / 2];
+  const Amount one_sigma_up = amounts[kEach * 841 / 1000];
+  EXPECT_NEAR(std::log(one_sigma_up.cents) - std::log(median.cents), 1.5, 0.05);
   EXPECT_NEAR(change.cents / 1e12, 1.0 / 3, 0.02);
 }
 
