@@ -18,6 +18,7 @@ void Rehearsal::open(const pool::Output& note) {
 void Rehearsal::receive(const pool::Output& note) {
   at_next_seal([this, note] {
     open(note);
+    ++received_;
     plan_soon();
   });
 }
@@ -31,6 +32,7 @@ void Rehearsal::enter(Want want, Done done) {
 
 void Rehearsal::admit(const Want& want) {
   covered_.erase(want.ticket);
+  pending_.at(want.ticket).received = received_;
   if (!covers(planner_.projected(), want.needs())) return planner_.refuse(want);
   covered_.insert(want.ticket);
   planner_.admit(want);
@@ -101,7 +103,13 @@ void Rehearsal::check(const Job& job) {
 }
 
 // A refusal waits until the sealed balances lack its amounts, or all earlier requests are sealed.
+// It is given up if another member has sent enough meanwhile.
 void Rehearsal::send(const Job& job) {
+  const auto is_void = [&](Ticket ticket) {
+    const Pending& pending = pending_.at(ticket);
+    return pending.received < received_ && covers(planner_.projected(), pending.want.needs());
+  };
+  if (job.refuses && std::ranges::any_of(job.tickets, is_void)) return give_up(job);
   const auto is_undecided = [&](Ticket ticket) {
     return covers(balances_, pending_.at(ticket).want.needs()) && !covered_.empty() &&
            *covered_.begin() < ticket;
@@ -112,17 +120,19 @@ void Rehearsal::send(const Job& job) {
   loop_.after(timing_.commit, [this, job] { judge(job); });
 }
 
-void Rehearsal::judge(const Job& job) {
-  if (fails()) {
-    planner_.abandon(job);
-    for (const Piece& input : job.inputs) busy_.erase(input.id);
-    for (const Ticket ticket : job.tickets) pending_.at(ticket).has_job = false;
-    planner_.withdraw_waiting();
-    for (const auto& [ticket, pending] : pending_) {
-      if (!pending.has_job) admit(pending.want);
-    }
-    return plan_soon();
+void Rehearsal::give_up(const Job& job) {
+  planner_.abandon(job);
+  for (const Piece& input : job.inputs) busy_.erase(input.id);
+  for (const Ticket ticket : job.tickets) pending_.at(ticket).has_job = false;
+  planner_.withdraw_waiting();
+  for (const auto& [ticket, pending] : pending_) {
+    if (!pending.has_job) admit(pending.want);
   }
+  plan_soon();
+}
+
+void Rehearsal::judge(const Job& job) {
+  if (fails()) return give_up(job);
   for (const Ticket ticket : job.tickets) pending_.extract(ticket).mapped().done(!job.refuses);
   at_next_seal([this, job] {
     planner_.finish(job);

@@ -54,6 +54,7 @@ class Rehearsal {
     Want want;
     Done done;
     bool has_job = false;
+    size_t received = 0;  // Notes from others, when it was last judged.
   };
 
   void admit(const Want& want);
@@ -62,6 +63,7 @@ class Rehearsal {
   void run(std::vector<Job> jobs);
   void check(const Job& job);
   void send(const Job& job);
+  void give_up(const Job& job);
   void judge(const Job& job);
   void at_next_seal(Task task);
 
@@ -77,6 +79,7 @@ class Rehearsal {
   Balances balances_;
   std::set<notes::PieceId> busy_;
   Counts counts_;
+  size_t received_ = 0;
   size_t proving_ = 0;
   Ticket next_ticket_ = 1;
   ledger::Position next_position_ = 0;
