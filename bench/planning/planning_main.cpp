@@ -67,6 +67,7 @@ class Play {
            {std::pair{opening.room, &pool::as_room}, {opening.drawn, &pool::as_debt}}) {
         for (const auto& note : cut(total, side, notes, options, timing.seed)) party.open(note);
       }
+      party.start();
     }
   }
 

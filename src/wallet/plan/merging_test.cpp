@@ -51,7 +51,7 @@ TEST(Merging, WhatAFileLeavesIsMergedWithinMinutes) {
 TEST(Merging, AnIdleHoardInALargeConsortiumMergesSeldomButWhereItCounts) {
   Party party({.slots = kManySlots}, {.members = 3'040});
   open_hoard(party);
-  party.rehearsal.receive({pool::as_room({10})});
+  party.rehearsal.start();
   party.loop.run_for(600s);
   const size_t merges = party.rehearsal.counts().proofs;
   EXPECT_GE(merges, 20U);

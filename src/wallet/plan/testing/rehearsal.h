@@ -37,6 +37,8 @@ class Rehearsal {
   // A note that is already sealed, and one that has just committed.
   void open(const pool::Output& note);
   void receive(const pool::Output& note);
+  // As a wallet does once it is open, so that it tidies before any request comes.
+  void start() { plan_soon(); }
   // The ticket is chosen here.
   void enter(Want want, Done done);
 
