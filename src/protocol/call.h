@@ -24,7 +24,7 @@ constexpr Answer last_value(Answer) { return Answer::unknown; }
 struct Reply {
   Answer answer = Answer::unknown;
   ledger::Receipt receipt;
-  // The validator's newest seal, which vouches for a feed that came through a cache.
+  // The newest seal that the validator would serve, or 0. It vouches for a feed from a cache.
   ledger::SealNumber seal = 0;
   ledger::SealHash seal_hash;
   // What wallets choose validators and time their hedges by. The rest of a call's wait is the way.

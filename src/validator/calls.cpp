@@ -45,8 +45,9 @@ Respond Calls::sealing_replies(const crypto::Key& key, HttpRespond respond) {
                               .held_us = static_cast<uint32_t>(held.count()),
                               .usual_wait_us = static_cast<uint32_t>(usual_wait().count())};
         if (const Replica* replica = supervisor_.replica()) {
-          reply.seal = replica->head().seal.number;
-          reply.seal_hash = replica->head().seal_hash;
+          const NamedSeal seal = replica->witnessed_seal();
+          reply.seal = seal.number;
+          reply.seal_hash = seal.hash;
         }
         context_.metrics.count(outcome.answer);
         respond({200,

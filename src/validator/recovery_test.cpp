@@ -339,6 +339,14 @@ TEST(Recovery, AValidatorThatDiffersGivesNoReceiptSealOrConfirmationOfItsOwn) {
     ASSERT_EQ(story.status(odd).position, story.status(sound).position + 1);
     EXPECT_THAT(answers, ::testing::UnorderedElementsAre(Answer::unknown, Answer::unavailable));
     EXPECT_FALSE(story.status(odd).ready);
+
+    // A wallet that is told of a seal that the others lack stops for good.
+    ASSERT_NE(story.status(odd).seal_hash, story.status(sound).seal_hash);
+    EXPECT_LT(story.call(odd, protocol::Confirm{}).seal, next);
+    story.cluster.kill(odd);
+    story.cluster.start(odd);
+    story.loop.run_for(1s);
+    EXPECT_LT(story.call(odd, protocol::Confirm{}).seal, next);
   }
 }
 

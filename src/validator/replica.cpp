@@ -51,7 +51,8 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
       repair_(context, storage.archive()),
       agreement_(context, replay_, storage.archive(), std::bind_front(&Replica::fault, this)),
       ticker_(context.threads.loop, [this] { tick(); }) {
-  feed_.reset(storage.archive(), head().seal.number);
+  published_ = {head().seal.number, head().seal_hash};
+  feed_.reset(storage.archive(), published_.number);
   ticker_.ring_soon();
 }
 
@@ -189,16 +190,19 @@ void Replica::await_witness(Progress progress) {
 void Replica::release_witnessed() {
   if (faulted_) return;
   const order::Index through = witness_.through();
-  auto& receipts = unwitnessed_receipts_;
-  for (; !receipts.empty() && receipts.front().index <= through; receipts.pop_front()) {
-    spreading_.judged(receipts.front());
-  }
   std::vector<SharedSealed> seals;
   for (auto& held = unwitnessed_seals_;
        !held.empty() && held.front()->header.closed_at.index <= through; held.pop_front()) {
     seals.push_back(std::move(held.front()));
   }
-  if (!seals.empty()) feed_.publish(std::move(seals));
+  if (!seals.empty()) {
+    published_ = {seals.back()->header.number, ledger::hash_of(seals.back()->header)};
+    feed_.publish(std::move(seals));
+  }
+  auto& receipts = unwitnessed_receipts_;
+  for (; !receipts.empty() && receipts.front().index <= through; receipts.pop_front()) {
+    spreading_.judged(receipts.front());
+  }
   confirmations_.answer_due();
   update_state();
 }

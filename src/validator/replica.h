@@ -17,6 +17,11 @@
 
 namespace pledger::validator {
 
+struct NamedSeal {
+  ledger::SealNumber number = 0;
+  ledger::SealHash hash;
+};
+
 // One start of a validator on open storage. It holds the jobs and passes events between them, all
 // on the node's loop.
 class Replica {
@@ -32,6 +37,8 @@ class Replica {
   void lower_max_old_disks(ValidatorId count) { ordering_.tell().lower_max_old_disks(count); }
 
   const Head& head() const { return replay_.head(); }
+  // The newest that a peer has vouched for, or number 0. Only this may be named to a client.
+  NamedSeal witnessed_seal() const { return is_trusted() ? published_ : NamedSeal{}; }
   Status status() const;
 
  private:
@@ -61,6 +68,7 @@ class Replica {
   Instant tick_due_;
   std::deque<Judged> unwitnessed_receipts_;
   std::deque<SharedSealed> unwitnessed_seals_;
+  NamedSeal published_;
 
   Pace pace_;
   BodyStore bodies_;
