@@ -12,6 +12,9 @@ constexpr Duration kCopyTimeout = 4s;
 // The answers to other calls may soon show that a copy is overdue after all.
 constexpr Duration kSecondLook = 50ms;
 constexpr Duration kProbeGap = 250ms;
+// Longer than an election. After that, further records would only be turned away too.
+constexpr Duration kOutageShowsAfter = 1s;
+constexpr size_t kMostOutInOutage = 128;
 constexpr uint32_t kCopiesByOneRoute = 3;
 
 // With no more records out than this, the loop has time to seal, and a hand-over only adds a wait.
@@ -96,8 +99,15 @@ std::optional<Client::OpenCall> Client::end(CallId id) {
   return std::move(call.mapped());
 }
 
+bool Client::is_in_outage() const {
+  return !overdue_.empty() && longest_wait() > kOutageShowsAfter &&
+         newest_answered_ < loop_.now() - kOutageShowsAfter;
+}
+
 void Client::send_unsent() {
-  for (; !unsent_.empty() && window_.out() < window_.size(loop_.now()); unsent_.pop_front()) {
+  size_t most_out = window_.size(loop_.now());
+  if (is_in_outage()) most_out = std::min(most_out, kMostOutInOutage);
+  for (; !unsent_.empty() && window_.out() < most_out; unsent_.pop_front()) {
     const auto call = calls_.find(unsent_.front());
     if (call == calls_.end()) continue;
     window_.enter();

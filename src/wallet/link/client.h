@@ -90,6 +90,7 @@ class Client {
 
   CallId begin(protocol::Call call, Done done);
   std::optional<OpenCall> end(CallId id);
+  bool is_in_outage() const;
   void send_unsent();
   void send_again(CallId id, OpenCall& open);
   bool may_hedge(CallId id, const OpenCall& open);
