@@ -66,6 +66,13 @@ def pause_validators(chance: Chance) -> Lasting:
         yield
 
 
+@fault("stalls")
+def slow_validators(chance: Chance) -> Lasting:
+    with harms.stuttering(chance.rig, chance.minority()):
+        time.sleep(2)  # So that a leader is handing over during what follows.
+        yield
+
+
 @fault("validators", keeps_quorum=False)
 def kill_a_majority(chance: Chance) -> Lasting:
     with killed(chance.some(chance.rig.validators, len(chance.rig.validators) // 2 + 1)):

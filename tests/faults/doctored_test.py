@@ -13,9 +13,10 @@ from typing import Any, TypeVar
 from promises.chain import WINDOW, Ledger, Row
 from promises.clerks import FINAL, REF_MARK
 from promises.evidence import Evidence, key_of
+from promises.ledger_checks import wallets_rows
 from promises.parties import to_cents, to_text
 from promises.record import (Audit, BalanceRead, Call, EventsRead, FeedRead, HistoryRead, Minority,
-                             Mishap, Request, Search, StatementRead, StatusRead, Upload)
+                             Mishap, Request, Search, Start, StatementRead, StatusRead, Upload)
 from promises.recorder import RESTORED, search
 from promises.report import CHECKS, examine
 
@@ -175,6 +176,13 @@ def commit_in_a_minority(seen: Evidence) -> None:
     cut.validators = [one for one in range(3) if one not in cut.validators]
 
 
+@breaks("one_leader_a_term")
+def elect_two_leaders(seen: Evidence) -> None:
+    reads = seen.record.of(StatusRead)
+    leader = next(read for read in reads if read.leads_term)
+    reads.append(replace(leader, validator=leader.validator + 1))
+
+
 @breaks("validators_recover")
 def leave_a_validator_behind(seen: Evidence) -> None:
     last(seen, StatusRead, is_last=True).ready = False
@@ -193,6 +201,17 @@ def log_a_reference(seen: Evidence) -> None:
     seen.record.of(Search).append(search(log))
 
 
+@breaks("transactions_are_alike")
+def send_a_longer_transaction(seen: Evidence) -> None:
+    wallets_rows(seen)[-1].size += 1
+
+
+@breaks("no_value_repeats")
+def use_a_box_again(seen: Evidence) -> None:
+    first, *_, newest = wallets_rows(seen)
+    newest.samples = newest.samples[:-8] + first.samples[-8:]
+
+
 @breaks("nothing_crashes_or_hangs")
 def crash(seen: Evidence) -> None:
     seen.record.of(Mishap).append(Mishap("a validator ended by itself"))
@@ -206,6 +225,12 @@ def draw_twice(seen: Evidence) -> None:
 @breaks("exactly_once")
 def draw_what_nobody_asked_for(seen: Evidence) -> None:
     draw(seen)["ref"] = "another"
+
+
+@breaks("exactly_once")
+def enter_what_was_called_a_conflict(seen: Evidence) -> None:
+    for request in seen.requests_of[key_of(last(seen, Request, status="committed"))]:
+        request.status = "conflict"
 
 
 @breaks("answers_are_the_ledgers")
@@ -223,6 +248,17 @@ def call_a_new_request_a_conflict(seen: Evidence) -> None:
     last(seen, Request).status = "conflict"
 
 
+@breaks("repeats_are_flagged")
+def call_a_new_request_a_repeat(seen: Evidence) -> None:
+    seen.requests_of[key_of(last(seen, Request))][0].repeat = True
+
+
+@breaks("repeats_are_flagged")
+def call_a_repeat_new(seen: Evidence) -> None:
+    shown = last(seen, Request, status="committed")
+    seen.record.of(Request).append(replace(shown, verb="enter", sent=shown.done + 1, repeat=False))
+
+
 @breaks("every_request_is_answered")
 def leave_a_request_pending(seen: Evidence) -> None:
     for request in seen.requests_of[key_of(last(seen, Request))]:
@@ -232,6 +268,13 @@ def leave_a_request_pending(seen: Evidence) -> None:
 @breaks("saved_requests_are_kept")
 def forget_a_saved_request(seen: Evidence) -> None:
     last(seen, Request, verb="ask").status = "not_found"
+
+
+@breaks("saved_requests_finish_alone")
+def wait_for_the_clerk_to_come_back(seen: Evidence) -> None:
+    for request in seen.record.of(Request):
+        if request.verb == "come_back":
+            request.status = "pending"
 
 
 @breaks("limits_hold")
@@ -262,6 +305,14 @@ def leave_a_gap_in_the_history(seen: Evidence) -> None:
     del last(seen, HistoryRead, wallet="wallet check-bank-2-0", is_last=False).entries[-2]
 
 
+@breaks("history_is_a_prefix")
+def show_an_old_history_after_a_start(seen: Evidence) -> None:
+    """It has shown nothing before, so only its start says that this is old."""
+    restored = last(seen, Start, wallet=f"wallet check-exporter-3-{RESTORED}")
+    seen.record.of(HistoryRead).append(HistoryRead(
+        "check-exporter-3", restored.wallet, restored.time + 0.001, restored.time + 0.002, []))
+
+
 @breaks("copies_agree")
 def miss_an_entry_in_a_restore(seen: Evidence) -> None:
     history(seen).remove(draw(seen))
@@ -276,6 +327,14 @@ def keep_a_note_locked(seen: Evidence) -> None:
 def show_a_commit_as_pending_again(seen: Evidence) -> None:
     shown = last(seen, Request, status="committed")
     seen.record.of(Request).append(replace(shown, sent=shown.done + 1, status="pending"))
+
+
+@breaks("commits_stay_shown")
+def start_without_another_copys_commit(seen: Evidence) -> None:
+    shown = last(seen, Request, status="committed")
+    seen.record.of(Start).append(Start("another", shown.done + 1))
+    seen.record.of(Request).append(
+        replace(shown, wallet="another", sent=shown.done + 2, status="not_found"))
 
 
 @breaks("approvals_come_first")
@@ -308,6 +367,16 @@ def forget_a_file(seen: Evidence) -> None:
 def repeat_an_event(seen: Evidence) -> None:
     entries = last(seen, EventsRead).entries
     entries.append(entries[-1])
+
+
+@breaks("entries_never_change")
+def stream_other_balances(seen: Evidence) -> None:
+    last(seen, EventsRead).entries[-1]["balances"]["cash"] += "0"
+
+
+@breaks("entries_are_dated_by_seals")
+def date_a_restored_entry_today(seen: Evidence) -> None:
+    draw(seen)["time"] = history(seen)[-1]["time"]
 
 
 @breaks("statements_add_up")

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from itertools import permutations, product
 
 from faults.rig import Rig
+from promises.crew import Crew
 from promises.processes import Part
 from promises.program import PLEDGER, run
 from promises.record import Minority
@@ -44,6 +45,18 @@ def paused(parts: Parts) -> Lasting:
     yield
     for part in parts:
         part.signal(signal.SIGCONT)
+
+
+@contextmanager
+def stuttering(rig: Rig, parts: Parts) -> Lasting:
+    """They run for a tenth of the time, and are never silent for long enough to seem dead."""
+    def stall() -> None:
+        with paused(parts):
+            time.sleep(0.135)
+    crew = Crew(rig.tape)
+    crew.repeat(stall, 0.015)
+    yield
+    crew.finish()
 
 
 @contextmanager

@@ -48,6 +48,8 @@ class Row:
     id: str = ""
     anchor: int = 0
     root: str = ""
+    size: int = 0
+    samples: bytes = b""  # Eight bytes of each value that should look random.
 
     def spends(self) -> list[bytes]:
         return [self.nullifiers[at:at + 32] for at in range(0, len(self.nullifiers), 32)]
@@ -60,6 +62,11 @@ class Seal:
     fingerprints: list[str]
     size: int
     rows: list[Row]
+
+
+def samples_of(notes: bytes, delivery: bytes, own_box: bytes) -> bytes:
+    """The three commitments, the salt, both tags and both boxes."""
+    return b"".join([notes[:8], notes[32:40], notes[64:72], delivery[8:40], own_box[:8]])
 
 
 def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator[Row]:
@@ -85,7 +92,8 @@ def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator
                          details.take(wire.OWN_BOX_BYTES))
             records.take(wire.PROOF_BYTES)
             yield Row(position, contract, nullifiers,
-                      digest("pledger.transaction", *statement).hex(), anchor, root.hex())
+                      digest("pledger.transaction", *statement).hex(), anchor, root.hex(),
+                      sum(map(len, statement)), samples_of(*statement[2:]))
         position += 1
 
 
@@ -122,6 +130,9 @@ class Ledger:
 
     def seal(self, seal: int) -> Seal | None:
         return self.seals[seal - self.first] if self.first <= seal <= self.last else None
+
+    def seal_of(self, position: int) -> Seal | None:
+        return self.seal(self.first + bisect_right(self.ends, position))
 
     def heads_at(self, position: int) -> range:
         """Each seal that was the newest at some moment when this many positions were taken."""

@@ -24,6 +24,7 @@ class Office:
         self.clerks = [f"clerk-{number}" for number in range(party.clerks)]
         self.serials = itertools.count()
         self.orders: list[Order] = []
+        self.left_alone: list[tuple[Wallet, Order]] = []
         self.give_up_at = math.inf
         self.last_event = 0
         self.answers = 0  # That were final, and came from the ledger.
@@ -89,6 +90,18 @@ class Office:
         if self.settle(clerk, order) == "refused" and self.dice.random() < 0.2:
             self.settle(clerk, replace(order, amount=order.amount // 2 + 1), "try_again")
         time.sleep(self.dice.expovariate(5))
+
+    def enter_and_leave(self) -> None:
+        """Nobody repeats it or asks after it, so only the wallet can bring it to its answer."""
+        if self.party.approval_above is None:
+            wallet, order = self.dice.choice(self.wallets), self.new_order()
+            self.left_alone.append((wallet, order))
+            exchange(wallet, self.clerks[0], "enter", order, 0)
+
+    def come_back(self) -> None:
+        for wallet, order in self.left_alone:
+            if exchange(wallet, self.clerks[0], "come_back", order, 0).status not in FINAL:
+                self.settle(self.clerks[0], order)
 
     def read(self) -> None:
         wallet = self.dice.choice(self.wallets)

@@ -4,7 +4,7 @@ import re
 from collections import defaultdict
 from itertools import pairwise
 
-from promises.chain import WINDOW
+from promises.chain import WINDOW, Row
 from promises.evidence import Cases, Evidence, group
 from promises.record import Audit, Call, FeedRead, Minority, Mishap, Note, Search, StatusRead
 from promises.validators import VERDICTS
@@ -142,6 +142,13 @@ def minorities_refuse(seen: Evidence) -> Cases:
                     yield call.answer not in ["confirmed", *VERDICTS], (call, cut)
 
 
+def one_leader_a_term(seen: Evidence) -> Cases:
+    leaders: dict[int, int] = {}
+    for read in seen.record.of(StatusRead):
+        if read.leads_term:
+            yield leaders.setdefault(read.leads_term, read.validator) == read.validator, read
+
+
 def validators_recover(seen: Evidence) -> Cases:
     for read in seen.record.of(StatusRead):
         if read.is_last:
@@ -160,6 +167,25 @@ def audits_agree(seen: Evidence) -> Cases:
 def nothing_private_shows(seen: Evidence) -> Cases:
     for search in seen.record.of(Search):
         yield not search.found, search
+
+
+def wallets_rows(seen: Evidence) -> list[Row]:
+    return [row for row in seen.ledger.rows.values() if row.id and row.id not in seen.made]
+
+
+def transactions_are_alike(seen: Evidence) -> Cases:
+    for rows in group(wallets_rows(seen), lambda row: row.contract).values():
+        for row in rows:
+            yield row.size == rows[0].size, (row, rows[0])
+
+
+def no_value_repeats(seen: Evidence) -> Cases:
+    """A wallet that is rolled back, or copied, could draw the same randomness again."""
+    met: set[bytes] = set()
+    for row in wallets_rows(seen):
+        samples = {row.samples[at:at + 8] for at in range(0, len(row.samples), 8)}
+        yield met.isdisjoint(samples) and 8 * len(samples) == len(row.samples), row
+        met |= samples
 
 
 def nothing_crashes_or_hangs(seen: Evidence) -> Cases:
@@ -182,5 +208,6 @@ CHECKS = [
     commits_last, refusals_are_final, one_chain, reads_are_a_prefix, no_nullifier_twice,
     spent_is_true, only_recent_roots_commit, recent_roots_are_accepted, seals_do_not_bunch,
     transcripts_decide, invalid_means_invalid, nothing_is_dropped, not_taken_means_not_taken,
-    confirms_are_current, order_follows_time, minorities_refuse, validators_recover, audits_agree,
-    nothing_private_shows, nothing_crashes_or_hangs]
+    confirms_are_current, order_follows_time, minorities_refuse, one_leader_a_term,
+    validators_recover, audits_agree, nothing_private_shows, transactions_are_alike,
+    no_value_repeats, nothing_crashes_or_hangs]

@@ -30,7 +30,7 @@ def status_in(code: int, view: Any) -> str:
 def exchange(wallet: Wallet, clerk: str, verb: str, order: Order, wait_s: int) -> Request:
     store, sent = wallet.store, time.monotonic()
     content = vars(order) | {"amount": to_text(order.amount)}
-    if verb == "ask":
+    if verb in ["ask", "come_back"]:
         query = urlencode({"operation": order.operation, "ref": order.ref, "wait": wait_s})
         code, view = wallet.ask("GET", f"/v1/requests?{query}", clerk=clerk)
     elif verb in ["approve", "reject"]:
@@ -42,7 +42,7 @@ def exchange(wallet: Wallet, clerk: str, verb: str, order: Order, wait_s: int) -
         wallet.party.name, wallet.name, wallet.store_since(store), clerk, verb, order.operation,
         order.ref, order.amount, order.counterparty, sent, time.monotonic(), status_in(code, view),
         to_cents(view.get("amount", "0")), (view.get("receipt") or {}).get("position", 0),
-        (view.get("reason") or {}).get("code", "")))
+        (view.get("reason") or {}).get("code", ""), view.get("repeat")))
 
 
 def upload(wallet: Wallet, clerk: str, orders: list[Order], known_as: str) -> tuple[str, str]:

@@ -50,6 +50,14 @@ class StatusRead:
     seal: int
     seal_hash: str
     is_last: bool = False
+    leads_term: int = 0  # Zero unless it says that it leads.
+
+
+@dataclass
+class Start:
+    """A wallet's process was about to be started."""
+    wallet: str
+    time: float
 
 
 @dataclass
@@ -59,7 +67,9 @@ class Request:
     wallet: str
     store: int  # Rises when the wallet's store is wiped or rolled back.
     clerk: str
-    verb: str  # `enter`, `try_again`, `ask`, `approve`, `reject`, or `upload` for a file's row.
+    # `enter`, `try_again`, `ask`, `approve` or `reject`; `upload` for a file's row; or `come_back`
+    # to ask, at the very end, after a request that got no call but its first.
+    verb: str
     operation: str
     ref: str
     amount: int
@@ -70,6 +80,7 @@ class Request:
     shown_amount: int = 0
     position: int = 0
     reason: str = ""
+    repeat: bool | None = None
 
 
 @dataclass
@@ -153,7 +164,7 @@ class Mishap:
 
 
 KINDS = {kind.__name__: kind for kind in [
-    Made, Call, FeedRead, StatusRead, Request, BalanceRead, HistoryRead, Upload, EventsRead,
+    Made, Call, FeedRead, StatusRead, Start, Request, BalanceRead, HistoryRead, Upload, EventsRead,
     StatementRead, Minority, Audit, Search, Note, Mishap]}
 Event = TypeVar("Event")
 

@@ -98,6 +98,7 @@ class Recorder:
             self.clerks.start(office.begin)
             self.clerks.repeat(office.read, 0.05)
             self.clerks.repeat(office.follow_events, 0.2)
+            self.clerks.repeat(office.enter_and_leave, 0.4)
             for clerk in office.clerks:
                 self.clerks.repeat(partial(office.work, clerk), 0)
         self.note("recording")
@@ -110,6 +111,7 @@ class Recorder:
         self.clerks.finish()
         self.raw_client.finish(self.patience_s)
         self.expect(self.wallets_are_idle, "the wallets to have nothing pending")
+        self.together(office.come_back for office in self.offices)
         time.sleep(QUIET_S)
         self.together(office.draw_everything for office in self.offices)
         self.note("restoring each wallet from its seed")

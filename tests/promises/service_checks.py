@@ -2,10 +2,13 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterator
+from datetime import datetime
+from typing import Any
 
 from promises.evidence import Cases, Evidence, entries_in, group, key_of
 from promises.parties import PARTIES, balances_in
-from promises.record import EventsRead, Request, StatementRead, Upload
+from promises.record import EventsRead, HistoryRead, Request, StatementRead, Upload
 
 
 def approvals_come_first(seen: Evidence) -> Cases:
@@ -58,6 +61,30 @@ def events_resume(seen: Evidence) -> Cases:
         yield streamed == book.entries, (party, len(streamed), len(book.entries))
 
 
+def views_shown(seen: Evidence) -> Iterator[tuple[str, dict[str, Any]]]:
+    """Each entry of each history and stream, with its party."""
+    reads: list[HistoryRead | EventsRead] = [*seen.record.of(HistoryRead),
+                                             *seen.record.of(EventsRead)]
+    return ((read.party, view) for read in reads for view in read.entries)
+
+
+def entries_never_change(seen: Evidence) -> Cases:
+    """But for the clerks' names, which are not on the ledger."""
+    first: dict[tuple[str, int], dict[str, Any]] = {}
+    for party, view in views_shown(seen):
+        lasting = view | {"entered_by": None, "approved_by": None}
+        earlier = first.setdefault((party, view["sequence"]), lasting)
+        yield lasting == earlier, (party, view, earlier)
+
+
+def entries_are_dated_by_seals(seen: Evidence) -> Cases:
+    for party, view in views_shown(seen):
+        if view["operation"] != "opening":
+            seal = seen.ledger.seal_of(view["receipt"]["position"])
+            time_ms = round(1000 * datetime.fromisoformat(view["time"]).timestamp())
+            yield seal is not None and seal.header.time_ms == time_ms, (party, view)
+
+
 def statements_add_up(seen: Evidence) -> Cases:
     for read in seen.record.of(StatementRead):
         book, entries = seen.books[read.party], read.statement["entries"]
@@ -68,4 +95,4 @@ def statements_add_up(seen: Evidence) -> Cases:
 
 
 CHECKS = [approvals_come_first, rejected_means_not_sent, files_add_up, saved_files_are_finished,
-          events_resume, statements_add_up]
+          events_resume, entries_never_change, entries_are_dated_by_seals, statements_add_up]

@@ -47,7 +47,8 @@ class Validators:
         status = self.statuses[validator] = json.loads(body) if code == 200 else {}
         if status or is_last:
             self.tape.add(StatusRead(validator, time.monotonic(), status.get("ready", False),
-                                     status.get("seal", 0), status.get("seal_hash", ""), is_last))
+                                     status.get("seal", 0), status.get("seal_hash", ""), is_last,
+                                     status["term"] if status.get("role") == "leader" else 0))
         return status
 
     def likely_ready(self) -> list[int]:

@@ -6,17 +6,26 @@ from collections import Counter
 from promises.clerks import FINAL
 from promises.evidence import Cases, Evidence, Floor, entries_in, group, key_of
 from promises.parties import PARTIES, SHORTFALLS, after, balances_in
-from promises.record import BalanceRead, HistoryRead, Request
+from promises.record import BalanceRead, HistoryRead, Request, Start
 
 SAVED = ["pending", "awaiting_approval"]
 # After these the call may be made again. Any other would show a clerk a failure.
 UNDECIDED = [*SAVED, "in_a_file", "done", "not_awaiting_approval", "lost", "not_found"]
+OUTCOMES = ["committed", "refused"]
+
+
+def may_have_entered(request: Request) -> bool:
+    return request.verb in ["enter", "try_again", "upload"] and request.status != "conflict"
+
+
+def starts_of(seen: Evidence, wallet: str) -> list[float]:
+    return [start.time for start in seen.record.of(Start) if start.wallet == wallet]
 
 
 def exactly_once(seen: Evidence) -> Cases:
     for key, entries in seen.entries_of.items():
         requests = seen.requests_of[key]
-        entered = {(request.amount, request.counterparty) for request in requests}
+        entered = {(one.amount, one.counterparty) for one in requests if may_have_entered(one)}
         rounds = 1 + sum(request.verb == "try_again" for request in requests)
         yield (len(entries) <= rounds and all(entry.status == "refused" for entry in entries[:-1])
                and all((entry.amount, entry.counterparty) in entered for entry in entries)
@@ -33,10 +42,13 @@ def answers_are_the_ledgers(seen: Evidence) -> Cases:
 
 
 def commits_stay_shown(seen: Evidence) -> Cases:
-    """Also once the wallet has been restored, from a backup or from its seed."""
+    """Also after a restore, and by any other copy of the wallet that has started since."""
     for requests in seen.requests_of.values():
-        for calls in group(requests, lambda request: request.wallet).values():
-            since = min((one.done for one in calls if one.status == "committed"), default=math.inf)
+        shown = [one for one in requests if one.status == "committed"]
+        anywhere = min((one.done for one in shown), default=math.inf)
+        for wallet, calls in group(requests, lambda request: request.wallet).items():
+            since = min([math.inf, *(one.done for one in shown if one.wallet == wallet),
+                         *(start for start in starts_of(seen, wallet) if start > anywhere)])
             for call in calls:
                 if call.sent > since:
                     yield call.status not in [*SAVED, "refused", "rejected", "not_found"], call
@@ -61,6 +73,18 @@ def conflicts_are_real(seen: Evidence) -> Cases:
                           for other in requests), request
 
 
+def repeats_are_flagged(seen: Evidence) -> Cases:
+    for requests in seen.requests_of.values():
+        for request in requests:
+            others = [one for one in requests if one is not request]
+            if request.repeat:
+                yield any(may_have_entered(one) and one.sent < request.done
+                          for one in others), request
+            elif request.repeat is not None and request.verb == "enter":
+                yield not any(one.wallet == request.wallet and one.status in OUTCOMES
+                              and one.done < request.sent for one in others), request
+
+
 def every_request_is_answered(seen: Evidence) -> Cases:
     for requests in seen.requests_of.values():
         for by_clerk in group(requests, lambda request: request.clerk).values():
@@ -79,6 +103,14 @@ def saved_requests_are_kept(seen: Evidence) -> Cases:
                     (saved.wallet, saved.store) == (asked.wallet, asked.store)
                     and saved.status in SAVED and saved.done < asked.sent
                     for saved in requests), asked
+
+
+def saved_requests_finish_alone(seen: Evidence) -> Cases:
+    for first, *later in seen.requests_of.values():
+        for call in later:
+            if call.verb == "come_back" and first.status == "pending" and (
+                    0 <= first.store == call.store):
+                yield call.status in OUTCOMES, (first, call)
 
 
 def limits_hold(seen: Evidence) -> Cases:
@@ -115,8 +147,9 @@ def what_is_sent_arrives(seen: Evidence) -> Cases:
 
 
 def shown_by(seen: Evidence, wallet: str) -> Floor:
-    """How many positions this copy of a wallet had shown its clerks to be taken."""
-    return Floor([*((one.done, one.position + 1) for one in seen.outcomes if one.wallet == wallet),
+    """How many positions this copy had shown to be taken, or anyone had before it started."""
+    return Floor([*((start, seen.taken.before(start)) for start in starts_of(seen, wallet)),
+                  *((one.done, one.position + 1) for one in seen.outcomes if one.wallet == wallet),
                   *((read.done, entry.position + 1) for read in seen.record.of(HistoryRead)
                     if read.wallet == wallet for entry in entries_in(read.entries))])
 
@@ -161,6 +194,6 @@ def copies_agree(seen: Evidence) -> Cases:
 
 CHECKS = [
     exactly_once, answers_are_the_ledgers, commits_stay_shown, receipts_name_transactions,
-    conflicts_are_real, every_request_is_answered, saved_requests_are_kept, limits_hold,
-    refusals_are_deserved, what_is_sent_arrives, balances_are_a_prefix, history_is_a_prefix,
-    copies_agree]
+    conflicts_are_real, repeats_are_flagged, every_request_is_answered, saved_requests_are_kept,
+    saved_requests_finish_alone, limits_hold, refusals_are_deserved, what_is_sent_arrives,
+    balances_are_a_prefix, history_is_a_prefix, copies_agree]

@@ -11,7 +11,7 @@ from promises.https import Server
 from promises.parties import PARTIES, Party, balances_in, to_cents, to_text
 from promises.processes import Part, Place
 from promises.program import PLEDGER, configure, run
-from promises.record import BalanceRead, HistoryRead, StatementRead, Tape
+from promises.record import BalanceRead, HistoryRead, Start, StatementRead, Tape
 
 NEWEST_PAGE = 12
 
@@ -44,6 +44,11 @@ class Wallet(Part):
         configure(self.config, provers=2, proving_ms=proving_ms)
         self.server = Server(str(self.place), (self.folder / "authority.pem").read_text())
         self.tokens["admin"] = tomllib.loads((self.folder / "admin.toml").read_text())["token"]
+
+    def start(self) -> None:
+        if self.process is None:
+            self.tape.add(Start(self.name, time.monotonic()))
+        super().start()
 
     def store_since(self, store: int) -> int:
         """A call that overlaps a change of store says nothing about either."""
