@@ -34,6 +34,10 @@ Result<Bytes> read_file(const std::filesystem::path& path) {
   return content;
 }
 
+Result<std::string> read_text_file(const std::filesystem::path& path) {
+  return read_file(path).map([](const Bytes& content) { return std::string(as_text(content)); });
+}
+
 Result<> write_file(const std::filesystem::path& path, ByteView content, Access access) {
   const auto folder = std::filesystem::absolute(path).parent_path();
   std::error_code reported_by_open;

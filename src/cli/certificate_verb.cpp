@@ -43,9 +43,9 @@ Result<> issue(const CertificateOptions& options) {
 }
 
 Result<> show_expiry(const CertificateOptions& options) {
-  const auto file = read_file(options.file);
+  const auto file = read_text_file(options.file);
   PLEDGER_TRY(file);
-  const auto expiry = net::expiry_of(std::string(as_text(*file)));
+  const auto expiry = net::expiry_of(*file);
   PLEDGER_TRY(expiry);
   fmt::print("{} is valid until {:%F}.\n", options.file.string(),
              fmt::gmtime(expiry->time_since_epoch().count()));

@@ -4,6 +4,7 @@
 #include "cli/verbs.h"
 #include "cluster/cluster.h"
 #include "cluster/files.h"
+#include "cluster/sample.h"
 #include "service/folder/folder.h"
 
 namespace pledger::cli {

@@ -29,9 +29,9 @@ Result<> save(const Caller& caller, const ClerkOptions& clerk, bool is_new) {
   if (is_new) body["name"] = clerk.name;
   if (!clerk.roles.empty()) body["roles"] = clerk.roles;
   if (!clerk.password_file.empty()) {
-    const auto content = read_file(clerk.password_file);
+    const auto content = read_text_file(clerk.password_file);
     PLEDGER_TRY(content);
-    body["password"] = std::string(absl::StripAsciiWhitespace(std::string(as_text(*content))));
+    body["password"] = std::string(absl::StripAsciiWhitespace(*content));
   }
   return caller.print(is_new ? caller.api.call("POST", "/v1/clerks", body)
                              : caller.api.call("PATCH", clerk.path(), body),

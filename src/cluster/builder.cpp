@@ -8,6 +8,7 @@
 #include "cluster/files.h"
 #include "cluster/hoard.h"
 #include "crypto/random.h"
+#include "relay/config.h"
 #include "service/folder/folder.h"
 #include "status/survey.h"
 #include "store/ageing.h"
@@ -134,7 +135,6 @@ class Builder {
     config.peer_listen = listen_address(peers_[part.index], remote);
     config.client_listen = listen_address(layout_.addresses().validators[part.index], remote);
     config.peers = peers_;
-    if (plan_.adjust_validator) plan_.adjust_validator(part.index, config);
 
     std::error_code error;
     create_hard_link(layout_.folder() / kGenesisFile, layout_.folder_of(part) / kGenesisFile,
@@ -153,7 +153,6 @@ class Builder {
                          .charter = kCharterFile,
                          .validators = layout_.addresses().validators};
     if (!remote) config.threads = std::min(kMostLocalThreads, std::thread::hardware_concurrency());
-    if (plan_.adjust_relay) plan_.adjust_relay(part.index, config);
 
     const auto identity = net::issue(office_, {.name = "relay", .hosts = {address.host}});
     PLEDGER_TRY(identity);

@@ -48,10 +48,8 @@ void stop_together(const Layout& layout, const std::vector<Part>& parts) {
 Result<net::Tls> tls_for(const Layout& layout, Part part) {
   if (part.kind == Kind::validator) return layout.validator_tls();
   if (part.kind == Kind::relay) return layout.member_tls("office");
-  return read_file(layout.folder_of(part) / service::kAuthorityFile)
-      .and_then([](const Bytes& root) {
-        return net::Tls::make({.roots_pem = {std::string(as_text(root))}});
-      });
+  return read_text_file(layout.folder_of(part) / service::kAuthorityFile)
+      .and_then([](const std::string& root) { return net::Tls::make({.roots_pem = {root}}); });
 }
 
 }  // namespace
@@ -95,18 +93,18 @@ Result<> Cluster::start(Part part) {
 Result<> Cluster::await_ready(Part part, std::chrono::seconds limit) const {
   const auto tls = tls_for(layout_, part);
   PLEDGER_TRY(tls);
-  const auto failed = [&](Part which, std::string_view how) {
-    return fail("not_ready", fmt::format("{} {}. Its log ends:\n{}", layout_.name_of(which), how,
-                                         process::end_of_log(layout_.log_of(which))));
+  const auto failed = [&](std::string_view how) {
+    return fail("not_ready", fmt::format("{} {}. Its log ends:\n{}", layout_.name_of(part), how,
+                                         process::end_of_log(layout_.log_of(part))));
   };
   const net::Address& address = layout_.addresses().of(part.kind).at(part.index);
   for (const auto deadline = Clock::now() + limit; Clock::now() < deadline;) {
-    if (!pid_of(part)) return failed(part, "is not running");
+    if (!pid_of(part)) return failed("is not running");
     const auto response = net::fetch(address, *tls, {.target = "/readyz"}, 2s);
     if (response && response->status == 200) return {};
     std::this_thread::sleep_for(kPollInterval);
   }
-  return failed(part, "is still not ready");
+  return failed("is still not ready");
 }
 
 void Cluster::stop(Part part) { stop_together(layout_, {part}); }

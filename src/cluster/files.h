@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/layout.h"
+#include "config/settings.h"
 
 namespace pledger::cluster {
 

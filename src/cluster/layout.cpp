@@ -91,32 +91,14 @@ Result<ledger::Genesis> Layout::read_genesis() const {
 }
 
 Result<std::vector<notes::Seed>> read_seeds(const fs::path& file) {
-  const auto text = read_file(file);
+  const auto text = read_text_file(file);
   PLEDGER_TRY(text);
-  const std::vector<std::string> lines =
-      absl::StrSplit(std::string(as_text(*text)), '\n', absl::SkipEmpty());
+  const std::vector<std::string> lines = absl::StrSplit(*text, '\n', absl::SkipEmpty());
   std::vector<notes::Seed> seeds;
   for (const std::string& line : lines) {
     PLEDGER_TRY(notes::import_seed(line).map([&](const auto& seed) { seeds.push_back(seed); }));
   }
   return seeds;
-}
-
-consortium::TestConsortium sample_consortium(uint32_t banks, uint32_t exporters) {
-  constexpr notes::Amount kLimit{100'000'000};
-  constexpr int64_t kSpareLimits = 100;  // That each bank can still grant.
-  consortium::TestConsortium sample;
-  for (uint32_t bank = 1; bank <= banks; ++bank) {
-    sample.members.push_back({fmt::format("bank-{:02}", bank),
-                              notes::Role::bank,
-                              {kLimit.cents * (kSpareLimits + (exporters + banks - 1) / banks)}});
-  }
-  for (uint32_t exporter = 0; banks > 0 && exporter < exporters; ++exporter) {
-    const std::string name = fmt::format("exporter-{:04}", exporter + 1);
-    sample.limits.push_back({name, sample.members[exporter % banks].name, kLimit, {}});
-    sample.members.push_back({name, notes::Role::exporter});
-  }
-  return sample;
 }
 
 }  // namespace pledger::cluster

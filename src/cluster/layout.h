@@ -8,14 +8,11 @@
 // Each part's folder is complete and has no absolute path in it, so it can run on another machine.
 #pragma once
 
-#include <functional>
-
 #include "cluster/hoard_values.h"
 #include "consortium/test_genesis.h"
+#include "net/address.h"
 #include "net/ports.h"
 #include "net/tls.h"
-#include "relay/config.h"
-#include "validator/server/config.h"
 
 namespace pledger::cluster {
 
@@ -45,10 +42,6 @@ struct Plan {
 
   std::vector<std::string> wallets;  // The members that get a `pledger wallet` on this machine.
   std::chrono::milliseconds proving_time{1000};
-
-  // Last changes to a part's settings before they are written.
-  std::function<void(uint32_t id, validator::Config&)> adjust_validator;
-  std::function<void(uint32_t id, relay::Config&)> adjust_relay;
 };
 
 enum class Kind : uint8_t { validator, relay, wallet };
@@ -117,9 +110,5 @@ class Layout {
 
 // A cluster's `seeds` file, by member id.
 Result<std::vector<notes::Seed>> read_seeds(const std::filesystem::path& file);
-
-// `banks` named bank-01 onwards, and `exporters` named exporter-0001 onwards, each of which has a
-// limit of 1,000,000.00 from one bank and has drawn nothing.
-consortium::TestConsortium sample_consortium(uint32_t banks, uint32_t exporters);
 
 }  // namespace pledger::cluster

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "cluster/sample.h"
 #include "demo/views.h"
 
 namespace pledger::demo {

@@ -140,10 +140,9 @@ Result<std::chrono::sys_seconds> expiry_of(const std::string& certificate_pem) {
 }
 
 Result<Identity> read_identity(const std::filesystem::path& path) {
-  const auto file = read_file(path);
-  PLEDGER_TRY(file);
-  const std::string pem(as_text(*file));
-  const auto parsed = parse_identity({pem, pem});
+  const auto pem = read_text_file(path);
+  PLEDGER_TRY(pem);
+  const auto parsed = parse_identity({*pem, *pem});
   if (!parsed) return fail(parsed.error().code, path.string() + ": " + parsed.error().message);
   return to_identity(*parsed);
 }

@@ -18,12 +18,15 @@ struct Evidence {
   std::optional<size_t> first_ambiguous;  // Such as 1.250, which both formats fit.
 };
 
+bool has_separator(const std::string& number) {
+  return number.find_first_of(".,") != std::string::npos;
+}
+
 Evidence weigh(const std::vector<Line>& lines, const std::vector<Result<std::string>>& numbers) {
   Evidence evidence;
   for (size_t index = 0; index < lines.size(); ++index) {
     const Result<std::string>& number = numbers[index];
-    if (!lines[index].flaw.empty() || !number) continue;
-    if (number->find_first_of(".,") == std::string::npos) continue;
+    if (!lines[index].flaw.empty() || !number || !has_separator(*number)) continue;
     const bool point = fits(*number, NumberFormat::decimal_point);
     const bool comma = fits(*number, NumberFormat::decimal_comma);
     evidence.only_point += point && !comma;
@@ -147,7 +150,7 @@ tl::expected<Sheet, Refusal> read_rows(const std::vector<Line>& lines, const Rea
     // Until the format is stated, such a cell is neither right nor wrong.
     const bool in_doubt = unsettled && numbers[index] &&
                           fits(*numbers[index], NumberFormat::decimal_comma) &&
-                          numbers[index]->find_first_of(".,") != std::string::npos;
+                          has_separator(*numbers[index]);
     reader.read(lines[index], in_doubt ? "1" : numbers[index]);
   }
   return std::move(reader).finish(unsettled);

@@ -1,4 +1,3 @@
-pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 pledger_part(validator
   DEPS pledger_net pledger_order pledger_proof pledger_protocol pledger_store
        nlohmann_json::nlohmann_json PkgConfig::prometheus spdlog::spdlog

@@ -42,8 +42,7 @@ bool took_part(const Context& context, const Listing& listing) {
 }
 
 Result<auction::LotId> lot_of(const Call& call) {
-  return decode<auction::LotId>(from_hex(call.parameter).value_or(Bytes{}))
-      .map_error([](const Error&) { return Error{"not_found", "no auction has this id"}; });
+  return id_in_path<auction::LotId>(call, "auction");
 }
 
 // Gives `move` what answers the call.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "service/api/error_statuses.h"
+
 namespace pledger::service {
 namespace {
 
@@ -19,68 +21,6 @@ net::Headers with_guards(net::Headers headers) {
 }
 
 }  // namespace
-
-const std::map<std::string, unsigned, std::less<>>& error_statuses() {
-  static const std::map<std::string, unsigned, std::less<>> kStatuses = {
-      {"bad_amount", 400},
-      {"bad_counterparty", 400},
-      {"bad_document", 400},
-      {"bad_key", 400},
-      {"bad_name", 400},
-      {"bad_operation", 400},
-      {"bad_proposal", 400},
-      {"bad_ref", 400},
-      {"bad_request", 400},
-      {"weak_password", 400},
-      {"bad_credentials", 401},
-      {"not_signed_in", 401},
-      {"bad_csrf_token", 403},
-      {"forbidden", 403},
-      {"not_a_member", 403},
-      {"not_allowed", 403},
-      {"own_request", 403},
-      {"not_found", 404},
-      {"unknown_member", 404},
-      {"method_not_allowed", 405},
-      {"act_refused", 409},
-      {"auction_closed", 409},
-      {"auction_full", 409},
-      {"conflict", 409},
-      {"last_administrator", 409},
-      {"name_taken", 409},
-      {"needs_consent", 409},
-      {"no_change", 409},
-      {"not_awaiting_approval", 409},
-      {"not_deployed", 409},
-      {"out_of_turn", 409},
-      {"too_soon", 409},
-      {"wrong_ledger", 409},
-      {"body_too_large", 413},
-      {"too_large", 413},
-      {"bad_opening", 422},
-      {"bad_registry", 422},
-      {"bad_rows", 422},
-      {"bad_share", 422},
-      {"bad_signature", 422},
-      {"columns_unclear", 422},
-      {"encoding_unclear", 422},
-      {"false_receipt", 422},
-      {"missing_share", 422},
-      {"no_rows", 422},
-      {"number_format_unclear", 422},
-      {"total_too_large", 422},
-      {"under_signed", 422},
-      {"unreadable_text", 422},
-      {"throttled", 429},
-      {"internal", 500},
-      {"busy", 503},
-      {"catching_up", 503},
-      {"ledger_unreachable", 503},
-      {"storage", 503},
-      {"too_many_pending", 503},
-  };
-  return kStatuses;
-}
 
 std::string to_text(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -44,7 +44,4 @@ class Call {
 // Bytes that are not UTF-8 become U+FFFD.
 std::string to_text(const nlohmann::json& value);
 
-// Every code that the API gives, with its HTTP status.
-const std::map<std::string, unsigned, std::less<>>& error_statuses();
-
 }  // namespace pledger::service

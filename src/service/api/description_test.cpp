@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "base/overloaded.h"
+#include "service/api/error_statuses.h"
 #include "service/api/page_files.h"
 #include "service/api/routes.h"
 #include "service/api/story_test.h"

@@ -2,7 +2,8 @@
 #include "disclosure/full_statement.h"
 #include "disclosure/receipt.h"
 #include "proof/mock.h"
-#include "service/api/fresh.h"
+#include "service/api/orders.h"
+#include "service/api/routes.h"
 
 namespace pledger::service {
 namespace {
@@ -49,11 +50,8 @@ Result<> make_statement(Context& context, const Call::Ptr& call) {
 
 Result<> make_receipt(Context& context, const Call::Ptr& call) {
   Input input = Input::of_body(*call);
-  const auto operation = pool::parse_operation(input.text("operation"));
-  const std::string ref = input.text("ref");
-  PLEDGER_TRY(input.check());
-  PLEDGER_TRY(operation);
-  const auto found = context.wallet.find(*operation, ref);
+  const auto found = read_key(input).and_then(
+      [&](const RequestKey& key) { return context.wallet.find(key.first, key.second); });
   PLEDGER_TRY(found);
   if (!*found || !(*found)->outcome)
     return fail("not_found", "no such request has been committed or refused");

@@ -1,10 +1,15 @@
-// What the routes of governance, totals, disclosure and auctions share.
+// What the routes of governance, totals and auctions share.
 #pragma once
 
 #include "consortium/documents.h"
 #include "service/api/routes.h"
 
 namespace pledger::service {
+
+inline consortium::PublicView public_view(const Context& context) {
+  const wallet::SealView& head = *context.wallet.follower().head();
+  return {head.fields, head.pool};
+}
 
 // Runs `answer(view)` once the wallet shows all that had committed before now. It answers the
 // call, or returns the error that refuses it.
@@ -14,8 +19,7 @@ Result<> with_fresh_view(Context& context, const Call::Ptr& call, Answer answer)
   PLEDGER_TRY(slot);
   context.wallet.follower().catch_up(
       context.lifetime.guard([&context, call, slot, answer = std::move(answer)]() mutable {
-        const wallet::SealView& head = *context.wallet.follower().head();
-        const Result<> handled = answer(consortium::PublicView{head.fields, head.pool});
+        const Result<> handled = answer(public_view(context));
         if (!handled) call->refuse(handled.error());
       }));
   return {};

@@ -72,7 +72,7 @@ Result<> review(Context& context, const Call::Ptr& call) {
 // Two openings for one proposal share a blinding, so they would show the difference of their
 // shares.
 Result<> hold_to_one_share(wallet::Store& store, const Proposal& proposal, notes::Amount share) {
-  constexpr std::string_view kTable = "raise_shares";
+  constexpr std::string_view kTable = "raise_shares.1";
   const Bytes key = encode(std::get<Raise>(proposal.measure).nonce);
   const auto earlier = store.get_as<notes::Amount>(kTable, key);
   PLEDGER_TRY(earlier);
@@ -138,9 +138,8 @@ void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, Jso
                    slot](const protocol::Reply& reply) {
     context.wallet.follower().catch_up(
         context.lifetime.guard([&context, call, motion, summary, reply, slot] {
-          const wallet::SealView& head = *context.wallet.follower().head();
-          is_enacted({head.fields, head.pool}, motion) ? call->reply(summary, 201)
-                                                       : call->refuse(refusal_of(reply));
+          is_enacted(public_view(context), motion) ? call->reply(summary, 201)
+                                                   : call->refuse(refusal_of(reply));
         }));
   };
   context.wallet.client().submit(act, context.lifetime.guard(std::move(conclude)));

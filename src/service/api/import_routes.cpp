@@ -119,8 +119,9 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
 }
 
 Result<Import> named(const Context& context, const Call& call) {
-  const auto id = decode<ImportId>(from_hex(call.parameter).value_or(Bytes()));
-  const auto found = id ? context.imports.find(*id) : std::nullopt;
+  const auto found = id_in_path<ImportId>(call, "import").and_then([&](const ImportId& id) {
+    return context.imports.find(id);
+  });
   PLEDGER_TRY(found);
   if (!*found) return fail("not_found", "no import has this id");
   return **found;

@@ -5,7 +5,6 @@
 
 #include "consortium/json.h"
 #include "consortium/times.h"
-
 #include "sheets/text.h"
 
 namespace pledger::service {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/codec.h"
 #include "service/api/call.h"
 
 namespace pledger::service {
@@ -38,5 +39,14 @@ class Input {
   nlohmann::json unread_;
   std::optional<std::string> complaint_;
 };
+
+// The id that stands in hex in the call's path. Fails with `not_found`, saying that no `kind` has
+// it.
+template <class Id>
+Result<Id> id_in_path(const Call& call, const std::string& kind) {
+  return decode<Id>(from_hex(call.parameter).value_or(Bytes{})).map_error([&](const Error&) {
+    return Error{"not_found", "no " + kind + " has this id"};
+  });
+}
 
 }  // namespace pledger::service

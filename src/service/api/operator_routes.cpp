@@ -1,6 +1,6 @@
 // Health, metrics and backups.
 #include <absl/time/time.h>
-#include <fmt/format.h>
+#include <prometheus/text_serializer.h>
 
 #include "base/files.h"
 #include "service/api/routes.h"
@@ -24,11 +24,13 @@ Result<> show_ready(Context& context, const Call::Ptr& call) {
 }
 
 Result<> show_metrics(Context& context, const Call::Ptr& call) {
-  std::string text;
-  const auto add = [&](std::string_view name, auto value, std::string_view help) {
-    text += fmt::format(
-        "# HELP pledger_wallet_{0} {1}\n# TYPE pledger_wallet_{0} {2}\npledger_wallet_{0} {3}\n",
-        name, help, name.ends_with("_total") ? "counter" : "gauge", +value);
+  std::vector<prometheus::MetricFamily> families;
+  const auto add = [&](const std::string& name, double value, std::string help) {
+    using enum prometheus::MetricType;
+    families.push_back({"pledger_wallet_" + name,
+                        std::move(help),
+                        name.ends_with("_total") ? Counter : Gauge,
+                        {{.counter = {value}, .gauge = {value}}}});
   };
   wallet::Wallet& wallet = context.wallet;
   const wallet::Counters& counters = wallet.counters();
@@ -51,7 +53,8 @@ Result<> show_metrics(Context& context, const Call::Ptr& call) {
   add("envelopes_total", wallet.client().counts().envelopes,
       "Calls sent, with hedges and retries.");
   add("busy_answers_total", wallet.client().counts().busy, "Times that a validator was busy.");
-  call->send(net::make_reply(200, "text/plain; version=0.0.4", text));
+  call->send(net::make_reply(200, "text/plain; version=0.0.4",
+                             prometheus::TextSerializer().Serialize(families)));
   return {};
 }
 

@@ -18,9 +18,9 @@ constexpr std::chrono::milliseconds kPause{250};
 Result<ApiClient> ApiClient::open(const std::filesystem::path& login_file) {
   const auto login = config::load<Login>(login_file);
   PLEDGER_TRY(login);
-  const auto authority = read_file(login->authority);
+  const auto authority = read_text_file(login->authority);
   PLEDGER_TRY(authority);
-  const auto tls = net::Tls::make({.roots_pem = {std::string(as_text(*authority))}});
+  const auto tls = net::Tls::make({.roots_pem = {*authority}});
   PLEDGER_TRY(tls);
   return ApiClient(*login, *tls);
 }

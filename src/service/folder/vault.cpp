@@ -20,10 +20,9 @@ struct SealedSeed {
 };
 
 Result<crypto::Key> sealing_key(const Config& config, const Salt& salt) {
-  const auto content = read_file(config.passphrase_file);
+  const auto content = read_text_file(config.passphrase_file);
   PLEDGER_TRY(content);
-  std::string passphrase(as_text(*content));
-  absl::StripAsciiWhitespace(&passphrase);
+  const std::string passphrase(absl::StripAsciiWhitespace(*content));
   if (!check_new_password(passphrase)) {
     return fail("weak_password",
                 config.passphrase_file.string() + " must hold 12 to 256 characters");

@@ -1,0 +1,48 @@
+#include "service/materials.h"
+
+#include <fmt/format.h>
+
+#include "base/files.h"
+#include "service/folder/vault.h"
+#include "status/survey.h"
+
+namespace pledger::service {
+namespace {
+
+Result<net::Tls> read_client_tls(const Config& config, const ledger::Charter& charter) {
+  if (config.relays.empty()) {
+    if (config.validators.size() != charter.validators.size()) {
+      return fail("bad_config", fmt::format("set `relays`, or all {} of the charter's `validators`",
+                                            charter.validators.size()));
+    }
+    return status::trust_validators(charter);
+  }
+  if (config.relay_authority.empty()) return fail("bad_config", "`relays` needs `relay_authority`");
+  const auto authority = read_text_file(config.relay_authority);
+  PLEDGER_TRY(authority);
+  net::TlsOptions options{.roots_pem = {*authority}};
+  if (!config.relay_certificate.empty()) {
+    const auto identity = net::read_identity(config.relay_certificate);
+    PLEDGER_TRY(identity);
+    options.identity = *identity;
+  }
+  return net::Tls::make(options);
+}
+
+}  // namespace
+
+Result<Materials> read_materials(const Config& config) {
+  const auto charter = read_file(config.charter).and_then(ledger::decode_charter);
+  PLEDGER_TRY(charter);
+  const auto client_tls = read_client_tls(config, *charter);
+  PLEDGER_TRY(client_tls);
+  const auto server_tls = net::read_identity(config.certificate).and_then([](const auto& identity) {
+    return net::Tls::make({.identity = identity});
+  });
+  PLEDGER_TRY(server_tls);
+  const auto seed = unseal_seed(config);
+  PLEDGER_TRY(seed);
+  return Materials{*seed, *charter, *server_tls, {config.relays, config.validators, *client_tls}};
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "ledger/genesis.h"
+#include "notes/keys.h"
+#include "service/folder/config.h"
+#include "wallet/link/https_transport.h"
+
+namespace pledger::service {
+
+// What the configuration's files hold.
+struct Materials {
+  notes::Seed seed;
+  ledger::Charter charter;
+  net::Tls server_tls;
+  wallet::Endpoints endpoints;
+};
+
+Result<Materials> read_materials(const Config& config);
+
+}  // namespace pledger::service
