@@ -29,6 +29,8 @@ and a client waited for each such try. Pings now find who is near, at 20 small m
 
 ## What the model showed
 
+The design was chosen on a model, since no real machines were to be had at the time.
+
 `flow_bench` runs the real validators in virtual time. Messages cost CPU and a place in one queue on
 each machine, proofs get the cores that are left, and the worst machine is twice as slow as the best
 at all but proofs. Disks and replay take no time, and a client that is told `busy` tries two more
