@@ -74,6 +74,14 @@ TEST_F(RelayTest, RefusesStrangersAndAllButCallsAndSeals) {
   EXPECT_EQ(send(bank, call("0", protocol::kMaxEnvelopeBytes + 1)).value().status, 413);
 }
 
+TEST_F(RelayTest, AnswersAWalletsPingByWhetherAnyValidatorIsReady) {
+  ASSERT_TRUE(start()) << process::end_of_log(log);
+  const net::Tls bank = member("bank-01");
+  EXPECT_EQ(send(bank, {.target = "/readyz"}).value().status, 200);
+  validators.clear();
+  EXPECT_TRUE(eventually([&] { return send(bank, {.target = "/readyz"}).value().status == 503; }));
+}
+
 TEST_F(RelayTest, LimitsEachMemberApart) {
   config.calls_per_second = 1;
   ASSERT_TRUE(start()) << process::end_of_log(log);

@@ -118,14 +118,18 @@ void Client::send_unsent() {
 void Client::send_again(CallId id, OpenCall& open) {
   // Its pause has paid for it. From a budget, a busy wallet's records would go stale in the queue.
   if (std::exchange(open.was_turned_away, false)) return send_copy(id, open);
-  if (!routes_.has_replied_since(open.last_route, open.last_sent) && !open.waiting_on.empty()) {
+  const Instant now = loop_.now();
+  const bool is_out = !open.waiting_on.empty();
+  if (is_out && !routes_.has_replied_since(open.last_route, open.last_sent)) {
     routes_.check(open.last_route);
   }
-  const Duration until_lost = open.last_sent + pace_.lost_after(loop_.now()) - loop_.now();
-  if (kind_of(*open.call) == CallKind::record && !open.waiting_on.empty() && until_lost > 0s &&
-      !routes_.is_down(open.last_route)) {
-    return may_hedge(id, open) ? send_copy(id, open)
-                               : send_after(id, open, std::min(until_lost, kSecondLook));
+  // Under overload a relay is late with pings too.
+  const bool is_cut_off = routes_.is_down(open.last_route) && !pace_.overloaded(now);
+  const Duration waited = now - open.last_sent;
+  const Duration until_lost = pace_.lost_after(now) - waited;
+  if (is_out && kind_of(*open.call) == CallKind::record && until_lost > 0s && !is_cut_off) {
+    if (may_hedge(id, open)) return send_copy(id, open);
+    return send_after(id, open, std::min(until_lost, std::max(kSecondLook, waited / 4)));
   }
   overdue_.emplace_back(id, open.timer);
   send_overdue();

@@ -12,8 +12,8 @@ namespace {
 
 TEST(KeyFilter, RulesOutMostAbsentKeysOnlyOnceItIsFilled) {
   KeyFilter filter;
-  std::vector<Bytes> keys;
-  for (uint32_t key = 0; key < 4000; ++key) keys.push_back(encode(key));
+  std::vector<Bytes> keys(4000);
+  for (uint32_t key = 0; key < keys.size(); ++key) keys[key] = encode(key);
   filter.fill(keys, false);
   EXPECT_FALSE(filter.lacks(encode(uint32_t{4000})));
   filter.fill({}, true);
