@@ -57,3 +57,71 @@ requests were refused. They are only limited to two a second.
 
 The least hedge time rose from 40 to 50 ms when a real cluster's healthy p99 was 44 ms. In the model
 that moves "10 slow by 100 ms" from 64 to 74 ms.
+
+## Uneven validators, distance and overload, again
+
+On 60 machines at 20,000 tx/s, validators took 276 ms on average and the p99 was 5.1 s. By our reading
+of the code, one answer later than 750 ms halved a wallet's window, and with 60 uneven machines some
+answer was always that late. The busiest wallets then queued behind their own windows, and 0.5% of
+proofs went stale there. All figures below are from models in virtual time, not from those machines.
+
+### Who knows how slow a validator is
+
+| Option | State |
+| --- | --- |
+| Each wallet times its own records | The first design. One sample is noisy, and a quiet wallet has none |
+| The relay publishes a list | Not built, for the reasons above |
+| Each validator tells which peers it hears | Not built. An idle follower hears only the leader, and a liar could steer a wallet to a friend |
+| Each reply carries that validator's own recent wait | Built (5e611c8). It averages every wallet's records, and costs 8 bytes |
+
+The reply also says how long this call was held, which separates distance from slowness. A quiet wallet
+with 40 of 60 validators and one of two relays 80 ms away now sends 300 records in 300 envelopes. With
+all validators slow by 300 ms its envelopes for each call fell from 3.0 to 1.0. With 29 silent, a site
+silent or 10 slow, `wallet_bench hedging` still gives a p99 of 24 ms. Without a Confirm it is a little
+worse than before (224 ms against 184 with 10 slow), but no wallet sends without one.
+
+Relays are pinged, rather than judged by calls, since a call's time mixes the relay's distance with the
+validator's, and only a third of the samples would show that a relay is near.
+
+### What to limit under overload
+
+`wallet_bench overload`: 110 wallets with uneven traffic offer a multiple of what one queue takes, for
+30 s. The queue says `busy` past 60 ms. Both designs commit the whole ceiling.
+
+| Offered | A window and a retry budget (fb33dcf): envelopes a commit, longest wait, stale | Limit what is proved (50eac36) |
+| --- | --- | --- |
+| 0.9 times | 1.00, 53 ms, 0 | 1.00, 53 ms, 0 |
+| 1.2 | 2.47, 11.5 s, 0 | 2.08, 7.5 s, 0 |
+| 2 | 2.92, 28.6 s, 99 | 2.41, 10.1 s, 0 |
+| 3 | 3.26, 28.4 s, 500 | 2.61, 11.9 s, 0 |
+
+Halving gives every wallet about the same share, so the busiest is left with a second's proofs and a
+quiet wallet's rate. A floor under the window, of a twelfth of what is held, did not cure that: the
+left column has it. The limit that works is on starting proofs, in proportion to the answers that the
+wallet gets. The window remains for late answers, as from a queue that never refuses.
+
+A flat pause of 0.7 s after `busy` gave 2.32 envelopes at twice the ceiling. We took the pause that grows
+with the trouble instead, so that 80 ms in which all are busy cost no record more than 200 ms.
+The model does not charge validators for saying `busy`.
+
+### What failed
+
+- **A cold start looked like overload.** `busy` comes back sooner than a receipt, so with 10 of 60 busy
+  the first replies were all refusals, and the p99 was 1.27 s. They now count against what was sent.
+- **A stall of the whole cluster made every call overdue.** A hedge now needs a later record to have
+  been answered, apart from one call in 250 ms.
+- **A held-back refusal outlived its reason.** In 3 of 2,000 simulator seeds a proof failed. In the one
+  that we traced, the refusal's reason was no longer true. An attempt that waited across a change of the
+  pool's terms is now judged again (862ef0d), and 3,000 seeds pass.
+- **Two tests changed with the design.** One allowed 200 envelopes for 500 calls in an outage, of which
+  the old window made 128 first copies; it now allows the same 72 repeats. Another gave bare clients
+  10 s to get through an overload, and they took 10.3 s once the limit had moved to proving, which bare
+  clients ignore. A test of a whole wallet took its place.
+
+### Wrong guesses
+
+- We took the 320,000 Confirms of a run for idle polling. They are the one at the start of each proof.
+  Only a feed polls, and a driver's wallets share one.
+- We suspected cold connections of the 2.08 s answers in the first minute. Three validators on loopback
+  show them too, while no commit took over 58 ms, and nearly all were entered 0.5 to 1.5 s after the
+  start. That fits a busy wallet running out of pieces before its first seal.

@@ -52,3 +52,29 @@ The pool's three changes stay, since commands and browsers still use HTTP/1.1.
   a wallet that nothing was taken, when the first copy was.
 - **No session resumption.** With connections that last, it would only help a cold start, and a
   resumed session skips the check of the certificate.
+
+## Why a nearly idle relay uses so much CPU
+
+On a machine of 8 cores, a relay took 1.1 cores for 600 calls/s and 2.1 for 5,000. We guessed at idle
+connections being closed and made again, and at a thread that spins during a handshake. Neither held.
+`relay_bench --members 100 --rate 600`, single runs on a shared machine:
+
+| Case | Cores |
+| --- | --- |
+| 1, 2 and 8 threads | 0.28, 0.33 and 0.50 |
+| 8 threads, and one validator that never ends a handshake | 0.50 |
+
+Once warm, connections were opened at 18 to 26 a second, and the health checks alone make 20. About a
+sixth of the samples were in libcrypto, and a fifth in sleeping and waking. A call is four writes and
+about nine TCP segments. So the cost is mostly that of waking eight threads for single packets in a
+virtual machine, and it grows slowly with load. **We did not lower it.** Fewer threads would, but ten
+times the peak needs them. Checking health less often would slow the discovery of a lost site.
+
+What did change:
+
+- Wallets keep an idle connection for 4 minutes rather than 45 s, and their pings open one to every
+  relay, so no hedge waits for a handshake.
+- After a site was cut off, answers had a p99 of 4.5 s for 10 s. By the settings, a relay needed about
+  that long to drop the site's validators from the feed, and a poll whose two sources both met one waited
+  2 s. One failed request now drops a validator, checks give up sooner, and a late poll asks further
+  sources (cd6cb4d). This is reasoned and tested on a model: the machine had no way to delay packets.

@@ -57,3 +57,27 @@ on every commit, and finds words, not the tail of an invoice number.
 A search for under four characters at first read everything, which is the last row above. A second
 summary, of runs of one to three characters with three bits each, brought three such searches to 16, 20
 and 27 ms (one run, at a load average near 100). It is a table apart, so longer searches do not read it.
+
+## A put cost eight times what it should
+
+A driver's disk threads took a third of its CPU time, and two thirds of that was SQLCipher. We first
+blamed the number of pages written, but it was only 2.3 a transaction. The rest were pages that never
+reached the disk. A key's columns may not be null, so `INSERT OR REPLACE` might abort, so SQLite kept a
+statement journal, and SQLCipher encrypted each page that went into it. Giving the columns defaults
+removes the journal: 21.2 µs a put became 2.5.
+
+The loop also waited for every write, to learn that a new `ref` was not in the store. A Bloom filter
+now tells it that. A second connection was not built: it needs more descriptors and loses its cache at
+each commit. The filter fills 8,192 keys at each write, so a large store still opens at once.
+
+With those two (3f17bb2), and saving an attempt after 600 ms rather than 400, CPU µs a transaction in a
+driver of four lanes at 1,200 tx/s. The three builds ran side by side, three times, on a busy machine:
+
+| | Disk threads | Loops | All |
+| --- | --- | --- | --- |
+| Before (2f9b57c) | 325, 362, 334 | 381, 562, 488 | 982, 1,247, 1,115 |
+| After | 143, 149, 144 | 382, 590, 502 | 806, 1,060, 930 |
+| After, with mimalloc | 134, 153, 145 | 356, 550, 450 | 760, 1,025, 880 |
+
+mimalloc's 5% was not worth a dependency and 10 to 20% more memory. The loops have no single large
+cost. Waking, allocating and sending take the most, and they shrink as a loop gets busier.
