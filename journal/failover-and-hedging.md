@@ -114,7 +114,7 @@ The model does not charge validators for saying `busy`.
   that we traced, the refusal's reason was no longer true. An attempt that waited across a change of the
   pool's terms is now judged again (862ef0d), and 3,000 seeds pass.
 - **Two tests changed with the design.** One allowed 200 envelopes for 500 calls in an outage, of which
-  the old window made 128 first copies; it now allows the same 72 repeats. Another gave bare clients
+  the old window made 128 first copies; it now allows the same 72 repeats. Calls that come once nothing has been answered for 1 s are still held to 128, and a new test keeps the 200 for those. Another gave bare clients
   10 s to get through an overload, and they took 10.3 s once the limit had moved to proving, which bare
   clients ignore. A test of a whole wallet took its place.
 
