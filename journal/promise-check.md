@@ -72,5 +72,20 @@ fault. The first run was cut short during its audits, so only the second was che
 | 31 with the leader, and 29 | 0.89; 0.08 | 5.16; 1.97 | 2.26; 1.19 | 7.52; 7.48 |
 | 30 and 30 | | | 1.60; 1.27 | 4.14; 1.31 |
 
-One figure passed the 2 s that we aim for. We did not find out why the slowest validator of a majority
-takes seconds. With six validators, and splits held for 65 s, all committed within 0.91 s of healing.
+One figure passed the 2 s that we aim for. With six validators, and splits held for 65 s, all committed
+within 0.91 s of healing, so the mesh's redialling was not the cause of the long waits.
+
+We looked for it with 31 validators in virtual time, where every message takes one delay, and a long
+delay stands for an overloaded machine. Healing took up to 16 round trips, for two reasons. A follower
+fetched the bodies of 64 entries at a time. And an empty reply from a peer that was just as far behind
+could be dropped, so that the request waited out its 500 ms. Meanwhile the follower called itself
+ready, and held its clients for 1.5 s. It is now `unavailable` while it is a second behind.
+
+| Delay | The last validator commits after a split of 7 s heals: before | After |
+| --- | --- | --- |
+| 2 ms | 0.69 to 0.74 s | 0.28 to 0.31 s |
+| 30 ms | 1.2 s | 0.68 to 0.80 s |
+| 100 ms | 3.0 to 3.2 s | 1.1 to 1.5 s |
+
+While the split lasts, the slowest of the majority took 8 round trips at the longest delay, and that
+is unchanged. By reading, it draws co-signers from the silent side, and waits twice as long for each.

@@ -39,6 +39,22 @@ TEST(Recovery, APendingRecordCommitsOnceAcrossAChangeOfLeader) {
   }
 }
 
+TEST(Recovery, ASlowLeaderHandsOverAndNoCallerGoesUnanswered) {
+  Story story(5, 2, Policy{});
+  const ValidatorId slow = story.leader();
+  const ValidatorId origin = story.follower(2);
+  story.cluster.set_network(
+      [&](ValidatorId from, ValidatorId, ByteView) { return from == slow ? 130ms : 1ms; });
+  size_t sent = 0;
+  size_t committed = 0;
+  for (; sent < 100; ++sent, story.loop.run_for(20ms)) {
+    story.cluster.call(origin, story.transaction(),
+                       [&](const protocol::Reply& reply) { committed += is_committed(reply); });
+  }
+  EXPECT_NE(story.leader(), slow);
+  EXPECT_EQ(committed, sent);
+}
+
 TEST(Recovery, APowerCutOfAllLosesNoReceiptSealedOrNot) {
   for (uint64_t seed = 0; seed < 8; ++seed) {
     Story story(3, seed % 2 == 0 ? 2 : ledger::kEveryValidatorVerifies);
