@@ -51,7 +51,7 @@ void unpack(benchmark::State& state, ValidatorId sender) {
   }
   const PairKeys keys = scene.keys_of(kReceiver);
   while (state.KeepRunning()) {
-    if (!scene.rules.check(copy, sender, keys)) state.SkipWithError("the body was refused");
+    if (!scene.rules.check(copy, {sender}, keys)) state.SkipWithError("the body was refused");
     benchmark::DoNotOptimize(scene.rules.prepare(admitted_records(*copy.body).value(), copy.hints));
   }
 }

@@ -63,8 +63,9 @@ bool BodyRules::holds(const BatchHash& batch, const Attestation& attestation) co
 // Whoever holds a body must be able to pass it on, as its own word and the others' signatures.
 // So the origin's signature is checked by those whose word would only repeat a co-signer's, and a
 // tag counts only if another operator, which had to check the signature, brought it.
-Result<> BodyRules::check(const BodyCopy& copy, ValidatorId sender,
-                          const PairKeys& receiver) const {
+// The leader can pass a body on itself, and others may have committed it. Refusing its copy would
+// let an origin stop each co-signer's operator in turn, just by spoiling its own signature.
+Result<> BodyRules::check(const BodyCopy& copy, Bringer sender, const PairKeys& receiver) const {
   const std::vector<Attestation>& all = copy.body->attestations;
   PLEDGER_TRY(check_signers(all));
   const BatchHash batch = hash_of(copy.body->batch);
@@ -72,12 +73,13 @@ Result<> BodyRules::check(const BodyCopy& copy, ValidatorId sender,
   bool needs_origin = false;
   for (size_t place = 1; place < all.size(); ++place) {
     const Attestation& one = all[place];
-    const bool is_senders = same_operator(one.signer, sender);
+    const bool is_senders = same_operator(one.signer, sender.id);
     const bool is_tagged =
         !is_senders && place <= copy.tags.size() &&
         receiver.is_tagged_by(one.signer, tagged_of(batch, one), copy.tags[place - 1]);
     if (!is_tagged && !holds(batch, one)) return fail("bad_body", "a signature is wrong");
-    needs_origin = needs_origin || is_senders || same_operator(one.signer, receiver.self());
+    const bool is_receivers = same_operator(one.signer, receiver.self());
+    needs_origin = needs_origin || is_senders || (is_receivers && !sender.leads);
   }
   if (needs_origin && !holds(batch, all.front())) return fail("bad_body", "a signature is wrong");
   return {};

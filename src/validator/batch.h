@@ -50,6 +50,12 @@ struct BodyCopy {
   std::vector<PairTag> tags;  // Each co-signer's, for this receiver.
 };
 
+// Who sent a copy.
+struct Bringer {
+  ValidatorId id = 0;
+  bool leads = false;
+};
+
 // A body as its origin first has it.
 struct SignedBody {
   BodyId id;
@@ -75,7 +81,7 @@ class BodyRules {
   bool holds(const BatchHash& batch, const Attestation& attestation) const;
   // Fails unless the body has its id, and enough different operators vouch for it. The peer that
   // sent it may be one, since a validator sends only bodies that it has checked.
-  Result<> check(const BodyCopy& copy, ValidatorId sender, const PairKeys& receiver) const;
+  Result<> check(const BodyCopy& copy, Bringer sender, const PairKeys& receiver) const;
 
   // Whether a record cannot be prepared is the same everywhere, so it is just left out.
   std::vector<ledger::Prepared> prepare(Records records, const Hints& hints = {}) const;

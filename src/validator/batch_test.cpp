@@ -45,7 +45,7 @@ class BodyRulesTest : public ::testing::Test {
   }
 
   bool is_taken(const BodyCopy& copy, ValidatorId from, ValidatorId to = kReceiver) const {
-    return rules_.check(copy, from, keys_of(to)).has_value();
+    return rules_.check(copy, {from}, keys_of(to)).has_value();
   }
 
   const Operators operators_ = with_colleagues();
@@ -98,7 +98,10 @@ TEST_F(BodyRulesTest, NoOperatorAloneGetsABodyTakenWhateverItSignsAndTags) {
       for (const ValidatorId liar : liars) {
         const BodyCopy copy =
             copy_of({best(first), best(second)}, {tag(best(second), liar, kReceiver)});
-        for (const ValidatorId from : liars) EXPECT_FALSE(is_taken(copy, from));
+        for (const ValidatorId from : liars) {
+          EXPECT_FALSE(is_taken(copy, from));
+          EXPECT_FALSE(rules_.check(copy, {.id = from, .leads = true}, keys_of(kReceiver)));
+        }
       }
     }
   }

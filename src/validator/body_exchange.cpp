@@ -10,12 +10,12 @@ constexpr size_t kMaxQueuedBytes = 16 << 20;
 // Unpacking this much takes less than waking a helper, and being woken by it.
 constexpr size_t kMostBytesUnpackedAtOnce = 16 << 10;
 
-Result<Records> checked_records(const Context& context, ValidatorId from, const BodyCopy& copy) {
-  if (from != context.self()) PLEDGER_TRY(context.rules.check(copy, from, context.pair_keys));
+Result<Records> checked_records(const Context& context, Bringer from, const BodyCopy& copy) {
+  if (from.id != context.self()) PLEDGER_TRY(context.rules.check(copy, from, context.pair_keys));
   return admitted_records(*copy.body);
 }
 
-Result<PreparedRecords> unpacked(const Context& context, ValidatorId from, const BodyCopy& copy) {
+Result<PreparedRecords> unpacked(const Context& context, Bringer from, const BodyCopy& copy) {
   return checked_records(context, from, copy).map([&](Records&& records) {
     return context.rules.prepare(std::move(records), copy.hints);
   });
@@ -36,14 +36,14 @@ void BodyExchange::spread(const SignedBody& own, std::optional<ValidatorId> lead
   for (ValidatorId peer = 0; peer < context_.size(); ++peer) {
     if (peer != leader) send_to(peer);
   }
-  receive(context_.self(), std::move(copy));
+  receive({context_.self()}, std::move(copy));
 }
 
-void BodyExchange::receive(ValidatorId from, BodyCopy copy) {
+void BodyExchange::receive(Bringer from, BodyCopy copy) {
   if (store_.holds(copy.id) || store_.loose_bytes() + checking_bytes_ > kMaxLooseBytes) return;
   if (!checking_.insert(copy.id).second) return;
   checking_bytes_ += copy.body->batch.size();
-  if (context_.rules.everyone_verifies() && from != context_.self()) {
+  if (context_.rules.everyone_verifies() && from.id != context_.self()) {
     verify_and_unpack(from, copy, context_.now());
   } else if (copy.body->batch.size() <= kMostBytesUnpackedAtOnce) {
     const Instant arrived = context_.now();
@@ -68,7 +68,7 @@ void BodyExchange::fetch(ValidatorId holder, std::vector<BodyId> ids) {
   context_.send(holder, BodiesWanted{std::move(ids)});
 }
 
-void BodyExchange::unpack(ValidatorId from, const BodyCopy& copy, Instant arrived) {
+void BodyExchange::unpack(Bringer from, const BodyCopy& copy, Instant arrived) {
   offload(
       context_.threads.helpers, context_.threads.loop,
       [&context = context_, from, copy] { return unpacked(context, from, copy); },
@@ -78,7 +78,7 @@ void BodyExchange::unpack(ValidatorId from, const BodyCopy& copy, Instant arrive
 }
 
 // A bad proof that its signer let through is left out, as on every other validator.
-void BodyExchange::verify_and_unpack(ValidatorId from, const BodyCopy& copy, Instant arrived) {
+void BodyExchange::verify_and_unpack(Bringer from, const BodyCopy& copy, Instant arrived) {
   auto verified = lifetime_.guard([this, from, copy, arrived](Records records, const Places& bad) {
     finish(from, copy, arrived,
            context_.rules.prepare(without(std::move(records), bad), copy.hints));
@@ -92,11 +92,11 @@ void BodyExchange::verify_and_unpack(ValidatorId from, const BodyCopy& copy, Ins
       }));
 }
 
-void BodyExchange::finish(ValidatorId from, const BodyCopy& copy, Instant arrived,
+void BodyExchange::finish(Bringer from, const BodyCopy& copy, Instant arrived,
                           Result<PreparedRecords> records) {
   checking_.erase(copy.id);
   checking_bytes_ -= copy.body->batch.size();
-  if (!records) return context_.refuse(from, records.error());
+  if (!records) return context_.refuse(from.id, records.error());
   store_.add(copy, std::move(*records), context_.now());
   context_.metrics.observe(Stage::unpack, context_.now() - arrived);
   on_held_(copy.id);

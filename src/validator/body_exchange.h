@@ -16,17 +16,16 @@ class BodyExchange {
 
   // Sends this validator's own body to everyone, the leader first, and holds it.
   void spread(const SignedBody& own, std::optional<ValidatorId> leader);
-  void receive(ValidatorId from, BodyCopy copy);
+  void receive(Bringer from, BodyCopy copy);
   void serve(ValidatorId from, const BodiesWanted& wanted) const;
 
   // Asks for those of `ids` that are neither held nor being checked.
   void fetch(ValidatorId holder, std::vector<BodyId> ids);
 
  private:
-  void unpack(ValidatorId from, const BodyCopy& copy, Instant arrived);
-  void verify_and_unpack(ValidatorId from, const BodyCopy& copy, Instant arrived);
-  void finish(ValidatorId from, const BodyCopy& copy, Instant arrived,
-              Result<PreparedRecords> records);
+  void unpack(Bringer from, const BodyCopy& copy, Instant arrived);
+  void verify_and_unpack(Bringer from, const BodyCopy& copy, Instant arrived);
+  void finish(Bringer from, const BodyCopy& copy, Instant arrived, Result<PreparedRecords> records);
 
   Context& context_;
   BodyStore& store_;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "validator/testing/story.h"
 
 namespace pledger::validator::testing {
@@ -58,6 +59,25 @@ TEST(BodyExchange, WrongTagsAndHintsChangeNoValidatorsLedger) {
   EXPECT_TRUE(is_committed(story.call(origin, adding(story))));
   EXPECT_TRUE(story.settle());
   EXPECT_EQ(story.metric(misled, "bad_messages_total"), 0);
+}
+
+TEST(BodyExchange, AnOriginThatSpoilsItsOwnSignaturesDoesNotStopItsCosigners) {
+  Story story(5);
+  const ValidatorId liar = story.follower();
+  const BodyRules rules(story.cluster.genesis().charter);
+  story.cluster.kill(liar);
+  for (size_t which = 1; which < 4; ++which) {
+    const ValidatorId cosigner = story.follower(which);
+    const Bytes batch = encode(Batch{which, {story.transaction()}});
+    const BatchHash hash = rules.hash_of(batch);
+    const crypto::Signer signer(story.cluster.secrets(cosigner).signer);
+    const std::vector all{Attestation{liar}, rules.attest(hash, {}, cosigner, signer)};
+    const BodyCopy copy{id_of(hash, all), std::make_shared<Body>(batch, all)};
+    story.cluster.node(story.leader()).receive(liar, *encode_message(copy));
+  }
+  story.loop.run_for(10s);
+  EXPECT_TRUE(is_committed(story.call(story.leader(), story.transaction())));
+  EXPECT_TRUE(story.settle());
 }
 
 }  // namespace

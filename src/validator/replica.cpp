@@ -82,7 +82,8 @@ void Replica::receive(ValidatorId from, Message message) {
                  [&](const Ping& ping) { context_.send(from, Pong{ping.serial}); },
                  [&](const Pong& pong) { signer_choice_.receive(from, pong); },
                  [&](BodyCopy& copy) {
-                   if (wants_bodies()) exchange_.receive(from, std::move(copy));
+                   const Bringer bringer{from, ordering_.core().leader() == from};
+                   if (wants_bodies()) exchange_.receive(bringer, std::move(copy));
                  },
                  [&](const BodiesWanted& wanted) { exchange_.serve(from, wanted); },
                  [&](const Proposal& proposal) { proposer_.receive(from, proposal); },

@@ -87,7 +87,7 @@ void Spreading::remind_leader_of_those_before(Instant time) {
   for (auto& [id, spread] : spread_) {
     if (spread.reminded_at >= time || proposal.ids.size() == kMaxIdsInMessage) continue;
     spread.reminded_at = context_.now();
-    if (!bodies_.holds(id)) exchange_.receive(context_.self(), {id, spread.body});
+    if (!bodies_.holds(id)) exchange_.receive({context_.self()}, {id, spread.body});
     if (bodies_.is_loose(id)) proposal.ids.push_back(id);
   }
   if (proposal.ids.empty()) return;
