@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "validator/proof_checks.h"
+#include "validator/batch_check.h"
 
 namespace pledger::validator {
 

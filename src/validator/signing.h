@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "validator/proof_checks.h"
+#include "validator/batch_check.h"
 #include "validator/signer_choice.h"
 #include "validator/timing.h"
 

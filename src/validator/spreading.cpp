@@ -28,17 +28,17 @@ Spreading::Spreading(Context& context, Pace& pace, Signing& signing, BodyExchang
 
 void Spreading::sign(Records last, std::vector<SubmissionKey> keys) {
   signing_.sign(std::move(last), [this, keys = std::move(keys), cut_at = context_.now()](
-                                     const SignedBody& copy) { spread(copy, keys, cut_at); });
+                                     const SignedBody& own) { spread(own, keys, cut_at); });
 }
 
-void Spreading::spread(const SignedBody& copy, const std::vector<SubmissionKey>& keys,
+void Spreading::spread(const SignedBody& own, const std::vector<SubmissionKey>& keys,
                        Instant cut_at) {
   const Instant now = context_.now();
   context_.metrics.observe(Stage::check, now - cut_at);
-  std::vector<SubmissionKey> admitted = settle_bad(*copy.body, keys);
+  std::vector<SubmissionKey> admitted = settle_bad(*own.body, keys);
   if (admitted.empty()) return;
-  spread_[copy.id] = {copy.body, std::move(admitted), cut_at, now, now};
-  exchange_.spread(copy, ordering_.core().leader());
+  spread_[own.id] = {own.body, std::move(admitted), cut_at, now, now};
+  exchange_.spread(own, ordering_.core().leader());
 }
 
 // A proof that only a co-signer calls bad may fare better with the next one.

@@ -32,7 +32,7 @@ class Spreading {
   };
 
   void sign(Records last, std::vector<SubmissionKey> keys);
-  void spread(const SignedBody& copy, const std::vector<SubmissionKey>& keys, Instant cut_at);
+  void spread(const SignedBody& own, const std::vector<SubmissionKey>& keys, Instant cut_at);
   std::vector<SubmissionKey> settle_bad(const Body& body, const std::vector<SubmissionKey>& keys);
   void remind_leader_of_those_before(Instant time);
   void give_up_those_before(Instant time);
