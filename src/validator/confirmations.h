@@ -28,8 +28,8 @@ class Confirmations {
     Respond respond;
     Instant give_up_at;
     std::optional<order::Index> index;
-    std::optional<ledger::Position>
-        end;  // Once replayed. `index` is then the entry that it follows.
+    // Once replayed. `index` is then the entry that it follows.
+    std::optional<ledger::Position> end;
   };
 
   Context& context_;

@@ -37,6 +37,9 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
       signing_(context, checks_, signer_choice_, known_leader()),
       spreading_(context, pace_, signing_, exchange_, bodies_, ordering_, proposer_,
                  std::bind_front(&Intake::settle, &intake_)),
+      embargo_(head(), witness_,
+               {.sealed = std::bind_front(&Feed::publish, &feed_),
+                .judged = std::bind_front(&Spreading::judged, &spreading_)}),
       intake_(
           context,
           [this] {
@@ -51,8 +54,7 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
       repair_(context, storage.archive()),
       agreement_(context, replay_, storage.archive(), std::bind_front(&Replica::fault, this)),
       ticker_(context.threads.loop, [this] { tick(); }) {
-  published_ = {head().seal.number, head().seal_hash};
-  feed_.reset(storage.archive(), published_.number);
+  feed_.reset(storage.archive(), head().seal.number);
   ticker_.ring_soon();
 }
 
@@ -172,38 +174,14 @@ void Replica::progressed(Result<Progress> progress) {
   agreement_.progressed(*progress);
   catch_up_.progressed(*progress);
   if (!progress->seals.empty()) intake_.seal_reached();
-  await_witness(std::move(*progress));
-}
-
-void Replica::await_witness(Progress progress) {
-  witness_.progressed(progress);
-  for (Judged& judged : progress.judged) {
-    witness_.want(judged.index);
-    unwitnessed_receipts_.push_back(std::move(judged));
-  }
-  for (const SharedSealed& sealed : progress.seals) {
-    witness_.want(sealed->header.closed_at.index);
-    unwitnessed_seals_.push_back(sealed);
-  }
+  witness_.progressed(*progress);
+  embargo_.hold(std::move(*progress));
   release_witnessed();
 }
 
 void Replica::release_witnessed() {
   if (faulted_) return;
-  const order::Index through = witness_.through();
-  std::vector<SharedSealed> seals;
-  for (auto& held = unwitnessed_seals_;
-       !held.empty() && held.front()->header.closed_at.index <= through; held.pop_front()) {
-    seals.push_back(std::move(held.front()));
-  }
-  if (!seals.empty()) {
-    published_ = {seals.back()->header.number, ledger::hash_of(seals.back()->header)};
-    feed_.publish(std::move(seals));
-  }
-  auto& receipts = unwitnessed_receipts_;
-  for (; !receipts.empty() && receipts.front().index <= through; receipts.pop_front()) {
-    spreading_.judged(receipts.front());
-  }
+  embargo_.release_witnessed();
   confirmations_.answer_due();
   update_state();
 }

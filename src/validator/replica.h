@@ -4,6 +4,7 @@
 #include "validator/catch_up.h"
 #include "validator/confirmations.h"
 #include "validator/cosigning.h"
+#include "validator/embargo.h"
 #include "validator/feed.h"
 #include "validator/intake.h"
 #include "validator/seal_repair.h"
@@ -13,14 +14,8 @@
 #include "validator/status.h"
 #include "validator/storage.h"
 #include "validator/upkeep.h"
-#include "validator/witness.h"
 
 namespace pledger::validator {
-
-struct NamedSeal {
-  ledger::SealNumber number = 0;
-  ledger::SealHash hash;
-};
 
 // One start of a validator on open storage. It holds the jobs and passes events between them, all
 // on the node's loop.
@@ -38,7 +33,9 @@ class Replica {
 
   const Head& head() const { return replay_.head(); }
   // The newest that a peer has vouched for, or number 0. Only this may be named to a client.
-  NamedSeal witnessed_seal() const { return is_trusted() ? published_ : NamedSeal{}; }
+  NamedSeal witnessed_seal() const {
+    return is_trusted() ? embargo_.newest_released() : NamedSeal{};
+  }
   Status status() const;
 
  private:
@@ -51,7 +48,6 @@ class Replica {
   void take_seals(ValidatorId from, SealCopies copies);
   void body_held(const BodyId& id);
   void progressed(Result<Progress> progress);
-  void await_witness(Progress progress);
   void release_witnessed();
   void update_state();
   void withdraw_if_history_is_late();
@@ -66,9 +62,6 @@ class Replica {
   Instant untrusted_at_;  // When the core was last seen not to trust this node.
   Feed::State feed_state_ = Feed::State::closed;
   Instant tick_due_;
-  std::deque<Judged> unwitnessed_receipts_;
-  std::deque<SharedSealed> unwitnessed_seals_;
-  NamedSeal published_;
 
   Pace pace_;
   BodyStore bodies_;
@@ -84,6 +77,7 @@ class Replica {
   SignerChoice signer_choice_;
   Signing signing_;
   Spreading spreading_;
+  Embargo embargo_;
   Intake intake_;
   Confirmations confirmations_;
   Upkeep upkeep_;

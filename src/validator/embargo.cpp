@@ -1,0 +1,31 @@
+#include "validator/embargo.h"
+
+namespace pledger::validator {
+
+void Embargo::hold(Progress progress) {
+  for (Judged& judged : progress.judged) {
+    witness_.want(judged.index);
+    receipts_.push_back(std::move(judged));
+  }
+  for (SharedSealed& sealed : progress.seals) {
+    witness_.want(sealed->header.closed_at.index);
+    seals_.push_back(std::move(sealed));
+  }
+}
+
+void Embargo::release_witnessed() {
+  const order::Index through = witness_.through();
+  std::vector<SharedSealed> seals;
+  for (; !seals_.empty() && seals_.front()->header.closed_at.index <= through; seals_.pop_front()) {
+    seals.push_back(std::move(seals_.front()));
+  }
+  if (!seals.empty()) {
+    newest_released_ = {seals.back()->header.number, ledger::hash_of(seals.back()->header)};
+    events_.sealed(std::move(seals));
+  }
+  for (; !receipts_.empty() && receipts_.front().index <= through; receipts_.pop_front()) {
+    events_.judged(receipts_.front());
+  }
+}
+
+}  // namespace pledger::validator
