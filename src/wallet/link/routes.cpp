@@ -39,11 +39,10 @@ std::vector<uint32_t> Routes::ranked() const {
   }
   const auto rank_of = [&, now = loop_.now()](uint32_t id) {
     const Route& route = routes_[id];
-    return std::tuple(
-        is_down(id),
-        now<route.shunned_until, route.round_trip.value_or(kPingTimeout)> nearest + kAsNear,
-        route.copies_out / kCopiesBeforeSpilling,
-        (id + routes_.size() - favourite_) % routes_.size());
+    const bool is_shunned = now < route.shunned_until;
+    const bool is_far = route.round_trip.value_or(kPingTimeout) > nearest + kAsNear;
+    return std::tuple(is_down(id), is_shunned, is_far, route.copies_out / kCopiesBeforeSpilling,
+                      (id + routes_.size() - favourite_) % routes_.size());
   };
   std::vector<uint32_t> ids(routes_.size());
   std::iota(ids.begin(), ids.end(), 0);
