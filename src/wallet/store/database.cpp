@@ -6,7 +6,7 @@
 
 #include "base/files.h"
 #include "wallet/store/history_table.h"
-#include "wallet/store/key_filter.h"
+#include "wallet/store/table_filters.h"
 
 namespace pledger::wallet {
 namespace {
@@ -29,9 +29,6 @@ constexpr const char* kCheckpointsOn = "PRAGMA wal_autocheckpoint = 500";
 constexpr const char* kRowsSchema = R"(
   CREATE TABLE rows(name BLOB DEFAULT x'', key BLOB DEFAULT x'', value BLOB,
                     PRIMARY KEY(name, key)) WITHOUT ROWID;)";
-// A few milliseconds' reading.
-constexpr uint64_t kKeysFilteredInOneWrite = 8192;
-
 class Database final : public Storage {
  public:
   explicit Database(sql::Connection connection)
@@ -41,7 +38,7 @@ class Database final : public Storage {
     const auto lock = take_turn();
     Result<> written = write(batch);
     if (!written) (void)connection_.script("ROLLBACK");  // Some errors have already done so.
-    if (written) update_filters(batch);
+    if (written) filters_.update(batch, std::bind_front(&Database::keys_from, this));
     return written;
   }
 
@@ -53,7 +50,7 @@ class Database final : public Storage {
 
   Result<std::optional<Bytes>> get(std::string_view table, ByteView key) override {
     std::optional<Bytes> value;
-    if (filter_of(table).lacks(key)) return value;
+    if (filters_.lacks(table, key)) return value;
     const auto take = [&](sql::Columns row) {
       value = to_bytes(row.bytes(0));
       return false;
@@ -134,36 +131,15 @@ class Database final : public Storage {
     return connection_.run("COMMIT");
   }
 
-  // A table has one from its first `get`. Every new request looks for a ref that is not there.
-  KeyFilter& filter_of(std::string_view table) {
-    const std::scoped_lock lock(filters_mutex_);
-    return filters_[std::string(table)];
-  }
-
-  void update_filters(const Batch& batch) {
-    std::unique_lock lock(filters_mutex_);
-    std::vector<std::pair<std::string_view, KeyFilter*>> filters;
-    filters.reserve(filters_.size());
-    for (auto& [table, filter] : filters_) filters.emplace_back(table, &filter);
-    lock.unlock();
-    for (const auto& [table, filter] : filters) {
-      if (const auto changes = batch.tables.find(table); changes != batch.tables.end()) {
-        for (const auto& [key, value] : changes->second) filter->add(key);
-      }
-      if (filter->wanted_from()) fill_some(table, *filter);
-    }
-  }
-
-  void fill_some(std::string_view table, KeyFilter& filter) {
+  Result<std::vector<Bytes>> keys_from(std::string_view table, ByteView first, size_t most) {
     std::vector<Bytes> keys;
     const auto take = [&](sql::Columns row) {
       keys.push_back(to_bytes(row.bytes(0)));
-      return keys.size() < kKeysFilteredInOneWrite;
+      return keys.size() < most;
     };
-    if (connection_.query("SELECT key FROM rows WHERE name = ? AND key >= ? ORDER BY key", take,
-                          as_bytes(table), *filter.wanted_from())) {
-      filter.fill(keys, keys.size() < kKeysFilteredInOneWrite);
-    }
+    PLEDGER_TRY(connection_.query("SELECT key FROM rows WHERE name = ? AND key >= ? ORDER BY key",
+                                  take, as_bytes(table), first));
+    return keys;
   }
 
   Result<Bytes> read_main_file() {
@@ -185,8 +161,7 @@ class Database final : public Storage {
   std::mutex turnstile_;
   std::mutex mutex_;
   std::mutex backup_mutex_;
-  std::mutex filters_mutex_;
-  std::map<std::string, KeyFilter> filters_;
+  TableFilters filters_;
   sql::Connection connection_;
   sqlite3_file* log_;
 };

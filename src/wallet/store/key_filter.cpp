@@ -5,28 +5,26 @@
 namespace pledger::wallet {
 namespace {
 
-// Then one absent key in 200 passes for present.
-constexpr size_t kMostKeysInWord = 4;
+// Then about one absent key in 500 passes for present.
+constexpr size_t kMostKeysInBlock = 32;
 constexpr size_t kGrowth = 8;
 
 struct Place {
-  size_t word;
-  uint64_t bits;
+  size_t block;
+  store::FilterBlock bits;
 };
 
-Place place_of(ByteView key, size_t words) {
+Place place_of(ByteView key, size_t blocks) {
   const uint64_t hash = std::hash<std::string_view>{}(as_text(key));
-  uint64_t bits = 0;
-  for (const int shift : {0, 6, 12, 18}) bits |= uint64_t{1} << (hash >> shift) % 64;
-  return {(hash >> 24) % words, bits};
+  return {(hash >> 32) % blocks, store::FilterBlock::of(hash)};
 }
 
 }  // namespace
 
 bool KeyFilter::lacks(ByteView key) const {
   const std::scoped_lock lock(mutex_);
-  const auto [word, bits] = place_of(key, words_.size());
-  return !wanted_from_ && (words_[word] & bits) != bits;
+  const auto [block, bits] = place_of(key, blocks_.size());
+  return !wanted_from_ && !blocks_[block].may_hold(bits);
 }
 
 void KeyFilter::add(ByteView key) {
@@ -36,17 +34,17 @@ void KeyFilter::add(ByteView key) {
 
 void KeyFilter::fill(const std::vector<Bytes>& keys, bool are_last) {
   const std::scoped_lock lock(mutex_);
-  const size_t words = words_.size();
+  const size_t blocks = blocks_.size();
   for (const Bytes& key : keys) set(key);
-  if (words_.size() == words) wanted_from_ = are_last ? std::nullopt : std::optional(keys.back());
+  if (blocks_.size() == blocks) wanted_from_ = are_last ? std::nullopt : std::optional(keys.back());
 }
 
 void KeyFilter::set(ByteView key) {
-  const auto [word, bits] = place_of(key, words_.size());
-  if ((words_[word] & bits) == bits) return;
-  words_[word] |= bits;
-  if (++keys_ <= kMostKeysInWord * words_.size()) return;
-  words_.assign(kGrowth * words_.size(), 0);
+  const auto [block, bits] = place_of(key, blocks_.size());
+  if (blocks_[block].may_hold(bits)) return;
+  blocks_[block].add(bits);
+  if (++keys_ <= kMostKeysInBlock * blocks_.size()) return;
+  blocks_.assign(kGrowth * blocks_.size(), {});
   keys_ = 0;
   wanted_from_ = Bytes{};
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "store/filter.h"
 
 namespace pledger::wallet {
 
@@ -27,10 +28,10 @@ class KeyFilter {
  private:
   void set(ByteView key);
 
-  static constexpr size_t kFirstWords = 1024;
+  static constexpr size_t kFirstBlocks = 128;
 
   mutable std::mutex mutex_;
-  std::vector<uint64_t> words_ = std::vector<uint64_t>(kFirstWords);
+  std::vector<store::FilterBlock> blocks_ = std::vector<store::FilterBlock>(kFirstBlocks);
   size_t keys_ = 0;
   std::optional<Bytes> wanted_from_ = Bytes{};
 };
