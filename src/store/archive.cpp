@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "store/checked_file.h"
 #include "store/names.h"
 
 namespace pledger::store {
@@ -12,8 +11,7 @@ namespace {
 using ledger::SealFiles;
 using ledger::SealNumber;
 
-constexpr uint8_t kVersion = 1;
-constexpr size_t kIndexEntryBytes = 37;      // A version, a slot and a checksum.
+constexpr uint8_t kRepairVersion = 1;
 constexpr uint64_t kSegmentSeals = 1 << 16;  // Bounds the index that opening reads.
 
 std::string seal_name(SealNumber number) { return "seal " + std::to_string(number); }
@@ -35,23 +33,12 @@ Result<std::unique_ptr<Archive>> Archive::open(FileSystem& disk, uint64_t segmen
   return archive;
 }
 
-// Bad entries at the end are torn writes. Any before a good one are damage, which reading finds.
 Result<> Archive::find_last() {
   if (segments_.empty()) return {};
-  const SealNumber first = segments_.back();
-  const std::string name = numbered_name(kIndexPrefix, first);
-  const auto index = read_whole(disk_, name);
-  PLEDGER_TRY(index);
-  size_t count = index->size() / kIndexEntryBytes;
-  const auto entry = [&](size_t at) {
-    return ByteView(*index).subspan(at * kIndexEntryBytes, kIndexEntryBytes);
-  };
-  while (count > 0 && !without_checksum(entry(count - 1), first + count - 1)) --count;
-  durable_ = first + count - 1;
-  if (count == 0) segments_.pop_back();
-  // A killed process may have left changes that are only in the kernel's memory.
-  PLEDGER_TRY(disk_.open(name, Open::read).and_then([](const auto& file) { return file->sync(); }));
-  return disk_.sync_names();
+  return ArchiveIndex(disk_, segments_.back()).recover().map([&](size_t count) {
+    durable_ = segments_.back() + count - 1;
+    if (count == 0) segments_.pop_back();
+  });
 }
 
 SealNumber Archive::last() const {
@@ -87,13 +74,7 @@ Result<Archive::Place> Archive::locate(SealNumber number) const {
   if (after == segments_.begin()) return damaged(seal_name(number));
   const SealNumber segment = *std::prev(after);
   lock.unlock();
-
-  const auto bytes = read_range(disk_, numbered_name(kIndexPrefix, segment),
-                                (number - segment) * kIndexEntryBytes, kIndexEntryBytes);
-  PLEDGER_TRY(bytes);
-  const auto entry = without_checksum(*bytes, number);
-  if (!entry) return damaged(seal_name(number));
-  return decode_versioned<Slot>(kVersion, *entry).map([&](const Slot& slot) {
+  return ArchiveIndex(disk_, segment).read(number).map([&](const SealSlot& slot) {
     return Place{segment, slot};
   });
 }
@@ -101,7 +82,7 @@ Result<Archive::Place> Archive::locate(SealNumber number) const {
 Result<Bytes> Archive::read_in_place(SealNumber number, size_t part) const {
   const auto place = locate(number);
   PLEDGER_TRY(place);
-  const Slot& slot = place->slot;
+  const SealSlot& slot = place->slot;
   const uint64_t offset = std::accumulate(&slot.sizes[0], &slot.sizes[part], slot.offset);
   auto bytes =
       read_range(disk_, numbered_name(kSealsPrefix, place->segment), offset, slot.sizes[part]);
@@ -114,7 +95,8 @@ Result<Bytes> Archive::read(SealNumber number, ledger::Part part) const {
   if (const auto held = find_held(number)) return (*held)[index_of(part)];
   auto bytes = read_in_place(number, index_of(part));
   if (bytes) return bytes;
-  auto repaired = load_checked<SealFiles>(disk_, numbered_name(kRepairPrefix, number), kVersion);
+  auto repaired =
+      load_checked<SealFiles>(disk_, numbered_name(kRepairPrefix, number), kRepairVersion);
   if (repaired) return std::move((*repaired)[index_of(part)]);
   if (is_lost(bytes.error())) return damaged(seal_name(number));
   return bytes;
@@ -172,14 +154,14 @@ Result<> Archive::repair(SealNumber number, const SealFiles& files) {
   if (held) return fail("diverged", "the archive holds a different " + seal_name(number));
   if (held.error().code == kNotFound) return fail(held.error());
   // A file of its own: the segment may be shared by hard links, or lie on a bad sector.
-  return save_checked(disk_, numbered_name(kRepairPrefix, number), kVersion, files);
+  return save_checked(disk_, numbered_name(kRepairPrefix, number), kRepairVersion, files);
 }
 
 Result<Archive::Unsynced> Archive::append(SealNumber number, const SealFiles& files) {
   if (!tail_ || tail_bytes_ >= segment_bytes_ || number - tail_segment_ >= kSegmentSeals) {
     PLEDGER_TRY(start_segment(number));
   }
-  Slot slot{.offset = tail_bytes_};
+  SealSlot slot{.offset = tail_bytes_};
   std::array<ByteView, ledger::kParts.size()> pieces;
   for (size_t part = 0; part < files.size(); ++part) {
     pieces[part] = files[part];
@@ -231,21 +213,12 @@ Result<> Archive::sync_oldest(std::span<const Unsynced> seals) {
   }
   const SealNumber first = durable() + 1;
   const SealNumber segment = seals.front().place.segment;
-  Bytes entries;
-  for (size_t at = 0; at < seals.size(); ++at) {
-    const Bytes entry = with_checksum(encode_versioned(kVersion, seals[at].place.slot), first + at);
-    entries.insert(entries.end(), entry.begin(), entry.end());
-  }
-  const bool is_new = first == segment;
-  const auto index =
-      disk_.open(numbered_name(kIndexPrefix, segment), is_new ? Open::create : Open::update);
-  PLEDGER_TRY(index);
-  PLEDGER_TRY((*index)->write((first - segment) * kIndexEntryBytes, entries));
-  PLEDGER_TRY((*index)->sync());
-  if (is_new) PLEDGER_TRY(disk_.sync_names());
+  std::vector<SealSlot> slots;
+  for (const Unsynced& seal : seals) slots.push_back(seal.place.slot);
+  PLEDGER_TRY(ArchiveIndex(disk_, segment).write(first, slots));
 
   const std::lock_guard lock(mutex_);
-  if (is_new) segments_.push_back(segment);
+  if (first == segment) segments_.push_back(segment);
   unsynced_.erase(unsynced_.begin(), unsynced_.begin() + seals.size());
   durable_ += seals.size();
   return {};

@@ -4,8 +4,7 @@
 #include <deque>
 #include <mutex>
 
-#include "ledger/seal.h"
-#include "store/file_system.h"
+#include "store/archive_index.h"
 
 namespace pledger::store {
 
@@ -40,15 +39,9 @@ class Archive {
   Result<> sync();
 
  private:
-  // Where a seal's files lie, one after another, in its segment.
-  struct Slot {
-    uint64_t offset = 0;
-    std::array<uint32_t, ledger::kParts.size()> sizes{};
-    std::array<uint32_t, ledger::kParts.size()> checksums{};
-  };
   struct Place {
     ledger::SealNumber segment = 0;  // Named for its first seal.
-    Slot slot;
+    SealSlot slot;
   };
   struct Unsynced {
     Place place;

@@ -8,7 +8,8 @@ namespace {
 constexpr uint8_t kVersion = 1;
 constexpr uint32_t kPagesOffset = sizeof kVersion;
 constexpr size_t kEntriesPerPage = 64;
-// The log shares the disk, and its next sync waits for whatever is in flight.
+// The log shares the disk, and its next sync waits for whatever is in flight. A run is read again
+// by lookups and merges, so it goes through the page cache and not by `write_bulk`.
 constexpr size_t kBytesPerSync = 2 << 20;
 
 template <class T>
