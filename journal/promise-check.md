@@ -72,14 +72,15 @@ fault. The first run was cut short during its audits, so only the second was che
 | 31 with the leader, and 29 | 0.89; 0.08 | 5.16; 1.97 | 2.26; 1.19 | 7.52; 7.48 |
 | 30 and 30 | | | 1.60; 1.27 | 4.14; 1.31 |
 
-One figure passed the 2 s that we aim for. With six validators, and splits held for 65 s, all committed
-within 0.91 s of healing, so the mesh's redialling was not the cause of the long waits.
+One figure passed the 2 s that we aim for. With six validators, and splits held for 65 s, all
+committed within 0.91 s of healing, so the mesh redials soon enough when it has the CPU.
 
-We looked for it with 31 validators in virtual time, where every message takes one delay, and a long
-delay stands for an overloaded machine. Healing took up to 16 round trips, for two reasons. A follower
-fetched the bodies of 64 entries at a time. And an empty reply from a peer that was just as far behind
-could be dropped, so that the request waited out its 500 ms. Meanwhile the follower called itself
-ready, and held its clients for 1.5 s. It is now `unavailable` while it is a second behind.
+We looked for the cause of the long waits with 31 validators in virtual time, where every message
+takes one delay, and a long delay stands for an overloaded machine. Healing took up to 16 round
+trips, for two reasons. A follower fetched the bodies of 64 entries at a time. And an empty reply
+from a peer that was just as far behind could be dropped, so that the request waited out its 500 ms.
+Meanwhile the follower called itself ready, and held its clients for 1.5 s. It is now `unavailable`
+while it is a second behind.
 
 | Delay | The last validator commits after a split of 7 s heals: before | After |
 | --- | --- | --- |
@@ -89,3 +90,8 @@ ready, and held its clients for 1.5 s. It is now `unavailable` while it is a sec
 
 While the split lasts, the slowest of the majority took 8 round trips at the longest delay, and that
 is unchanged. By reading, it draws co-signers from the silent side, and waits twice as long for each.
+
+Afterwards `edge` was run once with 21 real validators and no added load, on the shared machine. With
+10 killed, the leader among them, the other 11 had all committed after 0.05 s. In splits the majority
+took at most 0.40 s and the minority 1.20 s, and after healing all committed within 1.16 s. The run
+with 60 on an overloaded machine was not repeated.

@@ -32,7 +32,7 @@ void Succession::advance(bool is_slow, std::span<const Progress> voters, Instant
 
 void Succession::begin_trial(std::span<const Progress> voters, Instant now) {
   std::vector<NodeId> fit;
-  for (NodeId id = 0; id < voters.size(); ++id) {
+  for (NodeId id = 0; id < local_.config.voters; ++id) {
     const Progress& voter = voters[id];
     const bool is_fit = voter.standing == Standing::trusted && voter.matched >= local_.commit &&
                         now - voter.heard_at < local_.config.step_down_timeout;

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from faults import harms, sandbox
 from faults.network import Network
-from faults.rig import PATIENCE_S, Rig
+from faults.rig import Rig
 from promises.chain import WINDOW
 from promises.clerks import Office
 from promises.crew import wait_until
@@ -15,6 +15,7 @@ from promises.forge import Forged, forge
 from promises.orders import Order, exchange
 from promises.parties import PARTIES, workload_lines
 from promises.processes import Part
+from promises.program import PATIENCE_S
 from promises.raw_client import RawClient
 from promises.record import Mishap, Record
 from promises.validators import VERDICTS
