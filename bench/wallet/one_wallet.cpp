@@ -108,7 +108,7 @@ class Rig {
 };
 
 void follow(Rig& rig, std::chrono::seconds span) {
-  // A restore goes on reading detail files for 72 seals.
+  // A start goes on reading detail files for 72 seals.
   for (const Stopwatch waited; rig.progress().reads_details && waited.seconds() < 30;) {
     std::this_thread::sleep_for(100ms);
   }

@@ -223,8 +223,7 @@ TEST(Wallet, ARefusalMakesTheSameCallsAtTheSameTimesAsADraw) {
       calls.push_back(world.network.called.size());
     }
     EXPECT_EQ(mill->counters().transactions, 1U);
-    EXPECT_FALSE(mill->follower().progress().reads_details);
-    return calls;
+    return std::pair(calls, world.network.fetched);
   };
   EXPECT_EQ(calls_by_time(draw("FITS", 1)), calls_by_time(draw("TOO MUCH", 1'000'000)));
 }

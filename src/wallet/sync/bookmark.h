@@ -1,8 +1,11 @@
 // How far a wallet has read, as it is kept in the store.
+//
+// It has two places. The cursor is the last seal that was applied, which is often one that held
+// something for the wallet, so no request may depend on it. The waypoint is where a restart reads
+// on from: the last seal of a schedule that is the same for every wallet.
 #pragma once
 
 #include "wallet/store/store.h"
-#include "wallet/sync/detail_need.h"
 #include "wallet/sync/seal_view.h"
 
 namespace pledger::wallet {
@@ -15,37 +18,38 @@ class Bookmark {
 
   Bookmark(Store& store, Fields fields) : store_(store), fields_(fields) {}
 
-  // Returns the view to go on from: null if the store is new or has no fields.
+  // Returns the waypoint's view: null if the store is new or has no fields.
   Result<SharedSeal> load(const ledger::LedgerId& ledger);
 
-  // The last seal that was read. Zero for none.
-  ledger::SealNumber seal() const { return cursor_.header.number; }
-  ledger::Position end() const { return cursor_.header.end; }
-  DetailNeed::Stage details() const { return cursor_.details; }
+  // Number zero for none.
+  const ledger::SealHeader& cursor() const { return saved_.cursor; }
+  const ledger::SealHeader& waypoint() const { return saved_.waypoint; }
+  bool has_met_other_copy() const { return saved_.has_met_other_copy; }
 
-  // Moves on to the next seal, in memory.
-  void advance(const SealView& seal);
-  // Whether a restart would have much to read again.
-  bool is_due() const { return unsaved_rows_ >= rows_between_saves_; }
-  void save(const SealView& seal, DetailNeed::Stage details);
+  // Takes each seal after the waypoint, in memory. Returns whether it is the new waypoint, which
+  // the caller must then save.
+  bool advance(const SealView& seal);
+  void note_other_copy() { saved_.has_met_other_copy = true; }
+  void save();
 
  private:
-  struct Cursor {
+  struct Saved {
     ledger::LedgerId ledger;
-    ledger::SealHeader header;
-    ledger::Frontier frontier;
-    DetailNeed::Stage details{};
+    ledger::SealHeader cursor;
+    ledger::SealHeader waypoint;
+    ledger::Frontier frontier;  // At the waypoint, like the fields.
     bool has_fields = false;
+    bool has_met_other_copy = false;
   };
 
+  uint64_t stretch_of(const ledger::SealHeader& header) const;
   void save_fields(const ledger::Fields& fields);
 
   Store& store_;
   Fields fields_;
-  Cursor cursor_;
+  Saved saved_;
   std::map<ledger::FieldKey, std::optional<Bytes>> unsaved_fields_;
-  uint64_t unsaved_rows_ = 0;
-  uint64_t rows_between_saves_ = 0;
+  uint64_t shared_phase_ = 0;
 };
 
 }  // namespace pledger::wallet

@@ -5,15 +5,15 @@ namespace {
 
 constexpr size_t kHashesKept = 256;
 
+Error other_filler() { return {"other_filler", "the ledger was aged with other options"}; }
+
+}  // namespace
+
 Error contradiction(ledger::SealNumber seal) {
   return {"feed_contradicted",
           "a validator and the feed disagree about seal " + std::to_string(seal) +
               "; audit the validators, then restore this wallet from its seed"};
 }
-
-Error other_filler() { return {"other_filler", "the ledger was aged with other options"}; }
-
-}  // namespace
 
 Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t rows, ByteView file) {
   auto detail = ledger::read_detail(header, file);

@@ -14,6 +14,9 @@ struct FetchedSeal {
   ledger::Detail detail;  // See SealView::details.
 };
 
+// Two different seals with this number have each been signed or vouched for.
+Error contradiction(ledger::SealNumber seal);
+
 // Also checks that the file has a row for each of the scan file's.
 Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t rows, ByteView file);
 

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "wallet/sync/bookmark.h"
+#include "wallet/sync/detail_need.h"
 #include "wallet/sync/feed.h"
 #include "wallet/sync/sieve.h"
 #include "wallet/sync/sparse_tree.h"
@@ -22,6 +23,12 @@ std::vector<Finding> findings_in(const Sieve::Sifted& sifted) {
                         .detail = details.empty() ? nullptr : &details[match.row]});
   }
   return findings;
+}
+
+// Filler that a shared feed made has no link to the seal before, so only its root is comparable.
+bool is_same_seal(const ledger::SealHeader& one, const ledger::SealHeader& other) {
+  const bool is_made = one.previous == ledger::SealHash{} || other.previous == ledger::SealHash{};
+  return is_made ? one.root == other.root : one == other;
 }
 
 class FeedFollower final : public Follower {
@@ -50,7 +57,8 @@ class FeedFollower final : public Follower {
     PLEDGER_TRY(head);
     PLEDGER_TRY(tree_.load());
     head_ = *head;
-    details_ = DetailNeed(bookmark_.details());
+    using enum DetailNeed::Stage;
+    details_ = DetailNeed(bookmark_.has_met_other_copy() ? always : own_feed_ ? starting : waiting);
     sieve_.read_details_to(details_.last());
     if (own_feed_) loop_.post(lifetime_.guard([this] { own_feed_->start(head_); }));
     return {};
@@ -65,6 +73,7 @@ class FeedFollower final : public Follower {
   }
   void forget(ledger::Position position) override { tree_.forget(position); }
   ledger::TreePath path(ledger::Position position) const override {
+    PLEDGER_CHECK(is_at_cursor());
     return tree_.path(position, head_->tree);
   }
 
@@ -83,11 +92,18 @@ class FeedFollower final : public Follower {
         }));
   }
 
-  Progress progress() const override { return {reached(), confirmed_, details_.last() != 0}; }
+  Progress progress() const override {
+    return {reached(), confirmed_, details_.last() > head_number()};
+  }
   const std::optional<Error>& failure() const override { return failure_; }
 
  private:
   ledger::Position reached() const { return head_ ? head_->header.end : 0; }
+  ledger::SealNumber head_number() const { return head_ ? head_->header.number : 0; }
+  bool is_at_cursor() const { return head_ && head_number() == bookmark_.cursor().number; }
+  bool is_applied(const SealView& seal) const {
+    return seal.header.number <= bookmark_.cursor().number;
+  }
   const notes::Member* member_in(const SealView& seal) const {
     return seal.pool->registry().find(address_);
   }
@@ -98,53 +114,68 @@ class FeedFollower final : public Follower {
       return;
     }
     const ledger::SealNumber number = (*seal)->header.number;
-    if (number > bookmark_.seal()) return sieve_.push(*seal);
-    // The feed began before the place where this wallet had stopped.
-    if (number == bookmark_.seal()) head_ = *seal;
+    if (number == bookmark_.cursor().number && !is_same_seal((*seal)->header, bookmark_.cursor())) {
+      failure_ = contradiction(number);
+      return;
+    }
+    // Those that were applied before a restart are fetched, checked and searched like the rest, or
+    // the requests for them would show where the cursor is.
+    if (number > bookmark_.waypoint().number) return sieve_.push(*seal);
+    // The feed began before the waypoint.
+    if (number == bookmark_.waypoint().number) head_ = *seal;
     audience_.acknowledge(subscription_, **seal);
     wake_waiters();
   }
 
   void read_ready_seals() {
     while (const Sieve::Sifted* sifted = failure_ ? nullptr : sieve_.front()) {
-      const std::vector<Finding> findings = findings_in(*sifted);
-      if (std::ranges::any_of(findings, [&](const Finding& finding) {
-            return needs_detail(*sifted->seal, finding);
-          })) {
+      if (is_applied(*sifted->seal)) {
+        pass(sifted->seal);
+      } else if (const auto findings = findings_in(*sifted);
+                 needs_details(*sifted->seal, findings)) {
         details_.on_other_copy(sifted->seal->header.number);
+        if (details_.is_for_good()) bookmark_.note_other_copy();
         sieve_.read_details_to(details_.last());
         continue;
+      } else {
+        apply(sifted->seal, findings);
       }
-      read(sifted->seal, findings);
       audience_.acknowledge(subscription_, *sifted->seal);
       sieve_.pop();
     }
     wake_waiters();
   }
 
-  // Another copy of this wallet made the transaction, or this one did before its store was lost.
-  bool needs_detail(const SealView& seal, const Finding& finding) const {
-    return finding.detail == nullptr && finding.sender == member_in(seal)->id &&
-           std::ranges::none_of(
-               listeners_, [&](const Listener* listener) { return listener->made(*finding.scan); });
+  // Whether one is a transaction under the member's key that this wallet did not make.
+  bool needs_details(const SealView& seal, std::span<const Finding> findings) const {
+    return std::ranges::any_of(findings, [&](const Finding& finding) {
+      return finding.detail == nullptr && finding.sender == member_in(seal)->id &&
+             std::ranges::none_of(listeners_, [&](const Listener* listener) {
+               return listener->made(*finding.scan);
+             });
+    });
   }
 
-  void read(const SharedSeal& seal, std::span<const Finding> findings) {
-    PLEDGER_CHECK(seal->tree.first() == bookmark_.end());
+  void pass(const SharedSeal& seal) {
+    head_ = seal;
+    if (bookmark_.advance(*seal)) bookmark_.save();
+  }
+
+  void apply(const SharedSeal& seal, std::span<const Finding> findings) {
+    PLEDGER_CHECK(seal->tree.first() == bookmark_.cursor().end);
     head_ = seal;
     tree_.advance(seal->tree);
-    bookmark_.advance(*seal);
+    const bool is_waypoint = bookmark_.advance(*seal);
     is_telling_findings_ = !findings.empty();
     for (Listener* listener : listeners_) listener->on_seal(*seal, findings);
     is_telling_findings_ = false;
-    const bool has_restored = details_.on_read(seal->header.number);
-    if (findings.empty() && !has_restored && !bookmark_.is_due()) return;
+    if (findings.empty() && !is_waypoint) return;
     tree_.save();
-    bookmark_.save(*seal, details_.stage());
+    bookmark_.save();
   }
 
   void wake_waiters() {
-    while (head_ && !waiters_.empty() && waiters_.begin()->first <= reached()) {
+    while (is_at_cursor() && !waiters_.empty() && waiters_.begin()->first <= reached()) {
       loop_.post(lifetime_.guard(std::move(waiters_.extract(waiters_.begin()).mapped())));
     }
   }

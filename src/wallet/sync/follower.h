@@ -49,7 +49,7 @@ struct Progress {
   bool reads_details = false;
 };
 
-// An empty store restores from the genesis, and an old one from where it stopped.
+// An empty store restores from the genesis, and an old one from shortly before it stopped.
 // Used from one loop. Callbacks run later than the call, and never after destruction.
 class Follower {
  public:
@@ -60,7 +60,8 @@ class Follower {
                                                 std::vector<Listener*> listeners);
   virtual ~Follower() = default;
 
-  // The newest seal that listeners have seen, or are seeing. Null until there is one.
+  // The newest seal that listeners have seen, or are seeing. Null until there is one. After a
+  // restart it is an older one, until the feed has come back to where the store stopped.
   virtual const SharedSeal& head() const = 0;
   // The member's record as of head(). Null until it is admitted.
   virtual const notes::Member* self() const = 0;
@@ -68,12 +69,13 @@ class Follower {
   // Starts keeping the path of a finding in the seal at hand. Only from `on_seal`.
   virtual void keep(ledger::Position position) = 0;
   virtual void forget(ledger::Position position) = 0;
-  // The path of a kept position under head()'s anchor.
+  // The path of a kept position under head()'s anchor. After a restart, wait for `catch_up`.
   virtual ledger::TreePath path(ledger::Position position) const = 0;
 
   // Runs `task` once head() covers `end` records.
   virtual void when_reached(ledger::Position end, Task task) = 0;
   // Runs `task` once head() covers a position that a quorum confirmed after this call.
+  // Call it at the start: the first answer also sets where the reading of detail files ends.
   virtual void catch_up(Task task) = 0;
 
   virtual Progress progress() const = 0;

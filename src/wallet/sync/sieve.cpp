@@ -13,6 +13,10 @@ class Sieve::TagSearch {
  public:
   explicit TagSearch(const notes::ViewingKey& key) : key_(key), address_(notes::address_of(key)) {}
 
+  const notes::Member* self_in(const SealView& seal) const {
+    return seal.pool->registry().find(address_);
+  }
+
   // None unless it takes less time than handing it to another thread would.
   std::optional<std::vector<notes::Match>> find_if_quick(const SealView& seal) {
     constexpr size_t kQuickPairs = 50'000;
@@ -26,7 +30,7 @@ class Sieve::TagSearch {
 
   std::vector<notes::Match> find(const SealView& seal) {
     const notes::Registry& registry = seal.pool->registry();
-    const notes::Member* self = registry.find(address_);
+    const notes::Member* self = self_in(seal);
     if (self == nullptr) return {};
     if (!has_met(registry)) meet(registry, self->id);
     const std::shared_lock lock(mutex_);
@@ -95,7 +99,8 @@ void Sieve::read_details_to(ledger::SealNumber last) {
 
 bool Sieve::lacks_detail(const Sifted& sifted) const {
   return sifted.seal->header.number <= last_detail_ && !sifted.detail &&
-         sifted.seal->details.size() != sifted.seal->rows.size();
+         sifted.seal->details.size() != sifted.seal->rows.size() &&
+         search_->self_in(*sifted.seal) != nullptr;
 }
 
 void Sieve::fetch_details() {

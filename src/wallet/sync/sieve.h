@@ -28,7 +28,7 @@ class Sieve {
   void pop();
 
   // From the oldest seal up to `last`, reads every detail file, whether or not it has anything of
-  // interest. A later call moves that end.
+  // interest, except those from before the member's admission. A later call moves that end.
   void read_details_to(ledger::SealNumber last);
 
  private:

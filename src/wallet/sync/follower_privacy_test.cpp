@@ -1,0 +1,153 @@
+// What a relay is asked for must not depend on what the wallet owns.
+#include "wallet/sync/test_viewer.h"
+
+namespace pledger::wallet {
+namespace {
+
+using namespace std::chrono_literals;
+using consortium::kAlder;
+using consortium::kBirch;
+using consortium::kMill;
+using consortium::kPress;
+using enum pool::Operation;
+
+using Seals = std::set<ledger::SealNumber>;
+using Requests = std::vector<std::pair<Instant, protocol::FeedRange>>;
+
+// The seals in which the mill draws, and those in which it gets a grant. Every seal has one row
+// whatever it owns, so the public files are alike.
+struct Fortune {
+  Seals draws;
+  Seals grants;
+};
+
+enum class Stop : uint8_t { clean, crash, old_backup, lost_store };
+
+// The mill's wallet through a stop and a restart, with each of its requests for the feed.
+class Life : FollowedWorld {
+ public:
+  explicit Life(Fortune fortune) : fortune_(std::move(fortune)) {}
+
+  Requests with_stop(Stop stop, ledger::SealNumber at_seal, Duration into_seal) {
+    live_until(at_seal / 2);
+    const auto backup = viewer_->storage->after_power_cut();
+    live_until(at_seal - 1);
+    add_seal();
+    watch(into_seal);
+    if (stop == Stop::clean) viewer_->store.when_durable([] {});
+    watch(1ms);
+    auto storage = stop == Stop::old_backup ? backup : viewer_->storage->after_power_cut();
+    if (stop == Stop::lost_store) storage = nullptr;
+    viewer_.reset();
+    live_until(at_seal + 3);
+
+    viewer_ = open(kMill, storage);
+    live_until(at_seal + 80);
+    EXPECT_FALSE(viewer_->follower->progress().reads_details);
+    expect_complete(*viewer_, kMill);
+    return requests_;
+  }
+
+  void damage_files_after_the_waypoint() {
+    for (FakeNetwork::Relay& relay : network.relays) {
+      relay.tamper = [this](ledger::SealNumber seal, ledger::Part part, Bytes& file) {
+        if (seal > 50 && seal < 62 && served_[{seal, part}]++ % 3 == 1) file.back() ^= 1;
+      };
+    }
+  }
+
+ private:
+  void add_seal() {
+    const ledger::SealNumber seal = ledger.anchor().seal + 1;
+    if (fortune_.draws.contains(seal)) {
+      commit(attempt(kMill, {draw, std::to_string(seal), {1}}, viewer_.get()));
+    } else if (fortune_.grants.contains(seal)) {
+      ledger.commit(kAlder, {grant, std::to_string(seal), {1}, kMill});
+    } else {
+      add_strangers(1, 1);
+    }
+  }
+
+  void live_until(ledger::SealNumber seal) {
+    while (ledger.anchor().seal < seal) {
+      add_seal();
+      watch(250ms);
+    }
+  }
+
+  void watch(Duration span) {
+    for (Duration passed{}; passed < span; passed += 1ms) {
+      loop.run_for(1ms);
+      for (const auto& range : std::exchange(network.fetched, {})) {
+        requests_.emplace_back(loop.now(), range);
+      }
+    }
+  }
+
+  Fortune fortune_;
+  std::map<std::pair<ledger::SealNumber, ledger::Part>, int> served_;
+  std::unique_ptr<Viewer> viewer_ = open(kMill);
+  Requests requests_;
+};
+
+const Fortune kNothing;
+const Fortune kEarly{.draws = {5, 33}, .grants = {51}};
+const Fortune kLate{.draws = {48, 50, 57, 60, 62, 125}, .grants = {20, 49, 58, 100}};
+
+TEST(FollowerPrivacy, WalletsStoppedAtOneMomentAskTheSameWhateverTheyOwn) {
+  for (const Stop stop : {Stop::clean, Stop::crash, Stop::old_backup, Stop::lost_store}) {
+    const Requests bystander = Life(kNothing).with_stop(stop, 60, 100ms);
+    EXPECT_EQ(Life(kEarly).with_stop(stop, 60, 100ms), bystander) << static_cast<int>(stop);
+    EXPECT_EQ(Life(kLate).with_stop(stop, 60, 100ms), bystander) << static_cast<int>(stop);
+  }
+}
+
+// Seal 50 is a waypoint, and a wallet that has just found something syncs sooner than an idle one.
+TEST(FollowerPrivacy, ACrashAroundAWaypointShowsNothing) {
+  for (const ledger::SealNumber seal : {49, 50, 51}) {
+    for (const Duration into_seal : {0ms, 100ms}) {
+      const Requests bystander = Life(kNothing).with_stop(Stop::crash, seal, into_seal);
+      EXPECT_EQ(Life(kLate).with_stop(Stop::crash, seal, into_seal), bystander) << seal;
+    }
+  }
+}
+
+TEST(FollowerPrivacy, DamagedFilesDoNotShowWhichSealsWereAppliedBeforeARestart) {
+  const auto requests = [](const Fortune& fortune) {
+    Life life(fortune);
+    life.damage_files_after_the_waypoint();
+    return life.with_stop(Stop::crash, 60, 100ms);
+  };
+  EXPECT_EQ(requests(kLate), requests(kNothing));
+}
+
+TEST(FollowerPrivacy, WhatIsFetchedDoesNotDependOnPartyOperationOrAmount) {
+  const auto fetches = [](notes::MemberId watcher, notes::MemberId actor, pool::Request request) {
+    FollowedWorld world;
+    const auto viewer = world.open(watcher);
+    world.loop.run_for(1s);
+    world.commit(world.attempt(actor, request, watcher == actor ? viewer.get() : nullptr));
+    world.add_strangers(3, 2);
+    world.loop.run_for(5s);
+    world.expect_complete(*viewer, watcher);
+    return world.network.fetched;
+  };
+  const auto bystander = fetches(kPress, kMill, {draw, "A", {1}});
+  EXPECT_EQ(fetches(kMill, kMill, {draw, "A", {1}}), bystander);
+  EXPECT_EQ(fetches(kMill, kMill, {repay, "A LONGER REFERENCE", {29'999}}), bystander);
+  EXPECT_EQ(fetches(kMill, kAlder, {grant, "B", {500}, kMill}), bystander);
+  EXPECT_EQ(fetches(kBirch, kBirch, {grant, "C", {7}, kPress}), bystander);
+}
+
+TEST(FollowerPrivacy, AKeyThatIsNotYetAdmittedReadsNoDetailsButTheGenesis) {
+  FollowedWorld world;
+  world.trade(2);
+  Viewer newcomer(world.loop, world.network,
+                  notes::viewing_key(notes::spending_key(notes::random_seed())),
+                  std::make_shared<MemoryStorage>(), nullptr);
+  ASSERT_TRUE(world.catches_up(newcomer));
+  EXPECT_EQ(world.details_fetched(), Seals{1});
+}
+
+}  // namespace
+}  // namespace pledger::wallet
