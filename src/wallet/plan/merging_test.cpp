@@ -79,7 +79,8 @@ TEST(Merging, AFewQuickRequestsDoNotSetOffTheMergingOfAWholeHoard) {
   open_hoard(party);
   for (int count = 0; count < 8; ++count) party.draw(3'000);
   ASSERT_TRUE(party.settle());
-  EXPECT_LT(party.rehearsal.counts().proofs, 8 * 3'000 / 10 / 5 * 1.1);
+  // Each needs 300 pieces, and so about 60 merges. The whole hoard would take 3,200.
+  EXPECT_LT(party.rehearsal.counts().proofs, 528U);
 }
 
 }  // namespace
