@@ -60,15 +60,15 @@ work; I had expected them to matter more than moving and hashing the bytes.
   detail file, and it triggers nothing.
 - **Fixed ranges choked a slow link.** Four ranges of 2 MB were hedged and timed out, and the copies
   slowed the rest. A test at 100 kB/s caught it; ranges now shrink to half a second each.
-- **A bank took 1.6 s to start**, reading again up to 750,000 rows since its last saved cursor. It is
-  now saved after 100,000 on average.
+- **A bank took 1.6 s to start**, reading again up to 750,000 rows since its last saved cursor. It was
+  then saved after 100,000 on average, and now after 50,000 at most.
 
 ## When a restored wallet stops reading details
 
 A wallet needs the detail row of any transaction of its own that it did not make, and must not ask for
 that row alone. At first it read every detail file for ever from the first such seal: 963 bytes a
 transaction against a target of 256. That showed a relay one seal with a transaction of the member.
-Only the last option below was built.
+Only the last option below was built, and the next section replaces half of it.
 
 | Option | Why not |
 | --- | --- |
@@ -84,8 +84,46 @@ later transaction just turns the reading on again. The price is that a store whi
 then meets a live copy shows two seals where it showed one. A restored exporter and bank now follow at
 241.6 bytes a transaction, from 18 s after their start.
 
-While writing this down I saw an older leak, which is not mended: the cursor is saved at seals with
-something for the wallet, so where a restarted wallet reads on from often shows one such seal.
+## Where a wallet resumes, and where details begin
+
+While writing the above I saw an older leak. The cursor is saved at seals with something for the wallet, so
+its first request after a restart often named one. At first I only documented it. By the same
+standard the rule above leaks too: details begin at the member's first transaction, or at the first after a backup.
+Commit 341921b mends both. Of the other options, I ran those marked "tried" as small changes against the new tests.
+
+| For resuming | Outcome |
+| --- | --- |
+| Round the cursor down | The rounded seal still says in which stretch the last finding was, unless every stretch is saved |
+| Go back a fixed time from the clock | A wallet that was down for longer must go back further, to its own last save |
+| Save only on a schedule | Notes and answers would have to wait for it, or every listener to cope with seeing a finding twice |
+| A scheduled waypoint, and skip the seals up to the cursor unsearched (tried) | Three tests fail: the first detail request names the cursor |
+| The same with every seal treated alike, and the waypoint written lazily (tried) | One fails: a wallet that has just found something syncs at once and an idle one a second later, so a crash in that second tells them apart |
+| **Treat every seal alike, and sync the waypoint at once** | Chosen. That second shrinks to the time of a sync or two |
+
+For details, I had rejected reading them in every restore because a store cannot tell new from lost. It
+need not: a member has no transaction before its admission, which is public, so a new member reads few. Nor can a store tell
+that it is an old backup, so every start reads them, until 72 seals after it. That removed a stage
+from the store. The price is 963 bytes a transaction while catching up and for 18 s after each start,
+and a first start over a long-admitted member's history costs as much as a restore. I halved the
+distance between saves to pay for it. Wallets that share a feed, as only the benchmark's do, keep the old trigger.
+
+Two copies that run at once still show one seal. The only cure that I know is for every wallet to read details
+always, at four times the target. [Who learns what](../docs/privacy.md#what-a-wallet-asks-of-the-feed) lists that and the
+timing that is left. The tests run in virtual time, where work and syncs take none, so they cannot see that timing.
+
+`wallet_bench` over 5 million notes, on four cores at a load average of 60 to 170, three runs each in turn. I ran it also because a
+restore over 50 million had taken 59 s on the loaded machine. CPU seconds:
+
+| | 2f9b57c | Just before this change | With it |
+| --- | --- | --- | --- |
+| An exporter restores | 5.7, 6.5, 7.4 | 5.1, 5.2, 5.5 | 4.2, 5.2, 5.6 |
+| A bank restores | 8.1, 9.8, 10.8 | 7.7, 10.0, 10.5 | 7.5, 9.5, 9.5 |
+| An exporter starts | 0.15 to 0.21 | 0.16 to 0.25 | 0.15 to 0.23 |
+| A bank starts | 0.24 to 0.39 | 0.37 to 0.41 | 0.23 to 0.37 |
+
+So nothing had slowed, and I put the 59 s down to the load. Thirty restarts, spread over the stretch between
+waypoints, took 0.10 to 0.20 s of elapsed time. After a stop of a minute at 2,000 tx/s they took 0.57 and 0.71 s, on loopback.
+From 18 s after a start both wallets followed at 241.6 bytes a transaction.
 
 ## A driver's scanning
 
