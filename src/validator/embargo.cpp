@@ -24,7 +24,9 @@ void Embargo::release_witnessed() {
     events_.sealed(std::move(seals));
   }
   for (; !receipts_.empty() && receipts_.front().index <= through; receipts_.pop_front()) {
-    events_.judged(receipts_.front());
+    Judged& judged = receipts_.front();
+    if (!witness_.has_compared_receipts(judged.index)) judged.receipts.clear();
+    events_.judged(judged);
   }
 }
 

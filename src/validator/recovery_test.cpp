@@ -366,6 +366,24 @@ TEST(Recovery, AValidatorThatDiffersGivesNoReceiptSealOrConfirmationOfItsOwn) {
   }
 }
 
+TEST(Recovery, AWrongReceiptThatChangesNoSealIsWithheldToo) {
+  const FixedVerdict credulous(true);
+  Story story(3, ledger::kEveryValidatorVerifies);
+  const ValidatorId odd = story.follower();
+  story.restart_with(odd, credulous);
+  ledger::Transaction forged = story.transaction();
+  ASSERT_TRUE(is_committed(story.call(odd, forged)));
+  forged.proof = story.transaction().proof;
+
+  std::vector<Answer> answers;
+  story.cluster.call(odd, forged,
+                     [&](const protocol::Reply& reply) { answers.push_back(reply.answer); });
+  story.loop.run_for(50ms);
+  ASSERT_TRUE(story.fill_seals(story.leader(), 2));
+  story.loop.run_for(2s);
+  EXPECT_THAT(answers, ::testing::ElementsAre(Answer::unknown));
+}
+
 TEST(Recovery, AFollowerAsksNobodyToWitnessAReceiptUnlessTheLeadersMarkIsLost) {
   for (const bool is_lost : {false, true}) {
     Story story(5);

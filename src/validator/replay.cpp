@@ -89,6 +89,8 @@ class Replay::Runner {
     const auto shared = std::make_shared<const ledger::Sealed>(std::move(sealed));
     PLEDGER_TRY(stored_->hold({shared, &shared->files}));
     unsealed_bytes_ = 0;
+    Mark& closing = progress_.marks.back().mark;
+    closing.before_seal = closing.hash;
     mark({ledger::hash_of(shared->header).bytes});
     progress_.seals.push_back(shared);
     return {};

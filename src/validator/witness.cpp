@@ -13,7 +13,7 @@ Witness::Witness(Context& context, const Head& head, KnownLeader leader, Task on
     : context_(context),
       leader_(std::move(leader)),
       on_advance_(std::move(on_advance)),
-      own_{{head.applied, {head.seal_hash.bytes}}},
+      own_{{head.applied, {head.applied, {head.seal_hash.bytes}, ReplayHash{}}}},
       alarm_(context.threads.loop, [this] { ask_if_late(); }) {}
 
 bool Witness::is_stuck() const {
@@ -27,25 +27,28 @@ void Witness::want(order::Index index) {
 }
 
 void Witness::progressed(const Progress& progress) {
-  // A fetched seal is a peer's own result, and follows from every seal before it.
-  order::Index agreed = progress.absorbed ? progress.head.seal.closed_at.index : 0;
-  if (context_.size() == 1) agreed = progress.head.applied;
   for (const auto& [mark, origins] : progress.marks) {
-    own_[mark.index] = mark.hash;
-    const auto early = early_.find(mark.index);
-    if (early != early_.end() && early->second == mark.hash) agreed = mark.index;
+    own_[mark.index] = mark;
     if (own_.size() > kMaxMarks) own_.erase(own_.begin());
   }
-  early_.erase(early_.begin(), early_.upper_bound(progress.head.applied));
   if (leads()) volunteer(progress);
   std::erase_if(asked_, [&](const auto& asked) { return reply(asked.first, asked.second); });
-  advance_to(agreed);
+  if (context_.size() == 1) return advance_to(progress.head.applied);
+  // A fetched seal is a peer's own result, and follows from every seal before it.
+  if (progress.absorbed) {
+    uncompared_through_ = std::max(uncompared_through_, progress.head.seal.closed_at.index);
+    advance_to(progress.head.seal.closed_at.index);
+  }
+  while (!early_.empty() && early_.begin()->first <= progress.head.applied) {
+    const Mark early = early_.extract(early_.begin()).mapped();
+    if (early.index > through_ && agrees(early)) accept(early);
+  }
 }
 
 void Witness::volunteer(const Progress& progress) const {
   std::map<ValidatorId, Mark> newest;
   for (const auto& [mark, origins] : progress.marks) {
-    if (!progress.seals.empty() && mark.index == progress.head.seal.closed_at.index) {
+    if (mark.before_seal) {
       context_.broadcast(mark);
       newest.clear();
     }
@@ -57,11 +60,11 @@ void Witness::volunteer(const Progress& progress) const {
 
 void Witness::receive(ValidatorId from, const Mark& mark) {
   if (mark.index > own_.rbegin()->first) {
-    early_[mark.index] = mark.hash;
+    early_[mark.index] = mark;
     if (early_.size() > kMaxMarks) early_.erase(std::prev(early_.end()));
   } else if (mark.index > through_ && agrees(mark)) {
     if (from != leader_()) quickest_ = from;
-    advance_to(mark.index);
+    accept(mark);
   }
 }
 
@@ -73,14 +76,33 @@ void Witness::receive(ValidatorId from, const MarkWanted& wanted) {
 bool Witness::reply(ValidatorId to, const MarkWanted& wanted) const {
   const order::Index newest = own_.rbegin()->first;
   if (newest < wanted.first) return false;
-  const auto& [index, hash] = *own_.lower_bound(std::min(wanted.last, newest));
-  context_.send(to, Mark{index, hash});
+  context_.send(to, own_.lower_bound(std::min(wanted.last, newest))->second);
   return true;
 }
 
 bool Witness::agrees(const Mark& mark) const {
   const auto own = own_.find(mark.index);
-  return own != own_.end() && own->second == mark.hash;
+  return own != own_.end() && own->second.hash == mark.hash;
+}
+
+// The first entry from `first` on that closed a seal, or `last` if that is sooner.
+order::Index Witness::end_of_seal(order::Index first, order::Index last) const {
+  for (auto own = own_.lower_bound(first); own != own_.end() && own->first < last; ++own) {
+    if (own->second.before_seal) return own->first;
+  }
+  return last;
+}
+
+// A mark says nothing of the receipts before the seal that it follows.
+void Witness::accept(const Mark& mark) {
+  order::Index uncompared = own_.begin()->first;
+  for (auto own = own_.upper_bound(through_); own->first < mark.index; ++own) {
+    if (own->second.before_seal) uncompared = own->first;
+  }
+  if (mark.before_seal != own_.at(mark.index).before_seal) uncompared = mark.index;
+  uncompared_through_ = std::max(uncompared_through_, uncompared);
+  advance_to(mark.index);
+  if (mark.before_seal && leads() && !wanted_.empty()) ask();  // Its questions stopped here.
 }
 
 void Witness::advance_to(order::Index index) {
@@ -95,7 +117,8 @@ void Witness::ask() {
   if (peers.empty()) return;
   // If this validator has forgotten its own mark of the oldest, only a later one can be compared.
   const order::Index last = std::max(wanted_.rbegin()->first, own_.begin()->first);
-  const MarkWanted wanted{std::max(wanted_.begin()->first, own_.begin()->first), last};
+  const order::Index first = std::max(wanted_.begin()->first, own_.begin()->first);
+  const MarkWanted wanted{first, end_of_seal(first, last)};
   const ValidatorId drawn = any_of(peers);
   context_.send(drawn, wanted);
   if (quickest_ && quickest_ != drawn) context_.send(*quickest_, wanted);

@@ -17,6 +17,9 @@ class Witness {
   Witness(Context& context, const Head& head, KnownLeader leader, Task on_advance);
 
   order::Index through() const { return through_; }
+  // Whether a peer gave the same receipts for this entry, which is no later than `through`. One
+  // that vouched only for a later seal may not have.
+  bool has_compared_receipts(order::Index index) const { return index > uncompared_through_; }
   // Whether something has waited so long that clients had better go elsewhere.
   bool is_stuck() const;
 
@@ -31,6 +34,8 @@ class Witness {
   void volunteer(const Progress& progress) const;
   bool reply(ValidatorId to, const MarkWanted& wanted) const;
   bool agrees(const Mark& mark) const;
+  order::Index end_of_seal(order::Index first, order::Index last) const;
+  void accept(const Mark& mark);
   void advance_to(order::Index index);
   void ask();
   void ask_if_late();
@@ -39,11 +44,12 @@ class Witness {
   KnownLeader leader_;
   Task on_advance_;
   order::Index through_ = 0;
-  std::map<order::Index, ReplayHash> own_;    // The newest.
-  std::map<order::Index, ReplayHash> early_;  // From peers that are ahead.
-  std::map<ValidatorId, MarkWanted> asked_;   // By peers that are ahead.
-  std::map<order::Index, Instant> wanted_;    // Since when.
-  std::optional<ValidatorId> quickest_;       // The follower whose mark last came first.
+  order::Index uncompared_through_ = 0;
+  std::map<order::Index, Mark> own_;         // The newest.
+  std::map<order::Index, Mark> early_;       // From peers that are ahead.
+  std::map<ValidatorId, MarkWanted> asked_;  // By peers that are ahead.
+  std::map<order::Index, Instant> wanted_;   // Since when.
+  std::optional<ValidatorId> quickest_;      // The follower whose mark last came first.
   Alarm alarm_;
 };
 
