@@ -124,9 +124,11 @@ std::string Feed::sign(const ledger::SealHeader& header) const {
   return protocol::sign_feed(context_.self(), context_.signer, header);
 }
 
-bool Feed::is_full() const {
+// Polls that are held take nothing of the link yet, so they keep out only other polls.
+bool Feed::is_full(const protocol::FeedRange& range) const {
   const bool sheds = state_ == State::leading && context_.size() > 2;
-  return held_.size() + pacer_.waiting() >= (sheds ? kMaxWaitingAtLeader : kMaxWaiting);
+  const size_t polls = range.first > last_ ? held_.size() : 0;
+  return polls + pacer_.waiting() >= (sheds ? kMaxWaitingAtLeader : kMaxWaiting);
 }
 
 void Feed::serve(Held request) {
@@ -134,7 +136,7 @@ void Feed::serve(Held request) {
   if (state_ == State::closed) {
     return request.respond(ask_another("unavailable", "this validator is recovering"));
   }
-  if (is_full()) return request.respond(ask_another("busy", "too many are waiting"));
+  if (is_full(range)) return request.respond(ask_another("busy", "too many are waiting"));
   if (range.first <= last_) {
     const bool is_recent =
         range.first + recent_.size() > last_ && range.part != ledger::Part::evidence;

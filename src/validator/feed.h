@@ -45,7 +45,7 @@ class Feed {
 
   void remember(const ledger::Sealed& sealed);
   std::string sign(const ledger::SealHeader& header) const;
-  bool is_full() const;
+  bool is_full(const protocol::FeedRange& range) const;
   void serve(Held request);
   void serve_held();
   net::HttpReply from_memory(const protocol::FeedRange& range) const;

@@ -108,6 +108,16 @@ TEST(Feed, TheLeaderServesAFewAndSendsACrowdElsewhere) {
   EXPECT_EQ(by_status, (std::map<unsigned, size_t>{{200, 8}, {503, 42}}));
 }
 
+TEST(Feed, PollsThatWaitAtTheLeaderDoNotKeepOutAReaderOfClosedSeals) {
+  Story story(3);
+  for (int subscriber = 0; subscriber < 8; ++subscriber) {
+    story.cluster.request(story.leader(), {.target = protocol::feed_path({2})},
+                          [](const net::HttpResponse&) {});
+  }
+  story.loop.run_for(10ms);
+  EXPECT_EQ(story.get(story.leader(), protocol::feed_path({1})).status, 200);
+}
+
 TEST(Feed, MemoryAndTheArchiveGiveTheSameBytes) {
   Story story(3);
   ASSERT_TRUE(story.fill_seals(0, 4));
