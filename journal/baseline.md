@@ -45,7 +45,7 @@ is 3,040 parties at 2,000 requests a second for 10 s. Every answer was right.
 So much of the baseline's 4 s on five validators was probably the compilers beside it. The other two
 pairings (5 without sharing, 60 with) were not compared.
 
-## Sixty processes still miss 2,000 tx/s
+## Sixty processes still missed 2,000 tx/s
 
 `bench/cpu-by-thread` showed 8.5 cores of proof checks, 6.8 in helpers (by `perf`, mostly libsodium,
 which checks bodies' signatures) and 3.4 voting. We varied the least gap between one validator's
@@ -64,4 +64,4 @@ We kept 360 ms, on thin evidence: one quiet run of each. Two guesses were wrong.
   runs, which left a third of the CPU idle, and banks' grants having a p99 of 2.2 s beside everyone's
   8 s. But traffic spread more evenly missed too (1,793 to 1,920 tx/s), with slower commits.
 
-Not tried: checking a body's signatures in batches, and fewer origins on a shared machine.
+[Cheaper bodies](cheap-bodies.md#sixty-processes-on-one-machine) later closed the gap.

@@ -63,7 +63,7 @@ With 50 feed subscribers on each validator, every seal sent 6 MB at once and p99
 are now spread over 220 ms. Seals for a validator that is catching up are as large, so they go in paced
 pieces too, by reasoning rather than measurement. That slowed a local transfer from 200 MB/s to 60.
 
-## What limits it now
+## What limited it next
 
 Near 18,000 tx/s a follower spends about 1.5 cores on proofs, 0.5 on bodies (0.19 of it decoding two
 curve points a transaction, 0.17 signatures), 0.25 on replay, 0.18 on voting and 0.45 on its tunnel.
@@ -71,6 +71,7 @@ Closing a seal of 6,000 transactions stops replay for 17 ms to encode and hash a
 quiet thread, and for several times that on the busy machines. Neither glibc's allocator settings nor
 jemalloc made a difference that we could measure. Two things were not built: writing the archive on
 another thread, and having signers add up a batch's ciphertexts so that others decode one sum.
+[Tags and hints](cheap-bodies.md) later removed most of the cost of bodies.
 
 ## Two holes found by reading
 

@@ -60,9 +60,7 @@ out afterwards.
   so a faulty co-signer cannot make a wallet give up a good transaction.
 - **Pending records are matched by all their bytes**, not by id. The id leaves the proof out, so a
   forged copy that arrived first would otherwise have lent its `invalid` to the real one.
-- **Everyone checks both signatures.** The origin's could be skipped for a body that comes straight
-  from it over TLS. That would save about a seventh of a core at most, and would need a second path
-  for fetched bodies. Reasoned only.
+- **Everyone checked both signatures** at first. [Tags](cheap-bodies.md) have since taken their place.
 
 ## Choosing a co-signer
 

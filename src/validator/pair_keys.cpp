@@ -17,7 +17,7 @@ PairKeys::PairKeys(const ledger::Charter& charter, ValidatorId self, const crypt
 
 PairTags PairKeys::tags_for(ByteView digest) const {
   PairTags tags(keys_.size());
-  for (ValidatorId peer = 0; peer < tags.size(); ++peer) tags[peer] = tag_of(self_, peer, digest);
+  for (size_t peer = 0; peer < tags.size(); ++peer) tags[peer] = tag_of(self_, peer, digest);
   return tags;
 }
 
