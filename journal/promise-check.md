@@ -95,3 +95,53 @@ Afterwards `edge` was run once with 21 real validators and no added load, on the
 10 killed, the leader among them, the other 11 had all committed after 0.05 s. In splits the majority
 took at most 0.40 s and the minority 1.20 s, and after healing all committed within 1.16 s. The run
 with 60 on an overloaded machine was not repeated.
+
+## A second reading, after the work on speed
+
+We listed the promises afresh from the brief and the docs before looking at the check, and then read
+every change made for speed.
+
+### What the check had missed
+
+The largest gap was of our own making. Clerks sent a request again after every lost call, as the API
+advises, so a wallet that forgot its saved requests at a restart would have been rescued by them. Now
+some requests get one call and no other until the end. The rest were simply absent: that a restarted
+wallet shows all that anyone knew when it started, the `repeat` flag, the ids and dates of entries,
+one leader a term, and that transactions keep one size and repeat no value after a rollback. None of
+the new checks has failed on the product.
+
+Times are still not judged here, since a shared machine would fail them at random. Nor does the check
+verify the feed's signatures, or run a validator that lies.
+
+### What reading found
+
+No run of real processes broke a promise. The first three faults need a validator that goes wrong,
+which neither the harness nor the simulator has. Each was shown by a test that failed before its fix.
+
+| Fault | Fix |
+| --- | --- |
+| A diverged validator withheld its receipts and its feed, but named its own newest seal in every reply. A wallet stops for good when it is told of a seal that differs | Replies name only a seal that a peer has matched |
+| Only a co-signer's operator checks the origin's signature. An origin that spoiled it got its body ordered while that operator refused it. With five validators, three such bodies stopped all commits, and removing the liar did not help | A copy from the leader is taken without that check. A lying leader can still leave a validator with a body that it cannot pass on, but it could stop Raft anyway |
+| A seal's hash leaves out the receipts of resent records, so the next seal's mark released a wrong one that no peer had matched | A seal's mark also carries the hash before it, and a receipt that was skipped becomes `unknown`. Of 13,036 receipts in a calm run of three validators, none did |
+| Eight held polls made the leader refuse every reader. Two simulator seeds of 8,000 found it | Held polls keep out only other polls |
+
+We suspected these too, and found nothing by reading: a hint with the other sign of the root, one
+operator forging tags, a co-signer that misses a part of a streamed batch, seals that are held in
+memory while the log is dropped, and a false "absent" from the wallet's key filter. One thing is left
+as it was: a validator that catches up trusts the peer that it fetches seals from.
+
+### Tests that had changed
+
+| Test | Verdict |
+| --- | --- |
+| `ManyCallsProbeAnOutageAsOneAndResumeTogether` | Looser: 572 envelopes where it allowed 200, since a window that starts wide sends all of a burst before any reply. A wallet now holds new records once an outage is a second old, and a new test has the bound of 200 for those |
+| The planner's race for a limit | Refusals were let out of the bound of three rounds. The test that replaced it allows them two rounds and a seal, which is stricter than the first |
+| Planted bugs | As strict. But the polls above first passed for a catch of one of them, so the script now requires the catching seed to pass without the bug |
+| Signatures of bodies; detail files | Moved, and stricter |
+
+### A leader that stutters
+
+Freezing the leader for 135 ms of every 150 did not make it hand over in 19 s. Commits went on, with
+gaps of up to 0.5 s. It starts each trial when it wakes, so its score looks good. Counting the lateness
+of its heartbeats might mend that, and was not tried. The harness has no way to delay packets, so it
+does not provoke a handover on purpose.

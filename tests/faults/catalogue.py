@@ -69,7 +69,7 @@ def pause_validators(chance: Chance) -> Lasting:
 @fault("stalls")
 def slow_validators(chance: Chance) -> Lasting:
     with harms.stuttering(chance.rig, chance.minority()):
-        time.sleep(2)  # So that a leader is handing over during what follows.
+        time.sleep(2)  # Long enough for a leader to hold its trials.
         yield
 
 
