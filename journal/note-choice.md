@@ -188,6 +188,22 @@ Real wallets found what the model's average had hidden. A few quick requests loo
 side, and that guess merged every small note of a hoard: 21,457 proofs for 390 requests. It is no longer
 made for hoards.
 
+## On real processes
+
+One run each, with the `delay` prover, on a machine with a load average of 50 to 75 on 32 cores. Every
+answer was right.
+
+| Case | p99, s |
+| --- | --- |
+| 2,000 requests/s for 15 s with 40 races and 10 whole balances, on five validators; roomy, then tight | Races 2.76, 2.96; fills 2.56, 2.79; whole balances 3.92, 4.11; 0.82 proofs a request |
+| Everyone else in those runs, where the commit p99 was 154 and 254 ms | 1.25, 1.43 |
+| Only grants, 80 a second for 15 s, tight, on three validators | 1.04, against 1.78 before. 1.09 proofs a request, against 1.23 |
+| A bank's 2,000 grants beside 200 requests/s, with at least 32 of them awaiting a verdict | 2.91, 2.74 |
+| The same with at least 96 | 2.71, 2.83 |
+
+A file's second round ends at 2.3 s at the latest, and the rest is the ledger taking 2,000 transactions.
+Raising the floor gained nothing here, and 128 had cost everyone else before (9dee386), so it stays at 32.
+
 ## What is left
 
 - The bold figures above.
