@@ -11,8 +11,6 @@ namespace {
 
 // Pieces cut for blocked requests hold at most this many times what those need.
 constexpr double kMostMargin = 2.5;
-constexpr double kPiecesPerSharingRequest = 0.7;
-constexpr double kPiecesPerLoneRequest = 4;
 constexpr double kPiecesForLargest = kMaxInputs - 0.1;  // Of a band, which they must cover.
 constexpr double kPiecesPerSlot = 3;
 constexpr double kLastPieces = 3;  // In mean amounts.
@@ -164,7 +162,7 @@ void sweep_dust(Draft& draft, Side side, const CuttingContext& context, size_t d
   while (draft.free_positions() > 0 && shelf.size() > 1 &&
          (stock.count(side) + drafts > wanted || shelf.smallest().value < crumb) &&
          shelf.smallest().value.cents < stock.value(side).cents / kDustShare) {
-    draft.spend(Claim{side, true, shelf.take(shelf.smallest())}.piece());
+    draft.spend(side, shelf.take(shelf.smallest()));
   }
 }
 
@@ -206,31 +204,6 @@ void cut(std::span<Draft> drafts, const CuttingContext& context) {
   for (const Side side : kSides) {
     if (!changes[side].empty()) SideCutter(side, std::move(changes[side]), context).cut();
   }
-}
-
-void cut_note(Draft& draft, Side side, Amount value, double pieces, const Policy& policy) {
-  if (value == Amount{}) return;
-  const double most = std::min<double>(policy.max_pieces_in_note, real(value));
-  const auto count = static_cast<uint16_t>(std::clamp(std::round(pieces), 1.0, most));
-  draft.outputs.push_back({balances_on(side, value), count});
-  draft.left -= draft.outputs.back().balances;
-}
-
-void leave_whole(Draft& draft) {
-  const BySide<Amount> values = split_by_side(draft.left);
-  for (const Side side : kSides) cut_note(draft, side, values[side], 1, {});
-}
-
-Draft draft_of(const Wave& wants, const Claims& claims) {
-  Draft draft;
-  for (const Claim& claim : claims) draft.spend(claim.piece());
-  for (const Want& want : wants) draft.serve(want);
-  leave_whole(draft);
-  return draft;
-}
-
-double pieces_for(const Want& want, const Policy& policy) {
-  return policy.share_transactions && !want.to ? kPiecesPerSharingRequest : kPiecesPerLoneRequest;
 }
 
 }  // namespace pledger::wallet::plan

@@ -22,10 +22,21 @@ struct Draft {
     inputs.push_back(piece);
     left += piece.balances;
   }
+  // An item that was taken from a side's sealed pieces.
+  void spend(Side side, const Shelf::Item& item) { spend(Claim{side, true, item}.piece()); }
   void serve(const Want& want) {
     wants.push_back(want);
     left += want.change();
   }
 };
+
+// Moves `value` from what is left to a note of about so many pieces.
+void cut_note(Draft& draft, Side side, Amount value, double pieces, const Policy& policy);
+// Moves all that is left to one piece for each side.
+void leave_whole(Draft& draft);
+// Spends the claims on the requests, and leaves the change whole.
+Draft draft_of(const Wave& wants, const Claims& claims);
+// How many pieces to cut for a blocked request.
+double pieces_for(const Want& want, const Policy& policy);
 
 }  // namespace pledger::wallet::plan

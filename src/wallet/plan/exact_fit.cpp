@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <random>
 
-#include "wallet/plan/cutting.h"
 #include "wallet/plan/second_round.h"
 
 namespace pledger::wallet::plan {
@@ -136,7 +135,7 @@ class Layout {
   }
 
   void spend(Draft& draft, const Shelf::Item& item) {
-    draft.spend(Claim{side_, true, taken_.emplace_back(sealed_.take(item))}.piece());
+    draft.spend(side_, taken_.emplace_back(sealed_.take(item)));
   }
   Amount pot(const Draft& draft) const { return most_on(side_, draft.left); }
   // Beside one for the rest of the pot, and one for what its requests yield.

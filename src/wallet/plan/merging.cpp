@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "wallet/plan/cutting.h"
-
 namespace pledger::wallet::plan {
 namespace {
 
@@ -69,7 +67,7 @@ std::optional<Side> neediest_hoard(std::span<const Side> sides, Stock& stock,
 void widen_reach(Draft& draft, Side side, Stock& stock) {
   Shelf& shelf = stock.sealed(side);
   while (draft.free_positions() > 0) {
-    draft.spend(Claim{side, true, shelf.take(shelf.nth_largest(kMaxInputs - 1))}.piece());
+    draft.spend(side, shelf.take(shelf.nth_largest(kMaxInputs - 1)));
   }
 }
 

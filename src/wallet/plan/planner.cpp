@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "wallet/plan/cutting.h"
 #include "wallet/plan/merging.h"
 
 namespace pledger::wallet::plan {

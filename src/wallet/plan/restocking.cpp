@@ -61,7 +61,7 @@ void restock(Draft& draft, const CuttingContext& context) {
     stock.add(input);
     draft.left -= input.balances;
   }
-  draft.spend(Claim{side, true, shelf.take(large)}.piece());
+  draft.spend(side, shelf.take(large));
 }
 
 }  // namespace pledger::wallet::plan

@@ -4,7 +4,7 @@
 // nothing at hand for a round. So it breaks one early, while the rest can cover for it.
 #pragma once
 
-#include "wallet/plan/cutting.h"
+#include "wallet/plan/cutting_context.h"
 
 namespace pledger::wallet::plan {
 

@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <cmath>
 
-#include "wallet/plan/cutting.h"
-
 namespace pledger::wallet::plan {
 
 SecondRound::SecondRound(const Wave& wave, const Shelf& sealed, const Policy& policy)
-    : sealed_(sealed), policy_(policy), rows_(wave.begin(), wave.end()), slack_(sealed.total() - sum_of(wave)) {
+    : sealed_(sealed),
+      policy_(policy),
+      rows_(wave.begin(), wave.end()),
+      slack_(sealed.total() - sum_of(wave)) {
   std::ranges::stable_sort(rows_, std::greater{}, &Want::amount);
 }
 
@@ -18,7 +19,9 @@ void SecondRound::expect(const Shelf& coming) {
 }
 
 // No transaction has this slot, so the id is no coming piece's.
-void SecondRound::expect(Amount value) { expected_.put({value, {next_id_++, ledger::kNotesPerTx}}); }
+void SecondRound::expect(Amount value) {
+  expected_.put({value, {next_id_++, ledger::kNotesPerTx}});
+}
 
 bool SecondRound::book_expected() {
   while (!expected_.empty()) {
