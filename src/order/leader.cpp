@@ -119,7 +119,7 @@ void Leader::check_contact(Instant now) {
   })));
   local_.current_at = local_.quorum_contact_at = std::max(*local_.quorum_contact_at, contact_at);
   local_.trusted_voters = std::ranges::count_if(voters_, [&](const Progress& voter) {
-    return voter.standing == Standing::trusted && is_responsive(voter, now);
+    return voter.standing == Standing::trusted && voter.is_responsive(local_.config, now);
   });
   local_.recovery.note_trusted_voters(local_.trusted_voters);
 }
@@ -143,16 +143,12 @@ bool Leader::hand_over(Instant now) {
   return is_whole;
 }
 
-bool Leader::is_responsive(const Progress& voter, Instant now) const {
-  return now - voter.heard_at < local_.config.step_down_timeout;
-}
-
 Index Leader::committed_rejoin(const Progress& voter) const {
   return voter.rejoin <= local_.commit ? voter.rejoin : 0;
 }
 
 bool Leader::has_news(const Progress& voter, Instant now) const {
-  if (!is_responsive(voter, now)) return false;
+  if (!voter.is_responsive(local_.config, now)) return false;
   return voter.has_notice || voter.asked_serial < read_serial_ ||
          voter.commit_sent < std::min(local_.commit, voter.sent) ||
          voter.can_take_entries(local_.log, local_.config);
@@ -190,7 +186,8 @@ Append Leader::next_append(Progress& voter, bool is_heartbeat, Instant now) {
   const Log& log = local_.log;
   voter.sent = std::max(voter.sent, log.base().index);
   Append message{.serial = next_serial_, .previous = log.point_at(voter.sent), .base = log.base()};
-  if (is_responsive(voter, now)) message.entries = voter.take_entries(log, local_.config);
+  if (voter.is_responsive(local_.config, now))
+    message.entries = voter.take_entries(log, local_.config);
   voter.commit_sent = std::min(local_.commit, voter.sent);
   message.commit = log.point_at(voter.commit_sent);
 

@@ -38,7 +38,6 @@ class Leader {
   bool is_slow(Instant now);
   bool hand_over(Instant now);
 
-  bool is_responsive(const Progress& voter, Instant now) const;
   bool has_news(const Progress& voter, Instant now) const;
   Index committed_rejoin(const Progress& voter) const;
   Append next_append(Progress& voter, bool is_heartbeat, Instant now);

@@ -15,8 +15,8 @@ struct Canvass {
   Stage stage = Stage::probe;
   Point last;
   NodeId turn = 0;  // Between equal logs, the earlier turn goes first.
-  bool is_appointed =
-      false;  // The leader has handed over to the sender, so nobody owes it loyalty.
+  // The leader has handed over to the sender, so nobody owes it loyalty.
+  bool is_appointed = false;
 };
 
 struct Ballot {

@@ -11,6 +11,9 @@ struct Progress {
 
   // `next_serial` is that of the next broadcast.
   void acknowledge(const Ack& ack, const Log& log, uint64_t next_serial);
+  bool is_responsive(const Config& config, Instant now) const {
+    return now - heard_at < config.step_down_timeout;
+  }
   bool can_take_entries(const Log& log, const Config& config) const;
   std::vector<Entry> take_entries(const Log& log, const Config& config);
 

@@ -35,7 +35,7 @@ void Succession::begin_trial(std::span<const Progress> voters, Instant now) {
   for (NodeId id = 0; id < local_.config.voters; ++id) {
     const Progress& voter = voters[id];
     const bool is_fit = voter.standing == Standing::trusted && voter.matched >= local_.commit &&
-                        now - voter.heard_at < local_.config.step_down_timeout;
+                        voter.is_responsive(local_.config, now);
     if (is_fit && id != local_.config.self) fit.push_back(id);
   }
   if (fit.empty()) return;
