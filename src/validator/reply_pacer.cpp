@@ -1,6 +1,6 @@
 #include "validator/reply_pacer.h"
 
-#include <cmath>
+#include "base/fading.h"
 
 namespace pledger::validator {
 namespace {
@@ -8,7 +8,7 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr double kLeastBytesPerS = 20e6;  // So that a few caches are hardly delayed.
-constexpr Seconds kMemory{2};
+constexpr Duration kMemory = std::chrono::seconds(2);
 constexpr double kHeadroom = 1.1;
 // One reply is a hundred packets, and a vote behind them would wait for all. So the kernel spaces
 // each one's packets, to a share of the rate, and a few replies leave side by side.
@@ -31,7 +31,8 @@ void ReplyPacer::send(net::HttpReply reply, HttpRespond respond) {
 
 void ReplyPacer::note_demand(size_t bytes) {
   const Duration gap = loop_.now() - std::exchange(wanted_at_, loop_.now());
-  wanted_bytes_per_s_ = wanted_bytes_per_s_ * std::exp(-gap / kMemory) + bytes / kMemory.count();
+  wanted_bytes_per_s_ =
+      wanted_bytes_per_s_ * fading(gap, kMemory) + bytes / Seconds(kMemory).count();
 }
 
 double ReplyPacer::bytes_per_s() const {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/fading.h"
+
 namespace pledger::wallet {
 namespace {
 
@@ -23,8 +25,6 @@ constexpr size_t kMostInHand = 16'384;
 constexpr Duration kAdmissionIsLimitedFor = 12s;
 constexpr double kSecondsInHand = 1.3;
 constexpr double kEasingPerSecond = 0.15;
-
-double fading(Duration age, Duration span) { return std::exp(-1.0 * age / span); }
 
 }  // namespace
 

@@ -4,11 +4,15 @@
 #include <cmath>
 #include <utility>
 
+#include "base/fading.h"
+
 namespace pledger::wallet::plan {
 namespace {
 
-constexpr double kLatelySeconds = 3.0;
-constexpr double kJustNowSeconds = 0.2;
+using namespace std::chrono_literals;
+
+constexpr Duration kLately = 3s;
+constexpr Duration kJustNow = 200ms;
 // A request keeps two or three pieces busy for about 1.3 s, and needs some to choose from.
 constexpr double kPiecesPerRate = 5.0;
 constexpr double kStream = 200;
@@ -22,10 +26,10 @@ constexpr size_t kMostPieces = 16'384;
 }  // namespace
 
 void Demand::advance(Instant now) {
-  const double seconds = std::chrono::duration<double>(now - now_).count();
-  if (std::exchange(now_, now) == now) return;
-  const double lately_fades = std::exp(-seconds / kLatelySeconds);
-  const double just_now_fades = std::exp(-seconds / kJustNowSeconds);
+  const Duration age = now - std::exchange(now_, now);
+  if (age == Duration{}) return;
+  const double lately_fades = fading(age, kLately);
+  const double just_now_fades = fading(age, kJustNow);
   for (const Side side : kSides) {
     lately_[side] *= lately_fades;
     just_now_[side] *= just_now_fades;
@@ -46,7 +50,7 @@ void Demand::record(const Want& want) {
 
 double Demand::per_second(Side side) const {
   // One request alone is no sudden start.
-  return std::max(lately_[side] / kLatelySeconds, (just_now_[side] - 1) / kJustNowSeconds);
+  return std::max(lately_[side] / (kLately / 1.0s), (just_now_[side] - 1) / (kJustNow / 1.0s));
 }
 
 bool Demand::is_quiet(Side side) const { return per_second(side) < kQuietPerSecond; }
