@@ -130,7 +130,7 @@ ledger::SealHeader LongLedger::head() const {
 
 net::SharedBytes LongLedger::file(ledger::SealNumber seal, ledger::Part part) const {
   const std::scoped_lock lock(mutex_);
-  return seal <= files_.size() ? files_[seal - 1].at(static_cast<size_t>(part)) : nullptr;
+  return seal <= files_.size() ? files_[seal - 1].at(index_of(part)) : nullptr;
 }
 
 }  // namespace pledger::wallet_bench

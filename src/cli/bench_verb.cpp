@@ -4,6 +4,7 @@
 #include "bench/report.h"
 #include "bench/subscribers.h"
 #include "cli/bench_generate.h"
+#include "cli/options.h"
 #include "cli/verbs.h"
 
 namespace pledger::cli {
@@ -16,8 +17,6 @@ struct Options {
   path results;
   std::vector<path> all_results;
   cluster::Plan plan;
-  std::vector<std::string> validator_hosts;
-  std::vector<std::string> relay_hosts;
   std::string prover = "cpu";
   bench::PlayOptions play;
   bench::LocalOptions local;
@@ -50,15 +49,6 @@ Result<> run_all(Options& options) {
 
 Result<> lay_out(Options& options) {
   PLEDGER_TRY(prepare(options));
-  for (const auto& [texts, hosts] :
-       {std::tie(options.validator_hosts, options.plan.validator_hosts),
-        std::tie(options.relay_hosts, options.plan.relay_hosts)}) {
-    for (const std::string& text : texts) {
-      const auto address = net::parse_address(text);
-      PLEDGER_TRY(address);
-      hosts.push_back(*address);
-    }
-  }
   PLEDGER_TRY(cluster::Layout::create(options.local.folder, options.plan));
   return {};
 }
@@ -149,8 +139,10 @@ void add_bench_verb(CLI::App& app) {
   };
   CLI::App* step = add_step("lay-out", "Make the folders of a cluster on other machines", lay_out);
   add_plan_options(*step, *options);
-  step->add_option("--validator-hosts", options->validator_hosts, "HOST:PORT,...")->delimiter(',');
-  step->add_option("--relay-hosts", options->relay_hosts, "HOST:PORT,...")->delimiter(',');
+  add_addresses(*step, "--validator-hosts", options->plan.validator_hosts,
+                "The first of each one's two ports");
+  add_addresses(*step, "--relay-hosts", options->plan.relay_hosts,
+                "The first of each one's two ports");
 
   step = add_step("play", "Play one driver's share on a running cluster", play);
   add_play_options(*step, *options);

@@ -37,7 +37,7 @@ Result<ledger::Seal> fetch_seal(const cluster::Layout& layout, cluster::Part fro
     if (response->status != 200 || !found || found->size() != 1) {
       return fail("no_seal", fmt::format("the leader did not serve seal {}", number));
     }
-    files[static_cast<size_t>(part)] = to_bytes(found->front());
+    files[index_of(part)] = to_bytes(found->front());
   }
   return ledger::read_seal(files);
 }

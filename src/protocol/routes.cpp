@@ -34,7 +34,7 @@ std::optional<uint32_t> parse_call_path(std::string_view path) {
 
 std::string feed_path(const FeedRange& range) {
   return fmt::format("{}{}/{}/{}", kFeedPrefix, range.first, range.count,
-                     kPartNames[static_cast<size_t>(range.part)]);
+                     kPartNames[index_of(range.part)]);
 }
 
 std::optional<FeedRange> parse_feed_path(std::string_view path) {

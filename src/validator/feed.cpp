@@ -161,7 +161,7 @@ net::HttpReply Feed::from_memory(const protocol::FeedRange& range) const {
   auto recent = recent_.end() - (last_ - range.first + 1);
   for (; recent != recent_.end(); ++recent) {
     if (body.size() == range.count || bytes > protocol::kMaxFeedBytes) break;
-    bytes += body.emplace_back(recent->files[static_cast<size_t>(range.part)])->size();
+    bytes += body.emplace_back(recent->files[index_of(range.part)])->size();
   }
   const bool complete = body.size() == range.count;
   return seals_reply(std::move(body), complete,

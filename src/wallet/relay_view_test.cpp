@@ -144,7 +144,7 @@ void forge_feed(TestWorld& world, const std::function<void(ledger::Seal&)>& chan
       for (ledger::Seal seal : std::span(world.ledger.seals()).first(number)) {
         change(seal);
         seal.header.previous = previous;
-        file = ledger::encode_seal(seal)[static_cast<size_t>(part)];
+        file = ledger::encode_seal(seal)[index_of(part)];
         previous = ledger::hash_of(seal.header);
       }
     };

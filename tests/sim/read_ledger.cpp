@@ -27,7 +27,7 @@ void read_part(World& world, Machine& machine, ledger::Part part,
     }
     const std::vector<ByteView> files = protocol::split_feed_files(body).value();
     for (const ByteView file : files) {
-      Bytes& known = agreed.at(read++)[static_cast<size_t>(part)];
+      Bytes& known = agreed.at(read++)[index_of(part)];
       if (known.empty()) known = to_bytes(file);
       world.report.require(std::ranges::equal(known, file), Promise::one_history,
                            "two validators serve different seals");

@@ -140,7 +140,7 @@ const Bytes& FakeNetwork::file(ledger::SealNumber seal, ledger::Part part) {
     ledger::Seal copy = ledger_.seals().at(files_.size());
     files_.push_back(ledger::encode_seal(copy));
   }
-  return files_[seal - 1][static_cast<size_t>(part)];
+  return files_[seal - 1][index_of(part)];
 }
 
 }  // namespace pledger::wallet
