@@ -13,6 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::system_clock;
 
+constexpr uint8_t kVersion = 1;
 constexpr auto kAskingGap = 100ms;
 // Driver 0 answers for the first half of this, so that every other has many chances to ask.
 constexpr auto kNotice = 3s;
@@ -35,7 +36,8 @@ Result<Clock::time_point> host(const Meeting& meeting, const net::Tls& tls) {
     arrival.notify_one();
     if (!start) return responder.send({.status = 204});
     const auto since_epoch = std::chrono::duration_cast<Duration>(start->time_since_epoch());
-    responder.send({.body = {net::share(encode(int64_t{since_epoch.count()}))}});
+    responder.send(
+        {.body = {net::share(encode_versioned(kVersion, int64_t{since_epoch.count()}))}});
   };
   const auto server =
       net::HttpServer::open({.listen = {"0.0.0.0", meeting.place.port}, .tls = tls}, greet);
@@ -53,11 +55,12 @@ Result<Clock::time_point> host(const Meeting& meeting, const net::Tls& tls) {
 }
 
 Result<Clock::time_point> visit(const Meeting& meeting, const net::Tls& tls, uint32_t driver) {
-  const net::HttpRequest request{.method = "POST", .target = "/ready", .body = encode(driver)};
+  const net::HttpRequest request{
+      .method = "POST", .target = "/ready", .body = encode_versioned(kVersion, driver)};
   for (const auto deadline = Clock::now() + meeting.patience; Clock::now() < deadline;) {
     const auto response = net::fetch(meeting.place, tls, request);
     if (response && response->status == 200) {
-      const auto since_epoch = decode<int64_t>(response->body);
+      const auto since_epoch = decode_versioned<int64_t>(kVersion, response->body);
       PLEDGER_TRY(since_epoch);
       return Clock::time_point(Duration(*since_epoch));
     }
