@@ -207,6 +207,8 @@ Raising the floor gained nothing here, and 128 had cost everyone else before (9d
 ## What is left
 
 - The bold figures above.
+- Tight limits shrink with the run. Over 5 s, 3.5% of draws and repayments take more than 1.15 s (4.5%
+  before), and over 10 s, 1.0% (1.3%): the means of six seeds.
 - A seal every 265 ms should let a round fit in four seals instead of five. Tried on three real validators
   and a busy machine, it gained nothing, though commits there were slow enough to hide a gain. It stays at 250 ms.
 - Twenty draws at once from a limit that was granted as one note have a p99 of 3.5 s (4.6 before), and ten
