@@ -93,8 +93,7 @@ is unchanged. By reading, it draws co-signers from the silent side, and waits tw
 
 Afterwards `edge` was run once with 21 real validators and no added load, on the shared machine. With
 10 killed, the leader among them, the other 11 had all committed after 0.05 s. In splits the majority
-took at most 0.40 s and the minority 1.20 s, and after healing all committed within 1.16 s. The run
-with 60 on an overloaded machine was not repeated.
+took at most 0.40 s and the minority 1.20 s, and after healing all committed within 1.16 s.
 
 ## A second reading, after the work on speed
 
@@ -145,3 +144,15 @@ Freezing the leader for 135 ms of every 150 did not make it hand over in 19 s. C
 gaps of up to 0.5 s. It starts each trial when it wakes, so its score looks good. Counting the lateness
 of its heartbeats might mend that, and was not tried. The harness has no way to delay packets, so it
 does not provoke a handover on purpose.
+
+### The edge again
+
+`scripts/faults edge --validators 60`, twice, held to 12 cores of the shared machine: with no added load
+at a load average near 155, and with 100 tx/s near 65. Neither broke a promise.
+
+| Fault | The last of the majority commits | The last of the minority says `unavailable` | All commit after healing |
+| --- | --- | --- | --- |
+| 29 killed, with the leader | 0.44; 0.11 | | |
+| 29 with the leader, and 31 | 2.31; 2.82 | 1.39; 1.31 | 2.42; 1.40 |
+| 31 with the leader, and 29 | 3.50; 1.72 | 1.33; 1.21 | 5.51; 0.98 |
+| 30 and 30 | | 1.45; 1.24 | 2.66; 1.57 |
