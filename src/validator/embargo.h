@@ -16,7 +16,7 @@ class Embargo {
  public:
   struct Events {
     Callback<std::vector<SharedSealed>> sealed;
-    Callback<const Judged&> judged;
+    Callback<const Judged&> judged;  // With no receipts if no peer compared them.
   };
 
   Embargo(const Head& head, Witness& witness, Events events)

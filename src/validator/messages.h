@@ -75,7 +75,7 @@ using ReplayHash = Digest<struct ReplayHashTag>;
 // What the sender's replay had come to after one entry.
 struct Mark {
   order::Index index = 0;
-  ReplayHash hash;  // Of the last seal, and of every receipt since.
+  ReplayHash hash;
   // Where the entry closed a seal: what `hash` was just before, or zero if the seal was fetched.
   // The seal's hash leaves out the receipts that change nothing, as of a record that is resent.
   std::optional<ReplayHash> before_seal;
