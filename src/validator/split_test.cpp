@@ -25,7 +25,7 @@ class Split {
   Duration split(bool with_leader, Duration span) {
     const ValidatorId size = story_.cluster.size();
     const ValidatorId first = with_leader ? story_.leader() : story_.follower();
-    for (ValidatorId count = 0; count < (size - 1) / 2; ++count) {
+    for (int count = 0; count < (size - 1) / 2; ++count) {
       minority_.insert((first + count) % size);
     }
     return load(span);
