@@ -91,17 +91,19 @@ TEST(Signing, ASilentCosignerCostsOneShortWaitAndIsThenAvoided) {
 }
 
 TEST(Signing, NearPeersSignAndShareTheWork) {
-  Story story(9);
-  story.cluster.set_network(
-      [](ValidatorId from, ValidatorId to, ByteView) { return from / 3 == to / 3 ? 1ms : 40ms; });
-  story.loop.run_for(4s);
-  for (int sent = 0; sent < 80; ++sent) {
-    story.cluster.call(0, story.transaction(), [](protocol::Reply) {});
-    story.loop.run_for(100ms);
+  for (const bool has_pinged : {false, true}) {
+    Story story(9);
+    story.cluster.set_network(
+        [](ValidatorId from, ValidatorId to, ByteView) { return from / 3 == to / 3 ? 1ms : 40ms; });
+    if (has_pinged) story.loop.run_for(4s);
+    for (int sent = 0; sent < 80; ++sent) {
+      story.cluster.call(0, story.transaction(), [](protocol::Reply) {});
+      story.loop.run_for(100ms);
+    }
+    EXPECT_GE(story.metric(1, "proofs_verified_total"), 15);
+    EXPECT_GE(story.metric(2, "proofs_verified_total"), 15);
+    EXPECT_LE(story.metric(0, "hedges_total"), has_pinged ? 0 : 12);
   }
-  EXPECT_GE(story.metric(1, "proofs_verified_total"), 15);
-  EXPECT_GE(story.metric(2, "proofs_verified_total"), 15);
-  EXPECT_EQ(story.metric(0, "hedges_total"), 0);
 }
 
 // Batches of validator 0 then stay open for most of 100 ms.

@@ -31,6 +31,7 @@ TEST(ExactFit, ClerksFillTheLimitToTheCentInTwoRounds) {
       EXPECT_EQ(party.refused, 1U);
       EXPECT_EQ(party.rehearsal.balances().room, Amount{});
       EXPECT_LE(party.slowest_single, rounds(2) + 50 * gap) << amounts.front();
+      EXPECT_LE(party.slowest_refusal, party.slowest_single + kSealWait) << amounts.front();
     }
   }
 }
@@ -48,15 +49,18 @@ TEST(ExactFit, ThoseWhoLoseARaceAreToldOneSealAfterTwoRounds) {
   }
 }
 
-TEST(ExactFit, HundredsOfRequestsFillTheLimitInThreeRounds) {
-  for (const size_t count : {120, 500}) {
+TEST(ExactFit, AFewOrHundredsOfRequestsFillTheLimitInThreeRounds) {
+  for (const auto& amounts : {uneven_amounts(8), uneven_amounts(120), uneven_amounts(500),
+                              std::vector<int64_t>(100, 100'000)}) {
     Party party;
-    const auto amounts = uneven_amounts(count);
     party.open_room(sum(amounts));
     draw_all(party, amounts, {});
+    party.draw(1);
     ASSERT_TRUE(party.settle());
+    EXPECT_EQ(party.refused, 1U);
     EXPECT_EQ(party.rehearsal.balances().room, Amount{});
-    EXPECT_LE(party.slowest_single, rounds(3)) << count;
+    EXPECT_LE(party.slowest_single, rounds(3)) << amounts.size();
+    EXPECT_LE(party.slowest_refusal, party.slowest_single + kSealWait) << amounts.size();
   }
 }
 
@@ -68,6 +72,7 @@ TEST(ExactFit, OneRequestForMostOfTheLimitGetsTheLargePiecesWhole) {
     party.open_room(sum(amounts));
     draw_all(party, amounts, {});
     ASSERT_TRUE(party.settle());
+    EXPECT_EQ(party.refused, 0U);
     EXPECT_LE(party.slowest_single, rounds(3)) << seed;
   }
 }

@@ -17,6 +17,7 @@ TEST(Merging, SixteenThousandSmallPiecesAreDrawnInSixRounds) {
   open_hoard(party);
   party.draw(160'000);
   ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.refused, 0U);
   EXPECT_LE(party.slowest_single, rounds(6));
   EXPECT_LT(party.rehearsal.counts().proofs, 3'220U);
 }
@@ -31,6 +32,21 @@ TEST(Merging, TheWholeBalanceAfterHundredsOfGrantsTakesThreeRounds) {
   party.loop.run_for(1500ms);
   party.draw(sum(amounts));
   ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.refused, 0U);
+  EXPECT_LE(party.slowest_single, rounds(3));
+}
+
+TEST(Merging, AQuietSideIsTidiedAndThenLeftAlone) {
+  Party party;
+  party.rehearsal.receive({pool::as_room({300'000}), 300});
+  party.loop.run_for(5s);
+  EXPECT_EQ(party.rehearsal.pieces(), 60U);  // Each merge leaves five fewer, until at most 64.
+  const size_t merges = party.rehearsal.counts().proofs;
+  party.loop.run_for(600s);
+  EXPECT_EQ(party.rehearsal.counts().proofs, merges);
+  party.draw(300'000);
+  ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.refused, 0U);
   EXPECT_LE(party.slowest_single, rounds(3));
 }
 

@@ -7,15 +7,20 @@ namespace pledger::wallet::plan {
 namespace {
 
 TEST(Planner, ClerksOfAnIdlePartyDoNotWaitForEachOther) {
-  Party party;
-  party.open_room(1'000'000);
-  for (const int64_t cents : {500'000, 90'000, 1, 20'000, 3'000, 77'777}) {
-    party.draw(cents);
-    party.loop.run_for(10ms);
-  }
-  ASSERT_TRUE(party.settle());
+  const auto slowest_of_six = [](Duration gap) {
+    Party party;
+    party.open_room(1'000'000);
+    for (const int64_t cents : {500'000, 90'000, 1, 20'000, 3'000, 77'777}) {
+      party.draw(cents);
+      party.loop.run_for(gap);
+    }
+    EXPECT_TRUE(party.settle());
+    EXPECT_EQ(party.refused, 0U);
+    return party.slowest_single;
+  };
+  EXPECT_LE(slowest_of_six(110ms), rounds(1));
   // At this pace the limit would soon be gone, so the wallet waits to see whether more come.
-  EXPECT_LE(party.slowest_single, rounds(1) + 120ms);
+  EXPECT_LE(slowest_of_six(10ms), rounds(1) + 120ms);
 }
 
 TEST(Planner, ABankWithLittleToSpareSeldomKeepsAGrantWaiting) {
@@ -45,6 +50,7 @@ TEST(Planner, WhatWasJustDrawnIsPaidOutInOneRound) {
   party.enter({.operation = Operation::pay, .amount = {38'256'184}, .to = 1});
   party.draw(30'000'000);
   ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.refused, 0U);
   EXPECT_LE(party.slowest_single, rounds(1));
 }
 
@@ -67,6 +73,7 @@ TEST(Planner, FilesOfPaymentsAndOfRepaymentsFromPaidInCashFanOutToo) {
                    .in_file = true});
     }
     ASSERT_TRUE(party.settle());
+    EXPECT_EQ(party.refused, 0U);
     EXPECT_LE(party.slowest_row, rounds(3));
   }
 }
@@ -86,6 +93,7 @@ TEST(Planner, AFileThatNeedsMostOfTheLimitTakesTwoRounds) {
     party.loop.run_for(300ms);
     party.draw(400'000);
     ASSERT_TRUE(party.settle());
+    EXPECT_EQ(party.refused, 0U);
     EXPECT_LE(party.slowest_row, rounds(2));
     EXPECT_LE(party.slowest_single, rounds(1));
   }
@@ -101,6 +109,7 @@ TEST(Planner, SingleRequestsFindPiecesThroughoutALongFile) {
     party.draw(amounts[single]);
   }
   ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.refused, 0U);
   EXPECT_LE(party.slowest_single, rounds(1));
 }
 
@@ -110,6 +119,7 @@ TEST(Planner, EightProversServeNearlyFiveRowsEach) {
   party.open_room(sum(amounts) / 5 * 6);
   for (const int64_t cents : amounts) party.draw(cents, true);
   ASSERT_TRUE(party.settle());
+  EXPECT_EQ(party.refused, 0U);
   EXPECT_LE(party.slowest_row, 1000s / 8 / 4);
   EXPECT_EQ(party.rehearsal.counts().most_proofs_at_once, 8U);
 }
