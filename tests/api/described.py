@@ -6,13 +6,13 @@ import tomllib
 from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
-from promises.program import PATIENCE_S
 from urllib.parse import urlencode
 
 import yaml
 from jsonschema import Draft202012Validator, RefResolver
 
 from local_cluster import SOURCE
+from promises.program import PATIENCE_S
 
 DESCRIPTION = yaml.safe_load((SOURCE / "docs/openapi.yaml").read_text())
 RESOLVER = RefResolver.from_schema(DESCRIPTION)
