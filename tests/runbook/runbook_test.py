@@ -21,6 +21,8 @@ from machine import Machine
 CLERKS = 4
 # Its own processes too, so that none outlives a test that is killed.
 OWN_MOUNTS = ["unshare", "--map-root-user", "--mount-proc", "--pid", "--kill-child"]
+# Otherwise `mount` repeats the owner as seen from outside, whom only root's namespace knows.
+RESIZE = "mount --options-mode=ignore -o remount,size="
 
 
 class RunbookTest(unittest.TestCase):
@@ -51,11 +53,11 @@ class RunbookTest(unittest.TestCase):
             # A tmpfs refuses a size that it has outgrown since it was measured.
             validator.run("for _ in {1..100}; do\n"
                           "  used=$(df --output=used /var/lib/pledger | tail -1)\n"
-                          "  mount -o remount,size=${used// /}k /var/lib/pledger && exit\n"
+                          f"  {RESIZE}${{used// /}}k /var/lib/pledger && exit\n"
                           "done; false")
             eventually(lambda: "nearly full" in validator.follow("A full disk"), "the warning")
             self.await_commits()
-            validator.run("mount -o remount,size=2g /var/lib/pledger")
+            validator.run(f"{RESIZE}2g /var/lib/pledger")
             validator.follow("A full disk", 1)
             eventually(lambda: "nearly full" not in validator.follow("A full disk"), "the space")
             self.await_commits()
