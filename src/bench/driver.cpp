@@ -51,6 +51,7 @@ class Driver {
     stage_->steps_left = parties_.size();
     PLEDGER_TRY(open_wallets());
     feed_loop_.call([this] { feed_->start(); });
+    spdlog::info("waiting for {} wallets to catch up with the cluster", parties_.size());
     if (!finish_steps(kPatienceForReady)) return fail("not_ready", "the wallets did not catch up");
     return {};
   }
