@@ -125,3 +125,42 @@ The model does not charge validators for saying `busy`.
 - We suspected cold connections of the 2.08 s answers in the first minute. Three validators on loopback
   show them too, while no commit took over 58 ms, and nearly all were entered 0.5 to 1.5 s after the
   start. That fits a busy wallet running out of pieces before its first seal.
+
+## A lost site with two relays
+
+On real machines in three sites 80 ms apart, at 2,000 tx/s, one site's nine validators and both its
+relays were cut off silently. Commits never paused, yet for 5 s their p99 was 2.6 s and the longest
+took 5.6 s. Fifteen seconds later some still took 2.3 s. Our model had missed it: it had one wallet,
+only two relays, and for a busy wallet no validators that were nearer than the rest.
+
+`LostSiteTest` has that layout, with 633 busy and quiet wallets, and showed the same tail at once. We
+read five causes from the code and changed them together, so we do not know each one's share.
+
+| Cause | Change |
+| --- | --- |
+| Only the overdue relay was pinged, so the next copy went to its dead neighbour | All are pinged |
+| Copies took the relays in turn, even those known to be down | They skip those, for six copies |
+| Each call waited for its own timer after its relay was known to be silent | All are sent again then |
+| The lost validators had been the quickest, so they stayed the first choice | Those nearer than any working relay count as failed, and an overdue Confirm ends the trust in its validator |
+| The second copy already waited 1 s, also when the relay was to blame | The wait grows from the third copy, and starts afresh after a lost relay |
+
+Commit waits in the 20 s after the loss, in virtual time, on a draft of that test with slightly
+different traffic. A healthy record takes 184 or 264 ms.
+
+| | p99 | p99.9 | Longest | Envelopes a call |
+| --- | --- | --- | --- | --- |
+| Before, one seed | 1,632 ms | 4,552 ms | 4,792 ms | 1.22 |
+| After, three seeds | 344 to 536 ms | 941 to 1,320 ms | 1,629 to 1,709 ms | 1.21 |
+| One silent relay and no distance (8 s), before | 74 ms | 174 ms | 224 ms | 1.02 |
+| The same, after | 74 ms | 124 ms | 157 ms | 1.02 |
+
+`wallet_bench overload` gives the same figures as before. In `wallet_bench hedging`, a wallet that
+sends no Confirm to a cluster that is slow by 300 ms now sends four envelopes rather than three.
+
+**What remains.** A record that is out at the moment of the loss typically waits 0.4 to 0.8 s more. A
+quiet wallet does not know where untried validators are, so about one blind copy in four meets a lost
+one and costs another 0.5 s. Two blind copies at once would cut that, at the price of verifying twice;
+we did not build it. The feed is not in this model, and was not changed.
+
+Reasoned only: a quiet wallet kept its first ping's time, handshake included, and would have been that
+much slower to notice silence. A second ping now follows the first at once.

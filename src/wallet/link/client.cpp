@@ -16,6 +16,8 @@ constexpr Duration kProbeGap = 250ms;
 constexpr Duration kOutageShowsAfter = 1s;
 constexpr size_t kMostOutInOutage = 128;
 constexpr uint32_t kCopiesByOneRoute = 3;
+// A relay that fails its pings may still carry calls, so in the end it is tried too.
+constexpr uint32_t kCopiesByWorkingRoutes = 6;
 
 // With no more records out than this, the loop has time to seal, and a hand-over only adds a wait.
 constexpr size_t kMostSealedOnLoop = 8;
@@ -50,7 +52,7 @@ Client::Client(Loop& loop, Transport& transport, std::shared_ptr<const Validator
       workers_(workers),
       validators_(std::move(validators)),
       roster_(validators_->keys.size()),
-      routes_(loop, transport),
+      routes_(loop, transport, [this](uint32_t route) { leave_route(route); }),
       hedges_(kHedges, loop.now()),
       retries_(kRetries, loop.now()) {}
 
@@ -131,6 +133,11 @@ void Client::send_again(CallId id, OpenCall& open) {
     if (may_hedge(id, open)) return send_copy(id, open);
     return send_after(id, open, std::min(until_lost, std::max(kSecondLook, waited / 4)));
   }
+  if (is_cut_off) {
+    open.stranded = open.waiting_on.size();
+  } else if (is_out) {
+    roster_.on_overdue(open.waiting_on.back());
+  }
   overdue_.emplace_back(id, open.timer);
   send_overdue();
 }
@@ -148,6 +155,15 @@ bool Client::may_hedge(CallId id, const OpenCall& open) {
     next_probe_ = now + kProbeGap;
   }
   return hedges_.spend(now);
+}
+
+// What a silent relay holds is sent again now, without waiting until each call is overdue.
+void Client::leave_route(uint32_t route) {
+  if (pace_.overloaded(loop_.now())) return;
+  roster_.on_site_lost(routes_.nearer_than_any(), loop_.now());
+  for (auto& [id, open] : calls_) {
+    if (!open.waiting_on.empty() && open.last_route == route) send_after(id, open, {});
+  }
 }
 
 void Client::send_overdue() {
@@ -192,12 +208,14 @@ void Client::send_copy(CallId id, OpenCall& open) {
 uint32_t Client::next_route(const OpenCall& open) const {
   const bool is_excused = open.copies % kCopiesByOneRoute != 0 &&
                           routes_.has_replied_since(open.last_route, open.last_sent);
-  return open.copies == 0 || is_excused ? routes_.best() : routes_.after(open.last_route);
+  if (open.copies == 0 || is_excused) return routes_.best();
+  const uint32_t next = routes_.after(open.last_route);
+  return routes_.is_down(next) && open.copies < kCopiesByWorkingRoutes ? routes_.best() : next;
 }
 
 Duration Client::hedge_delay(const OpenCall& open) const {
   const Instant now = loop_.now();
-  const size_t copies = open.waiting_on.size();
+  const size_t copies = open.waiting_on.size() - std::min(open.stranded, open.waiting_on.size());
   if (kind_of(*open.call) == CallKind::record) {
     return pace_.record_hedge(now, roster_.expected_wait(open.waiting_on.back(), now), copies);
   }

@@ -72,6 +72,7 @@ class Client {
     Instant last_sent;
     std::vector<uint32_t> waiting_on;  // The validators that hold a copy.
     uint32_t copies = 0;
+    size_t stranded = 0;  // How many of `waiting_on` were out when a relay was lost.
     uint32_t first_route = 0;
     uint32_t last_route = 0;
     uint32_t setbacks = 0;
@@ -94,6 +95,7 @@ class Client {
   void send_unsent();
   void send_again(CallId id, OpenCall& open);
   bool may_hedge(CallId id, const OpenCall& open);
+  void leave_route(uint32_t route);
   void send_overdue();
   void send_copy(CallId id, OpenCall& open);
   uint32_t next_route(const OpenCall& open) const;

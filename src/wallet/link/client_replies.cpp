@@ -47,7 +47,7 @@ void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {
   const Duration usual = way + Duration(reply.usual_wait_us);
   // A Confirm waits for a quorum and for the validator's replay, as a record does too.
   roster_.on_answer(copy.validator, now,
-                    copy.kind == CallKind::confirm ? std::max(usual, latency) : usual);
+                    copy.kind == CallKind::confirm ? std::max(usual, latency) : usual, way);
   // A late copy of a record may have found it committed already, so its time says nothing.
   if (copy.kind == CallKind::confirm || calls_.contains(copy.call)) {
     pace_.on_answer(copy.kind, now, latency);

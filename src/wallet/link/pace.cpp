@@ -33,9 +33,10 @@ Duration jittered(Duration delay) {
   return Duration(half + crypto::random_below(half + 1));
 }
 
+// The second copy often goes to an untried validator, so its silence does not yet suggest load.
 Duration backed_off(Duration first, size_t copies) {
   Duration delay = first;
-  for (size_t copy = 1; copy < copies; ++copy) delay = std::min(3 * delay, kLongestDelay);
+  for (size_t copy = 2; copy < copies; ++copy) delay = std::min(3 * delay, kLongestDelay);
   return std::max(delay, first);
 }
 

@@ -116,11 +116,12 @@ void Roster::on_returned(uint32_t validator) {
   --copies_out_;
 }
 
-void Roster::on_answer(uint32_t validator, Instant now, Duration expected_wait) {
+void Roster::on_answer(uint32_t validator, Instant now, Duration expected_wait, Duration way) {
   Standing& standing = standings_[validator];
   standing.expected_wait = standing.answered_within(kFreshFor, now)
                                ? (standing.expected_wait + expected_wait) / 2
                                : expected_wait;
+  standing.way = way;
   standing.answered_at = now;
   standing.shunned_until = Instant::min();
 }
@@ -133,6 +134,12 @@ void Roster::on_declined(uint32_t validator, Instant now) {
 void Roster::on_failed(uint32_t validator, Instant now) {
   standings_[validator].answered_at.reset();
   standings_[validator].shunned_until = now + kShunningLasts;
+}
+
+void Roster::on_site_lost(Duration way, Instant now) {
+  for (uint32_t validator = 0; validator < standings_.size(); ++validator) {
+    if (standings_[validator].way < way) on_failed(validator, now);
+  }
 }
 
 }  // namespace pledger::wallet

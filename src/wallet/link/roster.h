@@ -28,18 +28,22 @@ class Roster {
 
   void on_sent(uint32_t validator);
   void on_returned(uint32_t validator);
-  void on_answer(uint32_t validator, Instant now, Duration expected_wait);
+  // `way` is the round trip, without the time that the validator held the call.
+  void on_answer(uint32_t validator, Instant now, Duration expected_wait, Duration way);
   // It has kept a copy waiting far longer than expected.
   void on_overdue(uint32_t validator) { standings_[validator].answered_at.reset(); }
   // It replied that it cannot serve just now.
   void on_declined(uint32_t validator, Instant now);
   // No reply came.
   void on_failed(uint32_t validator, Instant now);
+  // Those that were nearer than `way` have probably been lost with their relays.
+  void on_site_lost(Duration way, Instant now);
 
  private:
   struct Standing {
     std::optional<Instant> answered_at;
     Duration expected_wait{};
+    Duration way = Duration::max();
     Instant resting_until = Instant::min();
     Instant shunned_until = Instant::min();
     uint32_t copies_out = 0;

@@ -10,11 +10,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The first pings include handshakes, so the next follow soon.
+// The first pings may meet the rush of many wallets starting, so the next follow soon.
 constexpr Duration kFirstSurveyGap = 500ms;
 constexpr Duration kLongestSurveyGap = 2min;
 constexpr Duration kPingTimeout = 4s;
 constexpr Duration kPingSlack = 50ms;
+// Relays that were lost together are then all late, so no call moves from one to the next.
+constexpr Duration kWaitForNeighbours = 15ms;
 // Less than the way to another site, and more than a busy moment adds.
 constexpr Duration kAsNear = 25ms;
 // A relay may answer pings and still lose calls.
@@ -23,21 +25,33 @@ constexpr Duration kShunningLasts = 10s;
 // One connection is served by one of a relay's threads, so a busy wallet uses several relays.
 constexpr uint32_t kCopiesBeforeSpilling = 64;
 
+Duration ping_is_late_after(Duration round_trip) { return 2 * round_trip + kPingSlack; }
+
 }  // namespace
 
-Routes::Routes(Loop& loop, Transport& transport)
+Routes::Routes(Loop& loop, Transport& transport, std::function<void(uint32_t)> on_silent)
     : loop_(loop),
       transport_(transport),
+      on_silent_(std::move(on_silent)),
       routes_(transport.routes()),
       favourite_(crypto::random_below(routes_.size())),
       survey_gap_(kFirstSurveyGap) {}
 
-std::vector<uint32_t> Routes::ranked() const {
+Duration Routes::nearest() const {
   Duration nearest = kPingTimeout;
   for (uint32_t id = 0; id < routes_.size(); ++id) {
     if (!is_down(id)) nearest = std::min(nearest, routes_[id].round_trip.value_or(kPingTimeout));
   }
-  const auto rank_of = [&, now = loop_.now()](uint32_t id) {
+  return nearest;
+}
+
+Duration Routes::nearer_than_any() const {
+  const Duration round_trip = nearest();
+  return round_trip < kPingTimeout ? round_trip - kAsNear : Duration{};
+}
+
+std::vector<uint32_t> Routes::ranked() const {
+  const auto rank_of = [&, now = loop_.now(), nearest = nearest()](uint32_t id) {
     const Route& route = routes_[id];
     const bool is_shunned = now < route.shunned_until;
     const bool is_far = route.round_trip.value_or(kPingTimeout) > nearest + kAsNear;
@@ -65,22 +79,38 @@ bool Routes::is_down(uint32_t id) const {
   const Route& route = routes_[id];
   return route.has_failed ||
          (route.pinged_at && route.round_trip && route.replied_at < *route.pinged_at &&
-          loop_.now() > *route.pinged_at + 2 * *route.round_trip + kPingSlack);
+          loop_.now() > *route.pinged_at + ping_is_late_after(*route.round_trip));
 }
 
 void Routes::survey_if_due() {
   if (loop_.now() < next_survey_) return;
   next_survey_ = loop_.now() + survey_gap_;
   survey_gap_ = std::min(3 * survey_gap_, kLongestSurveyGap);
-  for (uint32_t id = 0; id < routes_.size(); ++id) check(id);
+  ping_all();
 }
 
 void Routes::check(uint32_t route) {
-  if (routes_.size() == 1 || routes_[route].pinged_at) return;
-  routes_[route].pinged_at = loop_.now();
-  transport_.ping(route, kPingTimeout, lifetime_.guard([this, route](const Response& response) {
-    on_ping(route, response);
-  }));
+  if (all_pinged_at_ < loop_.now() - kFirstSurveyGap) ping_all();
+  ping(route);
+}
+
+void Routes::ping_all() {
+  all_pinged_at_ = loop_.now();
+  for (uint32_t id = 0; id < routes_.size(); ++id) ping(id);
+}
+
+void Routes::ping(uint32_t id) {
+  Route& route = routes_[id];
+  if (routes_.size() == 1 || route.pinged_at) return;
+  route.pinged_at = loop_.now();
+  transport_.ping(id, kPingTimeout,
+                  lifetime_.guard([this, id](const Response& response) { on_ping(id, response); }));
+  if (!route.round_trip) return;
+  loop_.after(ping_is_late_after(*route.round_trip) + kWaitForNeighbours,
+              lifetime_.guard([this, id, sent = loop_.now()] {
+                if (routes_[id].pinged_at == sent && is_down(id) && !is_down(best()))
+                  on_silent_(id);
+              }));
 }
 
 void Routes::on_ping(uint32_t id, const Response& response) {
@@ -92,8 +122,11 @@ void Routes::on_ping(uint32_t id, const Response& response) {
     next_survey_ = std::min(next_survey_, loop_.now() + kShunningLasts);
     return;
   }
+  const bool was_first = !route.round_trip;
   // A quick ping proves that a relay is near. A slow one may have met a busy moment.
   route.round_trip = std::min(took, route.round_trip ? 2 * *route.round_trip + 1ms : took);
+  // It included a handshake. A quiet wallet would keep that time, and be slow to notice a loss.
+  if (was_first) ping(id);
 }
 
 void Routes::on_answer(uint32_t first, uint32_t last) {

@@ -1,6 +1,7 @@
 // Which relay carries the next copy of a call.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -9,10 +10,11 @@
 namespace pledger::wallet {
 
 // A wallet keeps to one near relay while that works. It pings them all now and then, which measures
-// their distance and keeps a connection to each ready, and pings one that has gone quiet at once.
+// their distance and keeps a connection to each ready, and again at once when one has gone quiet.
 class Routes {
  public:
-  Routes(Loop& loop, Transport& transport);
+  // `on_silent` runs when a relay has left a ping unanswered and another has not.
+  Routes(Loop& loop, Transport& transport, std::function<void(uint32_t route)> on_silent);
 
   uint32_t best() const { return ranked().front(); }
   // The best after `route`, so that a call's copies take all in turn.
@@ -20,8 +22,11 @@ class Routes {
   bool has_replied_since(uint32_t route, Instant then) const;
   // Whether it has left a ping unanswered.
   bool is_down(uint32_t route) const;
+  // Whatever answers sooner than this is in a site that has no working relay.
+  Duration nearer_than_any() const;
 
   void survey_if_due();
+  // Pings it, and the others too, since they may have been lost together.
   void check(uint32_t route);
 
   void on_sent(uint32_t route) { ++routes_[route].copies_out; }
@@ -42,14 +47,19 @@ class Routes {
     uint32_t copies_out = 0;
   };
 
+  Duration nearest() const;
   std::vector<uint32_t> ranked() const;
+  void ping_all();
+  void ping(uint32_t id);
   void on_ping(uint32_t id, const Response& response);
 
   Loop& loop_;
   Transport& transport_;
+  std::function<void(uint32_t)> on_silent_;
   std::vector<Route> routes_;
   uint32_t favourite_;  // Among equals.
   Instant next_survey_ = Instant::min();
+  Instant all_pinged_at_ = Instant::min();
   Duration survey_gap_;
   Lifetime lifetime_;
 };

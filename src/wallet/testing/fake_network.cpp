@@ -85,6 +85,7 @@ void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pen
     verifier_free_at_ = loop_.now() + queue + verifying_time;
     reply.held_us = wait.count();
   }
+  if (reply.answer == Answer::confirmed) reply.held_us = confirm_time.count();
   respond(pending, one_way + Duration(reply.held_us),
           {Response::kOk, protocol::seal_reply(opened.reply_key, reply)});
 }

@@ -53,6 +53,7 @@ class FakeNetwork final : public Transport {
   std::vector<Relay> relays;
   Duration one_way = std::chrono::milliseconds(2);
   Duration commit_time = std::chrono::milliseconds(20);
+  Duration confirm_time{};
   // Each record's envelope takes its turn for this long, in one queue.
   Duration verifying_time{};
   // Past this, the queue refuses with `busy`.
