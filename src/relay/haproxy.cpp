@@ -3,6 +3,7 @@
 #include "base/files.h"
 #include "base/temp_dir.h"
 #include "net/identity.h"
+#include "net/lookup.h"
 #include "process/process.h"
 #include "relay/haproxy_text.h"
 
@@ -22,6 +23,12 @@ Result<> write_authorities(const Config& config) {
   return {};
 }
 
+// HAProxy would take only the first address of each name, which is IPv6 if there is one.
+Config with_validators_looked_up(Config config) {
+  for (net::Address& address : config.validators) address = net::prefer_ipv4(address);
+  return config;
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> prepare(const Config& config) {
@@ -30,7 +37,7 @@ Result<std::vector<std::string>> prepare(const Config& config) {
   PLEDGER_TRY(net::read_identity(config.certificate));
   PLEDGER_TRY(write_authorities(config));
   const fs::path file = config.scratch / "haproxy.cfg";
-  PLEDGER_TRY(write_file(file, as_bytes(haproxy_text(config))));
+  PLEDGER_TRY(write_file(file, as_bytes(haproxy_text(with_validators_looked_up(config)))));
   // Without -dR, a second relay would share the port in silence. Without -C, it would need the
   // right to enter the current folder.
   return std::vector<std::string>{*program, "-db", "-dR", "-C", config.scratch, "-f", file};

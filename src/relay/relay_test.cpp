@@ -59,6 +59,12 @@ TEST_F(RelayTest, ACallReachesItsValidatorWithNothingThatNamesTheMember) {
   EXPECT_THAT(process::end_of_log(log), Not(::testing::ContainsRegex("bank-01|xxx|v1/call")));
 }
 
+TEST_F(RelayTest, ReachesAValidatorOnIpv4ByANameThatHasAnIpv6AddressToo) {
+  for (net::Address& address : config.validators) address.host = "localhost";
+  ASSERT_TRUE(start()) << process::end_of_log(log);
+  EXPECT_EQ(send(member("bank-01"), call("0")).value().status, 200);
+}
+
 TEST_F(RelayTest, RefusesStrangersAndAllButCallsAndSeals) {
   config.barred = {"stolen #1"};
   ASSERT_TRUE(start()) << process::end_of_log(log);

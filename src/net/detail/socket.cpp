@@ -6,6 +6,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "net/detail/reactor.h"
+#include "net/lookup.h"
 
 namespace pledger::net {
 namespace {
@@ -119,7 +120,7 @@ struct Listener::State : std::enable_shared_from_this<State> {
   ErrorCode listen(const Address& address) {
     ErrorCode error;
     const auto found = Resolver(acceptor.get_executor())
-                           .resolve(address.host, std::to_string(address.port),
+                           .resolve(prefer_ipv4(address).host, std::to_string(address.port),
                                     Resolver::passive | Resolver::numeric_service, error);
     if (error) return error;
     const tcp::endpoint endpoint = *found.begin();
