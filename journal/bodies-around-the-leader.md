@@ -60,7 +60,7 @@ queue was in the relays, which were busy with TLS handshakes.
 
 With 50 feed subscribers on each validator, every seal sent 6 MB at once and p99 rose from 32 ms to
 105 ms: votes queued behind it on the machine's link. Separate threads had not been enough. Feed replies
-are now spread over 220 ms. Seals for a validator that is catching up are as large, so they go in paced
+are now [paced](pacing-the-feed.md). Seals for a validator that is catching up are as large, so they go in paced
 pieces too, by reasoning rather than measurement. That slowed a local transfer from 200 MB/s to 60.
 
 ## What limited it next

@@ -68,13 +68,37 @@ the store that is four times cheaper at either size.
 - **Merges come in waves.** Hashes are uniform, so all ranges of one depth fill together. At about
   500 million, 64 merges fall due at once: 30 to 60 s of one core. The wave at about 680 million
   will be four times that. Saving a checkpoint goes before merging, and lookups only meet a few more
-  filters meanwhile, so nothing waits for it. It is not paced.
+  filters meanwhile, so nothing waits for it.
+
+## Trying again for a flat cost
+
+The aim was to hide the extra probes. Each record's filter blocks are now prefetched while the one
+before it is judged and hashed, from a flat list of the runs on each path. Blocks fill a cache line,
+which by arithmetic cuts false hits to a third. On a quiet machine, with the files in memory,
+`2f9b57c` alternately with `eea4fa9`, in CPU µs a transaction (median and range of six runs):
+
+| | 50 million | 500 million | More |
+| --- | --- | --- | --- |
+| Before, empty transcripts | 4.41 (4.21 to 6.42) | 4.97 (4.70 to 5.33) | 13% |
+| After, empty transcripts (`--bare`) | 3.25 (3.17 to 3.62) | 4.17 (3.95 to 4.23) | 28% |
+| After, a pool's three queries | 4.99 (4.47 to 5.87) | 5.49 (5.07 to 5.77) | 10% |
+
+**The probes were not hidden.** Replay is cheaper at both sizes, but the gap is as wide as before. It
+reaches 10% only because real transcripts add work at both. `perf` has the time on the prefetches
+themselves, and issuing them in three lots for each record changed nothing (two runs, not kept). Our
+guess is that they wait for nested page-table walks, so that only fewer probes would help.
+
+A whole validator was also killed and started again, on four cores of a busy machine, after 100,000
+real transactions on top of the filled store. Its archive held only those. It was ready in 0.36 to
+0.52 s at 50 million nullifiers and in 1.8 to 2.6 s at 500 million (five times each, three with its
+files dropped from the cache), and used at most 0.35 and 1.85 GiB.
 
 ## Only reasoned
 
 - **LMDB** was not built. A B-tree of random keys dirties a 4 KiB page for nearly every insert.
 - **One filter for everything** would make lookups flat, but must be rebuilt as it grows and saved
-  or refilled at each restart, which per-run filters avoid.
+  or refilled at each restart, which per-run filters avoid. Refilling would read 4 GB of
+  hashes at 500 million, and a hit would have to try every run on its path.
 - **Keeping 16 bytes of a keyed hash** in place of the nullifier would save 1.6 of the 20.7 GB of an
   aged ledger. It was not worth turning "exact" into an argument.
 - Filters take 3.4 GB for each billion nullifiers, so 4 GiB lasts about a day of unbroken peak. The
