@@ -85,6 +85,25 @@ TEST(ExactFit, ARushThatTheLimitEasilyCoversIsNotHeldBack) {
   EXPECT_EQ(party.late, 0U);
 }
 
+TEST(ExactFit, ARequestForOneCentDoesNotShatterTheChange) {
+  for (const auto& [requests, shares] : {std::pair{3U, false}, {8U, false}, {50U, true}}) {
+    for (uint32_t seed = 1; seed <= 100; ++seed) {
+      Party party({.slots = kManySlots, .share_transactions = shares});
+      size_t most_pieces = 0;
+      party.rehearsal.on_start = [&](const Job& job) {
+        for (const auto& note : job.outputs)
+          most_pieces = std::max<size_t>(most_pieces, note.count);
+      };
+      auto amounts = uneven_amounts(requests, seed);
+      amounts.push_back(1);
+      party.open_room(sum(amounts) + seed % 2 * sum(amounts) / 20, 1 + seed / 2 % 5);
+      draw_all(party, amounts, {});
+      ASSERT_TRUE(party.settle());
+      ASSERT_LE(most_pieces, kMaxInputs * amounts.size()) << requests << " requests, seed " << seed;
+    }
+  }
+}
+
 RC_GTEST_PROP(ExactFit, ALimitThatIsFilledBitByBitIsFilledInTheEnd, (uint32_t seed)) {
   std::mt19937 random(seed);
   auto amounts = uneven_amounts(1 + random() % 600, seed);

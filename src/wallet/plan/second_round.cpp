@@ -4,6 +4,12 @@
 #include <cmath>
 
 namespace pledger::wallet::plan {
+namespace {
+
+// Pieces as small as a tiny request could be thousands, which a later request would have to merge.
+constexpr size_t kMostPiecesPerRow = 2;
+
+}  // namespace
 
 SecondRound::SecondRound(const Wave& wave, const Shelf& sealed, const Policy& policy)
     : sealed_(sealed),
@@ -90,7 +96,8 @@ double SecondRound::pieces_to_absorb(Amount value) const {
        first += group) {
     sum += least = sum_of_rows(first, group);
   }
-  return std::ceil(real(value) / real(least));
+  const auto most = static_cast<double>(kMostPiecesPerRow * rows_.size());
+  return std::min(std::ceil(real(value) / real(least)), most);
 }
 
 std::optional<Want> SecondRound::take_row(const Wave& company, Amount value, bool largest) {

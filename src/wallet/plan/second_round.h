@@ -32,7 +32,8 @@ class SecondRound {
   size_t rows() const { return rows_.size(); }
   // The largest piece that the open booking, or one of them, could use up.
   Amount most_for_one_booking() const { return std::max(lack_, sum_of_rows(0, most_straddlers())); }
-  // How many equal pieces `value` must be in for bookings to use them all up.
+  // How many equal pieces `value` must be in for bookings to use them all up, but no more than a
+  // few for each request.
   double pieces_to_absorb(Amount value) const;
   // Gives up the largest or the smallest, if it is within `value` and may share with `company`.
   std::optional<Want> take_row(const Wave& company, Amount value, bool largest);
