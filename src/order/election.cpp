@@ -47,7 +47,10 @@ void Election::wait(Duration span, Instant now) {
 }
 
 void Election::leader_heard(NodeId leader, Instant now) {
-  if (leader == last_leader_ && now < doubts_leader_until_) return;
+  if (leader != last_leader_ || now >= doubts_leader_until_) accept(leader, now);
+}
+
+void Election::accept(NodeId leader, Instant now) {
   last_leader_ = leader;
   leaderless_terms_ = 0;
   is_appointed_ = false;
@@ -178,7 +181,7 @@ std::optional<Victory> Election::advance(Instant now) {
   while (stage_ && has_quorum()) {
     if (stage_ == Stage::vote) {
       Victory victory{std::move(supporters_), is_appointed_};
-      leader_heard(local_.config.self, now);
+      accept(local_.config.self, now);
       return victory;
     }
     begin(stage_ == Stage::probe ? Stage::pre_vote : Stage::vote, now);

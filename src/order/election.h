@@ -51,6 +51,7 @@ class Election {
   NodeId turn() const;
   Duration patience() const;
   void wait(Duration span, Instant now);
+  void accept(NodeId leader, Instant now);
   void begin(Stage stage, Instant now);
   bool has_quorum();
   bool would_support(const Sender& from, const Canvass& canvass, Instant now) const;

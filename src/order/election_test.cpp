@@ -186,6 +186,22 @@ TEST(Election, SealsThatArriveDuringACampaignEndIt) {
   EXPECT_EQ(node.last<Append>(1)->previous, (Point{40, 1}));
 }
 
+TEST(Election, AFormerLeaderThatWinsJustAfterItsFavouriteDiesEndsItsCampaign) {
+  Solo solo(7);
+  const std::vector<Peer> others{{2}, {3}, {4}, {5}};
+  solo.win(others);
+  const Point last{solo.status().last, solo.core.term()};
+  solo.hear({1}, last.term + 1, Canvass{Stage::vote, last});
+  solo.core.connection_closed(1, solo.now);
+  solo.hear({2}, solo.core.term(), Canvass{Stage::pre_vote});  // A shorter log, so it asks at once.
+  for (const Stage stage : {Stage::pre_vote, Stage::vote}) {
+    for (const Peer& peer : others) solo.hear(peer, solo.core.term(), Ballot{stage, true, last});
+  }
+  ASSERT_EQ(solo.core.leader(), 0U);
+  solo.hear({6}, solo.core.term(), Ballot{Stage::vote, true, last});
+  EXPECT_EQ(solo.status().role, Role::leader);
+}
+
 TEST(Election, StatusSaysHowManyMoreMayFail) {
   Running cluster(5);
   const Nodes nodes = cluster.leader_and_next(2);
