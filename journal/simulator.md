@@ -27,6 +27,18 @@ replicated state. Remembering its results might save 15% more; that was not buil
 | A restart of all never ended. One validator's seals were damaged below the start of its log, so it waited for a copy before voting; its peers held those seals only as entries, which could not commit without its vote | 1 of 3,600 | After 5 s with no peer that has them, it votes without replaying. The first fix erased its log instead, which lost a commit in a staged test where the other copy was on a disk that had been rolled back |
 | Another restart of all never ended. A blank validator waited for as many seals as the first peer to answer had, but that peer's copy of one was damaged and the rest held it only as entries | twice in the million-seed run at `eabf109` (seeds 1751854 and 1458702; the second was not traced, but passes since) | It waits for the fewest that any peer with the whole history has |
 | A validator was still behind 20 s after its link had healed, since lost requests had raised its patience to 30 s | 1 of about 12,000 | Patience is capped at 8 s |
+| A request waited for over 180 s on one prover. An exact fit had cut its change into pieces as small as a waiting request for one cent, so 4,096 of them, and a later large request needed hundreds of merges | 6 in the million-seed run at `2c2f75e` (first 20812329) | At most two pieces for each request that could take one (`ea045de`) |
+| A validator crashed. A former leader lost its connection to the candidate that it favoured, and so ignored its last leader for 25 ms. It won within that time, ignored its own victory, and wrote a late ballot into the list of supporters that it had moved away | once in that run (seed 27718659) | A victory always ends the campaign (`d39e294`) |
+
+The 4,096 pieces looked like an endless loop at first, but every merge made progress. Limits of one,
+two and five pieces a request were tried in the planner's model, on 1,600 rushes that fill a limit.
+Two gave the shortest waits, or equal ones, in all 16 kinds of rush: for eight unshared draws and
+one of a cent, the slowest took 2.84 s on average, against 2.93 with one, and 2.98 with five or no limit.
+The other ways of cutting are bounded by the number or rate of requests, or by the provers, and in
+6,000 seeds after the fix no note that a planner cut had over 185 pieces.
+
+A validator once ended without a message in a fault test on real processes. This crash would look
+the same, but nothing shows that it was the cause.
 
 Three reports were the simulator's own mistakes: it read the ledger from a validator that was
 restarting, and from one that was still paused, and it did not sync a wallet's storage on opening
@@ -83,3 +95,4 @@ and 29.
 | `eabf109` | 60 | 1,007 | 0 | 0.7 to 1.2 s |
 | `77cd7c0`, with the two fixes that led to `7b60f01` | 3 to 6 | 1,000,000 new ones | 0 | 0.08 to 0.11 s |
 | The same | 60 | 1,000 | 0 | 0.7 to 1.2 s |
+| `2c2f75e` | 3 to 6 | 1,008,680 | 7: the 4,096 pieces and the crash, above | not recorded |
