@@ -115,5 +115,21 @@ TEST_F(StoreTest, AFullDiskAcknowledgesNothingUntilSpaceIsFreed) {
   EXPECT_FALSE(store.failure());
 }
 
+TEST_F(StoreTest, AfterAFailedSyncNothingIsAcknowledgedThoughLaterSyncsWouldSucceed) {
+  size_t acknowledged = 0;
+  const auto write = [&](uint8_t key) {
+    store.put("t", {key}, {0});
+    store.when_durable([&] { ++acknowledged; });
+    loop.run_for(10s);
+  };
+  write(1);
+  storage->cut_power_after(0);
+  write(2);
+  storage->cut_power_after(100);
+  write(3);
+  EXPECT_EQ(acknowledged, 1U);
+  EXPECT_TRUE(store.failure());
+}
+
 }  // namespace
 }  // namespace pledger::wallet
