@@ -156,3 +156,66 @@ at a load average near 155, and with 100 tx/s near 65. Neither broke a promise.
 | 29 with the leader, and 31 | 2.31; 2.82 | 1.39; 1.31 | 2.42; 1.40 |
 | 31 with the leader, and 29 | 3.50; 1.72 | 1.33; 1.21 | 5.51; 0.98 |
 | 30 and 30 | | 1.45; 1.24 | 2.66; 1.57 |
+
+## The check again, after the last fixes
+
+All of this ran on 35e9d46, on the shared 32-core machine, beside a simulator sweep and at load
+averages of up to 150.
+
+### Promises that the list lacked
+
+The pages on sync, privacy, storage and the validator had changed since the list was made, and gave 13
+more rows under "Held elsewhere". Twelve had tests already. The other is that a wallet acknowledges
+nothing after a failed sync: the fake's syncs, once failed, failed for ever, so a store that tried again
+passed all 16 tests of its folder. The product was right, and a new test fails if it tries again.
+
+### Runs
+
+No run broke a promise, and each gave cases to all 46 checks.
+
+| `scripts/faults` | Transactions | Longest time with no commit, s |
+| --- | --- | --- |
+| `tour --seed 1616` | 7,396 | 3.7 |
+| `storm --seed 161601 --rate 300` | 37,414 | 9.3 |
+| `storm --seed 161602 --rate 300 --validators 3 --history-notes 400000` | 36,981 | 32.8 |
+| `storm --seed 161603 --rate 300 --validators 7 --history-notes 400000` | 34,755 | 11.9 |
+| `storm --seed 161604 --rate 200 --validators 4 --verifiers 0` | 26,075 | 40.7 |
+| `storm --seed 161605 --rate 300 --validators 6` | 36,085 | 21.3 |
+| `edge --seed 161606 --validators 60 --rate 100 --seconds 50` | 9,700 | 7.1 |
+
+A storm often leaves no quorum, and judges no time. We did not trace the long gaps to their faults.
+`scripts/planted-bugs` caught all seven, the latest at seed 854.
+
+| Fault at the edge | The last of the majority commits | The last of the minority says `unavailable` | All commit after healing |
+| --- | --- | --- | --- |
+| 29 killed, with the leader | 0.40 | | |
+| 29 with the leader, and 31 | 1.89 | 1.22 | 1.07 |
+| 31 with the leader, and 29 | 0.42 | 1.21 | 1.46 |
+| 30 and 30 | | 1.38 | 1.23 |
+
+### Storms that drained slowly
+
+The storms ran three at a time, and their backlogs outlasted the faults by up to two minutes, with many
+answers of `busy`. That could have been an overload that feeds itself, so we ran two of the seeds
+again with only the sweep beside them. Both kept every promise again.
+
+| Seed | From the last fault until the added load was answered and checked, s | `busy` answers to it | Proofs made again |
+| --- | --- | --- | --- |
+| 161601: three at a time; alone | 119; 8 | 117,031; 38,029 | 2,205; 0 |
+| 161604: three at a time; alone | 129; 29 | 183,501; 47,166 | 2,849; 0 |
+
+So most of it was a shortage of CPU. The harness sets `cores`, which makes each validator behave as if
+it had its own machine: its verifiers run at nice 10, below the harness's wallets, and it says `busy` once
+they are 60 ms behind. That part is by reading. We had no idle machine to try.
+
+### Tests that had changed
+
+None that changed after 341921b is looser. The planner's tests are stricter, since they now count
+refusals, and one bound was rewritten as the same number, 528. We took each late fix out again:
+
+| Fix | Without it, its test |
+| --- | --- |
+| A campaign that is won while the last leader is doubted | Crashes |
+| A tiny request that shattered the change | Fails |
+| Leaving a silent site | Fails, in both cases |
+| A validator's name with an IPv6 address | Fails where `localhost` has `::1`, which we staged in a namespace. Elsewhere it passes either way |
