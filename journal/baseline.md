@@ -26,11 +26,30 @@ With 33 parties at 100 requests a second, the same build had a p99 of 1.029 s. S
 sound and the trouble was CPU: the run on 5 validators used 640 core-seconds, of which proof checks
 explain 110. Opening the wallets took 14 s.
 
-## Against the tuned code
+## Against the final code
 
-`baseline` and `795a8e1` alternately, three runs each with fresh seeds, on a 32-CPU AMD EPYC virtual
-machine that ran nothing else: `PLEDGER=PROGRAM SPAN=10 bench/one-machine roomy sixty-unshared`. That
-is 3,040 parties at 2,000 requests a second for 10 s. Every answer was right.
+`baseline` and `35e9d46` alternately, three runs each with fresh seeds, on a 32-CPU AMD EPYC virtual
+machine that ran nothing else: `PLEDGER=PROGRAM SPAN=10 bench/one-machine roomy sixty-unshared`, with the
+script of `35e9d46`. That is 3,040 parties at 2,000 requests a second for 10 s. Every answer was right.
+† marks a run in which the host took 2 to 5% of the CPU time; in the rest it took under 1%.
+
+| | `baseline` | `35e9d46` |
+| --- | --- | --- |
+| 5 validators, shared transactions: entry to answer, p99 | 1.42, 1.74, 1.60 s | 1.06, 1.06, 1.20† s |
+| submission to commit, p99 | 235, 549, 427 ms | 30, 24, 146† ms |
+| proofs a request | 0.81 to 0.83 | 0.86 to 0.87 |
+| 60 validators, no sharing: ledger tx/s | 509, 511, 553† | 1,971, 1,965, 1,798† |
+| submission to commit, p99 | 12.5, 11.9, 12.9† s | 0.33, 0.34, 1.15† s |
+| entry to answer, p50 | 12.8, 11.1, 11.6† s | 1.21, 1.21, 1.30† s |
+| entry to answer, p99 | 37.2, 31.8, 55.3† s | 1.62, 1.68, 3.52† s |
+| proved again | 2,835, 951, 1,571† | 0, 0, 0† |
+
+The final code carries 3.8 times as much on sixty processes, by the medians, and there it is limited by
+what is offered. It makes about 6% more proofs a request; we did not trace why.
+
+## Against the first tuning
+
+The same comparison, earlier, with `795a8e1`. Every answer was right.
 
 | | `baseline` | `795a8e1` |
 | --- | --- | --- |
@@ -45,7 +64,7 @@ is 3,040 parties at 2,000 requests a second for 10 s. Every answer was right.
 So much of the baseline's 4 s on five validators was probably the compilers beside it. The other two
 pairings (5 without sharing, 60 with) were not compared.
 
-## Sixty processes still missed 2,000 tx/s
+## Why sixty processes missed 2,000 tx/s at `795a8e1`
 
 `bench/cpu-by-thread` showed 8.5 cores of proof checks, 6.8 in helpers (by `perf`, mostly libsodium,
 which checks bodies' signatures) and 3.4 voting. We varied the least gap between one validator's
@@ -64,4 +83,5 @@ We kept 360 ms, on thin evidence: one quiet run of each. Two guesses were wrong.
   runs, which left a third of the CPU idle, and banks' grants having a p99 of 2.2 s beside everyone's
   8 s. But traffic spread more evenly missed too (1,793 to 1,920 tx/s), with slower commits.
 
-[Cheaper bodies](cheap-bodies.md#sixty-processes-on-one-machine) later closed the gap.
+[Cheaper bodies](cheap-bodies.md#sixty-processes-on-one-machine) later closed the gap on a quiet
+host. With a few percent of the CPU time taken, a queue still builds: one such run of 60 s carried 1,870 tx/s.
