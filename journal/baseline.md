@@ -84,4 +84,5 @@ We kept 360 ms, on thin evidence: one quiet run of each. Two guesses were wrong.
   8 s. But traffic spread more evenly missed too (1,793 to 1,920 tx/s), with slower commits.
 
 [Cheaper bodies](cheap-bodies.md#sixty-processes-on-one-machine) later closed the gap on a quiet
-host. With a few percent of the CPU time taken, a queue still builds: one such run of 60 s carried 1,870 tx/s.
+host. Over 60 s, `35e9d46` carried 1,988 tx/s with a p99 of 2.6 s from entry to answer. When the host
+took 3% of the CPU time, it carried 1,870 with a p99 of 5.8 s.
