@@ -4,23 +4,24 @@ set output "docs/images/wait-against-load.svg"
 set xlabel "Committed transactions a second"
 set ylabel "Submission to commit, ms"
 set logscale y
-set xrange [0:25000]
+set xrange [0:30000]
 set grid
 set key bottom right
 
-# Committed rate, p50 and p99.
+# Committed rate, p50 and p99: the middle run, where there were several.
 $pledger << END
-2000 28 52
-5000 50 167
-10000 67 230
-19400 297 5093
-23600 542 16528
+2000 20 48
+5010 23 39
+9976 33 73
+19996 57 148
+28245 220 2445
 END
 $etcd << END
-2000 48 254
-4000 107 365
-5600 385 1360
-6550 648 2733
+1000 35 303
+2000 50 262
+4782 1101 3443
+5075 1976 5789
+5423 916 4476
 END
 
 plot $pledger using 1:3 with linespoints linewidth 2 linecolor "#1f5fa8" pointtype 7 title "pledger p99", \

@@ -27,7 +27,7 @@ Every run at raised priority is listed.
 
 The bad run of the last row was not traced. A stall in commits would explain it: a seal several times
 the usual size must still leave in 330 ms, which overruns the link. The target itself, on 60 machines
-with 1,500-byte packets, was not measured here.
+with 1,500-byte packets, was not measured here. [Sixty machines](sixty-machines.md) has a run at a third of that size.
 
 ## Wrong guesses
 

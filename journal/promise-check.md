@@ -219,3 +219,18 @@ refusals, and one bound was rewritten as the same number, 528. We took each late
 | A tiny request that shattered the change | Fails |
 | Leaving a silent site | Fails, in both cases |
 | A validator's name with an IPv6 address | Fails where `localhost` has `::1`, which we staged in a namespace. Elsewhere it passes either way |
+
+## On 60 separate machines, at 35e9d46
+
+120 s at 2,000 requests/s, with the recorder on a machine that the faults spared. Between 12 and 60 s
+every validator had one fault at a random time, for 1 to 8 s: 20 were killed, 18 paused, 11 wiped and 11
+rolled back. Three splits (31/29, one-way 20/40 and 30/30) fell among those. Then a leader was killed and
+the next paused, 11 machines lost power, and 9 s later the other 49.
+
+No promise broke. 45 of the 46 checks had cases, among them audits of four validators, of which one had
+been wiped and two rolled back. `minorities_refuse` had none, since only the local harness tells it who is
+cut off. The longest time with no commit was 7.9 s. All 239,194 answers to the added load were right.
+
+The first attempt recorded nothing: the recorder looked for the program in `build/`, and said so only in
+its record. We set `PLEDGER` and ran the same seed and faults again. The added load's answers were right
+in both.

@@ -39,7 +39,8 @@ script stopped the relays early, and the machines' hosts were busy.
 
 The second verifier costs little waiting, since it works beside the first. `all` cannot run on four
 cores even at 2,000 tx/s. Five validators of 8 cores carried that, with 4.3 cores each on proofs, a
-p50 of 49 ms and a p99 of 172 ms.
+p50 of 49 ms and a p99 of 172 ms. On other machines, and with [checks as records
+come](checks-as-records-come.md), three runs had a p50 of 21 to 23 ms and a p99 of 38 to 48. We cannot say how much of that gain is the machines'.
 
 With two, on 60 machines 2 ms apart, a batch had its signatures in 4.2 ms on average at 2,000 tx/s,
 which is the round trip and one proof. One batch in 300 needed a second request, in a run in which 29

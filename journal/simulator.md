@@ -96,3 +96,5 @@ and 29.
 | `77cd7c0`, with the two fixes that led to `7b60f01` | 3 to 6 | 1,000,000 new ones | 0 | 0.08 to 0.11 s |
 | The same | 60 | 1,000 | 0 | 0.7 to 1.2 s |
 | `2c2f75e` | 3 to 6 | 1,008,680 | 7: the 4,096 pieces and the crash, above | not recorded |
+| `35e9d46` | 3 to 6 | 1,062,480 new ones | 0 | 0.08 to 0.12 s |
+| `35e9d46` | 60 | 1,328 | 0 | not recorded |
