@@ -7,11 +7,6 @@ namespace {
 
 constexpr std::string_view kNotesTable = "notes";
 
-// Big-endian, so that new notes go to the table's last page and not to one each.
-Bytes key_of(ledger::Position position, uint8_t slot) {
-  return encode(__builtin_bswap64(position), slot);
-}
-
 uint8_t bit_of(uint16_t index) { return static_cast<uint8_t>(1U << (index % 8)); }
 
 bool is_set(const Bytes& bits, uint16_t index) {
@@ -61,7 +56,7 @@ std::optional<plan::Piece> Holdings::spend(const notes::PieceId& id, Follower& f
   Kept& kept = found->second;
   kept.unspent[id.index / 8] ^= bit_of(id.index);
   if (is_clear(kept.unspent)) {
-    store_.erase(kNotesTable, key_of(id.position, id.slot));
+    store_.erase(kNotesTable, ordered_key(id.position, id.slot));
     notes_.erase(found);
     if (!has_note_at(id.position)) follower.forget(id.position);
   } else {
@@ -82,7 +77,7 @@ notes::Input Holdings::input(const notes::PieceId& id, const Follower& follower)
 }
 
 void Holdings::save(const Kept& kept) {
-  store_.put(kNotesTable, key_of(kept.position, kept.held.slot), encode(kept));
+  store_.put(kNotesTable, ordered_key(kept.position, kept.held.slot), encode(kept));
 }
 
 void Holdings::take_in(Kept kept, std::vector<plan::Piece>& pieces) {

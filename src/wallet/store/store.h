@@ -9,6 +9,12 @@
 
 namespace pledger::wallet {
 
+// A key that sorts by `number`, so that rows written one after another share pages.
+template <class... Rest>
+Bytes ordered_key(uint64_t number, const Rest&... rest) {
+  return encode(__builtin_bswap64(number), rest...);
+}
+
 // Writes return at once and reach the disk in order, many to one sync, and within kLinger even if
 // nobody waits for them. All the writes of one loop task are atomic: a crash keeps all of them or
 // none. Tables need no declaring.

@@ -6,9 +6,8 @@ namespace {
 constexpr std::string_view kLeaves = "tree.leaves";
 constexpr std::string_view kNodes = "tree.nodes";
 
-// Big-endian, so that the rows that one seal writes are neighbours and share pages.
-Bytes key_of(ledger::Position position) { return encode(__builtin_bswap64(position)); }
-Bytes key_of(const NodeId& node) { return encode(__builtin_bswap64(node.end()), node.level); }
+Bytes key_of(ledger::Position position) { return ordered_key(position); }
+Bytes key_of(const NodeId& node) { return ordered_key(node.end(), node.level); }
 
 }  // namespace
 

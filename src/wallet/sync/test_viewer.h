@@ -40,7 +40,7 @@ class Viewer final : public Listener {
       const auto effects = made(*scan)      ? attempts.at(scan->leaf)
                            : sender == self ? read_own(*seal.pool, key_, self, *scan, *detail)
                                             : read_received(*seal.pool, key_, self, sender, *scan);
-      const Bytes key = encode(__builtin_bswap64(position));
+      const Bytes key = ordered_key(position);
       EXPECT_EQ(store.get("lines", key).value(), std::nullopt) << "seen twice";
       store.put("lines", key, encode(Line{position, scan->leaf, effects.value()}));
       follower->keep(position);
