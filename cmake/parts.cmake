@@ -1,15 +1,21 @@
-# pledger_part(NAME [DEPS ...] [TEST_DEPS ...])
+# pledger_part(NAME [FOLDERS ...] [DEPS ...] [TEST_DEPS ...])
 # Makes library pledger_NAME from this folder's sources, and NAME_test from its *_test.cpp files.
+# FOLDERS names subfolders whose sources belong to the same library.
 function(pledger_part name)
-  cmake_parse_arguments(ARG "" "" "DEPS;TEST_DEPS" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  cmake_parse_arguments(ARG "" "" "FOLDERS;DEPS;TEST_DEPS" ${ARGN})
+  set(patterns *.cpp *.h)
+  foreach(folder IN LISTS ARG_FOLDERS)
+    list(APPEND patterns ${folder}/*.cpp ${folder}/*.h)
+  endforeach()
+  file(GLOB sources CONFIGURE_DEPENDS ${patterns})
+  set(tests ${sources})
+  list(FILTER tests INCLUDE REGEX "_test\\.cpp$")
   list(FILTER sources EXCLUDE REGEX "(_test|_main)\\.cpp$")
   add_library(pledger_${name} STATIC ${sources})
   set_target_properties(pledger_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(pledger_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(pledger_${name} PUBLIC ${ARG_DEPS})
 
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
   if(PLEDGER_TESTS AND tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE pledger_${name} pledger_testing ${ARG_TEST_DEPS}

@@ -2,7 +2,7 @@
 #include <benchmark/benchmark.h>
 
 #include "ledger/sample.h"
-#include "validator/batch.h"
+#include "validator/batches/batch.h"
 #include "validator/testing/cluster.h"
 
 namespace pledger::validator {

@@ -8,7 +8,7 @@
 #include "base/check.h"
 #include "cluster/layout.h"
 #include "consortium/governance.h"
-#include "contracts/auction/relation.h"
+#include "contracts/auction/rules/relation.h"
 #include "net/worker_pool.h"
 #include "proof/mock.h"
 #include "wallet/link/https_transport.h"

@@ -7,8 +7,8 @@
 #include "bench/check.h"
 #include "bench/report.h"
 #include "cluster/hoard_values.h"
-#include "contracts/pool/cut.h"
-#include "wallet/plan/testing/rehearsal.h"
+#include "contracts/pool/rules/cut.h"
+#include "contracts/pool/wallet/plan/testing/rehearsal.h"
 
 namespace pledger::bench {
 namespace {

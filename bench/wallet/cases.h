@@ -5,7 +5,7 @@
 #include <filesystem>
 
 #include "../meters.h"
-#include "contracts/pool/request.h"
+#include "contracts/pool/rules/request.h"
 #include "ledger/genesis.h"
 #include "net/address.h"
 

@@ -4,7 +4,7 @@
 #include <future>
 
 #include "base/check.h"
-#include "contracts/pool/builder.h"
+#include "contracts/pool/rules/builder.h"
 #include "store/filler.h"
 
 namespace pledger::wallet_bench {

@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "consortium/parallel.h"
-#include "contracts/pool/cut.h"
-#include "contracts/pool/memo.h"
-#include "contracts/pool/relation.h"
+#include "contracts/pool/rules/cut.h"
+#include "contracts/pool/rules/memo.h"
+#include "contracts/pool/rules/relation.h"
 #include "ledger/ledger.h"
 #include "notes/boxes.h"
 #include "notes/scanner.h"

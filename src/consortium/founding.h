@@ -2,7 +2,7 @@
 #pragma once
 
 #include "consortium/enrolment.h"
-#include "contracts/pool/opening.h"
+#include "contracts/pool/rules/opening.h"
 #include "ledger/genesis.h"
 
 namespace pledger::consortium {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "consortium/enrolment.h"
-#include "contracts/pool/opening.h"
+#include "contracts/pool/rules/opening.h"
 
 namespace pledger::consortium {
 

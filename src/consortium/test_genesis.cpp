@@ -1,7 +1,7 @@
 #include "consortium/test_genesis.h"
 
 #include "consortium/parallel.h"
-#include "contracts/pool/cut.h"
+#include "contracts/pool/rules/cut.h"
 #include "proof/mock.h"
 
 namespace pledger::consortium {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "consortium/json.h"
-#include "contracts/pool/reader.h"
+#include "contracts/pool/rules/reader.h"
 #include "wallet/sync/follower.h"
 
 namespace pledger::disclosure {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "contracts/pool/receipt.h"
+#include "contracts/pool/rules/receipt.h"
 #include "disclosure/ledger_reader.h"
 
 namespace pledger::disclosure {

@@ -51,9 +51,9 @@ struct Core::Parts {
     follower->on_append(std::move(append), to_nonce == local.recovery.nonce(), now);
   }
 
-  void on_canvass(const Sender& from, const Canvass& canvass, Instant now) {
-    if (leader) return local.send(from.id, from.nonce, Ballot{.stage = canvass.stage});
-    election.on_canvass(from, canvass, now);
+  void on_request_vote(const Sender& from, const RequestVote& request, Instant now) {
+    if (leader) return local.send(from.id, from.nonce, VoteReply{.stage = request.stage});
+    election.on_request_vote(from, request, now);
   }
 
   void run_election(Instant now) {
@@ -128,7 +128,7 @@ void Core::receive(NodeId from, Message message, Instant now) {
   Parts& parts = *parts_;
   Local& local = parts.local;
   if (from >= local.config.voters || from == local.config.self || parts.write_failed) return;
-  const bool is_request = std::holds_alternative<Canvass>(message.body) ||
+  const bool is_request = std::holds_alternative<RequestVote>(message.body) ||
                           std::holds_alternative<Append>(message.body) ||
                           std::holds_alternative<Ping>(message.body);
   if (!is_request && message.to_nonce != local.recovery.nonce()) return;
@@ -141,8 +141,8 @@ void Core::receive(NodeId from, Message message, Instant now) {
   }
   const Sender sender{from, message.nonce, message.standing};
   std::visit(Overloaded{
-                 [&](const Canvass& canvass) { parts.on_canvass(sender, canvass, now); },
-                 [&](const Ballot& ballot) { parts.election.on_ballot(sender, ballot); },
+                 [&](const RequestVote& request) { parts.on_request_vote(sender, request, now); },
+                 [&](const VoteReply& reply) { parts.election.on_vote_reply(sender, reply); },
                  [&](Append& append) {
                    parts.on_append(sender, std::move(append), message.to_nonce, now);
                  },

@@ -13,9 +13,9 @@ bool is_behind(Point log, Point other) {
   return std::tie(log.term, log.index) < std::tie(other.term, other.index);
 }
 
-bool outranks(NodeId id, const Canvass& canvass, NodeId other_id, const Canvass& other) {
-  if (canvass.last != other.last) return is_behind(other.last, canvass.last);
-  return std::pair(canvass.turn, id) < std::pair(other.turn, other_id);
+bool outranks(NodeId id, const RequestVote& request, NodeId other_id, const RequestVote& other) {
+  if (request.last != other.last) return is_behind(other.last, request.last);
+  return std::pair(request.turn, id) < std::pair(other.turn, other_id);
 }
 
 // Shorter than the election timeout, since voters did not all hear the leader's last message.
@@ -67,7 +67,8 @@ void Election::leader_disconnected(Instant now) {
   opening_ = Stage::pre_vote;
   // Those who noticed sooner are still waiting for this node's support.
   for (const auto& [id, refused] : std::exchange(refused_, {})) {
-    if (now - refused.at < loyalty(local_.config)) on_canvass(refused.from, refused.canvass, now);
+    if (now - refused.at < loyalty(local_.config))
+      on_request_vote(refused.from, refused.request, now);
   }
 }
 
@@ -84,63 +85,63 @@ void Election::appoint(Instant now) {
 
 void Election::term_raised(Instant now) {
   ++leaderless_terms_;
-  owed_ballot_.reset();
+  owed_reply_.reset();
   refused_.clear();
   wait(patience(), now);
 }
 
 void Election::withdraw(Instant now) { wait(local_.config.election_timeout, now); }
 
-void Election::on_canvass(const Sender& from, const Canvass& canvass, Instant now) {
-  if (canvass.stage == Stage::vote) {
-    if (cast_vote(from, canvass, now)) return;
-  } else if (would_support(from, canvass, now)) {
-    if (canvass.stage == Stage::pre_vote) give_way({from, canvass, now});
-    return local_.send(from.id, from.nonce, Ballot{canvass.stage, true, local_.log.last()});
+void Election::on_request_vote(const Sender& from, const RequestVote& request, Instant now) {
+  if (request.stage == Stage::vote) {
+    if (cast_vote(from, request, now)) return;
+  } else if (would_support(from, request, now)) {
+    if (request.stage == Stage::pre_vote) give_way({from, request, now});
+    return local_.send(from.id, from.nonce, VoteReply{request.stage, true, local_.log.last()});
   } else if (now < loyal_until_) {
-    if (canvass.stage == Stage::pre_vote) refused_[from.id] = {from, canvass, now};
+    if (request.stage == Stage::pre_vote) refused_[from.id] = {from, request, now};
   } else if (!stage_ && opening_ == Stage::pre_vote) {
     campaign_at_ = now;  // Its log is longer, so waiting for its turn would only hold others up.
   }
-  local_.send(from.id, from.nonce, Ballot{canvass.stage, false, local_.log.last()});
+  local_.send(from.id, from.nonce, VoteReply{request.stage, false, local_.log.last()});
 }
 
-bool Election::would_support(const Sender& from, const Canvass& canvass, Instant now) const {
+bool Election::would_support(const Sender& from, const RequestVote& request, Instant now) const {
   const Point last = local_.log.last();
-  const bool is_loyal = now < loyal_until_ && !canvass.is_appointed;
-  if (is_loyal || is_behind(canvass.last, last) || stage_ == Stage::vote) return false;
-  const Canvass own{.last = last, .turn = turn()};
-  return stage_ != Stage::pre_vote || outranks(from.id, canvass, local_.config.self, own);
+  const bool is_loyal = now < loyal_until_ && !request.is_appointed;
+  if (is_loyal || is_behind(request.last, last) || stage_ == Stage::vote) return false;
+  const RequestVote own{.last = last, .turn = turn()};
+  return stage_ != Stage::pre_vote || outranks(from.id, request, local_.config.self, own);
 }
 
 void Election::give_way(const Candidacy& candidacy) {
-  const bool is_best = !favourite_ || outranks(candidacy.from.id, candidacy.canvass,
-                                               favourite_->from.id, favourite_->canvass);
+  const bool is_best = !favourite_ || outranks(candidacy.from.id, candidacy.request,
+                                               favourite_->from.id, favourite_->request);
   const Candidacy best = is_best ? candidacy : *favourite_;
   withdraw(candidacy.at);
   favourite_ = best;
 }
 
-bool Election::cast_vote(const Sender& from, const Canvass& canvass, Instant now) {
+bool Election::cast_vote(const Sender& from, const RequestVote& request, Instant now) {
   const Vote vote{from.id, from.nonce};
   if (local_.log.hard_state().vote.value_or(vote) != vote) return false;
-  if (is_behind(canvass.last, local_.log.last())) return false;
+  if (is_behind(request.last, local_.log.last())) return false;
   local_.save(local_.term(), vote);
-  owed_ballot_ = from;
+  owed_reply_ = from;
   loyal_until_ = now + loyalty(local_.config);
   wait(patience(), now);
-  favourite_ = {from, canvass, now};
+  favourite_ = {from, request, now};
   return true;
 }
 
-void Election::on_ballot(const Sender& from, const Ballot& ballot) {
-  if (ballot.stage != stage_ || !ballot.granted) return;
+void Election::on_vote_reply(const Sender& from, const VoteReply& reply) {
+  if (reply.stage != stage_ || !reply.granted) return;
   if (stage_ == Stage::vote && from.standing != Standing::trusted) {
     // A node that restarted during the election may have forgotten a commit made during it.
     const auto& earlier = pre_voters_[from.id];
     if (!earlier || earlier->voter.nonce != from.nonce) return;
   }
-  supporters_[from.id] = {from, ballot.last};
+  supporters_[from.id] = {from, reply.last};
 }
 
 void Election::begin(Stage stage, Instant now) {
@@ -154,7 +155,7 @@ void Election::begin(Stage stage, Instant now) {
   }
   stage_ = stage;
   supporters_.assign(config.voters, std::nullopt);
-  local_.send_to_all(Canvass{stage, local_.log.last(), turn(), is_appointed_});
+  local_.send_to_all(RequestVote{stage, local_.log.last(), turn(), is_appointed_});
 }
 
 bool Election::has_quorum() {
@@ -170,9 +171,9 @@ bool Election::has_quorum() {
 }
 
 std::optional<Victory> Election::advance(Instant now) {
-  if (owed_ballot_ && local_.log.hard_state_synced()) {
-    const Sender candidate = *std::exchange(owed_ballot_, std::nullopt);
-    local_.send(candidate.id, candidate.nonce, Ballot{Stage::vote, true, local_.log.last()});
+  if (owed_reply_ && local_.log.hard_state_synced()) {
+    const Sender candidate = *std::exchange(owed_reply_, std::nullopt);
+    local_.send(candidate.id, candidate.nonce, VoteReply{Stage::vote, true, local_.log.last()});
   }
   if (now >= campaign_at_ && !(stage_ && has_quorum())) {
     is_appointed_ = false;

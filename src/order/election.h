@@ -36,15 +36,15 @@ class Election {
   void term_raised(Instant now);
   void withdraw(Instant now);
 
-  void on_canvass(const Sender& from, const Canvass& canvass, Instant now);
-  void on_ballot(const Sender& from, const Ballot& ballot);
+  void on_request_vote(const Sender& from, const RequestVote& request, Instant now);
+  void on_vote_reply(const Sender& from, const VoteReply& reply);
 
   std::optional<Victory> advance(Instant now);
 
  private:
   struct Candidacy {
     Sender from;
-    Canvass canvass;
+    RequestVote request;
     Instant at;
   };
 
@@ -54,9 +54,9 @@ class Election {
   void accept(NodeId leader, Instant now);
   void begin(Stage stage, Instant now);
   bool has_quorum();
-  bool would_support(const Sender& from, const Canvass& canvass, Instant now) const;
+  bool would_support(const Sender& from, const RequestVote& request, Instant now) const;
   void give_way(const Candidacy& candidacy);
-  bool cast_vote(const Sender& from, const Canvass& canvass, Instant now);
+  bool cast_vote(const Sender& from, const RequestVote& request, Instant now);
 
   Local& local_;
   NodeId last_leader_;
@@ -73,7 +73,7 @@ class Election {
   std::optional<Stage> stage_;
   Supporters supporters_;
   Supporters pre_voters_;
-  std::optional<Sender> owed_ballot_;  // Granted, and waiting for the vote to be synced.
+  std::optional<Sender> owed_reply_;  // Granted, and waiting for the vote to be synced.
 };
 
 }  // namespace pledger::order

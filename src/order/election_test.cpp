@@ -143,26 +143,26 @@ TEST(Election, DisksSlowerThanTheTimeoutStillElect) {
 TEST(Election, AVoteIsSentOnlyOnceItIsSynced) {
   Solo voter(3);
   voter.syncs_at_once = false;
-  voter.hear({1}, 1, Canvass{Stage::vote});
-  EXPECT_FALSE(voter.last<Ballot>(1));
+  voter.hear({1}, 1, RequestVote{Stage::vote});
+  EXPECT_FALSE(voter.last<VoteReply>(1));
   voter.sync();
-  EXPECT_TRUE(voter.last<Ballot>(1)->granted);
+  EXPECT_TRUE(voter.last<VoteReply>(1)->granted);
 }
 
 TEST(Election, OneVoteATermEvenWhileTheFirstIsUnsynced) {
   Solo voter(3);
   voter.syncs_at_once = false;
-  voter.hear({1}, 1, Canvass{Stage::vote});
-  voter.hear({2}, 1, Canvass{Stage::vote, {5, 1}});
+  voter.hear({1}, 1, RequestVote{Stage::vote});
+  voter.hear({2}, 1, RequestVote{Stage::vote, {5, 1}});
   voter.sync();
-  EXPECT_TRUE(voter.last<Ballot>(1)->granted);
-  EXPECT_FALSE(voter.last<Ballot>(2)->granted);
+  EXPECT_TRUE(voter.last<VoteReply>(1)->granted);
+  EXPECT_FALSE(voter.last<VoteReply>(2)->granted);
 }
 
 TEST(Election, AShorterLogGetsNoVote) {
   Solo voter(3, {.hard_state = {2}, .entries = {command_in(2)}});
-  voter.hear({1}, 3, Canvass{Stage::vote, {5, 1}});
-  EXPECT_FALSE(voter.last<Ballot>(1)->granted);
+  voter.hear({1}, 3, RequestVote{Stage::vote, {5, 1}});
+  EXPECT_FALSE(voter.last<VoteReply>(1)->granted);
 }
 
 TEST(Election, NobodyLeadsOnEntriesThatAreNotOnItsDisk) {
@@ -179,7 +179,7 @@ TEST(Election, SealsThatArriveDuringACampaignEndIt) {
   Solo node(3, {.hard_state = {1}});
   node.win_pre_vote({{1}, {2}});
   node.core.restore({40, 1});
-  for (const NodeId id : {1, 2}) node.hear({id}, 2, Ballot{Stage::vote, true});
+  for (const NodeId id : {1, 2}) node.hear({id}, 2, VoteReply{Stage::vote, true});
   EXPECT_EQ(node.status().role, Role::follower);
   EXPECT_EQ(node.disk.base, (Point{40, 1}));
   node.win({{1}, {2}});
@@ -191,14 +191,15 @@ TEST(Election, AFormerLeaderThatWinsJustAfterItsFavouriteDiesEndsItsCampaign) {
   const std::vector<Peer> others{{2}, {3}, {4}, {5}};
   solo.win(others);
   const Point last{solo.status().last, solo.core.term()};
-  solo.hear({1}, last.term + 1, Canvass{Stage::vote, last});
+  solo.hear({1}, last.term + 1, RequestVote{Stage::vote, last});
   solo.core.connection_closed(1, solo.now);
-  solo.hear({2}, solo.core.term(), Canvass{Stage::pre_vote});  // A shorter log, so it asks at once.
+  solo.hear({2}, solo.core.term(),
+            RequestVote{Stage::pre_vote});  // A shorter log, so it asks at once.
   for (const Stage stage : {Stage::pre_vote, Stage::vote}) {
-    for (const Peer& peer : others) solo.hear(peer, solo.core.term(), Ballot{stage, true, last});
+    for (const Peer& peer : others) solo.hear(peer, solo.core.term(), VoteReply{stage, true, last});
   }
   ASSERT_EQ(solo.core.leader(), 0U);
-  solo.hear({6}, solo.core.term(), Ballot{Stage::vote, true, last});
+  solo.hear({6}, solo.core.term(), VoteReply{Stage::vote, true, last});
   EXPECT_EQ(solo.status().role, Role::leader);
 }
 

@@ -70,13 +70,13 @@ void Follower::note_contact(const Append& append, Instant now) {
 }
 
 void Follower::on_pong(const Sender& from, const Pong& pong, Instant now) {
-  if (!sounding_) return;
-  sounding_->on_pong(from, pong, now);
-  const std::optional<Duration> result = sounding_->result();
+  if (!probe_) return;
+  probe_->on_pong(from, pong, now);
+  const std::optional<Duration> result = probe_->result();
   if (!result) return;
   const auto microseconds = std::min<int64_t>(*result / std::chrono::microseconds(1), UINT32_MAX);
   local_.send(leader_.id, leader_.nonce, Score{pong.trial, static_cast<uint32_t>(microseconds)});
-  sounding_.reset();
+  probe_.reset();
 }
 
 bool Follower::take_appointment() {

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "order/sounding.h"
+#include "order/latency_probe.h"
 
 namespace pledger::order {
 
@@ -17,7 +17,7 @@ class Follower {
   std::vector<Bytes> missing(size_t limit) const;
 
   void on_append(Append append, bool is_for_this_start, Instant now);
-  void on_trial(const Trial& trial, Instant now) { sounding_.emplace(local_, trial.trial, now); }
+  void on_trial(const Trial& trial, Instant now) { probe_.emplace(local_, trial.trial, now); }
   void on_pong(const Sender& from, const Pong& pong, Instant now);
   // A log that grew during an election could turn its voter against a candidate it had backed.
   void leader_disconnected() { pending_.clear(); }
@@ -57,7 +57,7 @@ class Follower {
   Index leader_commit_ = 0;
   std::deque<Contact> contacts_;  // Recent ones whose commit point this node has not reached.
   std::optional<Point> seals_wanted_;
-  std::optional<Sounding> sounding_;
+  std::optional<LatencyProbe> probe_;
   bool is_appointed_ = false;
 
   Ack ack_;  // As last sent, but for `serial` and `resume`, which follow the newest Append.

@@ -11,7 +11,7 @@ namespace pledger::order {
 enum class Stage : uint8_t { probe, pre_vote, vote };
 constexpr Stage last_value(Stage) { return Stage::vote; }
 
-struct Canvass {
+struct RequestVote {
   Stage stage = Stage::probe;
   Point last;
   NodeId turn = 0;  // Between equal logs, the earlier turn goes first.
@@ -19,7 +19,7 @@ struct Canvass {
   bool is_appointed = false;
 };
 
-struct Ballot {
+struct VoteReply {
   Stage stage = Stage::probe;
   bool granted = false;
   Point last;
@@ -73,7 +73,7 @@ struct Score {
   uint32_t microseconds = 0;
 };
 
-using Body = std::variant<Canvass, Ballot, Append, Ack, Outdated, Trial, Ping, Pong, Score>;
+using Body = std::variant<RequestVote, VoteReply, Append, Ack, Outdated, Trial, Ping, Pong, Score>;
 
 struct Message {
   Term term = 0;

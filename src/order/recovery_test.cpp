@@ -14,10 +14,10 @@ TEST(Recovery, AVoterThatRestartedDuringTheElectionDoesNotCount) {
   const Peer a{1, Standing::recovering, 10};
   const Peer c{2, Standing::recovering, 20};
   b.win_pre_vote({a, c});
-  b.hear(c, 1, Ballot{Stage::vote, true});
-  b.hear({a.id, Standing::recovering, 11}, 1, Ballot{Stage::vote, true});
+  b.hear(c, 1, VoteReply{Stage::vote, true});
+  b.hear({a.id, Standing::recovering, 11}, 1, VoteReply{Stage::vote, true});
   EXPECT_EQ(b.status().role, Role::candidate);
-  b.hear(a, 1, Ballot{Stage::vote, true});
+  b.hear(a, 1, VoteReply{Stage::vote, true});
   EXPECT_EQ(b.status().role, Role::leader);
 }
 
@@ -57,11 +57,11 @@ TEST(Recovery, ALeaderForgetsWhatARestartedFollowerMatched) {
 
 TEST(Recovery, ARolledBackLeaderCannotWinItsTermAgain) {
   Solo voter(3);
-  voter.hear({1, Standing::trusted, 10}, 1, Canvass{Stage::vote});
-  ASSERT_TRUE(voter.last<Ballot>(1)->granted);
+  voter.hear({1, Standing::trusted, 10}, 1, RequestVote{Stage::vote});
+  ASSERT_TRUE(voter.last<VoteReply>(1)->granted);
   Solo restarted(3, voter.disk);
-  restarted.hear({1, Standing::recovering, 11}, 1, Canvass{Stage::vote});
-  EXPECT_FALSE(restarted.last<Ballot>(1)->granted);
+  restarted.hear({1, Standing::recovering, 11}, 1, RequestVote{Stage::vote});
+  EXPECT_FALSE(restarted.last<VoteReply>(1)->granted);
 }
 
 TEST(Recovery, AnOldDiskDoesNotCommitAnOverwrittenEntry) {
@@ -80,7 +80,7 @@ TEST(Recovery, AnOldDiskDoesNotCommitAnOverwrittenEntry) {
 TEST(Recovery, RepliesForAnotherStartAreDropped) {
   Solo node(3);
   node.win_pre_vote({{1}, {2}});
-  for (const NodeId id : {1, 2}) node.hear({id}, 1, Ballot{Stage::vote, true}, Solo::kNonce + 1);
+  for (const NodeId id : {1, 2}) node.hear({id}, 1, VoteReply{Stage::vote, true}, Solo::kNonce + 1);
   EXPECT_EQ(node.status().role, Role::candidate);
 
   node.hear({1}, 2, Append{.entries = {command_in(2)}, .commit = {1, 2}, .rejoined_at = 1},

@@ -1,11 +1,12 @@
 // Whether a leader that is slow should hand over, and to whom.
 //
-// A slow leader holds trials, in which it and one rival each take a sounding. It hands over to a
-// rival that is far quicker several times in a row, so where every node is as slow nothing moves.
+// A slow leader holds trials, in which it and one rival each measure their latency. It hands over
+// to a rival that is far quicker several times in a row, so where every node is as slow nothing
+// moves.
 #pragma once
 
+#include "order/latency_probe.h"
 #include "order/progress.h"
-#include "order/sounding.h"
 
 namespace pledger::order {
 
@@ -26,7 +27,7 @@ class Succession {
 
   Local& local_;
   uint64_t trials_ = 0;
-  std::optional<Sounding> own_;  // During a trial.
+  std::optional<LatencyProbe> own_;  // During a trial.
   std::optional<Duration> rivals_;
   NodeId rival_ = 0;
   unsigned losses_ = 0;  // In a row, to `rival_`.

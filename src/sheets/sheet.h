@@ -4,7 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/bytes.h"
-#include "contracts/pool/request.h"
+#include "contracts/pool/rules/request.h"
 #include "sheets/options.h"
 
 namespace pledger::sheets {

@@ -3,7 +3,7 @@
 
 #include "ledger/seal.h"
 #include "order/message.h"
-#include "validator/batch.h"
+#include "validator/batches/batch.h"
 
 namespace pledger::validator {
 

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "crypto/random.h"
-#include "validator/calls.h"
+#include "validator/intake/calls.h"
 #include "validator/operator_command.h"
 
 namespace pledger::validator {

@@ -223,7 +223,7 @@ TEST(Recovery, ALeaderThatCannotGetItsSealsLeavesTheOthersToServe) {
     const bool is_lost =
         (copies != nullptr && !copies->seals.empty()) ||
         (vote != nullptr && to == 2 && vote->standing != order::Standing::trusted &&
-         std::holds_alternative<order::Canvass>(vote->body));
+         std::holds_alternative<order::RequestVote>(vote->body));
     return is_lost ? std::nullopt : std::optional(1ms);
   });
   for (const ValidatorId id : {0, 1, 2}) story.cluster.start(id);
@@ -384,7 +384,7 @@ TEST(Recovery, AWrongReceiptThatChangesNoSealIsWithheldToo) {
   EXPECT_THAT(answers, ::testing::ElementsAre(Answer::unknown));
 }
 
-TEST(Recovery, AFollowerAsksNobodyToWitnessAReceiptUnlessTheLeadersMarkIsLost) {
+TEST(Recovery, AFollowerAsksNobodyToCrossCheckAReceiptUnlessTheLeadersMarkIsLost) {
   for (const bool is_lost : {false, true}) {
     Story story(5);
     const ValidatorId leader = story.leader();

@@ -27,7 +27,8 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
       cosigning_(context, checks_),
       exchange_(context, bodies_, checks_, std::bind_front(&Replica::body_held, this)),
       replay_(context, storage.ledger, std::bind_front(&Replica::progressed, this)),
-      witness_(context, head(), known_leader(), std::bind_front(&Replica::release_witnessed, this)),
+      cross_check_(context, head(), known_leader(),
+                   std::bind_front(&Replica::release_cross_checked, this)),
       catch_up_(context, replay_, history_of(storage), known_leader()),
       ordering_(context, pace_, bodies_, exchange_, replay_, storage.log,
                 std::move(storage.log_contents), ordering_events()),
@@ -37,9 +38,9 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
       signing_(context, checks_, signer_choice_, known_leader()),
       spreading_(context, pace_, signing_, exchange_, bodies_, ordering_, proposer_,
                  std::bind_front(&Intake::settle, &intake_)),
-      embargo_(head(), witness_,
-               {.sealed = std::bind_front(&Feed::publish, &feed_),
-                .judged = std::bind_front(&Spreading::judged, &spreading_)}),
+      held_results_(head(), cross_check_,
+                    {.sealed = std::bind_front(&Feed::publish, &feed_),
+                     .judged = std::bind_front(&Spreading::judged, &spreading_)}),
       intake_(
           context,
           [this] {
@@ -47,7 +48,7 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
                                       head().seal.number};
           },
           std::bind_front(&Spreading::add, &spreading_)),
-      confirmations_(context, ordering_, replay_, witness_),
+      confirmations_(context, ordering_, replay_, cross_check_),
       upkeep_(context, storage.ledger, ordering_, std::bind_front(&Replica::fault, this)),
       seal_server_(context, storage.archive(), std::bind_front(&Replica::report_damage, this)),
       joiner_(context.size()),
@@ -96,8 +97,8 @@ void Replica::receive(ValidatorId from, Message message) {
                  [&](SealCopies& copies) { take_seals(from, std::move(copies)); },
                  [&](const SealClaim& claim) { agreement_.receive(from, claim); },
                  [&](const Piece& piece) { join(from, piece); },
-                 [&](const Mark& mark) { witness_.receive(from, mark); },
-                 [&](const MarkWanted& wanted) { witness_.receive(from, wanted); },
+                 [&](const Mark& mark) { cross_check_.receive(from, mark); },
+                 [&](const MarkWanted& wanted) { cross_check_.receive(from, wanted); },
              },
              message);
 }
@@ -142,14 +143,14 @@ Status Replica::status() const {
           .position = head().end};
 }
 
-// The core trusts this node once its rejoin has committed, which is witnessed a little later.
+// The core trusts this node once its rejoin has committed, which is cross-checked a little later.
 bool Replica::is_trusted() const {
-  return !faulted_ && commit_when_trusted_ && witness_.through() >= *commit_when_trusted_;
+  return !faulted_ && commit_when_trusted_ && cross_check_.through() >= *commit_when_trusted_;
 }
 
 bool Replica::is_ready() const {
   return is_trusted() && ordering_.core().available(context_.now()) && !catch_up_.is_behind() &&
-         !witness_.is_stuck();
+         !cross_check_.is_stuck();
 }
 
 // While it fetches seals, a new body would reach it in one of them before any entry named it.
@@ -174,14 +175,14 @@ void Replica::progressed(Result<Progress> progress) {
   agreement_.progressed(*progress);
   catch_up_.progressed(*progress);
   if (!progress->seals.empty()) intake_.seal_reached();
-  witness_.progressed(*progress);
-  embargo_.hold(std::move(*progress));
-  release_witnessed();
+  cross_check_.progressed(*progress);
+  held_results_.hold(std::move(*progress));
+  release_cross_checked();
 }
 
-void Replica::release_witnessed() {
+void Replica::release_cross_checked() {
   if (faulted_) return;
-  embargo_.release_witnessed();
+  held_results_.release_cross_checked();
   confirmations_.answer_due();
   update_state();
 }
@@ -195,7 +196,7 @@ void Replica::update_state() {
     if (order.standing == order::Standing::trusted) commit_when_trusted_ = order.commit;
   }
   if (commit_when_trusted_ && *commit_when_trusted_ <= head().applied) {
-    witness_.want(*commit_when_trusted_);
+    cross_check_.want(*commit_when_trusted_);
   }
   Feed::State state = Feed::State::closed;
   if (is_trusted()) state = is_ready() ? Feed::State::live : Feed::State::cut_off;

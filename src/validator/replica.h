@@ -1,19 +1,19 @@
 #pragma once
 
-#include "validator/agreement.h"
-#include "validator/catch_up.h"
-#include "validator/confirmations.h"
-#include "validator/cosigning.h"
-#include "validator/embargo.h"
-#include "validator/feed.h"
-#include "validator/intake.h"
-#include "validator/seal_repair.h"
-#include "validator/seal_server.h"
-#include "validator/sealing.h"
-#include "validator/spreading.h"
+#include "validator/batches/cosigning.h"
+#include "validator/batches/spreading.h"
+#include "validator/commit/held_results.h"
+#include "validator/commit/sealing.h"
+#include "validator/commit/upkeep.h"
+#include "validator/feed/feed.h"
+#include "validator/intake/confirmations.h"
+#include "validator/intake/intake.h"
+#include "validator/repair/agreement.h"
+#include "validator/repair/catch_up.h"
+#include "validator/repair/seal_repair.h"
+#include "validator/repair/seal_server.h"
 #include "validator/status.h"
 #include "validator/storage.h"
-#include "validator/upkeep.h"
 
 namespace pledger::validator {
 
@@ -33,8 +33,8 @@ class Replica {
 
   const Head& head() const { return replay_.head(); }
   // The newest that a peer has vouched for, or number 0. Only this may be named to a client.
-  NamedSeal witnessed_seal() const {
-    return is_trusted() ? embargo_.newest_released() : NamedSeal{};
+  NamedSeal cross_checked_seal() const {
+    return is_trusted() ? held_results_.newest_released() : NamedSeal{};
   }
   Status status() const;
 
@@ -48,7 +48,7 @@ class Replica {
   void take_seals(ValidatorId from, SealCopies copies);
   void body_held(const BodyId& id);
   void progressed(Result<Progress> progress);
-  void release_witnessed();
+  void release_cross_checked();
   void update_state();
   void withdraw_if_history_is_late();
   void fault(Error error);
@@ -69,7 +69,7 @@ class Replica {
   Cosigning cosigning_;
   BodyExchange exchange_;
   Replay replay_;
-  Witness witness_;
+  CrossCheck cross_check_;
   CatchUp catch_up_;
   Ordering ordering_;
   Proposer proposer_;
@@ -77,7 +77,7 @@ class Replica {
   SignerChoice signer_choice_;
   Signing signing_;
   Spreading spreading_;
-  Embargo embargo_;
+  HeldResults held_results_;
   Intake intake_;
   Confirmations confirmations_;
   Upkeep upkeep_;

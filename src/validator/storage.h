@@ -1,7 +1,7 @@
 // Opening, making and erasing a validator's disk. All of it blocks.
 #pragma once
 
-#include "validator/order_log.h"
+#include "validator/commit/order_log.h"
 #include "validator/setup.h"
 
 namespace pledger::validator {

@@ -1,8 +1,8 @@
 // One try at committing a job: a statement, its proof, and what has become of them.
 #pragma once
 
+#include "contracts/pool/wallet/plan/job.h"
 #include "wallet/link/client.h"
-#include "wallet/plan/job.h"
 
 namespace pledger::wallet {
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "wallet/plan/job.h"
+#include "contracts/pool/wallet/plan/job.h"
 #include "wallet/request.h"
 #include "wallet/store/store.h"
 

@@ -1,9 +1,9 @@
 // Gets each pending request its outcome: judges it, plans it, and follows the ledger for its fate.
 #pragma once
 
+#include "contracts/pool/wallet/plan/planner.h"
 #include "wallet/book.h"
 #include "wallet/outbox.h"
-#include "wallet/plan/planner.h"
 
 namespace pledger::wallet {
 

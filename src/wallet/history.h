@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "contracts/pool/reader.h"
+#include "contracts/pool/rules/reader.h"
 #include "wallet/request.h"
 #include "wallet/store/storage.h"
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "wallet/plan/job.h"
+#include "contracts/pool/wallet/plan/job.h"
 #include "wallet/sync/follower.h"
 
 namespace pledger::wallet {

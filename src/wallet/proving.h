@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/loop.h"
-#include "contracts/pool/builder.h"
+#include "contracts/pool/rules/builder.h"
 
 namespace pledger::wallet {
 

@@ -1,7 +1,7 @@
 // What a clerk enters, and what becomes of it.
 #pragma once
 
-#include "contracts/pool/request.h"
+#include "contracts/pool/rules/request.h"
 
 namespace pledger::wallet {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "contracts/pool/reader.h"
+#include "contracts/pool/rules/reader.h"
 #include "notes/scanner.h"
 
 namespace pledger::sim {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "consortium/test_genesis.h"
-#include "contracts/pool/request.h"
-#include "contracts/pool/state.h"
+#include "contracts/pool/rules/request.h"
+#include "contracts/pool/rules/state.h"
 #include "validator/setup.h"
 
 namespace pledger::sim {

@@ -43,13 +43,14 @@ class Solo {
     wait(1s);
     const Term term = core.term();
     for (const Stage stage : {Stage::probe, Stage::pre_vote}) {
-      for (const Peer& peer : peers) hear(peer, term, Ballot{stage, true});
+      for (const Peer& peer : peers) hear(peer, term, VoteReply{stage, true});
     }
   }
 
   void win(const std::vector<Peer>& peers) {
     win_pre_vote(peers);
-    for (const Peer& peer : peers) hear(peer, core.term(), Ballot{Stage::vote, true, last_point()});
+    for (const Peer& peer : peers)
+      hear(peer, core.term(), VoteReply{Stage::vote, true, last_point()});
   }
 
   void sync(size_t count = SIZE_MAX) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "contracts/auction/relation.h"
+#include "contracts/auction/rules/relation.h"
 #include "wallet/auction/book.h"
 #include "wallet/wallet.h"
 

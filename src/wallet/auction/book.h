@@ -1,6 +1,6 @@
 #pragma once
 
-#include "contracts/auction/offer.h"
+#include "contracts/auction/rules/offer.h"
 #include "wallet/sync/follower.h"
 
 namespace pledger::wallet {

@@ -51,7 +51,7 @@ Client::Client(Loop& loop, Transport& transport, std::shared_ptr<const Validator
       transport_(transport),
       workers_(workers),
       validators_(std::move(validators)),
-      roster_(validators_->keys.size()),
+      picker_(validators_->keys.size()),
       routes_(loop, transport, [this](uint32_t route) { leave_route(route); }),
       hedges_(kHedges, loop.now()),
       retries_(kRetries, loop.now()) {}
@@ -136,7 +136,7 @@ void Client::send_again(CallId id, OpenCall& open) {
   if (is_cut_off) {
     open.stranded = open.waiting_on.size();
   } else if (is_out) {
-    roster_.on_overdue(open.waiting_on.back());
+    picker_.on_overdue(open.waiting_on.back());
   }
   overdue_.emplace_back(id, open.timer);
   send_overdue();
@@ -148,7 +148,7 @@ bool Client::may_hedge(CallId id, const OpenCall& open) {
   const Instant now = loop_.now();
   if (window_.was_cut_lately(now) || pace_.overloaded(now)) return false;
   if (newest_answered_ > open.last_sent) {
-    roster_.on_overdue(open.waiting_on.back());
+    picker_.on_overdue(open.waiting_on.back());
   } else if (probe_ != id) {
     if (now < next_probe_) return false;
     probe_ = id;
@@ -160,7 +160,7 @@ bool Client::may_hedge(CallId id, const OpenCall& open) {
 // What a silent relay holds is sent again now, without waiting until each call is overdue.
 void Client::leave_route(uint32_t route) {
   if (pace_.overloaded(loop_.now())) return;
-  roster_.on_site_lost(routes_.nearer_than_any(), loop_.now());
+  picker_.on_site_lost(routes_.nearer_than_any(), loop_.now());
   for (auto& [id, open] : calls_) {
     if (!open.waiting_on.empty() && open.last_route == route) send_after(id, open, {});
   }
@@ -186,7 +186,7 @@ void Client::send_copy(CallId id, OpenCall& open) {
   const CallKind kind = kind_of(*open.call);
   const uint32_t route = next_route(open);
   const bool explores = kind == CallKind::confirm && open.copies == 0;
-  const uint32_t validator = explores ? roster_.explore(now) : roster_.choose(now, open.waiting_on);
+  const uint32_t validator = explores ? picker_.explore(now) : picker_.choose(now, open.waiting_on);
   if (open.copies++ == 0) {
     open.first_sent = now;
     open.first_route = route;
@@ -196,7 +196,7 @@ void Client::send_copy(CallId id, OpenCall& open) {
   ++counts_.envelopes;
   if (!open.waiting_on.empty()) ++counts_.hedges;
   open.waiting_on.push_back(validator);
-  roster_.on_sent(validator);
+  picker_.on_sent(validator);
   routes_.on_sent(route);
   if (kind == CallKind::record) strain_.on_sent(now);
   seal_and_post({id, kind, validator, route, now}, open.call);
@@ -217,9 +217,9 @@ Duration Client::hedge_delay(const OpenCall& open) const {
   const Instant now = loop_.now();
   const size_t copies = open.waiting_on.size() - std::min(open.stranded, open.waiting_on.size());
   if (kind_of(*open.call) == CallKind::record) {
-    return pace_.record_hedge(now, roster_.expected_wait(open.waiting_on.back(), now), copies);
+    return pace_.record_hedge(now, picker_.expected_wait(open.waiting_on.back(), now), copies);
   }
-  return roster_.trusts_any(now) ? pace_.confirm_hedge(now, copies)
+  return picker_.trusts_any(now) ? pace_.confirm_hedge(now, copies)
                                  : pace_.search_delay(now, now - open.first_sent);
 }
 

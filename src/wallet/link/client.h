@@ -7,10 +7,10 @@
 #include "ledger/genesis.h"
 #include "protocol/call.h"
 #include "wallet/link/pace.h"
-#include "wallet/link/roster.h"
 #include "wallet/link/routes.h"
 #include "wallet/link/throttle.h"
 #include "wallet/link/transport.h"
+#include "wallet/link/validator_picker.h"
 
 namespace pledger::wallet {
 
@@ -112,7 +112,7 @@ class Client {
   Transport& transport_;
   Workers* workers_;
   std::shared_ptr<const Validators> validators_;
-  Roster roster_;
+  ValidatorPicker picker_;
   Routes routes_;
   Pace pace_;
   Strain strain_;

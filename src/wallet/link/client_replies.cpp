@@ -25,18 +25,18 @@ std::optional<protocol::Reply> reply_in(const Response& response, const crypto::
 }  // namespace
 
 void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const Response& response) {
-  roster_.on_returned(copy.validator);
+  picker_.on_returned(copy.validator);
   routes_.on_returned(copy.route);
   const auto reply = reply_in(response, reply_key);
   if (!reply) {
     const bool is_limited = response.status == Response::kTooManyCalls;
-    if (!is_limited && !routes_.is_down(copy.route)) roster_.on_failed(copy.validator, loop_.now());
+    if (!is_limited && !routes_.is_down(copy.route)) picker_.on_failed(copy.validator, loop_.now());
     return on_setback(copy, is_limited);
   }
   routes_.on_reply(copy.route);
   if (observer_) observer_(*reply);
   if (is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);
-  roster_.on_declined(copy.validator, loop_.now());
+  picker_.on_declined(copy.validator, loop_.now());
   on_setback(copy, reply->answer == Answer::busy);
 }
 
@@ -46,7 +46,7 @@ void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {
   const Duration way = latency - std::min<Duration>(latency, Duration(reply.held_us));
   const Duration usual = way + Duration(reply.usual_wait_us);
   // A Confirm waits for a quorum and for the validator's replay, as a record does too.
-  roster_.on_answer(copy.validator, now,
+  picker_.on_answer(copy.validator, now,
                     copy.kind == CallKind::confirm ? std::max(usual, latency) : usual, way);
   // A late copy of a record may have found it committed already, so its time says nothing.
   if (copy.kind == CallKind::confirm || calls_.contains(copy.call)) {
@@ -66,13 +66,13 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
   if (!call) return;
   for (const uint32_t earlier : call->waiting_on) {
     if (earlier == copy.validator) break;
-    roster_.on_overdue(earlier);
+    picker_.on_overdue(earlier);
   }
   routes_.on_answer(call->first_route, copy.route);
   retries_.on_answer();
   if (copy.kind == CallKind::record) hedges_.on_answer();
   if (copy.kind == CallKind::confirm && call->scouts < kMostScouts &&
-      roster_.trusts_only_slow(loop_.now())) {
+      picker_.trusts_only_slow(loop_.now())) {
     calls_.at(confirm([](const protocol::Reply&) {})).scouts = call->scouts + 1;
   }
   send_overdue();

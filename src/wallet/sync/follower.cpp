@@ -6,13 +6,13 @@
 #include "wallet/sync/bookmark.h"
 #include "wallet/sync/detail_need.h"
 #include "wallet/sync/feed.h"
-#include "wallet/sync/sieve.h"
+#include "wallet/sync/seal_scanner.h"
 #include "wallet/sync/sparse_tree.h"
 
 namespace pledger::wallet {
 namespace {
 
-std::vector<Finding> findings_in(const Sieve::Sifted& sifted) {
+std::vector<Finding> findings_in(const SealScanner::Sifted& sifted) {
   const SealView& seal = *sifted.seal;
   const auto& details = sifted.detail ? sifted.detail->rows : seal.details;
   std::vector<Finding> findings;
@@ -46,7 +46,7 @@ class FeedFollower final : public Follower {
         audience_((own_feed_ ? *own_feed_ : *ports.shared_feed).audience()),
         bookmark_(ports.store, own_feed_ ? Bookmark::Fields::keep : Bookmark::Fields::leave_out),
         tree_(ports.store),
-        sieve_(ports.loop, ports.workers, ports.transport, key, [this] { read_ready_seals(); }),
+        scanner_(ports.loop, ports.workers, ports.transport, key, [this] { read_ready_seals(); }),
         subscription_(audience_.subscribe(
             loop_, lifetime_.guard([this](const Result<SharedSeal>& seal) { receive(seal); }))) {}
 
@@ -59,7 +59,7 @@ class FeedFollower final : public Follower {
     head_ = *head;
     using enum DetailNeed::Stage;
     details_ = DetailNeed(bookmark_.has_met_other_copy() ? always : own_feed_ ? starting : waiting);
-    sieve_.read_details_to(details_.last());
+    scanner_.read_details_to(details_.last());
     if (own_feed_) loop_.post(lifetime_.guard([this] { own_feed_->start(head_); }));
     return {};
   }
@@ -87,7 +87,7 @@ class FeedFollower final : public Follower {
         lifetime_.guard([this, task = std::move(task)](const protocol::Reply& reply) mutable {
           confirmed_ = std::max(confirmed_, reply.receipt.position);
           details_.on_confirmed(reply.seal);
-          sieve_.read_details_to(details_.last());
+          scanner_.read_details_to(details_.last());
           when_reached(reply.receipt.position, std::move(task));
         }));
   }
@@ -120,7 +120,7 @@ class FeedFollower final : public Follower {
     }
     // Those that were applied before a restart are fetched, checked and searched like the rest, or
     // the requests for them would show where the cursor is.
-    if (number > bookmark_.waypoint().number) return sieve_.push(*seal);
+    if (number > bookmark_.waypoint().number) return scanner_.push(*seal);
     // The feed began before the waypoint.
     if (number == bookmark_.waypoint().number) head_ = *seal;
     audience_.acknowledge(subscription_, **seal);
@@ -128,20 +128,20 @@ class FeedFollower final : public Follower {
   }
 
   void read_ready_seals() {
-    while (const Sieve::Sifted* sifted = failure_ ? nullptr : sieve_.front()) {
+    while (const SealScanner::Sifted* sifted = failure_ ? nullptr : scanner_.front()) {
       if (is_applied(*sifted->seal)) {
         pass(sifted->seal);
       } else if (const auto findings = findings_in(*sifted);
                  needs_details(*sifted->seal, findings)) {
         details_.on_other_copy(sifted->seal->header.number);
         if (details_.is_for_good()) bookmark_.note_other_copy();
-        sieve_.read_details_to(details_.last());
+        scanner_.read_details_to(details_.last());
         continue;
       } else {
         apply(sifted->seal, findings);
       }
       audience_.acknowledge(subscription_, *sifted->seal);
-      sieve_.pop();
+      scanner_.pop();
     }
     wake_waiters();
   }
@@ -190,7 +190,7 @@ class FeedFollower final : public Follower {
   Bookmark bookmark_;
   SparseTree tree_;
   DetailNeed details_;
-  Sieve sieve_;
+  SealScanner scanner_;
   Audience::Id subscription_;
   SharedSeal head_;
   ledger::Position confirmed_ = 0;

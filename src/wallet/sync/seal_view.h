@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "contracts/pool/state.h"
+#include "contracts/pool/rules/state.h"
 #include "ledger/seal.h"
 #include "notes/scanner.h"
 #include "wallet/sync/tree_step.h"

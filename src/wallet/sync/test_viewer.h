@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "contracts/pool/builder.h"
+#include "contracts/pool/rules/builder.h"
 #include "ledger/sample.h"
 #include "testing/seeded_random.h"
 #include "wallet/store/memory_storage.h"

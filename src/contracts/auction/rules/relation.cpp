@@ -1,0 +1,122 @@
+#include "contracts/auction/rules/relation.h"
+
+#include "base/overloaded.h"
+#include "crypto/random.h"
+
+namespace pledger::auction {
+namespace {
+
+Result<> allow(bool holds, const char* otherwise) {
+  if (holds) return {};
+  return fail("not_allowed", otherwise);
+}
+
+// The note that a move sends, and to whom.
+struct Sending {
+  Offer offer;
+  notes::MemberId receiver = 0;
+};
+
+std::optional<Sending> sending_of(const MoveWitness& witness) {
+  if (const Bid* bid = std::get_if<Bid>(&witness.move)) {
+    return Sending{{id_of(witness.lot), witness.sender.member.id, bid->rate}, witness.lot.seller};
+  }
+  if (const Close* close = std::get_if<Close>(&witness.move); close && close->winner) {
+    const Offer offer = offer_in(close->winner->held.note.content);
+    return Sending{offer, offer.bidder};
+  }
+  return std::nullopt;
+}
+
+Result<> check_rules(const MoveWitness& witness) {
+  const notes::Member& sender = witness.sender.member;
+  const bool is_seller = sender.id == witness.lot.seller;
+  PLEDGER_TRY(check(witness.lot));
+  PLEDGER_TRY(allow(!sender.suspended, "a suspended member takes no part in auctions"));
+  if (std::holds_alternative<Bid>(witness.move)) {
+    PLEDGER_TRY(allow(sender.role == notes::Role::bank && !is_seller,
+                      "only a bank can bid, and not for its own invoice"));
+  } else {
+    PLEDGER_TRY(allow(is_seller, "only the seller can list an invoice or close its auction"));
+  }
+
+  const std::optional<Sending> sending = sending_of(witness);
+  if (!sending) return {};
+  if (!in_range(sending->offer.rate) || sending->offer.rate > kMaxRate) {
+    return fail("bad_amount", "a rate is from 0.00 to 100.00 percent");
+  }
+  PLEDGER_TRY(
+      allow(sending->offer.lot == id_of(witness.lot), "the winning bid must be for this invoice"));
+  return allow(witness.receiver && witness.receiver->member.id == sending->receiver,
+               "a bid goes to the seller, and an award to the bidder");
+}
+
+notes::Frame frame_of(const MoveWitness& witness) {
+  notes::Frame frame{witness.key, witness.sender, witness.salt};
+  const auto kind = static_cast<uint8_t>(witness.move.index());
+  frame.markers = {std::holds_alternative<List>(witness.move) ? encode(kind, witness.lot.invoice)
+                                                              : encode(kind, id_of(witness.lot))};
+  if (const Close* close = std::get_if<Close>(&witness.move); close && close->winner) {
+    frame.inputs = {*close->winner};
+  }
+  if (const std::optional<Sending> sending = sending_of(witness); sending && witness.receiver) {
+    frame.parcel = {*witness.receiver, content_of(sending->offer)};
+  }
+  return frame;
+}
+
+ledger::Transcript transcript_of(const MoveWitness& witness) {
+  using namespace ledger;
+  const LotId lot = id_of(witness.lot);
+  const Bytes id = encode(lot);
+  const Query is_member =
+      Contains{notes::kRegistriesField, encode(root_of(witness.sender)), true, pool::contract()};
+  const Query is_listed = Contains{kLotsField, id};
+  const Query is_open = Contains{kClosedField, id, false};
+  const Overloaded queries{
+      [&](const List&) {
+        return Transcript{is_member, Insert{kLotsField, id, encode(witness.lot)}};
+      },
+      [&](const Bid&) {
+        return Transcript{is_member, is_listed, is_open,
+                          BoundedAdd{bids_field(lot), 1, witness.lot.max_bids}};
+      },
+      [&](const Close&) {
+        return Transcript{is_member, is_listed, is_open, Insert{kClosedField, id},
+                          Clear{bids_field(lot)}};
+      }};
+  return std::visit(queries, witness.move);
+}
+
+}  // namespace
+
+Result<> MoveWitness::satisfies(const ledger::LedgerId& ledger,
+                                const ledger::Statement& statement) const {
+  PLEDGER_TRY(check_rules(*this));
+  return notes::check_frame({ledger, contract()}, frame_of(*this), transcript_of(*this), statement);
+}
+
+Result<ledger::Statement> MoveWitness::statement(const ledger::LedgerId& ledger,
+                                                 const ledger::Anchor& anchor) const {
+  return notes::assemble({ledger, contract()}, frame_of(*this), anchor, transcript_of(*this))
+      .map([](notes::Framed&& framed) { return std::move(framed.statement); });
+}
+
+Result<MoveWitness> make_witness(const notes::Registry& registry, const notes::SpendingKey& key,
+                                 const Lot& lot, const Move& move) {
+  const Result<notes::Membership> sender = registry.membership(key);
+  PLEDGER_TRY(sender);
+  MoveWitness witness;
+  witness.key = key;
+  witness.sender = *sender;
+  witness.salt = crypto::random<ledger::Salt>();
+  witness.lot = lot;
+  witness.move = move;
+  if (const auto sending = sending_of(witness); sending && registry.find(sending->receiver)) {
+    witness.receiver = registry.membership(sending->receiver);
+  }
+  PLEDGER_TRY(check_rules(witness));
+  return witness;
+}
+
+}  // namespace pledger::auction

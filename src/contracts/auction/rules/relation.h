@@ -1,0 +1,45 @@
+// The auction's three moves. Members come from the pool's registry, which a transcript may read.
+#pragma once
+
+#include "contracts/auction/rules/offer.h"
+#include "notes/frame.h"
+#include "proof/proof.h"
+
+namespace pledger::auction {
+
+struct List {};
+
+// Once for each bank and lot. Bids commit in any order until the counter is at the lot's cap.
+struct Bid {
+  Rate rate;
+};
+
+// By the seller, with the bid that wins. Nobody else can tell whether there is one.
+struct Close {
+  std::optional<notes::Input> winner;
+};
+
+using Move = std::variant<List, Bid, Close>;
+
+struct MoveWitness final : proof::Witness {
+  notes::SpendingKey key;
+  notes::Membership sender;
+  std::optional<notes::Membership> receiver;  // The seller for a bid, and the winner for an award.
+  ledger::Salt salt;
+  Lot lot;
+  Move move;
+
+  ledger::ContractId contract() const override { return auction::contract(); }
+  Result<> satisfies(const ledger::LedgerId& ledger,
+                     const ledger::Statement& statement) const override;
+
+  // The one statement that this witness can satisfy, whether or not it does.
+  Result<ledger::Statement> statement(const ledger::LedgerId& ledger,
+                                      const ledger::Anchor& anchor) const;
+};
+
+// Draws a fresh salt. Fails with `not_allowed`, among others, on a move that could not be proved.
+Result<MoveWitness> make_witness(const notes::Registry& registry, const notes::SpendingKey& key,
+                                 const Lot& lot, const Move& move);
+
+}  // namespace pledger::auction

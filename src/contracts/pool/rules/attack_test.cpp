@@ -1,0 +1,261 @@
+// Each test starts from an honest witness, cheats in one way, and names the rule that stops it.
+#include <gmock/gmock.h>
+
+#include "consortium/testing/test_ledger.h"
+#include "contracts/pool/rules/relation.h"
+
+namespace pledger::pool {
+namespace {
+
+using namespace consortium;
+using enum Operation;
+using ledger::Verdict;
+using testing::HasSubstr;
+
+class Attack : public testing::Test {
+ protected:
+  RequestWitness honest(MemberId member, const Request& request) const {
+    const Built built =
+        build(ledger.state(), ledger.key(member), ledger.plan(member, {{request}})).value();
+    return dynamic_cast<const RequestWitness&>(*built.witness);
+  }
+  std::string broken_rule(const ledger::Statement& claimed) const {
+    const auto proof = ledger.prover().prove(ledger.id(), claimed, witness);
+    return proof ? "none" : proof.error().message;
+  }
+  // With the statement that suits the altered witness best.
+  std::string broken_rule() const { return broken_rule(statement()); }
+  ledger::Statement statement() const { return witness.assemble().value().statement; }
+  ledger::Transaction proved() const {
+    return {statement(), ledger.prover().prove(ledger.id(), statement(), witness).value()};
+  }
+
+  TestLedger ledger;
+  RequestWitness witness = honest(kAlder, {grant, "G-1", {500}, kMill});
+};
+
+TEST_F(Attack, TheHonestWitnessHolds) { EXPECT_EQ(broken_rule(), "none"); }
+
+TEST_F(Attack, TwoGrantsWithOneSaltStillHaveDifferentNullifiers) {
+  const notes::ViewingKey mill = viewing_key(ledger.key(kMill));
+  const auto nullifier_of_grant = [&] {
+    const ledger::Statement sent = proved().statement;
+    const ledger::ScanRow row{ledger::leaf_of(sent), sent.delivery};
+    const Effects effects = read_received(*ledger.state(), mill, kMill, kAlder, row).value();
+    return piece_nullifier(ledger.state()->scope(), mill, effects.notes.at(0).note, 0);
+  };
+  const ledger::Nullifier first = nullifier_of_grant();
+  witness.plan.decisions[0].request.ref = "G-2";
+  EXPECT_NE(nullifier_of_grant(), first);
+}
+
+TEST_F(Attack, PublishingAVictimsNullifierAsADummy) {
+  ledger::Statement claimed = statement();
+  claimed.nullifiers.back() = honest(kMill, {draw, "D", {1}}).assemble()->statement.nullifiers[1];
+  EXPECT_THAT(broken_rule(claimed), HasSubstr("every nullifier is derived"));
+}
+
+TEST_F(Attack, OpeningACommitmentAnotherWay) {
+  const RequestWitness before = witness;
+  const std::vector<void (*)(notes::Note&)> changes{
+      [](notes::Note& note) { note.content.values[0].cents += int64_t{1} << 56; },
+      [](notes::Note& note) { note.content.count = 2; },
+      [](notes::Note& note) { note.content.spare.emplace(); },
+      [](notes::Note& note) { note.unique.bytes.back() ^= 1; },  // For a second nullifier.
+      [](notes::Note& note) { note.blinding.bytes.back() ^= 1; }};
+  for (const auto change : changes) {
+    witness = before;
+    change(witness.plan.inputs[0].held.note);
+    EXPECT_THAT(broken_rule(), HasSubstr("opens its commitment"));
+  }
+}
+
+TEST_F(Attack, SpendingAPieceBeyondTheCount) {
+  witness.plan.inputs[0].index = 1;
+  EXPECT_THAT(broken_rule(), HasSubstr("within its note's count"));
+}
+
+TEST_F(Attack, SpendingWithAnotherKey) {
+  witness.key = ledger.key(kBirch);
+  EXPECT_THAT(broken_rule(), HasSubstr("spending key is the sender's"));
+}
+
+TEST_F(Attack, SpendingAnothersNote) {
+  witness.plan.inputs = ledger.plan(kBirch, {}).inputs;
+  EXPECT_THAT(broken_rule(), HasSubstr("each input is the sender's"));
+}
+
+TEST_F(Attack, SpendingAPieceTwiceInOneTransaction) {
+  witness.plan.inputs.push_back(witness.plan.inputs[0]);
+  witness.plan.outputs.push_back({balances_of(witness.plan.inputs[0].held.note)});
+  EXPECT_THAT(broken_rule(), HasSubstr("spent twice"));
+  EXPECT_FALSE(ledger::prepare(ledger.id(), ledger::Transaction{statement()}));
+}
+
+TEST_F(Attack, SpendingAPieceTwiceInOneSealOrLater) {
+  const auto rival = [&](const char* ref) {
+    return ledger.prove(kAlder, ledger.plan(kAlder, {{{draw, ref, {1}}}})).value();
+  };
+  const std::array rivals{rival("A"), rival("B"), rival("C")};
+  EXPECT_EQ(ledger.submit(rivals[0]).value().verdict, Verdict::committed);
+  EXPECT_EQ(ledger.submit(rivals[1]).value().verdict, Verdict::spent);
+  ledger.seal();
+  EXPECT_EQ(ledger.submit(rivals[2]).value().verdict, Verdict::spent);
+}
+
+TEST_F(Attack, AnInputThatIsNotInTheTree) {
+  notes::HeldNote& held = witness.plan.inputs[0].held;
+  held.note.content.values[0] += {1};
+  held.commitments[held.slot] = commitment_of(ledger.state()->scope(), held.note);
+  witness.plan.outputs[0].balances.room += {1};
+  EXPECT_THAT(broken_rule(), HasSubstr("in the tree"));
+}
+
+TEST_F(Attack, NegativeAndOverflowingAmounts) {
+  const Balances left = witness.plan.outputs[0].balances;
+  witness.plan.outputs = {{left + Balances{{7}}}, {Balances{{-7}}}};
+  EXPECT_THAT(broken_rule(), HasSubstr("values are in range"));
+
+  // These add up to the honest sum modulo 2^64.
+  witness = honest(kAlder, {draw, "D", {1}});
+  const Amount half{std::numeric_limits<int64_t>::max()};
+  witness.plan.outputs[0].balances.room += {2};
+  witness.plan.outputs.resize(3, {Balances{half}});
+  EXPECT_THAT(broken_rule(), HasSubstr("values are in range"));
+
+  witness = honest(kAlder, {draw, "D", {1}});
+  witness.plan.decisions[0].request.amount = {-1};
+  EXPECT_THAT(broken_rule(), HasSubstr("an amount is from 0.01"));
+}
+
+TEST_F(Attack, MakingRoomOrLosingDebt) {
+  witness.plan.outputs[0].balances.room += {1};
+  EXPECT_THAT(broken_rule(), HasSubstr("exactly what is left"));
+  witness = honest(kMill, {draw, "D", {1}});
+  witness.plan.outputs[0].balances.drawn -= {1};
+  EXPECT_THAT(broken_rule(), HasSubstr("exactly what is left"));
+}
+
+TEST_F(Attack, ADrawAndARepaymentThatCoverEachOther) {
+  witness.plan = {ledger.anchor(), {}, {{{draw, "D", {9}}}, {{repay, "R", {9}}}}};
+  EXPECT_THAT(broken_rule(), HasSubstr("cover each request in its turn"));
+}
+
+TEST_F(Attack, HidingADrawFromTheTotal) {
+  witness = honest(kMill, {draw, "D", {100}});
+  ledger::Statement claimed = statement();
+  claimed.transcript =
+      transcript_of(*ledger.state(), {witness.key, witness.sender, witness.salt}, {});
+  EXPECT_THAT(broken_rule(claimed), HasSubstr("the transcript is the contract's"));
+}
+
+TEST_F(Attack, ActingBeyondOnesRole) {
+  witness = honest(kMill, {release, "R", {5}, kAlder});
+  witness.plan.decisions[0].request.operation = grant;
+  EXPECT_THAT(broken_rule(), HasSubstr("only a bank can grant"));
+
+  witness.sender.member.role = notes::Role::bank;
+  EXPECT_THAT(broken_rule(), HasSubstr("in the sender's registry"));
+
+  witness = honest(kMill, {pay, "P", {5}, kAlder});
+  witness.plan.decisions[0].request.to = kPress;
+  witness.counterparty = ledger.state()->registry().membership(kPress);
+  EXPECT_THAT(broken_rule(), HasSubstr("to or from a bank"));
+}
+
+TEST_F(Attack, AMadeUpRegistryIsProvedAndRefused) {
+  witness = honest(kMill, {draw, "D", {5}});
+  witness.sender.member.role = notes::Role::bank;
+  EXPECT_EQ(ledger.submit(proved()).value().verdict, Verdict::transcript_failed);
+}
+
+TEST_F(Attack, TwoCounterpartiesInOneTransaction) {
+  witness.plan.decisions.push_back({{grant, "G-2", {1}, kPress}, Outcome::no_room});
+  EXPECT_THAT(broken_rule(), HasSubstr("counterparty"));
+}
+
+TEST_F(Attack, ASecondMarkerForOneRef) {
+  witness.plan.decisions[0].request.ref = "g-1";
+  EXPECT_THAT(broken_rule(), HasSubstr("normal form"));
+}
+
+TEST_F(Attack, ARefusalWithAFalseReason) {
+  for (const Outcome outcome : {Outcome::frozen, Outcome::suspended}) {
+    witness.plan = {ledger.anchor(), {}, {{{draw, "D", {9}}, outcome}}};
+    EXPECT_THAT(broken_rule(), HasSubstr("reason is true"));
+  }
+}
+
+TEST_F(Attack, SpendingInAnotherLedgerOrContract) {
+  const ledger::LedgerId other{{1}};
+  EXPECT_FALSE(ledger.prover().prove(other, statement(), witness));
+  EXPECT_FALSE(proof::MockVerifier(proof::CpuCost::zero()).verify(other, proved()));
+
+  const notes::Frame frame{witness.key, witness.sender, witness.salt, witness.plan.inputs};
+  const notes::Scope elsewhere{ledger.id(), proof::contract_id("other/1")};
+  const auto framed = notes::assemble(elsewhere, frame, ledger.anchor(), {}).value();
+  EXPECT_THAT(check_frame(elsewhere, frame, {}, framed.statement).error().message,
+              HasSubstr("opens its commitment"));
+}
+
+TEST_F(Attack, PassingACommitmentOffAsALeaf) {
+  notes::Input& input = witness.plan.inputs[0];
+  const ledger::TreeHash disguised{input.held.commitments[input.held.slot].bytes};
+  witness.plan.anchor.root = ledger::root_from_path(disguised, input.position, input.path).value();
+  EXPECT_THAT(broken_rule(), HasSubstr("in the tree"));
+}
+
+// Garbage or swapped boxes, false tags, and every other byte but the anchor's seal number, which
+// the ledger checks against the root.
+TEST_F(Attack, ChangingAnyByteOfTheStatement) {
+  const ledger::Transaction transaction = proved();
+  const Bytes bytes = encode(transaction.statement);
+  for (size_t at = 0; at < bytes.size(); ++at) {
+    Bytes changed = bytes;
+    changed[at] ^= 1;
+    const auto claimed = decode<ledger::Statement>(changed);
+    if (!claimed) continue;
+    EXPECT_FALSE(ledger.submit(ledger::Transaction{*claimed, transaction.proof})) << at;
+    if (claimed->anchor.seal == transaction.statement.anchor.seal) {
+      EXPECT_NE(broken_rule(*claimed), "none") << at;
+    }
+  }
+}
+
+TEST_F(Attack, PaddedBytesAndInvalidPoints) {
+  Bytes padded = encode(proved());
+  padded.push_back(0);
+  EXPECT_FALSE(decode<ledger::Transaction>(padded));
+
+  ledger::Transaction transaction = proved();
+  std::get<ledger::AddToSum>(transaction.statement.transcript.back())
+      .addend.masked.bytes.fill(0xff);
+  EXPECT_FALSE(ledger::prepare(ledger.id(), transaction));
+}
+
+TEST_F(Attack, ABoxCopiedOntoAnotherLeafIsPassedOver) {
+  const ledger::Statement sent = statement();
+  const notes::ViewingKey mill = viewing_key(ledger.key(kMill));
+  ledger::ScanRow row{ledger::leaf_of(sent), sent.delivery};
+  ASSERT_TRUE(read_received(*ledger.state(), mill, kMill, kAlder, row));
+
+  row.leaf = ledger::leaf_of(proof::contract_id("other/1"), sent.notes);
+  EXPECT_FALSE(read_received(*ledger.state(), mill, kMill, kAlder, row));
+  EXPECT_FALSE(read_own(*ledger.state(), viewing_key(witness.key), kAlder, row,
+                        {sent.nullifiers, sent.own_box}));
+}
+
+TEST_F(Attack, TheSenderCannotSeeItsGrantBeingSpent) {
+  ledger.submit(proved()).value();
+  ledger.seal();
+  const notes::Note granted = ledger.restore(kMill).history.back().notes.at(0).note;
+  const auto spend = ledger.prove(kMill, ledger.plan(kMill, {})).value().statement;
+  const auto nullifier_for = [&](MemberId member) {
+    return piece_nullifier(ledger.state()->scope(), viewing_key(ledger.key(member)), granted, 0);
+  };
+  EXPECT_THAT(spend.nullifiers, testing::Contains(nullifier_for(kMill)));
+  EXPECT_THAT(spend.nullifiers, testing::Not(testing::Contains(nullifier_for(kAlder))));
+}
+
+}  // namespace
+}  // namespace pledger::pool

@@ -1,0 +1,40 @@
+#include "contracts/pool/rules/builder.h"
+
+#include "contracts/pool/rules/relation.h"
+#include "crypto/random.h"
+
+namespace pledger::pool {
+
+Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan) {
+  const notes::Registry& registry = state->registry();
+  const Result<notes::Membership> sender = registry.membership(key);
+  PLEDGER_TRY(sender);
+  if (plan.decisions.size() > kMaxRequestsPerTx) {
+    return fail("bad_plan", "a transaction has at most 5 requests");
+  }
+
+  auto witness = std::make_shared<RequestWitness>();
+  witness->state = state;
+  witness->key = key;
+  witness->sender = *sender;
+  witness->salt = crypto::random<ledger::Salt>();
+  witness->plan = plan;
+  for (const auto& [request, outcome] : plan.decisions) {
+    PLEDGER_TRY(check_request(registry, sender->member.id, request));
+    if (request.to) witness->counterparty = registry.membership(*request.to);
+  }
+
+  Result<notes::Framed> framed = witness->assemble();
+  PLEDGER_TRY(framed);
+  Effects effects{.notes = std::move(framed->kept), .decisions = plan.decisions};
+  for (const notes::Input& input : plan.inputs) effects.spent.push_back(input.id());
+  return Built{std::move(framed->statement), std::move(witness), std::move(effects)};
+}
+
+Result<ledger::Transaction> prove(const proof::Prover& prover, const State& state,
+                                  const Built& built) {
+  return prover.prove(state.scope().ledger, built.statement, *built.witness)
+      .map([&](const ledger::Proof& proof) { return ledger::Transaction{built.statement, proof}; });
+}
+
+}  // namespace pledger::pool

@@ -1,0 +1,62 @@
+// Turns a wallet's plan into a statement and the witness that proves it.
+#pragma once
+
+#include "contracts/pool/rules/reader.h"
+#include "proof/proof.h"
+
+namespace pledger::pool {
+
+inline constexpr size_t kMaxRequestsPerTx = 5;
+
+// A note that the sender keeps. `count` is from 1 to notes::kMaxPieces.
+struct Output {
+  Balances balances;
+  uint16_t count = 1;
+  bool operator==(const Output&) const = default;
+};
+
+inline notes::Content content_of(const Output& output) {
+  return {output.balances.values(), output.count};
+}
+inline Balances balances_of(const Output& output, uint16_t piece) {
+  return Balances::of(notes::piece_values(content_of(output), piece));
+}
+
+// The relation holds when:
+// - inputs and decisions are at most 6 together, and decisions at most 5. Either may be empty;
+// - every `to` is the same member, in refusals too;
+// - starting from the sum of the inputs, each committed request is covered in its turn;
+// - the outputs add up to what is then left. There are at most 3, or at most 2 if a committed
+//   request has a counterparty, who gets one note that the builder adds.
+struct Plan {
+  ledger::Anchor anchor;
+  std::vector<notes::Input> inputs;
+  std::vector<Decision> decisions;
+  std::vector<Output> outputs;
+  uint16_t counterparty_pieces = 1;
+};
+
+struct Built {
+  ledger::Statement statement;
+  std::shared_ptr<const proof::Witness> witness;
+  // What read_own gives once the transaction is in a seal. notes[i] is outputs[i], in slot i.
+  Effects effects;
+};
+
+// Draws a fresh salt. It fails on a stranger's key, as check_request does, and as notes::assemble
+// does; the prover checks the rest. Thread-safe.
+Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan);
+
+// Blocks for as long as the prover takes.
+Result<ledger::Transaction> prove(const proof::Prover& prover, const State& state,
+                                  const Built& built);
+
+// For a Plan or an Opening.
+Result<ledger::Transaction> build_and_prove(const proof::Prover& prover, const State::Ptr& state,
+                                            const notes::SpendingKey& key, const auto& intent) {
+  return build(state, key, intent).and_then([&](const Built& built) {
+    return prove(prover, *state, built);
+  });
+}
+
+}  // namespace pledger::pool

@@ -1,0 +1,144 @@
+#include "contracts/pool/rules/opening.h"
+
+#include <algorithm>
+
+#include "contracts/pool/rules/cut.h"
+#include "contracts/pool/rules/memo.h"
+#include "contracts/pool/rules/relation.h"
+#include "crypto/hash.h"
+#include "crypto/random.h"
+
+namespace pledger::pool {
+namespace {
+
+using crypto::Point;
+using crypto::Scalar;
+using notes::require;
+
+// In the form of a ciphertext, which is what the ledger knows how to add.
+crypto::CiphertextBytes commit(Amount amount, const Scalar& blinding) {
+  static const crypto::FixedBase blinding_base(Point::from_label("pool intake blinding"));
+  const Point commitment =
+      Point::generator_times(Scalar::of(amount.cents)) + blinding_base * blinding;
+  return crypto::Ciphertext{Point(), commitment}.encode();
+}
+
+Result<Balances> total_of(const Opening& opening) {
+  PLEDGER_TRY(require(opening.outputs.size() <= ledger::kNotesPerTx, "at most 3 new notes"));
+  Balances total;
+  for (const Output& output : opening.outputs) {
+    PLEDGER_TRY(notes::check_content(content_of(output)));
+    total += output.balances;
+  }
+  return total;
+}
+
+notes::Frame frame_of(const OpeningWitness& witness) {
+  const Opening& opening = witness.opening;
+  notes::Frame frame{witness.key, witness.sender, witness.salt};
+  frame.markers = {opening_label(opening.intake.nonce, opening.number)};
+  for (const Output& output : opening.outputs) frame.kept.push_back(content_of(output));
+  frame.memo = encode_memo({.opening = true});
+  return frame;
+}
+
+ledger::Transcript opening_transcript(const OpeningWitness& witness, const notes::Frame& frame,
+                                      const Balances& total) {
+  ledger::Transcript transcript = transcript_of(*witness.state, frame, total.drawn);
+  transcript.emplace_back(ledger::Equals{kIntakeField, encode(witness.opening.intake)});
+  transcript.emplace_back(
+      ledger::AddToSum{kTakenUpField, commit(total.limit(), witness.opening.blinding)});
+  return transcript;
+}
+
+Result<Scalar> pairwise_blinding(const State& state, const notes::SpendingKey& key,
+                                 const Intake& intake, std::span<const MemberId> takers) {
+  const notes::ViewingKey view = notes::viewing_key(key);
+  const notes::Member* self = state.registry().find(address_of(view));
+  if (self == nullptr || std::ranges::count(takers, self->id) == 0) {
+    return fail("not_allowed", "these keys are not those of a bank that takes a share");
+  }
+  Scalar blinding;
+  for (const MemberId id : takers) {
+    if (id == self->id) continue;
+    const notes::Member& other = state.registry().members().at(id);
+    const std::optional<crypto::Key> pair = crypto::shared_key(view.exchange, other.keys.exchange);
+    if (!pair) return fail("bad_key", other.name + " has an unusable key");
+    const Scalar term = Scalar::reduce(crypto::hash<crypto::ScalarBytes>(
+        "intake blinding", pair->reveal(), state.scope(), intake));
+    blinding = self->id < id ? blinding + term : blinding - term;
+  }
+  return blinding;
+}
+
+bool is_opening(const ledger::Transaction& transaction, const Intake& intake) {
+  const ledger::Query gate = ledger::Equals{kIntakeField, encode(intake)};
+  return transaction.statement.contract == contract() &&
+         std::ranges::count(transaction.statement.transcript, gate) == 1;
+}
+
+}  // namespace
+
+Result<> OpeningWitness::satisfies(const ledger::LedgerId& ledger,
+                                   const ledger::Statement& statement) const {
+  const Result<Balances> total = total_of(opening);
+  PLEDGER_TRY(total);
+  PLEDGER_TRY(require(total->drawn == total->cash, "an opening holds its debt as cash"));
+  PLEDGER_TRY(require(
+      opening.intake.test || (sender.member.role == notes::Role::bank && total->drawn == Amount{}),
+      "only a bank takes up capacity, and only as room"));
+  const notes::Frame frame = frame_of(*this);
+  return notes::check_frame({ledger, contract()}, frame, opening_transcript(*this, frame, *total),
+                            statement);
+}
+
+Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key,
+                    const Opening& opening) {
+  const Result<notes::Membership> sender = state->registry().membership(key);
+  const Result<Balances> total = total_of(opening);
+  PLEDGER_TRY(sender);
+  PLEDGER_TRY(total);
+  auto witness = std::make_shared<OpeningWitness>();
+  witness->state = state;
+  witness->key = key;
+  witness->sender = *sender;
+  witness->salt = crypto::random<ledger::Salt>();
+  witness->opening = opening;
+
+  const notes::Frame frame = frame_of(*witness);
+  const Result<notes::Framed> framed = notes::assemble(state->scope(), frame, ledger::Anchor{},
+                                                       opening_transcript(*witness, frame, *total));
+  PLEDGER_TRY(framed);
+  return Built{framed->statement, witness, {.notes = framed->kept, .opened = *total}};
+}
+
+Result<Built> build_share(const State::Ptr& state, const notes::SpendingKey& key,
+                          const Intake& intake, std::span<const MemberId> takers, Amount share) {
+  constexpr uint16_t kPiecesInThreeNotes = 4;
+  if (share > intake.amount) return fail("bad_amount", "the share is more than the whole");
+  return pairwise_blinding(*state, key, intake, takers).and_then([&](const Scalar& blinding) {
+    return build(state, key,
+                 Opening{intake, 0, cut(share, kPiecesInThreeNotes, as_room), blinding});
+  });
+}
+
+Result<std::vector<ledger::Step>> intake_steps(const Intake& intake,
+                                               std::vector<ledger::Transaction> openings) {
+  if (!std::ranges::all_of(openings, [&](const auto& one) { return is_opening(one, intake); })) {
+    return fail("bad_opening", "an opening was made for another draft or proposal; make it again");
+  }
+  std::vector<ledger::Step> steps;
+  steps.reserve(openings.size() + 3);
+  steps.emplace_back(ledger::Script{contract(), {ledger::Assign{kIntakeField, encode(intake)}}});
+  // Adding nothing gives the field a value even when there is no opening.
+  steps.emplace_back(
+      ledger::Script{contract(), {ledger::AddToSum{kTakenUpField, commit({}, Scalar())}}});
+  for (ledger::Transaction& opening : openings) steps.emplace_back(std::move(opening));
+  steps.emplace_back(
+      ledger::Script{contract(),
+                     {ledger::Equals{kTakenUpField, encode(commit(intake.amount, Scalar()))},
+                      ledger::Clear{kTakenUpField}, ledger::Clear{kIntakeField}}});
+  return steps;
+}
+
+}  // namespace pledger::pool

@@ -1,0 +1,57 @@
+// The only way in for new capacity: opening transactions, inside an act.
+//
+// The act sets `intake`, runs the openings, checks their sum and clears `intake` again. Each
+// opening requires `intake`, so it holds nowhere else. Each adds a Pedersen commitment to the limit
+// that it makes. The blindings cancel, so the ledger checks the sum and learns no single share.
+#pragma once
+
+#include "contracts/pool/rules/builder.h"
+#include "ledger/act.h"
+#include "notes/frame.h"
+
+namespace pledger::pool {
+
+inline constexpr const char* kIntakeField = "intake";     // Value: encoded Intake.
+inline constexpr const char* kTakenUpField = "taken_up";  // The sum of the commitments.
+
+struct Intake {
+  Digest<struct IntakeNonceTag> nonce;
+  Amount amount;  // What the openings add up to.
+  // Lets any member open, with debt too. Otherwise only banks open, and only room.
+  bool test = false;
+  bool operator==(const Intake&) const = default;
+};
+
+struct Opening {
+  Intake intake;
+  uint32_t number = 0;  // Tells one member's openings in an intake apart.
+  std::vector<Output> outputs;
+  crypto::Scalar blinding;
+};
+
+struct OpeningWitness final : proof::Witness {
+  State::Ptr state;
+  notes::SpendingKey key;
+  notes::Membership sender;
+  ledger::Salt salt;
+  Opening opening;
+
+  ledger::ContractId contract() const override { return pool::contract(); }
+  Result<> satisfies(const ledger::LedgerId& ledger,
+                     const ledger::Statement& statement) const override;
+};
+
+// It names no anchor, since an act checks none.
+Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, const Opening& opening);
+
+// A bank's one opening, with its share as room. Its blinding comes from its secret with each other
+// taker, so that all add up to zero. The intake's nonce must depend on the list of takers.
+Result<Built> build_share(const State::Ptr& state, const notes::SpendingKey& key,
+                          const Intake& intake, std::span<const MemberId> takers, Amount share);
+
+// The steps of an act that takes the openings in. Fails on anything that is not an opening of this
+// intake: an act checks no anchor, so a transaction with inputs could spend notes that never were.
+Result<std::vector<ledger::Step>> intake_steps(const Intake& intake,
+                                               std::vector<ledger::Transaction> openings);
+
+}  // namespace pledger::pool

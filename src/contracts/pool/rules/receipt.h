@@ -1,0 +1,29 @@
+// A proof that a member's request had a certain outcome in one transaction. It shows nothing else
+// of the member, not even the requests that shared that transaction.
+#pragma once
+
+#include "contracts/pool/rules/reader.h"
+#include "proof/proof.h"
+
+namespace pledger::pool {
+
+struct Claim {
+  MemberId member = 0;
+  Decision decision;
+};
+
+// A transaction as the ledger holds it.
+struct Rows {
+  ledger::ScanRow scan;
+  ledger::DetailRow detail;
+};
+
+// Needs only the viewing key. Fails unless the rows hold the claim.
+Result<ledger::Proof> prove_receipt(const proof::Prover& prover, const State& state,
+                                    const notes::ViewingKey& key, const Rows& rows,
+                                    const Claim& claim);
+
+bool verify_receipt(const proof::Verifier& verifier, const State& state, const Rows& rows,
+                    const Claim& claim, const ledger::Proof& proof);
+
+}  // namespace pledger::pool

@@ -1,0 +1,98 @@
+#include "contracts/pool/rules/request.h"
+
+#include <algorithm>
+
+namespace pledger::pool {
+namespace {
+
+constexpr std::array<std::string_view, 5> kOperationNames{"draw", "repay", "grant", "release",
+                                                          "pay"};
+constexpr std::array<std::string_view, 6> kOutcomeNames{"committed", "no_room", "no_debt",
+                                                        "no_cash",   "frozen",  "suspended"};
+
+Result<> check_roles(const notes::Member& sender, const notes::Member& receiver,
+                     Operation operation) {
+  if (operation == Operation::grant && sender.role != notes::Role::bank) {
+    return fail("not_allowed", "only a bank can grant a limit");
+  }
+  if (operation == Operation::release && receiver.role != notes::Role::bank) {
+    return fail("not_allowed", "a limit can be released only to a bank");
+  }
+  if (!notes::may_deal(sender, receiver)) {
+    return fail("not_allowed", "a payment goes to or from a bank");
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string_view to_string(Operation operation) {
+  return kOperationNames.at(static_cast<size_t>(operation));
+}
+
+Result<Operation> parse_operation(std::string_view text) {
+  const auto* found = std::ranges::find(kOperationNames, text);
+  if (found == kOperationNames.end()) {
+    return fail("bad_operation", "an operation is draw, repay, grant, release or pay");
+  }
+  return static_cast<Operation>(found - kOperationNames.begin());
+}
+
+std::string_view to_string(Outcome outcome) {
+  return kOutcomeNames.at(static_cast<size_t>(outcome));
+}
+
+Result<> check_request(const notes::Registry& registry, MemberId sender, const Request& request) {
+  const notes::Member* member = registry.find(sender);
+  if (member == nullptr) return fail("not_allowed", "this party is not a member of the pool");
+  return check_request(*member, request.to ? registry.find(*request.to) : nullptr, request);
+}
+
+Result<> check_request(const notes::Member& sender, const notes::Member* receiver,
+                       const Request& request) {
+  if (request.operation > last_value(Operation{}))
+    return fail("bad_operation", "no such operation");
+  if (request.amount == Amount{} || !notes::in_range(request.amount)) {
+    return fail("bad_amount", "an amount is from 0.01 to " + to_string(notes::kMaxAmount));
+  }
+  const Result<std::string> ref = notes::normalise_ref(request.ref);
+  PLEDGER_TRY(ref);
+  if (*ref != request.ref) return fail("bad_ref", "the reference is not in its normal form");
+
+  if (!has_counterparty(request.operation)) {
+    if (request.to) return fail("bad_counterparty", "a draw or repayment has no counterparty");
+    return {};
+  }
+  if (receiver == nullptr || request.to != receiver->id || receiver->id == sender.id) {
+    return fail("bad_counterparty", "name another member of the pool as the counterparty");
+  }
+  return check_roles(sender, *receiver, request.operation);
+}
+
+Balances change_for_sender(Operation operation, Amount amount) {
+  if (operation == Operation::draw) return {-amount, amount, amount};
+  if (operation == Operation::repay) return {amount, -amount, -amount};
+  return Balances{} - change_for_receiver(operation, amount);
+}
+
+Balances change_for_receiver(Operation operation, Amount amount) {
+  if (!has_counterparty(operation)) return {};
+  return operation == Operation::pay ? Balances{.cash = amount} : Balances{.room = amount};
+}
+
+std::optional<Outcome> shortfall(const Balances& balances, Operation operation, Amount amount) {
+  const Balances after = balances + change_for_sender(operation, amount);
+  if (after.room < Amount{}) return Outcome::no_room;
+  if (after.drawn < Amount{}) return Outcome::no_debt;
+  if (after.cash < Amount{}) return Outcome::no_cash;
+  return std::nullopt;
+}
+
+std::optional<Outcome> bar(bool frozen, const notes::Member& sender, Operation operation) {
+  if (operation != Operation::draw && operation != Operation::grant) return std::nullopt;
+  if (sender.suspended) return Outcome::suspended;
+  if (frozen) return Outcome::frozen;
+  return std::nullopt;
+}
+
+}  // namespace pledger::pool

@@ -1,0 +1,59 @@
+#include "contracts/pool/rules/state.h"
+
+#include <algorithm>
+
+#include "proof/proof.h"
+
+namespace pledger::pool {
+
+const ledger::ContractId& contract() {
+  static const ledger::ContractId id = proof::contract_id(kRelation);
+  return id;
+}
+
+State::State(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount capacity,
+             notes::Registry registry, const crypto::Point& sum_key)
+    : scope_{ledger, contract()},
+      terms_(terms),
+      capacity_(capacity),
+      registry_(std::move(registry)),
+      sum_key_(sum_key) {}
+
+Result<State::Ptr> State::read(const ledger::LedgerId& ledger, const ledger::Fields& fields) {
+  const auto terms = decode<Terms>(fields.value(contract(), kTermsField));
+  const auto capacity = decode<notes::Amount>(fields.value(contract(), kCapacityField));
+  if (!terms || !capacity) return fail("no_pool", "this ledger has no credit pool");
+  return notes::Registry::read(fields, contract()).and_then([&](notes::Registry&& registry) {
+    return of(ledger, *terms, *capacity, std::move(registry));
+  });
+}
+
+Result<State::Ptr> State::of(const ledger::LedgerId& ledger, const Terms& terms,
+                             notes::Amount capacity, notes::Registry registry) {
+  const std::optional<crypto::Point> sum_key = crypto::Point::decode(terms.sum_key);
+  if (!sum_key || *sum_key == crypto::Point()) {
+    return fail("no_pool", "the pool's terms have no key to encrypt its total under");
+  }
+  if (!notes::in_range(capacity)) {
+    return fail("bad_amount", "the capacity can be at most " + to_string(notes::kMaxAmount));
+  }
+  return Ptr(new State(ledger, terms, capacity, std::move(registry), *sum_key));
+}
+
+bool State::is_outdated_by(std::span<const ledger::FieldChange> changes) {
+  return std::ranges::any_of(changes, [](const ledger::FieldChange& change) {
+    const ledger::FieldName& field = change.key.field;
+    return change.key.contract == contract() &&
+           (field == kTermsField || field == kCapacityField || field == notes::kMembersField);
+  });
+}
+
+crypto::CiphertextBytes State::encrypt(notes::Amount change,
+                                       const crypto::Scalar& randomness) const {
+  const crypto::Point message = crypto::Point::generator_times(crypto::Scalar::of(change.cents));
+  return crypto::Ciphertext{crypto::Point::generator_times(randomness),
+                            message + sum_key_ * randomness}
+      .encode();
+}
+
+}  // namespace pledger::pool

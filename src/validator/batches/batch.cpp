@@ -1,0 +1,159 @@
+#include "validator/batches/batch.h"
+
+#include <algorithm>
+
+#include "crypto/hash.h"
+
+namespace pledger::validator {
+namespace {
+
+auto message_of(const BatchHash& batch, const Places& bad) {
+  return crypto::hash<Digest<struct AttestedTag>>("pledger.attestation", batch, bad);
+}
+
+Digest<struct TaggedTag> tagged_of(const BatchHash& batch, const Attestation& attestation) {
+  return crypto::hash<Digest<TaggedTag>>("pledger.tagged", batch, attestation);
+}
+
+bool fits(const ledger::Charter& charter, const Attestation& attestation) {
+  return attestation.signer < charter.validators.size() &&
+         attestation.bad.size() <= kMaxBatchRecords;
+}
+
+}  // namespace
+
+std::vector<PairTag> SignedBody::tags_for(ValidatorId receiver) const {
+  std::vector<PairTag> theirs;
+  for (const Attestation& attestation : std::span(body->attestations).subspan(1)) {
+    const PairTags& all = tags.at(attestation.signer);
+    theirs.push_back(receiver < all.size() ? all[receiver] : PairTag{});
+  }
+  return theirs;
+}
+
+BodyRules::BodyRules(const ledger::Charter& charter)
+    : charter_(charter), ledger_(ledger::id_of(charter)) {}
+
+bool BodyRules::everyone_verifies() const {
+  return charter_.verifiers == ledger::kEveryValidatorVerifies;
+}
+
+size_t BodyRules::signers_needed() const { return everyone_verifies() ? 1 : charter_.verifiers; }
+
+bool BodyRules::same_operator(ValidatorId first, ValidatorId second) const {
+  return charter_.validators[first].operator_name == charter_.validators[second].operator_name;
+}
+
+BatchHash BodyRules::hash_of(ByteView batch) const {
+  return crypto::hash<BatchHash>("pledger.batch", ledger_, batch);
+}
+
+Attestation BodyRules::attest(const BatchHash& batch, Places bad, ValidatorId self,
+                              const crypto::Signer& signer) const {
+  const crypto::Signature signature = signer.sign(message_of(batch, bad));
+  return {self, std::move(bad), signature};
+}
+
+bool BodyRules::holds(const BatchHash& batch, const Attestation& attestation) const {
+  return fits(charter_, attestation) &&
+         crypto::is_signed_by(charter_.validators[attestation.signer].signer,
+                              message_of(batch, attestation.bad), attestation.signature);
+}
+
+// Whoever holds a body must be able to pass it on, as its own word and the others' signatures.
+// So the origin's signature is checked by those whose word would only repeat a co-signer's, and a
+// tag counts only if another operator, which had to check the signature, brought it.
+// The leader can pass a body on itself, and others may have committed it. Refusing its copy would
+// let an origin stop each co-signer's operator in turn, just by spoiling its own signature.
+Result<> BodyRules::check(const BodyCopy& copy, Bringer sender, const PairKeys& receiver) const {
+  const std::vector<Attestation>& all = copy.body->attestations;
+  PLEDGER_TRY(check_signers(all));
+  const BatchHash batch = hash_of(copy.body->batch);
+  if (id_of(batch, all) != copy.id) return fail("bad_body", "its contents do not match its id");
+  bool needs_origin = false;
+  for (size_t place = 1; place < all.size(); ++place) {
+    const Attestation& one = all[place];
+    const bool is_senders = same_operator(one.signer, sender.id);
+    const bool is_tagged =
+        !is_senders && place <= copy.tags.size() &&
+        receiver.is_tagged_by(one.signer, tagged_of(batch, one), copy.tags[place - 1]);
+    if (!is_tagged && !holds(batch, one)) return fail("bad_body", "a signature is wrong");
+    const bool is_receivers = same_operator(one.signer, receiver.self());
+    needs_origin = needs_origin || is_senders || (is_receivers && !sender.leads);
+  }
+  if (needs_origin && !holds(batch, all.front())) return fail("bad_body", "a signature is wrong");
+  return {};
+}
+
+Result<> BodyRules::check_signers(const std::vector<Attestation>& all) const {
+  if (all.size() != signers_needed()) return fail("bad_body", "it has too few or too many signers");
+  for (auto next = all.begin(); next != all.end(); ++next) {
+    if (!fits(charter_, *next)) return fail("bad_body", "an attestation is out of bounds");
+    const auto is_colleague = [&](const Attestation& earlier) {
+      return same_operator(earlier.signer, next->signer);
+    };
+    if (std::any_of(all.begin(), next, is_colleague)) {
+      return fail("bad_body", "one operator signed it twice");
+    }
+  }
+  return {};
+}
+
+std::vector<ledger::Prepared> BodyRules::prepare(Records records, const Hints& hints) const {
+  std::vector<ledger::Prepared> all;
+  all.reserve(records.size());
+  for (size_t place = 0; place < records.size(); ++place) {
+    const ledger::Hint hint = place < hints.size() ? hints[place] : std::nullopt;
+    if (auto prepared = ledger::prepare(ledger_, std::move(records[place]), hint)) {
+      all.push_back(std::move(*prepared));
+    }
+  }
+  return all;
+}
+
+PairTags tags_of(const BatchHash& batch, const Attestation& attestation, const PairKeys& signer) {
+  return signer.tags_for(tagged_of(batch, attestation));
+}
+
+BodyId id_of(const BatchHash& batch, const std::vector<Attestation>& attestations) {
+  return crypto::hash<BodyId>("pledger.body", batch, attestations);
+}
+
+Result<Records> decode_batch(ByteView batch) {
+  if (batch.size() > kMaxBatchBytes) return fail("bad_body", "the batch has too many bytes");
+  auto decoded = decode<Batch>(batch);
+  PLEDGER_TRY(decoded);
+  if (decoded->records.size() > kMaxBatchRecords) {
+    return fail("bad_body", "the batch has too many records");
+  }
+  return std::move(decoded->records);
+}
+
+Result<Records> admitted_records(const Body& body) {
+  Places bad;
+  for (const Attestation& attestation : body.attestations) {
+    bad.insert(bad.end(), attestation.bad.begin(), attestation.bad.end());
+  }
+  return decode_batch(body.batch).map([&](Records&& all) { return without(std::move(all), bad); });
+}
+
+Hints hints_for(const Records& records) {
+  Hints hints;
+  for (const ledger::Record& record : records) hints.push_back(ledger::hint_for(record));
+  return hints;
+}
+
+bool is_named(const Places& places, size_t place) {
+  return std::ranges::find(places, place) != places.end();
+}
+
+Records without(Records records, const Places& places) {
+  if (places.empty()) return records;
+  Records rest;
+  for (size_t place = 0; place < records.size(); ++place) {
+    if (!is_named(places, place)) rest.push_back(std::move(records[place]));
+  }
+  return rest;
+}
+
+}  // namespace pledger::validator

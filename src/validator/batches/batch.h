@@ -1,0 +1,111 @@
+// A batch is what one validator took in. With the signatures of those who checked its proofs it
+// becomes a body, which travels to everyone while the log orders only its id.
+#pragma once
+
+#include <map>
+
+#include "ledger/genesis.h"
+#include "ledger/record.h"
+#include "validator/batches/pair_keys.h"
+
+namespace pledger::validator {
+
+using BatchHash = Digest<struct BatchHashTag>;
+using BodyId = Digest<struct BodyIdTag>;
+using Records = std::vector<ledger::Record>;
+using Places = std::vector<uint32_t>;  // Of records in a batch, rising.
+
+inline constexpr size_t kMaxBatchRecords = 64;
+inline constexpr size_t kMaxBatchBytes = ledger::kMaxActBytes + (256 << 10);
+
+struct Batch {
+  uint64_t salt = 0;  // Records that are sent again make a new body, and so get new receipts.
+  Records records;
+};
+
+// Says that every proof in a batch holds, except in the `bad` records.
+struct Attestation {
+  ValidatorId signer = 0;
+  Places bad;
+  crypto::Signature signature;
+};
+
+struct Body {
+  Bytes batch;  // An encoded Batch.
+  std::vector<Attestation> attestations;
+
+  // Of a body that has been checked.
+  ValidatorId origin() const { return attestations.front().signer; }
+};
+using SharedBody = std::shared_ptr<const Body>;
+
+using Hints = std::vector<ledger::Hint>;  // One for each admitted record.
+
+// From a body's origin to everyone, or in reply to BodiesWanted. A leader orders what it gets.
+struct BodyCopy {
+  BodyId id;
+  SharedBody body;
+  // Only the origin sends these. They spare the receiver work, and may be missing or wrong.
+  Hints hints;
+  std::vector<PairTag> tags;  // Each co-signer's, for this receiver.
+};
+
+// Who sent a copy.
+struct Bringer {
+  ValidatorId id = 0;
+  bool leads = false;
+};
+
+// A body as its origin first has it.
+struct SignedBody {
+  BodyId id;
+  SharedBody body;
+  std::map<ValidatorId, PairTags> tags;  // By co-signer.
+
+  std::vector<PairTag> tags_for(ValidatorId receiver) const;
+};
+
+// The rules for bodies that all validators of one ledger share. Thread-safe.
+class BodyRules {
+ public:
+  explicit BodyRules(const ledger::Charter& charter);
+
+  const ledger::LedgerId& ledger() const { return ledger_; }
+  bool everyone_verifies() const;
+  size_t signers_needed() const;
+  bool same_operator(ValidatorId first, ValidatorId second) const;
+
+  BatchHash hash_of(ByteView batch) const;
+  Attestation attest(const BatchHash& batch, Places bad, ValidatorId self,
+                     const crypto::Signer& signer) const;
+  bool holds(const BatchHash& batch, const Attestation& attestation) const;
+  // Fails unless the body has its id, and enough different operators vouch for it. The peer that
+  // sent it may be one, since a validator sends only bodies that it has checked.
+  Result<> check(const BodyCopy& copy, Bringer sender, const PairKeys& receiver) const;
+
+  // Whether a record cannot be prepared is the same everywhere, so it is just left out.
+  std::vector<ledger::Prepared> prepare(Records records, const Hints& hints = {}) const;
+
+ private:
+  Result<> check_signers(const std::vector<Attestation>& all) const;
+
+  const ledger::Charter& charter_;
+  ledger::LedgerId ledger_;
+};
+
+// A co-signer's tags cover its signature too, so the origin cannot spoil that for others.
+PairTags tags_of(const BatchHash& batch, const Attestation& attestation, const PairKeys& signer);
+
+BodyId id_of(const BatchHash& batch, const std::vector<Attestation>& attestations);
+
+Result<Records> decode_batch(ByteView batch);
+
+// The records that no signer named as bad.
+Result<Records> admitted_records(const Body& body);
+
+Hints hints_for(const Records& records);
+
+bool is_named(const Places& places, size_t place);
+Records without(Records records, const Places& places);
+
+}  // namespace pledger::validator

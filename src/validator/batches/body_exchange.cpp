@@ -1,0 +1,115 @@
+#include "validator/batches/body_exchange.h"
+
+namespace pledger::validator {
+namespace {
+
+// Past these, bodies are dropped, and fetched again if an entry names them.
+constexpr size_t kMaxLooseBytes = 128 << 20;
+constexpr size_t kMaxQueuedBytes = 16 << 20;
+
+// Unpacking this much takes less than waking a helper, and being woken by it.
+constexpr size_t kMostBytesUnpackedAtOnce = 16 << 10;
+
+Result<Records> checked_records(const Context& context, Bringer from, const BodyCopy& copy) {
+  if (from.id != context.self()) PLEDGER_TRY(context.rules.check(copy, from, context.pair_keys));
+  return admitted_records(*copy.body);
+}
+
+Result<PreparedRecords> unpacked(const Context& context, Bringer from, const BodyCopy& copy) {
+  return checked_records(context, from, copy).map([&](Records&& records) {
+    return context.rules.prepare(std::move(records), copy.hints);
+  });
+}
+
+}  // namespace
+
+// After the leader, in the order of its broadcasts, so that the followers who get an entry first
+// are those who got its bodies first.
+void BodyExchange::spread(const SignedBody& own, std::optional<ValidatorId> leader) {
+  BodyCopy copy{own.id, own.body, hints_for(admitted_records(*own.body).value())};
+  const auto send_to = [&](ValidatorId peer) {
+    if (peer == context_.self()) return;
+    copy.tags = own.tags_for(peer);
+    context_.send(peer, copy);
+  };
+  if (leader) send_to(*leader);
+  for (ValidatorId peer = 0; peer < context_.size(); ++peer) {
+    if (peer != leader) send_to(peer);
+  }
+  receive({context_.self()}, std::move(copy));
+}
+
+void BodyExchange::receive(Bringer from, BodyCopy copy) {
+  if (store_.holds(copy.id) || store_.loose_bytes() + checking_bytes_ > kMaxLooseBytes) return;
+  if (!checking_.insert(copy.id).second) return;
+  checking_bytes_ += copy.body->batch.size();
+  if (context_.rules.everyone_verifies() && from.id != context_.self()) {
+    verify_and_unpack(from, copy, context_.now());
+  } else if (copy.body->batch.size() <= kMostBytesUnpackedAtOnce) {
+    const Instant arrived = context_.now();
+    finish(from, copy, arrived, unpacked(context_, from, copy));
+  } else {
+    unpack(from, copy, context_.now());
+  }
+}
+
+void BodyExchange::serve(ValidatorId from, const BodiesWanted& wanted) const {
+  for (const BodyId& id : wanted.ids) {
+    if (context_.transport.queued_bytes(from) > kMaxQueuedBytes) return;
+    if (SharedBody body = store_.find(id)) context_.send(from, BodyCopy{id, std::move(body)});
+  }
+}
+
+void BodyExchange::fetch(ValidatorId holder, std::vector<BodyId> ids) {
+  std::erase_if(ids, [&](const BodyId& id) { return store_.holds(id) || checking_.contains(id); });
+  if (ids.empty()) return;
+  ids.resize(std::min(ids.size(), kMaxIdsInMessage));
+  context_.metrics.bodies_fetched.Increment(ids.size());
+  context_.send(holder, BodiesWanted{std::move(ids)});
+}
+
+void BodyExchange::unpack(Bringer from, const BodyCopy& copy, Instant arrived) {
+  offload(
+      context_.threads.helpers, context_.threads.loop,
+      [&context = context_, from, copy] { return unpacked(context, from, copy); },
+      lifetime_.guard([this, from, copy, arrived](Result<PreparedRecords> records) {
+        finish(from, copy, arrived, std::move(records));
+      }));
+}
+
+// A bad proof that its signer let through is left out, as on every other validator.
+void BodyExchange::verify_and_unpack(Bringer from, const BodyCopy& copy, Instant arrived) {
+  auto verified = lifetime_.guard([this, from, copy, arrived](Records records, const Places& bad) {
+    finish(from, copy, arrived,
+           context_.rules.prepare(without(std::move(records), bad), copy.hints));
+  });
+  offload(
+      context_.threads.helpers, context_.threads.loop,
+      [&context = context_, from, copy] { return checked_records(context, from, copy); },
+      lifetime_.guard([this, from, copy, arrived, verified](Result<Records> records) {
+        if (!records) return finish(from, copy, arrived, fail(records.error()));
+        checks_.verify(std::move(*records), verified);
+      }));
+}
+
+void BodyExchange::finish(Bringer from, const BodyCopy& copy, Instant arrived,
+                          Result<PreparedRecords> records) {
+  checking_.erase(copy.id);
+  checking_bytes_ -= copy.body->batch.size();
+  if (!records) return context_.refuse(from.id, records.error());
+  store_.add(copy, std::move(*records), context_.now());
+  context_.metrics.observe(Stage::unpack, context_.now() - arrived);
+  on_held_(copy.id);
+}
+
+PreparedRecords prepare_again(const Context& context, const Body& body) {
+  Records records = admitted_records(body).value();
+  if (context.rules.everyone_verifies()) {
+    std::erase_if(records, [&](const ledger::Record& record) {
+      return !context.verifier.verify_all(context.rules.ledger(), record);
+    });
+  }
+  return context.rules.prepare(std::move(records));
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "validator/batches/body_store.h"
+#include "validator/batches/proof_checks.h"
+
+namespace pledger::validator {
+
+// Checks the bodies that arrive and puts them in the store, asks for those that are needed and
+// have not come, and gives peers those that they ask for.
+class BodyExchange {
+ public:
+  BodyExchange(Context& context, BodyStore& store, ProofChecks& checks, Callback<BodyId> on_held)
+      : context_(context), store_(store), checks_(checks), on_held_(std::move(on_held)) {}
+
+  // Sends this validator's own body to everyone, the leader first, and holds it.
+  void spread(const SignedBody& own, std::optional<ValidatorId> leader);
+  void receive(Bringer from, BodyCopy copy);
+  void serve(ValidatorId from, const BodiesWanted& wanted) const;
+
+  // Asks for those of `ids` that are neither held nor being checked.
+  void fetch(ValidatorId holder, std::vector<BodyId> ids);
+
+ private:
+  void unpack(Bringer from, const BodyCopy& copy, Instant arrived);
+  void verify_and_unpack(Bringer from, const BodyCopy& copy, Instant arrived);
+  void finish(Bringer from, const BodyCopy& copy, Instant arrived, Result<PreparedRecords> records);
+
+  Context& context_;
+  BodyStore& store_;
+  ProofChecks& checks_;
+  Callback<BodyId> on_held_;
+  absl::flat_hash_set<BodyId> checking_;
+  size_t checking_bytes_ = 0;
+  Lifetime lifetime_;
+};
+
+// What `BodyExchange` makes of a body that was checked before. It blocks.
+PreparedRecords prepare_again(const Context& context, const Body& body);
+
+}  // namespace pledger::validator

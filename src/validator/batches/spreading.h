@@ -1,0 +1,52 @@
+#pragma once
+
+#include "validator/batches/batching.h"
+#include "validator/batches/signing.h"
+#include "validator/commit/proposer.h"
+
+namespace pledger::validator {
+
+// Follows this validator's own records from intake to their receipts: batches them, has each batch
+// signed, sends the body to everyone, and reminds the leader of it until it commits.
+class Spreading {
+ public:
+  using Settle = Callback<SubmissionKey, Outcome>;
+
+  Spreading(Context& context, Pace& pace, Signing& signing, BodyExchange& exchange,
+            const BodyStore& bodies, const Ordering& ordering, Proposer& proposer, Settle settle);
+
+  void add(Submission submission) { batching_.add(std::move(submission)); }
+  void judged(const Judged& judged);
+  void leader_changed();
+  // For when receipts will not come, since the ledger has skipped entries. Clients send again.
+  void give_up();
+  void tick();
+
+ private:
+  struct Spread {
+    SharedBody body;
+    std::vector<SubmissionKey> keys;  // Of the admitted records.
+    Instant cut_at;
+    Instant sent_at;
+    Instant reminded_at;
+  };
+
+  void sign(Records last, std::vector<SubmissionKey> keys);
+  void spread(const SignedBody& own, const std::vector<SubmissionKey>& keys, Instant cut_at);
+  std::vector<SubmissionKey> settle_bad(const Body& body, const std::vector<SubmissionKey>& keys);
+  void remind_leader_of_those_before(Instant time);
+  void give_up_those_before(Instant time);
+
+  Context& context_;
+  Pace& pace_;
+  Signing& signing_;
+  BodyExchange& exchange_;
+  const BodyStore& bodies_;
+  const Ordering& ordering_;
+  Proposer& proposer_;
+  Settle settle_;
+  Batching batching_;
+  std::map<BodyId, Spread> spread_;
+};
+
+}  // namespace pledger::validator

@@ -1,0 +1,33 @@
+#include "validator/commit/held_results.h"
+
+namespace pledger::validator {
+
+void HeldResults::hold(Progress progress) {
+  for (Judged& judged : progress.judged) {
+    cross_check_.want(judged.index);
+    receipts_.push_back(std::move(judged));
+  }
+  for (SharedSealed& sealed : progress.seals) {
+    cross_check_.want(sealed->header.closed_at.index);
+    seals_.push_back(std::move(sealed));
+  }
+}
+
+void HeldResults::release_cross_checked() {
+  const order::Index through = cross_check_.through();
+  std::vector<SharedSealed> seals;
+  for (; !seals_.empty() && seals_.front()->header.closed_at.index <= through; seals_.pop_front()) {
+    seals.push_back(std::move(seals_.front()));
+  }
+  if (!seals.empty()) {
+    newest_released_ = {seals.back()->header.number, ledger::hash_of(seals.back()->header)};
+    events_.sealed(std::move(seals));
+  }
+  for (; !receipts_.empty() && receipts_.front().index <= through; receipts_.pop_front()) {
+    Judged& judged = receipts_.front();
+    if (!cross_check_.has_compared_receipts(judged.index)) judged.receipts.clear();
+    events_.judged(judged);
+  }
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,95 @@
+#include "validator/commit/order_log.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "crypto/hash.h"
+#include "store/identity.h"
+#include "store/memory_file_system.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr ledger::LedgerId kLedger{};
+constexpr uint64_t kSegmentBytes = 600;
+
+// Appends, truncates, compacts or skips ahead, as the core does.
+LogChange random_change(std::mt19937& random, const order::Saved& saved, uint64_t serial) {
+  const order::Index last = saved.base.index + saved.entries.size();
+  LogChange change{.write = {.sequence = serial, .first = last + 1}};
+  order::Write& write = change.write;
+  const auto within_log = [&] { return saved.base.index + random() % (saved.entries.size() + 1); };
+  switch (random() % 8) {
+    case 0:
+      write.first = within_log() + 1;
+      break;
+    case 1:
+    case 2:
+      write.base = {within_log(), serial};
+      break;
+    case 3:
+      write.base = {within_log() + 3, serial};
+      write.first = write.base->index + 1;
+      break;
+    case 4:
+      write.hard_state = {.term = serial};
+      break;
+    default:
+      break;
+  }
+  for (uint32_t left = random() % 3; left > 0; --left) {
+    const auto id = crypto::hash<BodyId>("test", serial, left);
+    change.bodies.push_back({id, std::make_shared<Body>(to_bytes(id))});
+    write.entries.push_back({serial, order::Command{encode_command(OrderBodies{{id}})}});
+  }
+  return change;
+}
+
+TEST(OrderLog, ReopensAsTheCoreLeftItWithEveryBody) {
+  for (uint32_t seed = 0; seed < 40; ++seed) {
+    std::mt19937 random(seed);
+    store::MemoryFileSystem disk;
+    ASSERT_TRUE(store::init_disk(disk, kLedger));
+    order::Saved expected;
+    for (uint64_t serial = 1; serial < 200; disk.cut_power(random())) {
+      LogContents contents;
+      OrderLog log = OrderLog::open(disk, kLedger, kSegmentBytes, contents).value();
+      ASSERT_EQ(contents.saved, expected) << seed;
+      for (const order::Entry& entry : contents.saved.entries) {
+        const BodyId id = bodies_of(command_of(entry.payload)).at(0);
+        ASSERT_EQ(contents.bodies.at(id)->batch, to_bytes(id));
+      }
+      for (uint32_t left = random() % 20; left > 0; --left) {
+        const LogChange change = random_change(random, expected, serial++);
+        ASSERT_TRUE(log.write({&change, 1}));
+        order::apply(change.write, expected);
+      }
+    }
+  }
+}
+
+TEST(OrderLog, ADamagedLogStaysBlankUntilTheCoreSaysOtherwise) {
+  store::MemoryFileSystem disk;
+  ASSERT_TRUE(store::init_disk(disk, kLedger));
+  LogContents contents;
+  const auto reopen_and_write = [&](const order::HardState& hard_state) {
+    OrderLog log = OrderLog::open(disk, kLedger, kSegmentBytes, contents).value();
+    const LogChange change{.write = {.hard_state = hard_state, .first = 1}};
+    for (int repeat = 0; repeat < 3; ++repeat) ASSERT_TRUE(log.write({&change, 1}));
+  };
+  reopen_and_write({.term = 1});
+  EXPECT_FALSE(contents.saved.hard_state.blank);
+  const std::string segment = disk.list("log").value().at(0);
+  ASSERT_TRUE(disk.open(segment, store::Open::update).value()->write(0, Bytes(64, 0xee)));
+
+  reopen_and_write({.term = 2, .blank = true});
+  EXPECT_EQ(contents.saved.hard_state, (order::HardState{.blank = true}));
+  reopen_and_write({.term = 3});
+  EXPECT_EQ(contents.saved.hard_state, (order::HardState{.term = 2, .blank = true}));
+  reopen_and_write({.term = 3});
+  EXPECT_EQ(contents.saved.hard_state, (order::HardState{.term = 3}));
+}
+
+}  // namespace
+}  // namespace pledger::validator

@@ -1,0 +1,151 @@
+#include "validator/commit/ordering.h"
+
+#include <spdlog/spdlog.h>
+
+#include "crypto/random.h"
+
+namespace pledger::validator {
+namespace {
+
+order::Config config_of(const Context& context) {
+  order::Config config = context.setup.policy.order;
+  config.self = context.self();
+  config.voters = context.size();
+  return config;
+}
+
+order::Saved load_bodies(LogContents contents, BodyStore& bodies, Instant now) {
+  order::Index index = contents.saved.base.index;
+  for (const order::Entry& entry : contents.saved.entries) {
+    std::vector<BodyId> ids = bodies_of(command_of(entry.payload));
+    for (const BodyId& id : ids) bodies.add({id, contents.bodies.at(id)}, std::nullopt, now);
+    bodies.name(++index, std::move(ids));
+  }
+  return std::move(contents.saved);
+}
+
+}  // namespace
+
+Ordering::Ordering(Context& context, const Pace& pace, BodyStore& bodies, BodyExchange& exchange,
+                   Replay& replay, std::shared_ptr<OrderLog> log, LogContents contents,
+                   Events events)
+    : context_(context),
+      pace_(pace),
+      bodies_(bodies),
+      replay_(replay),
+      events_(std::move(events)),
+      core_(config_of(context), load_bodies(std::move(contents), bodies, context.now()),
+            crypto::random<order::Nonce>(), std::bind_front(&Ordering::admits, this),
+            context.now()),
+      writer_(context, std::move(log),
+              [this](std::optional<uint64_t> sequence) {
+                sequence ? tell().synced(*sequence, context_.now()) : tell().write_failed();
+              }),
+      missing_(context, exchange),
+      drain_alarm_(context.threads.loop, [this] { drain(); }),
+      wake_alarm_(context.threads.loop, [this] { drain(); }),
+      fetch_alarm_(context.threads.loop, [this] { fetch_missing_bodies(); }) {
+  core_.restore(point_of(replay.head().seal));
+}
+
+void Ordering::start() {
+  started_ = true;
+  drain_alarm_.ring_soon();
+}
+
+order::Core& Ordering::tell() {
+  if (started_) drain_alarm_.ring_soon();
+  return core_;
+}
+
+void Ordering::receive(ValidatorId from, order::Message message) {
+  if (started_) tell().receive(from, std::move(message), context_.now());
+}
+
+void Ordering::unblock() {
+  if (waits_for_bodies()) tell().bodies_arrived();
+}
+
+// Holding a body is enough, since it is written together with the entry.
+bool Ordering::admits(ByteView command) const {
+  return !replay_.overloaded() && !writer_.overloaded() &&
+         std::ranges::all_of(bodies_of(decode_command(command)),
+                             [&](const BodyId& id) { return bodies_.holds(id); });
+}
+
+void Ordering::drain() {
+  const Instant now = context_.now();
+  events_.before_output(now);
+  core_.set_pace(pace_.broadcast_gap_per_voter());
+  order::Output output = core_.drain(now);
+  wake_alarm_.ring_by(output.wake_at);
+  if (output.write) write(std::move(*output.write));
+  for (auto& [to, message] : output.messages) context_.send(to, std::move(message));
+  hand_to_replay(output.committed);
+  note_waiting(output.waiting_for_bodies, now);
+  // Only now is every body that the core counted on named, and so safe from being forgotten.
+  bodies_.forget_old(now);
+  notice_leader();
+  if (output.read) events_.read_confirmed(*output.read);
+  if (output.fetch_seals) events_.seals_wanted(output.fetch_seals->index);
+}
+
+void Ordering::write(order::Write write) {
+  LogChange change;
+  bodies_.truncate_from(write.first, context_.now());
+  order::Index index = write.first;
+  for (const order::Entry& entry : write.entries) {
+    std::vector<BodyId> ids = bodies_of(command_of(entry.payload));
+    for (const BodyId& id : ids) change.bodies.push_back({id, bodies_.find(id)});
+    bodies_.name(index++, std::move(ids));
+  }
+  if (write.base) bodies_.drop_through(write.base->index);
+  change.write = std::move(write);
+  writer_.write(std::move(change));
+}
+
+void Ordering::hand_to_replay(const std::vector<order::Committed>& committed) {
+  if (committed.empty()) return;
+  std::vector<CommittedEntry> entries;
+  for (const auto& [point, payload] : committed) {
+    Command command = command_of(payload);
+    if (const auto* close = std::get_if<CloseSeal>(&command)) {
+      entries.push_back({point, *close});
+      continue;
+    }
+    std::vector<CommittedBody> bodies;
+    for (const BodyId& id : bodies_of(std::move(command))) bodies.push_back(bodies_.take(id));
+    entries.push_back({point, std::move(bodies)});
+  }
+  replay_.apply(std::move(entries));
+  events_.committed(committed.back().point.index);
+}
+
+void Ordering::note_waiting(bool for_bodies, Instant now) {
+  if (for_bodies) {
+    waiting_since_ = waiting_since_.value_or(now);
+    fetch_alarm_.ring_by(now + MissingBodies::kPollGap);
+  } else if (const auto since = std::exchange(waiting_since_, std::nullopt)) {
+    context_.metrics.observe(Stage::body_wait, now - *since);
+  }
+}
+
+void Ordering::fetch_missing_bodies() {
+  std::vector<BodyId> ids;
+  for (const Bytes& command : core_.missing(kMaxIdsInMessage)) {
+    for (const BodyId& id : bodies_of(decode_command(command))) {
+      if (!bodies_.holds(id) && ids.size() < kMaxIdsInMessage) ids.push_back(id);
+    }
+  }
+  missing_.poll(ids, core_.leader());
+  unblock();
+}
+
+void Ordering::notice_leader() {
+  const auto leader = std::pair(core_.term(), core_.leader());
+  if (std::exchange(known_leader_, leader) == leader) return;
+  if (leader.second) spdlog::info("validator {} leads term {}", *leader.second, leader.first);
+  events_.leader_changed();
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "order/core.h"
+#include "validator/batches/missing_bodies.h"
+#include "validator/batches/pace.h"
+#include "validator/commit/log_writer.h"
+#include "validator/commit/replay.h"
+#include "validator/timing.h"
+
+namespace pledger::validator {
+
+// Drives the consensus core: gives it time, carries out its writes and messages, keeps the body
+// store in step with its log, and passes what commits to replay.
+class Ordering {
+ public:
+  struct Events {
+    Callback<Instant> before_output;  // The last chance for a proposal to leave at this time.
+    Task leader_changed;
+    Callback<order::Index> committed;
+    Callback<order::ConfirmedRead> read_confirmed;
+    Callback<order::Index> seals_wanted;
+  };
+
+  Ordering(Context& context, const Pace& pace, BodyStore& bodies, BodyExchange& exchange,
+           Replay& replay, std::shared_ptr<OrderLog> log, LogContents contents, Events events);
+
+  // Until then the core is silent, as if this validator were still down.
+  void start();
+  bool has_started() const { return started_; }
+
+  const order::Core& core() const { return core_; }
+  // For telling the core something. Its output follows in a later task, shared with other events.
+  order::Core& tell();
+  bool waits_for_bodies() const { return waiting_since_.has_value(); }
+  bool leads() const { return core_.leader() == context_.self(); }
+
+  void receive(ValidatorId from, order::Message message);
+  // More bodies are held, or replay or the disk has room for more.
+  void unblock();
+
+ private:
+  bool admits(ByteView command) const;
+  void drain();
+  void write(order::Write write);
+  void hand_to_replay(const std::vector<order::Committed>& committed);
+  void note_waiting(bool for_bodies, Instant now);
+  void fetch_missing_bodies();
+  void notice_leader();
+
+  Context& context_;
+  const Pace& pace_;
+  BodyStore& bodies_;
+  Replay& replay_;
+  Events events_;
+  order::Core core_;
+  LogWriter writer_;
+  MissingBodies missing_;
+  Alarm drain_alarm_;
+  Alarm wake_alarm_;  // Apart from the last, or each message would set a new timer.
+  Alarm fetch_alarm_;
+  bool started_ = false;
+  std::optional<Instant> waiting_since_;  // For bodies.
+  std::pair<order::Term, std::optional<ValidatorId>> known_leader_;
+};
+
+}  // namespace pledger::validator

@@ -1,0 +1,74 @@
+#include "validator/commit/proposer.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr Duration kRetryDelay = 10ms;
+
+}  // namespace
+
+Proposer::Proposer(Context& context, Pace& pace, const BodyStore& bodies, BodyExchange& exchange,
+                   Ordering& ordering)
+    : context_(context),
+      pace_(pace),
+      bodies_(bodies),
+      exchange_(exchange),
+      ordering_(ordering),
+      alarm_(context.threads.loop, [this] { propose_if_due(context_.now()); }) {}
+
+void Proposer::offer(const BodyId& id) {
+  if (!ordering_.leads()) return;
+  offered_.insert(id);
+  alarm_.ring_by(due());
+}
+
+void Proposer::receive(ValidatorId from, const Proposal& proposal) {
+  if (!ordering_.leads()) return;
+  for (const BodyId& id : proposal.ids) {
+    if (bodies_.is_loose(id)) offer(id);
+  }
+  exchange_.fetch(from, proposal.ids);
+}
+
+// A new leader already holds what its predecessor left unordered, so it waits for no reminder.
+void Proposer::leader_changed() {
+  offered_.clear();
+  uncommitted_.clear();
+  if (!ordering_.leads()) return;
+  for (const BodyId& id : bodies_.loose()) offer(id);
+}
+
+void Proposer::committed(order::Index index) {
+  for (; !uncommitted_.empty() && uncommitted_.front().first <= index; uncommitted_.pop_front()) {
+    const Duration latency = context_.now() - uncommitted_.front().second;
+    pace_.entry_committed_after(latency);
+    context_.metrics.observe(Stage::commit, latency);
+  }
+}
+
+void Proposer::propose_if_due(Instant now) {
+  if (offered_.empty() || !ordering_.leads()) return;
+  if (now < due()) return alarm_.ring_by(due());
+  std::erase_if(offered_, [&](const BodyId& id) { return !bodies_.is_loose(id); });
+  if (offered_.empty()) return;
+  const auto end = std::next(offered_.begin(), std::min(offered_.size(), kMaxIdsInMessage));
+  if (propose({offered_.begin(), end}, now)) {
+    offered_.erase(offered_.begin(), end);
+  } else {
+    retry_at_ = now + kRetryDelay;
+  }
+  if (!offered_.empty()) alarm_.ring_by(due());
+}
+
+bool Proposer::propose(const std::vector<BodyId>& ids, Instant now) {
+  order::Core& core = ordering_.tell();
+  const auto point = core.propose(encode_command(OrderBodies{ids}));
+  if (!point) return false;
+  for (const BodyId& id : ids) core.hurry(bodies_.find(id)->origin(), point->index);
+  uncommitted_.emplace_back(point->index, now);
+  return true;
+}
+
+Instant Proposer::due() const { return std::max(ordering_.core().next_broadcast(), retry_at_); }
+
+}  // namespace pledger::validator

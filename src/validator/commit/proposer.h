@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "validator/batches/pace.h"
+#include "validator/commit/ordering.h"
+
+namespace pledger::validator {
+
+// On the leader, puts the id of every body that it holds into the log, many to an entry.
+class Proposer {
+ public:
+  Proposer(Context& context, Pace& pace, const BodyStore& bodies, BodyExchange& exchange,
+           Ordering& ordering);
+
+  void offer(const BodyId& id);
+  void receive(ValidatorId from, const Proposal& proposal);
+  void leader_changed();
+  void committed(order::Index index);
+  // An entry is made just as the core may broadcast, so that every broadcast carries one.
+  void propose_if_due(Instant now);
+
+ private:
+  bool propose(const std::vector<BodyId>& ids, Instant now);
+  Instant due() const;
+
+  Context& context_;
+  Pace& pace_;
+  const BodyStore& bodies_;
+  BodyExchange& exchange_;
+  Ordering& ordering_;
+  std::set<BodyId> offered_;
+  std::deque<std::pair<order::Index, Instant>> uncommitted_;
+  Instant retry_at_;
+  Alarm alarm_;
+};
+
+}  // namespace pledger::validator

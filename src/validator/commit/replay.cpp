@@ -1,0 +1,150 @@
+#include "validator/commit/replay.h"
+
+#include "crypto/hash.h"
+#include "validator/batches/body_exchange.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr size_t kMaxWaitingBytes = 64 << 20;
+
+Head head_of(const ledger::Ledger& ledger, order::Index applied) {
+  return {std::max(applied, ledger.head().closed_at.index), ledger.end(), ledger.head(),
+          ledger.head_hash()};
+}
+
+size_t size_of(const CommittedEntry& entry) {
+  size_t bytes = 0;
+  if (const auto* bodies = std::get_if<std::vector<CommittedBody>>(&entry.work)) {
+    for (const CommittedBody& committed : *bodies) bytes += committed.body->batch.size();
+  }
+  return bytes;
+}
+
+}  // namespace
+
+// The part that lives on the replay thread.
+class Replay::Runner {
+ public:
+  Runner(const Context& context, std::shared_ptr<store::StoredLedger> stored)
+      : context_(context),
+        stored_(std::move(stored)),
+        ledger_(stored_->ledger()),
+        hash_{ledger_.head_hash().bytes} {}
+
+  template <class Items>
+  Result<Progress> run(Items& items) {
+    try {
+      for (auto item = items.begin(); item != items.end() && health_; ++item) health_ = step(*item);
+    } catch (const store::NullifiersUnreadable& error) {
+      health_ = fail(store::kDamaged, error.what());
+    }
+    PLEDGER_TRY(health_);
+    progress_.head = head_of(ledger_, applied_);
+    progress_.head.unsealed_bytes = unsealed_bytes_;
+    return std::exchange(progress_, {});
+  }
+
+ private:
+  Result<> step(CommittedEntry& entry) {
+    if (entry.point.index <= ledger_.head().closed_at.index) return {};
+    applied_ = entry.point.index;
+    progress_.marks.push_back({{applied_, hash_}});
+    if (const auto* close = std::get_if<CloseSeal>(&entry.work)) {
+      progress_.closed_seal = true;
+      auto sealed = ledger_.seal({entry.point.index, entry.point.term}, close->unix_time_ms,
+                                 close->even_if_empty);
+      return sealed ? keep(std::move(*sealed)) : Result<>{};
+    }
+    for (CommittedBody& body : std::get<std::vector<CommittedBody>>(entry.work)) judge(body);
+    return {};
+  }
+
+  Result<> step(FetchedSeal& fetched) {
+    if (fetched.seal.header.number <= ledger_.head().number) return {};
+    if (!ledger_.absorb(fetched.seal)) {
+      progress_.mismatched = true;
+      return {};
+    }
+    progress_.absorbed = progress_.closed_seal = true;
+    progress_.marks.push_back({{fetched.seal.header.closed_at.index}});
+    return keep({fetched.seal.header, std::move(fetched.files)});
+  }
+
+  void judge(CommittedBody& committed) {
+    const Body& body = *committed.body;
+    unsealed_bytes_ += body.batch.size();
+    auto receipts = ledger_.apply(committed.records ? std::move(*committed.records)
+                                                    : prepare_again(context_, body));
+    mark(crypto::hash<ReplayHash>("pledger.replay", hash_, committed.id, receipts));
+    progress_.marks.back().origins.push_back(body.origin());
+    if (body.origin() == context_.self()) {
+      progress_.judged.push_back({committed.id, std::move(receipts), applied_});
+    }
+  }
+
+  void mark(const ReplayHash& hash) { progress_.marks.back().mark.hash = hash_ = hash; }
+
+  Result<> keep(ledger::Sealed sealed) {
+    const auto shared = std::make_shared<const ledger::Sealed>(std::move(sealed));
+    PLEDGER_TRY(stored_->hold({shared, &shared->files}));
+    unsealed_bytes_ = 0;
+    Mark& closing = progress_.marks.back().mark;
+    closing.before_seal = closing.hash;
+    mark({ledger::hash_of(shared->header).bytes});
+    progress_.seals.push_back(shared);
+    return {};
+  }
+
+  const Context& context_;
+  std::shared_ptr<store::StoredLedger> stored_;
+  ledger::Ledger& ledger_;
+  ReplayHash hash_;
+  order::Index applied_ = 0;
+  size_t unsealed_bytes_ = 0;
+  Progress progress_;
+  Result<> health_;
+};
+
+Replay::Replay(Context& context, std::shared_ptr<store::StoredLedger> stored,
+               Callback<Result<Progress>> on_progress)
+    : context_(context),
+      stored_(std::move(stored)),
+      runner_(std::make_shared<Runner>(context, stored_)),
+      on_progress_(std::move(on_progress)),
+      head_(head_of(stored_->ledger(), 0)) {}
+
+template <class Work>
+void Replay::run(size_t bytes, Work work) {
+  waiting_bytes_ += bytes;
+  offload(
+      context_.threads.replay, context_.threads.loop,
+      [runner = runner_, work = std::move(work)]() mutable { return runner->run(work); },
+      lifetime_.guard([this, bytes, started = context_.now()](Result<Progress> progress) {
+        waiting_bytes_ -= bytes;
+        if (progress) head_ = progress->head;
+        context_.metrics.observe(Stage::replay, context_.now() - started);
+        on_progress_(std::move(progress));
+      }));
+}
+
+void Replay::apply(std::vector<CommittedEntry> entries) {
+  size_t bytes = 0;
+  for (const CommittedEntry& entry : entries) bytes += size_of(entry);
+  run(bytes, std::move(entries));
+}
+
+void Replay::absorb(FetchedSeal fetched) {
+  const size_t bytes = ledger::size_of(fetched.files);
+  run(bytes, std::array{std::move(fetched)});
+}
+
+bool Replay::overloaded() const {
+  return waiting_bytes_ > kMaxWaitingBytes || stored_->overloaded();
+}
+
+order::Point point_of(const ledger::SealHeader& header) {
+  return {header.closed_at.index, header.closed_at.term};
+}
+
+}  // namespace pledger::validator

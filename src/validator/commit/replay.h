@@ -1,0 +1,83 @@
+#pragma once
+
+#include "validator/batches/body_store.h"
+#include "validator/context.h"
+
+namespace pledger::validator {
+
+using SharedSealed = std::shared_ptr<const ledger::Sealed>;
+
+struct CommittedEntry {
+  order::Point point;
+  std::variant<std::vector<CommittedBody>, CloseSeal> work;
+};
+
+// A peer's seal, already checked against its own hashes.
+struct FetchedSeal {
+  ledger::Seal seal;
+  ledger::SealFiles files;
+};
+
+// How far the ledger has come.
+struct Head {
+  order::Index applied = 0;
+  ledger::Position end = 0;  // Unsealed records included.
+  ledger::SealHeader seal;
+  ledger::SealHash seal_hash;
+  size_t unsealed_bytes = 0;  // Of the bodies replayed since that seal.
+};
+
+struct Judged {
+  BodyId body;
+  std::vector<ledger::Receipt> receipts;  // One for each admitted record.
+  order::Index index = 0;
+};
+
+struct MarkedEntry {
+  Mark mark;
+  std::vector<ValidatorId> origins;  // Of its bodies.
+};
+
+struct Progress {
+  Head head;
+  std::vector<Judged> judged;  // Only this validator's own bodies.
+  std::vector<SharedSealed> seals;
+  std::vector<MarkedEntry> marks;  // One for each entry replayed or seal absorbed.
+  bool closed_seal = false;        // A CloseSeal ran, even if it found nothing to seal.
+  bool absorbed = false;           // Entries were skipped, and their receipts with them.
+  bool mismatched = false;         // A peer's seal did not follow this ledger's last.
+};
+
+// Runs the ledger on the replay thread, and reports to the loop. After an error it runs no more.
+class Replay {
+ public:
+  // From now on nothing else may use the ledger.
+  Replay(Context& context, std::shared_ptr<store::StoredLedger> stored,
+         Callback<Result<Progress>> on_progress);
+
+  void apply(std::vector<CommittedEntry> entries);
+  // A seal that the ledger has already is skipped.
+  void absorb(FetchedSeal fetched);
+
+  const Head& head() const { return head_; }
+  // Whether so much is waiting that no more should be accepted.
+  bool overloaded() const;
+
+ private:
+  class Runner;
+
+  template <class Work>
+  void run(size_t bytes, Work work);
+
+  Context& context_;
+  std::shared_ptr<store::StoredLedger> stored_;
+  std::shared_ptr<Runner> runner_;
+  Callback<Result<Progress>> on_progress_;
+  Head head_;
+  size_t waiting_bytes_ = 0;
+  Lifetime lifetime_;
+};
+
+order::Point point_of(const ledger::SealHeader& header);
+
+}  // namespace pledger::validator

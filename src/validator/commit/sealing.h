@@ -1,0 +1,31 @@
+#pragma once
+
+#include "validator/commit/ordering.h"
+
+namespace pledger::validator {
+
+// On the leader, closes a seal once something has committed. Seals are never closer than
+// kSealGap, even after a stall or a change of leader, so the window of 64 lasts at least 16 s.
+class Sealing {
+ public:
+  static constexpr Duration kSealGap = 250ms;
+
+  Sealing(Context& context, Ordering& ordering, const Replay& replay);
+
+  void progressed(const Progress& progress);
+  void leader_changed();
+
+ private:
+  bool has_work() const;
+  bool log_is_too_long() const;
+  void propose();
+
+  Context& context_;
+  Ordering& ordering_;
+  const Replay& replay_;
+  order::Index last_seal_bound_ = 0;  // No seal in the log comes after this entry.
+  Instant next_;
+  Alarm alarm_;
+};
+
+}  // namespace pledger::validator

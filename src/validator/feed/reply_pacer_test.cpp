@@ -1,0 +1,77 @@
+#include "validator/feed/reply_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include "testing/virtual_loop.h"
+
+namespace pledger::validator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kSealBytes = 120'000;
+
+class ReplyPacerTest : public ::testing::Test {
+ protected:
+  struct Sent {
+    Duration wait;
+    uint32_t bytes_per_s = 0;
+  };
+
+  // What is sent of one seal within `span`.
+  std::vector<Sent> publish(size_t subscribers, size_t bytes, Duration span) {
+    const net::SharedBytes seal = net::share(Bytes(bytes));
+    const auto sent = std::make_shared<std::vector<Sent>>();
+    for (size_t count = 0; count < subscribers; ++count) {
+      pacer_.send({.body = {seal}}, [this, sent, start = loop_.now()](const net::HttpReply& reply) {
+        sent->push_back({loop_.now() - start, reply.bytes_per_s});
+      });
+    }
+    loop_.run_for(span);
+    return *sent;
+  }
+
+  void follow_for_ten_seconds(size_t subscribers) {
+    for (int seal = 0; seal < 40; ++seal) publish(subscribers, kSealBytes, 250ms);
+  }
+
+  pledger::testing::VirtualLoop loop_;
+  ReplyPacer pacer_{loop_};
+};
+
+TEST_F(ReplyPacerTest, SpreadsASteadyCrowdEvenlyAndInTimeForTheNextSeal) {
+  follow_for_ten_seconds(100);
+  const std::vector<Sent> sent = publish(100, kSealBytes, 250ms);
+  ASSERT_EQ(sent.size(), 100);
+  for (size_t at = 2; at < sent.size(); ++at) {
+    const Duration gap = sent[at].wait - sent[at - 1].wait;
+    const auto sending = 1.0s * kSealBytes / sent[at].bytes_per_s;
+    EXPECT_GE(gap, 2ms);
+    EXPECT_GE(sending, gap);
+    EXPECT_LT(sent[at].wait + sending, 250ms);
+  }
+}
+
+TEST_F(ReplyPacerTest, ALargeSealTakesLongerInsteadOfMoreOfTheLink) {
+  follow_for_ten_seconds(100);
+  const uint32_t usual = publish(100, kSealBytes, 250ms).front().bytes_per_s;
+  const std::vector<Sent> sent = publish(100, kSealBytes * 7 / 5, 1s);
+  ASSERT_EQ(sent.size(), 100);
+  for (const Sent& one : sent) EXPECT_LT(one.bytes_per_s, 1.1 * usual);
+}
+
+TEST_F(ReplyPacerTest, ASuddenCrowdWaitsNoLongerThanTheLimit) {
+  const std::vector<Sent> sent = publish(1000, kSealBytes, 1s);
+  ASSERT_EQ(sent.size(), 1000);
+  EXPECT_LE(sent.back().wait, ReplyPacer::kLongestWait);
+}
+
+TEST_F(ReplyPacerTest, HardlyDelaysAFew) {
+  const std::vector<Sent> sent = publish(2, kSealBytes, 1s);
+  EXPECT_EQ(sent.at(0).wait, 0ms);
+  EXPECT_LT(sent.at(1).wait, 10ms);
+  EXPECT_EQ(sent.at(1).bytes_per_s, 0);
+}
+
+}  // namespace
+}  // namespace pledger::validator

@@ -1,0 +1,25 @@
+#include "validator/feed/seal_reading.h"
+
+namespace pledger::validator {
+
+Result<std::vector<FetchedSeal>> read_copies(SealCopies copies) {
+  std::vector<FetchedSeal> seals;
+  for (ledger::SealFiles& files : copies.seals) {
+    auto seal = ledger::read_seal(files);
+    PLEDGER_TRY(seal);
+    if (seal->header.number != copies.first + seals.size()) {
+      return fail("malformed", "a seal does not have the number that was given");
+    }
+    seals.push_back({std::move(*seal), std::move(files)});
+  }
+  return seals;
+}
+
+Result<ledger::SealHeader> archived_header(const store::Archive& archive,
+                                           ledger::SealNumber number) {
+  const auto file = archive.read(number, ledger::Part::scan);
+  PLEDGER_TRY(file);
+  return ledger::read_header(*file);
+}
+
+}  // namespace pledger::validator

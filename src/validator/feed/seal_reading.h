@@ -1,0 +1,14 @@
+// Reading seals from a peer's reply or from the archive. All of it blocks.
+#pragma once
+
+#include "validator/commit/replay.h"
+
+namespace pledger::validator {
+
+// Checks that the files hold whole seals with these numbers.
+Result<std::vector<FetchedSeal>> read_copies(SealCopies copies);
+
+Result<ledger::SealHeader> archived_header(const store::Archive& archive,
+                                           ledger::SealNumber number);
+
+}  // namespace pledger::validator

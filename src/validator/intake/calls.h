@@ -1,0 +1,29 @@
+#pragma once
+
+#include "validator/repair/supervisor.h"
+
+namespace pledger::validator {
+
+// A validator's end of wallets' calls.
+class Calls {
+ public:
+  Calls(Context& context, const Supervisor& supervisor)
+      : context_(context), supervisor_(supervisor) {}
+
+  // Opens the envelope and checks its shape on the caller's thread, so that the thread that votes
+  // spends nothing on them, and seals the reply.
+  void serve(ByteView envelope, HttpRespond respond);
+
+ private:
+  // These are for the node's loop.
+  Respond sealing_replies(const crypto::Key& key, HttpRespond respond);
+  Duration usual_wait() const;
+  void on_judged(Duration held);
+
+  Context& context_;
+  const Supervisor& supervisor_;
+  Duration usual_wait_{};
+  Instant last_judged_;
+};
+
+}  // namespace pledger::validator

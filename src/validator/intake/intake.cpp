@@ -1,0 +1,95 @@
+#include "validator/intake/intake.h"
+
+namespace pledger::validator {
+namespace {
+
+using protocol::Answer;
+
+constexpr Duration kHold = 1500ms;
+constexpr Duration kWaitForSeal = 300ms;
+constexpr size_t kMaxEarly = 1024;
+constexpr size_t kMaxCallersOfOneRecord = 16;
+constexpr size_t kMaxPendingBytes = 32 << 20;
+
+// By Little's law, holding as many records as were settled in this time keeps waits near it.
+constexpr Duration kTargetWait = 500ms;
+// The least that may be pending, so that a burst after a quiet spell is taken.
+constexpr size_t kBurstForCluster = 2048;
+constexpr size_t kBurstForValidator = 256;
+
+ledger::SealNumber anchor_of(const ledger::Record& record) {
+  const auto* transaction = std::get_if<ledger::Transaction>(&record);
+  return transaction != nullptr ? transaction->statement.anchor.seal : 0;
+}
+
+}  // namespace
+
+void Intake::Pending::answer(const Outcome& outcome) {
+  for (Respond& respond : std::exchange(callers, {})) respond(outcome);
+}
+
+void Intake::submit(Submission submission, Respond respond) {
+  consider(std::move(submission), std::move(respond), context_.now() + kWaitForSeal);
+}
+
+void Intake::consider(Submission submission, Respond respond, Instant give_up_at) {
+  const Conditions conditions = conditions_();
+  if (const auto found = pending_.find(submission.key); found != pending_.end()) {
+    return conditions.ready ? hold(found->second, std::move(respond)) : respond({Answer::unknown});
+  }
+  if (!conditions.ready) return respond({Answer::unavailable});
+  if (!conditions.has_room || is_full()) return respond({Answer::busy});
+  if (anchor_of(submission.record) > conditions.seal) {
+    if (context_.now() >= give_up_at) return respond({Answer::unavailable});
+    if (early_.size() >= kMaxEarly) return respond({Answer::busy});
+    early_.push_back({std::move(submission), std::move(respond), give_up_at});
+    return;
+  }
+  Pending& pending = pending_[submission.key] = {context_.now(), submission.bytes};
+  pending_bytes_ += submission.bytes;
+  hold(pending, std::move(respond));
+  pass_on_(std::move(submission));
+}
+
+void Intake::hold(Pending& pending, Respond respond) const {
+  if (pending.callers.size() >= kMaxCallersOfOneRecord) return respond({Answer::unknown});
+  if (pending.callers.empty()) pending.answer_by = context_.now() + kHold;
+  pending.callers.push_back(std::move(respond));
+}
+
+bool Intake::is_full() const {
+  const size_t limit =
+      std::max({kBurstForValidator, kBurstForCluster / context_.size(), settled_lately_.size()});
+  return pending_.size() >= limit || pending_bytes_ >= kMaxPendingBytes;
+}
+
+void Intake::settle(const SubmissionKey& key, const Outcome& outcome) {
+  Pending pending = std::move(pending_.extract(key).mapped());
+  pending_bytes_ -= pending.bytes;
+  if (outcome.answer == Answer::judged) {
+    settled_lately_.push_back(context_.now());
+    context_.metrics.observe(Stage::total, context_.now() - pending.taken_at);
+  }
+  pending.answer(outcome);
+}
+
+void Intake::seal_reached() {
+  for (Early& early : std::exchange(early_, {})) {
+    consider(std::move(early.submission), std::move(early.respond), early.give_up_at);
+  }
+}
+
+void Intake::tick() {
+  const Instant now = context_.now();
+  const bool ready = conditions_().ready;
+  for (auto& [key, pending] : pending_) {
+    if (!ready || now >= pending.answer_by) pending.answer({Answer::unknown});
+  }
+  while (!settled_lately_.empty() && settled_lately_.front() < now - kTargetWait) {
+    settled_lately_.pop_front();
+  }
+  if (!early_.empty() && early_.front().give_up_at <= now) seal_reached();
+  context_.metrics.pending_records.Set(pending_.size());
+}
+
+}  // namespace pledger::validator

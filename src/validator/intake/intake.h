@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "validator/context.h"
+#include "validator/intake/submission.h"
+
+namespace pledger::validator {
+
+// Decides whether a submission is taken, and holds its callers until it has an outcome.
+// `unavailable` and `busy` are only ever said of a record that was not passed on.
+class Intake {
+ public:
+  struct Conditions {
+    bool ready = false;
+    bool has_room = true;  // On its disk, and among the proofs that wait.
+    ledger::SealNumber seal = 0;
+  };
+
+  Intake(Context& context, std::function<Conditions()> conditions, Callback<Submission> pass_on)
+      : context_(context), conditions_(std::move(conditions)), pass_on_(std::move(pass_on)) {}
+
+  void submit(Submission submission, Respond respond);
+  // Ends a record that was passed on.
+  void settle(const SubmissionKey& key, const Outcome& outcome);
+
+  void seal_reached();
+  void tick();
+
+ private:
+  struct Pending {
+    Instant taken_at;
+    size_t bytes = 0;
+    Instant answer_by;
+    std::vector<Respond> callers;
+
+    void answer(const Outcome& outcome);
+  };
+
+  // It names a seal that this validator has not reached.
+  struct Early {
+    Submission submission;
+    Respond respond;
+    Instant give_up_at;
+  };
+
+  void consider(Submission submission, Respond respond, Instant give_up_at);
+  void hold(Pending& pending, Respond respond) const;
+  bool is_full() const;
+
+  Context& context_;
+  std::function<Conditions()> conditions_;
+  Callback<Submission> pass_on_;
+  std::map<SubmissionKey, Pending> pending_;
+  size_t pending_bytes_ = 0;
+  std::vector<Early> early_;
+  std::deque<Instant> settled_lately_;
+};
+
+}  // namespace pledger::validator

@@ -1,0 +1,79 @@
+#include "validator/repair/agreement.h"
+
+#include <spdlog/spdlog.h>
+
+#include "validator/feed/seal_reading.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr Duration kTellGap = 250ms;
+constexpr Duration kPollLength = 1s;
+constexpr size_t kRecentSeals = 256;
+
+}  // namespace
+
+Agreement::Agreement(Context& context, const Replay& replay,
+                     std::shared_ptr<const store::Archive> archive, Callback<Error> on_diverged)
+    : context_(context),
+      replay_(replay),
+      archive_(std::move(archive)),
+      on_diverged_(std::move(on_diverged)),
+      recent_{{replay.head().seal.number, replay.head().seal_hash}},
+      last_told_(context.self()) {}
+
+void Agreement::progressed(const Progress& progress) {
+  for (const SharedSealed& sealed : progress.seals) {
+    recent_[sealed->header.number] = ledger::hash_of(sealed->header);
+    if (recent_.size() > kRecentSeals) recent_.erase(recent_.begin());
+  }
+  if (progress.mismatched) poll(progress.head.seal.number, progress.head.seal_hash);
+}
+
+void Agreement::receive(ValidatorId from, const SealClaim& claim) {
+  if (const auto own = recent_.find(claim.number); own != recent_.end()) {
+    if (claim.wants_reply) context_.send(from, SealClaim{claim.number, own->second});
+    if (claim.hash != own->second) poll(claim.number, own->second);
+  } else if (claim.wants_reply && claim.number < recent_.begin()->first) {
+    reply_from_archive(from, claim.number);
+  }
+  count(from, claim);
+}
+
+void Agreement::tick() {
+  if (context_.now() < tell_at_) return;
+  tell_at_ = context_.now() + kTellGap;
+  last_told_ = (last_told_ + 1) % context_.size();
+  if (last_told_ == context_.self()) return;
+  context_.send(last_told_, SealClaim{replay_.head().seal.number, replay_.head().seal_hash});
+}
+
+void Agreement::poll(ledger::SealNumber number, const ledger::SealHash& own) {
+  if (context_.now() < poll_.ends) return;
+  spdlog::warn("a peer's ledger differs from this one by seal {}; asking the others", number);
+  poll_ = {{number, own, true}, context_.now() + kPollLength};
+  context_.broadcast(poll_.own);
+}
+
+void Agreement::count(ValidatorId from, const SealClaim& claim) {
+  if (!poll_.own.wants_reply || claim.number != poll_.own.number) return;
+  poll_.replies[from] = claim.hash;
+  const auto same = std::ranges::count_if(
+      poll_.replies, [&](const auto& reply) { return reply.second == claim.hash; });
+  if (claim.hash != poll_.own.hash && same > context_.size() / 2) {
+    on_diverged_({kDiverged, fmt::format("a majority has another seal {}", claim.number)});
+  }
+}
+
+void Agreement::reply_from_archive(ValidatorId to, ledger::SealNumber number) {
+  if (std::exchange(reading_, true)) return;
+  offload(
+      context_.threads.readers, context_.threads.loop,
+      [archive = archive_, number] { return archived_header(*archive, number); },
+      lifetime_.guard([this, to](const Result<ledger::SealHeader>& header) {
+        reading_ = false;
+        if (header) context_.send(to, SealClaim{header->number, ledger::hash_of(*header)});
+      }));
+}
+
+}  // namespace pledger::validator

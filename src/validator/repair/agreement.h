@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "validator/commit/replay.h"
+
+namespace pledger::validator {
+
+// The error code for a ledger that differs from the others'.
+inline constexpr const char* kDiverged = "diverged";
+
+// Compares seal hashes with one peer after another. After a difference it asks everyone, and gives
+// this validator up if a majority agree on another hash.
+class Agreement {
+ public:
+  Agreement(Context& context, const Replay& replay, std::shared_ptr<const store::Archive> archive,
+            Callback<Error> on_diverged);
+
+  void progressed(const Progress& progress);
+  void receive(ValidatorId from, const SealClaim& claim);
+  void tick();
+
+ private:
+  struct Poll {
+    SealClaim own;
+    Instant ends;
+    std::map<ValidatorId, ledger::SealHash> replies;
+  };
+
+  void poll(ledger::SealNumber number, const ledger::SealHash& own);
+  void count(ValidatorId from, const SealClaim& claim);
+  void reply_from_archive(ValidatorId to, ledger::SealNumber number);
+
+  Context& context_;
+  const Replay& replay_;
+  std::shared_ptr<const store::Archive> archive_;
+  Callback<Error> on_diverged_;
+  std::map<ledger::SealNumber, ledger::SealHash> recent_;
+  Poll poll_;
+  ValidatorId last_told_;
+  Instant tell_at_;
+  bool reading_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::validator

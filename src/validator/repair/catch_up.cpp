@@ -1,0 +1,176 @@
+#include "validator/repair/catch_up.h"
+
+#include "validator/feed/seal_reading.h"
+#include "validator/repair/seal_server.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr size_t kMaxRequests = 6;
+constexpr size_t kMaxArrivedBytes = 64 << 20;
+// It doubles with each request that times out, so that a slow link still gets somewhere.
+constexpr Duration kLeastPatience = 500ms;
+constexpr Duration kMostPatience = 8s;
+constexpr Duration kShunAfterNothing = 200ms;
+constexpr Duration kStrandedAfter = 5s;
+
+}  // namespace
+
+CatchUp::CatchUp(Context& context, Replay& replay, const History& history, KnownLeader leader)
+    : context_(context),
+      replay_(replay),
+      history_(history),
+      leader_(std::move(leader)),
+      patience_(kLeastPatience),
+      absorbed_at_(context.now()),
+      shunned_until_(context.size()) {}
+
+// An aged ledger has seals from before the log began, which no entry would bring.
+bool CatchUp::has_whole_history() const {
+  const ledger::SealHeader& head = replay_.head().seal;
+  if (head.closed_at.index < history_.log_base) return false;
+  if (head.closed_at.index > 0) return true;
+  return (!history_.blank && head.number >= history_.archived) ||
+         (vouched_ && head.number >= *vouched_);
+}
+
+bool CatchUp::is_behind() const {
+  const Head& head = replay_.head();
+  return !has_whole_history() || head.applied < wanted_index_ || head.seal.number < newest_known_;
+}
+
+void CatchUp::want(order::Index index) {
+  wanted_index_ = std::max(wanted_index_, index);
+  advance();
+}
+
+void CatchUp::receive(ValidatorId from, SealCopies copies) {
+  if (!is_behind()) return;
+  const ledger::SealHeader& head = replay_.head().seal;
+  is_stranded_ = head.closed_at.index < history_.log_base && copies.last <= head.number &&
+                 context_.now() - absorbed_at_ > kStrandedAfter;
+  newest_known_ = std::max(newest_known_, copies.last);
+  // The fewest will do: a peer with more may hold the only copy of some, and that one damaged.
+  if (copies.whole_history) vouched_ = std::min(copies.last, vouched_.value_or(copies.last));
+  const ledger::SealNumber first = copies.first;
+  // A reply that comes late is as good as any other.
+  const bool is_useful = first + copies.seals.size() >= next_ && first <= newest_known_ + 1;
+  if (!is_useful && !requests_.contains(first)) return;
+  Request& request = requests_[first];
+  if (request.count != 0 && request.give_up_at == Instant::max()) return;
+  request = {std::max<uint32_t>(copies.seals.size(), 1), from};
+  offload(
+      context_.threads.readers, context_.threads.loop,
+      [copies = std::move(copies)]() mutable { return read_copies(std::move(copies)); },
+      lifetime_.guard(std::bind_front(&CatchUp::accept, this, from, first)));
+  advance();
+}
+
+void CatchUp::hearing_from(ValidatorId peer) {
+  for (auto& [first, request] : requests_) {
+    if (request.peer != peer) continue;
+    request.give_up_at = std::max(request.give_up_at, context_.now() + patience_);
+  }
+}
+
+void CatchUp::accept(ValidatorId from, ledger::SealNumber first,
+                     Result<std::vector<FetchedSeal>> seals) {
+  requests_.erase(first);
+  if (!seals) context_.refuse(from, seals.error());
+  if (!seals || seals->empty()) {
+    shunned_until_[from] = context_.now() + kShunAfterNothing;
+    // The only peer that had the newest may have gone, and the log will bring them anyway.
+    newest_known_ = std::min(newest_known_, first - 1);
+    // After a split, half of the peers may be just as far behind.
+    next_peer_ = supplier_;
+    return advance();
+  }
+  supplier_ = from;
+  size_t bytes = 0;
+  for (FetchedSeal& fetched : *seals) {
+    const size_t size = ledger::size_of(fetched.files);
+    bytes += size;
+    const ledger::SealNumber number = fetched.seal.header.number;
+    if (arrived_.try_emplace(number, std::move(fetched)).second) arrived_bytes_ += size;
+  }
+  context_.metrics.seals_fetched.Increment(seals->size());
+  run_length_ = std::clamp<size_t>(kSealRunBytes * seals->size() / bytes, 1, kMaxSealsInRun);
+  patience_ = std::max(kLeastPatience, patience_ - patience_ / 16);
+  advance();
+}
+
+void CatchUp::progressed(const Progress& progress) {
+  if (progress.absorbed) absorbed_at_ = context_.now();
+  if (progress.mismatched) {
+    next_ = 0;
+    return;  // Until the next tick, so that a peer that differs is not asked without pause.
+  }
+  advance();
+}
+
+void CatchUp::tick() {
+  const Instant now = context_.now();
+  const size_t expired = std::erase_if(requests_, [&](const auto& entry) {
+    const Request& request = entry.second;
+    const bool unanswered = request.give_up_at != Instant::max();
+    if (unanswered && !context_.transport.reaches(request.peer)) return true;
+    if (request.give_up_at > now) return false;
+    shunned_until_[request.peer] = now + patience_;
+    return true;
+  });
+  if (expired > 0) patience_ = std::min(2 * patience_, kMostPatience);
+  advance();
+}
+
+void CatchUp::advance() {
+  absorb_arrived();
+  if (!is_behind()) {
+    patience_ = kLeastPatience;
+    return;
+  }
+  while (requests_.size() < kMaxRequests && !replay_.overloaded()) {
+    const std::optional<SealsWanted> gap = next_gap();
+    if (!gap || !ask(*gap)) return;
+  }
+}
+
+void CatchUp::absorb_arrived() {
+  next_ = std::max(next_, replay_.head().seal.number + 1);
+  while (!arrived_.empty() && arrived_.begin()->first <= next_ && !replay_.overloaded()) {
+    auto first = arrived_.extract(arrived_.begin());
+    arrived_bytes_ -= ledger::size_of(first.mapped().files);
+    if (first.key() < next_) continue;
+    ++next_;
+    replay_.absorb(std::move(first.mapped()));
+  }
+}
+
+// Beyond the newest known seal there is one request at most, which learns of newer ones.
+std::optional<SealsWanted> CatchUp::next_gap() const {
+  const auto is_covered = [&](ledger::SealNumber number) {
+    return arrived_.contains(number) || std::ranges::any_of(requests_, [&](const auto& request) {
+             return request.first <= number && number < request.first + request.second.count;
+           });
+  };
+  SealsWanted gap{next_, 1};
+  while (is_covered(gap.first)) ++gap.first;
+  const bool is_urgent = gap.first == next_;
+  if (!is_urgent && (gap.first > newest_known_ || arrived_bytes_ > kMaxArrivedBytes)) return {};
+  while (gap.count < run_length_ && !is_covered(gap.first + gap.count)) ++gap.count;
+  return gap;
+}
+
+bool CatchUp::ask(const SealsWanted& wanted) {
+  const Instant now = context_.now();
+  std::vector<ValidatorId> peers = context_.reachable_peers();
+  std::erase_if(peers, [&](ValidatorId peer) { return shunned_until_[peer] > now; });
+  if (peers.size() > 1) std::erase(peers, leader_());
+  if (peers.empty()) return false;
+  const auto preferred = std::ranges::find(peers, std::exchange(next_peer_, std::nullopt));
+  const ValidatorId peer = preferred != peers.end() ? *preferred : any_of(peers);
+  requests_[wanted.first] = {wanted.count, peer, now + patience_};
+  context_.send(peer, wanted);
+  return true;
+}
+
+}  // namespace pledger::validator

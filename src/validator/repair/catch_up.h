@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+
+#include "validator/commit/replay.h"
+
+namespace pledger::validator {
+
+// Fetches the seals that this validator lacks, several runs at a time from any peers, and has
+// replay absorb them. All of its progress is in the archive, so it resumes after a restart.
+class CatchUp {
+ public:
+  // What must be held before the log can be followed at all.
+  struct History {
+    order::Index log_base = 0;
+    ledger::SealNumber archived = 0;  // Above the ledger's head if a seal is damaged.
+    bool blank = false;
+  };
+
+  CatchUp(Context& context, Replay& replay, const History& history, KnownLeader leader);
+
+  bool has_whole_history() const;
+  bool is_behind() const;
+  // Seals from before its log are lost, none has been absorbed for a while, and the peer that
+  // answered last lacks them too. Peers may hold them only as entries, which cannot commit again
+  // without this validator's vote, so it must vote before it has them.
+  bool is_stranded() const { return is_stranded_; }
+
+  // The leader's log now starts after this entry.
+  void want(order::Index index);
+  void receive(ValidatorId from, SealCopies copies);
+  // Part of a reply has come, so the peer is still worth waiting for.
+  void hearing_from(ValidatorId peer);
+  void progressed(const Progress& progress);
+  void tick();
+
+ private:
+  struct Request {
+    uint32_t count = 0;
+    ValidatorId peer = 0;
+    Instant give_up_at = Instant::max();  // Never, once the reply is being read.
+  };
+
+  void advance();
+  void absorb_arrived();
+  std::optional<SealsWanted> next_gap() const;
+  bool ask(const SealsWanted& wanted);
+  void accept(ValidatorId from, ledger::SealNumber first, Result<std::vector<FetchedSeal>> seals);
+
+  Context& context_;
+  Replay& replay_;
+  History history_;
+  KnownLeader leader_;
+  order::Index wanted_index_ = 0;
+  std::optional<ledger::SealNumber> vouched_;  // A peer with the whole history had this many.
+  ledger::SealNumber newest_known_ = 0;
+  ledger::SealNumber next_ = 0;  // To pass to replay.
+  std::map<ledger::SealNumber, Request> requests_;
+  std::map<ledger::SealNumber, FetchedSeal> arrived_;
+  size_t arrived_bytes_ = 0;
+  uint32_t run_length_ = 1;
+  Duration patience_;
+  Instant absorbed_at_;
+  bool is_stranded_ = false;
+  std::vector<Instant> shunned_until_;
+  std::optional<ValidatorId> supplier_;   // The peer that last gave some seals.
+  std::optional<ValidatorId> next_peer_;  // For the next request, in place of a random one.
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::validator

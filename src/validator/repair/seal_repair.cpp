@@ -1,0 +1,59 @@
+#include "validator/repair/seal_repair.h"
+
+#include <spdlog/spdlog.h>
+
+#include "validator/feed/seal_reading.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr size_t kMaxDamaged = 16;  // Further ones are reported again by their next reader.
+constexpr Duration kAskGap = 500ms;
+
+Result<> repair(store::Archive& archive, SealCopies copies) {
+  const auto seals = read_copies(std::move(copies));
+  PLEDGER_TRY(seals);
+  const FetchedSeal& copy = seals->front();
+  const auto next = archived_header(archive, copy.seal.header.number + 1);
+  if (next && next->previous != ledger::hash_of(copy.seal.header)) {
+    return fail("malformed", "the copy is not the seal that the next one follows");
+  }
+  return archive.put(copy.files);
+}
+
+}  // namespace
+
+void SealRepair::report(ledger::SealNumber number) {
+  if (damaged_.size() < kMaxDamaged && damaged_.insert(number).second) {
+    spdlog::error("seal {} is damaged on disk; fetching it from a peer", number);
+  }
+}
+
+// On the replay thread, since only one thread may write the archive.
+void SealRepair::receive(SealCopies copies) {
+  if (copies.seals.empty()) return;
+  const ledger::SealNumber number = copies.first;
+  offload(
+      context_.threads.replay, context_.threads.loop,
+      [archive = archive_, copies = std::move(copies)]() mutable {
+        return repair(*archive, std::move(copies));
+      },
+      lifetime_.guard([this, number](const Result<>& repaired) {
+        if (!repaired) {
+          return spdlog::warn("cannot repair seal {}: {}", number, repaired.error().message);
+        }
+        if (damaged_.erase(number) > 0) spdlog::info("seal {} is repaired", number);
+      }));
+}
+
+void SealRepair::tick() {
+  if (damaged_.empty() || context_.now() < ask_at_) return;
+  ask_at_ = context_.now() + kAskGap;
+  const std::vector<ValidatorId> peers = context_.reachable_peers();
+  if (peers.empty()) return;
+  for (const ledger::SealNumber number : damaged_) {
+    context_.send(any_of(peers), SealsWanted{number, 1});
+  }
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,62 @@
+// Which validator gets the next copy of a call.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/loop.h"
+
+namespace pledger::wallet {
+
+// Every choice is drawn at random from the best rank, and none depends on what is sent. All that
+// are about as quick share a rank, so a validator gains little by claiming to be the quickest.
+class ValidatorPicker {
+ public:
+  explicit ValidatorPicker(size_t validators) : standings_(validators) {}
+
+  // Any validator that has not failed lately.
+  uint32_t explore(Instant now) const;
+  // One that has just answered and is quick, if there is one outside `taken`.
+  uint32_t choose(Instant now, std::span<const uint32_t> taken) const;
+
+  bool trusts_any(Instant now) const;
+  // Whether the few that have answered lately are all slower than validators used to be.
+  bool trusts_only_slow(Instant now) const;
+  // How long a record should take there, from sending to receipt. Zero if nothing is known.
+  Duration expected_wait(uint32_t validator, Instant now) const;
+
+  void on_sent(uint32_t validator);
+  void on_returned(uint32_t validator);
+  // `way` is the round trip, without the time that the validator held the call.
+  void on_answer(uint32_t validator, Instant now, Duration expected_wait, Duration way);
+  // It has kept a copy waiting far longer than expected.
+  void on_overdue(uint32_t validator) { standings_[validator].answered_at.reset(); }
+  // It replied that it cannot serve just now.
+  void on_declined(uint32_t validator, Instant now);
+  // No reply came.
+  void on_failed(uint32_t validator, Instant now);
+  // Those that were nearer than `way` have probably been lost with their relays.
+  void on_site_lost(Duration way, Instant now);
+
+ private:
+  struct Standing {
+    std::optional<Instant> answered_at;
+    Duration expected_wait{};
+    Duration way = Duration::max();
+    Instant resting_until = Instant::min();
+    Instant shunned_until = Instant::min();
+    uint32_t copies_out = 0;
+
+    bool answered_within(Duration span, Instant now) const {
+      return answered_at && now - *answered_at < span;
+    }
+  };
+
+  std::vector<Duration> expected_waits(Duration answered_within, Instant now) const;
+
+  std::vector<Standing> standings_;
+  uint32_t copies_out_ = 0;
+};
+
+}  // namespace pledger::wallet

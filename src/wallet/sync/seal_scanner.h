@@ -1,0 +1,53 @@
+// Takes public seals in order, and gives them back in order with one member's rows picked out.
+#pragma once
+
+#include <deque>
+
+#include "notes/scanner.h"
+#include "wallet/sync/file_stream.h"
+#include "wallet/sync/seal_view.h"
+
+namespace pledger::wallet {
+
+// Many seals are searched at once, on the workers. Used from one loop.
+class SealScanner {
+ public:
+  struct Sifted {
+    SharedSeal seal;
+    std::optional<std::vector<notes::Match>> matches;
+    std::optional<ledger::Detail> detail;
+  };
+
+  // `on_ready` runs when `front` may have become ready.
+  SealScanner(Loop& loop, Workers& workers, Transport& transport, const notes::ViewingKey& key,
+              Task on_ready);
+
+  void push(SharedSeal seal);
+  // The oldest seal, once it has been searched and has its detail file if those are being read.
+  const Sifted* front() const;
+  void pop();
+
+  // From the oldest seal up to `last`, reads every detail file, whether or not it has anything of
+  // interest, except those from before the member's admission. A later call moves that end.
+  void read_details_to(ledger::SealNumber last);
+
+ private:
+  class TagSearch;
+
+  bool lacks_detail(const Sifted& sifted) const;
+  void fetch_details();
+  void on_detail(const std::shared_ptr<Sifted>& sifted, Result<ledger::Detail> detail);
+
+  Loop& loop_;
+  Workers& workers_;
+  Transport& transport_;
+  Task on_ready_;
+  std::shared_ptr<TagSearch> search_;
+  std::deque<std::shared_ptr<Sifted>> queue_;
+  std::optional<FileStream> details_;
+  ledger::SealNumber last_detail_ = 0;
+  size_t details_taken_ = 0;  // Seals at the front of the queue that need no more fetching.
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::wallet
