@@ -45,9 +45,8 @@ class Driver {
       return fail("bad_workload", "the cluster was laid out for a workload with other members");
     }
     PLEDGER_TRY(open_feed());
-    stage_ =
-        std::make_unique<Stage>(layout_, workload_, options_, *seeds, validators_, disk_, scanning_,
-                                cpu_provers_, delay_provers_, prover_cores_, *feed_, results_);
+    stage_ = std::make_unique<Stage>(layout_, workload_, options_, *seeds, validators_, disk_,
+                                     scanning_, cpu_provers_, delay_provers_, *feed_, results_);
     stage_->steps_left = parties_.size();
     PLEDGER_TRY(open_wallets());
     feed_loop_.call([this] { feed_->start(); });
@@ -168,8 +167,7 @@ class Driver {
   Results results_{workload_};
   net::WorkerPool disk_{"disk", kDiskThreads};
   net::WorkerPool scanning_{"scan", cores()};
-  net::WorkerPool cpu_provers_{
-      "prove", unsigned(prover_cores_ + wallet::spare_slots(prover_cores_)), net::Priority::low};
+  net::WorkerPool cpu_provers_{"prove", prover_cores_, net::Priority::low};
   net::WorkerPool delay_provers_{"prove-delay", cores(), net::Priority::low};
   net::EventLoop feed_loop_{"feed"};
   std::unique_ptr<wallet::Transport> feed_transport_;

@@ -12,7 +12,10 @@ struct PlayOptions {
   bool delay_prover = false;
   // With the delay prover, this many wallets of up to a request a second still use the real one.
   uint32_t cpu_prover_wallets = 0;
-  uint32_t prover_cores = 0;  // 0 means all.
+  uint32_t prover_cores = 0;  // Of this machine, for all real proofs together. 0 means all.
+  // The most proofs that one exporter, or one bank, has under way at once, with either prover.
+  uint32_t wallet_cores = 8;
+  uint32_t bank_cores = 32;
   bool share_transactions = true;
   bool direct_feed = false;  // The feed, which is public, does not pass the relays. Calls do.
   cluster::History history;  // As the ledger was aged.

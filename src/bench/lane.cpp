@@ -46,11 +46,15 @@ Result<std::unique_ptr<wallet::Transport>> open_transport(net::EventLoop& loop,
       loop, std::make_shared<wallet::Endpoints>(addresses.relays, addresses.validators, *tls));
 }
 
-Lane::Lane(Stage& stage)
-    : stage_(stage),
-      cpu_proving_(loop_, stage.cpu_provers, kCpuProver, stage.prover_cores),
-      delay_proving_(loop_, stage.delay_provers, kInstantProver, wallet::Proving::kUnlimited,
-                     proof::kProvingCost) {}
+std::unique_ptr<wallet::Proving> Lane::open_proving(MemberId party, bool cpu_prover) {
+  const PlayOptions& options = stage_.options;
+  const size_t cores = stage_.workload.is_bank(party) ? options.bank_cores : options.wallet_cores;
+  if (cpu_prover) {
+    return std::make_unique<wallet::PooledProving>(loop_, stage_.cpu_provers, kCpuProver, cores);
+  }
+  return std::make_unique<wallet::PooledProving>(loop_, stage_.delay_provers, kInstantProver, cores,
+                                                 proof::kProvingCost);
+}
 
 Result<> Lane::open(MemberId party, bool cpu_prover) {
   const std::string& name = stage_.workload.name_of(party);
@@ -61,16 +65,16 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
   const auto on_commit = [this](Duration wait) {
     measures_.commits.push_back({uint32_t(elapsed_s() * 1000), uint32_t(wait.count())});
   };
+  auto proving = open_proving(party, cpu_prover);
   auto wallet = wallet::Wallet::open(
       stage_.seeds[party], stage_.validators,
-      {loop_, stage_.disk, stage_.scanning, cpu_prover ? cpu_proving_ : delay_proving_, **transport,
-       *storage, &stage_.feed},
+      {loop_, stage_.disk, stage_.scanning, *proving, **transport, *storage, &stage_.feed},
       {.share_transactions = stage_.options.share_transactions}, {.on_commit = on_commit});
   PLEDGER_TRY(wallet);
   // Writing out what it read of an aged ledger is no part of the run.
   (*wallet)->when_ready(
       [this, &store = (*wallet)->store()] { store.when_durable([this] { --stage_.steps_left; }); });
-  parties_[party] = {std::move(*transport), std::move(*wallet)};
+  parties_[party] = {std::move(*transport), std::move(proving), std::move(*wallet)};
   ++(cpu_prover ? measures_.cpu_prover_wallets : measures_.delay_prover_wallets);
   return {};
 }

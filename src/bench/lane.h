@@ -21,7 +21,6 @@ struct Stage {
   Workers& scanning;
   Workers& cpu_provers;
   Workers& delay_provers;
-  size_t prover_cores;
   wallet::Feed& feed;
   Results& results;
   std::atomic<size_t> steps_left = 0;  // Of the phase at hand: wallets or requests.
@@ -30,7 +29,7 @@ struct Stage {
 // Apart from `loop`, used only on that loop, or once it has stopped.
 class Lane {
  public:
-  explicit Lane(Stage& stage);
+  explicit Lane(Stage& stage) : stage_(stage) {}
   net::EventLoop& loop() { return loop_; }
 
   // Each of these takes one step for each wallet or request.
@@ -43,18 +42,18 @@ class Lane {
  private:
   struct Party {
     std::unique_ptr<wallet::Transport> transport;
+    std::unique_ptr<wallet::Proving> proving;
     std::unique_ptr<wallet::Wallet> wallet;
     wallet::Client::Counts calls_before_start;
   };
 
+  std::unique_ptr<wallet::Proving> open_proving(MemberId party, bool cpu_prover);
   double elapsed_s() const;
   void enter_due();
   void enter(size_t index);
 
   Stage& stage_;
   net::EventLoop loop_{"lane"};
-  wallet::PooledProving cpu_proving_;
-  wallet::PooledProving delay_proving_;
   std::map<MemberId, Party> parties_;
   Instant start_;
   std::vector<size_t> requests_;

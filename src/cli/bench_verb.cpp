@@ -93,7 +93,13 @@ void add_play_options(CLI::App& verb, Options& options) {
       ->check(CLI::IsMember({"cpu", "delay"}));
   verb.add_option("--cpu-prover-wallets", options.play.cpu_prover_wallets,
                   "With --prover delay, wallets that still use the real prover");
-  verb.add_option("--prover-cores", options.play.prover_cores, "For the real prover; default all");
+  verb.add_option("--prover-cores", options.play.prover_cores,
+                  "Of this machine, for all real proofs together; default all");
+  verb.add_option("--wallet-cores", options.play.wallet_cores,
+                  "The most proofs that one exporter has under way at once; default 8")
+      ->check(CLI::PositiveNumber);
+  verb.add_option("--bank-cores", options.play.bank_cores, "The same for one bank; default 32")
+      ->check(CLI::PositiveNumber);
   verb.add_flag("!--no-sharing", options.play.share_transactions,
                 "One transaction for each request, to measure the ledger's rate");
   verb.add_flag("--direct-feed", options.play.direct_feed, "Read the feed from validators");
