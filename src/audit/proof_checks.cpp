@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/cores.h"
+
 namespace pledger::audit {
 namespace {
 
@@ -13,7 +15,7 @@ Result<> ProofChecks::add(ledger::SealNumber seal, const ledger::Transaction& tr
   lot_.emplace_back(seal, transaction);
   if (lot_.size() < kLotSize) return {};
   start_lot();
-  return wait_until_at_most(std::thread::hardware_concurrency());
+  return wait_until_at_most(usable_cores());
 }
 
 Result<> ProofChecks::finish() {

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/cores.h"
 #include "bench/known_filler.h"
 #include "bench/lane.h"
 #include "bench/meeting.h"
@@ -21,8 +22,6 @@ using namespace std::chrono_literals;
 // Syncs mostly wait, so there are many more threads than cores.
 constexpr unsigned kDiskThreads = 64;
 constexpr auto kPatienceForReady = 15min;
-
-unsigned cores() { return std::max(1U, std::thread::hardware_concurrency()); }
 
 std::vector<MemberId> share_of(const std::vector<size_t>& traffic, const PlayOptions& options) {
   std::vector<MemberId> everyone(traffic.size());
@@ -124,7 +123,8 @@ class Driver {
       return {};
     };
     std::vector<std::future<Result<>>> openings;
-    for (auto& group : split(parties_, traffic_, std::min<size_t>(cores(), parties_.size()))) {
+    for (auto& group :
+         split(parties_, traffic_, std::min<size_t>(usable_cores(), parties_.size()))) {
       Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>(*stage_));
       openings.push_back(std::async(std::launch::async, open_group, std::ref(lane), group));
     }
@@ -161,14 +161,15 @@ class Driver {
   const PlayOptions& options_;
   const std::vector<size_t> traffic_ = traffic_of(workload_);
   const std::vector<MemberId> parties_ = share_of(traffic_, options_);
-  const unsigned prover_cores_ = options_.prover_cores == 0 ? cores() : options_.prover_cores;
+  const unsigned prover_cores_ =
+      options_.prover_cores == 0 ? usable_cores() : options_.prover_cores;
   const std::shared_ptr<const wallet::Client::Validators> validators_ =
       wallet::Client::Validators::of(layout_.charter());
   Results results_{workload_};
   net::WorkerPool disk_{"disk", kDiskThreads};
-  net::WorkerPool scanning_{"scan", cores()};
+  net::WorkerPool scanning_{"scan", usable_cores()};
   net::WorkerPool cpu_provers_{"prove", prover_cores_, net::Priority::low};
-  net::WorkerPool delay_provers_{"prove-delay", cores(), net::Priority::low};
+  net::WorkerPool delay_provers_{"prove-delay", usable_cores(), net::Priority::low};
   net::EventLoop feed_loop_{"feed"};
   std::unique_ptr<wallet::Transport> feed_transport_;
   std::optional<wallet::Client> feed_client_;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <nlohmann/json.hpp>
 
+#include "base/cores.h"
 #include "crypto/random.h"
 #include "net/http_client.h"
 #include "protocol/routes.h"
@@ -70,7 +71,7 @@ class Subscriber {
 
 Result<std::vector<double>> measure_feed_lag(const cluster::Layout& layout, uint32_t count,
                                              uint32_t seconds) {
-  std::vector<std::unique_ptr<net::EventLoop>> loops(std::thread::hardware_concurrency());
+  std::vector<std::unique_ptr<net::EventLoop>> loops(usable_cores());
   for (auto& loop : loops) loop = std::make_unique<net::EventLoop>("subscribers");
   const size_t first = crypto::random<uint32_t>();
   std::deque<Subscriber> subscribers;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/clocks.h"
+#include "base/cores.h"
 #include "base/files.h"
 #include "cluster/files.h"
 #include "cluster/hoard.h"
@@ -152,7 +153,7 @@ class Builder {
                          .member_authority = kOfficeCertificateFile,
                          .charter = kCharterFile,
                          .validators = layout_.addresses().validators};
-    if (!remote) config.threads = std::min(kMostLocalThreads, std::thread::hardware_concurrency());
+    if (!remote) config.threads = std::min(kMostLocalThreads, usable_cores());
 
     const auto identity = net::issue(office_, {.name = "relay", .hosts = {address.host}});
     PLEDGER_TRY(identity);

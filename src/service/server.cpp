@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/cores.h"
 #include "net/http_server.h"
 #include "net/worker_pool.h"
 #include "proof/mock.h"
@@ -16,6 +17,14 @@ namespace {
 
 constexpr size_t kMaxConnections = 8'000;
 constexpr std::chrono::seconds kBetweenReports{2};
+
+// More proofs at once than there are cores would only make each take longer.
+unsigned provers_for(const Config& config) {
+  const unsigned cores = usable_cores();
+  const unsigned provers = config.provers > 0 ? std::min<unsigned>(config.provers, cores) : cores;
+  spdlog::info("making up to {} proofs at once, with {} usable cores", provers, cores);
+  return provers;
+}
 
 class SocketChannel final : public Channel {
  public:
@@ -106,7 +115,7 @@ class Process final : public Server {
   net::EventLoop loop_{"wallet"};
   net::WorkerPool provers_;
   net::WorkerPool disk_{"disk", 8};
-  net::WorkerPool scanning_{"scan", std::min(4U, std::thread::hardware_concurrency())};
+  net::WorkerPool scanning_{"scan", std::min(4U, usable_cores())};
   net::WorkerPool hashing_{"password", 2};
   net::WorkerPool workers_{"sheets", 2};
   proof::MockProver prover_;
@@ -126,8 +135,7 @@ Result<> Server::check(const Config& config) {
 Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   const auto materials = read_materials(config);
   PLEDGER_TRY(materials);
-  auto process = std::make_unique<Process>(
-      config, config.provers > 0 ? config.provers : std::thread::hardware_concurrency());
+  auto process = std::make_unique<Process>(config, provers_for(config));
   PLEDGER_TRY(process->open(config, *materials));
   return process;
 }

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
+#include "base/cores.h"
 #include "sim/sweep.h"
 
 namespace {
@@ -28,7 +29,7 @@ void add_range(CLI::App& app, const std::string& name, Range& range, Range allow
 }  // namespace
 
 int main(int argc, char** argv) {
-  pledger::sim::Sweep sweep{{3, 6}, {1, 100}, std::max(std::thread::hardware_concurrency(), 1U)};
+  pledger::sim::Sweep sweep{{3, 6}, {1, 100}, pledger::usable_cores()};
   CLI::App app("Runs validators and wallets through seeded faults, and checks every promise.");
   add_range(app, "--validators", sweep.validators, {1, 100}, "Cluster sizes (3-6)");
   add_range(app, "--seeds", sweep.seeds, {0, INT64_MAX}, "Seeds (1-100)");

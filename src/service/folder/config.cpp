@@ -22,7 +22,8 @@ config::Settings settings_of(Config& config) {
       {"relay_authority", &config.relay_authority, "The certificate that vouches for the relays."},
       {"relay_certificate", &config.relay_certificate,
        "The certificate by which the relays know this member, followed by its key."},
-      {"provers", &config.provers, "How many proofs to make at once. 0 is one for each core."},
+      {"provers", &config.provers,
+       "The most proofs to make at once. 0 is one for each usable core."},
       {"proving_ms", &config.proving_time, "The CPU time that the mock prover spends on a proof."}};
 }
 
