@@ -50,7 +50,8 @@ Result<pool::State::Ptr> founding_state(const Founding& founding) {
   }
   return notes::Registry::of(std::move(members)).and_then([&](notes::Registry&& registry) {
     return pool::State::of(ledger::id_of(founding.charter), {.sum_key = sum_key.encode()},
-                           founding.capacity, std::move(registry));
+                           founding.capacity,
+                           std::make_shared<const notes::Registry>(std::move(registry)));
   });
 }
 

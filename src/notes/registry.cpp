@@ -8,6 +8,7 @@
 
 #include "crypto/hash.h"
 #include "notes/ref.h"
+#include "proof/proof.h"
 
 namespace pledger::notes {
 namespace {
@@ -44,6 +45,11 @@ const Member* look_up(const Map& index, const Key& key, const std::vector<Member
 }
 
 }  // namespace
+
+const ledger::ContractId& registry_contract() {
+  static const ledger::ContractId id = proof::contract_id("pool/1");
+  return id;
+}
 
 std::string_view to_string(Role role) { return role == Role::bank ? "bank" : "exporter"; }
 
@@ -104,7 +110,8 @@ Result<Registry> Registry::of(std::vector<Member> members) {
   return registry;
 }
 
-Result<Registry> Registry::read(const ledger::Fields& fields, const ledger::ContractId& contract) {
+Result<Registry::Ptr> Registry::read(const ledger::Fields& fields) {
+  const ledger::ContractId& contract = registry_contract();
   std::vector<Member> members;
   for (const ledger::FieldChange& entry : fields.entries(contract, kMembersField)) {
     Result<Member> member = decode<Member>(*entry.value);
@@ -117,7 +124,13 @@ Result<Registry> Registry::read(const ledger::Fields& fields, const ledger::Cont
   if (decode<RegistryRoot>(fields.value(contract, kRegistriesField)) != registry->root()) {
     return fail("bad_registry", "the members on the ledger do not match its newest registry root");
   }
-  return registry;
+  return std::make_shared<const Registry>(std::move(*registry));
+}
+
+bool Registry::is_outdated_by(std::span<const ledger::FieldChange> changes) {
+  return std::ranges::any_of(changes, [](const ledger::FieldChange& change) {
+    return change.key.contract == registry_contract() && change.key.field == kMembersField;
+  });
 }
 
 const Member* Registry::find(MemberId id) const {

@@ -1,7 +1,9 @@
-// The consortium's members, as public fields of one contract and as a Merkle tree over them.
+// The consortium's members, as public fields and as a Merkle tree over them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+
+#include <memory>
 
 #include "base/codec.h"
 #include "ledger/fields.h"
@@ -15,6 +17,10 @@ using RegistryRoot = Digest<struct RegistryRootTag>;
 inline constexpr size_t kRegistryDepth = 16;
 inline constexpr size_t kMaxMembers = size_t{1} << kRegistryDepth;
 inline constexpr size_t kMaxNameBytes = 64;
+
+// The contract whose fields hold the members, for all contracts to read. It is the one that every
+// ledger is founded with.
+const ledger::ContractId& registry_contract();
 
 inline constexpr const char* kMembersField = "members";  // Item: encoded id. Value: encoded Member.
 // Items: every root that a proof may name. Value: the newest.
@@ -49,9 +55,14 @@ RegistryRoot root_of(const Membership& membership);
 // Immutable, so any number of threads and wallets may share one.
 class Registry {
  public:
+  using Ptr = std::shared_ptr<const Registry>;
+
   // Fails on ids that do not count from 0, an unfit name, or a repeated name or key.
   static Result<Registry> of(std::vector<Member> members);
-  static Result<Registry> read(const ledger::Fields& fields, const ledger::ContractId& contract);
+  // Takes some milliseconds. Fails before the genesis.
+  static Result<Ptr> read(const ledger::Fields& fields);
+  // Whether a seal with these changes calls for a new Registry.
+  static bool is_outdated_by(std::span<const ledger::FieldChange> changes);
 
   const RegistryRoot& root() const { return levels_.back().front(); }
   const std::vector<Member>& members() const { return members_; }  // Indexed by id.

@@ -12,7 +12,7 @@ const ledger::ContractId& contract() {
 }
 
 State::State(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount capacity,
-             notes::Registry registry, const crypto::Point& sum_key)
+             notes::Registry::Ptr registry, const crypto::Point& sum_key)
     : scope_{ledger, contract()},
       terms_(terms),
       capacity_(capacity),
@@ -20,16 +20,20 @@ State::State(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount c
       sum_key_(sum_key) {}
 
 Result<State::Ptr> State::read(const ledger::LedgerId& ledger, const ledger::Fields& fields) {
+  return notes::Registry::read(fields).and_then(
+      [&](notes::Registry::Ptr registry) { return read(ledger, fields, std::move(registry)); });
+}
+
+Result<State::Ptr> State::read(const ledger::LedgerId& ledger, const ledger::Fields& fields,
+                               notes::Registry::Ptr registry) {
   const auto terms = decode<Terms>(fields.value(contract(), kTermsField));
   const auto capacity = decode<notes::Amount>(fields.value(contract(), kCapacityField));
   if (!terms || !capacity) return fail("no_pool", "this ledger has no credit pool");
-  return notes::Registry::read(fields, contract()).and_then([&](notes::Registry&& registry) {
-    return of(ledger, *terms, *capacity, std::move(registry));
-  });
+  return of(ledger, *terms, *capacity, std::move(registry));
 }
 
 Result<State::Ptr> State::of(const ledger::LedgerId& ledger, const Terms& terms,
-                             notes::Amount capacity, notes::Registry registry) {
+                             notes::Amount capacity, notes::Registry::Ptr registry) {
   const std::optional<crypto::Point> sum_key = crypto::Point::decode(terms.sum_key);
   if (!sum_key || *sum_key == crypto::Point()) {
     return fail("no_pool", "the pool's terms have no key to encrypt its total under");

@@ -36,26 +36,29 @@ class State {
 
   // Fails before the pool is founded.
   static Result<Ptr> read(const ledger::LedgerId& ledger, const ledger::Fields& fields);
+  // The same, but quick, since it shares the registry that was read from these fields.
+  static Result<Ptr> read(const ledger::LedgerId& ledger, const ledger::Fields& fields,
+                          notes::Registry::Ptr registry);
   static Result<Ptr> of(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount capacity,
-                        notes::Registry registry);
+                        notes::Registry::Ptr registry);
   // Whether a seal with these changes calls for a new State. Only acts make such changes.
   static bool is_outdated_by(std::span<const ledger::FieldChange> changes);
 
   const notes::Scope& scope() const { return scope_; }
   const Terms& terms() const { return terms_; }
   notes::Amount capacity() const { return capacity_; }
-  const notes::Registry& registry() const { return registry_; }
+  const notes::Registry& registry() const { return *registry_; }
   // An addend for `outstanding`.
   crypto::CiphertextBytes encrypt(notes::Amount change, const crypto::Scalar& randomness) const;
 
  private:
   State(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount capacity,
-        notes::Registry registry, const crypto::Point& sum_key);
+        notes::Registry::Ptr registry, const crypto::Point& sum_key);
 
   notes::Scope scope_;
   Terms terms_;
   notes::Amount capacity_;
-  notes::Registry registry_;
+  notes::Registry::Ptr registry_;
   crypto::FixedBase sum_key_;
 };
 

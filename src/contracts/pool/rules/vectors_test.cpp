@@ -19,7 +19,9 @@ RequestWitness sample_grant() {
                             .value();
   const Terms terms{.sum_key = crypto::Point::generator_times(crypto::Scalar::of(7)).encode()};
   RequestWitness witness;
-  witness.state = State::of(ledger::LedgerId{{1}}, terms, {1000}, registry).value();
+  witness.state =
+      State::of(ledger::LedgerId{{1}}, terms, {1000}, std::make_shared<notes::Registry>(registry))
+          .value();
   witness.key = spending_key(seed(0));
   witness.sender = registry.membership(0);
   witness.counterparty = registry.membership(1);
