@@ -23,7 +23,9 @@ struct HttpClientOptions {
 };
 
 // Errors: `unreachable` and `busy` mean that the request was never sent. After `timeout`,
-// `connection_lost` or `bad_response`, the server may have acted on it.
+// `connection_lost` or `bad_response`, the server may have acted on it. HTTP/2 also names the
+// failures of a handshake: `untrusted_certificate` for the server's, and `certificate_expired` or
+// `certificate_rejected` when the server refuses ours.
 using HttpDone = Callback<Result<HttpResponse>>;
 
 // Connections to one server, made when first needed. Open and destroy it on any

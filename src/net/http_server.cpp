@@ -11,8 +11,8 @@ namespace {
 constexpr size_t kMostRefusalsAtOnce = 128;
 
 struct Load {
-  std::atomic<size_t> connections = 0;
-  std::atomic<size_t> incoming_bytes = 0;
+  std::shared_ptr<Occupancy> occupancy;
+  std::atomic<size_t> refusals = 0;  // Connections that are being told that there is no room.
 };
 
 // One thread and the connections that it serves.
@@ -33,10 +33,21 @@ class Shard final : ServerSession::Owner {
 
   EventLoop& loop() { return *loop_; }
 
-  void serve(Descriptor socket, bool admitted) {
-    loop_->post([this, socket = std::move(socket), admitted]() mutable {
-      const auto session =
-          std::make_shared<ServerSession>(*loop_, options_, static_cast<Owner&>(*this), admitted);
+  void serve(Descriptor socket) {
+    const auto slot = std::make_shared<std::weak_ptr<ServerSession>>();
+    auto seat = load_.occupancy->admit(network_of(socket), [loop = loop_, slot] {
+      loop->post([slot] {
+        if (const Session session = slot->lock()) session->abort({"idle", "it made no request"});
+      });
+    });
+    if (!seat) {
+      if (load_.refusals >= kMostRefusalsAtOnce) return;
+      ++load_.refusals;
+    }
+    loop_->post([this, slot, socket = std::move(socket), seat = std::move(seat)]() mutable {
+      const auto session = std::make_shared<ServerSession>(
+          *loop_, options_, static_cast<Owner&>(*this), std::move(seat));
+      *slot = session;
       sessions_.insert(session);
       session->accept(std::move(socket));
     });
@@ -61,11 +72,9 @@ class Shard final : ServerSession::Owner {
              Responder(std::make_shared<Exchange>(loop_, session, id, std::move(gauge))));
   }
 
-  std::atomic<size_t>& incoming_bytes() override { return load_.incoming_bytes; }
-
   void on_ended(ServerSession& session) override {
+    if (!session.check_admitted()) --load_.refusals;
     sessions_.erase(&session);
-    --load_.connections;
   }
 
   const HttpServerOptions& options_;
@@ -78,7 +87,9 @@ class Shard final : ServerSession::Owner {
 class ShardedServer final : public HttpServer {
  public:
   ShardedServer(HttpServerOptions options, HttpHandler handler)
-      : options_(std::move(options)), handler_(std::move(handler)) {
+      : options_(std::move(options)),
+        handler_(std::move(handler)),
+        load_{std::make_shared<Occupancy>(options_.max_connections, options_.max_incoming_bytes)} {
     while (shards_.size() < std::max(options_.threads, 1U)) {
       shards_.push_back(std::make_unique<Shard>(options_, handler_, load_));
     }
@@ -92,7 +103,7 @@ class ShardedServer final : public HttpServer {
     loop.call([&] {
       outcome =
           Listener::open(loop, options_.listen, [this](Descriptor socket) {
-            accept(std::move(socket));
+            shards_[accepted_++ % shards_.size()]->serve(std::move(socket));
           }).map([&](Listener opened) { port_ = listener_.emplace(std::move(opened)).port(); });
     });
     return outcome;
@@ -101,12 +112,6 @@ class ShardedServer final : public HttpServer {
   uint16_t port() const override { return port_; }
 
  private:
-  void accept(Descriptor socket) {
-    if (load_.connections >= options_.max_connections + kMostRefusalsAtOnce) return;
-    const bool admitted = load_.connections++ < options_.max_connections;
-    shards_[accepted_++ % shards_.size()]->serve(std::move(socket), admitted);
-  }
-
   const HttpServerOptions options_;
   const HttpHandler handler_;
   Load load_;

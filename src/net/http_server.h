@@ -39,7 +39,11 @@ struct HttpServerOptions {
   size_t max_body_bytes = 1 << 20;
   // If set, it may lower `max_body_bytes` for a request, of which only the header has come.
   std::function<size_t(const HttpRequest&)> body_limit;
-  size_t max_incoming_bytes = 256 << 20;  // Of unfinished bodies, over all connections.
+  // If set, it sees each request's header before the body is read, and may refuse it with a reply.
+  // Like `body_limit`, it runs on the server's threads and must not block.
+  std::function<std::optional<HttpReply>(const HttpRequest&)> screen;
+  // One address gets at most half of each of these two, and less when others use them too.
+  size_t max_incoming_bytes = 256 << 20;  // Of unfinished requests, over all connections.
   size_t max_connections = 16'000;
   size_t max_stream_backlog_bytes = 4 << 20;
   // The longest wait for a whole request, or for the client to take more of a reply.

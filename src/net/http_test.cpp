@@ -131,7 +131,7 @@ TEST_F(HttpTest, Http2CarriesEverythingOnOneConnectionThatOutlivesATimeout) {
 }
 
 TEST_P(EitherVersion, ManyRequestsShareAFewConnectionsAndEachGetsItsOwnAnswer) {
-  options.max_connections = 3;
+  options.max_connections = 6;  // One address gets half.
   serve();
   const auto client = open({address, trust, 3});
   std::vector<std::future<Result<HttpResponse>>> answers(100);
@@ -235,7 +235,7 @@ TEST_P(EitherVersion, AResponderMayOutliveTheServer) {
 
 TEST_P(EitherVersion, RefusesWhatIsPastALimitWithoutRunningTheHandler) {
   options.body_limit = [](const HttpRequest& head) { return head.path() == "/" ? SIZE_MAX : 10; };
-  options.max_incoming_bytes = 500'000;
+  options.max_incoming_bytes = 1'000'000;  // One address gets half.
   serve();
   EXPECT_EQ(fetch_once(post(20 << 20)).value().status, 413);
   EXPECT_EQ(fetch_once({"POST", "/small", {}, Bytes(11)}).value().status, 413);
@@ -248,6 +248,39 @@ TEST_P(EitherVersion, RefusesWhatIsPastALimitWithoutRunningTheHandler) {
   EXPECT_THAT(send_raw("hello\r\n\r\n"), HasSubstr("bad_http"));
   EXPECT_EQ(requests, 0);
   EXPECT_EQ(fetch_once(post(400'000)).value().status, 200);
+}
+
+TEST_P(EitherVersion, AScreenRefusesARequestBeforeItsBodyComes) {
+  options.screen = [](const HttpRequest& head) -> std::optional<HttpReply> {
+    if (find_header(head.headers, "Authorization")) return std::nullopt;
+    return error_reply(401, "who", "say who you are");
+  };
+  serve();
+  EXPECT_THAT(send_raw("POST / HTTP/1.1\r\nContent-Length: 1000\r\n\r\n"), HasSubstr(" 401 "));
+  EXPECT_EQ(fetch_once({.target = "/"}).value().status, 401);
+  EXPECT_EQ(fetch_once(post(400'000)).value().status, 401);
+  EXPECT_EQ(requests, 0);
+  EXPECT_EQ(fetch_once({"POST", "/", {{"Authorization", "me"}}, Bytes(9)}).value().status, 200);
+}
+
+TEST_P(EitherVersion, SilentConnectionsGiveWayEvenToTheirOwnAddress) {
+  options.max_connections = 8;
+  serve();
+  const auto early = open({address, trust});
+  ASSERT_TRUE(begin(*early, post(1)).get());
+  std::vector<std::shared_ptr<RawClient>> silent;
+  while (silent.size() < 20) {
+    const auto& client = silent.emplace_back(std::make_shared<RawClient>(loop, trust));
+    loop.call([&] { client->connect(address, address.host); });
+    bool settled = false;
+    ASSERT_TRUE(eventually([&] {
+      loop.call([&] { settled = client->is_established() || client->is_closed(); });
+      return settled;
+    }));
+  }
+  EXPECT_EQ(fetch_once(post(1)).value().status, 200);
+  EXPECT_EQ(begin(*early, post(1)).get().value().status, 200);
+  loop.call([&] { std::ranges::for_each(silent, &RawClient::close); });
 }
 
 TEST_P(EitherVersion, SaysWhenItIsFull) {

@@ -1,5 +1,6 @@
 #include "net/identity.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <openssl/rand.h>
 
@@ -137,6 +138,16 @@ Result<std::chrono::sys_seconds> expiry_of(const std::string& certificate_pem) {
     return fail("bad_certificate", "the certificate's expiry is not a date");
   }
   return std::chrono::sys_seconds(std::chrono::seconds(timegm(&calendar)));
+}
+
+Result<> check_current(const std::string& certificate_pem, std::string_view what) {
+  const auto expiry = expiry_of(certificate_pem);
+  PLEDGER_TRY(expiry);
+  if (*expiry >= std::chrono::system_clock::now()) return {};
+  return fail("certificate_expired",
+              fmt::format("{}: the certificate expired on {:%F}; its authority must renew it, with "
+                          "`pledger certificate renew`",
+                          what, fmt::gmtime(expiry->time_since_epoch().count())));
 }
 
 Result<Identity> read_identity(const std::filesystem::path& path) {

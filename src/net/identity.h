@@ -36,6 +36,9 @@ Result<Identity> renew(const Identity& authority, const Identity& old);
 
 Result<std::chrono::sys_seconds> expiry_of(const std::string& certificate_pem);
 
+// Fails with `certificate_expired`, in a message that begins with `what`, such as a file's name.
+Result<> check_current(const std::string& certificate_pem, std::string_view what);
+
 // One PEM file holds the certificate and then the key. Only its owner may read it.
 Result<Identity> read_identity(const std::filesystem::path& path);
 Result<> write_identity(const std::filesystem::path& path, const Identity& identity);

@@ -25,4 +25,11 @@ inline tl::unexpected<Error> fail_at(const Address& server, std::string code,
   return fail(std::move(code), to_string(server) + ": " + why);
 }
 
+// A connection that fails over a certificate has carried no request, and the caller needs the
+// cause.
+inline bool is_about_certificate(const Error& reason) {
+  return reason.code == "untrusted_certificate" || reason.code == "certificate_expired" ||
+         reason.code == "certificate_rejected";
+}
+
 }  // namespace pledger::net

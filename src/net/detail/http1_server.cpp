@@ -12,12 +12,14 @@ class Http1Server final : public ServerProtocol {
  public:
   explicit Http1Server(ServerSession& session) : session_(session) {
     await_request();
-    if (const Result<> admitted = session.check_admitted(); !admitted) refuse(admitted.error());
+    if (const Result<> admitted = session.check_admitted(); !admitted) {
+      refuse(ServerSession::refusal_for(admitted.error()));
+    }
   }
 
   size_t on_data(ByteView bytes) override {
     if (phase_ != Phase::reading) return keep_alive_ ? 0 : bytes.size();
-    const Result<size_t> used = parse(bytes);
+    const Parsed used = parse(bytes);
     if (!used) {
       refuse(used.error());
       return bytes.size();
@@ -78,6 +80,9 @@ class Http1Server final : public ServerProtocol {
   }
 
  private:
+  // How many bytes were used, or the reply that refuses the request.
+  using Parsed = tl::expected<size_t, HttpReply>;
+
   enum class Phase { reading, handling, streaming, replying, lingering };
 
   void enter(Phase phase) {
@@ -92,14 +97,19 @@ class Http1Server final : public ServerProtocol {
     enter(Phase::reading);
   }
 
-  Result<size_t> parse(ByteView bytes) {
-    size_t header_bytes = 0;
-    if (!parser_->has_header()) {
-      Result<size_t> used = parser_->feed(bytes);
-      if (!used || !parser_->has_header() || parser_->is_done()) return used;
-      PLEDGER_TRY(admit_body());
-      header_bytes = *used;
-    }
+  Parsed parse(ByteView bytes) {
+    if (parser_->has_header()) return parse_body(bytes, 0).map_error(ServerSession::refusal_for);
+    Parsed used = parser_->feed(bytes).map_error(ServerSession::refusal_for);
+    if (!used || !parser_->has_header()) return used;
+    if (auto refusal = session_.screen(parser_->message))
+      return tl::unexpected(*std::move(refusal));
+    if (parser_->is_done()) return used;
+    return admit_body()
+        .and_then([&] { return parse_body(bytes, *used); })
+        .map_error(ServerSession::refusal_for);
+  }
+
+  Result<size_t> parse_body(ByteView bytes, size_t header_bytes) {
     const Result<size_t> used = parser_->feed(bytes.subspan(header_bytes));
     PLEDGER_TRY(used);
     if (!parser_->is_done())
@@ -128,10 +138,10 @@ class Http1Server final : public ServerProtocol {
     session_.dispatch(0, gauge_, std::move(message));
   }
 
-  void refuse(const Error& error) {
-    end_reading();
+  void refuse(HttpReply refusal) {
+    head_only_ = end_reading().method == "HEAD";
     keep_alive_ = false;
-    reply(0, ServerSession::refusal_for(error));
+    reply(0, std::move(refusal));
   }
 
   ServerSession& session_;

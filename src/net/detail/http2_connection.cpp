@@ -62,7 +62,9 @@ void Http2Connection::on_closed(const Error& reason) {
   while (!calls_.empty()) {
     const auto& [id, call] = *calls_.begin();
     const bool sent = may_have_sent_ || call->was_sent_before;
-    finish(id, fail_at(options_.server, sent ? "connection_lost" : "unreachable", reason.message),
+    std::string code = sent ? "connection_lost" : "unreachable";
+    if (is_about_certificate(reason) && !call->was_sent_before) code = reason.code;
+    finish(id, fail_at(options_.server, std::move(code), reason.message),
            has_answered_ && call->repeatable && call->response.status == 0);
   }
 }

@@ -100,6 +100,7 @@ class Http2Server final : public ServerProtocol, Http2Wire::Observer {
   void on_head_ended(RequestId id) override {
     Request* request = find_incoming(id);
     if (request == nullptr) return;
+    if (auto refusal = session_.screen(*request->incoming)) return refuse(id, *std::move(refusal));
     request->body_limit = session_.body_limit(*request->incoming);
     const auto text = find_header(request->incoming->headers, "content-length").value_or("0");
     size_t stated = 0;
@@ -145,9 +146,12 @@ class Http2Server final : public ServerProtocol, Http2Wire::Observer {
   }
 
   void refuse_unless(RequestId id, const Result<>& allowed) {
-    if (allowed) return;
+    if (!allowed) refuse(id, ServerSession::refusal_for(allowed.error()));
+  }
+
+  void refuse(RequestId id, HttpReply refusal) {
     take_message(*find(id));
-    submit(id, ServerSession::refusal_for(allowed.error()));
+    submit(id, std::move(refusal));
   }
 
   void submit(RequestId id, HttpReply reply) {

@@ -58,11 +58,11 @@ struct Http2Wire::Callbacks {
   static int on_frame(nghttp2_session*, const nghttp2_frame* frame, void* user) {
     const nghttp2_frame_hd& header = frame->hd;
     if (header.type != NGHTTP2_HEADERS && header.type != NGHTTP2_DATA) return 0;
-    if ((header.flags & NGHTTP2_FLAG_END_STREAM) != 0) {
-      wire(user).observer_.on_ended(header.stream_id);
-    } else if (header.type == NGHTTP2_HEADERS) {
+    if (header.type == NGHTTP2_HEADERS && frame->headers.cat == NGHTTP2_HCAT_REQUEST) {
       wire(user).observer_.on_head_ended(header.stream_id);
     }
+    if ((header.flags & NGHTTP2_FLAG_END_STREAM) != 0)
+      wire(user).observer_.on_ended(header.stream_id);
     return 0;
   }
 

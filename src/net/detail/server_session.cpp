@@ -15,11 +15,11 @@ unsigned status_for(const Error& error) {
 }  // namespace
 
 ServerSession::ServerSession(EventLoop& loop, const HttpServerOptions& options, Owner& owner,
-                             bool admitted)
+                             std::unique_ptr<Occupancy::Seat> seat)
     : Channel(loop, options.tls, {kReadBytes, options.max_header_bytes + (64 << 10)}),
       options_(options),
       owner_(owner),
-      admitted_(admitted),
+      seat_(std::move(seat)),
       handshake_deadline_(loop.now() + std::min(kHandshakeLimit, options.idle_limit)) {}
 
 void ServerSession::on_established() {
@@ -38,15 +38,22 @@ void ServerSession::on_closed(const Error&) {
 }
 
 void ServerSession::close_if_overdue(Instant now) {
-  const bool refused_long_enough = !admitted_ && now > handshake_deadline_;
+  const bool refused_long_enough = !seat_ && now > handshake_deadline_;
   if (refused_long_enough || (protocol_ ? protocol_->is_overdue(now) : now > handshake_deadline_)) {
     abort({"idle", "the client has gone silent"});
   }
 }
 
 Result<> ServerSession::check_admitted() const {
-  if (admitted_) return {};
+  if (seat_) return {};
   return fail("too_many_connections", "the server has no room for another connection; try later");
+}
+
+std::optional<HttpReply> ServerSession::screen(const HttpMessage& head) {
+  std::optional<HttpReply> refusal;
+  if (options_.screen) refusal = options_.screen(describe(head));
+  if (!refusal) seat_->keep();
+  return refusal;
 }
 
 size_t ServerSession::body_limit(const HttpMessage& head) const {
@@ -55,10 +62,8 @@ size_t ServerSession::body_limit(const HttpMessage& head) const {
 }
 
 Result<> ServerSession::count_body(size_t& counted, size_t size) {
-  const size_t change = size - std::exchange(counted, size);  // A fall wraps round, rightly.
-  if (change == 0) return {};
-  const size_t total = owner_.incoming_bytes() += change;
-  if (total <= options_.max_incoming_bytes) return {};
+  const size_t before = std::exchange(counted, size);
+  if (before == size || seat_->resize(before, size)) return {};
   return fail("busy", "the server is receiving too much at once; try later");
 }
 

@@ -4,6 +4,7 @@
 
 #include "net/detail/channel.h"
 #include "net/detail/http_message.h"
+#include "net/detail/occupancy.h"
 #include "net/http_server.h"
 
 namespace pledger::net {
@@ -40,12 +41,12 @@ class ServerSession final : public Channel {
     virtual ~Owner() = default;
     virtual void on_request(ServerSession& session, RequestId id,
                             std::shared_ptr<RequestGauge> gauge, HttpRequest request) = 0;
-    virtual std::atomic<size_t>& incoming_bytes() = 0;  // Of the whole server.
     virtual void on_ended(ServerSession& session) = 0;
   };
 
-  // One that is not `admitted` only tells the client that the server is full.
-  ServerSession(EventLoop& loop, const HttpServerOptions& options, Owner& owner, bool admitted);
+  // One with no `seat` only tells the client that the server is full.
+  ServerSession(EventLoop& loop, const HttpServerOptions& options, Owner& owner,
+                std::unique_ptr<Occupancy::Seat> seat);
 
   ServerProtocol& protocol() { return *protocol_; }
   void close_if_overdue(Instant now);
@@ -54,6 +55,8 @@ class ServerSession final : public Channel {
   const HttpServerOptions& options() const { return options_; }
   Instant idle_deadline() const { return loop().now() + options_.idle_limit; }
   Result<> check_admitted() const;
+  // The refusal of a request, if its header alone earns one.
+  std::optional<HttpReply> screen(const HttpMessage& head);
   size_t body_limit(const HttpMessage& head) const;
   // Changes an unfinished body's share of the server's limit from `counted` to `size`.
   Result<> count_body(size_t& counted, size_t size);
@@ -70,7 +73,7 @@ class ServerSession final : public Channel {
 
   const HttpServerOptions& options_;
   Owner& owner_;
-  const bool admitted_;
+  const std::unique_ptr<Occupancy::Seat> seat_;
   const Instant handshake_deadline_;
   std::string client_name_;
   std::string client_host_;

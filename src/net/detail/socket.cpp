@@ -113,6 +113,17 @@ std::string Socket::remote_host() const {
   return state_->socket.remote_endpoint(ignored).address().to_string();
 }
 
+std::string network_of(const Descriptor& socket) {
+  tcp::endpoint peer;
+  auto size = static_cast<socklen_t>(peer.capacity());
+  if (::getpeername(socket.get(), peer.data(), &size) != 0) return {};
+  if (peer.address().is_v4()) return peer.address().to_string();
+  const asio::ip::address_v6 address = peer.address().to_v6();
+  const auto bytes = address.to_bytes();
+  constexpr size_t kPrefixBytes = 8;
+  return {bytes.begin(), address.is_v4_mapped() ? bytes.end() : bytes.begin() + kPrefixBytes};
+}
+
 struct Listener::State : std::enable_shared_from_this<State> {
   State(EventLoop& loop, Callback<Descriptor> on_accept)
       : loop(loop), acceptor(loop.reactor().context), on_accept(std::move(on_accept)) {}

@@ -29,6 +29,9 @@ class Socket {
   std::unique_ptr<State> state_;
 };
 
+// What limits count as one client: an IPv4 address, or the /64 of an IPv6 address.
+std::string network_of(const Descriptor& socket);
+
 // Make and destroy it on its loop.
 class Listener {
  public:

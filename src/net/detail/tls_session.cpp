@@ -93,11 +93,23 @@ Result<> TlsSession::encrypt(ByteView plain) {
 }
 
 Error TlsSession::describe_failure() const {
-  std::string message = take_openssl_error();
+  const int reason = ERR_GET_REASON(ERR_peek_error());
+  const std::string message = take_openssl_error();
   if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
-    message += std::string(": ") + X509_verify_cert_error_string(verdict);
+    return {"untrusted_certificate", message + ": " + X509_verify_cert_error_string(verdict)};
   }
-  return {"tls", message};
+  switch (reason) {
+    case SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED:
+      return {"certificate_expired", message};
+    case SSL_R_SSLV3_ALERT_BAD_CERTIFICATE:
+    case SSL_R_SSLV3_ALERT_UNSUPPORTED_CERTIFICATE:
+    case SSL_R_TLSV1_ALERT_UNKNOWN_CA:
+    case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
+    case SSL_R_TLSV13_ALERT_CERTIFICATE_REQUIRED:
+      return {"certificate_rejected", message};
+    default:
+      return {"tls", message};
+  }
 }
 
 Fingerprint TlsSession::peer_root() const {
