@@ -1,1 +1,2 @@
-pledger_part(wallet_link DEPS pledger_protocol pledger_net TEST_DEPS pledger_wallet_testing)
+pledger_part(wallet_link DEPS pledger_protocol pledger_net
+             TEST_DEPS pledger_wallet_testing pledger_relay)

@@ -86,6 +86,11 @@ Duration Client::longest_wait() const {
   return calls_.empty() ? Duration{} : loop_.now() - calls_.begin()->second.began;
 }
 
+std::optional<Error> Client::obstacle() const {
+  if (std::min(longest_wait(), loop_.now() - answered_at_) < kOutageShowsAfter) return std::nullopt;
+  return obstacles_.explain(loop_.now());
+}
+
 Client::CallId Client::begin(protocol::Call call, Done done) {
   const CallId id = ++counts_.calls;
   calls_[id] = {.call = std::make_shared<protocol::Call>(std::move(call)),

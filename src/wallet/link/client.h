@@ -6,6 +6,7 @@
 
 #include "ledger/genesis.h"
 #include "protocol/call.h"
+#include "wallet/link/obstacles.h"
 #include "wallet/link/pace.h"
 #include "wallet/link/routes.h"
 #include "wallet/link/throttle.h"
@@ -56,10 +57,15 @@ class Client {
 
   // Whether most validators were late or `busy` just now, or records wait their turn.
   bool overloaded() const;
+  // How many transactions the wallet should have between the start of a proof and its verdict. It
+  // is the one sign that the ledger is busy, and is never below 1.
+  size_t limit() const { return admission_.limit(loop_.now()); }
   // How many more records the caller may be making or have submitted, if none is to go stale here.
   size_t room() const;
   // How long the oldest open call has waited.
   Duration longest_wait() const;
+  // Why calls get no answer, once none has had one for a while.
+  std::optional<Error> obstacle() const;
   const Validators& validators() const { return *validators_; }
   const Counts& counts() const { return counts_; }
 
@@ -114,6 +120,8 @@ class Client {
   std::shared_ptr<const Validators> validators_;
   ValidatorPicker picker_;
   Routes routes_;
+  Obstacles obstacles_;
+  Instant answered_at_;
   Pace pace_;
   Strain strain_;
   Window window_;

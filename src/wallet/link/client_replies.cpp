@@ -29,6 +29,7 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
   routes_.on_returned(copy.route);
   const auto reply = reply_in(response, reply_key);
   if (!reply) {
+    obstacles_.on_failure(response, loop_.now());
     const bool is_limited = response.status == Response::kTooManyCalls;
     if (!is_limited && !routes_.is_down(copy.route)) picker_.on_failed(copy.validator, loop_.now());
     return on_setback(copy, is_limited);
@@ -36,6 +37,7 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
   routes_.on_reply(copy.route);
   if (observer_) observer_(*reply);
   if (is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);
+  obstacles_.on_declined(reply->answer, loop_.now());
   picker_.on_declined(copy.validator, loop_.now());
   on_setback(copy, reply->answer == Answer::busy);
 }
@@ -62,6 +64,8 @@ void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {
 
 void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
   learn_from(copy, reply);
+  obstacles_.on_answer();
+  answered_at_ = loop_.now();
   std::optional<OpenCall> call = end(copy.call);
   if (!call) return;
   for (const uint32_t earlier : call->waiting_on) {

@@ -63,7 +63,8 @@ class HttpsTransport final : public Transport {
             Callback<Response> done) {
     client(server).request(request, timeout,
                            [done = std::move(done)](Result<net::HttpResponse> response) mutable {
-                             done(response ? response_of(std::move(*response)) : Response{});
+                             done(response ? response_of(std::move(*response))
+                                           : Response{.failure = response.error()});
                            });
   }
 

@@ -10,11 +10,14 @@ struct Response {
   static constexpr int kNone = 0;  // The connection failed, or the time ran out.
   static constexpr int kOk = 200;
   static constexpr int kNotYet = 204;
+  static constexpr int kNotForThisLedger = 400;  // The validator cannot open the envelope.
+  static constexpr int kBarred = 403;
   static constexpr int kTooManyCalls = 429;
 
   int status = kNone;
   Bytes body;
   std::string feed_signature;
+  Error failure;  // With kNone: the cause, if it is known.
 };
 
 // Used from one loop. Each `done` runs once, on that loop, later than the call and by `timeout`.
