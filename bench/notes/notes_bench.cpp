@@ -39,7 +39,7 @@ BENCHMARK(find_by_tag<notes::find_tags_portably>)->ArgsProduct({{40, 3040}, {500
 void find_by_trial_decryption(benchmark::State& state) {
   const crypto::Key mine = crypto::random_key();
   const crypto::ExchangeKey one_time = crypto::exchange_key(crypto::random_key());
-  const ledger::PeerBox box;
+  const ledger::PeerBox box(ledger::kPeerBoxBytes);
   for ([[maybe_unused]] auto _ : state) {
     benchmark::DoNotOptimize(crypto::decrypt(*crypto::shared_key(mine, one_time), 0, box));
   }

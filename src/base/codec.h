@@ -4,6 +4,7 @@
 // 0 or 1, structs and arrays field by field, vectors and strings behind a 32-bit count, optionals
 // and variants behind one byte. So the order of a struct's fields is part of its format.
 // An enum needs `constexpr E last_value(E)` beside it, and values that count up from 0.
+// A type with a layout of its own has `encode_custom` and `read_custom` beside it.
 #pragma once
 
 #include <bit>
@@ -51,6 +52,8 @@ void encode_to(Sink& sink, const T& value) {
   using namespace codec_detail;
   if constexpr (kIsFlat<T> || std::is_enum_v<T> || std::is_same_v<T, bool>) {
     sink(&value, sizeof value);
+  } else if constexpr (requires { encode_custom(sink, value); }) {
+    encode_custom(sink, value);
   } else if constexpr (kIsList<T> || std::is_same_v<T, ByteView>) {
     encode_to(sink, static_cast<uint32_t>(value.size()));
     if constexpr (kIsFlat<typename T::value_type>) {
@@ -111,6 +114,8 @@ class Decoder {
     using namespace codec_detail;
     if constexpr (kIsFlat<T>) {
       return take(&value, sizeof value);
+    } else if constexpr (requires { read_custom(*this, value); }) {
+      return read_custom(*this, value);
     } else if constexpr (std::is_same_v<T, bool>) {
       return read_bounded<uint8_t>(value, true);
     } else if constexpr (std::is_enum_v<T>) {
@@ -141,6 +146,16 @@ class Decoder {
     }
   }
 
+  // Reads `count` items whose memory is their encoding.
+  template <class List>
+  [[nodiscard]] bool read_flat(List& list, size_t count) {
+    using Item = typename List::value_type;
+    static_assert(codec_detail::kIsFlat<Item>);
+    if (count * sizeof(Item) > rest_.size()) return false;
+    list.resize(count);
+    return take(list.data(), count * sizeof(Item));
+  }
+
  private:
   bool take(void* out, size_t size) {
     if (size > rest_.size()) return false;
@@ -164,9 +179,7 @@ class Decoder {
     if (!read(count) || count > rest_.size()) return false;
     list.clear();
     if constexpr (codec_detail::kIsFlat<Item>) {
-      if (count * sizeof(Item) > rest_.size()) return false;
-      list.resize(count);
-      return take(list.data(), count * sizeof(Item));
+      return read_flat(list, count);
     } else {
       list.reserve(std::min<size_t>(count, rest_.size() / sizeof(Item) + 1));
       while (list.size() < count) {

@@ -47,7 +47,7 @@ std::string glimpse(ByteView bytes) { return to_hex(bytes.first(4)) + ".."; }
 std::string describe_row(const ledger::Seal& seal, size_t row) {
   const ledger::DetailRow& detail = seal.detail.rows[row];
   return fmt::format("{} {} {} {:>5}", glimpse(detail.nullifiers.front()),
-                     glimpse(seal.scan.rows[row].leaf), glimpse(encode(detail.own_box)),
+                     glimpse(seal.scan.rows[row].leaf), glimpse(detail.own_box),
                      encoded_size(seal.scan.rows[row], detail, seal.evidence.records[row]));
 }
 

@@ -4,6 +4,11 @@
 
 namespace pledger::ledger {
 
+Format format_of(const Fields& fields) {
+  const ByteView value = fields.value(kSystem, kFormatField);
+  return value.empty() ? Format::v1 : Format{value.front()};
+}
+
 RecordId id_of(const LedgerId& ledger, const Motion& motion) {
   return crypto::hash<RecordId>("pledger.motion", ledger, motion);
 }

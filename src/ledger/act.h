@@ -2,6 +2,7 @@
 #pragma once
 
 #include "crypto/signature.h"
+#include "ledger/fields.h"
 #include "ledger/transaction.h"
 
 namespace pledger::ledger {
@@ -10,7 +11,8 @@ namespace pledger::ledger {
 inline constexpr ContractId kSystem{};
 inline constexpr const char* kGovernorsField = "governors";  // Items: crypto::SignerKey.
 inline constexpr const char* kContractsField = "contracts";  // Items: deployed ContractIds.
-inline constexpr const char* kActsField = "acts";  // Item: encoded sequence. Value: RecordId.
+inline constexpr const char* kActsField = "acts";      // Item: encoded sequence. Value: RecordId.
+inline constexpr const char* kFormatField = "format";  // The Format's byte. Format 1 has none.
 
 inline constexpr size_t kMaxActBytes = 512 << 10;  // The genesis may be larger.
 
@@ -30,7 +32,16 @@ struct Motion {
   uint64_t sequence = 0;
   std::string title;
   std::vector<Step> steps;
+  // From format 2: what the steps were made from. The ledger does not read it, but puts it in the
+  // scan file, so that a wallet can make the motion again and compare ids.
+  Bytes proposal;
+  Format format = kCurrentFormat;  // Its transactions have this format too.
   bool operator==(const Motion&) const = default;
+
+  static void layout(auto& self, Format format, auto&& fields) {
+    fields(self.sequence, self.title, self.steps);
+    if (format != Format::v1) fields(self.proposal);
+  }
 };
 
 struct Endorsement {
@@ -44,6 +55,11 @@ struct Act {
   std::vector<Endorsement> endorsements;
   bool operator==(const Act&) const = default;
 };
+
+// The format of the records that a ledger with these sealed fields takes. It only ever rises. The
+// seal that raises it is the last of the old format, and its root is the first valid one of the
+// new.
+Format format_of(const Fields& fields);
 
 RecordId id_of(const LedgerId& ledger, const Motion& motion);
 Endorsement endorse(const LedgerId& ledger, const Motion& motion, const crypto::Signer& governor);

@@ -3,49 +3,60 @@
 namespace pledger::ledger {
 namespace {
 
-// The alternatives of Evidence::records, which are written here without being put together.
+// The alternatives of Evidence::records, which are written here without being put in a variant.
 constexpr uint8_t kRemainderIndex = 0;
 constexpr uint8_t kActIndex = 1;
 
-SealFileWriter writer_like(const SealFiles& like, Part part) {
-  constexpr size_t kMostExpectedBytes = 8 << 20;  // A genesis may be far larger than what follows.
-  return SealFileWriter(part, std::min(like[index_of(part)].size() * 3 / 2, kMostExpectedBytes));
+SealFileWriter writer_like(const SealFiles& like, Format format, Part part) {
+  constexpr size_t kMostExpectedBytes = 24 << 20;  // A genesis may be far larger than what follows.
+  return {format, part, std::min(like[index_of(part)].size() * 3 / 2, kMostExpectedBytes)};
 }
 
 }  // namespace
 
-Draft::Draft(const Frontier& start, const SealFiles& like)
-    : frontier_(start),
-      scan_(writer_like(like, Part::scan)),
-      detail_(writer_like(like, Part::detail)),
-      evidence_(writer_like(like, Part::evidence)) {}
+Draft::Draft(Format format, const Frontier& start, const SealFiles& like)
+    : format_(format),
+      frontier_(start),
+      scan_(writer_like(like, format, Part::scan)),
+      detail_(writer_like(like, format, Part::detail)),
+      evidence_(writer_like(like, format, Part::evidence)) {}
 
 void Draft::add(const Prepared& prepared) {
+  PLEDGER_CHECK(format_of(prepared.record) == format_);
   if (const auto* transaction = std::get_if<Transaction>(&prepared.record)) {
     const Statement& statement = transaction->statement;
     add_rows(statement, prepared.transactions.front().leaf);
-    evidence_.add(kRemainderIndex, statement.contract, statement.anchor, statement.transcript,
-                  statement.notes, transaction->proof);
+    evidence_.add(kRemainderIndex,
+                  Remainder{statement.contract, statement.anchor, statement.transcript,
+                            statement.notes, transaction->proof, statement.keys, format_});
     return;
   }
   auto effects = prepared.transactions.begin();
   for (const Transaction* transaction : transactions_of(prepared.record)) {
     add_rows(transaction->statement, effects++->leaf);
   }
-  add_rows({}, crypto::hash<TreeHash>("pledger.act-leaf", prepared.id));
-  evidence_.add(kActIndex, std::get<Act>(prepared.record));
+  const Act& act = std::get<Act>(prepared.record);
+  acts_.push_back({end(), prepared.id, act.motion.proposal});
+  add_rows({.leaf = crypto::hash<TreeHash>("pledger.act-leaf", prepared.id)}, DetailRow{});
+  evidence_.add(kActIndex, act);
 }
 
 void Draft::add_rows(const Statement& statement, const TreeHash& leaf) {
-  frontier_.append(leaf);
-  scan_.add(leaf, statement.delivery);
-  detail_.add(statement.nullifiers, statement.own_box);
+  add_rows({leaf, statement.delivery}, detail_row_of(statement));
+}
+
+void Draft::add_rows(const ScanRow& scan, const DetailRow& detail) {
+  frontier_.append(scan.leaf);
+  scan_.add_row(scan);
+  detail_.add_row(detail);
 }
 
 SealFiles Draft::close(SealHeader& header, const std::vector<FieldChange>& changes) {
+  header.format = format_;
   header.end = frontier_.size;
   header.root = frontier_.root();
-  SealFiles files{std::move(scan_).finish(header, changes), std::move(detail_).finish(header),
+  SealFiles files{finish_scan(std::move(scan_), header, changes, acts_),
+                  std::move(detail_).finish(header),
                   std::move(evidence_).finish(header, refusals_)};
   write_header(header, files);
   return files;

@@ -9,10 +9,10 @@ namespace pledger::ledger {
 // and added to the tree as it comes, so that closing the seal holds up no receipt.
 class Draft {
  public:
-  Draft() : Draft(Frontier{}) {}
   // It makes room for files a little larger than `like`.
-  explicit Draft(const Frontier& start, const SealFiles& like = {});
+  Draft(Format format, const Frontier& start, const SealFiles& like = {});
 
+  Format format() const { return format_; }
   const Frontier& frontier() const { return frontier_; }
   Position end() const { return frontier_.size; }
   const std::vector<Refusal>& refusals() const { return refusals_; }
@@ -20,16 +20,19 @@ class Draft {
   void add(const Prepared& prepared);
   void add(const Refusal& refusal) { refusals_.push_back(refusal); }
 
-  // Fills in the header's end, root and part hashes. Nothing may be added afterwards.
+  // Fills in the header's format, end, root and part hashes. Nothing may be added afterwards.
   SealFiles close(SealHeader& header, const std::vector<FieldChange>& changes);
 
  private:
+  void add_rows(const ScanRow& scan, const DetailRow& detail);
   void add_rows(const Statement& statement, const TreeHash& leaf);
 
+  Format format_;
   Frontier frontier_;
   SealFileWriter scan_;
   SealFileWriter detail_;
   SealFileWriter evidence_;
+  std::vector<ActNotice> acts_;
   std::vector<Refusal> refusals_;
 };
 

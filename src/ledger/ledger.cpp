@@ -34,20 +34,35 @@ class Ledger::State {
         },
         [&](const Transaction& transaction) { return run(transaction.statement, addends); }};
     const Script note{kSystem, {Insert{kActsField, encode(motion.sequence), encode(prepared.id)}}};
+    const Format before = format_of(fields.current());
     const bool holds =
         std::ranges::all_of(motion.steps,
                             [&](const Step& step) { return std::visit(run_step, step); }) &&
         run_step(note);
-    return settle(prepared, holds);
+    return settle(prepared, holds && format_of(fields.current()) >= before);
   }
 
   // The one way in which a seal becomes the head, whether it was made here or fetched.
   void advance(const SealHeader& header, const Frontier& grown,
                std::span<const FieldChange> changes, std::span<const Refusal> refusals) {
+    const Format before = format();
     fields.advance(changes);
     window.advance(header.root, refusals);
+    // The formats catch repeated requests in different ways. So a proof in the new one must name a
+    // root that covers every transaction of the old one.
+    if (format() != before) window.drop_older_roots();
     frontier = grown;
     head = header;
+  }
+
+  Format format() const { return format_of(fields.sealed()); }
+
+  void raise_format(Format raised) {
+    PLEDGER_CHECK(is_known(raised));
+    if (raised <= format_of(fields.current())) return;
+    std::span<const crypto::Ciphertext> no_addends;
+    fields.run(kSystem, {Assign{kFormatField, encode(raised)}}, no_addends);
+    fields.keep();
   }
 
   Frontier grown_by(const Scan& scan) const {
@@ -62,7 +77,7 @@ class Ledger::State {
   Frontier frontier;
   Window window;
   Replay fields;
-  Draft draft;
+  Draft draft{Format::v1, {}};
 
  private:
   Receipt judge_transaction(const Prepared& prepared) {
@@ -74,7 +89,8 @@ class Ledger::State {
     if (const Receipt* earlier = window.refusal_of(prepared.id)) return *earlier;
 
     std::span<const crypto::Ciphertext> addends = prepared.addends;
-    const Receipt receipt = !window.holds(statement.anchor) ? refuse(Verdict::stale_root)
+    const bool is_current = statement.format == draft.format() && window.holds(statement.anchor);
+    const Receipt receipt = !is_current ? refuse(Verdict::stale_root)
                             : first || any_spent(spends.subspan(1))
                                 ? refuse(Verdict::spent)
                                 : settle(prepared, run(statement, addends));
@@ -91,6 +107,7 @@ class Ledger::State {
     if (is_listed(kActsField, encode(sequence)) || !is_listed(kActsField, encode(sequence - 1))) {
       return refuse(Verdict::out_of_turn);
     }
+    if (act.motion.format != draft.format()) return refuse(Verdict::stale_root);
     const size_t signed_by = std::ranges::count_if(
         prepared.signers, [&](const auto& key) { return is_listed(kGovernorsField, key); });
     if (2 * signed_by <= fields.current().entries(kSystem, kGovernorsField).size()) {
@@ -137,7 +154,7 @@ Ledger::Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoi
   state_->frontier = checkpoint->frontier;
   state_->window = Window(checkpoint->header.number, checkpoint->window, checkpoint->refusals);
   state_->fields.advance(checkpoint->fields);
-  state_->draft = Draft(checkpoint->frontier);
+  state_->draft = Draft(format(), checkpoint->frontier);
 }
 
 Ledger::~Ledger() = default;
@@ -148,6 +165,8 @@ Result<Sealed> Ledger::found(const Motion& founding, uint64_t unix_time_ms) {
   }
   const auto prepared = prepare(state_->id, Act{founding, {}}, {}, SIZE_MAX);
   PLEDGER_TRY(prepared);
+  state_->draft = Draft(founding.format, {});
+  state_->raise_format(founding.format);
   if (state_->enact(founding, *prepared).verdict != Verdict::committed) {
     return fail("bad_genesis", "a step of the founding act does not hold; do the shares add up?");
   }
@@ -171,7 +190,8 @@ void Ledger::carry(std::span<const Refusal> refusals) {
 }
 
 std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bool even_if_empty) {
-  if (end() == head().end && !even_if_empty) return std::nullopt;
+  const bool raises_format = format_of(state_->fields.current()) != format();
+  if (end() == head().end && !even_if_empty && !raises_format) return std::nullopt;
   SealHeader header{.number = head().number + 1,
                     .previous = head_hash(),
                     .closed_at = closed_at,
@@ -180,9 +200,11 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
   const std::vector<FieldChange> changes = state_->fields.unsealed_changes();
   SealFiles files = draft.close(header, changes);
   state_->advance(header, draft.frontier(), changes, draft.refusals());
-  draft = Draft(state_->frontier, files);
+  draft = Draft(format(), state_->frontier, files);
   return Sealed{header, std::move(files)};
 }
+
+void Ledger::raise_format(Format format) { state_->raise_format(format); }
 
 Result<> Ledger::absorb(const Seal& seal) {
   const SealHeader& header = seal.header;
@@ -197,9 +219,11 @@ Result<> Ledger::absorb(const Seal& seal) {
   if (end() > head().end) state_->spent.forget_from(head().end);
   state_->spent.add(*spends);
   state_->advance(header, grown, seal.scan.changes, seal.evidence.refusals);
-  state_->draft = Draft(grown);
+  state_->draft = Draft(format(), grown);
   return {};
 }
+
+Format Ledger::format() const { return state_->format(); }
 
 const SealHeader& Ledger::head() const { return state_->head; }
 

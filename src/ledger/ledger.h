@@ -45,10 +45,15 @@ class Ledger {
   // `even_if_empty`, which lets a log of nothing but refusals be dropped.
   std::optional<Sealed> seal(LogPoint closed_at, uint64_t unix_time_ms, bool even_if_empty = false);
 
+  // The switch: makes the next seal, even an empty one, raise the ledger to `format`. That seal
+  // leaves no older root valid. Does nothing if the ledger has reached that format.
+  void raise_format(Format format);
+
   // Takes the next seal as another replica made it, in place of any unsealed work, without
   // judging again. Changes nothing if it does not follow the last.
   Result<> absorb(const Seal& seal);
 
+  Format format() const;           // Of the records that it takes now.
   const SealHeader& head() const;  // Number 0 before the genesis.
   SealHash head_hash() const;
   Position end() const;  // Unsealed records included.

@@ -29,6 +29,13 @@ Result<> add_step(const Transaction& transaction, Prepared& prepared, const Hint
   if (encoded_size(statement.transcript) > kMaxTranscriptBytes) {
     return fail("invalid", "the transcript is longer than 1,024 bytes");
   }
+  if (statement.format != format_of(prepared.record)) {
+    return fail("invalid", "a transaction is not in the format of its act");
+  }
+  if (statement.keys.size() != shape_of(statement.format).request_keys ||
+      std::ranges::adjacent_find(statement.keys, std::greater_equal{}) != statement.keys.end()) {
+    return fail("invalid", "the request keys are too few, out of order or repeated");
+  }
   prepared.transactions.push_back(effects_of(statement));
   return add_addends(statement.transcript, prepared, hint);
 }
@@ -60,6 +67,12 @@ bool repeats_a_nullifier(const Prepared& prepared) {
 RecordId id_of(const LedgerId& ledger, const Record& record) {
   return std::visit(Overloaded{[](const Transaction& one) { return id_of(one.statement); },
                                [&](const Act& act) { return id_of(ledger, act.motion); }},
+                    record);
+}
+
+Format format_of(const Record& record) {
+  return std::visit(Overloaded{[](const Transaction& one) { return one.statement.format; },
+                               [](const Act& act) { return act.motion.format; }},
                     record);
 }
 

@@ -11,6 +11,8 @@ using Record = std::variant<Transaction, Act>;
 
 RecordId id_of(const LedgerId& ledger, const Record& record);
 
+Format format_of(const Record& record);
+
 // The transactions whose proofs must verify before the record is ordered.
 std::vector<const Transaction*> transactions_of(const Record& record);
 
@@ -36,7 +38,8 @@ Prepared::Effects effects_of(const Statement& statement);
 using Hint = std::optional<crypto::CiphertextHint>;
 Hint hint_for(const Record& record);
 
-// Fails on an oversized transcript or act, a repeated nullifier or an invalid point.
+// Fails on an oversized transcript or act, a repeated nullifier, request keys that are out of
+// order, a transaction in an act of another format, or an invalid point.
 Result<Prepared> prepare(const LedgerId& ledger, Record record, const Hint& hint = {},
                          size_t max_act_bytes = kMaxActBytes);
 

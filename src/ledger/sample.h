@@ -15,19 +15,32 @@ inline crypto::Signer governor(uint32_t index) {
 }
 
 // Deploys both contracts, under governors 0 to 2.
-inline Motion founding() {
+inline Motion founding(Format format = kCurrentFormat) {
   Script script{kSystem,
                 {Insert{kContractsField, encode(kContract)},
                  Insert{kContractsField, encode(kOtherContract)}}};
   for (uint32_t index = 0; index < 3; ++index) {
     script.transcript.emplace_back(Insert{kGovernorsField, encode(governor(index).key())});
   }
-  return {0, "sample", {script}};
+  return {.title = "sample", .steps = {script}, .format = format};
 }
 
-// Different serial numbers give different nullifiers and notes.
-inline Transaction transaction(uint64_t serial, const Anchor& anchor, Transcript transcript = {}) {
-  Statement statement{.contract = kContract, .anchor = anchor, .transcript = std::move(transcript)};
+// Different serial numbers give different nullifiers, notes and request keys.
+inline Transaction transaction(uint64_t serial, const Anchor& anchor, Transcript transcript = {},
+                               Format format = kCurrentFormat) {
+  Statement statement{.contract = kContract,
+                      .anchor = anchor,
+                      .transcript = std::move(transcript),
+                      .format = format};
+  const Shape shape = shape_of(format);
+  statement.own_box.resize(shape.own_box_bytes);
+  statement.delivery.peer_box.resize(shape.peer_box_bytes);
+  statement.keys.resize(shape.request_keys);
+  for (size_t slot = 0; slot < shape.request_keys; ++slot) {
+    const auto hash = crypto::hash<Nullifier>("sample.key", serial, slot);
+    std::copy_n(hash.bytes.begin(), RequestKey::kSize, statement.keys[slot].bytes.begin());
+  }
+  std::ranges::sort(statement.keys);
   for (size_t slot = 0; slot < kNullifiersPerTx; ++slot) {
     statement.nullifiers[slot] = crypto::hash<Nullifier>("sample.nullifier", serial, slot);
   }
@@ -39,10 +52,11 @@ inline Transaction transaction(uint64_t serial, const Anchor& anchor, Transcript
 
 // A founded ledger in memory.
 struct Chain {
+  Format founded_in = kCurrentFormat;
   LedgerId id = crypto::hash<LedgerId>("sample.ledger");
   MemorySpentSet spent;
   Ledger ledger{id, spent};
-  std::vector<Sealed> seals{ledger.found(founding()).value()};
+  std::vector<Sealed> seals{ledger.found(founding(founded_in)).value()};
 
   Anchor anchor() const { return {ledger.head().number, ledger.head().root}; }
   Receipt submit(Record record) {

@@ -7,26 +7,39 @@
 namespace pledger::ledger {
 namespace {
 
-template <class Content>
-Result<Content> read_part(const SealHeader& header, Part part, ByteView file) {
-  const auto content = checked_content(header, part, file);
-  if (!content) {
+// `read` takes the part's content from a decoder.
+template <class Content, class Read>
+Result<Content> read_part(const SealHeader& header, Part part, ByteView file, Read read) {
+  const auto bytes = checked_content(header, part, file);
+  if (!bytes) {
     return fail("damaged", fmt::format("a file of seal {} does not match its hash", header.number));
   }
-  return decode<Content>(*content);
+  Content content;
+  Decoder decoder(*bytes);
+  if (!read(decoder, content) || !decoder.rest().empty()) {
+    return fail("malformed", fmt::format("a file of seal {} is not in its format", header.number));
+  }
+  return content;
 }
 
-template <class Item, class... Rest>
-Bytes write_part(SealHeader& header, Part part, const std::vector<Item>& list,
-                 const Rest&... rest) {
-  SealFileWriter writer(part, preamble_size(part) + encoded_size(list, rest...));
-  for (const Item& item : list) writer.add(item);
-  return std::move(writer).finish(header, rest...);
+template <class Row>
+bool read_rows(Decoder& decoder, Format format, std::vector<Row>& rows) {
+  uint32_t count = 0;
+  if (!decoder.read(count) || count > decoder.rest().size() / row_size<Row>(format)) return false;
+  rows.resize(count);
+  return std::ranges::all_of(rows, [&](Row& row) { return read_unmarked(decoder, format, row); });
+}
+
+template <class Row>
+SealFileWriter write_rows(Format format, Part part, const std::vector<Row>& rows) {
+  SealFileWriter writer(format, part, rows.size() * row_size<Row>(format));
+  for (const Row& row : rows) writer.add_row(row);
+  return writer;
 }
 
 Transaction join(const Remainder& rest, const ScanRow& scan, const DetailRow& detail) {
   return {{rest.contract, rest.anchor, rest.transcript, detail.nullifiers, rest.notes,
-           scan.delivery, detail.own_box},
+           scan.delivery, detail.own_box, rest.keys, rest.format},
           rest.proof};
 }
 
@@ -42,30 +55,59 @@ size_t size_of(const SealFiles& files) {
   return bytes;
 }
 
+ScanRow scan_row_of(const Statement& statement) {
+  return {leaf_of(statement), statement.delivery, statement.format};
+}
+
+DetailRow detail_row_of(const Statement& statement) {
+  return {statement.nullifiers, statement.own_box,
+          statement.format == Format::v1 ? ContractId{} : statement.contract, statement.format};
+}
+
 SealFiles encode_seal(Seal& seal) {
   auto& [header, scan, detail, evidence] = seal;
-  SealFiles files{write_part(header, Part::scan, scan.rows, scan.changes),
-                  write_part(header, Part::detail, detail.rows),
-                  write_part(header, Part::evidence, evidence.records, evidence.refusals)};
+  SealFileWriter records(header.format, Part::evidence);
+  for (const auto& record : evidence.records) records.add(record);
+  SealFiles files{finish_scan(write_rows(header.format, Part::scan, scan.rows), header,
+                              scan.changes, scan.acts),
+                  write_rows(header.format, Part::detail, detail.rows).finish(header),
+                  std::move(records).finish(header, evidence.refusals)};
   write_header(header, files);
   return files;
 }
 
 void write_header(const SealHeader& header, SealFiles& files) {
-  std::ranges::copy(encode(kSealVersion, header), files[index_of(Part::scan)].begin());
+  Bytes& scan_file = files[index_of(Part::scan)];
+  PLEDGER_CHECK(Format{scan_file.front()} == header.format);
+  std::ranges::copy(encode(header), scan_file.begin() + sizeof(Format));
 }
 
 Result<SealHeader> read_header(ByteView scan_file) {
-  const size_t size = std::min(scan_file.size(), preamble_size(Part::scan));
-  return decode_versioned<SealHeader>(kSealVersion, scan_file.first(size));
+  // For a format that is not known, the decoder words the error.
+  const bool is_readable = !scan_file.empty() && is_known(Format{scan_file.front()});
+  const Format format = is_readable ? Format{scan_file.front()} : kCurrentFormat;
+  const size_t size = std::min(scan_file.size(), preamble_size(format, Part::scan));
+  return decode_versioned<SealHeader>(static_cast<uint8_t>(format), scan_file.first(size));
 }
 
 Result<Scan> read_scan(const SealHeader& header, ByteView scan_file) {
-  return read_part<Scan>(header, Part::scan, scan_file);
+  return read_part<Scan>(header, Part::scan, scan_file, [&](Decoder& decoder, Scan& scan) {
+    return read_rows(decoder, header.format, scan.rows) && decoder.read(scan.changes) &&
+           (header.format == Format::v1 || decoder.read(scan.acts));
+  });
 }
 
 Result<Detail> read_detail(const SealHeader& header, ByteView detail_file) {
-  return read_part<Detail>(header, Part::detail, detail_file);
+  return read_part<Detail>(header, Part::detail, detail_file,
+                           [&](Decoder& decoder, Detail& detail) {
+                             return read_rows(decoder, header.format, detail.rows);
+                           });
+}
+
+Result<Evidence> read_evidence(const SealHeader& header, ByteView evidence_file) {
+  return read_part<Evidence>(
+      header, Part::evidence, evidence_file,
+      [](Decoder& decoder, Evidence& evidence) { return decoder.read(evidence); });
 }
 
 Result<Seal> read_seal(const SealFiles& files) {
@@ -76,7 +118,7 @@ Result<Seal> read_seal(const SealFiles& files) {
   PLEDGER_TRY(scan);
   auto detail = read_detail(*header, detail_file);
   PLEDGER_TRY(detail);
-  auto evidence = read_part<Evidence>(*header, Part::evidence, evidence_file);
+  auto evidence = read_evidence(*header, evidence_file);
   PLEDGER_TRY(evidence);
   return Seal{*header, std::move(*scan), std::move(*detail), std::move(*evidence)};
 }

@@ -31,7 +31,13 @@ struct SealHeader {
   Position end = 0;           // Records committed up to and including this seal.
   Root root;
   std::array<PartHash, kParts.size()> parts;
+  Format format = kCurrentFormat;  // Of its rows and files. Filler is always in format 1.
   bool operator==(const SealHeader&) const = default;
+
+  static void layout(auto& self, Format, auto&& fields) {
+    fields(self.number, self.previous, self.closed_at, self.unix_time_ms, self.end, self.root,
+           self.parts);
+  }
 };
 
 // It covers every effect since the genesis, so it is also the digest of the state.
@@ -41,17 +47,52 @@ SealHash hash_of(const SealHeader& header);
 struct ScanRow {
   TreeHash leaf;
   Delivery delivery;
+  Format format = kCurrentFormat;
+
+  static void layout(auto& self, Format format, auto&& fields) {
+    fields(self.leaf);
+    Delivery::layout(self.delivery, format, fields);
+  }
 };
 
 struct DetailRow {
   Nullifiers nullifiers;
   OwnBox own_box;
+  ContractId contract;  // Zero in format 1, whose rows do not name it.
+  Format format = kCurrentFormat;
+
+  static void layout(auto& self, Format format, auto&& fields) {
+    fields(self.nullifiers, Fixed{self.own_box, shape_of(format).own_box_bytes});
+    if (format != Format::v1) fields(self.contract);
+  }
+};
+
+// The bytes that one row takes in a seal's file.
+template <class Row>
+size_t row_size(Format format) {
+  size_t bytes = 0;
+  auto count = [&](const void*, size_t size) { bytes += size; };
+  encode_unmarked(count, format, Row{});
+  return bytes;
+}
+
+// The rows that a transaction has once it commits.
+ScanRow scan_row_of(const Statement& statement);
+DetailRow detail_row_of(const Statement& statement);
+
+// An act, as every wallet learns of it.
+struct ActNotice {
+  Position position = 0;
+  RecordId id;
+  Bytes proposal;
+  bool operator==(const ActNotice&) const = default;
 };
 
 // What every wallet reads. `changes` has the last value of each entry that was written.
 struct Scan {
   std::vector<ScanRow> rows;
   std::vector<FieldChange> changes;
+  std::vector<ActNotice> acts;  // From format 2.
 };
 
 // What restores and viewers read as well.
@@ -66,6 +107,13 @@ struct Remainder {
   Transcript transcript;
   Commitments notes;
   Proof proof;
+  RequestKeys keys;
+  Format format = kCurrentFormat;
+
+  static void layout(auto& self, Format format, auto&& fields) {
+    fields(self.contract, self.anchor, self.transcript, self.notes, self.proof,
+           Fixed{self.keys, shape_of(format).request_keys});
+  }
 };
 
 // A refusal that later state could overturn, kept until its anchor leaves the window.
@@ -91,7 +139,7 @@ struct Seal {
   Evidence evidence;
 };
 
-// A seal's files, indexed by Part. Each starts with a version; the scan file then has the header.
+// A seal's files, indexed by Part. Each starts with its format; the scan file then has the header.
 using SealFiles = std::array<Bytes, kParts.size()>;
 
 size_t size_of(const SealFiles& files);
@@ -105,6 +153,7 @@ void write_header(const SealHeader& header, SealFiles& files);
 Result<SealHeader> read_header(ByteView scan_file);
 Result<Scan> read_scan(const SealHeader& header, ByteView scan_file);
 Result<Detail> read_detail(const SealHeader& header, ByteView detail_file);
+Result<Evidence> read_evidence(const SealHeader& header, ByteView evidence_file);
 Result<Seal> read_seal(const SealFiles& files);
 
 // Puts the committed records together again. Empty for filler.

@@ -13,13 +13,14 @@ crypto::Hasher hasher_of(Part part) {
 
 }  // namespace
 
-size_t preamble_size(Part part) {
-  return part == Part::scan ? encoded_size(kSealVersion, SealHeader{}) : sizeof kSealVersion;
+size_t preamble_size(Format format, Part part) {
+  return sizeof format + (part == Part::scan ? encoded_size(SealHeader{.format = format}) : 0);
 }
 
 std::optional<ByteView> checked_content(const SealHeader& header, Part part, ByteView file) {
-  if (file.size() < preamble_size(part) + kCountBytes || file[0] != kSealVersion) return {};
-  const ByteView content = file.subspan(preamble_size(part));
+  const size_t preamble = preamble_size(header.format, part);
+  if (file.size() < preamble + kCountBytes || Format{file[0]} != header.format) return {};
+  const ByteView content = file.subspan(preamble);
   crypto::Hasher hasher = hasher_of(part);
   hasher(content.data() + kCountBytes, content.size() - kCountBytes);
   hasher(content.data(), kCountBytes);
@@ -27,18 +28,26 @@ std::optional<ByteView> checked_content(const SealHeader& header, Part part, Byt
   return content;
 }
 
-SealFileWriter::SealFileWriter(Part part, size_t expected_bytes)
-    : part_(part), hasher_(hasher_of(part)) {
-  file_.reserve(expected_bytes);
-  file_.resize(preamble_size(part) + kCountBytes);
-  file_.front() = kSealVersion;
+SealFileWriter::SealFileWriter(Format format, Part part, size_t expected_bytes)
+    : format_(format), part_(part), hasher_(hasher_of(part)) {
+  const size_t start = preamble_size(format, part) + kCountBytes;
+  file_.reserve(start + expected_bytes + 2 * kCountBytes);  // Empty lists may follow.
+  file_.resize(start);
+  file_.front() = static_cast<uint8_t>(format);
 }
 
 Bytes SealFileWriter::close(SealHeader& header) {
-  std::memcpy(&file_[preamble_size(part_)], &count_, kCountBytes);
+  PLEDGER_CHECK(header.format == format_);
+  std::memcpy(&file_[preamble_size(format_, part_)], &count_, kCountBytes);
   encode_to(hasher_, count_);
   header.parts[index_of(part_)] = {hasher_.finish()};
   return std::move(file_);
+}
+
+Bytes finish_scan(SealFileWriter writer, SealHeader& header,
+                  const std::vector<FieldChange>& changes, const std::vector<ActNotice>& acts) {
+  return header.format == Format::v1 ? std::move(writer).finish(header, changes)
+                                     : std::move(writer).finish(header, changes, acts);
 }
 
 }  // namespace pledger::ledger

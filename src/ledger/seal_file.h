@@ -1,4 +1,4 @@
-// The layout of one file of a seal: a version, the header if it is the scan file, a list behind
+// The layout of one file of a seal: its format, the header if it is the scan file, a list behind
 // its count, and whatever follows the list. The hash takes the count last, so that a file can be
 // hashed while its list still grows.
 #pragma once
@@ -8,16 +8,28 @@
 
 namespace pledger::ledger {
 
-inline constexpr uint8_t kSealVersion = 1;
-
 // Where the part's content starts.
-size_t preamble_size(Part part);
+size_t preamble_size(Format format, Part part);
 // What follows the preamble, if it is what the header's hash of this part covers.
 std::optional<ByteView> checked_content(const SealHeader& header, Part part, ByteView file);
 
 class SealFileWriter {
  public:
-  explicit SealFileWriter(Part part, size_t expected_bytes = 0);
+  // It makes room for `expected_bytes` of content.
+  SealFileWriter(Format format, Part part, size_t expected_bytes = 0);
+
+  // One row of a scan or detail file.
+  template <class Row>
+  void add_row(const Row& row) {
+    const size_t start = file_.size();
+    auto copy = [&](const void* data, size_t size) {
+      const auto* bytes = static_cast<const uint8_t*>(data);
+      file_.insert(file_.end(), bytes, bytes + size);
+    };
+    encode_unmarked(copy, format_, row);
+    hasher_(file_.data() + start, file_.size() - start);
+    ++count_;
+  }
 
   // One item of the list, whole or field by field.
   template <class... Fields>
@@ -43,10 +55,15 @@ class SealFileWriter {
   }
   Bytes close(SealHeader& header);
 
+  Format format_;
   Part part_;
   Bytes file_;
   uint32_t count_ = 0;
   crypto::Hasher hasher_;
 };
+
+// Ends a scan file with what follows its rows.
+Bytes finish_scan(SealFileWriter writer, SealHeader& header,
+                  const std::vector<FieldChange>& changes, const std::vector<ActNotice>& acts);
 
 }  // namespace pledger::ledger

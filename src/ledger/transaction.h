@@ -1,19 +1,21 @@
+// A transaction: a statement, which has one shape for every contract, and its proof.
 #pragma once
 
+#include "ledger/layout.h"
 #include "ledger/transcript.h"
 
 namespace pledger::ledger {
-
-inline constexpr size_t kNullifiersPerTx = 6;
-inline constexpr size_t kNotesPerTx = 3;
-inline constexpr size_t kMaxTranscriptBytes = 1024;
 
 using Nullifiers = std::array<Nullifier, kNullifiersPerTx>;
 using Commitments = std::array<Commitment, kNotesPerTx>;
 using Salt = Blob<16, struct SaltTag>;
 using Tag = Blob<8, struct TagTag>;
-using OwnBox = Blob<528, struct OwnBoxTag>;
-using PeerBox = Blob<176, struct PeerBoxTag>;
+// Stands for one request. The ledger accepts it only once within the window of roots.
+using RequestKey = Blob<kRequestKeyBytes, struct RequestKeyTag>;
+using RequestKeys = std::vector<RequestKey>;
+// Each box has exactly the size that shape_of gives.
+using OwnBox = Bytes;
+using PeerBox = Bytes;
 using Proof = Blob<192, struct ProofTag>;
 
 // The sealed root that a transaction's inputs are proved against.
@@ -30,6 +32,11 @@ struct Delivery {
   Tag peer_tag;
   PeerBox peer_box;
   bool operator==(const Delivery&) const = default;
+
+  static void layout(auto& self, Format format, auto&& fields) {
+    fields(self.salt, self.own_tag, self.peer_tag,
+           Fixed{self.peer_box, shape_of(format).peer_box_bytes});
+  }
 };
 
 // Everything that a proof binds. All contracts share this shape; only transcripts differ.
@@ -41,7 +48,16 @@ struct Statement {
   Commitments notes;
   Delivery delivery;
   OwnBox own_box;
+  RequestKeys keys;  // As many as shape_of gives, in rising order, with no repeat.
+  Format format = kCurrentFormat;
   bool operator==(const Statement&) const = default;
+
+  static void layout(auto& self, Format format, auto&& fields) {
+    const Shape shape = shape_of(format);
+    fields(self.contract, self.anchor, self.transcript, self.nullifiers, self.notes);
+    Delivery::layout(self.delivery, format, fields);
+    fields(Fixed{self.own_box, shape.own_box_bytes}, Fixed{self.keys, shape.request_keys});
+  }
 };
 
 struct Transaction {

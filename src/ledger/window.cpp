@@ -28,6 +28,15 @@ void Window::advance(const Root& root, std::span<const Refusal> refusals) {
   // Unsealed refusals are a prefix of this seal's, since every replica judges the same order.
   for (const Refusal& refusal : refusals) refuse(refusal);
   sealed_.insert(sealed_.end(), refusals.begin(), refusals.end());
+  drop_expired();
+}
+
+void Window::drop_older_roots() {
+  roots_ = {roots_.back()};
+  drop_expired();
+}
+
+void Window::drop_expired() {
   std::erase_if(sealed_, [&](const Refusal& refusal) {
     if (!has_left(refusal.anchor)) return false;
     receipts_.erase(refusal.id);

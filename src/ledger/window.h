@@ -24,10 +24,15 @@ class Window {
   // Moves on by one seal, which carries `refusals`.
   void advance(const Root& root, std::span<const Refusal> refusals);
 
+  // Leaves only the newest root valid.
+  void drop_older_roots();
+
   std::vector<Root> roots() const { return {roots_.begin(), roots_.end()}; }
   const std::vector<Refusal>& sealed_refusals() const { return sealed_; }
 
  private:
+  void drop_expired();
+
   SealNumber newest_ = 0;
   std::deque<Root> roots_;
   std::vector<Refusal> sealed_;

@@ -11,13 +11,15 @@ constexpr uint64_t kBoxNonce = 0;
 // It has no pieces, so it can never be spent.
 constexpr Content kDummyContent{.count = 0};
 
-template <class Box, class Record>
-Result<Box> seal(const crypto::Key& key, const Record& record) {
-  constexpr size_t kPlainBytes = Box::kSize - crypto::kCipherOverhead;
+constexpr ledger::Shape kShape = ledger::shape_of(ledger::kCurrentFormat);
+
+template <size_t kBoxBytes, class Record>
+Result<Bytes> seal(const crypto::Key& key, const Record& record) {
+  constexpr size_t kPlainBytes = kBoxBytes - crypto::kCipherOverhead;
   Bytes plain = encode_versioned(kBoxVersion, record);
   if (plain.size() > kPlainBytes) return fail("bad_plan", "the record does not fit its box");
   plain.resize(kPlainBytes);
-  return decode<Box>(crypto::encrypt(key, kBoxNonce, plain));
+  return crypto::encrypt(key, kBoxNonce, plain);
 }
 
 template <class Record>
@@ -58,11 +60,11 @@ MadeNotes make_notes(const Scope& scope, MemberId sender, const Channel& own, co
 }
 
 Result<ledger::OwnBox> seal_box(const crypto::Key& key, const OwnRecord& record) {
-  return seal<ledger::OwnBox>(key, record);
+  return seal<kShape.own_box_bytes>(key, record);
 }
 
 Result<ledger::PeerBox> seal_box(const crypto::Key& key, const PeerRecord& record) {
-  return seal<ledger::PeerBox>(key, record);
+  return seal<kShape.peer_box_bytes>(key, record);
 }
 
 std::optional<OwnTransaction> open_own(const Scope& scope, const Registry& registry,

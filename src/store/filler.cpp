@@ -11,10 +11,12 @@ using Seed = Digest<struct SeedTag>;
 template <class Row>
 std::vector<Row> random_rows(const ledger::LedgerId& ledger, ledger::SealNumber number,
                              ledger::Part part, size_t count) {
-  static_assert(std::has_unique_object_representations_v<Row>);
   const auto seed = crypto::hash<Seed>("pledger.filler", ledger, number, part);
+  Bytes bytes(count * ledger::row_size<Row>(kFillerFormat));
+  if (count > 0) randombytes_buf_deterministic(bytes.data(), bytes.size(), seed.bytes.data());
+  Decoder decoder(bytes);
   std::vector<Row> rows(count);
-  if (count > 0) randombytes_buf_deterministic(rows.data(), count * sizeof(Row), seed.bytes.data());
+  for (Row& row : rows) PLEDGER_CHECK(read_unmarked(decoder, kFillerFormat, row));
   return rows;
 }
 
@@ -31,7 +33,7 @@ ledger::Detail filler_detail(const ledger::LedgerId& ledger, ledger::SealNumber 
 
 Filler make_filler(const ledger::LedgerId& ledger, ledger::SealNumber number, size_t rows,
                    const FillerOwners& owners) {
-  Filler filler{{.header = {.number = number},
+  Filler filler{{.header = {.number = number, .format = kFillerFormat},
                  .scan = filler_scan(ledger, number, rows),
                  .detail = filler_detail(ledger, number, rows)}};
   if (owners) owners(number, filler.seal.scan, filler.seal.detail);

@@ -1,4 +1,4 @@
-// Filler seals age a test ledger. Their rows are pseudo-random bytes of the real size.
+// Filler seals age a test ledger. Their rows are pseudo-random bytes.
 #pragma once
 
 #include <algorithm>
@@ -8,6 +8,8 @@
 
 namespace pledger::store {
 
+// Whatever the ledger's own format, since these rows are the smallest.
+inline constexpr ledger::Format kFillerFormat = ledger::Format::v1;
 inline constexpr size_t kFillerRows = 5000;  // As a seal has at 20,000 transactions a second.
 
 constexpr uint64_t filler_rows(uint64_t notes) {
@@ -39,7 +41,7 @@ struct Filler {
   ledger::SealFiles files;
 };
 
-// Of the header, only `number` and `parts` are set.
+// Of the header, only `number`, `format` and `parts` are set.
 Filler make_filler(const ledger::LedgerId& ledger, ledger::SealNumber number, size_t rows,
                    const FillerOwners& owners = {});
 

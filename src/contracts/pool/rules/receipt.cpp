@@ -15,7 +15,8 @@ ledger::Statement statement_of(const notes::Member& member, const Rows& rows, co
           .transcript = {ledger::Equals{"claim", encode(claim, member.keys, rows.scan.leaf)}},
           .nullifiers = rows.detail.nullifiers,
           .delivery = rows.scan.delivery,
-          .own_box = rows.detail.own_box};
+          .own_box = rows.detail.own_box,
+          .format = rows.scan.format};
 }
 
 class ReceiptWitness final : public proof::Witness {

@@ -1,0 +1,39 @@
+// The ledger's formats, and the sizes that every transaction of one format has.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace pledger::ledger {
+
+// In format 1 each request spent a nullifier. Format 2 has request keys and larger boxes.
+enum class Format : uint8_t { v1 = 1, v2 = 2 };
+
+// What this release makes. It reads every earlier format too.
+inline constexpr Format kCurrentFormat = Format::v1;
+
+constexpr bool is_known(Format format) { return format == Format::v1 || format == Format::v2; }
+
+// In both formats.
+inline constexpr size_t kNullifiersPerTx = 6;
+inline constexpr size_t kNotesPerTx = 3;
+inline constexpr size_t kMaxTranscriptBytes = 1024;
+
+// In format 2.
+inline constexpr size_t kRequestKeyBytes = 10;
+inline constexpr size_t kRequestKeysPerTx = 48;
+inline constexpr size_t kOwnBoxBytes = 1800;
+inline constexpr size_t kPeerBoxBytes = 224;  // Every wallet reads this of every transaction.
+
+struct Shape {
+  size_t request_keys = 0;
+  size_t own_box_bytes = 0;
+  size_t peer_box_bytes = 0;
+};
+
+constexpr Shape shape_of(Format format) {
+  return format == Format::v1 ? Shape{0, 528, 176}
+                              : Shape{kRequestKeysPerTx, kOwnBoxBytes, kPeerBoxBytes};
+}
+
+}  // namespace pledger::ledger
