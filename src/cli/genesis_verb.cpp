@@ -7,6 +7,7 @@
 #include "cli/verbs.h"
 #include "consortium/ceremony.h"
 #include "consortium/documents.h"
+#include "consortium/times.h"
 #include "crypto/random.h"
 #include "proof/mock.h"
 #include "validator/server/keys.h"
@@ -79,6 +80,16 @@ Result<> hold_to_one_share(const fs::path& keys, const Founding& founding, notes
   return write_file(record, as_bytes(line), Access::owner_only);
 }
 
+// The draft's time is that of the first seal, and no later seal can precede it.
+Result<> check_not_in_future(const Founding& founding) {
+  constexpr uint64_t kSlackMs = 60'000;
+  if (founding.charter.founded_unix_ms <= wall_clock_ms() + kSlackMs) return {};
+  return fail("bad_founding",
+              fmt::format("the draft is dated {}, which is in the future; check this machine's "
+                          "clock and the drafter's, and start from a new draft",
+                          format_time(founding.charter.founded_unix_ms)));
+}
+
 Result<> open(const OpenOptions& options) {
   const auto founding = read_json(options.draft).and_then(read_founding);
   const auto share = notes::parse_amount(options.share);
@@ -86,6 +97,7 @@ Result<> open(const OpenOptions& options) {
   PLEDGER_TRY(founding);
   PLEDGER_TRY(share);
   PLEDGER_TRY(seed);
+  PLEDGER_TRY(check_not_in_future(*founding));
   const auto opening =
       open_share(*founding, notes::spending_key(*seed), *share, proof::MockProver());
   PLEDGER_TRY(opening);

@@ -189,6 +189,8 @@ Instant Core::next_broadcast() const {
 
 void Core::set_pace(Duration per_voter) { parts_->local.pace_per_voter = per_voter; }
 
+void Core::set_unix_time(uint64_t unix_time_ms) { parts_->local.unix_time_ms = unix_time_ms; }
+
 ReadId Core::read() { return ++parts_->local.last_read; }
 
 void Core::synced(uint64_t sequence, Instant now) {
@@ -240,6 +242,11 @@ std::optional<NodeId> Core::leader() const {
 }
 
 Term Core::term() const { return parts_->local.term(); }
+
+uint64_t Core::majority_time_ms(Instant now) const {
+  if (parts_->leader) return parts_->leader->majority_time_ms(now);
+  return leader() ? parts_->local.majority_time_ms : 0;
+}
 
 bool Core::available(Instant now) const {
   const Local& local = parts_->local;

@@ -68,6 +68,8 @@ class Core {
   Instant next_broadcast() const;
   // Replaces `Config::pace_per_voter`, from the next broadcast on.
   void set_pace(Duration per_voter);
+  // This node's calendar. The core only passes it on, and times nothing by it.
+  void set_unix_time(uint64_t unix_time_ms);
   // Starts a linearizable read. The core keeps asking, across leaders, until `Output::read`
   // covers the id; the host gives up when it likes.
   ReadId read();
@@ -95,6 +97,9 @@ class Core {
 
   std::optional<NodeId> leader() const;
   Term term() const;
+  // The latest Unix time that a majority of all the voters' clocks have reached, so a minority can
+  // delay it but not advance it. A follower gives its leader's word. 0 if it is not known.
+  uint64_t majority_time_ms(Instant now) const;
   // Whether to take clients' work: the node is trusted, can write, is in a quorum, and is
   // less than `quorum_timeout` behind it.
   bool available(Instant now) const;

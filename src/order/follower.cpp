@@ -56,6 +56,7 @@ void Follower::on_append(Append append, bool is_for_this_start, Instant now) {
     seals_wanted_ = append.base;
   }
   note_contact(append, now);
+  local_.majority_time_ms = append.majority_time_ms;
   local_.trusted_voters = append.trusted_voters;
   local_.recovery.note_trusted_voters(append.trusted_voters);
 }
@@ -137,6 +138,7 @@ void Follower::acknowledge() {
 
   ack_.matched = std::max(ack_.matched, matched);
   ack_.read = read;
+  ack_.unix_time_ms = local_.unix_time_ms;
   owes_ack_ = false;
   standing_sent_ = standing;
   local_.send(leader_.id, leader_.nonce, ack_);

@@ -55,6 +55,7 @@ void Leader::on_ack(const Sender& from, const Ack& ack, Instant now) {
   }
   meet(from);
   voter.heard_at = now;
+  voter.unix_time_ms = ack.unix_time_ms;
   voter.acknowledge(ack, local_.log, next_serial_);
   ask_read(voter, ack.read);
 }
@@ -68,6 +69,7 @@ bool Leader::advance(Instant now) {
   own.standing = local_.recovery.standing();
   own.matched = local_.log.synced_index();
   own.heard_at = now;
+  own.unix_time_ms = local_.unix_time_ms;
   own.acked_serial = next_serial_;
   if (local_.last_read > local_.confirmed_read.through) ask_read(own, local_.last_read);
 
@@ -77,6 +79,7 @@ bool Leader::advance(Instant now) {
   if (now - *local_.quorum_contact_at >= local_.config.step_down_timeout) return false;
   if (now < heartbeat_at_) return true;
   check_contact(now);
+  local_.majority_time_ms = majority_time_ms(now);
   succession_.advance(is_slow(now), voters_, now);
   return !hand_over(now);
 }
@@ -111,6 +114,15 @@ void Leader::confirm_reads() {
     voter.has_notice |= voter.reads.confirm(confirmed_serial_, local_.commit);
   }
   local_.confirm(self().reads.confirmed());
+}
+
+// A clock does not depend on a disk, so a recovering voter's counts like any other. A voter that
+// has gone silent does not count, or clocks that were wrong one after another could add up.
+uint64_t Leader::majority_time_ms(Instant now) {
+  return highest_supported([&](const Progress& voter) {
+    const bool counts = voter.is_responsive(local_.config, now);
+    return Support{Standing::trusted, 0, counts ? voter.unix_time_ms : 0};
+  });
 }
 
 void Leader::check_contact(Instant now) {
@@ -201,6 +213,7 @@ Append Leader::next_append(Progress& voter, bool is_heartbeat, Instant now) {
   const int64_t age_ms = voter.standing ? age / std::chrono::milliseconds(1) : INT64_MAX;
   message.contact_age_ms = std::min<int64_t>(age_ms, UINT32_MAX);
   message.trusted_voters = local_.trusted_voters;
+  message.majority_time_ms = local_.majority_time_ms;
   message.rejoined_at = committed_rejoin(voter);
   message.read = voter.reads.confirmed();
   voter.has_notice = false;

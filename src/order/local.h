@@ -45,7 +45,9 @@ struct Local {
   std::optional<Instant> quorum_contact_at;
   // The last such contact at which everything then committed is now committed here too.
   std::optional<Instant> current_at;
-  NodeId trusted_voters = 0;  // By the leader's last count.
+  NodeId trusted_voters = 0;      // By the leader's last count.
+  uint64_t unix_time_ms = 0;      // This node's own clock.
+  uint64_t majority_time_ms = 0;  // As the leader last worked it out.
   std::vector<Outgoing> outbox;
 };
 

@@ -38,11 +38,12 @@ struct Append {
   Point previous;
   std::vector<Entry> entries;
   Point commit;
-  Point base;                   // The leader has dropped its log up to here.
-  bool wants_ack = false;       // Even if there is nothing new to acknowledge.
-  uint32_t contact_age_ms = 0;  // Since the leader heard from both a quorum and the receiver.
-  NodeId trusted_voters = 0;    // Those that the leader hears, itself included.
-  bool hands_over = false;      // The leader has resigned, and the receiver should campaign.
+  Point base;                     // The leader has dropped its log up to here.
+  bool wants_ack = false;         // Even if there is nothing new to acknowledge.
+  uint32_t contact_age_ms = 0;    // Since the leader heard from both a quorum and the receiver.
+  NodeId trusted_voters = 0;      // Those that the leader hears, itself included.
+  uint64_t majority_time_ms = 0;  // See Core::majority_time_ms.
+  bool hands_over = false;        // The leader has resigned, and the receiver should campaign.
   // These two hold only for the start of the receiver that `Message::to_nonce` names.
   Index rejoined_at = 0;  // Where its rejoin has committed, or zero.
   ConfirmedRead read;
@@ -53,6 +54,7 @@ struct Ack {
   Index matched = 0;            // Synced, and known to equal this leader's log.
   std::optional<Point> resume;  // The last Append did not fit: try after this entry.
   ReadId read = 0;              // The newest read that awaits confirmation, or zero.
+  uint64_t unix_time_ms = 0;    // The sender's clock.
 };
 
 // Tells a leader or candidate of an earlier term that it is over.

@@ -32,6 +32,7 @@ struct Progress {
   uint64_t rewound_at = 0;  // Refusals of earlier broadcasts have been dealt with.
 
   Instant heard_at;
+  uint64_t unix_time_ms = 0;  // Its clock at `heard_at`.
   uint64_t acked_serial = 0;
   uint64_t asked_serial = 0;  // The last broadcast that it will acknowledge.
   Index commit_sent = 0;

@@ -6,7 +6,11 @@
 namespace pledger::protocol {
 
 // Asks how far the ledger has committed, as a quorum confirms after the call arrives.
-struct Confirm {};
+struct Confirm {
+  // If this is the next seal, the ledger closes it soon, even with nothing in it. The answer does
+  // not wait for that.
+  ledger::SealNumber wanted_seal = 0;
+};
 
 using Call = std::variant<Confirm, ledger::Record>;
 

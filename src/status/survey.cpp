@@ -9,7 +9,8 @@
 namespace pledger::status {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, seal, position,
-                                   may_fail, waiting_for, disk_low, certificate_expiry, problem)
+                                   may_fail, waiting_for, disk_low, clock_error_ms,
+                                   certificate_expiry, problem)
 
 namespace {
 
@@ -40,6 +41,11 @@ std::string warnings_of(const Standing& standing) {
       std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + kNotice);
   std::string warnings;
   if (standing.disk_low) warnings += "  its disk is nearly full";
+  if (standing.clock_error_ms != 0) {
+    warnings += fmt::format("  its clock is {} s {} the majority's",
+                            std::abs(standing.clock_error_ms) / 1000,
+                            standing.clock_error_ms > 0 ? "ahead of" : "behind");
+  }
   if (standing.certificate_expiry < soon) warnings += "  renew its certificate";
   return standing.problem.empty() ? warnings : warnings + "  " + standing.problem;
 }

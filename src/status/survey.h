@@ -21,6 +21,7 @@ struct Standing {
   uint32_t may_fail = 0;              // Known only to a leader.
   std::vector<uint32_t> waiting_for;  // The validators without which it has no quorum.
   bool disk_low = false;
+  int64_t clock_error_ms = 0;
   int64_t certificate_expiry = INT64_MAX;  // In Unix seconds.
   std::string problem;
 };

@@ -13,11 +13,12 @@ class VirtualProcess : public Loop, public Workers {
   explicit VirtualProcess(Loop& world) : world_(world) {}
 
   Instant now() const override { return world_.now(); }
-  uint64_t unix_time_ms() const override { return world_.unix_time_ms(); }
+  uint64_t unix_time_ms() const override { return world_.unix_time_ms() + calendar_error_ms_; }
   void post(Task task) final { after_in_world({}, std::move(task)); }
   void run(Task work) final { post(std::move(work)); }
   void after(Duration delay, Task task) override { after_in_world(delay, std::move(task)); }
 
+  void set_calendar_error(std::chrono::milliseconds error) { calendar_error_ms_ = error.count(); }
   void pause() { is_paused_ = true; }
   void resume() {
     is_paused_ = false;
@@ -45,6 +46,7 @@ class VirtualProcess : public Loop, public Workers {
 
  private:
   Loop& world_;
+  int64_t calendar_error_ms_ = 0;
   bool is_alive_ = true;
   bool is_paused_ = false;
   std::list<Task> waiting_;

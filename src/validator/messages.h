@@ -87,6 +87,11 @@ struct MarkWanted {
   order::Index last = 0;
 };
 
+// Asks the leader for the next seal although nothing has committed, so that it dates the present.
+struct EmptySealWanted {
+  ledger::SealNumber number = 0;
+};
+
 // Part of an encoded Message.
 struct Piece {
   uint64_t message = 0;  // The same in all its pieces.
@@ -97,7 +102,7 @@ struct Piece {
 
 using Message = std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted,
                              Proposal, SealsWanted, SealCopies, SealClaim, Piece, Mark, MarkWanted,
-                             CheckDeclined, Ping, Pong>;
+                             CheckDeclined, Ping, Pong, EmptySealWanted>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

@@ -58,6 +58,8 @@ void Metrics::show(const Status& status) {
   gauge("may_fail", "How many more validators may fail with commits going on")
       .Set(status.order.may_fail);
   gauge("disk_free_bytes", "Free space in the data folder").Set(status.disk_free_bytes);
+  gauge("clock_error_seconds", "How far its clock is ahead of the majority's; 0 if they agree")
+      .Set(status.clock_error_ms / 1000.0);
   gauge("seal", "The newest seal").Set(status.seal);
   gauge("position", "Committed records").Set(status.position);
 }

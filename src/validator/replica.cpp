@@ -34,6 +34,7 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
                 std::move(storage.log_contents), ordering_events()),
       proposer_(context, pace_, bodies_, exchange_, ordering_),
       sealing_(context, ordering_, replay_),
+      clock_check_(context),
       signer_choice_(context),
       signing_(context, checks_, signer_choice_, known_leader()),
       spreading_(context, pace_, signing_, exchange_, bodies_, ordering_, proposer_,
@@ -96,6 +97,7 @@ void Replica::receive(ValidatorId from, Message message) {
                  },
                  [&](SealCopies& copies) { take_seals(from, std::move(copies)); },
                  [&](const SealClaim& claim) { agreement_.receive(from, claim); },
+                 [&](const EmptySealWanted& wanted) { sealing_.receive(wanted); },
                  [&](const Piece& piece) { join(from, piece); },
                  [&](const Mark& mark) { cross_check_.receive(from, mark); },
                  [&](const MarkWanted& wanted) { cross_check_.receive(from, wanted); },
@@ -126,8 +128,9 @@ void Replica::submit(Submission submission, Respond respond) {
   intake_.submit(std::move(submission), std::move(respond));
 }
 
-void Replica::confirm(Respond respond) {
+void Replica::confirm(const protocol::Confirm& call, Respond respond) {
   if (!is_ready()) return respond({protocol::Answer::unavailable});
+  sealing_.want(call.wanted_seal);
   confirmations_.confirm(std::move(respond));
 }
 
@@ -138,6 +141,7 @@ Status Replica::status() const {
           .catching_up = catch_up_.is_behind(),
           .has_disk_space = upkeep_.has_disk_space(),
           .disk_free_bytes = upkeep_.disk_free_bytes(),
+          .clock_error_ms = clock_check_.error_ms(),
           .seal = head().seal.number,
           .seal_hash = head().seal_hash,
           .position = head().end};
@@ -226,6 +230,7 @@ void Replica::tick() {
   update_state();
   withdraw_if_history_is_late();
   pace_.tick(head().end);
+  clock_check_.tick(ordering_.core().majority_time_ms(now));
   signer_choice_.tick();
   intake_.tick();
   spreading_.tick();

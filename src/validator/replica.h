@@ -2,6 +2,7 @@
 
 #include "validator/batches/cosigning.h"
 #include "validator/batches/spreading.h"
+#include "validator/commit/clock_check.h"
 #include "validator/commit/held_results.h"
 #include "validator/commit/sealing.h"
 #include "validator/commit/upkeep.h"
@@ -27,7 +28,7 @@ class Replica {
   void receive(ValidatorId from, Message message);
   void connection_closed(ValidatorId peer);
   void submit(Submission submission, Respond respond);
-  void confirm(Respond respond);
+  void confirm(const protocol::Confirm& call, Respond respond);
   void report_damage(ledger::SealNumber number) { repair_.report(number); }
   void lower_max_old_disks(ValidatorId count) { ordering_.tell().lower_max_old_disks(count); }
 
@@ -74,6 +75,7 @@ class Replica {
   Ordering ordering_;
   Proposer proposer_;
   Sealing sealing_;
+  ClockCheck clock_check_;
   SignerChoice signer_choice_;
   Signing signing_;
   Spreading spreading_;

@@ -45,6 +45,10 @@ class ConsortiumTest(unittest.TestCase):
         self.assertIn("took another share", pledger(
             "genesis", "open", world.public / "draft.json", "--keys", world.folder / "alder/keys",
             "--share=1", "--out", world.public / "x", exits=1).stderr)
+        self.assertIn("which is in the future", pledger(
+            "genesis", "open", altered(world.public / "draft.json", drafted="2099-01-01T00:00:00Z"),
+            "--keys", world.folder / "alder/keys", "--share=1", "--out", world.public / "x",
+            exits=1).stderr)
         self.grant("alder", "mill", "50000")
         world.ask("mill", "wallet", "draw", "INV-1", "1250.50")
 

@@ -37,6 +37,16 @@ class Reader {
   std::vector<notes::Scanner> scanners_;
 };
 
+void check_times(const std::vector<ledger::Seal>& seals, World& world) {
+  const auto time_of = [](const ledger::Seal& seal) { return seal.header.unix_time_ms; };
+  for (size_t at = 1; at < seals.size(); ++at) {
+    world.report.require(time_of(seals[at]) > time_of(seals[at - 1]), Promise::time_is_true,
+                         "a seal is dated no later than the one before");
+  }
+  world.report.require(time_of(seals.back()) < world.scheduler.unix_time_ms() + kUsualClockErrorMs,
+                       Promise::time_is_true, "a seal is dated in the future");
+}
+
 }  // namespace
 
 Balances after_sending(const Balances& balances, const pool::Request& request) {
@@ -58,6 +68,7 @@ FinalLedger::FinalLedger(World& world, const std::vector<ledger::Seal>& seals)
   for (MemberId member = 0; member < kMembers; ++member) {
     accounts[member].balances_before[0] = founding_.opening[member];
   }
+  check_times(seals, world);
   const Reader reader(founding_);
   for (const ledger::Seal& seal : std::span(seals).subspan(1)) {
     const std::vector<ledger::Record> records = ledger::records_of(seal).value();

@@ -112,9 +112,14 @@ void Faults::slow_link() {
   }
 }
 
+// Any number of clocks may be slow, but only a minority is ever fast.
 void Faults::jump_calendar() {
   const ValidatorId id = victim();
-  if (validators_.is_up(id)) validators_[id].process->jump_calendar(dice_.one_in(2) ? 30h : -30h);
+  if (!validators_.is_up(id)) return;
+  const bool is_fast = id < (validators_.size() - 1) / 2 && !dice_.one_in(4);
+  const std::chrono::hours error = dice_.any_of({0h, 30h, 960h, 87'600h});
+  world_.trace("set the calendar of v{} {} h {}", id, error.count(), is_fast ? "fast" : "slow");
+  validators_[id].process->set_calendar_error(is_fast ? error : -error);
 }
 
 }  // namespace pledger::sim

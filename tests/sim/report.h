@@ -22,6 +22,7 @@ enum class Promise : uint8_t {
   reads_own_writes,   // A wallet shows a prefix of its history, with all that it has answered.
   books_balance,      // Each wallet ends with the balances that the ledger implies.
   acts_bind_at_once,  // A freeze or suspension holds from its own commit to that of its lifting.
+  time_is_true,       // Seals' times rise, and a minority of clocks cannot advance them.
   nothing_leaks,      // No amount or reference is in a log, a message or a validator's disk.
   all_are_answered,   // In the calm, every request gets its answer and every validator recovers.
 };
@@ -30,7 +31,7 @@ inline constexpr std::array kPromiseNames{
     "commit_survives",   "one_history",     "nullifier_once",   "verdict_is_right",
     "root_window",       "reads_are_fresh", "minority_refuses", "exactly_once",
     "refusal_is_true",   "saved_is_kept",   "reads_own_writes", "books_balance",
-    "acts_bind_at_once", "nothing_leaks",   "all_are_answered"};
+    "acts_bind_at_once", "time_is_true",    "nothing_leaks",    "all_are_answered"};
 
 // Counts that show what the seeds reached.
 enum class Count : uint8_t {

@@ -6,7 +6,6 @@ namespace pledger::sim {
 namespace {
 
 constexpr uint64_t kMaxStepsInOneRun = 2'000'000;
-constexpr int64_t kStartUnixMs = 1'800'000'000'000;
 constexpr int64_t kMille = 1000;
 constexpr int64_t kMaxDriftPerMille = 50;
 
@@ -45,11 +44,11 @@ Process::Process(Scheduler& scheduler, Dice& dice, std::string name)
       name_(std::move(name)),
       origin_(dice.between(1s, 1000h)),
       rate_per_mille_(kMille - kMaxDriftPerMille + dice.below(2 * kMaxDriftPerMille + 1)),
-      calendar_ms_(kStartUnixMs + dice.below(60'000)) {}
+      usual_error_ms_(dice.below(kUsualClockErrorMs)) {}
 
 Instant Process::now() const { return origin_ + scheduler_.elapsed() * rate_per_mille_ / kMille; }
 
-uint64_t Process::unix_time_ms() const { return calendar_ms_ + scheduler_.elapsed() / 1ms; }
+uint64_t Process::unix_time_ms() const { return VirtualProcess::unix_time_ms() + usual_error_ms_; }
 
 void Process::after(Duration delay, Task task) {
   const Duration due = now() - origin_ + std::clamp<Duration>(delay, {}, 1000h);

@@ -11,9 +11,13 @@ namespace pledger::sim {
 
 class Process;
 
+// A clock that is not called wrong is ahead by less than this.
+inline constexpr uint64_t kUsualClockErrorMs = 60'000;
+
 class Scheduler {
  public:
   Duration elapsed() const { return loop_.now().time_since_epoch(); }
+  uint64_t unix_time_ms() const { return loop_.unix_time_ms(); }
   uint64_t steps() const { return steps_; }
   const Process* running() const { return running_; }
 
@@ -45,7 +49,6 @@ class Process final : public testing::VirtualProcess {
   Workers& add_pool(const Duration* slowest) { return add_workers(slowest, false); }
 
   const std::string& name() const { return name_; }
-  void jump_calendar(std::chrono::milliseconds jump) { calendar_ms_ += jump.count(); }
 
  private:
   class Threads;
@@ -59,7 +62,7 @@ class Process final : public testing::VirtualProcess {
   std::string name_;
   Instant origin_;
   int64_t rate_per_mille_;
-  int64_t calendar_ms_;
+  int64_t usual_error_ms_;
   std::vector<std::unique_ptr<Workers>> workers_;
 };
 

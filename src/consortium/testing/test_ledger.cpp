@@ -126,8 +126,10 @@ Result<ledger::Receipt> TestLedger::apply(ledger::Record record) {
   });
 }
 
-void TestLedger::seal() {
-  if (const auto sealed = ledger_.seal({seals_.size(), 1}, unix_time_ms_)) keep(*sealed);
+void TestLedger::seal(bool even_if_empty) {
+  if (const auto sealed = ledger_.seal({seals_.size(), 1}, unix_time_ms_, even_if_empty)) {
+    keep(*sealed);
+  }
 }
 
 void TestLedger::commit(notes::MemberId member, const pool::Request& request) {

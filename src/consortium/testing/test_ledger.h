@@ -68,7 +68,7 @@ class TestLedger {
   Result<ledger::Receipt> submit(ledger::Record record);
   // The same, without looking at proofs.
   Result<ledger::Receipt> apply(ledger::Record record);
-  void seal();
+  void seal(bool even_if_empty = false);
   // Takes a seal that was made elsewhere.
   void absorb(const ledger::SealFiles& files);
   void set_time(uint64_t unix_time_ms) { unix_time_ms_ = unix_time_ms; }

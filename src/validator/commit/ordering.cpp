@@ -77,6 +77,7 @@ void Ordering::drain() {
   const Instant now = context_.now();
   events_.before_output(now);
   core_.set_pace(pace_.broadcast_gap_per_voter());
+  core_.set_unix_time(context_.threads.loop.unix_time_ms());
   order::Output output = core_.drain(now);
   wake_alarm_.ring_by(output.wake_at);
   if (output.write) write(std::move(*output.write));

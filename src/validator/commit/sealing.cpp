@@ -22,21 +22,38 @@ void Sealing::progressed(const Progress& progress) {
 
 void Sealing::leader_changed() { last_seal_bound_ = ordering_.core().status(context_.now()).last; }
 
+void Sealing::want(ledger::SealNumber number) {
+  const std::optional<ValidatorId> leader = ordering_.core().leader();
+  if (!leader || number != replay_.head().seal.number + 1) return;
+  const EmptySealWanted wanted{number};
+  ordering_.leads() ? receive(wanted) : context_.send(*leader, wanted);
+}
+
+void Sealing::receive(const EmptySealWanted& wanted) {
+  if (!ordering_.leads() || wanted.number != replay_.head().seal.number + 1) return;
+  wanted_ = wanted.number;
+  alarm_.ring_by(next_);
+}
+
 bool Sealing::has_work() const {
   const Head& head = replay_.head();
   return ordering_.leads() && head.applied >= last_seal_bound_ &&
-         (head.end > head.seal.end || log_is_too_long());
+         (head.end > head.seal.end || seals_even_if_empty());
 }
 
 // Only a seal lets the log go, so refusals and replayed calls alone would fill memory and disk.
-bool Sealing::log_is_too_long() const {
-  return replay_.head().unsealed_bytes > context_.setup.policy.max_unsealed_bytes;
+bool Sealing::seals_even_if_empty() const {
+  const Head& head = replay_.head();
+  return wanted_ > head.seal.number ||
+         head.unsealed_bytes > context_.setup.policy.max_unsealed_bytes;
 }
 
 void Sealing::propose() {
   if (!has_work()) return;
   if (context_.now() < next_) return alarm_.ring_by(next_);
-  const CloseSeal command{context_.threads.loop.unix_time_ms(), log_is_too_long()};
+  const uint64_t time_ms = std::max(ordering_.core().majority_time_ms(context_.now()),
+                                    replay_.head().seal.unix_time_ms + 1);
+  const CloseSeal command{time_ms, seals_even_if_empty()};
   if (const auto point = ordering_.tell().propose(encode_command(command))) {
     last_seal_bound_ = point->index;
   } else {

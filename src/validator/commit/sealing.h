@@ -6,6 +6,8 @@ namespace pledger::validator {
 
 // On the leader, closes a seal once something has committed. Seals are never closer than
 // kSealGap, even after a stall or a change of leader, so the window of 64 lasts at least 16 s.
+//
+// A seal is dated by a majority of the validators' clocks, and always later than the one before.
 class Sealing {
  public:
   static constexpr Duration kSealGap = 250ms;
@@ -14,16 +16,20 @@ class Sealing {
 
   void progressed(const Progress& progress);
   void leader_changed();
+  // Has the leader close this seal, if it is the next, even with nothing in it.
+  void want(ledger::SealNumber number);
+  void receive(const EmptySealWanted& wanted);
 
  private:
   bool has_work() const;
-  bool log_is_too_long() const;
+  bool seals_even_if_empty() const;
   void propose();
 
   Context& context_;
   Ordering& ordering_;
   const Replay& replay_;
   order::Index last_seal_bound_ = 0;  // No seal in the log comes after this entry.
+  ledger::SealNumber wanted_ = 0;
   Instant next_;
   Alarm alarm_;
 };

@@ -72,14 +72,16 @@ void Calls::serve(ByteView envelope, HttpRespond respond) {
     is_valid = checked.has_value();
     if (checked) submission = std::move(*checked);
   }
-  context_.threads.loop.post([this, is_valid, submission = std::move(submission),
+  const auto* asked = opened->call ? std::get_if<protocol::Confirm>(&*opened->call) : nullptr;
+  const protocol::Confirm confirm = asked != nullptr ? *asked : protocol::Confirm{};
+  context_.threads.loop.post([this, is_valid, confirm, submission = std::move(submission),
                               key = opened->reply_key, respond = std::move(respond)]() mutable {
     Respond answer = sealing_replies(key, std::move(respond));
     Replica* replica = supervisor_.replica();
     if (!is_valid) return answer({Answer::invalid});
     if (replica == nullptr) return answer({Answer::unavailable});
     submission ? replica->submit(std::move(*submission), std::move(answer))
-               : replica->confirm(std::move(answer));
+               : replica->confirm(confirm, std::move(answer));
   });
 }
 

@@ -107,6 +107,10 @@ void Cluster::kill(ValidatorId id) {
 
 void Cluster::pause(ValidatorId id) { machines_[id]->process->pause(); }
 
+void Cluster::set_calendar_error(ValidatorId id, std::chrono::milliseconds error) {
+  machines_[id]->process->set_calendar_error(error);
+}
+
 void Cluster::resume(ValidatorId id) { machines_[id]->process->resume(); }
 
 bool Cluster::is_up(ValidatorId id) const { return machines_[id]->node.has_value(); }

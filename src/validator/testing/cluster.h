@@ -39,6 +39,7 @@ class Cluster {
   void kill(ValidatorId id);
   void pause(ValidatorId id);
   void resume(ValidatorId id);
+  void set_calendar_error(ValidatorId id, std::chrono::milliseconds error);  // Until it restarts.
   bool is_up(ValidatorId id) const;
   store::MemoryFileSystem& disk(ValidatorId id);
   // For its next start. Every validator begins with a MockVerifier that costs nothing.

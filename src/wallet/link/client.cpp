@@ -63,8 +63,8 @@ Client::CallId Client::submit(ledger::Record record, Done done) {
   return id;
 }
 
-Client::CallId Client::confirm(Done done) {
-  const CallId id = begin(protocol::Confirm{}, std::move(done));
+Client::CallId Client::confirm(Done done, protocol::Confirm call) {
+  const CallId id = begin(call, std::move(done));
   send_copy(id, calls_.at(id));
   routes_.survey_if_due();
   return id;

@@ -48,7 +48,7 @@ class Client {
   CallId submit(ledger::Record record, Done done);
   // The answer is `confirmed`. It also finds a quick validator and a near relay, so
   // a `submit` in the next seconds is quick even if half of the validators are silent.
-  CallId confirm(Done done);
+  CallId confirm(Done done, protocol::Confirm call = {});
   // Stops sending. A record that was already sent may still commit.
   void cancel(CallId call);
 

@@ -29,7 +29,7 @@ FakeNetwork::FakeNetwork(testing::VirtualLoop& loop, consortium::TestLedger& led
 void FakeNetwork::keep_sealing() {
   loop_.after(kSealInterval, [this] {
     ledger_.set_time(loop_.unix_time_ms());
-    ledger_.seal();
+    ledger_.seal(wanted_seal_ == ledger_.seals().size() + 1);
     keep_sealing();
   });
 }
@@ -95,7 +95,10 @@ protocol::Reply FakeNetwork::answer(Health health, const Result<protocol::Call>&
   if (health == Health::busy) return {Answer::busy};
   committed_ = std::max(committed_, ledger_.seals().back().header.end);
   const auto* record = std::get_if<ledger::Record>(&call.value());
-  if (record == nullptr) return {Answer::confirmed, {.position = committed_}};
+  if (record == nullptr) {
+    wanted_seal_ = std::max(wanted_seal_, std::get<protocol::Confirm>(*call).wanted_seal);
+    return {Answer::confirmed, {.position = committed_}};
+  }
   const auto receipt = ledger_.submit(*record);
   if (!receipt) return {Answer::invalid};
   if (receipt->verdict == ledger::Verdict::committed) {

@@ -89,6 +89,7 @@ class FakeNetwork final : public Transport {
   crypto::Signer signer_{crypto::random_key()};  // Validator 0 signs the whole feed.
   std::shared_ptr<const Client::Validators> directory_;
   std::vector<ledger::SealFiles> files_;
+  ledger::SealNumber wanted_seal_ = 0;
   ledger::Position committed_ = 0;
   Instant link_free_at_;
   Instant verifier_free_at_;

@@ -1,0 +1,33 @@
+// Closes a period of the ledger's time, for statements.
+#pragma once
+
+#include "wallet/sync/follower.h"
+
+namespace pledger::wallet {
+
+// An idle ledger makes no seals, so its newest seal says nothing about the time since. This has the
+// ledger close one, even an empty one, and waits until the wallet has read it.
+// Used from one loop. Callbacks run later than the call, and never after destruction.
+class FreshSeal {
+ public:
+  FreshSeal(Loop& loop, Client& client, Follower& follower)
+      : loop_(loop), client_(client), follower_(follower) {}
+
+  // Gives a Unix time in milliseconds. The wallet has read every seal that is, or ever will be,
+  // dated before it, and those hold all that had committed before this call.
+  // Fails with `catching_up` if that takes longer than `patience`.
+  void await(Duration patience, Callback<Result<uint64_t>> done);
+
+ private:
+  struct Wait;
+
+  void ask(const std::shared_ptr<Wait>& wait);
+  void poll(const std::shared_ptr<Wait>& wait);
+
+  Loop& loop_;
+  Client& client_;
+  Follower& follower_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::wallet
