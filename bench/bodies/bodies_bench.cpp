@@ -40,19 +40,18 @@ struct Scene {
   std::vector<Attestation> attestations{by(kOrigin), by(kCosigner)};
 };
 
-// The co-signer's own copy has no tags or hints, and needs both signatures checked.
+// The co-signer's own copy has no tags, and needs both signatures checked.
 void unpack(benchmark::State& state, ValidatorId sender) {
   const Scene scene(state.range(0));
   BodyCopy copy{id_of(scene.hash, scene.attestations),
                 std::make_shared<Body>(scene.batch, scene.attestations)};
   if (sender == kOrigin) {
-    copy.hints = hints_for(scene.records);
     copy.tags = {tags_of(scene.hash, scene.attestations[1], scene.keys_of(kCosigner))[kReceiver]};
   }
   const PairKeys keys = scene.keys_of(kReceiver);
   while (state.KeepRunning()) {
     if (!scene.rules.check(copy, {sender}, keys)) state.SkipWithError("the body was refused");
-    benchmark::DoNotOptimize(scene.rules.prepare(admitted_records(*copy.body).value(), copy.hints));
+    benchmark::DoNotOptimize(scene.rules.prepare(admitted_records(*copy.body).value()));
   }
 }
 BENCHMARK_CAPTURE(unpack, from_origin, kOrigin)->Arg(1)->Arg(30);
@@ -66,12 +65,6 @@ void make_tags(benchmark::State& state) {
   }
 }
 BENCHMARK(make_tags);
-
-void make_hints(benchmark::State& state) {
-  const Records records = records_of(1);
-  while (state.KeepRunning()) benchmark::DoNotOptimize(hints_for(records));
-}
-BENCHMARK(make_hints);
 
 }  // namespace
 }  // namespace pledger::validator

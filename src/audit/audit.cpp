@@ -17,6 +17,11 @@ tl::unexpected<Error> invalid(SealNumber seal, std::string_view why) {
   return fail("invalid_seal", fmt::format("seal {} {}", seal, why));
 }
 
+// The one change that needs no act: the first leader that knew format 2 ordered it.
+bool is_the_switch(const Seal& seal) {
+  return std::ranges::count(seal.scan.changes, ledger::FieldChange{{ledger::kSystem, ledger::kFormatField}, encode(ledger::Format::v2)}) > 0;
+}
+
 // The copies' archives, read as one.
 class Sources {
  public:
@@ -135,6 +140,7 @@ class Auditor {
                                            receipt.position));
       }
     }
+    if (is_the_switch(seal)) ledger_.raise_format(ledger::Format::v2);
     ledger_.carry(seal.evidence.refusals);
     report_.carried_refusals += seal.evidence.refusals.size();
     ledger_.seal(seal.header.closed_at, seal.header.unix_time_ms, true);

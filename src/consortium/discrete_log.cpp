@@ -3,7 +3,6 @@
 #include "consortium/discrete_log.h"
 
 #include "consortium/parallel.h"
-#include "crypto/fingerprints.h"
 
 namespace pledger::consortium {
 namespace {
@@ -14,6 +13,13 @@ constexpr int kIndexBits = 24;
 constexpr uint64_t kIndexMask = (uint64_t{1} << kIndexBits) - 1;
 
 Point times_generator(int64_t value) { return Point::generator_times(crypto::Scalar::of(value)); }
+
+// The start of a point's encoding, with its low bits cleared.
+uint64_t fingerprint_of(const Point& point) {
+  uint64_t print = 0;
+  std::memcpy(&print, point.encode().bytes.data(), sizeof print);
+  return print & ~kIndexMask;
+}
 
 class Search {
  public:
@@ -45,7 +51,7 @@ class Search {
 
  private:
   // Calls `visit(i, print)` for each i in [begin, end), until the search is over. `print` is the
-  // fingerprint of origin + i·stride·G, less its low bits.
+  // fingerprint of origin + i·stride·G.
   template <class Visit>
   void walk(const Point& origin, int64_t stride, int64_t begin, int64_t end,
             const Visit& visit) const {
@@ -54,11 +60,9 @@ class Search {
     for_each_index((end - begin + kChunk - 1) / kChunk, threads_, [&](size_t chunk) {
       if (is_over()) return;
       const int64_t first = begin + static_cast<int64_t>(chunk) * kChunk;
-      std::vector<Point> points = {origin + times_generator(first * stride)};
-      while (std::ssize(points) < std::min(end - first, kChunk))
-        points.push_back(points.back() + step);
-      for (int64_t i = first; const uint64_t print : crypto::fingerprints(points)) {
-        visit(i++, print & ~kIndexMask);
+      Point point = origin + times_generator(first * stride);
+      for (int64_t i = first; i < std::min(end, first + kChunk); ++i, point = point + step) {
+        visit(i, fingerprint_of(point));
       }
     });
   }

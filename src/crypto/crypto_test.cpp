@@ -3,7 +3,6 @@
 
 #include <set>
 
-#include "crypto/fingerprints.h"
 #include "crypto/group.h"
 #include "crypto/hash.h"
 #include "crypto/signature.h"
@@ -54,18 +53,6 @@ TEST(Group, IsRistretto255AsLibsodiumHasIt) {
             Point());
   const Point base = Point::from_label("base");
   EXPECT_EQ(FixedBase(base) * scalar, base * scalar);
-}
-
-TEST(Group, APointHasOneFingerprintHoweverItWasReached) {
-  std::vector<Point> added = {Point()};
-  std::vector<Point> decoded = {Point()};
-  for (int64_t value = 1; value < 200; ++value) {
-    added.push_back(added.back() + Point::generator_times(Scalar::of(1)));
-    decoded.push_back(Point::decode(Point::generator_times(Scalar::of(value)).encode()).value());
-  }
-  const std::vector<uint64_t> prints = fingerprints(added);
-  EXPECT_EQ(prints, fingerprints(decoded));
-  EXPECT_EQ(std::set(prints.begin(), prints.end()).size(), prints.size());
 }
 
 TEST(Group, APointHasOneEncoding) {

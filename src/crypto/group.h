@@ -8,7 +8,6 @@
 namespace pledger::crypto {
 
 using PointBytes = Digest<struct PointTag>;
-using PointHint = Digest<struct PointHintTag>;
 using ScalarBytes = Digest<struct ScalarTag>;
 
 class Scalar {
@@ -48,8 +47,6 @@ class Point {
 
  private:
   friend class FixedBase;
-  friend std::vector<uint64_t> fingerprints(std::span<const Point> points);
-  friend std::optional<Point> decode_by_hint(const PointBytes& bytes, const PointHint& hint);
   decaf_255_point_s value_;
 };
 

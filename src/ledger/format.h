@@ -21,9 +21,9 @@ inline constexpr size_t kMaxTranscriptBytes = 1024;
 
 // In format 2.
 inline constexpr size_t kRequestKeyBytes = 10;
-inline constexpr size_t kRequestKeysPerTx = 48;
-inline constexpr size_t kOwnBoxBytes = 1800;
-inline constexpr size_t kPeerBoxBytes = 224;  // Every wallet reads this of every transaction.
+inline constexpr size_t kRequestKeysPerTx = 64;
+inline constexpr size_t kOwnBoxBytes = 1600;
+inline constexpr size_t kPeerBoxBytes = 176;  // Every wallet reads this of every transaction.
 
 struct Shape {
   size_t request_keys = 0;

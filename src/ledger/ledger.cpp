@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "ledger/draft.h"
+#include "ledger/recent_keys.h"
 #include "ledger/replay.h"
 #include "ledger/spends.h"
 #include "ledger/window.h"
@@ -19,6 +20,9 @@ class Ledger::State {
 
   void foresee(const Prepared& prepared) {
     for (const auto& transaction : prepared.transactions) spent.foresee(transaction.spends);
+    if (const auto* transaction = std::get_if<Transaction>(&prepared.record)) {
+      keys.foresee(transaction->statement.contract, transaction->statement.keys);
+    }
   }
 
   Receipt judge(const Prepared& prepared) {
@@ -51,6 +55,7 @@ class Ledger::State {
     // The formats catch repeated requests in different ways. So a proof in the new one must name a
     // root that covers every transaction of the old one.
     if (format() != before) window.drop_older_roots();
+    keys.advance();
     frontier = grown;
     head = header;
   }
@@ -65,6 +70,18 @@ class Ledger::State {
     fields.keep();
   }
 
+  void add_keys(const Evidence& evidence, SealNumber seal) {
+    const Overloaded add{[&](const Remainder& rest) { keys.add(rest.contract, rest.keys, seal); },
+                         [&](const Act& act) { add_keys(transactions_of(act.motion), seal); }};
+    for (const auto& record : evidence.records) std::visit(add, record);
+  }
+
+  void add_keys(std::span<const Transaction* const> transactions, SealNumber seal) {
+    for (const Transaction* one : transactions) {
+      keys.add(one->statement.contract, one->statement.keys, seal);
+    }
+  }
+
   Frontier grown_by(const Scan& scan) const {
     Frontier grown = frontier;
     for (const ScanRow& row : scan.rows) grown.append(row.leaf);
@@ -76,6 +93,8 @@ class Ledger::State {
   SealHeader head;
   Frontier frontier;
   Window window;
+  RecentKeys keys;
+  SealNumber newest_unrecalled = 0;  // `keys` lacks the seals up to this one.
   Replay fields;
   Draft draft{Format::v1, {}};
 
@@ -91,7 +110,7 @@ class Ledger::State {
     std::span<const crypto::Ciphertext> addends = prepared.addends;
     const bool is_current = statement.format == draft.format() && window.holds(statement.anchor);
     const Receipt receipt = !is_current ? refuse(Verdict::stale_root)
-                            : first || any_spent(spends.subspan(1))
+                            : first || any_spent(spends.subspan(1)) || repeats_a_key(statement)
                                 ? refuse(Verdict::spent)
                                 : settle(prepared, run(statement, addends));
     if (receipt.verdict != Verdict::committed && !window.has_left(statement.anchor.seal)) {
@@ -114,7 +133,8 @@ class Ledger::State {
       return refuse(Verdict::under_signed);
     }
     const bool is_spent = std::ranges::any_of(
-        prepared.transactions, [&](const auto& one) { return any_spent(one.spends); });
+        prepared.transactions, [&](const auto& one) { return any_spent(one.spends); }) ||
+        std::ranges::any_of(transactions_of(act.motion), [&](const auto* one) { return repeats_a_key(one->statement); });
     return is_spent ? refuse(Verdict::spent) : enact(act.motion, prepared);
   }
 
@@ -135,11 +155,16 @@ class Ledger::State {
     fields.keep();
     Position position = draft.end();
     for (const auto& effects : prepared.transactions) spent.add(spends_of(effects, position++));
+    add_keys(transactions_of(prepared.record), head.number + 1);
     draft.add(prepared);
     return {Verdict::committed, draft.end() - 1};
   }
 
   Receipt refuse(Verdict verdict) const { return {verdict, draft.end()}; }
+
+  bool repeats_a_key(const Statement& statement) const {
+    return keys.has_any(statement.contract, statement.keys);
+  }
 
   bool any_spent(std::span<const Nullifier> nullifiers) {
     return std::ranges::any_of(
@@ -154,16 +179,29 @@ Ledger::Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoi
   state_->frontier = checkpoint->frontier;
   state_->window = Window(checkpoint->header.number, checkpoint->window, checkpoint->refusals);
   state_->fields.advance(checkpoint->fields);
+  state_->keys = RecentKeys(head().number);
+  if (format() != Format::v1) state_->newest_unrecalled = head().number;
   state_->draft = Draft(format(), checkpoint->frontier);
 }
 
 Ledger::~Ledger() = default;
 
+std::optional<SealNumber> Ledger::seal_to_recall() const {
+  const SealNumber seal = state_->newest_unrecalled;
+  return seal >= RecentKeys::first_kept(head().number) ? std::optional(seal) : std::nullopt;
+}
+
+void Ledger::recall(const SealHeader& header, const Evidence& evidence) {
+  PLEDGER_CHECK(header.number == seal_to_recall());
+  state_->add_keys(evidence, header.number);
+  --state_->newest_unrecalled;
+}
+
 Result<Sealed> Ledger::found(const Motion& founding, uint64_t unix_time_ms) {
   if (end() != 0 || founding.sequence != 0) {
     return fail("bad_genesis", "the founding act must be act 0 of an empty ledger");
   }
-  const auto prepared = prepare(state_->id, Act{founding, {}}, {}, SIZE_MAX);
+  const auto prepared = prepare(state_->id, Act{founding, {}}, SIZE_MAX);
   PLEDGER_TRY(prepared);
   state_->draft = Draft(founding.format, {});
   state_->raise_format(founding.format);
@@ -174,6 +212,8 @@ Result<Sealed> Ledger::found(const Motion& founding, uint64_t unix_time_ms) {
 }
 
 std::vector<Receipt> Ledger::apply(std::span<const Prepared> records) {
+  PLEDGER_CHECK(!seal_to_recall());
+  PLEDGER_CHECK(is_known(format()));
   // Each record's lookups are fetched from memory while the one before it is judged and hashed.
   if (!records.empty()) state_->foresee(records.front());
   std::vector<Receipt> receipts;
@@ -216,8 +256,12 @@ Result<> Ledger::absorb(const Seal& seal) {
   }
   const auto spends = spends_of(seal);
   PLEDGER_TRY(spends);
-  if (end() > head().end) state_->spent.forget_from(head().end);
+  if (end() > head().end) {
+    state_->spent.forget_from(head().end);
+    state_->keys.forget_unsealed();
+  }
   state_->spent.add(*spends);
+  state_->add_keys(seal.evidence, header.number);
   state_->advance(header, grown, seal.scan.changes, seal.evidence.refusals);
   state_->draft = Draft(format(), grown);
   return {};

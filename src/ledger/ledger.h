@@ -9,7 +9,7 @@
 
 namespace pledger::ledger {
 
-// With the spent set, everything that a verdict depends on, as of one seal.
+// With the spent set and the request keys of the newest seals, everything that a verdict depends on, as of one seal.
 struct Checkpoint {
   SealHeader header;
   Frontier frontier;
@@ -30,6 +30,12 @@ class Ledger {
   // there, and outlive the ledger.
   Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoint>& checkpoint = {});
   ~Ledger();
+
+  // A checkpoint leaves out the request keys, which are too many to write each time. So a ledger
+  // that starts from one must read them from the newest seals before it judges anything. It may
+  // absorb seals first, and then needs fewer.
+  std::optional<SealNumber> seal_to_recall() const;
+  void recall(const SealHeader& header, const Evidence& evidence);
 
   // Runs act 0 and seals it as seal 1. The caller verifies its proofs.
   Result<Sealed> found(const Motion& founding, uint64_t unix_time_ms = 0);

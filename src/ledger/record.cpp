@@ -8,12 +8,11 @@
 namespace pledger::ledger {
 namespace {
 
-Result<> add_addends(const Transcript& transcript, Prepared& prepared, const Hint& hint = {}) {
+Result<> add_addends(const Transcript& transcript, Prepared& prepared) {
   for (const Query& query : transcript) {
     const auto* sum = std::get_if<AddToSum>(&query);
     if (sum == nullptr) continue;
-    const auto addend = hint ? crypto::decode_with_hint(sum->addend, *hint)
-                             : crypto::Ciphertext::decode(sum->addend);
+    const auto addend = crypto::Ciphertext::decode(sum->addend);
     if (!addend) return fail("invalid", "the transcript holds an invalid curve point");
     prepared.addends.push_back(*addend);
   }
@@ -24,7 +23,7 @@ Result<> add_step(const Script& script, Prepared& prepared) {
   return add_addends(script.transcript, prepared);
 }
 
-Result<> add_step(const Transaction& transaction, Prepared& prepared, const Hint& hint = {}) {
+Result<> add_step(const Transaction& transaction, Prepared& prepared) {
   const Statement& statement = transaction.statement;
   if (encoded_size(statement.transcript) > kMaxTranscriptBytes) {
     return fail("invalid", "the transcript is longer than 1,024 bytes");
@@ -37,13 +36,28 @@ Result<> add_step(const Transaction& transaction, Prepared& prepared, const Hint
     return fail("invalid", "the request keys are too few, out of order or repeated");
   }
   prepared.transactions.push_back(effects_of(statement));
-  return add_addends(statement.transcript, prepared, hint);
+  return add_addends(statement.transcript, prepared);
+}
+
+template <class T>
+bool has_repeat(std::vector<T> values) {
+  std::ranges::sort(values);
+  return std::ranges::adjacent_find(values) != values.end();
+}
+
+bool repeats_a_key(const Motion& motion) {
+  std::vector<std::pair<ContractId, RequestKey>> all;
+  for (const Transaction* one : transactions_of(motion)) {
+    for (const RequestKey& key : one->statement.keys) all.emplace_back(one->statement.contract, key);
+  }
+  return has_repeat(std::move(all));
 }
 
 Result<> add_act(const Act& act, Prepared& prepared) {
   for (const Step& step : act.motion.steps) {
     PLEDGER_TRY(std::visit([&](const auto& one) { return add_step(one, prepared); }, step));
   }
+  if (repeats_a_key(act.motion)) return fail("invalid", "two transactions share a request key");
   for (const auto& [governor, signature] : act.endorsements) {
     if (std::ranges::count(prepared.signers, governor) == 0 &&
         crypto::is_signed_by(governor, prepared.id, signature)) {
@@ -58,8 +72,7 @@ bool repeats_a_nullifier(const Prepared& prepared) {
   for (const auto& one : prepared.transactions) {
     all.insert(all.end(), one.spends.begin(), one.spends.end());
   }
-  std::ranges::sort(all);
-  return std::ranges::adjacent_find(all) != all.end();
+  return has_repeat(std::move(all));
 }
 
 }  // namespace
@@ -78,8 +91,12 @@ Format format_of(const Record& record) {
 
 std::vector<const Transaction*> transactions_of(const Record& record) {
   if (const auto* transaction = std::get_if<Transaction>(&record)) return {transaction};
+  return transactions_of(std::get<Act>(record).motion);
+}
+
+std::vector<const Transaction*> transactions_of(const Motion& motion) {
   std::vector<const Transaction*> all;
-  for (const Step& step : std::get<Act>(record).motion.steps) {
+  for (const Step& step : motion.steps) {
     if (const auto* transaction = std::get_if<Transaction>(&step)) all.push_back(transaction);
   }
   return all;
@@ -92,16 +109,7 @@ Prepared::Effects effects_of(const Statement& statement) {
   return effects;
 }
 
-Hint hint_for(const Record& record) {
-  const auto* transaction = std::get_if<Transaction>(&record);
-  if (transaction == nullptr) return {};
-  for (const Query& query : transaction->statement.transcript) {
-    if (const auto* sum = std::get_if<AddToSum>(&query)) return crypto::hint_for(sum->addend);
-  }
-  return {};
-}
-
-Result<Prepared> prepare(const LedgerId& ledger, Record record, const Hint& hint,
+Result<Prepared> prepare(const LedgerId& ledger, Record record,
                          size_t max_act_bytes) {
   Prepared prepared{.record = std::move(record)};
   if (const auto* act = std::get_if<Act>(&prepared.record)) {
@@ -109,7 +117,7 @@ Result<Prepared> prepare(const LedgerId& ledger, Record record, const Hint& hint
     prepared.id = id_of(ledger, act->motion);
     PLEDGER_TRY(add_act(*act, prepared));
   } else {
-    PLEDGER_TRY(add_step(std::get<Transaction>(prepared.record), prepared, hint));
+    PLEDGER_TRY(add_step(std::get<Transaction>(prepared.record), prepared));
     prepared.id = prepared.transactions.front().id;
   }
   if (repeats_a_nullifier(prepared)) return fail("invalid", "a nullifier is repeated");

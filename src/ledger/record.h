@@ -1,7 +1,7 @@
+// What validators order, and the checks and hashing of it that need no state.
 #pragma once
 
 #include "base/result.h"
-#include "crypto/hints.h"
 #include "ledger/act.h"
 
 namespace pledger::ledger {
@@ -15,6 +15,7 @@ Format format_of(const Record& record);
 
 // The transactions whose proofs must verify before the record is ordered.
 std::vector<const Transaction*> transactions_of(const Record& record);
+std::vector<const Transaction*> transactions_of(const Motion& motion);
 
 // A record of valid shape, with the hashing and curve decoding done that needs no state, so that
 // workers do it and the ordered path does not. Its proofs are not checked here.
@@ -34,13 +35,9 @@ struct Prepared {
 
 Prepared::Effects effects_of(const Statement& statement);
 
-// Spares `prepare` the decoding of a transaction's first addend, and never changes its result.
-using Hint = std::optional<crypto::CiphertextHint>;
-Hint hint_for(const Record& record);
-
 // Fails on an oversized transcript or act, a repeated nullifier, request keys that are out of
 // order, a transaction in an act of another format, or an invalid point.
-Result<Prepared> prepare(const LedgerId& ledger, Record record, const Hint& hint = {},
+Result<Prepared> prepare(const LedgerId& ledger, Record record,
                          size_t max_act_bytes = kMaxActBytes);
 
 }  // namespace pledger::ledger

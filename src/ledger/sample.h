@@ -50,6 +50,14 @@ inline Transaction transaction(uint64_t serial, const Anchor& anchor, Transcript
   return {statement, {}};
 }
 
+// Puts one of `first`'s request keys, chosen by `which`, in place of one of `second`'s.
+inline Transaction sharing_a_key(Transaction second, const Transaction& first, size_t which = 0) {
+  RequestKeys& keys = second.statement.keys;
+  keys.front() = first.statement.keys[which % keys.size()];
+  std::ranges::sort(keys);
+  return second;
+}
+
 // A founded ledger in memory.
 struct Chain {
   Format founded_in = kCurrentFormat;

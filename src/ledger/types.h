@@ -25,7 +25,7 @@ enum class Verdict : uint8_t {
   committed,
   stale_root,         // Never commits. Prove again.
   transcript_failed,  // Never commits. Prove again.
-  spent,              // Never commits: another transaction used a nullifier.
+  spent,              // Never commits: another transaction used a nullifier or a request key.
   under_signed,       // An act without valid signatures of a majority of the governors.
   out_of_turn,        // An act whose sequence number is used, or is not the next.
 };

@@ -6,8 +6,10 @@
 
 namespace pledger::protocol {
 
-// Transcripts differ in length, so without this a relay could tell a bid from a drawdown.
-inline constexpr size_t kLeastRecordBytes = 1920;
+// The size of the longest transaction. Transcripts differ in length, so without padding a relay
+// could tell a bid from a drawdown.
+inline const size_t kLeastRecordBytes =
+    encoded_size(Call{ledger::Record{}}) + ledger::kMaxTranscriptBytes;
 
 Bytes encode_padded(const Call& call);
 Result<Call> decode_padded(ByteView plain);

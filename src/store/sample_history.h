@@ -13,11 +13,11 @@ inline constexpr Sizes kTinySizes{
 struct History : ledger::sample::Chain {
   std::vector<ledger::Transaction> transactions;  // Transaction i has position i + 1.
 
-  explicit History(size_t seal_count) {
+  explicit History(size_t seal_count) : Chain{ledger::Format::v2} {
     while (seals.size() < seal_count) {
       for (size_t count = 0; count <= seals.size() % 3; ++count) {
         submit(
-            transactions.emplace_back(ledger::sample::transaction(transactions.size(), anchor())));
+            transactions.emplace_back(ledger::sample::transaction(transactions.size(), anchor(), {}, founded_in)));
       }
       seal();
     }

@@ -46,7 +46,19 @@ Result<> StoredLedger::restore(FileSystem& disk) {
     checkpoint = std::move(saved->checkpoint);
   }
   checkpoint_seal_ = ledger_.emplace(id_, *nullifiers_, checkpoint).head().number;
-  return absorb_tail();
+  PLEDGER_TRY(absorb_tail());
+  return recall_request_keys();
+}
+
+Result<> StoredLedger::recall_request_keys() {
+  while (const auto number = ledger_->seal_to_recall()) {
+    const auto header = archive_->read(*number, ledger::Part::scan).and_then(ledger::read_header);
+    PLEDGER_TRY(header);
+    const auto evidence = archive_->read(*number, ledger::Part::evidence).and_then([&](const Bytes& file) { return ledger::read_evidence(*header, file); });
+    PLEDGER_TRY(evidence);
+    ledger_->recall(*header, *evidence);
+  }
+  return {};
 }
 
 Result<> StoredLedger::absorb_tail() {

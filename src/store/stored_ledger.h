@@ -19,8 +19,8 @@ struct Sizes {
 // It keeps no thread. One thread uses `ledger`, `keep` and `hold`; another calls `maintain`.
 class StoredLedger {
  public:
-  // Loads the checkpoint and absorbs the seals after it, from the first if the checkpoint or the
-  // nullifiers are damaged. It stops before a damaged seal, so the head may be below
+  // Loads the checkpoint and absorbs the seals after it, from the first if the checkpoint, the
+  // nullifiers or a seal whose request keys still count is damaged. It stops before a damaged seal, so the head may be below
   // archive().last(): go on from the head. On an empty disk the head is 0: `found`, then `keep`.
   static Result<std::unique_ptr<StoredLedger>> open(FileSystem& disk, const ledger::LedgerId& id,
                                                     const Sizes& sizes = {});
@@ -52,6 +52,7 @@ class StoredLedger {
   StoredLedger(const ledger::LedgerId& id, const Sizes& sizes) : id_(id), sizes_(sizes) {}
   Result<> restore(FileSystem& disk);
   Result<> absorb_tail();
+  Result<> recall_request_keys();
   void cut_checkpoint_if_due();
   bool is_all_archived() const;
   void cut_checkpoint();

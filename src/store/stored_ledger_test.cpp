@@ -23,15 +23,18 @@ class StoredLedgerTest : public ::testing::Test {
     return stored.ledger().apply({&prepared, 1}).front();
   }
 
-  // Every transaction gets its first receipt, and a second spend of its nullifiers is refused.
+  // Every transaction gets its first receipt, and a second use of its nullifiers or its
+  // request keys is refused.
   void expect_whole_history(StoredLedger& stored) const {
     ASSERT_EQ(stored.ledger().head_hash(), history_.ledger.head_hash());
     for (size_t at = 0; at < history_.transactions.size(); ++at) {
       const ledger::Transaction& first = history_.transactions[at];
       EXPECT_EQ(submit(stored, first), (Receipt{Verdict::committed, at + 1}));
-      auto second = ledger::sample::transaction(1000 + at, history_.anchor());
+      auto second = ledger::sample::transaction(1000 + at, history_.anchor(), {}, history_.founded_in);
       second.statement.nullifiers[0] = first.statement.nullifiers[at % ledger::kNullifiersPerTx];
       EXPECT_EQ(submit(stored, second).verdict, Verdict::spent);
+      const auto third = ledger::sample::transaction(2000 + at, history_.anchor(), {}, history_.founded_in);
+      EXPECT_EQ(submit(stored, ledger::sample::sharing_a_key(third, first, at)).verdict, Verdict::spent);
     }
   }
 
@@ -133,12 +136,23 @@ TEST_F(StoredLedgerTest, ACheckpointBeyondTheArchiveIsDropped) {
   expect_whole_history(*stored);
 }
 
-TEST_F(StoredLedgerTest, ARestartReadsNoSealBeforeTheCheckpoint) {
+TEST_F(StoredLedgerTest, ARestartReadsNoSealBeforeTheWindow) {
+  const sample::History history(ledger::kWindowSeals + 20);
+  MemoryFileSystem disk;
+  ASSERT_TRUE(history.feed(*open(disk)));
+  ASSERT_TRUE(open(disk)->save());
+  ASSERT_TRUE(disk.remove(disk.list(kSealsPrefix)->front()));
+  EXPECT_EQ(open(disk)->ledger().head_hash(), history.ledger.head_hash());
+}
+
+TEST_F(StoredLedgerTest, ADamagedSealWithRequestKeysIsReplacedBeforeAnythingIsJudged) {
   MemoryFileSystem disk = full_history();
   ASSERT_TRUE(open(disk)->save());
-  const auto segments = disk.list(kSealsPrefix).value();
-  for (const std::string& name : segments) ASSERT_TRUE(disk.remove(name));
-  expect_whole_history(*open(disk));
+  ASSERT_TRUE(disk.remove(disk.list(kSealsPrefix)->at(2)));
+  const auto stored = open(disk);
+  EXPECT_LT(stored->ledger().head().number, history_.seals.size());
+  ASSERT_TRUE(history_.feed(*stored));
+  expect_whole_history(*stored);
 }
 
 TEST_F(StoredLedgerTest, RefusesAnotherLedgersDisk) {

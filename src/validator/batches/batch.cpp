@@ -99,12 +99,11 @@ Result<> BodyRules::check_signers(const std::vector<Attestation>& all) const {
   return {};
 }
 
-std::vector<ledger::Prepared> BodyRules::prepare(Records records, const Hints& hints) const {
+std::vector<ledger::Prepared> BodyRules::prepare(Records records) const {
   std::vector<ledger::Prepared> all;
   all.reserve(records.size());
-  for (size_t place = 0; place < records.size(); ++place) {
-    const ledger::Hint hint = place < hints.size() ? hints[place] : std::nullopt;
-    if (auto prepared = ledger::prepare(ledger_, std::move(records[place]), hint)) {
+  for (ledger::Record& record : records) {
+    if (auto prepared = ledger::prepare(ledger_, std::move(record))) {
       all.push_back(std::move(*prepared));
     }
   }
@@ -135,12 +134,6 @@ Result<Records> admitted_records(const Body& body) {
     bad.insert(bad.end(), attestation.bad.begin(), attestation.bad.end());
   }
   return decode_batch(body.batch).map([&](Records&& all) { return without(std::move(all), bad); });
-}
-
-Hints hints_for(const Records& records) {
-  Hints hints;
-  for (const ledger::Record& record : records) hints.push_back(ledger::hint_for(record));
-  return hints;
 }
 
 bool is_named(const Places& places, size_t place) {

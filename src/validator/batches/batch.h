@@ -39,15 +39,13 @@ struct Body {
 };
 using SharedBody = std::shared_ptr<const Body>;
 
-using Hints = std::vector<ledger::Hint>;  // One for each admitted record.
-
 // From a body's origin to everyone, or in reply to BodiesWanted. A leader orders what it gets.
 struct BodyCopy {
   BodyId id;
   SharedBody body;
-  // Only the origin sends these. They spare the receiver work, and may be missing or wrong.
-  Hints hints;
-  std::vector<PairTag> tags;  // Each co-signer's, for this receiver.
+  // Each co-signer's tag for this receiver, which spares it checking that signature. Only the origin
+  // sends them, and they may be wrong.
+  std::vector<PairTag> tags;
 };
 
 // Who sent a copy.
@@ -84,7 +82,7 @@ class BodyRules {
   Result<> check(const BodyCopy& copy, Bringer sender, const PairKeys& receiver) const;
 
   // Whether a record cannot be prepared is the same everywhere, so it is just left out.
-  std::vector<ledger::Prepared> prepare(Records records, const Hints& hints = {}) const;
+  std::vector<ledger::Prepared> prepare(Records records) const;
 
  private:
   Result<> check_signers(const std::vector<Attestation>& all) const;
@@ -102,8 +100,6 @@ Result<Records> decode_batch(ByteView batch);
 
 // The records that no signer named as bad.
 Result<Records> admitted_records(const Body& body);
-
-Hints hints_for(const Records& records);
 
 bool is_named(const Places& places, size_t place);
 Records without(Records records, const Places& places);

@@ -17,7 +17,7 @@ Result<Records> checked_records(const Context& context, Bringer from, const Body
 
 Result<PreparedRecords> unpacked(const Context& context, Bringer from, const BodyCopy& copy) {
   return checked_records(context, from, copy).map([&](Records&& records) {
-    return context.rules.prepare(std::move(records), copy.hints);
+    return context.rules.prepare(std::move(records));
   });
 }
 
@@ -26,7 +26,7 @@ Result<PreparedRecords> unpacked(const Context& context, Bringer from, const Bod
 // After the leader, in the order of its broadcasts, so that the followers who get an entry first
 // are those who got its bodies first.
 void BodyExchange::spread(const SignedBody& own, std::optional<ValidatorId> leader) {
-  BodyCopy copy{own.id, own.body, hints_for(admitted_records(*own.body).value())};
+  BodyCopy copy{own.id, own.body};
   const auto send_to = [&](ValidatorId peer) {
     if (peer == context_.self()) return;
     copy.tags = own.tags_for(peer);
@@ -81,7 +81,7 @@ void BodyExchange::unpack(Bringer from, const BodyCopy& copy, Instant arrived) {
 void BodyExchange::verify_and_unpack(Bringer from, const BodyCopy& copy, Instant arrived) {
   auto verified = lifetime_.guard([this, from, copy, arrived](Records records, const Places& bad) {
     finish(from, copy, arrived,
-           context_.rules.prepare(without(std::move(records), bad), copy.hints));
+           context_.rules.prepare(without(std::move(records), bad)));
   });
   offload(
       context_.threads.helpers, context_.threads.loop,

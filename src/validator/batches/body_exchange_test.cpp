@@ -8,25 +8,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-crypto::CiphertextBytes addend() {
-  return {crypto::Point::from_label("one").encode(), crypto::Point::from_label("two").encode()};
-}
-
-ledger::Transaction adding(Story& story) {
-  return story.transaction({}, {ledger::AddToSum{"sum", addend()}});
-}
-
 BodyCopy copy_in(ByteView bytes) { return std::get<BodyCopy>(decode_message(bytes).value()); }
 
 // Receivers would get by without them, so no other test notices if they are wrong.
-TEST(BodyExchange, EachReceiverGetsItsOwnTagsAndRightHints) {
+TEST(BodyExchange, EachReceiverGetsItsOwnTags) {
   Story story(5, 3);
   std::map<ValidatorId, BodyCopy> copies;
   story.cluster.set_network([&](ValidatorId, ValidatorId to, ByteView bytes) {
     if (is_a<BodyCopy>(bytes)) copies[to] = copy_in(bytes);
     return 1ms;
   });
-  ASSERT_TRUE(is_committed(story.call(0, adding(story))));
+  ASSERT_TRUE(is_committed(story.call(0, story.transaction())));
 
   const ledger::Charter& charter = story.cluster.genesis().charter;
   ASSERT_EQ(copies.size(), 4);
@@ -38,11 +30,10 @@ TEST(BodyExchange, EachReceiverGetsItsOwnTagsAndRightHints) {
       expected.push_back(tags_of(hash, one, keys)[to]);
     }
     EXPECT_EQ(copy.tags, expected);
-    EXPECT_TRUE(crypto::decode_by_hint(addend().masked, copy.hints.at(0).value().masked));
   }
 }
 
-TEST(BodyExchange, WrongTagsAndHintsChangeNoValidatorsLedger) {
+TEST(BodyExchange, WrongTagsChangeNoValidatorsLedger) {
   Story story(5);
   const ValidatorId misled = story.leader();
   const ValidatorId origin = story.follower();
@@ -51,12 +42,11 @@ TEST(BodyExchange, WrongTagsAndHintsChangeNoValidatorsLedger) {
         if (to != misled || !is_a<BodyCopy>(bytes)) return 1ms;
         BodyCopy copy = copy_in(bytes);
         copy.tags.assign(3, {});
-        copy.hints.assign(3, crypto::CiphertextHint{});
         story.loop.post(
             [&, from, copy] { story.cluster.node(misled).receive(from, *encode_message(copy)); });
         return std::nullopt;
       });
-  EXPECT_TRUE(is_committed(story.call(origin, adding(story))));
+  EXPECT_TRUE(is_committed(story.call(origin, story.transaction())));
   EXPECT_TRUE(story.settle());
   EXPECT_EQ(story.metric(misled, "bad_messages_total"), 0);
 }

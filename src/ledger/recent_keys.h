@@ -1,0 +1,62 @@
+// The request keys that committed transactions used within the window of roots.
+//
+// A key stays until no valid root is older than the seal that holds it. So of two transactions for
+// one request, the second either names a root that covers the first, and then its wallet knew of
+// it, or finds its key here. Keys expire by seal, never by time.
+#pragma once
+
+#include <map>
+
+#include "ledger/transaction.h"
+
+namespace pledger::ledger {
+
+// Exact, and scoped by contract, so that no contract can block another's requests.
+class RecentKeys {
+ public:
+  explicit RecentKeys(SealNumber head = 0) : open_seal_(head + 1) {}
+
+  // The first seal whose keys still count when `head` is the newest.
+  static SealNumber first_kept(SealNumber head) {
+    return head < kWindowSeals ? 1 : head + 2 - kWindowSeals;
+  }
+
+  // Starts to fetch the memory that looking these up will need.
+  void foresee(const ContractId& contract, std::span<const RequestKey> keys) const;
+  bool has_any(const ContractId& contract, std::span<const RequestKey> keys) const;
+  // `seal` holds them: it is the one after the head, or an earlier one that still counts.
+  void add(const ContractId& contract, std::span<const RequestKey> keys, SealNumber seal);
+  // Takes back the keys of the seal after the head.
+  void forget_unsealed();
+  // Moves the head on by one seal.
+  void advance();
+
+ private:
+  // The low bits of a seal's number, with the top bit set. Zero marks an empty slot.
+  using Stamp = uint16_t;
+  struct Slot {
+    RequestKey key;
+    Stamp stamp = 0;
+  };
+  // An open-addressing table. Nothing is erased from it: an expired key is passed over, and left
+  // out when the table is next rebuilt.
+  struct Shard {
+    std::vector<Slot> slots;
+    size_t used = 0;
+  };
+  // At full load there are twenty million keys, and rebuilding them at once would stall replay.
+  static constexpr size_t kShards = 1024;
+  using Shards = std::array<Shard, kShards>;
+
+  // Seals since the stamped one. It is 0 for the open seal.
+  size_t age_of(Stamp stamp) const;
+  bool is_live(const Slot& slot) const;
+  static size_t place_of(const Shard& shard, const RequestKey& key, uint64_t hash);
+  // Keeps the live keys that are at least `least_age` old.
+  void rebuild(Shards& shards, size_t index, size_t least_age = 0) const;
+
+  SealNumber open_seal_;
+  std::map<ContractId, Shards> by_contract_;
+};
+
+}  // namespace pledger::ledger
