@@ -19,7 +19,9 @@ tl::unexpected<Error> invalid(SealNumber seal, std::string_view why) {
 
 // The one change that needs no act: the first leader that knew format 2 ordered it.
 bool is_the_switch(const Seal& seal) {
-  return std::ranges::count(seal.scan.changes, ledger::FieldChange{{ledger::kSystem, ledger::kFormatField}, encode(ledger::Format::v2)}) > 0;
+  return std::ranges::count(seal.scan.changes,
+                            ledger::FieldChange{{ledger::kSystem, ledger::kFormatField},
+                                                encode(ledger::Format::v2)}) > 0;
 }
 
 // The copies' archives, read as one.

@@ -132,9 +132,11 @@ class Ledger::State {
     if (2 * signed_by <= fields.current().entries(kSystem, kGovernorsField).size()) {
       return refuse(Verdict::under_signed);
     }
-    const bool is_spent = std::ranges::any_of(
-        prepared.transactions, [&](const auto& one) { return any_spent(one.spends); }) ||
-        std::ranges::any_of(transactions_of(act.motion), [&](const auto* one) { return repeats_a_key(one->statement); });
+    const bool is_spent =
+        std::ranges::any_of(prepared.transactions,
+                            [&](const auto& one) { return any_spent(one.spends); }) ||
+        std::ranges::any_of(transactions_of(act.motion),
+                            [&](const auto* one) { return repeats_a_key(one->statement); });
     return is_spent ? refuse(Verdict::spent) : enact(act.motion, prepared);
   }
 

@@ -9,7 +9,8 @@
 
 namespace pledger::ledger {
 
-// With the spent set and the request keys of the newest seals, everything that a verdict depends on, as of one seal.
+// With the spent set and the request keys of the newest seals, everything that a verdict depends
+// on, as of one seal.
 struct Checkpoint {
   SealHeader header;
   Frontier frontier;

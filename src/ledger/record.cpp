@@ -48,7 +48,8 @@ bool has_repeat(std::vector<T> values) {
 bool repeats_a_key(const Motion& motion) {
   std::vector<std::pair<ContractId, RequestKey>> all;
   for (const Transaction* one : transactions_of(motion)) {
-    for (const RequestKey& key : one->statement.keys) all.emplace_back(one->statement.contract, key);
+    for (const RequestKey& key : one->statement.keys)
+      all.emplace_back(one->statement.contract, key);
   }
   return has_repeat(std::move(all));
 }
@@ -109,8 +110,7 @@ Prepared::Effects effects_of(const Statement& statement) {
   return effects;
 }
 
-Result<Prepared> prepare(const LedgerId& ledger, Record record,
-                         size_t max_act_bytes) {
+Result<Prepared> prepare(const LedgerId& ledger, Record record, size_t max_act_bytes) {
   Prepared prepared{.record = std::move(record)};
   if (const auto* act = std::get_if<Act>(&prepared.record)) {
     if (encoded_size(*act) > max_act_bytes) return fail("invalid", "the act is over 512 KiB");

@@ -16,8 +16,8 @@ struct History : ledger::sample::Chain {
   explicit History(size_t seal_count) : Chain{ledger::Format::v2} {
     while (seals.size() < seal_count) {
       for (size_t count = 0; count <= seals.size() % 3; ++count) {
-        submit(
-            transactions.emplace_back(ledger::sample::transaction(transactions.size(), anchor(), {}, founded_in)));
+        submit(transactions.emplace_back(
+            ledger::sample::transaction(transactions.size(), anchor(), {}, founded_in)));
       }
       seal();
     }

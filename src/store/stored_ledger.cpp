@@ -54,7 +54,10 @@ Result<> StoredLedger::recall_request_keys() {
   while (const auto number = ledger_->seal_to_recall()) {
     const auto header = archive_->read(*number, ledger::Part::scan).and_then(ledger::read_header);
     PLEDGER_TRY(header);
-    const auto evidence = archive_->read(*number, ledger::Part::evidence).and_then([&](const Bytes& file) { return ledger::read_evidence(*header, file); });
+    const auto evidence =
+        archive_->read(*number, ledger::Part::evidence).and_then([&](const Bytes& file) {
+          return ledger::read_evidence(*header, file);
+        });
     PLEDGER_TRY(evidence);
     ledger_->recall(*header, *evidence);
   }

@@ -20,8 +20,9 @@ struct Sizes {
 class StoredLedger {
  public:
   // Loads the checkpoint and absorbs the seals after it, from the first if the checkpoint, the
-  // nullifiers or a seal whose request keys still count is damaged. It stops before a damaged seal, so the head may be below
-  // archive().last(): go on from the head. On an empty disk the head is 0: `found`, then `keep`.
+  // nullifiers or a seal whose request keys still count is damaged. It stops before a damaged seal,
+  // so the head may be below archive().last(): go on from the head. On an empty disk the head is 0:
+  // `found`, then `keep`.
   static Result<std::unique_ptr<StoredLedger>> open(FileSystem& disk, const ledger::LedgerId& id,
                                                     const Sizes& sizes = {});
 

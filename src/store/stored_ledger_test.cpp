@@ -30,11 +30,14 @@ class StoredLedgerTest : public ::testing::Test {
     for (size_t at = 0; at < history_.transactions.size(); ++at) {
       const ledger::Transaction& first = history_.transactions[at];
       EXPECT_EQ(submit(stored, first), (Receipt{Verdict::committed, at + 1}));
-      auto second = ledger::sample::transaction(1000 + at, history_.anchor(), {}, history_.founded_in);
+      auto second =
+          ledger::sample::transaction(1000 + at, history_.anchor(), {}, history_.founded_in);
       second.statement.nullifiers[0] = first.statement.nullifiers[at % ledger::kNullifiersPerTx];
       EXPECT_EQ(submit(stored, second).verdict, Verdict::spent);
-      const auto third = ledger::sample::transaction(2000 + at, history_.anchor(), {}, history_.founded_in);
-      EXPECT_EQ(submit(stored, ledger::sample::sharing_a_key(third, first, at)).verdict, Verdict::spent);
+      const auto third =
+          ledger::sample::transaction(2000 + at, history_.anchor(), {}, history_.founded_in);
+      EXPECT_EQ(submit(stored, ledger::sample::sharing_a_key(third, first, at)).verdict,
+                Verdict::spent);
     }
   }
 

@@ -116,7 +116,12 @@ struct CloseSeal {
   bool even_if_empty = false;
 };
 
-using Command = std::variant<OrderBodies, CloseSeal>;
+// Closes a seal, even an empty one, that raises the ledger to format 2.
+struct SwitchFormat {
+  uint64_t unix_time_ms = 0;
+};
+
+using Command = std::variant<OrderBodies, CloseSeal, SwitchFormat>;
 
 Bytes encode_command(const Command& command);
 // Bytes that are no command order nothing, on every validator alike.

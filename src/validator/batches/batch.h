@@ -43,8 +43,8 @@ using SharedBody = std::shared_ptr<const Body>;
 struct BodyCopy {
   BodyId id;
   SharedBody body;
-  // Each co-signer's tag for this receiver, which spares it checking that signature. Only the origin
-  // sends them, and they may be wrong.
+  // Each co-signer's tag for this receiver, which spares it checking that signature. Only the
+  // origin sends them, and they may be wrong.
   std::vector<PairTag> tags;
 };
 

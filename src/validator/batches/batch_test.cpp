@@ -41,7 +41,7 @@ class BodyRulesTest : public ::testing::Test {
   }
 
   BodyCopy copy_of(const std::vector<Attestation>& all, std::vector<PairTag> tags = {}) const {
-    return {id_of(hash_, all), std::make_shared<Body>(batch_, all), {}, std::move(tags)};
+    return {id_of(hash_, all), std::make_shared<Body>(batch_, all), std::move(tags)};
   }
 
   bool is_taken(const BodyCopy& copy, ValidatorId from, ValidatorId to = kReceiver) const {

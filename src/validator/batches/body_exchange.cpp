@@ -80,8 +80,7 @@ void BodyExchange::unpack(Bringer from, const BodyCopy& copy, Instant arrived) {
 // A bad proof that its signer let through is left out, as on every other validator.
 void BodyExchange::verify_and_unpack(Bringer from, const BodyCopy& copy, Instant arrived) {
   auto verified = lifetime_.guard([this, from, copy, arrived](Records records, const Places& bad) {
-    finish(from, copy, arrived,
-           context_.rules.prepare(without(std::move(records), bad)));
+    finish(from, copy, arrived, context_.rules.prepare(without(std::move(records), bad)));
   });
   offload(
       context_.threads.helpers, context_.threads.loop,

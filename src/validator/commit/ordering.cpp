@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/overloaded.h"
 #include "crypto/random.h"
 
 namespace pledger::validator {
@@ -109,14 +110,14 @@ void Ordering::hand_to_replay(const std::vector<order::Committed>& committed) {
   if (committed.empty()) return;
   std::vector<CommittedEntry> entries;
   for (const auto& [point, payload] : committed) {
-    Command command = command_of(payload);
-    if (const auto* close = std::get_if<CloseSeal>(&command)) {
-      entries.push_back({point, *close});
-      continue;
-    }
-    std::vector<CommittedBody> bodies;
-    for (const BodyId& id : bodies_of(std::move(command))) bodies.push_back(bodies_.take(id));
-    entries.push_back({point, std::move(bodies)});
+    const Overloaded work_of{[&](const OrderBodies& command) -> CommittedEntry::Work {
+                               std::vector<CommittedBody> bodies;
+                               for (const BodyId& id : command.ids)
+                                 bodies.push_back(bodies_.take(id));
+                               return bodies;
+                             },
+                             [](const auto& command) -> CommittedEntry::Work { return command; }};
+    entries.push_back({point, std::visit(work_of, command_of(payload))});
   }
   replay_.apply(std::move(entries));
   events_.committed(committed.back().point.index);

@@ -1,5 +1,6 @@
 #include "validator/commit/replay.h"
 
+#include "base/overloaded.h"
 #include "crypto/hash.h"
 #include "validator/batches/body_exchange.h"
 
@@ -10,7 +11,7 @@ constexpr size_t kMaxWaitingBytes = 64 << 20;
 
 Head head_of(const ledger::Ledger& ledger, order::Index applied) {
   return {std::max(applied, ledger.head().closed_at.index), ledger.end(), ledger.head(),
-          ledger.head_hash()};
+          ledger.head_hash(), ledger.format()};
 }
 
 size_t size_of(const CommittedEntry& entry) {
@@ -48,16 +49,28 @@ class Replay::Runner {
  private:
   Result<> step(CommittedEntry& entry) {
     if (entry.point.index <= ledger_.head().closed_at.index) return {};
+    if (!is_known(ledger_.format())) {
+      return fail("unknown_version", "the ledger has a newer format; upgrade this validator");
+    }
     applied_ = entry.point.index;
     progress_.marks.push_back({{applied_, hash_}});
-    if (const auto* close = std::get_if<CloseSeal>(&entry.work)) {
-      progress_.closed_seal = true;
-      auto sealed = ledger_.seal({entry.point.index, entry.point.term}, close->unix_time_ms,
-                                 close->even_if_empty);
-      return sealed ? keep(std::move(*sealed)) : Result<>{};
-    }
-    for (CommittedBody& body : std::get<std::vector<CommittedBody>>(entry.work)) judge(body);
-    return {};
+    const Overloaded apply{[&](std::vector<CommittedBody>& bodies) {
+                             for (CommittedBody& body : bodies) judge(body);
+                             return Result<>{};
+                           },
+                           [&](const CloseSeal& command) { return close(entry.point, command); },
+                           [&](const SwitchFormat& command) {
+                             ledger_.raise_format(ledger::Format::v2);
+                             return close(entry.point, {command.unix_time_ms});
+                           }};
+    return std::visit(apply, entry.work);
+  }
+
+  Result<> close(order::Point point, const CloseSeal& command) {
+    progress_.closed_seal = true;
+    auto sealed =
+        ledger_.seal({point.index, point.term}, command.unix_time_ms, command.even_if_empty);
+    return sealed ? keep(std::move(*sealed)) : Result<>{};
   }
 
   Result<> step(FetchedSeal& fetched) {

@@ -8,8 +8,9 @@ namespace pledger::validator {
 using SharedSealed = std::shared_ptr<const ledger::Sealed>;
 
 struct CommittedEntry {
+  using Work = std::variant<std::vector<CommittedBody>, CloseSeal, SwitchFormat>;
   order::Point point;
-  std::variant<std::vector<CommittedBody>, CloseSeal> work;
+  Work work;
 };
 
 // A peer's seal, already checked against its own hashes.
@@ -24,6 +25,7 @@ struct Head {
   ledger::Position end = 0;  // Unsealed records included.
   ledger::SealHeader seal;
   ledger::SealHash seal_hash;
+  ledger::Format format{};    // Of the records that it takes now.
   size_t unsealed_bytes = 0;  // Of the bodies replayed since that seal.
 };
 

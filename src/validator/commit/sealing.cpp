@@ -38,7 +38,13 @@ void Sealing::receive(const EmptySealWanted& wanted) {
 bool Sealing::has_work() const {
   const Head& head = replay_.head();
   return ordering_.leads() && head.applied >= last_seal_bound_ &&
-         (head.end > head.seal.end || seals_even_if_empty());
+         (head.end > head.seal.end || seals_even_if_empty() || awaits_switch());
+}
+
+// Wallets of this release can prove nothing in format 1, so the switch does not wait for an act.
+bool Sealing::awaits_switch() const {
+  return replay_.head().format == ledger::Format::v1 &&
+         ledger::kCurrentFormat != ledger::Format::v1;
 }
 
 // Only a seal lets the log go, so refusals and replayed calls alone would fill memory and disk.
@@ -53,7 +59,8 @@ void Sealing::propose() {
   if (context_.now() < next_) return alarm_.ring_by(next_);
   const uint64_t time_ms = std::max(ordering_.core().majority_time_ms(context_.now()),
                                     replay_.head().seal.unix_time_ms + 1);
-  const CloseSeal command{time_ms, seals_even_if_empty()};
+  const Command command =
+      awaits_switch() ? Command{SwitchFormat{time_ms}} : CloseSeal{time_ms, seals_even_if_empty()};
   if (const auto point = ordering_.tell().propose(encode_command(command))) {
     last_seal_bound_ = point->index;
   } else {

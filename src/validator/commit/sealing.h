@@ -23,6 +23,7 @@ class Sealing {
  private:
   bool has_work() const;
   bool seals_even_if_empty() const;
+  bool awaits_switch() const;
   void propose();
 
   Context& context_;

@@ -36,8 +36,9 @@ Policy tiny_policy() {
           .max_unsealed_bytes = 8 << 10};
 }
 
-Story::Story(size_t validators, uint32_t verifiers, const Policy& policy)
-    : cluster(loop, make_operators(validators, verifiers), ledger::sample::founding(), policy) {
+Story::Story(size_t validators, uint32_t verifiers, const Policy& policy, ledger::Format founded_in)
+    : cluster(loop, make_operators(validators, verifiers), ledger::sample::founding(founded_in),
+              policy) {
   spdlog::set_level(spdlog::level::off);
   PLEDGER_CHECK(cluster.run_until_ready());
   first_anchor_ = newest_anchor(0);
@@ -45,8 +46,11 @@ Story::Story(size_t validators, uint32_t verifiers, const Policy& policy)
 
 ledger::Transaction Story::transaction(const std::optional<ledger::Anchor>& anchor,
                                        ledger::Transcript transcript) {
-  auto transaction =
-      ledger::sample::transaction(++serial_, anchor.value_or(first_anchor_), std::move(transcript));
+  return proved(ledger::sample::transaction(++serial_, anchor.value_or(first_anchor_),
+                                            std::move(transcript)));
+}
+
+ledger::Transaction Story::proved(ledger::Transaction transaction) const {
   transaction.proof = proof::MockProver(proof::CpuCost{})
                           .prove(cluster.ledger(), transaction.statement, NoRules())
                           .value();

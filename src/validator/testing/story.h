@@ -15,11 +15,13 @@ class Story {
   pledger::testing::SeededRandom random_{1};
 
  public:
-  explicit Story(size_t validators, uint32_t verifiers = 2, const Policy& policy = tiny_policy());
+  explicit Story(size_t validators, uint32_t verifiers = 2, const Policy& policy = tiny_policy(),
+                 ledger::Format founded_in = ledger::kCurrentFormat);
 
   // A new transaction with a good proof, anchored at the genesis unless told otherwise.
   ledger::Transaction transaction(const std::optional<ledger::Anchor>& anchor = {},
                                   ledger::Transcript transcript = {});
+  ledger::Transaction proved(ledger::Transaction transaction) const;
   ledger::Anchor newest_anchor(ValidatorId id);
 
   // Each runs the loop until the answer comes. A validator that never answers gives `unknown`, or

@@ -1,0 +1,75 @@
+// The switch to format 2, and the request keys that follow it, on a cluster.
+#include <gtest/gtest.h>
+
+#include "ledger/sample.h"
+#include "validator/storage.h"
+#include "validator/testing/story.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using ledger::Format;
+using ledger::Verdict;
+
+ledger::Transaction transaction(Story& story, Format format, uint64_t serial,
+                                const ledger::Anchor& anchor) {
+  return story.proved(ledger::sample::transaction(serial, anchor, {}, format));
+}
+
+Verdict verdict_of(Story& story, ValidatorId id, const ledger::Transaction& transaction) {
+  const protocol::Reply reply = story.call(id, transaction);
+  EXPECT_EQ(reply.answer, protocol::Answer::judged);
+  return reply.receipt.verdict;
+}
+
+TEST(FormatSwitch, TheFirstLeaderOfAnIdleLedgerMakesItAndNoLaterOneDoes) {
+  if (ledger::kCurrentFormat == Format::v1) GTEST_SKIP();
+  Story story(3, 2, tiny_policy(), Format::v1);
+  story.loop.run_for(1s);
+  ASSERT_EQ(story.status(0).seal, 2);
+  const ValidatorId first = story.leader();
+  story.cluster.kill(first);
+  story.loop.run_for(2s);
+  story.cluster.start(first);
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.status(0).seal, 2);
+
+  const ledger::Anchor at_switch = story.newest_anchor(0);
+  const ledger::Anchor before{1, at_switch.root};
+  EXPECT_EQ(verdict_of(story, 0, transaction(story, Format::v1, 1, at_switch)),
+            Verdict::stale_root);
+  EXPECT_EQ(verdict_of(story, 1, transaction(story, Format::v2, 2, before)), Verdict::stale_root);
+  EXPECT_EQ(verdict_of(story, 2, transaction(story, Format::v2, 3, at_switch)), Verdict::committed);
+}
+
+TEST(RequestKeys, TheySurviveAPowerCutOfAllAndReachABlankValidator) {
+  Story story(3, 2, tiny_policy(), Format::v2);
+  const ledger::Anchor genesis = story.newest_anchor(0);
+  const ledger::Transaction first = transaction(story, Format::v2, 0, genesis);
+  ASSERT_EQ(verdict_of(story, 0, first), Verdict::committed);
+  // Enough for a checkpoint, and for the log to drop the first.
+  for (uint64_t serial = 1; serial < 20; ++serial, story.loop.run_for(300ms)) {
+    ASSERT_EQ(verdict_of(story, 0, transaction(story, Format::v2, serial, genesis)),
+              Verdict::committed);
+  }
+  for (ValidatorId id = 0; id < 3; ++id) {
+    story.cluster.kill(id);
+    story.cluster.disk(id).cut_power(id);
+  }
+  for (ValidatorId id = 0; id < 3; ++id) story.cluster.start(id);
+  ASSERT_TRUE(story.settle());
+  story.cluster.kill(2);
+  ASSERT_TRUE(erase_storage(story.cluster.disk(2), story.cluster.ledger()));
+  story.cluster.start(2);
+  ASSERT_TRUE(story.settle());
+
+  for (ValidatorId id = 0; id < 3; ++id) {
+    const auto second = transaction(story, Format::v2, 100 + id, genesis);
+    EXPECT_EQ(verdict_of(story, id, story.proved(ledger::sample::sharing_a_key(second, first))),
+              Verdict::spent);
+  }
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing
