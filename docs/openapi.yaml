@@ -176,7 +176,8 @@ paths:
             application/json:
               schema:
                 allOf: [{$ref: "#/components/schemas/Balances"}]
-                required: [available, in_flight, pending, awaiting_approval, frozen]
+                required: [available, in_flight, pending, awaiting_approval, frozen,
+                           ledger_reachable]
                 properties:
                   available:
                     $ref: "#/components/schemas/Amount"
@@ -187,6 +188,7 @@ paths:
                   pending: &count {type: integer, minimum: 0}
                   awaiting_approval: *count
                   frozen: {type: boolean}
+                  ledger_reachable: {type: boolean, description: A quorum of validators answers.}
                 unevaluatedProperties: false
         default: *error
   /v1/balances/series:
@@ -271,10 +273,13 @@ paths:
           content:
             application/json:
               schema:
-                required: [from, until, opening, entries, closing]
+                required: [from, until, complete, opening, entries, closing]
                 properties:
                   from: *time
                   until: *time
+                  complete:
+                    type: boolean
+                    description: If false, the period has not ended, and `until` is where this stops.
                   opening: {$ref: "#/components/schemas/Balances"}
                   entries: *entries
                   closing: {$ref: "#/components/schemas/Balances"}
@@ -523,6 +528,27 @@ paths:
         "200": *done
         default: *error
 
+  /v1/restore/confirm:
+    post:
+      operationId: confirmRestore
+      x-role: administer
+      summary: Confirm a restored wallet's clerks and policy, by restating all of them.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [clerks, approval_above]
+              properties:
+                clerks:
+                  type: array
+                  items:
+                    required: [name, roles]
+                    properties: {name: {type: string}, roles: {$ref: "#/components/schemas/Roles"}}
+                approval_above: {anyOf: [{$ref: "#/components/schemas/Amount"}, {type: "null"}]}
+      responses:
+        "200": *done
+        default: *error
   /v1/backups:
     post:
       operationId: backUp
@@ -951,7 +977,7 @@ paths:
       operationId: showReady
       x-role: anyone
       security: []
-      summary: Whether it has caught up with the ledger, and has no fault.
+      summary: Whether it can answer clerks, with the cause in one word.
       responses:
         "200": *text
         "503": *text
@@ -1024,7 +1050,7 @@ components:
       content:
         application/json:
           schema:
-            required: [name, roles, party, ledger, csrf_token]
+            required: [name, roles, party, ledger, restored, csrf_token]
             properties:
               name: {type: string}
               roles: {$ref: "#/components/schemas/Roles"}
@@ -1032,6 +1058,7 @@ components:
               ledger:
                 required: [name, test]
                 properties: {name: {type: string}, test: {type: boolean}}
+              restored: {type: boolean, description: A restore awaits confirmation.}
               csrf_token: &text-or-null {type: [string, "null"]}
             additionalProperties: false
     Error:
@@ -1229,6 +1256,7 @@ components:
         - not_awaiting_approval # 409
         - not_deployed # 409
         - out_of_turn # 409
+        - restored # 409
         - too_soon # 409
         - wrong_ledger # 409
         - body_too_large # 413

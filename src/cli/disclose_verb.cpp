@@ -1,4 +1,5 @@
 // `pledger disclose`: viewing keys, full statements and receipts.
+#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
 #include "cli/document_files.h"
@@ -9,6 +10,7 @@ namespace pledger::cli {
 namespace {
 
 namespace fs = std::filesystem;
+using disclosure::FullStatement;
 using nlohmann::json;
 
 struct Options {
@@ -32,8 +34,8 @@ Result<> give_key(const Caller& caller, const Options& options) {
   });
 }
 
-Result<json> fetch_statement(const Caller& caller, const fs::path& key_file,
-                             std::optional<uint64_t> seal) {
+Result<FullStatement> fetch_statement(const Caller& caller, const fs::path& key_file,
+                                      std::optional<uint64_t> seal) {
   json body = json::object();
   if (seal) body["seal"] = std::to_string(*seal);
   if (!key_file.empty()) {
@@ -41,14 +43,19 @@ Result<json> fetch_statement(const Caller& caller, const fs::path& key_file,
     PLEDGER_TRY(key);
     body["viewing_key"] = as_text(*key);
   }
-  return caller.api.call("POST", "/v1/disclosure/statements", body);
+  return caller.api.call_for_text("POST", "/v1/disclosure/statements", body)
+      .and_then([](const Bytes& text) { return disclosure::read_statement_answer(as_text(text)); });
 }
 
-Result<> print_summary(const Caller& caller, const json& answer, const char* lead) {
-  const json& statement = answer.at("statement");
-  const json summary{{"member", statement["member"]},   {"seal", statement["seal"]},
-                     {"time", statement["time"]},       {"entries", statement["entries"].size()},
-                     {"closing", statement["closing"]}, {"later_entries", answer["later_entries"]}};
+json summary_of(const FullStatement& statement) {
+  json summary{{"entries", statement.entry_count}, {"later_entries", statement.later_entries}};
+  for (const char* name : {"member", "seal", "time", "closing"}) {
+    summary[name] = statement.head.value(name, json());
+  }
+  return summary;
+}
+
+Result<> print_summary(const Caller& caller, const json& summary, const char* lead) {
   return caller.print(summary, [&](const json&) {
     fmt::print(
         "{} all {} entries of {} up to seal {}, {}. Limit {}, drawn {}. The ledger has {} later "
@@ -60,20 +67,24 @@ Result<> print_summary(const Caller& caller, const json& answer, const char* lea
 }
 
 Result<> make_statement(const Caller& caller, const Options& options) {
-  const Result<json> answer = fetch_statement(caller, options.viewing_key, options.seal);
-  PLEDGER_TRY(answer);
-  PLEDGER_TRY(write_json(options.file, answer->at("statement"), Access::owner_only));
-  return print_summary(caller, *answer, "Wrote");
+  auto statement = fetch_statement(caller, options.viewing_key, options.seal);
+  PLEDGER_TRY(statement);
+  const json summary = summary_of(*statement);
+  const std::string text = absl::StrJoin(std::move(*statement).into_text(), "");
+  PLEDGER_TRY(write_file(options.file, as_bytes(text), Access::owner_only));
+  return print_summary(caller, summary, "Wrote");
 }
 
 Result<> check_statement(const Caller& caller, const Options& options) {
-  const Result<json> given = read_json(options.file);
+  const auto given = read_file(options.file).and_then([](const Bytes& text) {
+    return disclosure::read_statement(as_text(text));
+  });
   PLEDGER_TRY(given);
-  const Result<json> answer = disclosure::seal_of_statement(*given).and_then(
-      [&](uint64_t seal) { return fetch_statement(caller, options.viewing_key, seal); });
-  PLEDGER_TRY(answer);
-  PLEDGER_TRY(disclosure::compare_statements(*given, answer->at("statement")));
-  return print_summary(caller, *answer, "The statement is true, and has");
+  const auto remade =
+      fetch_statement(caller, options.viewing_key, given->head["seal"].get<uint64_t>());
+  PLEDGER_TRY(remade);
+  PLEDGER_TRY(disclosure::compare_statements(*given, *remade));
+  return print_summary(caller, summary_of(*remade), "The statement is true, and has");
 }
 
 Result<> print_receipt(const Caller& caller, const Result<json>& answer, const char* lead) {

@@ -99,6 +99,32 @@ void add_consent(CLI::App& wallet) {
   });
 }
 
+Result<> confirm_restore(const Caller& caller, bool is_sure) {
+  const auto listed = caller.api.get("/v1/clerks");
+  PLEDGER_TRY(listed);
+  Result<json> stated = caller.api.get("/v1/policy");
+  PLEDGER_TRY(stated);
+  for (const json& clerk : listed->at("clerks")) {
+    (*stated)["clerks"].push_back({{"name", clerk["name"]}, {"roles", clerk["roles"]}});
+  }
+  if (is_sure) PLEDGER_TRY(caller.api.call("POST", "/v1/restore/confirm", *stated));
+  return caller.print(stated, [&](const json& shown) {
+    for (const json& clerk : shown["clerks"]) print_clerk(clerk);
+    print_policy(shown);
+    fmt::print("{}\n", is_sure
+                           ? "Confirmed. Passwords work again, and programs need new tokens."
+                           : "Correct these with `clerks` and `policy`, then confirm with --yes.");
+  });
+}
+
+void add_confirm_restore(CLI::App& wallet) {
+  auto is_sure = std::make_shared<bool>();
+  CLI::App* verb = wallet.add_subcommand(
+      "confirm-restore", "Show a restored wallet's clerks and policy, or confirm them");
+  verb->add_flag("--yes", *is_sure, "They are right, so take requests again");
+  on_call(*verb, [is_sure](const Caller& caller) { return confirm_restore(caller, *is_sure); });
+}
+
 }  // namespace
 
 void add_clerk_verbs(CLI::App& wallet) {
@@ -116,6 +142,7 @@ void add_clerk_verbs(CLI::App& wallet) {
   add_bodiless(clerks, "revoke", "End a clerk's API token", "DELETE", "/token");
   add_policy(wallet);
   add_consent(wallet);
+  add_confirm_restore(wallet);
 }
 
 }  // namespace pledger::cli

@@ -63,11 +63,8 @@ void add_statement(CLI::App& wallet) {
   add_period(*verb, *query);
   on_call(*verb, [query](const Caller& caller) -> Result<> {
     (*query)["format"] = caller.wants_json ? "json" : "csv";
-    const auto response = caller.api.send({.target = target("/v1/statement", *query)});
-    PLEDGER_TRY(response);
-    if (response->status != 200) return fail(service::read_response(*response).error());
-    fmt::print("{}", as_text(response->body));
-    return {};
+    return caller.api.call_for_text("GET", target("/v1/statement", *query), {})
+        .map([](const Bytes& text) { fmt::print("{}", as_text(text)); });
   });
 }
 

@@ -5,6 +5,7 @@
 #include "cli/options.h"
 #include "cli/stop_signal.h"
 #include "cli/wallet_calls.h"
+#include "service/check.h"
 #include "service/desk/approvals.h"
 #include "service/folder/folder.h"
 #include "service/folder/vault.h"
@@ -36,6 +37,10 @@ Result<> init(InitOptions options) {
       "Its first administrator's password and token are in {1}.\n"
       "Keep a copy of the seed, which alone restores it: pledger wallet seed --config {0}\n",
       (folder / service::kConfigFile).string(), (folder / service::kAdminLoginFile).string());
+  if (options.wallet.is_restore) {
+    fmt::print(
+        "Once it runs, add its clerks and policy, and then: pledger wallet confirm-restore\n");
+  }
   return {};
 }
 
@@ -44,13 +49,14 @@ CLI::Option* add_path(CLI::App& verb, const char* name, fs::path& path, const ch
       name, [&path](const std::string& given) { path = fs::absolute(given); }, help);
 }
 
-void add_init(CLI::App& wallet, const char* name, const char* help, bool needs_seed) {
+void add_init(CLI::App& wallet, const char* name, const char* help, bool is_restore) {
   auto options = std::make_shared<InitOptions>();
+  options->wallet.is_restore = is_restore;
   Config& config = options->wallet.config;
   CLI::App& verb = *wallet.add_subcommand(name, help);
   verb.add_option("folder", options->folder, "Where to put it")->required();
   verb.add_option("--seed-file", options->seed_file, "Holds the party's seed")
-      ->required(needs_seed);
+      ->required(is_restore);
   add_path(verb, "--passphrase-file", config.passphrase_file,
            "Holds the passphrase that seals the seed; a random one is written if it is absent")
       ->required();
@@ -65,8 +71,11 @@ void add_init(CLI::App& wallet, const char* name, const char* help, bool needs_s
 }
 
 Result<> check(const fs::path& file) {
-  PLEDGER_TRY(config::load<Config>(file).and_then(service::Server::check));
-  fmt::print("{} is sound\n", file.string());
+  const auto warnings = config::load<Config>(file).and_then(service::check);
+  PLEDGER_TRY(warnings);
+  for (const std::string& warning : *warnings) fmt::print(stderr, "warning: {}\n", warning);
+  fmt::print("{} is sound{}\n", file.string(),
+             warnings->empty() ? "" : ", apart from the warnings");
   return {};
 }
 
@@ -83,7 +92,7 @@ Result<> end_approvals(const fs::path& file) {
   const auto config = config::load<service::Config>(file);
   PLEDGER_TRY(config);
   return service::unseal_seed(*config)
-      .and_then([&](const notes::Seed& seed) { return service::open_storage(*config, seed); })
+      .and_then([&](const notes::Seed& seed) { return service::open_storage(config->data, seed); })
       .and_then([](const auto& storage) { return service::Approvals::remove_threshold(*storage); });
 }
 
@@ -110,10 +119,16 @@ void add_wallet_verb(CLI::App& app) {
   add_configured(wallet, "run", "Serve the party's clerks", [only_check](const fs::path& file) {
     return *only_check ? check(file) : run(file);
   }).add_flag("--check", *only_check, "The same as `wallet check`");
-  add_configured(wallet, "check", "Check the configuration and the files that it names", check);
+  add_configured(wallet, "check", "Check the configuration, its files and the way to the ledger",
+                 check);
   add_configured(wallet, "seed", "Print the seed. Whoever has it can act as the party", print_seed);
+  auto is_restore = std::make_shared<bool>();
   add_configured(wallet, "reset-admin", "While it is stopped, write new credentials to admin.toml",
-                 service::reset_administrator);
+                 [is_restore](const fs::path& file) {
+                   return service::reset_administrator(file, *is_restore);
+                 })
+      .add_flag("--restored", *is_restore,
+                "The data is an older copy, such as a machine's snapshot");
   add_configured(wallet, "end-approvals", "While it is stopped, remove the approval amount",
                  end_approvals);
   add_configured(wallet, "renew", "Renew the certificate that clerks see, for the next start",

@@ -17,7 +17,7 @@ const Json& field_in(const Json& object, const std::string& key, bool (Json::*is
 
 }  // namespace
 
-Json parse_untrusted(std::string_view text) {
+Json parse_untrusted(std::string_view text, const Json::parser_callback_t& keep) {
   constexpr int kMaxDepth = 16;
   std::vector<std::set<std::string>> names;  // Of each open object or list.
   bool is_plain = true;
@@ -33,7 +33,7 @@ Json parse_untrusted(std::string_view text) {
     return false;  // Keeping values while watching would take time quadratic in a list's length.
   };
   std::ignore = Json::parse(text, watch, false);
-  Json value = is_plain ? Json::parse(text, nullptr, false) : Json();
+  Json value = is_plain ? Json::parse(text, keep, false) : Json();
   return value.is_discarded() ? Json() : std::move(value);
 }
 

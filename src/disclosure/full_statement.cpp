@@ -1,5 +1,7 @@
 #include "disclosure/full_statement.h"
 
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 
 #include "base/overloaded.h"
@@ -45,10 +47,11 @@ class Draft {
       for (const auto& entry :
            wallet::entries_of(*effects, finding.position, seal.header.unix_time_ms, closing_)) {
         if (!is_covered) {
-          ++later_entries_;
+          ++made_.later_entries;
           continue;
         }
-        entries_.push_back(entry_json(entry, seal.pool->registry()));
+        if (made_.entry_count <= kMaxStatementEntries)
+          made_.add_entry(entry_json(entry, seal.pool->registry()));
         closing_ = entry.after;
       }
     }
@@ -62,15 +65,19 @@ class Draft {
     }
     if (through_ && last_.number != *through_)
       return fail("not_found", "the ledger has no such seal");
-    Json document =
+    if (made_.entry_count > kMaxStatementEntries) {
+      return fail("too_large",
+                  "the statement would have over 2,000,000 entries: name an earlier seal, or give "
+                  "receipts");
+    }
+    made_.head =
         consortium::new_document(kKind, {{"ledger", to_hex(pool.scope().ledger)},
                                          {"member", member->name},
                                          {"seal", last_.number},
                                          {"seal_hash", to_hex(hash_of(last_))},
                                          {"time", consortium::format_time(last_.unix_time_ms)},
                                          {"closing", balances_json(closing_)}});
-    document["entries"] = std::move(entries_);
-    return FullStatement{std::move(document), later_entries_};
+    return std::move(made_);
   }
 
  private:
@@ -78,19 +85,32 @@ class Draft {
   notes::Address address_;
   std::optional<ledger::SealNumber> through_;
   ledger::SealHeader last_;
-  Json entries_ = Json::array();
+  FullStatement made_;
   pool::Balances closing_;
-  size_t later_entries_ = 0;
 };
 
 auto differs(const std::string& how) {
   return fail("false_statement", "the statement does not match the ledger: " + how);
 }
 
-Result<> compare_entries(const Json& given, const Json& remade) {
+std::vector<absl::string_view> lines_of(const FullStatement& statement) {
+  std::vector<absl::string_view> lines;
+  for (const std::string& part : statement.entries) {
+    for (const absl::string_view line : absl::StrSplit(part, '\n', absl::SkipEmpty())) {
+      lines.push_back(absl::StripSuffix(line, ","));
+    }
+  }
+  return lines;
+}
+
+// Both were written by `add_entry`, so equal entries have equal text.
+Result<> compare_entries(const FullStatement& given_statement,
+                         const FullStatement& remade_statement) {
+  const auto given = lines_of(given_statement);
+  const auto remade = lines_of(remade_statement);
   for (size_t i = 0; i < remade.size(); ++i) {
     if (i >= given.size() || given[i] != remade[i]) {
-      return differs(fmt::format("entry {} should be {}", i + 1, remade[i].dump()));
+      return differs(fmt::format("entry {} should be {}", i + 1, std::string(remade[i])));
     }
   }
   if (given.size() > remade.size())
@@ -98,7 +118,45 @@ Result<> compare_entries(const Json& given, const Json& remade) {
   return {};
 }
 
+// Moves the objects in `entries`, which are at this depth, out of the tree and into `statement`.
+Json parse_moving_entries(std::string_view text, int entry_depth, FullStatement& statement) {
+  bool is_in_entries = false;
+  return consortium::parse_untrusted(
+      text, [&](int depth, Json::parse_event_t event, const Json& parsed) {
+        using enum Json::parse_event_t;
+        if (event == key && depth < entry_depth) is_in_entries = parsed == "entries";
+        if (!is_in_entries || event != object_end || depth != entry_depth) return true;
+        statement.add_entry(parsed);
+        return false;
+      });
+}
+
+Result<FullStatement> with_head(FullStatement statement, Json head) {
+  PLEDGER_TRY(consortium::check_kind(head, kKind));
+  if (head["entries"] != Json::array() || !head["seal"].is_number_unsigned()) {
+    return fail("bad_document", "a statement has a list of entries and the number of a seal");
+  }
+  head.erase("entries");
+  statement.head = std::move(head);
+  return statement;
+}
+
 }  // namespace
+
+void FullStatement::add_entry(const Json& entry) {
+  constexpr size_t kPartBytes = 1 << 20;
+  if (entry_count++ > 0) entries.back() += ",\n";
+  if (entries.empty() || entries.back().size() >= kPartBytes) entries.emplace_back();
+  entries.back() += entry.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::vector<std::string> FullStatement::into_text() && {
+  std::string opening = head.dump();
+  opening.back() = ',';
+  entries.insert(entries.begin(), opening + "\"entries\":[\n");
+  entries.emplace_back("\n]}\n");
+  return std::move(entries);
+}
 
 Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingKey& key,
                                      std::optional<ledger::SealNumber> through) {
@@ -109,23 +167,31 @@ Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingK
   return draft.finish(*(*last)->pool);
 }
 
-Result<ledger::SealNumber> seal_of_statement(const Json& document) {
-  return consortium::read_document(document, kKind, [&] {
-    consortium::list_in(document, "entries");
-    return consortium::number_in(document, "seal");
-  });
+Result<FullStatement> read_statement(std::string_view text) {
+  FullStatement statement;
+  Json head = parse_moving_entries(text, 2, statement);
+  return with_head(std::move(statement), std::move(head));
 }
 
-Result<> compare_statements(const Json& given, const Json& remade) {
-  PLEDGER_TRY(seal_of_statement(given));
+Result<FullStatement> read_statement_answer(std::string_view text) {
+  FullStatement statement;
+  Json answer = parse_moving_entries(text, 3, statement);
+  if (!answer.is_object() || !answer["later_entries"].is_number_unsigned()) {
+    return fail("bad_document", "the answer holds no statement");
+  }
+  statement.later_entries = answer["later_entries"];
+  return with_head(std::move(statement), std::move(answer["statement"]));
+}
+
+Result<> compare_statements(const FullStatement& given, const FullStatement& remade) {
   for (const char* key : {"ledger", "member", "entries", "closing", "seal", "seal_hash", "time"}) {
     if (key == std::string_view("entries")) {
-      PLEDGER_TRY(compare_entries(given[key], remade.at(key)));
-    } else if (!given.contains(key) || given[key] != remade.at(key)) {
-      return differs(fmt::format("\"{}\" should be {}", key, remade.at(key).dump()));
+      PLEDGER_TRY(compare_entries(given, remade));
+    } else if (!given.head.contains(key) || given.head[key] != remade.head.at(key)) {
+      return differs(fmt::format("\"{}\" should be {}", key, remade.head.at(key).dump()));
     }
   }
-  if (given.size() != remade.size()) return differs("something was added to it");
+  if (given.head.size() != remade.head.size()) return differs("something was added to it");
   return {};
 }
 

@@ -12,10 +12,11 @@ std::unique_ptr<HttpClient> HttpClient::open(EventLoop& loop, HttpClientOptions 
 }
 
 Result<HttpResponse> fetch(const Address& server, const Tls& tls, const HttpRequest& request,
-                           Duration timeout) {
+                           Duration timeout, size_t max_body_bytes) {
   std::promise<Result<HttpResponse>> outcome;
   EventLoop loop("fetch");
-  const auto client = HttpClient::open(loop, {.server = server, .tls = tls});
+  const auto client =
+      HttpClient::open(loop, {.server = server, .tls = tls, .max_body_bytes = max_body_bytes});
   loop.call([&] {
     client->request(request, timeout,
                     [&](Result<HttpResponse> response) { outcome.set_value(std::move(response)); });

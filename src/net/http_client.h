@@ -7,12 +7,14 @@
 
 namespace pledger::net {
 
+inline constexpr size_t kDefaultMaxBodyBytes = 64 << 20;
+
 struct HttpClientOptions {
   Address server;  // Its certificate must name this host, unless `tls` accepts any.
   Tls tls;
   size_t max_connections = 64;  // Further requests wait for one, within their timeouts.
   size_t max_waiting = 4096;
-  size_t max_body_bytes = 64 << 20;
+  size_t max_body_bytes = kDefaultMaxBodyBytes;
   // Set it if the server acts once on a repeated POST. Then a POST, like a GET, is sent again
   // when a pooled connection turns out to have been closed.
   bool posts_are_idempotent = false;
@@ -41,6 +43,7 @@ class HttpClient {
 
 // One request on a connection of its own, for commands and tests. It blocks.
 Result<HttpResponse> fetch(const Address& server, const Tls& tls, const HttpRequest& request,
-                           Duration timeout = std::chrono::seconds(10));
+                           Duration timeout = std::chrono::seconds(10),
+                           size_t max_body_bytes = kDefaultMaxBodyBytes);
 
 }  // namespace pledger::net

@@ -42,6 +42,7 @@ Result<Materials> read_materials(const Config& config) {
   PLEDGER_TRY(server_tls);
   const auto seed = unseal_seed(config);
   PLEDGER_TRY(seed);
+  PLEDGER_TRY(check_store_is_there(config.data));
   return Materials{*seed, *charter, *server_tls, {config.relays, config.validators, *client_tls}};
 }
 

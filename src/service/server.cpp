@@ -8,6 +8,7 @@
 #include "proof/mock.h"
 #include "service/api/routes.h"
 #include "service/api/service.h"
+#include "service/check.h"
 #include "service/folder/vault.h"
 #include "service/materials.h"
 #include "wallet/link/https_transport.h"
@@ -16,7 +17,6 @@ namespace pledger::service {
 namespace {
 
 constexpr size_t kMaxConnections = 8'000;
-constexpr std::chrono::seconds kBetweenReports{2};
 
 // More proofs at once than there are cores would only make each take longer.
 unsigned provers_for(const Config& config) {
@@ -55,8 +55,11 @@ class Process final : public Server {
   }
 
   Result<> open(const Config& config, const Materials& materials) {
-    const auto storage = open_storage(config, materials.seed);
-    PLEDGER_TRY(storage);
+    const auto storage = open_storage(config.data, materials.seed);
+    const auto has_clerks =
+        storage.and_then([](const auto& opened) { return Staff::has_any(*opened); });
+    PLEDGER_TRY(has_clerks);
+    if (!*has_clerks) return fail(lost_store(config.data));
     const auto endpoints = std::make_shared<const wallet::Endpoints>(materials.endpoints);
     transport_ = wallet::open_https_transport(loop_, endpoints);
     Result<> opened;
@@ -66,7 +69,6 @@ class Process final : public Server {
                               hashing_, workers_, endpoints},
                              {loop_, disk_, scanning_, proving_, *transport_, *storage})
                    .map([&](std::unique_ptr<Service> service) { service_ = std::move(service); });
-      if (opened) begin_reports();
     });
     PLEDGER_TRY(opened);
     return listen(config.listen, materials.server_tls);
@@ -80,6 +82,7 @@ class Process final : public Server {
          .threads = 2,
          .max_body_bytes = sheets::kMaxFileBytes,
          .body_limit = body_limit_of,
+         .screen = [this](const net::HttpRequest& head) { return service_->screen(head); },
          .max_connections = kMaxConnections,
          .idle_limit = std::chrono::seconds(90)},
         [this](net::HttpRequest request, net::Responder responder) {
@@ -92,24 +95,6 @@ class Process final : public Server {
     spdlog::info("serving clerks at https://{}/",
                  to_string(net::Address{address.host, http_->port()}));
     return {};
-  }
-
-  void begin_reports() {
-    service_->wallet().when_ready([] { spdlog::info("caught up with the ledger"); });
-    report_later();
-  }
-
-  void report_later() {
-    loop_.after(kBetweenReports, [this] {
-      if (service_->wallet().ready()) return;
-      const wallet::Progress progress = service_->wallet().follower().progress();
-      if (progress.confirmed == 0) {
-        spdlog::info("waiting for a quorum of validators");
-      } else {
-        spdlog::info("catching up: {} of {} records read", progress.reached, progress.confirmed);
-      }
-      report_later();
-    });
   }
 
   net::EventLoop loop_{"wallet"};
@@ -127,14 +112,14 @@ class Process final : public Server {
 
 }  // namespace
 
-Result<> Server::check(const Config& config) {
-  PLEDGER_TRY(read_materials(config));
-  return {};
-}
-
 Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   const auto materials = read_materials(config);
   PLEDGER_TRY(materials);
+  for (const std::string& warning : warnings_about(config, *materials)) spdlog::warn("{}", warning);
+  // The wallet starts all the same, since its clerks can still read what it holds.
+  if (const Result<> current = check_certificates(config); !current) {
+    spdlog::error("{}", current.error().message);
+  }
   auto process = std::make_unique<Process>(config, provers_for(config));
   PLEDGER_TRY(process->open(config, *materials));
   return process;

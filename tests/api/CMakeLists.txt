@@ -1,4 +1,5 @@
 if(PLEDGER_TESTS)
   pledger_python_test(api_test)
   pledger_python_test(commands_test)
+  pledger_python_test(operator_test)
 endif()

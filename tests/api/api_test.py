@@ -97,6 +97,8 @@ class ApiTest(unittest.TestCase):
         admin("revokeToken", name="third")
         self.assertEqual(clerk.refusal("showSession")["code"], "not_signed_in")
         admin("removeClerk", name="third")
+        clerks = [{"name": c["name"], "roles": c["roles"]} for c in admin("listClerks")["clerks"]]
+        admin("confirmRestore", {"clerks": clerks, **admin("showPolicy")})
         self.assertEqual([c["name"] for c in admin("listClerks")["clerks"]], ["admin", "second"])
 
     def test_the_sample_client_draws_once_however_often_it_runs(self) -> None:

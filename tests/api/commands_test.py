@@ -102,6 +102,7 @@ class WalletTest(unittest.TestCase):
         self.cluster.run("stop", self.only)
         (self.folder / "data").rename(self.folder / "lost")
         shutil.copytree(backup.replace("/data/", "/lost/"), self.folder / "data")
+        pledger("wallet", "reset-admin", "--config", self.folder / "wallet.toml")
         self.cluster.run("start", self.only)
         self.assertIn("kept", self.wallet("clerks", "list"))
         self.assertIn("entered before", self.wallet("draw", "later", "9"))

@@ -37,11 +37,13 @@ def reserve_address(cleanup: ExitStack, port: int = 0) -> str:
 
 
 def is_ready(wallet_address: str, wallet_folder: Path) -> bool:
+    """A wallet whose party is no member is as ready as it can be."""
     tls = ssl.create_default_context(cafile=wallet_folder / "authority.pem")
     with closing(HTTPSConnection(wallet_address, context=tls)) as connection:
         try:
             connection.request("GET", "/readyz")
-            return connection.getresponse().status == 200
+            response = connection.getresponse()
+            return response.status == 200 or response.read() == b"not_a_member\n"
         except OSError:
             return False
 
@@ -71,6 +73,16 @@ class LocalCluster:
 
     def login(self, party: str) -> dict[str, str]:
         return tomllib.loads(self.login_file(party).read_text())
+
+    @contextmanager
+    def wallet_run_by_hand(self, folder: Path) -> Iterator[None]:
+        """For a wallet that will not be ready, which `cluster start` would wait for."""
+        with (folder / "log").open("a") as log, subprocess.Popen(
+                [PLEDGER, "wallet", "run", "--config", folder / "wallet.toml"], stderr=log) as wallet:
+            try:
+                yield
+            finally:
+                wallet.terminate()
 
     def logs(self) -> str:
         return "".join(log.read_text() for log in self.folder.glob("*/*/log"))

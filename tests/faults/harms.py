@@ -3,7 +3,6 @@
 import random
 import signal
 import time
-import tomllib
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import permutations, product
@@ -11,7 +10,6 @@ from itertools import permutations, product
 from faults.rig import Rig
 from promises.crew import Crew
 from promises.processes import Part
-from promises.program import PLEDGER, run
 from promises.record import Minority
 from promises.wallets import Wallet
 
@@ -122,6 +120,8 @@ def take_image(rig: Rig, part: Part) -> None:
 def roll_back(rig: Rig, part: Part) -> None:
     part.store += 1
     rig.disks[part].roll_back()
+    if isinstance(part, Wallet):
+        part.declare_restored()
 
 
 def damage(rig: Rig, part: Part, dice: random.Random, pattern: str = "*") -> None:
@@ -130,11 +130,8 @@ def damage(rig: Rig, part: Part, dice: random.Random, pattern: str = "*") -> Non
 
 
 def restore_from_seed(rig: Rig, wallet: Wallet) -> None:
-    """The clerks went with the store, so from now on they use the administrator's token."""
     wallet.store += 1
     for file in wallet.data.glob("wallet.db*"):
         file.unlink()
-    run(PLEDGER, "wallet", "reset-admin", "--config", wallet.config)
-    token = tomllib.loads((wallet.folder / "admin.toml").read_text())["token"]
-    wallet.tokens = dict.fromkeys(wallet.tokens, token)
+    wallet.declare_restored()
     rig.disks[wallet].take_image()

@@ -1,6 +1,7 @@
 """A party's `pledger wallet`, made from its seed, and the calls that clerks make on it."""
 
 import json
+import threading
 import time
 import tomllib
 from collections.abc import Iterator
@@ -29,6 +30,8 @@ class Wallet(Part):
         super().__init__("wallet", folder, place, tape)
         self.party = party
         self.tokens: dict[str, str] = {}
+        self.is_restored = False
+        self.confirming = threading.Lock()
 
     def make(self, layout: Path, proving_ms: int) -> None:
         self.folder.mkdir(parents=True, exist_ok=True)
@@ -43,7 +46,31 @@ class Wallet(Part):
             "--relay-authority", office, "--relay-certificate", member, "--listen", str(self.place))
         configure(self.config, provers=2, proving_ms=proving_ms)
         self.server = Server(str(self.place), (self.folder / "authority.pem").read_text())
-        self.tokens["admin"] = tomllib.loads((self.folder / "admin.toml").read_text())["token"]
+        self.take_new_token()
+
+    def take_new_token(self) -> None:
+        token = tomllib.loads((self.folder / "admin.toml").read_text())["token"]
+        self.tokens = dict.fromkeys(["admin", *self.tokens], token)
+        self.is_restored = True
+
+    def declare_restored(self) -> None:
+        """The operator's part of a restore, while the wallet is stopped."""
+        run(PLEDGER, "wallet", "reset-admin", "--restored", "--config", self.config)
+        self.take_new_token()
+
+    def confirm_restore(self) -> bool:
+        """The administrator's part. Clerks who went with the store use the administrator's token."""
+        status, listed = self.send("GET", "/v1/clerks")
+        if status != 200:
+            return False
+        clerks = [{"name": one["name"], "roles": one["roles"]} for one in listed["clerks"]]
+        for name in {clerk["name"] for clerk in clerks} - {"admin"}:
+            status, issued = self.send("POST", f"/v1/clerks/{name}/token")
+            if status != 200:
+                return False
+            self.tokens[name] = issued["token"]
+        stated = {"clerks": clerks, **self.send("GET", "/v1/policy")[1]}
+        return self.send("POST", "/v1/restore/confirm", stated)[0] == 200
 
     def start(self) -> None:
         if self.process is None:
@@ -55,7 +82,8 @@ class Wallet(Part):
         return store if store == self.store else -1
 
     def is_ready(self) -> bool:
-        return self.server.ask("GET", "/readyz")[0] == 200
+        return self.server.ask("GET", "/readyz")[0] == 200 and (
+            not self.is_restored or self.ask("GET", "/v1/policy")[0] == 200)
 
     def hire(self, clerk: str) -> None:
         self.ask("POST", "/v1/clerks", {"name": clerk, "roles": ["enter"]}, timeout_s=60)
@@ -71,7 +99,15 @@ class Wallet(Part):
 
     def ask(self, method: str, path: str, body: object = None, clerk: str = "admin",
             timeout_s: float = 4) -> tuple[int, Any]:
-        """A body that is text is a spreadsheet."""
+        """A body that is text is a spreadsheet. The first calls after a restore confirm it."""
+        with self.confirming:
+            self.is_restored = self.is_restored and not self.confirm_restore()
+            if self.is_restored:
+                return 503, {"error": {"code": "catching_up"}}
+        return self.send(method, path, body, clerk, timeout_s)
+
+    def send(self, method: str, path: str, body: object = None, clerk: str = "admin",
+             timeout_s: float = 4) -> tuple[int, Any]:
         content = body if isinstance(body, str) else json.dumps(body) if body else ""
         status, text = self.server.ask(method, path, content.encode() or None, timeout_s,
                                        self.credentials(clerk))

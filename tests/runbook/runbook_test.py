@@ -166,6 +166,8 @@ class RunbookTest(unittest.TestCase):
         self.expect_each_draw_once()
         site.wallet.follow("Restoring a backup")
         site.await_wallet()
+        site.wallet.follow("Confirming a restore")
+        site.wallet.follow("Confirming a restore", 1)
         self.assertTrue(json.loads(site.ask_wallet(f"draw {self.drawn[-1]} 1.00"))["repeat"])
         self.expect_each_draw_once()
 

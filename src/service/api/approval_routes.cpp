@@ -52,16 +52,9 @@ Result<> show_policy(Context& context, const Call::Ptr& call) {
 
 Result<> set_policy(Context& context, const Call::Ptr& call) {
   Input body = Input::of_body(*call);
-  const bool is_stated = body.has("approval_above");
-  const std::optional<std::string> text = body.optional_text("approval_above");
-  PLEDGER_TRY(body.check());
-  if (!is_stated) return fail("bad_request", "`approval_above` is missing: null asks for none");
-  std::optional<notes::Amount> threshold;
-  if (text) {
-    const auto amount = notes::parse_amount(*text);
-    PLEDGER_TRY(amount);
-    threshold = *amount;
-  }
+  const auto stated = read_threshold(body);
+  PLEDGER_TRY(stated);
+  const std::optional<notes::Amount> threshold = *stated;
   const auto& current = context.desk.approvals().threshold();
   if (current && (!threshold || *threshold > *current)) {
     PLEDGER_TRY(context.consents.require(
@@ -69,7 +62,7 @@ Result<> set_policy(Context& context, const Call::Ptr& call) {
                                     : "stop requiring approvals"));
   }
   context.desk.approvals().set_threshold(threshold);
-  context.reply_when_durable(call, policy_json(context));
+  context.reply_to_change_of_access(call, policy_json(context));
   return {};
 }
 
@@ -94,6 +87,15 @@ Result<> consent(Context& context, const Call::Ptr& call) {
 }
 
 }  // namespace
+
+Result<std::optional<notes::Amount>> read_threshold(Input& body) {
+  const bool is_stated = body.has("approval_above");
+  const std::optional<std::string> text = body.optional_text("approval_above");
+  PLEDGER_TRY(body.check());
+  if (!is_stated) return fail("bad_request", "`approval_above` is missing: null asks for none");
+  if (!text) return std::nullopt;
+  return notes::parse_amount(*text);
+}
 
 Routes approval_routes() {
   return {{"GET", "/v1/approvals", Role::view, list},

@@ -26,13 +26,14 @@ std::string to_text(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-void Call::reply(const nlohmann::json& body, unsigned status, net::Headers headers) {
+net::HttpReply json_reply(const nlohmann::json& body, unsigned status,
+                          const net::Headers& headers) {
   net::HttpReply reply = net::make_reply(status, "application/json", to_text(body) + "\n");
   reply.headers.insert(reply.headers.end(), headers.begin(), headers.end());
-  send(std::move(reply));
+  return reply;
 }
 
-void Call::refuse(const Error& error, const nlohmann::json& details, net::Headers headers) {
+net::HttpReply refusal(const Error& error, const nlohmann::json& details, net::Headers headers) {
   auto known = error_statuses().find(error.code);
   if (known == error_statuses().end()) {
     // The message may hold a private value, so only the caller sees it.
@@ -45,13 +46,23 @@ void Call::refuse(const Error& error, const nlohmann::json& details, net::Header
   body["message"] = error.message;
   if (status == 401) headers.emplace_back("WWW-Authenticate", "Bearer");
   if (status == 503) headers.emplace_back("Retry-After", "1");
-  reply({{"error", std::move(body)}}, status, std::move(headers));
+  return json_reply({{"error", std::move(body)}}, status, headers);
 }
 
-void Call::send(net::HttpReply reply) {
+net::HttpReply guarded(net::HttpReply reply) {
   reply.headers = with_guards(std::move(reply.headers));
-  channel_->send(std::move(reply));
+  return reply;
 }
+
+void Call::reply(const nlohmann::json& body, unsigned status, const net::Headers& headers) {
+  send(json_reply(body, status, headers));
+}
+
+void Call::refuse(const Error& error, const nlohmann::json& details, net::Headers headers) {
+  send(refusal(error, details, std::move(headers)));
+}
+
+void Call::send(net::HttpReply reply) { channel_->send(guarded(std::move(reply))); }
 
 void Call::begin_stream(std::string content_type) {
   channel_->begin_stream(with_guards({{"Content-Type", std::move(content_type)}}));

@@ -25,8 +25,7 @@ class Call {
   Call(net::HttpRequest request, std::unique_ptr<Channel> channel)
       : request(std::move(request)), channel_(std::move(channel)) {}
 
-  void reply(const nlohmann::json& body, unsigned status = 200, net::Headers headers = {});
-  // The status follows from the code. The members of `details` join the error's.
+  void reply(const nlohmann::json& body, unsigned status = 200, const net::Headers& headers = {});
   void refuse(const Error& error, const nlohmann::json& details = {}, net::Headers headers = {});
   void send(net::HttpReply reply);
 
@@ -40,6 +39,14 @@ class Call {
  private:
   std::unique_ptr<Channel> channel_;
 };
+
+net::HttpReply json_reply(const nlohmann::json& body, unsigned status = 200,
+                          const net::Headers& headers = {});
+// The status follows from the code. The members of `details` join the error's.
+net::HttpReply refusal(const Error& error, const nlohmann::json& details = {},
+                       net::Headers headers = {});
+// Adds the headers that keep a browser safe, as `Call::send` does.
+net::HttpReply guarded(net::HttpReply reply);
 
 // Bytes that are not UTF-8 become U+FFFD.
 std::string to_text(const nlohmann::json& value);

@@ -9,6 +9,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr size_t kMaxStaffBytes = Staff::kMaxClerks * 200;
+
 // What is absent stays as it is.
 struct Change {
   std::optional<std::vector<Role>> roles;
@@ -84,7 +86,7 @@ Result<> add(Context& context, const Call::Ptr& call) {
     const Clerk clerk = apply(Clerk{.name = *name});
     PLEDGER_TRY(check_consent(context, *call, {.name = *name}, clerk));
     PLEDGER_TRY(context.staff.add(clerk));
-    context.reply_when_durable(call, clerk_json(clerk), 201);
+    context.reply_to_change_of_access(call, clerk_json(clerk), 201);
     return {};
   });
 }
@@ -100,7 +102,7 @@ Result<> update(Context& context, const Call::Ptr& call) {
     PLEDGER_TRY(check_consent(context, *call, *before, clerk));
     PLEDGER_TRY(context.staff.update(clerk));
     if (clerk.password_hash != before->password_hash) context.sessions.end_all_of(clerk.name);
-    context.reply_when_durable(call, clerk_json(clerk));
+    context.reply_to_change_of_access(call, clerk_json(clerk));
     return {};
   });
 }
@@ -111,7 +113,7 @@ Result<> remove(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(check_consent(context, *call, *clerk, {.name = clerk->name}));
   PLEDGER_TRY(context.staff.remove(clerk->name));
   context.sessions.end_all_of(clerk->name);
-  context.reply_when_durable(call, json::object());
+  context.reply_to_change_of_access(call, json::object());
   return {};
 }
 
@@ -122,7 +124,7 @@ Result<> set_token(Context& context, const Call::Ptr& call, std::optional<std::s
   clerk.token = token ? std::optional(hash_token(*token)) : std::nullopt;
   PLEDGER_TRY(check_consent(context, *call, *before, clerk));
   PLEDGER_TRY(context.staff.update(clerk));
-  context.reply_when_durable(call, token ? json{{"token", *token}} : json::object());
+  context.reply_to_change_of_access(call, token ? json{{"token", *token}} : json::object());
   return {};
 }
 
@@ -134,6 +136,40 @@ Result<> revoke_token(Context& context, const Call::Ptr& call) {
   return set_token(context, call, std::nullopt);
 }
 
+Result<std::map<std::string, std::vector<Role>>> read_clerks(std::vector<Input> listed) {
+  std::map<std::string, std::vector<Role>> clerks;
+  for (Input& clerk : listed) {
+    const std::string name = clerk.text("name");
+    const auto change = read_change(clerk);
+    PLEDGER_TRY(change);
+    clerks[name] = change->roles.value_or(std::vector<Role>());
+  }
+  return clerks;
+}
+
+// The administrator restates the clerks and the policy, so that the confirmation holds for what
+// they looked at and nothing else.
+Result<> confirm_restore(Context& context, const Call::Ptr& call) {
+  Input body = Input::of_body(*call);
+  const auto clerks = read_clerks(body.objects("clerks", Staff::kMaxClerks));
+  const auto threshold = read_threshold(body);
+  PLEDGER_TRY(threshold);
+  PLEDGER_TRY(clerks);
+  // Catching up could otherwise find the restore again, and end the credentials issued meanwhile.
+  if (!context.wallet.ready()) return fail("catching_up", "confirm once the wallet has caught up");
+  const auto is_same = [](const auto& stated, const auto& held) {
+    return stated.first == held.first && stated.second == held.second.roles;
+  };
+  if (*threshold != context.desk.approvals().threshold() ||
+      !std::ranges::equal(*clerks, context.staff.all(), is_same)) {
+    return fail("conflict",
+                "these are not the clerks, roles and approval amount that are in force");
+  }
+  PLEDGER_TRY(context.restore.confirm());
+  context.reply_when_durable(call, json::object());
+  return {};
+}
+
 }  // namespace
 
 Routes clerk_routes() {
@@ -142,7 +178,8 @@ Routes clerk_routes() {
           {"PATCH", "/v1/clerks/{name}", Role::administer, update},
           {"DELETE", "/v1/clerks/{name}", Role::administer, remove},
           {"POST", "/v1/clerks/{name}/token", Role::administer, issue_token},
-          {"DELETE", "/v1/clerks/{name}/token", Role::administer, revoke_token}};
+          {"DELETE", "/v1/clerks/{name}/token", Role::administer, revoke_token},
+          {"POST", "/v1/restore/confirm", Role::administer, confirm_restore, kMaxStaffBytes}};
 }
 
 }  // namespace pledger::service

@@ -15,6 +15,9 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       sessions(loop),
       throttle(loop),
       gate(staff, sessions, this->setup.seed),
+      restore(wallet.store(), staff, sessions, this->setup.data),
+      health(loop, wallet, restore),
+      fresh_seal(loop, wallet.client(), wallet.follower()),
       waiters(loop),
       desk(loop, wallet, [this](const Ticket& ticket) { on_final(ticket); }),
       imports(loop, desk, wallet),
@@ -25,9 +28,27 @@ void Context::on_final(const Ticket& ticket) {
   imports.on_final(ticket);
 }
 
+void Context::close_period(uint64_t until_ms, Callback<Result<uint64_t>> done) {
+  constexpr std::chrono::seconds kPatience{5};
+  if (!wallet.ready())
+    return done(
+        fail("catching_up", "the wallet is catching up with the ledger: try again in a moment"));
+  // Each seal is dated later than the one before.
+  if (until_ms <= wallet.follower().head()->header.unix_time_ms + 1) return done(until_ms);
+  fresh_seal.await(
+      kPatience, [until_ms, done = std::move(done)](const Result<uint64_t>& closed) mutable {
+        done(closed.map([&](uint64_t closed_ms) { return std::min(until_ms, closed_ms); }));
+      });
+}
+
 void Context::reply_when_durable(Call::Ptr call, nlohmann::json body, unsigned status) {
   wallet.store().when_durable(
       [call = std::move(call), body = std::move(body), status] { call->reply(body, status); });
+}
+
+void Context::reply_to_change_of_access(Call::Ptr call, nlohmann::json body, unsigned status) {
+  restore.advance_generation();
+  reply_when_durable(std::move(call), std::move(body), status);
 }
 
 }  // namespace pledger::service

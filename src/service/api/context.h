@@ -2,6 +2,7 @@
 
 #include "service/api/errand.h"
 #include "service/api/events.h"
+#include "service/api/health.h"
 #include "service/api/slots.h"
 #include "service/api/views.h"
 #include "service/clerks/consents.h"
@@ -10,6 +11,7 @@
 #include "service/desk/waiters.h"
 #include "wallet/auction/auctioneer.h"
 #include "wallet/link/https_transport.h"
+#include "wallet/sync/fresh_seal.h"
 #include "wallet/total/period_ends.h"
 
 namespace pledger::service {
@@ -39,8 +41,13 @@ struct Context {
 
   void on_final(const Ticket& ticket);
   Views views() const { return Views(wallet.pool_state()); }
+  // Gives the latest time, no later than `until_ms`, before which the history is whole and will
+  // never change. This machine's clock has no part in it. Fails with `catching_up`.
+  void close_period(uint64_t until_ms, Callback<Result<uint64_t>> done);
   // Answers once what this call wrote is on disk.
   void reply_when_durable(Call::Ptr call, nlohmann::json body, unsigned status = 200);
+  // The same, for a call that changed a clerk or the policy.
+  void reply_to_change_of_access(Call::Ptr call, nlohmann::json body, unsigned status = 200);
 
   // Runs `work()` on `workers`, then `done(its result)` here. An error from `done` refuses the
   // call.
@@ -68,6 +75,9 @@ struct Context {
   Sessions sessions;
   Throttle throttle;
   Gate gate;
+  Restore restore;
+  Health health;
+  wallet::FreshSeal fresh_seal;
   Waiters waiters;
   Desk desk;
   Imports imports;

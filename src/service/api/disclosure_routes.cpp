@@ -32,6 +32,17 @@ Result<> give_viewing_key(Context& context, const Call::Ptr& call) {
   return {};
 }
 
+net::HttpReply statement_reply(disclosure::FullStatement&& made) {
+  net::HttpReply reply = net::make_reply(
+      200, "application/json",
+      R"({"later_entries":)" + std::to_string(made.later_entries) + R"(,"statement":)");
+  for (std::string& part : std::move(made).into_text()) {
+    reply.body.push_back(net::share(std::exchange(part, {})));
+  }
+  reply.body.push_back(net::share("}\n"));
+  return reply;
+}
+
 Result<> make_statement(Context& context, const Call::Ptr& call) {
   Input input = Input::of_body(*call);
   const std::optional<std::string> text = input.optional_text("viewing_key");
@@ -40,11 +51,7 @@ Result<> make_statement(Context& context, const Call::Ptr& call) {
   const Result<notes::ViewingKey> key = text ? notes::import_viewing_key(*text) : own_key(context);
   PLEDGER_TRY(key);
   return read_ledger(context, call, [key, seal](LedgerReader& reader) {
-    return disclosure::make_statement(reader, *key, seal).map([](disclosure::FullStatement&& made) {
-      Json answer{{"later_entries", made.later_entries}};
-      answer["statement"] = std::move(made.document);
-      return answer;
-    });
+    return disclosure::make_statement(reader, *key, seal).map(statement_reply);
   });
 }
 
@@ -55,21 +62,21 @@ Result<> make_receipt(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(found);
   if (!*found || !(*found)->outcome)
     return fail("not_found", "no such request has been committed or refused");
-  return read_ledger(context, call,
-                     [key = own_key(context), state = **found](LedgerReader& reader) {
-                       return disclosure::locate(reader, key, state.position)
-                           .and_then([&](const disclosure::Located& located) {
-                             return disclosure::make_receipt(located, proof::MockProver(), key,
-                                                             {state.request, *state.outcome});
-                           })
-                           .map([](const Json& receipt) { return Json{{"receipt", receipt}}; });
-                     });
+  return read_ledger(
+      context, call, [key = own_key(context), state = **found](LedgerReader& reader) {
+        return disclosure::locate(reader, key, state.position)
+            .and_then([&](const disclosure::Located& located) {
+              return disclosure::make_receipt(located, proof::MockProver(), key,
+                                              {state.request, *state.outcome});
+            })
+            .map([](const Json& receipt) { return json_reply({{"receipt", receipt}}); });
+      });
 }
 
 Result<> check_receipt(Context& context, const Call::Ptr& call) {
   return read_ledger(context, call, [receipt = body_of(*call)](LedgerReader& reader) {
     return disclosure::check_receipt(locate_as_stranger(reader), proof::MockVerifier(), receipt)
-        .map([&] { return Json{{"receipt", receipt}}; });
+        .map([&] { return json_reply({{"receipt", receipt}}); });
   });
 }
 

@@ -12,7 +12,7 @@ namespace pledger::service {
 // way to the clerks' work. Destroying it asks the work to stop.
 class Errand {
  public:
-  using Work = absl::AnyInvocable<Result<nlohmann::json>(std::stop_token)>;
+  using Work = absl::AnyInvocable<Result<net::HttpReply>(std::stop_token)>;
 
   ~Errand() { stop_.request_stop(); }
 
@@ -24,9 +24,9 @@ class Errand {
     }
     if (!thread_) thread_.emplace("errand", 1, net::Priority::low);
     thread_->run([this, call, work = std::move(work)]() mutable {
-      const Result<nlohmann::json> answer = work(stop_.get_token());
+      Result<net::HttpReply> answer = work(stop_.get_token());
       running_ = false;
-      answer ? call->reply(*answer) : call->refuse(answer.error());
+      answer ? call->send(std::move(*answer)) : call->refuse(answer.error());
     });
     return {};
   }

@@ -17,8 +17,8 @@ std::string header(const net::HttpRequest& request, std::string_view name) {
   return std::string(net::find_header(request.headers, name).value_or(""));
 }
 
-Result<Clerk> known(const Clerk* clerk) {
-  if (clerk != nullptr) return *clerk;
+Result<Clerk> known(std::optional<Clerk> clerk) {
+  if (clerk) return std::move(*clerk);
   return fail("not_signed_in", "sign in, or send a valid token as `Authorization: Bearer TOKEN`");
 }
 
@@ -46,17 +46,17 @@ Result<Clerk> Gate::identify(const net::HttpRequest& request) {
   constexpr const char* kBearer = "Bearer ";
   if (const std::string given = header(request, "Authorization");
       absl::StartsWithIgnoreCase(given, kBearer)) {
-    return known(staff_.find(hash_token(given.substr(std::strlen(kBearer)))));
+    return known(staff_.copy_of(hash_token(given.substr(std::strlen(kBearer)))));
   }
   const std::optional<std::string> secret = session_secret(request);
   const std::optional<std::string> name = secret ? sessions_.resume(*secret) : std::nullopt;
-  if (!name) return known(nullptr);
+  if (!name) return known(std::nullopt);
   // Hashes are compared, so that the time taken tells nothing about the token.
   if (request.method != "GET" &&
       hash_token(header(request, "X-CSRF-Token")) != hash_token(Sessions::csrf_token(*secret))) {
     return fail("bad_csrf_token", "the page is out of date: reload it");
   }
-  return known(staff_.find(*name));
+  return known(staff_.copy_of(*name));
 }
 
 std::optional<std::string> Gate::session_secret(const net::HttpRequest& request) const {

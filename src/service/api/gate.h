@@ -8,6 +8,7 @@
 namespace pledger::service {
 
 // Tells which clerk a request is from: by its bearer token, or else by the page's cookie.
+// Thread-safe.
 class Gate {
  public:
   Gate(const Staff& staff, Sessions& sessions, const notes::Seed& seed);

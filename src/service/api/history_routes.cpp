@@ -15,11 +15,15 @@ constexpr size_t kMaxSearchBytes = 256;
 Result<> reply_with_balances(Context& context, const Call::Ptr& call) {
   const auto standing = context.wallet.standing();
   PLEDGER_TRY(standing);
+  if (context.wallet.follower().self() == nullptr) {
+    return fail("not_a_member", "no member of this ledger has this wallet's seed");
+  }
   json view = balances_json(standing->balances);
   view["available"] = to_string(standing->available);
   view["in_flight"] = to_string(standing->in_flight);
   view["pending"] = standing->pending;
   view["awaiting_approval"] = context.desk.approvals().waiting().size();
+  view["ledger_reachable"] = context.health.is_ledger_reachable();
   const pool::State::Ptr state = context.wallet.pool_state();
   view["frozen"] = state && state->terms().frozen;
   call->reply(view);
@@ -55,23 +59,36 @@ void add_points(wallet::Wallet& wallet, const Call::Ptr& call, Series series) {
                    });
 }
 
+// With no `until` it ends at the newest seal, so that an open page does not keep the ledger
+// sealing.
+void draw_series(Context& context, const Call::Ptr& call, uint64_t from,
+                 std::optional<uint64_t> until, size_t count) {
+  context.wallet.history({.newest_first = false, .limit = 1}, [=, &context](auto first) {
+    if (!first) return call->refuse(first.error());
+    const uint64_t end = until.value_or(context.wallet.follower().head()->header.unix_time_ms);
+    const uint64_t start =
+        first->empty() ? end : std::min(std::max(first->front().unix_time_ms, from), end);
+    Series series{.ends_now = !until};
+    for (size_t step = 0; step < count; ++step) {
+      series.times.push_back(start + (end - start) * step / (count - 1));
+    }
+    add_points(context.wallet, call, std::move(series));
+  });
+}
+
 Result<> show_series(Context& context, const Call::Ptr& call) {
   Input query = Input::of_query(*call);
   const uint64_t from = query.time_ms("from").value_or(0);
   const std::optional<uint64_t> until = query.time_ms("until");
   const size_t count = query.number("points", 2, kMaxPoints).value_or(60);
   PLEDGER_TRY(query.check());
-  const uint64_t end = until.value_or(context.loop.unix_time_ms());
-  if (from > end) return fail("bad_request", "`from` is after `until`");
-  context.wallet.history({.newest_first = false, .limit = 1}, [=, &context](auto first) {
-    if (!first) return call->refuse(first.error());
-    const uint64_t start =
-        first->empty() ? end : std::clamp(first->front().unix_time_ms, from, end);
-    Series series{.ends_now = !until};
-    for (size_t step = 0; step < count; ++step) {
-      series.times.push_back(start + (end - start) * step / (count - 1));
-    }
-    add_points(context.wallet, call, std::move(series));
+  if (until && from > *until) return fail("bad_request", "`from` is after `until`");
+  if (!until) {
+    draw_series(context, call, from, std::nullopt, count);
+    return {};
+  }
+  context.close_period(*until, [=, &context](const Result<uint64_t>& end) {
+    end ? draw_series(context, call, from, *end, count) : call->refuse(end.error());
   });
   return {};
 }

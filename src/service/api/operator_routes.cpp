@@ -16,10 +16,13 @@ Result<> show_live(Context&, const Call::Ptr& call) {
 
 // Anyone may ask, so the answer names a fault by its code alone.
 Result<> show_ready(Context& context, const Call::Ptr& call) {
-  const std::optional<Error> fault = context.wallet.fault();
-  const bool is_ready = context.wallet.ready() && !fault;
-  const std::string word = is_ready ? "ready" : fault ? fault->code : "catching_up";
-  call->send(net::make_reply(is_ready ? 200 : 503, "text/plain", word + "\n"));
+  context.health.when_probed([&context, call] {
+    const std::optional<Error> problem = context.health.problem();
+    // A restored wallet must be reachable through a load balancer, or nobody could confirm it.
+    const char* serving = context.restore.is_unconfirmed() ? "restored" : "ready";
+    call->send(net::make_reply(problem ? 503 : 200, "text/plain",
+                               (problem ? problem->code : serving) + "\n"));
+  });
   return {};
 }
 
@@ -36,7 +39,8 @@ Result<> show_metrics(Context& context, const Call::Ptr& call) {
   const wallet::Counters& counters = wallet.counters();
   const wallet::Progress progress = wallet.follower().progress();
   const auto standing = wallet.standing();
-  add("ready", wallet.ready(), "Whether it has caught up with the ledger.");
+  add("ready", !context.health.problem(), "Whether /readyz answers 200.");
+  add("restored", context.restore.is_unconfirmed(), "Whether a restore awaits confirmation.");
   add("fault", wallet.fault().has_value(), "Whether it needs an operator.");
   add("position", progress.reached, "The ledger records that it has read.");
   add("confirmed_position", progress.confirmed, "The ledger records that a quorum confirmed.");
@@ -74,10 +78,16 @@ Result<> back_up(Context& context, const Call::Ptr& call) {
   const auto slot = context.backup_slots.take();
   PLEDGER_TRY(slot);
   PLEDGER_TRY(copy_sealed_seed(context.setup.data, folder));
-  context.wallet.store().back_up(folder / kStoreFile, [call, folder, slot](Result<> done) {
-    if (!done) return call->refuse(done.error());
-    call->reply({{"folder", folder.string()}}, 201);
-  });
+  context.wallet.store().back_up(
+      folder / kStoreFile, [&context, call, folder, slot](const Result<>& copied) {
+        context.setup.workers.run([seed = context.setup.seed, call, folder, slot, copied] {
+          const Result<> done = copied.and_then([&] { return mark_as_backup(folder, seed); });
+          if (done) return call->reply({{"folder", folder.string()}}, 201);
+          std::error_code ignored;
+          std::filesystem::remove_all(folder, ignored);  // Half a backup must not pass for one.
+          call->refuse(done.error());
+        });
+      });
   return {};
 }
 

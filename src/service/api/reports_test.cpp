@@ -51,6 +51,49 @@ TEST_F(Reports, OpeningPlusEntriesIsClosingForEveryPeriod) {
   EXPECT_EQ(statement(0, times[4])["closing"], balances_json(on_ledger()));
 }
 
+TEST_F(Reports, StatementsTakenBackToBackHoldEveryEntryOnce) {
+  std::vector<std::string> seen;
+  std::vector<std::string> entered;
+  std::string from = "1970-01-01";
+  const auto take_statement = [&] {
+    const json statement = get("/v1/statement?from=" + from);
+    EXPECT_EQ(statement["complete"], false);
+    std::ranges::move(refs_in(statement.dump()), std::back_inserter(seen));
+    from = statement["until"];
+  };
+  for (auto& relay : network.relays) relay.extra_delay = 30ms;
+  network.time_for_each_feed_byte = 100us;
+  for (int number = 0; number < 20; ++number) {
+    entered.push_back(fmt::format("R{}", number));
+    begin(request_by("enterer", "POST /v1/requests", draw(entered.back(), "1").dump()));
+    loop.run_for(170ms);
+    take_statement();
+  }
+  loop.run_for(10s);
+  take_statement();
+  EXPECT_THAT(seen, ::testing::UnorderedElementsAreArray(entered));
+}
+
+TEST_F(Reports, AWalletThatIsCutOffGivesNoStatementOfTimeThatItHasNotRead) {
+  enter(draw("a", "1"));
+  const json earlier = get("/v1/statement");
+  for (auto& relay : network.relays) relay.silent = true;
+  loop.run_for(30s);
+  const std::string ended = time_text(loop.unix_time_ms() - 20'000);
+  EXPECT_EQ(call("viewer", "GET /v1/statement?until=" + ended).code(), "catching_up");
+  EXPECT_EQ(call("viewer", "GET /v1/balances/series?until=" + ended).code(), "catching_up");
+  const json again = get("/v1/statement?until=" + earlier["until"].get<std::string>());
+  EXPECT_EQ(again["entries"], earlier["entries"]);
+  EXPECT_EQ(again["complete"], true);
+}
+
+TEST_F(Reports, APeriodThatHasNotEndedSaysWhereItStops) {
+  const json open = get("/v1/statement?until=9000-01-01");
+  EXPECT_EQ(open["complete"], false);
+  EXPECT_LE(open["until"], time_text(loop.unix_time_ms() + 1));
+  EXPECT_EQ(call("viewer", "GET /v1/statement?from=9000-01-01").code(), "too_soon");
+}
+
 TEST_F(Reports, ACsvStatementKeepsReferencesAsText) {
   enter(draw("=1+1", "1"));
   enter(draw("a\",=2", "1"));

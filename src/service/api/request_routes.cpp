@@ -52,6 +52,11 @@ Result<> enter(Context& context, const Call::Ptr& call) {
   const bool try_again = body.flag("try_again");
   const auto request = read_request(context, body);
   PLEDGER_TRY(request);
+  if (context.restore.is_unconfirmed()) {
+    const auto known = context.desk.find(key_of(*request));
+    PLEDGER_TRY(known);
+    if (!*known || try_again) return context.restore.check_confirmed();
+  }
   return context.desk.enter(
       *request, call->clerk.name, try_again,
       [&context, call, wait, asked = *request](wallet::Novelty novelty, const Ticket& saved) {
@@ -108,7 +113,7 @@ Result<> list_members(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes request_routes() {
-  return {{"POST", "/v1/requests", Role::enter, enter},
+  return {{"POST", "/v1/requests", Role::enter, enter, kMaxJsonBytes, true},
           {"GET", "/v1/requests", Role::view, show},
           {"GET", "/v1/requests/pending", Role::view, list_pending},
           {"GET", "/v1/members", Role::view, list_members}};

@@ -20,13 +20,13 @@ TEST_F(Requests, ARepeatGetsTheFirstAnswerAndOtherContentIsAConflict) {
 }
 
 TEST_F(Requests, RunningOutOfTimeIsPendingAndNeverAFailure) {
-  set_validators(Health::silent);
+  set_validators(Validator::silent);
   const Response waited = enter(draw("slow", "5"));
   EXPECT_EQ(waited.status, 202);
   EXPECT_EQ(waited.json()["status"], "pending");
   EXPECT_EQ(get("/v1/balances")["in_flight"], "5.00");
   EXPECT_EQ(get("/v1/requests/pending")["requests"][0]["ref"], "SLOW");
-  set_validators(Health::up);
+  set_validators(Validator::up);
   EXPECT_EQ(status_of_draw("slow"), "committed");
 }
 

@@ -18,21 +18,57 @@ std::optional<std::string> match(std::string_view pattern, std::string_view path
   return net::percent_decode(segment);
 }
 
-Result<> admit(Context& context, const Route& route, Call& call) {
-  if (!std::holds_alternative<Anyone>(route.need)) {
-    auto clerk = context.gate.identify(call.request);
-    PLEDGER_TRY(clerk);
-    call.clerk = std::move(*clerk);
-  }
-  if (const Role* role = std::get_if<Role>(&route.need); role && !call.clerk.may(*role)) {
+const Route* route_of(const net::HttpRequest& request) {
+  const auto found = std::ranges::find_if(all_routes(), [&](const Route& route) {
+    return route.method == request.method && match(route.path, request.path());
+  });
+  return found == all_routes().end() ? nullptr : &*found;
+}
+
+size_t body_limit(const Route& route) {
+  const bool is_small = route.method == "GET" || std::holds_alternative<Anyone>(route.need);
+  return is_small ? kMaxSmallBodyBytes : route.max_body_bytes;
+}
+
+// The clerk is nameless on a route that is open to anyone.
+Result<Clerk> authorise(Gate& gate, const Route& route, const net::HttpRequest& request) {
+  if (std::holds_alternative<Anyone>(route.need)) return Clerk();
+  Result<Clerk> clerk = gate.identify(request);
+  if (const Role* role = std::get_if<Role>(&route.need); clerk && role && !clerk->may(*role)) {
     return fail("forbidden", fmt::format("this needs the role `{}`: ask an administrator for it",
                                          to_string(*role)));
   }
-  if (call.request.body.size() > route.max_body_bytes) {
-    return fail("body_too_large",
-                fmt::format("the body is over {} KiB", route.max_body_bytes >> 10));
+  return clerk;
+}
+
+// A call that changes something would hang on a full disk, and must not act for the party while a
+// restore is unconfirmed.
+Result<> check_can_change(Context& context, const Route& route) {
+  const Role* role = std::get_if<Role>(&route.need);
+  if (route.method == "GET" || role == nullptr || *role == Role::view) return {};
+  if (const auto& failure = context.wallet.store().failure()) return fail(*failure);
+  if (*role == Role::administer || route.answers_repeats) return {};
+  return context.restore.check_confirmed();
+}
+
+Result<> admit(Context& context, const Route& route, Call& call) {
+  auto clerk = authorise(context.gate, route, call.request);
+  PLEDGER_TRY(clerk);
+  call.clerk = std::move(*clerk);
+  if (call.request.body.size() > body_limit(route)) {
+    return fail("body_too_large", fmt::format("the body is over {} KiB", body_limit(route) >> 10));
   }
-  return {};
+  return check_can_change(context, route);
+}
+
+net::HttpReply refuse_unknown(const net::HttpRequest& request) {
+  std::vector<std::string_view> methods;
+  for (const Route& route : all_routes()) {
+    if (match(route.path, request.path())) methods.push_back(route.method);
+  }
+  if (methods.empty()) return refusal({"not_found", "the API has no such path"});
+  const std::string allowed = fmt::format("{}", fmt::join(methods, ", "));
+  return refusal({"method_not_allowed", "this path takes " + allowed}, {}, {{"Allow", allowed}});
 }
 
 }  // namespace
@@ -62,31 +98,26 @@ const Routes& all_routes() {
   return kRoutes;
 }
 
-size_t body_limit_of(const net::HttpRequest& request) {
-  for (const Route& route : all_routes()) {
-    if (route.method == request.method && match(route.path, request.path())) {
-      return route.max_body_bytes;
-    }
-  }
-  return kMaxJsonBytes;
+size_t body_limit_of(const net::HttpRequest& head) {
+  const Route* route = route_of(head);
+  return route != nullptr ? body_limit(*route) : kMaxSmallBodyBytes;
+}
+
+std::optional<net::HttpReply> screen(Gate& gate, const net::HttpRequest& head) {
+  if (head.method == "GET") return std::nullopt;
+  const Route* route = route_of(head);
+  if (route == nullptr) return guarded(refuse_unknown(head));
+  const Result<Clerk> clerk = authorise(gate, *route, head);
+  return clerk ? std::nullopt : std::optional(guarded(refusal(clerk.error())));
 }
 
 void dispatch(Context& context, const Call::Ptr& call) {
-  std::vector<std::string_view> methods;
-  for (const Route& route : all_routes()) {
-    std::optional<std::string> parameter = match(route.path, call->request.path());
-    if (!parameter) continue;
-    methods.push_back(route.method);
-    if (route.method != call->request.method) continue;
-    call->parameter = std::move(*parameter);
-    const Result<> handled =
-        admit(context, route, *call).and_then([&] { return route.handle(context, call); });
-    if (!handled) call->refuse(handled.error());
-    return;
-  }
-  if (methods.empty()) return call->refuse({"not_found", "the API has no such path"});
-  const std::string allowed = fmt::format("{}", fmt::join(methods, ", "));
-  call->refuse({"method_not_allowed", "this path takes " + allowed}, {}, {{"Allow", allowed}});
+  const Route* route = route_of(call->request);
+  if (route == nullptr) return call->send(refuse_unknown(call->request));
+  call->parameter = *match(route->path, call->request.path());
+  const Result<> handled =
+      admit(context, *route, *call).and_then([&] { return route->handle(context, call); });
+  if (!handled) call->refuse(handled.error());
 }
 
 }  // namespace pledger::service

@@ -12,6 +12,8 @@ struct AnyClerk {};
 using Need = std::variant<Anyone, AnyClerk, Role>;
 
 inline constexpr size_t kMaxJsonBytes = 512 << 10;
+// For a call that has no use for a body, or that needs no credentials.
+inline constexpr size_t kMaxSmallBodyBytes = 4 << 10;
 
 struct Route {
   std::string method;
@@ -20,6 +22,8 @@ struct Route {
   // Answers the call, now or later, or else returns the error that refuses it.
   Result<> (*handle)(Context&, const Call::Ptr&);
   size_t max_body_bytes = kMaxJsonBytes;
+  // It is open while a restore is unconfirmed, and itself refuses whatever would be new.
+  bool answers_repeats = false;
 };
 using Routes = std::vector<Route>;
 
@@ -39,8 +43,13 @@ Routes total_routes();
 
 const Routes& all_routes();
 
-// For refusing a body before it is read. Thread-safe.
-size_t body_limit_of(const net::HttpRequest& request);
+// Reads `approval_above`, and checks `body`: read its other values first.
+Result<std::optional<notes::Amount>> read_threshold(Input& body);
+
+// These two judge a request of which only the header has come, so that nobody without the right
+// to make a call can make the wallet wait for its body. Thread-safe.
+size_t body_limit_of(const net::HttpRequest& head);
+std::optional<net::HttpReply> screen(Gate& gate, const net::HttpRequest& head);
 
 // Refuses the call if no route takes it, or its clerk may not use that route.
 void dispatch(Context& context, const Call::Ptr& call);

@@ -14,7 +14,10 @@ Result<std::unique_ptr<Service>> Service::open(Setup setup, wallet::Ports ports)
   auto wallet = wallet::Wallet::open(
       setup.seed, setup.validators, std::move(ports), {},
       {.on_outcome =
-           [&context](const wallet::RequestState& state) { context->desk.on_outcome(state); },
+           [&context](const wallet::RequestState& state) {
+             if (state.clerk.empty()) context->restore.on_unknown_request();
+             context->desk.on_outcome(state);
+           },
        .on_history = [&context](const wallet::HistoryEntry&) { context->events.on_history(); }});
   PLEDGER_TRY(wallet);
   service->wallet_ = std::move(*wallet);
@@ -23,9 +26,15 @@ Result<std::unique_ptr<Service>> Service::open(Setup setup, wallet::Ports ports)
   PLEDGER_TRY(listeners.auctions.attach(context->wallet.follower(), context->wallet.store()));
   PLEDGER_TRY(listeners.period_ends.attach(context->wallet.store()));
   PLEDGER_TRY(context->staff.load());
+  PLEDGER_TRY(context->restore.load());
+  context->wallet.when_ready([&context] { context->restore.on_caught_up(); });
   PLEDGER_TRY(context->desk.load());
   PLEDGER_TRY(context->imports.load());
   return service;
+}
+
+std::optional<net::HttpReply> Service::screen(const net::HttpRequest& head) const {
+  return service::screen(context_->gate, head);
 }
 
 void Service::handle(net::HttpRequest request, std::unique_ptr<Channel> channel) {

@@ -10,6 +10,8 @@ class Service {
  public:
   static Result<std::unique_ptr<Service>> open(Setup setup, wallet::Ports ports);
 
+  // Refuses a call by its header alone, if its clerk may not make it. Thread-safe.
+  std::optional<net::HttpReply> screen(const net::HttpRequest& head) const;
   void handle(net::HttpRequest request, std::unique_ptr<Channel> channel);
 
   wallet::Wallet& wallet() { return *wallet_; }

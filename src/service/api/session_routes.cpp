@@ -27,6 +27,7 @@ json session_json(const Context& context, const Clerk& clerk,
           {"roles", std::move(roles)},
           {"party", party_json(context)},
           {"ledger", {{"name", context.setup.charter.name}, {"test", context.setup.charter.test}}},
+          {"restored", context.restore.is_unconfirmed()},
           {"csrf_token", secret ? json(Sessions::csrf_token(*secret)) : json()}};
 }
 
@@ -55,7 +56,10 @@ Result<> with_password(Context& context, const Call::Ptr& call, const std::strin
       [&context, name, source, hash, then](std::optional<std::string> new_hash) -> Result<> {
         // The clerk may have been removed, or given another password, while it was checked.
         const Clerk* clerk = context.staff.find(name);
-        if (!new_hash || !clerk || clerk->password_hash != hash) return fail(kWrongPassword);
+        if (!new_hash || !clerk || clerk->password_hash != hash) {
+          PLEDGER_TRY(context.restore.check_confirmed());
+          return fail(kWrongPassword);
+        }
         context.throttle.on_success(name, source);
         return then(*clerk, *new_hash);
       });
@@ -104,7 +108,7 @@ Result<> change_password(Context& context, const Call::Ptr& call) {
                          clerk.password_hash = new_hash;
                          PLEDGER_TRY(context.staff.update(clerk));
                          context.sessions.end_all_of(clerk.name);
-                         context.reply_when_durable(call, json::object());
+                         context.reply_to_change_of_access(call, json::object());
                          return {};
                        });
 }
@@ -112,8 +116,7 @@ Result<> change_password(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes session_routes() {
-  constexpr size_t kMaxSignInBytes = 4 << 10;
-  return {{"POST", "/v1/session", Anyone{}, sign_in, kMaxSignInBytes},
+  return {{"POST", "/v1/session", Anyone{}, sign_in},
           {"GET", "/v1/session", AnyClerk{}, show},
           {"DELETE", "/v1/session", AnyClerk{}, sign_out},
           {"PUT", "/v1/session/password", AnyClerk{}, change_password}};

@@ -23,6 +23,7 @@ net::HttpReply write_json(const Statement& statement, const Views& views) {
   net::HttpReply reply{.headers = {{"Content-Type", "application/json"}}};
   std::string text = to_text({{"from", time_text(statement.period.from_ms)},
                               {"until", time_text(statement.period.until_ms)},
+                              {"complete", statement.is_complete},
                               {"opening", balances_json(statement.opening)},
                               {"closing", balances_json(statement.closing)}});
   text.back() = ',';
@@ -102,10 +103,16 @@ net::HttpReply as_download(const Statement& statement, const Views& views, bool 
   return reply;
 }
 
-void close_period(Statement& statement, uint64_t now_ms) {
-  const auto& entries = statement.entries;
-  const uint64_t last_ms = entries.empty() ? statement.period.from_ms : entries.back().unix_time_ms;
-  statement.period.until_ms = std::max(now_ms, last_ms + 1);
+void send(Context& context, const Call::Ptr& call, Period closed, bool is_complete, bool is_csv,
+          const Slots::Slot& slot) {
+  read_statement(context.wallet, closed, [=, &context](Result<Statement> statement) {
+    if (!statement) return call->refuse(statement.error());
+    statement->is_complete = is_complete;
+    context.setup.workers.run(
+        [call, is_csv, slot, views = context.views(), statement = std::move(*statement)] {
+          call->send(as_download(statement, views, is_csv));
+        });
+  });
 }
 
 Result<> show(Context& context, const Call::Ptr& call) {
@@ -117,13 +124,14 @@ Result<> show(Context& context, const Call::Ptr& call) {
   if (period.from_ms > period.until_ms) return fail("bad_request", "`from` is after `until`");
   const auto slot = context.statement_slots.take();
   PLEDGER_TRY(slot);
-  read_statement(context.wallet, period, [=, &context](Result<Statement> statement) {
-    if (!statement) return call->refuse(statement.error());
-    if (period.until_ms == kOpenEnd) close_period(*statement, context.loop.unix_time_ms());
-    context.setup.workers.run(
-        [call, format, held = *slot, views = context.views(), statement = std::move(*statement)] {
-          call->send(as_download(statement, views, format == "csv"));
-        });
+  context.close_period(period.until_ms, [=, &context](const Result<uint64_t>& until_ms) {
+    if (!until_ms) return call->refuse(until_ms.error());
+    if (period.from_ms > *until_ms) {
+      return call->refuse(
+          {"too_soon", "the period has not begun: the ledger's time is " + time_text(*until_ms)});
+    }
+    send(context, call, {period.from_ms, *until_ms}, *until_ms == period.until_ms, format == "csv",
+         *slot);
   });
   return {};
 }

@@ -9,7 +9,7 @@ namespace pledger::service {
 
 using namespace std::chrono_literals;
 using nlohmann::json;
-using Health = wallet::FakeNetwork::Health;
+using Validator = wallet::FakeNetwork::Health;
 
 inline json draw(const std::string& ref, const std::string& amount) {
   return {{"operation", "draw"}, {"ref", ref}, {"amount", amount}};

@@ -58,7 +58,7 @@ Result<> open(Context& context, const Call::Ptr& call) {
               return find_amount(*point, most, 0, stop).map([&](notes::Amount total) {
                 Json answer = period_json(*end);
                 answer["outstanding"] = to_string(total);
-                return answer;
+                return json_reply(answer);
               });
             });
       });

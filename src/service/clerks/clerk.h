@@ -21,6 +21,9 @@ using TokenHash = Digest<struct TokenHashTag>;
 std::string random_token();
 TokenHash hash_token(std::string_view token);
 
+// The clerk that a new wallet starts with, and that its operator can reset.
+inline constexpr const char* kFirstAdministrator = "admin";
+
 struct Clerk {
   std::string name;
   std::vector<Role> roles;

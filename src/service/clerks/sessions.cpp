@@ -5,6 +5,7 @@
 namespace pledger::service {
 
 std::string Sessions::begin(const std::string& clerk) {
+  const std::scoped_lock lock(mutex_);
   std::erase_if(sessions_, [&](const auto& entry) { return is_over(entry.second); });
   std::multimap<Instant, TokenHash> own;
   for (const auto& [hash, session] : sessions_) {
@@ -18,15 +19,20 @@ std::string Sessions::begin(const std::string& clerk) {
 }
 
 std::optional<std::string> Sessions::resume(std::string_view secret) {
+  const std::scoped_lock lock(mutex_);
   const auto found = sessions_.find(hash_token(secret));
   if (found == sessions_.end() || is_over(found->second)) return std::nullopt;
   found->second.used = loop_.now();
   return found->second.clerk;
 }
 
-void Sessions::end(std::string_view secret) { sessions_.erase(hash_token(secret)); }
+void Sessions::end(std::string_view secret) {
+  const std::scoped_lock lock(mutex_);
+  sessions_.erase(hash_token(secret));
+}
 
 void Sessions::end_all_of(const std::string& clerk) {
+  const std::scoped_lock lock(mutex_);
   std::erase_if(sessions_, [&](const auto& entry) { return entry.second.clerk == clerk; });
 }
 

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "base/loop.h"
 #include "service/clerks/clerk.h"
 
 namespace pledger::service {
 
-// Who is signed in on the page. Kept in memory, so a restart signs everyone out.
+// Who is signed in on the page. Kept in memory, so a restart signs everyone out. Thread-safe.
 class Sessions {
  public:
   static constexpr std::chrono::minutes kIdleLimit{30};
@@ -36,6 +37,7 @@ class Sessions {
   bool is_over(const Session& session) const;
 
   const Loop& loop_;
+  std::mutex mutex_;
   std::map<TokenHash, Session> sessions_;
 };
 

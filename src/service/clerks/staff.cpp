@@ -6,6 +6,7 @@ namespace pledger::service {
 namespace {
 
 constexpr const char* kTable = "clerks.1";
+constexpr const char* kSuspendedTable = "suspended_passwords.1";
 
 }  // namespace
 
@@ -21,6 +22,10 @@ Result<> Staff::install(wallet::Storage& storage, const Clerk& clerk) {
   batch.tables[kTable][encode(clerk.name)] = encode(clerk);
   PLEDGER_TRY(storage.apply(batch));
   return storage.sync();
+}
+
+Result<bool> Staff::has_any(wallet::Storage& storage) {
+  return storage.list(kTable, {}).map([](const auto& rows) { return !rows.empty(); });
 }
 
 const Clerk* Staff::find(std::string_view name) const {
@@ -42,7 +47,6 @@ Result<> Staff::add(const Clerk& clerk) {
 
 Result<> Staff::update(const Clerk& clerk) {
   if (!clerk.can_act_as(Role::administer)) PLEDGER_TRY(check_another_administers(clerk.name));
-  forget(clerk.name);
   save(clerk);
   return {};
 }
@@ -50,7 +54,33 @@ Result<> Staff::update(const Clerk& clerk) {
 Result<> Staff::remove(const std::string& name) {
   PLEDGER_TRY(check_another_administers(name));
   store_.erase(kTable, encode(name));
+  store_.erase(kSuspendedTable, encode(name));
+  const std::scoped_lock lock(changing_);
   forget(name);
+  return {};
+}
+
+std::vector<std::string> Staff::suspend_all_but(std::string_view kept) {
+  std::vector<std::string> names;
+  for (const auto& [name, clerk] : ByName(clerks_)) {
+    if (name == kept) continue;
+    if (!clerk.password_hash.empty()) {
+      store_.put(kSuspendedTable, encode(name), encode(clerk.password_hash));
+    }
+    save({.name = name, .roles = clerk.roles});
+    names.push_back(name);
+  }
+  return names;
+}
+
+Result<> Staff::return_passwords() {
+  for (auto [name, clerk] : ByName(clerks_)) {
+    const auto suspended = store_.get_as<std::string>(kSuspendedTable, encode(name));
+    PLEDGER_TRY(suspended);
+    store_.erase(kSuspendedTable, encode(name));
+    if (clerk.password_hash.empty()) clerk.password_hash = suspended->value_or("");
+    save(clerk);
+  }
   return {};
 }
 
@@ -68,6 +98,8 @@ void Staff::save(const Clerk& clerk) {
 }
 
 void Staff::remember(const Clerk& clerk) {
+  const std::scoped_lock lock(changing_);
+  forget(clerk.name);
   clerks_[clerk.name] = clerk;
   if (clerk.token) names_by_token_[*clerk.token] = clerk.name;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "service/clerks/clerk.h"
 #include "wallet/store/store.h"
@@ -8,6 +9,7 @@
 namespace pledger::service {
 
 // A wallet's clerks, kept in its store. It never lets the last administrator go.
+// Used from the wallet's loop, except for `copy_of`.
 class Staff {
  public:
   static constexpr size_t kMaxClerks = 10'000;
@@ -19,14 +21,28 @@ class Staff {
   // Writes a clerk into the storage of a wallet that is not running.
   static Result<> install(wallet::Storage& storage, const Clerk& clerk);
 
+  static Result<bool> has_any(wallet::Storage& storage);
+
   const ByName& all() const { return clerks_; }
   // Each returns null for a stranger. A change to the staff invalidates the pointer.
   const Clerk* find(std::string_view name) const;
   const Clerk* find(const TokenHash& token) const;
+  // The same, for any thread.
+  template <class Key>
+  std::optional<Clerk> copy_of(const Key& key) const {
+    const std::scoped_lock lock(changing_);
+    const Clerk* clerk = find(key);
+    return clerk != nullptr ? std::optional(*clerk) : std::nullopt;
+  }
 
   Result<> add(const Clerk& clerk);
   Result<> update(const Clerk& clerk);
   Result<> remove(const std::string& name);
+
+  // Ends the other clerks' tokens and sets their passwords aside. Returns their names.
+  std::vector<std::string> suspend_all_but(std::string_view kept);
+  // Gives each password back, unless its clerk has been removed or given another.
+  Result<> return_passwords();
 
  private:
   Result<> check_another_administers(const std::string& name) const;
@@ -35,6 +51,7 @@ class Staff {
   void forget(const std::string& name);
 
   wallet::Store& store_;
+  mutable std::mutex changing_;
   ByName clerks_;
   std::map<TokenHash, std::string> names_by_token_;
 };

@@ -11,6 +11,7 @@ namespace {
 using nlohmann::json;
 
 constexpr std::chrono::minutes kTimeout{5};  // A long statement is sent only once it is whole.
+constexpr size_t kMaxAnswerBytes = size_t{2} << 30;  // Room for the longest statement.
 constexpr std::chrono::milliseconds kPause{250};
 
 }  // namespace
@@ -27,11 +28,24 @@ Result<ApiClient> ApiClient::open(const std::filesystem::path& login_file) {
 
 Result<net::HttpResponse> ApiClient::send(net::HttpRequest request) const {
   request.headers.emplace_back("Authorization", "Bearer " + login_.token);
-  return net::fetch(login_.wallet, tls_, request, kTimeout);
+  return net::fetch(login_.wallet, tls_, request, kTimeout, kMaxAnswerBytes);
 }
 
 Result<json> ApiClient::call(const std::string& method, const std::string& target,
                              const json& body) const {
+  return send_json(method, target, body).and_then(read_response);
+}
+
+Result<Bytes> ApiClient::call_for_text(const std::string& method, const std::string& target,
+                                       const json& body) const {
+  auto response = send_json(method, target, body);
+  PLEDGER_TRY(response);
+  if (response->status != 200) return read_response(*response).map([](auto&&) { return Bytes(); });
+  return std::move(response->body);
+}
+
+Result<net::HttpResponse> ApiClient::send_json(const std::string& method, const std::string& target,
+                                               const json& body) const {
   net::HttpRequest request{.method = method, .target = target};
   if (!body.is_null()) {
     request.headers.emplace_back("Content-Type", "application/json");
@@ -41,7 +55,7 @@ Result<json> ApiClient::call(const std::string& method, const std::string& targe
       return fail("bad_request", "the text given is not UTF-8");
     }
   }
-  return send(std::move(request)).and_then(read_response);
+  return send(std::move(request));
 }
 
 Result<json> ApiClient::enter(const json& order,

@@ -18,6 +18,9 @@ class ApiClient {
   // A null `body` sends none.
   Result<nlohmann::json> call(const std::string& method, const std::string& target,
                               const nlohmann::json& body) const;
+  // For an answer that is not JSON, or is too long to parse whole.
+  Result<Bytes> call_for_text(const std::string& method, const std::string& target,
+                              const nlohmann::json& body) const;
   // For bodies that are not JSON. Any status is a response.
   Result<net::HttpResponse> send(net::HttpRequest request) const;
 
@@ -29,6 +32,8 @@ class ApiClient {
 
  private:
   ApiClient(Login login, net::Tls tls) : login_(std::move(login)), tls_(std::move(tls)) {}
+  Result<net::HttpResponse> send_json(const std::string& method, const std::string& target,
+                                      const nlohmann::json& body) const;
 
   Login login_;
   net::Tls tls_;

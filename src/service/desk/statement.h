@@ -10,8 +10,7 @@ struct Period {
   uint64_t until_ms = 0;
 };
 
-// An entry is dated by its seal, which may be later than this machine's "now". So a period that
-// must have every answer given so far ends here.
+// The end of a period for which none was given.
 inline constexpr uint64_t kOpenEnd = wallet::HistoryQuery::kNoEnd;
 
 // What committed in a period. `opening` plus every entry's change is `closing`.
@@ -20,6 +19,7 @@ struct Statement {
   pool::Balances opening;
   std::vector<wallet::HistoryEntry> entries;
   pool::Balances closing;
+  bool is_complete = false;  // Otherwise it stops before the end that was asked for.
 };
 
 inline constexpr size_t kMaxStatementEntries = 2'000'000;

@@ -5,6 +5,7 @@
 #include "base/files.h"
 #include "net/identity.h"
 #include "service/clerks/password.h"
+#include "service/clerks/provenance.h"
 #include "service/clerks/staff.h"
 #include "service/client/login.h"
 #include "service/folder/vault.h"
@@ -16,6 +17,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* kAuthorityKeyFile = "authority-key.pem";
 constexpr size_t kFirstPasswordLength = 24;
+
+enum class AfterRestore { no, yes, if_store_is_empty };
 
 // An address to connect to, for a wallet that may listen on all of them.
 net::Address local_address(const net::Address& listen) {
@@ -36,18 +39,29 @@ Result<> make_certificates(const fs::path& folder, const NewWallet& wallet) {
 }
 
 Result<> make_administrator(const fs::path& folder, const Config& config, const notes::Seed& seed,
-                            const net::Address& address) {
-  const Login login{.wallet = address,
+                            AfterRestore after_restore) {
+  const Login login{.wallet = local_address(config.listen),
                     .authority = kAuthorityFile,
                     .token = random_token(),
-                    .name = "admin",
+                    .name = kFirstAdministrator,
                     .password = random_token().substr(0, kFirstPasswordLength)};
-  const auto storage = open_storage(config, seed);
+  const auto storage = open_storage(config.data, seed);
   PLEDGER_TRY(storage);
+  auto provenance = Provenance::load(**storage);
+  const auto has_clerks = Staff::has_any(**storage);
+  PLEDGER_TRY(provenance);
+  PLEDGER_TRY(has_clerks);
+  if (after_restore == AfterRestore::yes ||
+      (after_restore == AfterRestore::if_store_is_empty && !*has_clerks)) {
+    provenance->note_put_back();
+  }
   PLEDGER_TRY(Staff::install(**storage, {.name = login.name,
                                          .roles = {kAllRoles.begin(), kAllRoles.end()},
                                          .password_hash = hash_password(login.password),
                                          .token = hash_token(login.token)}));
+  provenance->has_new_administrator = true;
+  ++provenance->generation;
+  PLEDGER_TRY(provenance->save(**storage));
   return write_file(folder / kAdminLoginFile, as_bytes(config::to_toml(login)), Access::owner_only);
 }
 
@@ -70,17 +84,18 @@ Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
   }
   PLEDGER_TRY(make_certificates(folder, wallet));
   PLEDGER_TRY(seal_seed(config, wallet.seed));
-  PLEDGER_TRY(make_administrator(folder, config, wallet.seed, local_address(config.listen)));
+  PLEDGER_TRY(make_administrator(folder, config, wallet.seed,
+                                 wallet.is_restore ? AfterRestore::yes : AfterRestore::no));
   return write_file(folder / kConfigFile, as_bytes(config::to_toml(wallet.config)));
 }
 
-Result<> reset_administrator(const fs::path& config_file) {
+Result<> reset_administrator(const fs::path& config_file, bool is_restore) {
   const auto config = config::load<Config>(config_file);
   PLEDGER_TRY(config);
   const auto seed = unseal_seed(*config);
   PLEDGER_TRY(seed);
   return make_administrator(fs::absolute(config_file).parent_path(), *config, *seed,
-                            local_address(config->listen));
+                            is_restore ? AfterRestore::yes : AfterRestore::if_store_is_empty);
 }
 
 Result<> renew_certificate(const fs::path& config_file) {

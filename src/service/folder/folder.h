@@ -13,15 +13,18 @@ inline constexpr const char* kAuthorityFile = "authority.pem";
 struct NewWallet {
   // Relative paths are taken from the folder. A passphrase file that is absent gets a random one.
   Config config;
-  notes::Seed seed;                // One that the ledger already knows makes this a restore.
+  notes::Seed seed;
   std::vector<std::string> hosts;  // By which clerks reach it, beside the one it listens on.
+  // Without it, the wallet counts as restored only if it finds its requests on the ledger.
+  bool is_restore = false;
 };
 
 // Refuses a folder that already holds a wallet.
 Result<> create_folder(const std::filesystem::path& folder, const NewWallet& wallet);
 
 // Gives the clerk `admin` every role, a new password and a new token, in kAdminLoginFile.
-Result<> reset_administrator(const std::filesystem::path& config_file);
+// `is_restore` says that the data was put back, whether or not the wallet could tell.
+Result<> reset_administrator(const std::filesystem::path& config_file, bool is_restore);
 
 // Renews the certificate that `create_folder` issued. It takes effect at the next start.
 Result<> renew_certificate(const std::filesystem::path& config_file);

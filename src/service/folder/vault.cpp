@@ -6,10 +6,13 @@
 #include "crypto/hash.h"
 #include "crypto/random.h"
 #include "service/clerks/password.h"
+#include "service/clerks/provenance.h"
 #include "wallet/store/database.h"
 
 namespace pledger::service {
 namespace {
+
+namespace fs = std::filesystem;
 
 constexpr uint8_t kVersion = 1;
 constexpr uint64_t kNonce = 0;  // A fresh salt gives each sealing a key of its own.
@@ -28,6 +31,27 @@ Result<crypto::Key> sealing_key(const Config& config, const Salt& salt) {
                 config.passphrase_file.string() + " must hold 12 to 256 characters");
   }
   return key_from_passphrase(passphrase, salt);
+}
+
+Result<std::shared_ptr<wallet::Storage>> open_store_file(const fs::path& folder,
+                                                         const notes::Seed& seed) {
+  const crypto::Key key(crypto::hash<crypto::KeyBytes>("pledger.wallet.store", seed.reveal()));
+  return wallet::open_database(folder / kStoreFile, key);
+}
+
+// Release 0.1 put no mark in its backups, so they are known by their files: the store was written
+// just after the seed, for its owner alone, and has no write-ahead log.
+bool looks_like_a_backup(const fs::path& data) {
+  constexpr std::chrono::minutes kLongestBackup{10};
+  const fs::path store = data / kStoreFile;
+  std::error_code missing;
+  if (fs::exists(fs::path(store).concat("-wal"), missing)) return false;
+  if (fs::status(store, missing).permissions() !=
+      (fs::perms::owner_read | fs::perms::owner_write)) {
+    return false;
+  }
+  const auto seed_time = fs::last_write_time(data / kSeedFile, missing);
+  return !missing && fs::last_write_time(store, missing) < seed_time + kLongestBackup;
 }
 
 }  // namespace
@@ -55,10 +79,41 @@ Result<notes::Seed> unseal_seed(const Config& config) {
   return notes::import_seed(as_text(*text));
 }
 
-Result<std::shared_ptr<wallet::Storage>> open_storage(const Config& config,
+Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
                                                       const notes::Seed& seed) {
-  const crypto::Key key(crypto::hash<crypto::KeyBytes>("pledger.wallet.store", seed.reveal()));
-  return wallet::open_database(config.data / kStoreFile, key);
+  const bool was_written_once = looks_like_a_backup(data);  // Opening it would hide that.
+  auto storage = open_store_file(data, seed);
+  PLEDGER_TRY(storage);
+  auto provenance = Provenance::load(**storage);
+  PLEDGER_TRY(provenance);
+  const uint64_t expected = read_generation(data);
+  if (provenance->generation < expected || (provenance->generation == 0 && was_written_once)) {
+    provenance->note_put_back();
+    provenance->generation = expected + 1;
+    PLEDGER_TRY(provenance->save(**storage));
+  }
+  return storage;
+}
+
+Result<> check_store_is_there(const fs::path& data) {
+  std::error_code missing;
+  if (fs::file_size(data / kStoreFile, missing) == 0 || missing) return fail(lost_store(data));
+  return {};
+}
+
+Error lost_store(const fs::path& data) {
+  return {"no_store", "the wallet's store, " + (data / kStoreFile).string() +
+                          ", is missing or empty. Put a backup in its place, or run `pledger "
+                          "wallet reset-admin` to rebuild it from the seed and the ledger"};
+}
+
+Result<> mark_as_backup(const fs::path& folder, const notes::Seed& seed) {
+  const auto storage = open_store_file(folder, seed);
+  PLEDGER_TRY(storage);
+  auto provenance = Provenance::load(**storage);
+  PLEDGER_TRY(provenance);
+  provenance->note_put_back();
+  return provenance->save(**storage);
 }
 
 }  // namespace pledger::service

@@ -15,8 +15,16 @@ Result<> seal_seed(const Config& config, const notes::Seed& seed);
 // Fails with `wrong_passphrase`, among others.
 Result<notes::Seed> unseal_seed(const Config& config);
 
-// Fails with `in_use` while the wallet runs.
-Result<std::shared_ptr<wallet::Storage>> open_storage(const Config& config,
+// Opens the store in `data`, or makes an empty one, and records in it any sign that it was put
+// back. Fails with `in_use` while the wallet runs.
+Result<std::shared_ptr<wallet::Storage>> open_storage(const std::filesystem::path& data,
                                                       const notes::Seed& seed);
+
+// Fails with `no_store` if the store's file is missing or empty. It opens nothing.
+Result<> check_store_is_there(const std::filesystem::path& data);
+Error lost_store(const std::filesystem::path& data);
+
+// Records in the copy of the store in `folder` that a wallet which opens it has been restored.
+Result<> mark_as_backup(const std::filesystem::path& folder, const notes::Seed& seed);
 
 }  // namespace pledger::service

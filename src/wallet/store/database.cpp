@@ -13,10 +13,18 @@ namespace {
 
 constexpr uint64_t kFormatVersion = 1;
 
+// The cipher's settings are part of the format, and SQLCipher's defaults change between versions.
+// These are SQLCipher 3's, with larger pages. A version ignores the pragmas that it does not know.
+constexpr const char* kCipher = R"(
+  PRAGMA cipher_compatibility = 3;
+  PRAGMA cipher_kdf_algorithm = PBKDF2_HMAC_SHA1;
+  PRAGMA cipher_hmac_algorithm = HMAC_SHA1;
+  PRAGMA cipher_use_hmac = ON;
+  PRAGMA cipher_plaintext_header_size = 0;
+  PRAGMA cipher_page_size = 4096;)";
 // An exclusive lock keeps a second wallet out, and saves the log's index file. NORMAL leaves the
 // sync of each commit to `Database::sync`, which does not hold up readers.
 constexpr const char* kSettings = R"(
-  PRAGMA cipher_page_size = 4096;
   PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = NORMAL;
@@ -169,6 +177,7 @@ class Database final : public Storage {
 Result<> set_up(sql::Connection& connection, const crypto::Key& key) {
   // A key in this form is used as it is, without the slow stretching that a password needs.
   PLEDGER_TRY(connection.script("PRAGMA key = \"x'" + to_hex(key.reveal()) + "'\""));
+  PLEDGER_TRY(connection.script(kCipher));
   PLEDGER_TRY(connection.script(kSettings));
   PLEDGER_TRY(connection.script(kCheckpointsOn));
   const auto version = connection.number("PRAGMA user_version");

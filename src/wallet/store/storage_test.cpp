@@ -33,6 +33,17 @@ class DatabaseTest : public ::testing::Test {
   crypto::Key key = crypto::random_key();
 };
 
+// As they do between SQLCipher 3 and 4.
+TEST_F(DatabaseTest, OpensAfterTheLibrarysDefaultsHaveChanged) {
+  ASSERT_TRUE(open()->apply(one_row("key", "value")));
+  sql::Connection library = sql::Connection::open(":memory:").value();
+  ASSERT_TRUE(library.script("PRAGMA cipher_default_use_hmac = OFF"));
+  const auto reopened = open_database(folder.path() / "wallet.db", key);
+  ASSERT_TRUE(library.script("PRAGMA cipher_default_use_hmac = ON"));
+  ASSERT_TRUE(reopened);
+  EXPECT_EQ(get(**reopened, "key"), bytes("value"));
+}
+
 TEST_F(DatabaseTest, AgreesWithTheFakeOnRandomWritesAndQueries) {
   std::mt19937 random(1);
   const auto below = [&](uint32_t bound) -> uint32_t { return random() % bound; };

@@ -67,9 +67,22 @@ Result<std::vector<Row>> Store::list(std::string_view table, const Bytes& prefix
 
 template <class Read, class Done>
 void Store::read_when_durable(Read read, Done done) {
-  when_durable([this, read = std::move(read), done = std::move(done)]() mutable {
-    offload(disk_, loop_, std::move(read), lifetime_.guard(std::move(done)));
+  // Whichever comes first takes the callback: the sync, or a failure to write.
+  auto reply = std::make_shared<Done>(std::move(done));
+  const uint64_t id = next_read_++;
+  waiting_reads_[id] = [reply](const Error& error) { (*reply)(fail(error)); };
+  when_durable([this, id, read = std::move(read), reply]() mutable {
+    if (waiting_reads_.erase(id) == 0) return;
+    offload(disk_, loop_, std::move(read), lifetime_.guard(std::move(*reply)));
   });
+  if (failure_) fail_waiting_reads();
+}
+
+void Store::fail_waiting_reads() {
+  for (auto& [id, refuse] : std::exchange(waiting_reads_, {})) {
+    loop_.post(lifetime_.guard(
+        [refuse = std::move(refuse), error = *failure_]() mutable { refuse(error); }));
+  }
 }
 
 void Store::history(HistoryQuery query, Callback<Result<std::vector<HistoryRow>>> done) {
@@ -132,6 +145,7 @@ void Store::write() {
 void Store::on_written(const Outcome& outcome) {
   if (!outcome.result) {
     failure_ = outcome.result.error();
+    fail_waiting_reads();
     if (outcome.can_retry) loop_.after(kRetryDelay, lifetime_.guard([this] { write(); }));
     return;
   }

@@ -56,7 +56,7 @@ class Store {
     return values;
   }
 
-  // These run off the loop, once every write so far is durable.
+  // These run off the loop, once every write so far is durable. They fail if a write does.
   void history(HistoryQuery query, Callback<Result<std::vector<HistoryRow>>> done);
   void back_up(std::filesystem::path file, Callback<Result<>> done);
 
@@ -78,6 +78,7 @@ class Store {
   void on_written(const Outcome& outcome);
   template <class Read, class Done>
   void read_when_durable(Read read, Done done);
+  void fail_waiting_reads();
 
   Loop& loop_;
   Workers& disk_;
@@ -87,6 +88,8 @@ class Store {
   std::shared_ptr<const Batch> writing_;
   std::vector<Task> writing_waiters_;
   std::optional<Instant> due_;  // When the open batch should be written.
+  std::map<uint64_t, Callback<const Error&>> waiting_reads_;
+  uint64_t next_read_ = 0;
   std::optional<Error> failure_;
   Lifetime lifetime_;
 };

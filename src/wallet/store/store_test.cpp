@@ -103,15 +103,21 @@ TEST_F(StoreTest, ASyncWaitsNoLongerThanTheLeastPatientWriter) {
 TEST_F(StoreTest, AFullDiskAcknowledgesNothingUntilSpaceIsFreed) {
   storage->set_full(true);
   store.append({1});
-  std::optional<size_t> rows;
-  store.history({}, [&](Result<std::vector<HistoryRow>> page) { rows = page.value().size(); });
+  bool is_saved = false;
+  store.when_durable([&] { is_saved = true; });
+  Result<std::vector<HistoryRow>> page;
+  store.history({}, [&](auto read) { page = std::move(read); });
   loop.run_for(10s);
-  EXPECT_FALSE(rows);
+  EXPECT_FALSE(is_saved);
+  EXPECT_FALSE(page);
   EXPECT_TRUE(store.failure());
 
   storage->set_full(false);
   loop.run_for(1s);
-  EXPECT_EQ(rows, 1U);
+  EXPECT_TRUE(is_saved);
+  store.history({}, [&](auto read) { page = std::move(read); });
+  loop.run_for(1s);
+  EXPECT_EQ(page.value().size(), 1U);
   EXPECT_FALSE(store.failure());
 }
 

@@ -1,0 +1,94 @@
+#include "service/api/health.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+namespace pledger::service {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kBetweenLooks = 2s;
+constexpr Duration kBetweenProbes = 1s;
+constexpr Duration kBetweenIdleProbes = 30s;
+constexpr Duration kPatience = 3s;  // Longer than an election, which costs clerks only time.
+constexpr Duration kBetweenReminders = 1min;
+
+}  // namespace
+
+Health::Health(Loop& loop, wallet::Wallet& wallet, const Restore& restore)
+    : loop_(loop), wallet_(wallet), restore_(restore), probed_at_(loop.now()) {
+  wallet_.when_ready([] { spdlog::info("caught up with the ledger"); });
+  loop_.after(kBetweenLooks, lifetime_.guard([this] { watch(); }));
+}
+
+std::optional<Error> Health::problem() const {
+  if (auto fault = wallet_.fault()) return fault;
+  const wallet::Progress progress = wallet_.follower().progress();
+  const bool has_heard = wallet_.ready() || progress.confirmed > 0;
+  if (!has_heard || !is_ledger_reachable()) {
+    if (auto obstacle = wallet_.client().obstacle()) return obstacle;
+    if (has_heard) return Error{"no_quorum", "no quorum of validators answers"};
+    return Error{"catching_up", "waiting for a quorum of validators"};
+  }
+  if (!wallet_.ready()) {
+    return Error{"catching_up", fmt::format("catching up: {} of {} records read", progress.reached,
+                                            progress.confirmed)};
+  }
+  if (wallet_.follower().self() != nullptr) return std::nullopt;
+  return Error{"not_a_member",
+               "no member of this ledger has this wallet's seed: it is the wrong seed, or the "
+               "consortium has not admitted the party yet"};
+}
+
+bool Health::is_ledger_reachable() const {
+  return !is_probing_ || loop_.now() - probed_at_ < kPatience;
+}
+
+void Health::when_probed(Task task) {
+  probe_if_older_than(kBetweenProbes);
+  if (!is_probing_ || !is_ledger_reachable()) return task();
+  waiters_.push_back(std::move(task));
+}
+
+void Health::watch() {
+  const bool is_waiting = wallet_.client().longest_wait() > kBetweenLooks;
+  probe_if_older_than(is_waiting ? kBetweenProbes : kBetweenIdleProbes);
+  log_changes();
+  loop_.after(kBetweenLooks, lifetime_.guard([this] { watch(); }));
+}
+
+void Health::probe_if_older_than(Duration age) {
+  if (!wallet_.ready() || is_probing_ || loop_.now() - probed_at_ < age) return;
+  is_probing_ = true;
+  probed_at_ = loop_.now();
+  wallet_.client().confirm(lifetime_.guard([this](const protocol::Reply&) {
+    is_probing_ = false;
+    probed_at_ = loop_.now();
+    release_waiters();
+  }));
+  loop_.after(kPatience, lifetime_.guard([this] {
+    if (!is_ledger_reachable()) release_waiters();
+  }));
+}
+
+void Health::release_waiters() {
+  for (Task& waiter : std::exchange(waiters_, {})) waiter();
+}
+
+void Health::log_changes() {
+  std::optional<Error> trouble = problem();
+  if (!trouble && restore_.is_unconfirmed()) trouble = restore_.check_confirmed().error();
+  const std::string message = trouble ? trouble->message : "";
+  if (message == logged_ && (!trouble || loop_.now() - logged_at_ < kBetweenReminders)) return;
+  if (!trouble) {
+    spdlog::info("the wallet is ready");
+  } else {
+    spdlog::log(trouble->code == "catching_up" ? spdlog::level::info : spdlog::level::warn, "{}",
+                message);
+  }
+  logged_ = message;
+  logged_at_ = loop_.now();
+}
+
+}  // namespace pledger::service

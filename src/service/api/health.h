@@ -1,0 +1,41 @@
+// Whether a wallet can answer its clerks, and if not, why. /readyz, the metrics and the log all say
+// what this says.
+#pragma once
+
+#include "service/clerks/restore.h"
+#include "wallet/wallet.h"
+
+namespace pledger::service {
+
+// An idle wallet calls no validator, so this one asks the ledger for a confirmation now and then.
+// Used from the wallet's loop.
+class Health {
+ public:
+  Health(Loop& loop, wallet::Wallet& wallet, const Restore& restore);
+
+  // What keeps requests from their answers. Its code is one word that anyone may see.
+  std::optional<Error> problem() const;
+  bool is_ledger_reachable() const;
+
+  // Runs `task` once `problem` rests on a recent call to the ledger, which takes a few seconds at
+  // most. However often it is used, it makes at most one call a second.
+  void when_probed(Task task);
+
+ private:
+  void watch();
+  void probe_if_older_than(Duration age);
+  void release_waiters();
+  void log_changes();
+
+  Loop& loop_;
+  wallet::Wallet& wallet_;
+  const Restore& restore_;
+  Instant probed_at_;  // When the last probe was sent or, once it has an answer, answered.
+  bool is_probing_ = false;
+  std::vector<Task> waiters_;
+  std::string logged_;
+  Instant logged_at_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::service

@@ -1,0 +1,59 @@
+#include "service/api/story_test.h"
+
+namespace pledger::service {
+namespace {
+
+using ::testing::HasSubstr;
+
+class Readiness : public Story {
+ protected:
+  void expect_said(unsigned status, const std::string& word) {
+    const Response ready = call("", "GET /readyz");
+    EXPECT_EQ(ready.status, status);
+    EXPECT_EQ(ready.text, word + "\n");
+    EXPECT_THAT(call("nobody", "GET /metrics").text,
+                HasSubstr(status == 200 ? "\npledger_wallet_ready 1" : "\npledger_wallet_ready 0"));
+  }
+};
+
+TEST_F(Readiness, AnIdleWalletNoticesALostQuorumAndItsReturn) {
+  expect_said(200, "ready");
+  set_validators(Validator::unavailable);
+  loop.run_for(2s);
+  expect_said(503, "no_quorum");
+  EXPECT_EQ(get("/v1/balances")["ledger_reachable"], false);
+  set_validators(Validator::up);
+  loop.run_for(20s);
+  expect_said(200, "ready");
+}
+
+TEST_F(Readiness, AnIdleWalletNoticesThatNoRelayAnswers) {
+  for (auto& relay : network.relays) relay.silent = true;
+  loop.run_for(2s);
+  EXPECT_EQ(call("", "GET /readyz").status, 503);
+}
+
+TEST_F(Readiness, AskingOftenCostsTheLedgerOneCallASecond) {
+  loop.run_for(5s);
+  const size_t before = network.envelopes.size();
+  for (int asked = 0; asked < 500; ++asked) {
+    begin(request_by("", "GET /readyz"));
+    loop.run_for(10ms);
+  }
+  EXPECT_LT(network.envelopes.size() - before, 15);
+}
+
+TEST_F(Readiness, AFullDiskIsNamedAndNoCallHangs) {
+  storage->set_full(true);
+  begin(request_by("enterer", "POST /v1/requests", draw("a", "1").dump()));
+  EXPECT_EQ(call("viewer", "GET /v1/history").code(), "storage");
+  EXPECT_EQ(call("viewer", "GET /v1/statement").code(), "storage");
+  EXPECT_EQ(call("administrator", "DELETE /v1/clerks/nobody").code(), "storage");
+  expect_said(503, "storage");
+  storage->set_full(false);
+  EXPECT_EQ(status_of_draw("a"), "committed");
+  expect_said(200, "ready");
+}
+
+}  // namespace
+}  // namespace pledger::service

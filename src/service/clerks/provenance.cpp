@@ -1,0 +1,48 @@
+#include "service/clerks/provenance.h"
+
+#include "base/files.h"
+
+namespace pledger::service {
+namespace {
+
+constexpr const char* kTable = "provenance.1";
+constexpr uint8_t kFileVersion = 1;
+
+const Bytes kOnlyRow = {0};
+
+Result<Provenance> from_row(const std::optional<Bytes>& row) {
+  return row ? decode<Provenance>(*row) : Provenance();
+}
+
+std::filesystem::path generation_file(const std::filesystem::path& data) {
+  return (data / "").parent_path().concat(".generation");
+}
+
+}  // namespace
+
+Result<Provenance> Provenance::load(wallet::Storage& storage) {
+  return storage.get(kTable, kOnlyRow).and_then(from_row);
+}
+
+Result<Provenance> Provenance::load(const wallet::Store& store) {
+  return store.get(kTable, kOnlyRow).and_then(from_row);
+}
+
+Result<> Provenance::save(wallet::Storage& storage) const {
+  PLEDGER_TRY(storage.apply({.tables = {{kTable, {{kOnlyRow, encode(*this)}}}}}));
+  return storage.sync();
+}
+
+void Provenance::save(wallet::Store& store) const { store.put(kTable, kOnlyRow, encode(*this)); }
+
+uint64_t read_generation(const std::filesystem::path& data) {
+  return read_file(generation_file(data))
+      .and_then([](const Bytes& bytes) { return decode_versioned<uint64_t>(kFileVersion, bytes); })
+      .value_or(0);
+}
+
+Result<> write_generation(const std::filesystem::path& data, uint64_t generation) {
+  return write_file(generation_file(data), encode_versioned(kFileVersion, generation));
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,67 @@
+#include "service/clerks/restore.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pledger::service {
+
+using enum Provenance::Stage;
+
+Result<> Restore::load() {
+  const auto loaded = Provenance::load(store_);
+  PLEDGER_TRY(loaded);
+  provenance_ = *loaded;
+  if (provenance_.stage == put_back) end_credentials();
+  advance_generation();
+  return {};
+}
+
+void Restore::on_unknown_request() {
+  if (provenance_.has_met_other_copy || (!has_caught_up_ && is_unconfirmed())) return;
+  if (has_caught_up_) {
+    provenance_.has_met_other_copy = true;
+    return provenance_.save(store_);
+  }
+  spdlog::warn("the ledger holds requests of this party that the wallet's store did not make");
+  end_credentials();
+  advance_generation();
+}
+
+void Restore::on_caught_up() {
+  has_caught_up_ = true;
+  if (std::exchange(provenance_.has_new_administrator, false)) provenance_.save(store_);
+}
+
+// The store goes first, so that a crash never leaves the file ahead of it.
+void Restore::advance_generation() {
+  ++provenance_.generation;
+  provenance_.save(store_);
+  store_.when_durable([data = data_, generation = provenance_.generation] {
+    if (const Result<> written = write_generation(data, generation); !written) {
+      spdlog::warn("{}; without that file, an old copy of the data folder may pass unnoticed",
+                   written.error().message);
+    }
+  });
+}
+
+Result<> Restore::check_confirmed() const {
+  if (!is_unconfirmed()) return {};
+  return fail("restored",
+              "this wallet was restored, and takes nothing new until its clerks and policy are "
+              "confirmed with `pledger wallet confirm-restore`. Until then only `admin` can sign "
+              "in, with the credentials that `pledger wallet reset-admin` writes");
+}
+
+Result<> Restore::confirm() {
+  PLEDGER_TRY(staff_.return_passwords());
+  provenance_.stage = current;
+  advance_generation();
+  return {};
+}
+
+void Restore::end_credentials() {
+  const std::string_view kept = provenance_.has_new_administrator ? kFirstAdministrator : "";
+  for (const std::string& name : staff_.suspend_all_but(kept)) sessions_.end_all_of(name);
+  provenance_.stage = unconfirmed;
+}
+
+}  // namespace pledger::service

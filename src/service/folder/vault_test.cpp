@@ -1,0 +1,53 @@
+#include "service/folder/vault.h"
+
+#include <gtest/gtest.h>
+
+#include "base/files.h"
+#include "base/temp_dir.h"
+#include "service/clerks/provenance.h"
+
+namespace pledger::service {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Stores with no provenance, made as release 0.1 made them.
+class UnmarkedStore : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(write_file(live / kSeedFile, as_bytes("sealed"), Access::owner_only));
+    ASSERT_TRUE(write_file(backup / kSeedFile, as_bytes("sealed"), Access::owner_only));
+    ASSERT_TRUE(open_storage(live, seed).value()->back_up(backup / kStoreFile));
+  }
+  bool is_put_back(const fs::path& data) const {
+    return Provenance::load(*open_storage(data, seed).value())->stage ==
+           Provenance::Stage::put_back;
+  }
+
+  TempDir folder;
+  fs::path live = folder.path() / "data";
+  fs::path backup = folder.path() / "backup";
+  notes::Seed seed = notes::random_seed();
+};
+
+TEST_F(UnmarkedStore, ABackupIsKnownAndStaysKnown) {
+  EXPECT_TRUE(is_put_back(backup));
+  fs::permissions(backup / kStoreFile, fs::perms::group_read, fs::perm_options::add);
+  EXPECT_TRUE(is_put_back(backup));
+}
+
+TEST_F(UnmarkedStore, OneThatHasBeenInUseIsNotTakenForABackupEvenIfItIsPrivate) {
+  fs::permissions(live / kStoreFile, fs::perms::owner_read | fs::perms::owner_write);
+  fs::last_write_time(live / kSeedFile,
+                      fs::last_write_time(live / kSeedFile) - std::chrono::hours(1));
+  EXPECT_FALSE(is_put_back(live));
+}
+
+TEST_F(UnmarkedStore, OnceTheWalletHasBeenUpgradedAnyIsKnown) {
+  fs::permissions(live / kStoreFile, fs::perms::group_read, fs::perm_options::add);
+  ASSERT_TRUE(write_generation(live / "", 1));
+  EXPECT_TRUE(is_put_back(live));
+}
+
+}  // namespace
+}  // namespace pledger::service

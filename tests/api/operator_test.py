@@ -1,0 +1,185 @@
+"""What an operator does to a wallet and sees of it: restores, certificates and lost files."""
+
+import json
+import os
+import shutil
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+
+from described import Client
+from local_cluster import LocalCluster, eventually, pledger, running_cluster
+from promises.program import run
+
+PASSWORD = "a long enough password"
+
+
+def draw(ref: str, amount: str = "5") -> dict[str, str]:
+    return {"operation": "draw", "ref": ref, "amount": amount}
+
+
+class OperatorTest(unittest.TestCase):
+    cluster: LocalCluster
+    wallets_used = 0
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = cls.enterClassContext(running_cluster(exporters=10))
+
+    def setUp(self) -> None:
+        OperatorTest.wallets_used += 1
+        party = f"exporter-{self.wallets_used:04}"
+        self.login = self.cluster.login_file(party)
+        self.folder = self.login.parent
+        self.data = self.folder / "data"
+        self.only = f"--only=wallets/{party}"
+        self.admin = Client(self.login)
+
+    def stop(self) -> None:
+        self.cluster.run("stop", self.only)
+
+    def start(self) -> None:
+        self.cluster.run("start", self.only)
+
+    def offline(self, *arguments: str, exits: int = 0) -> str:
+        done = pledger("wallet", *arguments, "--config", self.folder / "wallet.toml", exits=exits)
+        return done.stdout + done.stderr
+
+    def reset_admin(self, *options: str) -> None:
+        self.offline("reset-admin", *options)
+        self.admin = Client(self.login)
+
+    def put_back(self, copy: Path) -> None:
+        shutil.rmtree(self.data)
+        shutil.copytree(copy, self.data)
+
+    def back_up(self) -> Path:
+        return Path(self.admin("backUp")["folder"]).rename(self.folder / "backup")
+
+    def copy_while_stopped(self) -> Path:
+        self.stop()
+        copy = Path(shutil.copytree(self.data, self.folder / "copy"))
+        self.start()
+        return copy
+
+    def forget_generation(self) -> None:
+        (self.folder / "data.generation").unlink(missing_ok=True)
+
+    def check_restore(self, take_copy: Callable[[], Path],
+                      before_start: Callable[[], object] = lambda: None) -> None:
+        leaver = self.admin.hire("leaver", "enter", "approve", "administer")
+        self.admin("changeClerk", {"password": PASSWORD}, name="leaver")
+        self.admin("addClerk", {"name": "stayer", "roles": ["enter"], "password": PASSWORD})
+        copy = take_copy()
+        self.admin("removeClerk", name="leaver")
+        self.stop()
+        self.put_back(copy)
+        before_start()
+        self.start()
+
+        self.assertEqual(leaver.refusal("enterRequest", draw("a"))["code"], "not_signed_in")
+        self.assertEqual(leaver.refusal("signIn", {"name": "leaver", "password": PASSWORD})["code"],
+                         "restored")
+        self.stop()
+        self.reset_admin()
+        self.start()
+        self.assertTrue(self.admin("showSession")["restored"])
+        self.assertEqual(self.admin.refusal("enterRequest", draw("a"))["code"], "restored")
+        self.assertEqual(self.admin.refusal("beginImport", b"ref,operation,amount\na,draw,1")["code"],
+                         "restored")
+        shown = json.loads(pledger("wallet", "confirm-restore", "--json", "--login",
+                                   self.login).stdout)
+        self.admin("removeClerk", name="leaver")
+        self.assertEqual(self.admin.refusal("confirmRestore", shown)["code"], "conflict")
+        pledger("wallet", "confirm-restore", "--yes", "--login", self.login)
+
+        self.admin("signIn", {"name": "stayer", "password": PASSWORD})
+        self.stop()
+        self.start()
+        self.assertEqual(self.admin("enterRequest", draw("a"), wait=60)["status"], "committed")
+
+    def test_a_backup_is_known_on_any_machine(self) -> None:
+        self.check_restore(self.back_up, self.forget_generation)
+
+    def test_a_plain_copy_of_the_data_is_known_by_its_generation(self) -> None:
+        self.check_restore(self.copy_while_stopped)
+
+    def test_a_snapshot_of_the_machine_is_known_by_the_requests_made_since(self) -> None:
+        def snapshot_and_go_on() -> Path:
+            copy = self.copy_while_stopped()
+            self.admin("enterRequest", draw("later"), wait=60)
+            return copy
+        self.check_restore(snapshot_and_go_on, self.forget_generation)
+
+    def test_a_wallet_that_is_only_moved_goes_on_as_it_was(self) -> None:
+        self.admin("enterRequest", draw("a"), wait=60)
+        self.back_up()
+        self.stop()
+        self.put_back(Path(shutil.copytree(self.data, self.folder / "moved")))
+        self.forget_generation()
+        self.start()
+        self.assertEqual(self.admin("enterRequest", draw("b"), wait=60)["status"], "committed")
+
+    def test_a_lost_store_is_named_and_rebuilt_from_the_seed(self) -> None:
+        self.admin("enterRequest", draw("a"), wait=60)
+        self.stop()
+        for file in self.data.glob("wallet.db*"):
+            os.truncate(file, 0)
+        for verb in ("check", "run"):
+            self.assertIn("wallet.db, is missing or empty", self.offline(verb, exits=1))
+        self.reset_admin()
+        self.start()
+        self.assertTrue(self.admin("enterRequest", draw("a"))["repeat"])
+        self.assertEqual(self.admin.refusal("enterRequest", draw("b"))["code"], "restored")
+        self.assertEqual(self.admin("showReady"), "restored\n")
+        eventually(lambda: "confirm-restore" in (self.folder / "log").read_text(), "the log")
+
+    def test_a_seed_that_is_no_members_is_not_ready(self) -> None:
+        self.stop()
+        other = self.folder / "other"
+        pledger("wallet", "init", other, "--passphrase-file", self.folder / "passphrase",
+                "--charter", self.folder / "charter")
+        self.put_back(other / "data")
+        self.reset_admin()
+        self.enterContext(self.cluster.wallet_run_by_hand(self.folder))
+        eventually(lambda: "wrong seed" in (self.folder / "log").read_text(), "the log")
+        self.assertEqual(self.admin.refusal("showBalances")["code"], "not_a_member")
+        connection = self.admin.connect()
+        self.addCleanup(connection.close)
+        connection.request("GET", "/readyz")
+        self.assertEqual(connection.getresponse().read(), b"not_a_member\n")
+
+    def test_check_names_a_charter_of_another_ledger(self) -> None:
+        self.assertIn("test ledger", self.offline("check"))
+        other = self.folder / "other"
+        pledger("cluster", "lay-out", other, "--validators=3")
+        shutil.copy(other / "charter", self.folder / "charter")
+        self.assertIn("charter", self.offline("check", exits=1))
+
+    def test_check_names_an_expired_certificate(self) -> None:
+        expire(self.folder / "member.pem", self.cluster.folder / "office.pem")
+        self.assertRegex(self.offline("check", exits=1), "member.pem.*expired")
+
+    def test_credentials_are_checked_before_a_body_is_read(self) -> None:
+        viewer = self.admin.hire("viewer", "view")
+        for client, status in ((Client(self.login, "a guess"), 401), (viewer, 403)):
+            connection = client.connect()
+            self.addCleanup(connection.close)
+            connection.request("POST", "/v1/imports", None,
+                               {**client.headers, "Content-Length": str(16 << 20)})
+            connection.sock.settimeout(30)
+            self.assertEqual(connection.getresponse().status, status)
+
+
+def expire(file: Path, authority: Path) -> None:
+    key = file.with_suffix(".key")
+    run("openssl", "pkey", "-in", file, "-out", key)
+    request = run("openssl", "req", "-new", "-key", key, "-subj", "/CN=expired")
+    file.with_suffix(".csr").write_text(request)
+    run("openssl", "x509", "-req", "-in", file.with_suffix(".csr"), "-CA", authority, "-days", "-1",
+        "-out", file)
+    file.write_text(file.read_text() + key.read_text())
+
+
+if __name__ == "__main__":
+    unittest.main()
