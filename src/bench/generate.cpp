@@ -33,7 +33,9 @@ class Generator {
     std::exponential_distribution gap(traffic_.rate);
     double at_s = gap(random_);
     while (at_s < traffic_.seconds) {
-      workload_.requests.push_back(next_request(at_s));
+      const double into_pulse_s = std::fmod(at_s, traffic_.pulse_s);
+      workload_.requests.push_back(
+          next_request(at_s - into_pulse_s + into_pulse_s / traffic_.pulse_s));
       at_s += gap(random_);
     }
     open_limits();
@@ -64,12 +66,18 @@ class Generator {
     return fmt::format("c{}", 1 + below(1 + size_t(spare * shares_[rank])));
   }
 
+  // A shift makes the middle ranks, which are nearly dormant, the busiest.
+  MemberId exporter_at(uint32_t rank, double at_s) const {
+    const size_t shifts = traffic_.shift_s > 0 ? size_t(at_s / traffic_.shift_s) : 0;
+    return traffic_.banks + (rank + shifts * (traffic_.exporters * 3 / 7)) % traffic_.exporters;
+  }
+
   Request next_request(double at_s) {
     if (!workload_.requests.empty() && chance(traffic_.repeat_share)) return repeat(at_s);
     const uint32_t rank = exporter_(random_);
     Request request{at_s,
                     chance(0.55) ? Operation::draw : Operation::repay,
-                    traffic_.banks + rank,
+                    exporter_at(rank, at_s),
                     any_clerk(rank),
                     "INV",
                     any_amount(traffic_, random_)};
@@ -86,7 +94,7 @@ class Generator {
       auto& need = needs_[request.party];
       (request.operation == Operation::draw ? need.room : need.drawn) += request.amount;
     }
-    request.ref += fmt::format("-{}", workload_.requests.size());
+    request.ref = traffic_.ref(request.ref, workload_.requests.size());
     return request;
   }
 
@@ -128,6 +136,11 @@ class Generator {
 
 Amount Traffic::with_headroom(Amount need) const {
   return std::max(kLeastBalance, Amount{std::llround(std::ceil(need.cents * headroom))});
+}
+
+std::string Traffic::ref(std::string_view kind, size_t number) const {
+  const size_t digits = ref_length - std::min<size_t>(ref_length, kind.size() + 1);
+  return fmt::format("{}-{:0{}}", kind, number, digits);
 }
 
 Workload generate(const Traffic& traffic) { return Generator(traffic).run(); }

@@ -13,6 +13,7 @@ struct Events {
   bool file_repays = true;  // Whether a fifth of an exporter's rows are repayments.
   uint32_t races = 0;       // Clerks race for a limit; every second one fills it to the cent.
   uint32_t wholes = 0;      // The whole balance after 500 draws; every second one after grants.
+  uint32_t swings = 0;      // Clerks draw and repay at once, at a limit that is nearly used up.
   uint32_t echoes = 0;      // Thirty repeats of one ref.
 };
 
@@ -29,9 +30,15 @@ struct Traffic {
   double grant_share = 0.04;
   double refusal_share = 0;  // Draws that no limit covers.
   double repeat_share = 0;   // Lines that repeat an earlier ref; a tenth with another amount.
+  // Each span of this many seconds has its requests in its first second. 1 is an even stream.
+  double pulse_s = 1;
+  // After each span of this many seconds, other exporters are the busy ones. 0 means never.
+  double shift_s = 0;
+  uint32_t ref_length = 12;  // A ref's number is padded to this, and never cut.
   Events events;
 
   Amount with_headroom(Amount need) const;
+  std::string ref(std::string_view kind, size_t number) const;
 };
 
 Workload generate(const Traffic& traffic);

@@ -61,6 +61,20 @@ class EventMaker {
     open(party, to_the_cent ? sum : Amount{sum.cents / 2}, {});
   }
 
+  // Within a second, draws that mostly need the room that the repayments among them yield.
+  void swing() {
+    const MemberId party = add_member(notes::Role::exporter);
+    const double at_s = any_time(1);
+    const double spread_s = uniform(1) < 0.5 ? kRaceSeconds : 1;
+    Amount repaid;
+    for (int clerk = 1; clerk <= kRacingClerks; ++clerk) {
+      const Operation operation = clerk % 2 == 0 ? Operation::draw : Operation::repay;
+      const Amount sum = add(at_s + uniform(spread_s), operation, party, clerk, "SWING", amount());
+      if (operation == Operation::repay) repaid += sum;
+    }
+    open(party, {repaid.cents / 10}, repaid);
+  }
+
   // All the room that is left after hundreds of small draws, or that hundreds of grants make.
   void whole_balance(bool after_grants) {
     const MemberId party = add_member(notes::Role::exporter);
@@ -118,8 +132,7 @@ class EventMaker {
   Amount add(double at_s, Operation operation, MemberId party, int clerk, std::string_view kind,
              Amount amount, std::optional<MemberId> to = {}) {
     workload_.requests.push_back({at_s, operation, party, fmt::format("c{}", clerk),
-                                  fmt::format("{}-{}", kind, workload_.requests.size()), amount,
-                                  to});
+                                  traffic_.ref(kind, workload_.requests.size()), amount, to});
     return amount;
   }
 
@@ -142,6 +155,7 @@ void add_events(const Traffic& traffic, std::mt19937_64& random, Workload& workl
   for (uint32_t count = 0; count < events.bank_files; ++count) maker.bank_file();
   for (uint32_t count = 0; count < events.races; ++count) maker.race(count % 2 == 1);
   for (uint32_t count = 0; count < events.wholes; ++count) maker.whole_balance(count % 2 == 1);
+  for (uint32_t count = 0; count < events.swings; ++count) maker.swing();
   for (uint32_t count = 0; count < events.echoes; ++count) maker.echo();
   std::ranges::stable_sort(workload.requests, {}, &Request::at_s);
 }

@@ -32,6 +32,7 @@ void add_events(CLI::App& verb, bench::Events& events) {
   verb.add_flag("!--only-draws", events.file_repays, "No repayments in exporters' files");
   verb.add_option("--races", events.races, "Parties whose clerks race for a limit, or fill it");
   verb.add_option("--wholes", events.wholes, "Parties that draw all, after 500 draws or grants");
+  verb.add_option("--swings", events.swings, "Parties whose clerks draw and repay at a limit");
   verb.add_option("--echoes", events.echoes, "Parties whose clerks repeat one ref 30 times");
 }
 
@@ -58,6 +59,12 @@ void add_bench_generate(CLI::App& bench_verb) {
   verb->add_option("--refusals", traffic.refusal_share, "Share of lines")
       ->check(CLI::Range(0., 1.));
   verb->add_option("--repeats", traffic.repeat_share, "Share of lines")->check(CLI::Range(0., 1.));
+  verb->add_option("--pulse", traffic.pulse_s, "Each span of this many seconds comes in one")
+      ->check(CLI::Range(1., 3600.));
+  verb->add_option("--shift", traffic.shift_s, "Seconds after which other exporters are busy")
+      ->check(CLI::NonNegativeNumber);
+  verb->add_option("--ref-length", traffic.ref_length, "Characters in each ref")
+      ->check(CLI::Range(0, 64));
   add_events(*verb, traffic.events);
   on_run(*verb, [options] { return generate(*options); });
 }
