@@ -1123,7 +1123,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, conflict]}
+        code: {enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, withdrawn, conflict]}
         message: {type: string}
     Balances:
       required: [limit, drawn, cash]
@@ -1142,7 +1142,7 @@ components:
         ref: *text-or-null
         amount: {$ref: "#/components/schemas/Amount"}
         counterparty: *text-or-null
-        status: {enum: [committed, refused]}
+        status: {enum: [committed, refused, rejected]}
         entered_by: *text-or-null
         approved_by: *text-or-null
         receipt: *receipt

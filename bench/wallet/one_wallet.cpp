@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "cases.h"
+#include "contracts/pool/wallet/engine.h"
 #include "net/worker_pool.h"
 #include "wallet/link/https_transport.h"
 #include "wallet/store/database.h"
@@ -38,7 +39,9 @@ uint64_t traffic_bytes() {
 // It never finishes a proof, so the wallet cannot merge away the notes that are being measured.
 class NoProving final : public wallet::Proving {
   size_t slots() const override { return 1; }
-  void prove(pool::State::Ptr, pool::Built, Callback<Result<ledger::Transaction>>) override {}
+  Duration proof_time() const override { return {}; }
+  void prove(const ledger::LedgerId&, wallet::Built,
+             Callback<Result<ledger::Transaction>>) override {}
 };
 
 class Rig {
@@ -59,10 +62,11 @@ class Rig {
     PLEDGER_TRY(storage);
     Result<> opened;
     loop_.call([&] {
-      opened = wallet::Wallet::open(notes::import_seed(party.seed).value(),
-                                    wallet::Client::Validators::of(ticket.charter),
-                                    {loop_, disk_, scanning_, proving_, *transport_, *storage})
-                   .map([&](auto wallet) { wallet_ = std::move(wallet); });
+      opened =
+          wallet::Wallet::open(notes::import_seed(party.seed).value(),
+                               wallet::Client::Validators::of(ticket.charter), pool::pool_alone(),
+                               {loop_, disk_, scanning_, proving_, *transport_, *storage})
+              .map([&](auto wallet) { wallet_ = std::move(wallet); });
     });
     return opened;
   }
@@ -84,8 +88,8 @@ class Rig {
     loop_.call([&] {
       wallet_->history({.limit = party.history_lines + 1}, [&](auto lines) {
         is_right.set_value(lines.value().size() == party.history_lines &&
-                           lines->front().after == party.balances &&
-                           wallet_->standing().value().balances == party.balances);
+                           lines->front().after == party.balances.values() &&
+                           pool::standing_of(*wallet_).value().balances == party.balances);
       });
     });
     if (!is_right.get_future().get()) return fail("wrong", "the balances or the history differ");

@@ -5,7 +5,8 @@
 #include "base/codec.h"
 #include "cases.h"
 #include "consortium/parallel.h"
-#include "wallet/history.h"
+#include "contracts/pool/wallet/codes.h"
+#include "wallet/history/history.h"
 #include "wallet/store/database.h"
 
 namespace pledger::wallet_bench {
@@ -27,7 +28,7 @@ wallet::HistoryRow line(uint64_t index) {
                                 index == 0 ? pool::Outcome::no_room : pool::Outcome::committed};
   return wallet::to_row({.sequence = index * 400,
                          .unix_time_ms = index * kMsPerEntry,
-                         .what = decision,
+                         .what = to_wallet(decision),
                          .clerk = "clerk-7"},
                         registry);
 }
@@ -58,7 +59,7 @@ Result<> time_history(const std::filesystem::path& folder, uint64_t entries) {
       {"a page in the middle", {.until_sequence = line(entries / 2).sequence}},
       {"a period", {.from_time_ms = middle_ms / 2, .until_time_ms = middle_ms}},
       {"the balance at a time", {.until_time_ms = middle_ms, .limit = 1}},
-      {"repayments", {.with_labels = wallet::label_of(pool::Operation::repay)}},
+      {"repayments", {.with_labels = wallet::label_of(to_wallet(pool::Operation::repay))}},
       {"a common text", {.containing = "inv-2027"}},
       {"the one refusal, which is oldest", {.with_labels = wallet::kRefusedLabel}},
       {"one old reference", {.containing = reference(77)}},

@@ -3,11 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "cluster/hoard.h"
+#include "contracts/pool/wallet/test_party.h"
 #include "store/ageing.h"
 #include "store/memory_file_system.h"
 #include "store/stored_ledger.h"
 #include "wallet/sync/feed.h"
-#include "wallet/test_party.h"
 
 namespace pledger::bench {
 namespace {
@@ -47,10 +47,11 @@ class OwnedHistory : public ::testing::Test {
   // What a wallet has stored of its notes and their paths, once it is ready.
   std::vector<std::vector<wallet::Row>> tables_of(notes::MemberId member, wallet::Feed* feed) {
     auto& loop = world_.loop;
-    const auto wallet = wallet::Wallet::open(genesis_.seeds[member], world_.network.directory(),
-                                             {loop, loop, loop, *world_.proving, world_.network,
-                                              std::make_shared<wallet::MemoryStorage>(), feed})
-                            .value();
+    const auto wallet =
+        wallet::Wallet::open(genesis_.seeds[member], world_.network.directory(), pool::pool_alone(),
+                             {loop, loop, loop, *world_.proving, world_.network,
+                              std::make_shared<wallet::MemoryStorage>(), feed})
+            .value();
     if (feed != nullptr) feed->start();
     EXPECT_TRUE(loop.run_until([&] { return wallet->ready(); }, 60s));
     std::vector<std::vector<wallet::Row>> tables;
@@ -60,7 +61,7 @@ class OwnedHistory : public ::testing::Test {
     return tables;
   }
 
-  wallet::TestWorld world_{many_members()};
+  pool::TestWorld world_{many_members()};
   const consortium::TestGenesis& genesis_ = world_.ledger.genesis();
   store::MemoryFileSystem disk_;
 };
@@ -83,8 +84,8 @@ TEST_F(OwnedHistory, TheOpeningNotesAreSpentAndTheNewOnesCanBe) {
   const ledger::Transaction early = world_.ledger.prove(kMill, with_opening_notes).value();
   age();
   EXPECT_EQ(world_.ledger.submit(early)->verdict, ledger::Verdict::spent);
-  wallet::TestParty mill(world_, kMill);
-  wallet::expect_can_spend_everything(mill);
+  pool::TestParty mill(world_, kMill);
+  pool::expect_can_spend_everything(mill);
 }
 
 TEST_F(OwnedHistory, ADriversWalletHoldsWhatARestoreFromTheSeedFinds) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "contracts/pool/wallet/engine.h"
 #include "crypto/hash.h"
 #include "proof/mock.h"
 #include "wallet/link/https_transport.h"
@@ -50,7 +51,8 @@ std::unique_ptr<wallet::Proving> Lane::open_proving(MemberId party, bool cpu_pro
   const PlayOptions& options = stage_.options;
   const size_t cores = stage_.workload.is_bank(party) ? options.bank_cores : options.wallet_cores;
   if (cpu_prover) {
-    return std::make_unique<wallet::PooledProving>(loop_, stage_.cpu_provers, kCpuProver, cores);
+    return std::make_unique<wallet::PooledProving>(loop_, stage_.cpu_provers, kCpuProver, cores,
+                                                   proof::kProvingCost);
   }
   return std::make_unique<wallet::PooledProving>(loop_, stage_.delay_provers, kInstantProver, cores,
                                                  proof::kProvingCost);
@@ -67,9 +69,9 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
   };
   auto proving = open_proving(party, cpu_prover);
   auto wallet = wallet::Wallet::open(
-      stage_.seeds[party], stage_.validators,
-      {loop_, stage_.disk, stage_.scanning, *proving, **transport, *storage, &stage_.feed},
-      {.share_transactions = stage_.options.share_transactions}, {.on_commit = on_commit});
+      stage_.seeds[party], stage_.validators, pool::pool_alone(stage_.options.share_transactions),
+      {loop_, stage_.disk, stage_.scanning, *proving, **transport, *storage, &stage_.feed}, {},
+      {.on_commit = on_commit});
   PLEDGER_TRY(wallet);
   // Writing out what it read of an aged ledger is no part of the run.
   (*wallet)->when_ready(
@@ -112,8 +114,8 @@ void Lane::enter(size_t index) {
     --stage_.steps_left;
   };
   const auto entered = parties_.at(request.party)
-                           .wallet->enter({request.operation, request.ref, request.amount,
-                                           request.to, request.clerk},
+                           .wallet->enter({to_wallet(request.operation), request.ref,
+                                           request.amount, request.to, request.clerk},
                                           {.final = on_answer});
   if (entered) return;
   if (entered.error().code == "too_many_pending") {  // As a clerk would, it asks again.
@@ -126,7 +128,7 @@ void Lane::enter(size_t index) {
 void Lane::read_closings() {
   for (const auto& [id, party] : parties_) {
     party.wallet->catch_up([this, id, &wallet = *party.wallet] {
-      const auto standing = wallet.standing();
+      const auto standing = pool::standing_of(wallet);
       if (standing && !stage_.workload.is_bank(id)) {
         stage_.results.closings[id] = Closing{standing->balances.limit(), standing->balances.drawn};
       }

@@ -1,1 +1,1 @@
-pledger_part(disclosure DEPS pledger_consortium pledger_wallet)
+pledger_part(disclosure DEPS pledger_consortium pledger_pool_wallet)

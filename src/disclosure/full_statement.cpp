@@ -6,8 +6,8 @@
 
 #include "base/overloaded.h"
 #include "consortium/times.h"
+#include "contracts/pool/wallet/codes.h"
 #include "disclosure/entries.h"
-#include "wallet/history.h"
 
 namespace pledger::disclosure {
 namespace {
@@ -15,20 +15,23 @@ namespace {
 constexpr const char* kKind = "statement";
 
 Json entry_json(const wallet::HistoryEntry& entry, const notes::Registry& registry) {
-  const Overloaded fields{
-      [&](const pool::Decision& decision) { return decision_json(decision, registry); },
-      [&](const pool::Transfer& transfer) -> Json {
-        return {{"operation", to_string(transfer.operation)},
-                {"amount", to_string(transfer.amount)},
-                {"from", registry.members().at(transfer.from).name}};
-      },
-      [&](const wallet::Opening&) -> Json {
-        return {{"operation", "opening"}, {"amount", to_string(entry.change.limit())}};
-      }};
+  const Overloaded fields{[&](const wallet::Decision& decision) {
+                            return decision_json(pool::from_wallet(decision), registry);
+                          },
+                          [&](const wallet::Transfer& transfer) -> Json {
+                            return {{"operation", to_string(pool::from_wallet(transfer.operation))},
+                                    {"amount", to_string(transfer.amount)},
+                                    {"from", registry.members().at(transfer.from).name}};
+                          },
+                          [&](const wallet::Opening&) -> Json {
+                            return {
+                                {"operation", "opening"},
+                                {"amount", to_string(pool::Balances::of(entry.change).limit())}};
+                          }};
   Json line = std::visit(fields, entry.what);
   line.update({{"position", entry.position},
                {"time", consortium::format_time(entry.unix_time_ms)},
-               {"balances", balances_json(entry.after)}});
+               {"balances", balances_json(pool::Balances::of(entry.after))}});
   return line;
 }
 
@@ -44,15 +47,17 @@ class Draft {
     for (const wallet::Finding& finding : findings) {
       const auto effects = read_effects(seal, finding, key_);
       if (!effects) continue;
-      for (const auto& entry :
-           wallet::entries_of(*effects, finding.position, seal.header.unix_time_ms, closing_)) {
+      for (wallet::Line& line : pool::lines_of(*effects)) {
+        chronicle_.add(seal.header, finding.position, std::move(line));
+      }
+      for (const wallet::HistoryEntry& entry : chronicle_.take()) {
         if (!is_covered) {
           ++made_.later_entries;
           continue;
         }
         if (made_.entry_count <= kMaxStatementEntries)
           made_.add_entry(entry_json(entry, seal.pool->registry()));
-        closing_ = entry.after;
+        closing_ = pool::Balances::of(entry.after);
       }
     }
   }
@@ -86,6 +91,7 @@ class Draft {
   std::optional<ledger::SealNumber> through_;
   ledger::SealHeader last_;
   FullStatement made_;
+  wallet::Chronicle chronicle_;
   pool::Balances closing_;
 };
 

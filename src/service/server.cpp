@@ -43,9 +43,9 @@ class SocketChannel final : public Channel {
 class Process final : public Server {
  public:
   Process(const Config& config, unsigned provers)
-      : provers_("prover", provers + wallet::spare_slots(provers), net::Priority::low),
+      : provers_("prover", provers, net::Priority::low),
         prover_(config.proving_time),
-        proving_(loop_, provers_, prover_, provers) {}
+        proving_(loop_, provers_, prover_, provers, config.proving_time) {}
 
   ~Process() override {
     http_.reset();

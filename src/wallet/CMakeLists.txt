@@ -1,1 +1,1 @@
-pledger_part(wallet DEPS pledger_wallet_plan pledger_wallet_sync TEST_DEPS pledger_wallet_testing)
+pledger_part(wallet FOLDERS history outbox requests DEPS pledger_proof pledger_wallet_sync)

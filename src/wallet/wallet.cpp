@@ -1,52 +1,63 @@
 #include "wallet/wallet.h"
 
-#include "wallet/desk.h"
-#include "wallet/engine.h"
+#include "notes/ref.h"
+#include "wallet/format.h"
+#include "wallet/reader.h"
+#include "wallet/requests/desk.h"
 
 namespace pledger::wallet {
 namespace {
 
-constexpr std::string_view kFormatTable = "wallet_format";
-constexpr uint8_t kFormatVersion = 1;  // Of every table that has no version of its own.
 constexpr Duration kPatienceForSeal = std::chrono::seconds(2);
 
 tl::unexpected<Error> catching_up() {
   return fail("catching_up", "the wallet is catching up with the ledger; try again in a moment");
 }
 
-Result<> check_format(Store& store) {
-  const Bytes key = encode(uint8_t{0});
-  const auto version = store.get(kFormatTable, key);
-  if (!version) return fail(version.error());
-  if (*version) return decode_versioned<std::monostate>(kFormatVersion, **version).map([](auto) {});
-  store.put(kFormatTable, key, encode(kFormatVersion));
-  return {};
+Catalogue catalogue_of(const Contracts& contracts) {
+  std::vector<const Vocabulary*> vocabularies;
+  for (const auto& contract : contracts) vocabularies.push_back(&contract->vocabulary());
+  return Catalogue(std::move(vocabularies));
 }
 
-class RunningWallet final : public Wallet {
+class RunningWallet final : public Wallet, Host {
  public:
-  RunningWallet(std::shared_ptr<const Client::Validators> ledger, Ports ports,
-                const Options& options, Observers observers)
-      : ports_(std::move(ports)),
+  RunningWallet(const notes::Seed& seed, std::shared_ptr<const Client::Validators> ledger,
+                Contracts contracts, Ports ports, const Options& options, Observers observers)
+      : key_(notes::spending_key(seed)),
+        ports_(std::move(ports)),
         observers_(std::move(observers)),
         store_(ports_.loop, ports_.disk, ports_.storage),
         client_(ports_.loop, ports_.transport, std::move(ledger), &ports_.scanning),
+        contracts_(std::move(contracts)),
+        catalogue_(catalogue_of(contracts_)),
         book_(store_, [this](SharedRecord record) { announce(std::move(record)); }),
-        engine_({ports_, store_, client_, book_, counters_, observers_}, options),
         desk_({ports_.loop, store_, book_, counters_, options.max_pending,
-               [this](Record& record) { engine_.on_entered(record); }}) {}
+               std::bind_front(&RunningWallet::check, this),
+               std::bind_front(&RunningWallet::on_entered, this)}),
+        reader_({ports_.loop, contracts_, catalogue_, store_, book_, observers_}) {}
 
-  Result<> open(const notes::SpendingKey& key, const ledger::LedgerId& ledger) {
+  Result<> open() {
     PLEDGER_TRY(check_format(store_));
-    PLEDGER_TRY(book_.load());
-    std::vector<Listener*> listeners = ports_.other_contracts;
-    listeners.push_back(&engine_);
+    const auto unanswered = book_.load();
+    PLEDGER_TRY(unanswered);
+    std::vector<Listener*> listeners = ports_.listeners;
+    listeners.push_back(&reader_);
     auto follower = Follower::open(
         {ports_.loop, ports_.scanning, ports_.transport, client_, store_, ports_.shared_feed},
-        ledger, notes::viewing_key(key), std::move(listeners));
-    if (!follower) return fail(follower.error());
+        client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
+    PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
-    PLEDGER_TRY(engine_.open(*follower_, key));
+    outbox_.emplace(Outbox::Parts{ports_, contracts_, store_, client_, *follower_, book_, counters_,
+                                  observers_});
+    PLEDGER_TRY(reader_.open(*ports_.storage, *outbox_, *follower_));
+    for (const auto& contract : contracts_) PLEDGER_TRY(contract->open(*this));
+    for (const auto& [ticket, record] : *unanswered) {
+      if (!catalogue_.knows(record->request().operation)) {
+        return fail("unknown_version", "the store has a request of a contract that is not known");
+      }
+      on_entered(record);
+    }
     follower_->catch_up([this] { on_ready(); });
     return {};
   }
@@ -54,7 +65,7 @@ class RunningWallet final : public Wallet {
   bool ready() const override { return is_ready_; }
   void when_ready(Task task) override {
     if (is_ready_) return ports_.loop.post(lifetime_.guard(std::move(task)));
-    awaiting_ready_.push_back(std::move(task));
+    awaiting_ready_.emplace_back(lifetime_.guard(std::move(task)));
   }
   void catch_up(Task task) override {
     follower_->catch_up([this, task = std::move(task)]() mutable { when_ready(std::move(task)); });
@@ -62,15 +73,21 @@ class RunningWallet final : public Wallet {
 
   Result<> enter(Order order, Replies replies) override {
     PLEDGER_TRY(check_can_enter());
-    return desk_.enter(pool_state()->registry(), follower_->self()->id, std::move(order),
-                       std::move(replies));
+    return desk_.enter(std::move(order), std::move(replies));
   }
-
   Result<> enter_file(std::vector<Order> orders, Callback<std::vector<Novelty>> saved,
-                      FileReply final) override {
+                      FileReply final, FileId file) override {
     PLEDGER_TRY(check_can_enter());
-    return desk_.enter_file(pool_state()->registry(), follower_->self()->id, std::move(orders),
-                            std::move(saved), std::move(final));
+    return desk_.enter_file(std::move(orders), std::move(saved), std::move(final), file);
+  }
+  Result<> approve(std::span<const Request> requests, const std::string& approver) override {
+    PLEDGER_TRY(check_can_enter());
+    return desk_.approve(requests, approver);
+  }
+  Result<> decline(std::span<const Request> requests, Outcome outcome,
+                   const std::string& clerk) override {
+    PLEDGER_TRY(check_can_enter());
+    return desk_.decline(requests, outcome, clerk);
   }
 
   Result<std::optional<RequestState>> find(Operation operation,
@@ -82,26 +99,13 @@ class RunningWallet final : public Wallet {
           return record ? std::optional(record->state()) : std::nullopt;
         });
   }
-
-  std::vector<RequestState> pending(size_t limit) const override {
-    std::vector<RequestState> states;
-    for (const auto& [ticket, record] : book_.pending()) {
-      if (states.size() == limit) break;
-      states.push_back(record->state());
-    }
-    return states;
-  }
-
-  Result<Standing> standing() const override {
+  Result<> when_final(const Request& request, Duration patience,
+                      Callback<const Answer&> done) override {
     if (!is_ready_) return catching_up();
-    const pool::Balances balances = engine_.balances();
-    const Book::InFlight& in_flight = book_.in_flight();
-    return Standing{.balances = balances,
-                    .change_in_flight = in_flight.change,
-                    .in_flight = in_flight.amounts,
-                    .available = std::max(Amount{}, balances.room + in_flight.change.room),
-                    .pending = book_.pending().size()};
+    return desk_.when_final(request, patience, std::move(done));
   }
+  const Book::ByTicket& held() const override { return book_.held(); }
+  const Book::ByTicket& pending() const override { return book_.pending(); }
 
   void when_current(Callback<Result<>> done) override {
     // Whichever comes first takes the callback: the seal, or the end of patience.
@@ -110,7 +114,7 @@ class RunningWallet final : public Wallet {
     };
     const Duration patience = is_ready_ ? kPatienceForSeal : Duration{};
     ports_.loop.after(patience, lifetime_.guard([reply] { reply(catching_up()); }));
-    if (is_ready_) follower_->when_reached(engine_.committed_end(), [reply] { reply({}); });
+    if (is_ready_) follower_->when_reached(outbox_->committed_end(), [reply] { reply({}); });
   }
 
   void history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) override {
@@ -124,13 +128,13 @@ class RunningWallet final : public Wallet {
         });
   }
 
-  pool::State::Ptr pool_state() const override {
-    return follower_->head() ? follower_->head()->pool : nullptr;
-  }
+  const Catalogue& catalogue() const override { return catalogue_; }
+  const Contracts& contracts() const override { return contracts_; }
   const Counters& counters() const override { return counters_; }
   std::optional<Error> fault() const override {
     if (follower_->failure()) return follower_->failure();
-    return store_.failure() ? store_.failure() : engine_.fault();
+    if (store_.failure()) return store_.failure();
+    return reader_.fault() ? reader_.fault() : outbox_->fault();
   }
 
   Follower& follower() override { return *follower_; }
@@ -138,39 +142,67 @@ class RunningWallet final : public Wallet {
   Store& store() override { return store_; }
 
  private:
+  const notes::SpendingKey& key() const override { return key_; }
+  Loop& loop() override { return ports_.loop; }
+  bool is_ledger_busy() const override { return client_.limit() < ports_.proving.slots(); }
+  void wake() override { outbox_->wake(); }
+  void confirm(Task task) override { outbox_->confirm(std::move(task)); }
+  void rule(const Record& record, Outcome outcome) override {
+    book_.rule(*book_.find_unsealed(record.request()), outcome);
+  }
+
+  Contract& contract_of(const Request& request) const {
+    return *contracts_[catalogue_.index_of_contract(request.operation)];
+  }
+
+  // Those who waited run in this task, so that what they carry over comes before any new order.
   void on_ready() {
     is_ready_ = true;
-    engine_.start();
-    for (Task& task : std::exchange(awaiting_ready_, {})) when_ready(std::move(task));
+    outbox_->start();
+    for (Task& task : std::exchange(awaiting_ready_, {})) task();
   }
 
   Result<> check_can_enter() const {
     if (follower_->failure()) return fail(*follower_->failure());
+    if (reader_.fault()) return fail(*reader_.fault());
     if (!is_ready_) return catching_up();
     if (follower_->self() != nullptr) return {};
     return fail("not_a_member", "the consortium has not admitted this wallet's key");
   }
 
+  Result<> check(const Request& request) const {
+    if (!catalogue_.knows(request.operation)) return fail("bad_operation", "no such operation");
+    return contract_of(request).check(*follower_->head(), *follower_->self(), request);
+  }
+
+  void on_entered(const SharedRecord& record) {
+    contract_of(record->request()).on_entered(record);
+    outbox_->wake();
+  }
+
   // In a task of its own, so that those who are told may enter more.
   void announce(SharedRecord record) {
-    ++(record->state().outcome == pool::Outcome::committed ? counters_.committed
-                                                           : counters_.refused);
+    ++(record->state().outcome == Outcome::committed ? counters_.committed : counters_.refused);
     if (record->waiters.empty() && !observers_.on_outcome) return;
     ports_.loop.post(lifetime_.guard([this, record = std::move(record)] {
-      for (auto& waiter : std::exchange(record->waiters, {})) waiter(record->state());
+      for (auto& [id, waiter] : std::exchange(record->waiters, {})) waiter();
       if (observers_.on_outcome) observers_.on_outcome(record->state());
     }));
   }
 
+  const notes::SpendingKey key_;
   Ports ports_;
   Observers observers_;
   Counters counters_;
   Store store_;
   Client client_;
+  Contracts contracts_;
+  Catalogue catalogue_;
   Book book_;
-  Engine engine_;
   Desk desk_;
+  Reader reader_;
   std::unique_ptr<Follower> follower_;
+  std::optional<Outbox> outbox_;
   bool is_ready_ = false;
   std::vector<Task> awaiting_ready_;
   Lifetime lifetime_;
@@ -180,11 +212,11 @@ class RunningWallet final : public Wallet {
 
 Result<std::unique_ptr<Wallet>> Wallet::open(const notes::Seed& seed,
                                              std::shared_ptr<const Client::Validators> ledger,
-                                             Ports ports, Options options, Observers observers) {
-  const ledger::LedgerId id = ledger->ledger;
-  auto wallet = std::make_unique<RunningWallet>(std::move(ledger), std::move(ports), options,
-                                                std::move(observers));
-  PLEDGER_TRY(wallet->open(notes::spending_key(seed), id));
+                                             Contracts contracts, Ports ports, Options options,
+                                             Observers observers) {
+  auto wallet = std::make_unique<RunningWallet>(seed, std::move(ledger), std::move(contracts),
+                                                std::move(ports), options, std::move(observers));
+  PLEDGER_TRY(wallet->open());
   return wallet;
 }
 

@@ -3,9 +3,8 @@
 
 #include <functional>
 
-#include "wallet/history.h"
-#include "wallet/proving.h"
-#include "wallet/sync/follower.h"
+#include "base/check.h"
+#include "wallet/contract.h"
 
 namespace pledger::wallet {
 
@@ -17,25 +16,13 @@ struct Ports {
   Workers& scanning;
   Proving& proving;
   Transport& transport;
-  std::shared_ptr<Storage> storage;  // An empty one restores from the seed.
-  Feed* shared_feed = nullptr;       // See FollowerPorts.
-  std::vector<Listener*> other_contracts = {};
+  std::shared_ptr<Storage> storage;       // An empty one restores from the seed.
+  Feed* shared_feed = nullptr;            // See FollowerPorts.
+  std::vector<Listener*> listeners = {};  // Others who want to see each seal.
 };
 
 struct Options {
-  // Whether requests may share a transaction. Off only to measure the ledger's rate.
-  bool share_transactions = true;
-  size_t max_pending = 250'000;
-};
-
-struct Standing {
-  // As of the newest seal, so the member really had them at one place in the ledger's order.
-  pool::Balances balances;
-  // What the covered requests that are not in `balances` yet will add to them.
-  pool::Balances change_in_flight;
-  Amount in_flight;  // The sum of their amounts.
-  Amount available;  // The largest draw that would be covered now.
-  size_t pending = 0;
+  size_t max_pending = 250'000;  // And as many again that await approval.
 };
 
 // None of these is private, apart from showing how busy the party is.
@@ -46,7 +33,7 @@ struct Counters {
   uint64_t most_proofs_at_once = 0;
   uint64_t transactions = 0;  // Committed.
   uint64_t committed = 0;     // Requests, as are the next three.
-  uint64_t refused = 0;
+  uint64_t refused = 0;       // Rejected and withdrawn ones too.
   uint64_t repeats = 0;
   uint64_t conflicts = 0;
   uint64_t faults = 0;  // Proofs that failed, or that a validator called invalid.
@@ -78,8 +65,8 @@ class Wallet {
 
   static Result<std::unique_ptr<Wallet>> open(const notes::Seed& seed,
                                               std::shared_ptr<const Client::Validators> ledger,
-                                              Ports ports, Options options = {},
-                                              Observers observers = {});
+                                              Contracts contracts, Ports ports,
+                                              Options options = {}, Observers observers = {});
   virtual ~Wallet() = default;
 
   // Whether it has caught up with a position that a quorum confirmed since it opened. Until then
@@ -90,27 +77,50 @@ class Wallet {
   virtual void catch_up(Task task) = 0;
 
   // An error means that nothing was entered: `catching_up`, `not_a_member`, `too_many_pending`,
-  // one of pool::check_request, or the store's. A timeout or a lost quorum is never one.
+  // one of the contract's check, or the store's. A timeout or a lost quorum is never one.
   virtual Result<> enter(Order order, Replies replies) = 0;
-  // Enters all the orders or, if one has an error, none. They are covered or refused in order, and
-  // give way to single requests. `saved` runs once, for all. Either callback may be empty.
+  // Enters all the orders or, if one has an error, none. They get the outcomes of running them in
+  // order, and give way to single requests. `saved` runs once, for all. Either callback may be
+  // empty. A file that comes in several calls gives the same `file`, other than zero, in each.
   virtual Result<> enter_file(std::vector<Order> orders, Callback<std::vector<Novelty>> saved,
-                              FileReply final) = 0;
+                              FileReply final, FileId file = 0) = 0;
+
+  // These decide on held requests: all of them or, with `not_awaiting_approval`, none. The caller
+  // restates each, so that the decision holds for that content and no other.
+  virtual Result<> approve(std::span<const Request> requests, const std::string& approver) = 0;
+  // `outcome` is `rejected` or `withdrawn`. Like any other it is final only once the ledger has
+  // committed it, since an approval from before a restore may still be on its way.
+  virtual Result<> decline(std::span<const Request> requests, Outcome outcome,
+                           const std::string& clerk) = 0;
 
   virtual Result<std::optional<RequestState>> find(Operation operation,
                                                    std::string_view ref) const = 0;
-  // The oldest first.
-  virtual std::vector<RequestState> pending(size_t limit) const = 0;
-  // An outcome comes on its receipt, up to a seal before it is in the balances. This waits until
-  // every outcome given before the call is, or fails with `catching_up` after two seconds.
+  // Waits for the outcome of a request that an answer or `find` gave. When patience runs out,
+  // `done` gets the request as it stands.
+  virtual Result<> when_final(const Request& request, Duration patience,
+                              Callback<const Answer&> done) = 0;
+  // Requests with no outcome, in order of entry: those that await approval, and all the others.
+  virtual const std::map<Ticket, SharedRecord>& held() const = 0;
+  virtual const std::map<Ticket, SharedRecord>& pending() const = 0;
+
+  // An outcome comes on its receipt, up to a seal before the contracts have read it. This waits
+  // until they have read every outcome given before the call, or fails with `catching_up` after
+  // two seconds. Show a clerk its balances only from here.
   virtual void when_current(Callback<Result<>> done) = 0;
-  // Show a clerk its balances only from `when_current`.
-  virtual Result<Standing> standing() const = 0;
   // It waits as `when_current` does.
   virtual void history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) = 0;
 
-  // The terms and the members, as of the newest seal. Null before the first.
-  virtual pool::State::Ptr pool_state() const = 0;
+  virtual const Catalogue& catalogue() const = 0;
+  virtual const Contracts& contracts() const = 0;
+  // The contract of this class, which must be among them.
+  template <class T>
+  T& contract() const {
+    for (const auto& each : contracts()) {
+      if (auto* found = dynamic_cast<T*>(each.get())) return *found;
+    }
+    halt("the wallet has this contract", __FILE__, __LINE__);
+  }
+
   virtual const Counters& counters() const = 0;
   // What keeps requests from their answers and needs an operator, if anything.
   virtual std::optional<Error> fault() const = 0;

@@ -10,23 +10,33 @@ SOURCE = ROOT / "src"
 
 def documented_order() -> list[str]:
     table = (ROOT / "docs/architecture.md").read_text().split("## Folders")[1]
-    return re.findall(r"`(\w+)", "".join(re.findall(r"(?m)^\| (`.*?) \|", table)))
+    return re.findall(r"`([\w/*]+)`", "".join(re.findall(r"(?m)^\| (`.*?) \|", table)))
+
+
+def layer_of(path: Path) -> str:
+    """A contract's folders lie at several layers, and the list of contracts at another."""
+    if path.parts[0] == "contracts" and len(path.parts) > 3:
+        return f"contracts/*/{path.parts[2]}"
+    return path.parts[0]
+
+
+def product_files() -> list[Path]:
+    files = [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cpp")]
+    return [file.relative_to(SOURCE) for file in files if not file.stem.endswith("_test")]
 
 
 class Layers(unittest.TestCase):
     def test_the_table_has_every_folder_once(self) -> None:
-        self.assertCountEqual(documented_order(), [folder.name for folder in SOURCE.iterdir()])
+        self.assertCountEqual(documented_order(), {layer_of(file) for file in product_files()})
 
     def test_the_product_includes_only_from_earlier_folders(self) -> None:
         order = documented_order()
         backwards = []
-        for file in [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cpp")]:
-            path = file.relative_to(SOURCE)
-            if path.stem.endswith("_test"):
-                continue
-            later = order[order.index(path.parts[0]) + 1:]
-            included = re.findall(r'#include "(\w+)/', file.read_text())
-            backwards += [f"{path} includes {folder}" for folder in included if folder in later]
+        for path in product_files():
+            later = order[order.index(layer_of(path)) + 1:]
+            included = re.findall(r'#include "(.+)"', (SOURCE / path).read_text())
+            backwards += [f"{path} includes {name}" for name in included
+                          if layer_of(Path(name)) in later]
         self.assertEqual(backwards, [])
 
 

@@ -44,7 +44,8 @@ bool is_same_line(const wallet::HistoryEntry& first, const wallet::HistoryEntry&
 }  // namespace
 
 Books::Key Books::key_of(const wallet::Order& order) {
-  return {order.operation, absl::AsciiStrToUpper(absl::StripAsciiWhitespace(order.ref))};
+  return {pool::from_wallet(order.operation),
+          absl::AsciiStrToUpper(absl::StripAsciiWhitespace(order.ref))};
 }
 
 void Books::on_entered(MemberId member, const wallet::Order& order, ledger::Position told_end) {
@@ -54,7 +55,7 @@ void Books::on_entered(MemberId member, const wallet::Order& order, ledger::Posi
 }
 
 void Books::on_answer(MemberId member, const wallet::Order& order, const wallet::Answer& answer) {
-  const pool::Request& request = answer.state.request;
+  const pool::Request request = pool::from_wallet(answer.state.request);
   report_.require(answer.state.outcome && Key(request.operation, request.ref) == key_of(order) &&
                       answer.is_conflict() != asks_for(order, request),
                   Promise::exactly_once, "an answer is not to the order that was entered");
@@ -66,7 +67,7 @@ void Books::on_history(MemberId member, const History& history,
                        const std::vector<wallet::RequestState>& answered) {
   for (const wallet::RequestState& state : answered) {
     const auto shows_it = [&](const wallet::HistoryEntry& line) {
-      const auto* decision = std::get_if<pool::Decision>(&line.what);
+      const auto* decision = std::get_if<wallet::Decision>(&line.what);
       return line.position == state.position && decision && decision->request == state.request;
     };
     report_.require(std::ranges::any_of(history, shows_it), Promise::reads_own_writes,
@@ -104,8 +105,9 @@ void Books::check_answers(const Party& party, const Account& account) {
   for (const auto& [key, entered] : party.entered) {
     for (const wallet::RequestState& answer : entered.answers) {
       const auto is_it = [&](const Decided& decided) {
-        return decided.decision.request == answer.request &&
-               decided.decision.outcome == answer.outcome && decided.position == answer.position;
+        return to_wallet(decided.decision.request) == answer.request &&
+               to_wallet(decided.decision.outcome) == answer.outcome &&
+               decided.position == answer.position;
       };
       report_.require(
           account.decided.contains(key) && std::ranges::any_of(account.decided.at(key), is_it),
@@ -121,11 +123,11 @@ void Books::check_histories(const Party& party, const Account& account) {
   const Balances& closing = account.balances_before.rbegin()->second;
   for (const auto& [history, balances] : party.closings) {
     const size_t shown = std::ranges::count_if(history, [](const wallet::HistoryEntry& line) {
-      return std::holds_alternative<pool::Decision>(line.what);
+      return std::holds_alternative<wallet::Decision>(line.what);
     });
-    report_.require(balances == closing && shown == decisions && history.back().after == closing,
-                    Promise::books_balance,
-                    "a wallet's balances or history differ from the ledger");
+    report_.require(
+        balances == closing && shown == decisions && history.back().after == closing.values(),
+        Promise::books_balance, "a wallet's balances or history differ from the ledger");
     for (const History& earlier : party.histories) {
       report_.require(std::ranges::mismatch(earlier, history, is_same_line).in1 == earlier.end(),
                       Promise::reads_own_writes, "a history was not a prefix of the last one");

@@ -1,8 +1,8 @@
 // What clerks entered and were told, checked against the final ledger.
 #pragma once
 
+#include "contracts/pool/wallet/codes.h"
 #include "sim/final_ledger.h"
-#include "wallet/history.h"
 
 namespace pledger::sim {
 

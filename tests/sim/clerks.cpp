@@ -21,8 +21,9 @@ class Clerks {
     while (orders.size() < count) {
       const bool repeats = !earlier.empty() && dice_.one_in(5);
       const Order& order = orders.emplace_back(repeats ? again(earlier) : fresh(office));
-      world_.trace("{} enters {} {} of {}{}", office.name(), to_string(order.operation), order.ref,
-                   order.amount.cents, order.try_again ? " again" : "");
+      world_.trace("{} enters {} {} of {}{}", office.name(),
+                   to_string(pool::from_wallet(order.operation)), order.ref, order.amount.cents,
+                   order.try_again ? " again" : "");
       world_.leaks.plant(order.amount);
       earlier.push_back(order);
     }
@@ -40,17 +41,18 @@ class Clerks {
     const MemberId self = office.member();
     const bool is_bank = self < kBanks;
     using enum Operation;
-    Order order{.operation = dice_.any_of({draw, draw, repay, pay, is_bank ? grant : release}),
+    const Operation operation = dice_.any_of({draw, draw, repay, pay, is_bank ? grant : release});
+    Order order{.operation = to_wallet(operation),
                 .ref = fmt::format("{}{}", kRefMark, ++refs_),
                 .amount = any_amount(),
                 .clerk = "clerk"};
-    if (pool::has_counterparty(order.operation)) {
+    if (pool::has_counterparty(operation)) {
       order.to = is_bank ? (self + 1 + dice_.below(kMembers - 1)) % kMembers : dice_.below(kBanks);
     }
     if (const auto balances = office.balances(); balances && dice_.one_in(10)) {
-      const notes::Amount all = order.operation == repay ? balances->drawn
-                                : order.operation == pay ? balances->cash
-                                                         : balances->room;
+      const notes::Amount all = operation == repay ? balances->drawn
+                                : operation == pay ? balances->cash
+                                                   : balances->room;
       order.amount.cents = std::max<int64_t>(all.cents + dice_.below(2), 1);
     }
     return order;

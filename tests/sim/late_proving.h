@@ -2,7 +2,7 @@
 
 #include "proof/mock.h"
 #include "sim/call_check.h"
-#include "wallet/proving.h"
+#include "wallet/outbox/proving.h"
 
 namespace pledger::sim {
 
@@ -20,7 +20,9 @@ class LateProving final : public wallet::Proving {
   void hold_next_for(ledger::SealNumber seals) { hold_for_ = seals; }
 
   size_t slots() const override { return pooled_.slots(); }
-  void prove(pool::State::Ptr state, pool::Built built,
+  // Well under most proofs' times, so that both the pace and the slots hold proofs back.
+  Duration proof_time() const override { return 100ms; }
+  void prove(const ledger::LedgerId& ledger, wallet::Built built,
              Callback<Result<ledger::Transaction>> done) override {
     if (hold_for_ > 0) {
       const ledger::SealNumber until = built.statement.anchor.seal + std::exchange(hold_for_, 0);
@@ -28,7 +30,7 @@ class LateProving final : public wallet::Proving {
         at_seal(until, [done = std::move(done), made]() mutable { done(std::move(made)); });
       };
     }
-    pooled_.prove(std::move(state), std::move(built), std::move(done));
+    pooled_.prove(ledger, std::move(built), std::move(done));
   }
 
  private:

@@ -37,8 +37,8 @@ void Office::start() {
                             storage_};
   auto opened =
       wallet::Wallet::open(world_.founding.seeds[member_],
-                           wallet::Client::Validators::of(world_.founding.genesis->charter), ports,
-                           {.share_transactions = !world_.dice.one_in(4)});
+                           wallet::Client::Validators::of(world_.founding.genesis->charter),
+                           pool::pool_alone(!world_.dice.one_in(4)), ports);
   if (!opened) return world_.trace("{} does not open: {}", name_, opened.error().message);
   wallet_ = std::move(*opened);
   wallet_->when_ready([this] { keep_attending(); });
@@ -62,7 +62,7 @@ void Office::replace_storage(Storage storage) {
 
 std::optional<pool::Balances> Office::balances() const {
   if (!wallet_ || !wallet_->ready()) return std::nullopt;
-  return wallet_->standing().value().balances;
+  return pool::standing_of(*wallet_).value().balances;
 }
 
 void Office::enter(const std::vector<wallet::Order>& orders) {
@@ -126,9 +126,10 @@ void Office::answer(uint64_t id, const wallet::Answer& answer) {
   const auto ticket = tickets_.extract(id);
   world_.report.require(!ticket.empty(), Promise::exactly_once, "an order was answered twice");
   if (ticket.empty()) return;
-  world_.trace("answer {} {} round {}: {} at {}", to_string(answer.state.request.operation),
+  world_.trace("answer {} {} round {}: {} at {}",
+               wallet_->catalogue().name_of(answer.state.request.operation),
                answer.state.request.ref, answer.state.request.round,
-               answer.state.outcome ? to_string(*answer.state.outcome) : "none",
+               answer.state.outcome ? to_string(pool::from_wallet(*answer.state.outcome)) : "none",
                answer.state.position);
   books_.on_answer(member_, ticket.mapped().order, answer);
   answered_.push_back(answer.state);
@@ -151,16 +152,17 @@ void Office::look_at_history() {
 }
 
 bool Office::has_answered_all() const {
-  return tickets_.empty() && wallet_ && wallet_->ready() && wallet_->pending(1).empty();
+  return tickets_.empty() && wallet_ && wallet_->ready() && wallet_->pending().empty();
 }
 
 void Office::close_books() {
   process_->post([this] {
     wallet_->catch_up([this] {
       read_history([this](const History& history) {
-        const wallet::Standing standing = wallet_->standing().value();
-        world_.report.require(standing.available == standing.balances.room && standing.pending == 0,
-                              Promise::books_balance, "an idle wallet has notes locked");
+        const pool::Standing standing = pool::standing_of(*wallet_).value();
+        world_.report.require(
+            standing.available == standing.balances.room && wallet_->pending().empty(),
+            Promise::books_balance, "an idle wallet has notes locked");
         world_.report.require(wallet_->counters().faults == 0, Promise::verdict_is_right,
                               "a wallet made a proof that failed");
         books_.on_history(member_, history, answered_);

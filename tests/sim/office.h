@@ -1,11 +1,11 @@
 // One copy of a party's real wallet, and the clerks who see each of their orders through.
 #pragma once
 
+#include "contracts/pool/wallet/engine.h"
 #include "sim/books.h"
 #include "sim/late_proving.h"
 #include "sim/relay.h"
 #include "wallet/store/memory_storage.h"
-#include "wallet/wallet.h"
 
 namespace pledger::sim {
 

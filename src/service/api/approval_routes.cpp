@@ -8,35 +8,58 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxAtOnce = 1'000;
+constexpr std::chrono::seconds kPatienceForRejection{10};
 
 Result<> list(Context& context, const Call::Ptr& call) {
   Input query = Input::of_query(*call);
   const size_t limit = query.number("limit", 1, kMaxAtOnce).value_or(50);
   PLEDGER_TRY(query.check());
   PLEDGER_TRY(pool_state(context));
-  const auto& waiting = context.desk.approvals().waiting();
+  const auto& waiting = context.wallet.held();
   json requests = json::array();
-  for (const auto& [sequence, held] : waiting) {
+  for (const auto& [ticket, held] : waiting) {
     if (requests.size() == limit) break;
-    requests.push_back(context.views().ticket(held));
+    requests.push_back(context.views().ticket(held->state()));
   }
   call->reply({{"count", waiting.size()}, {"requests", std::move(requests)}});
   return {};
 }
 
-template <auto kDecision>
-Result<> decide(Context& context, const Call::Ptr& call) {
+Result<std::vector<wallet::Request>> read_restated(Context& context, const Call::Ptr& call) {
   Input body = Input::of_body(*call);
   std::vector<Input> restated = body.objects("requests", kMaxAtOnce);
   PLEDGER_TRY(body.check());
-  std::vector<pool::Request> requests;
+  std::vector<wallet::Request> requests;
   for (Input& input : restated) {
     auto request = read_request(context, input);
     PLEDGER_TRY(request);
     requests.push_back(std::move(*request));
   }
-  PLEDGER_TRY((context.desk.*kDecision)(requests, call->clerk));
+  return requests;
+}
+
+Result<> approve(Context& context, const Call::Ptr& call) {
+  const auto requests = read_restated(context, call);
+  PLEDGER_TRY(requests);
+  PLEDGER_TRY(context.desk.approve(*requests, call->clerk));
   context.reply_when_durable(call, json::object());
+  return {};
+}
+
+// A rejection is final only on the ledger, so the reply waits a while for that.
+Result<> reject(Context& context, const Call::Ptr& call) {
+  const auto requests = read_restated(context, call);
+  PLEDGER_TRY(requests);
+  PLEDGER_TRY(context.desk.reject(*requests, call->clerk));
+  const auto left = std::make_shared<size_t>(requests->size() + 1);
+  const auto count_one = [&context, call, left](auto&&...) {
+    if (--*left == 0) context.reply_when_durable(call, json::object());
+  };
+  for (const wallet::Request& request : *requests) {
+    const auto ticket = context.desk.find(key_of(request)).value().value();
+    if (!context.wallet.when_final(ticket.request, kPatienceForRejection, count_one)) count_one();
+  }
+  count_one();
   return {};
 }
 
@@ -99,8 +122,8 @@ Result<std::optional<notes::Amount>> read_threshold(Input& body) {
 
 Routes approval_routes() {
   return {{"GET", "/v1/approvals", Role::view, list},
-          {"POST", "/v1/approvals/approve", Role::approve, decide<&Desk::approve>},
-          {"POST", "/v1/approvals/reject", Role::view, decide<&Desk::reject>},
+          {"POST", "/v1/approvals/approve", Role::approve, approve},
+          {"POST", "/v1/approvals/reject", Role::view, reject},
           {"GET", "/v1/consents", Role::approve, list_changes},
           {"POST", "/v1/consents", Role::approve, consent},
           {"GET", "/v1/policy", AnyClerk{}, show_policy},

@@ -18,15 +18,9 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       restore(wallet.store(), staff, sessions, this->setup.data),
       health(loop, wallet, restore),
       fresh_seal(loop, wallet.client(), wallet.follower()),
-      waiters(loop),
-      desk(loop, wallet, [this](const Ticket& ticket) { on_final(ticket); }),
+      desk(loop, wallet),
       imports(loop, desk, wallet),
       events(loop, wallet, gate) {}
-
-void Context::on_final(const Ticket& ticket) {
-  waiters.on_final(ticket);
-  imports.on_final(ticket);
-}
 
 void Context::close_period(uint64_t until_ms, Callback<Result<uint64_t>> done) {
   constexpr std::chrono::seconds kPatience{5};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "contracts/auction/wallet/auctioneer.h"
+#include "contracts/pool/wallet/total/period_ends.h"
 #include "service/api/errand.h"
 #include "service/api/events.h"
 #include "service/api/health.h"
@@ -8,11 +10,8 @@
 #include "service/clerks/consents.h"
 #include "service/clerks/throttle.h"
 #include "service/desk/imports.h"
-#include "service/desk/waiters.h"
-#include "wallet/auction/auctioneer.h"
 #include "wallet/link/https_transport.h"
 #include "wallet/sync/fresh_seal.h"
-#include "wallet/total/period_ends.h"
 
 namespace pledger::service {
 
@@ -39,8 +38,7 @@ struct Context {
   Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Proving& proving,
           Listeners& listeners);
 
-  void on_final(const Ticket& ticket);
-  Views views() const { return Views(wallet.pool_state()); }
+  Views views() const { return Views(wallet); }
   // Gives the latest time, no later than `until_ms`, before which the history is whole and will
   // never change. This machine's clock has no part in it. Fails with `catching_up`.
   void close_period(uint64_t until_ms, Callback<Result<uint64_t>> done);
@@ -78,7 +76,6 @@ struct Context {
   Restore restore;
   Health health;
   wallet::FreshSeal fresh_seal;
-  Waiters waiters;
   Desk desk;
   Imports imports;
   Events events;

@@ -1,4 +1,5 @@
 // What a party may choose to show a lender or an auditor, and how they check it.
+#include "contracts/pool/wallet/codes.h"
 #include "disclosure/full_statement.h"
 #include "disclosure/receipt.h"
 #include "proof/mock.h"
@@ -66,8 +67,9 @@ Result<> make_receipt(Context& context, const Call::Ptr& call) {
       context, call, [key = own_key(context), state = **found](LedgerReader& reader) {
         return disclosure::locate(reader, key, state.position)
             .and_then([&](const disclosure::Located& located) {
-              return disclosure::make_receipt(located, proof::MockProver(), key,
-                                              {state.request, *state.outcome});
+              return disclosure::make_receipt(
+                  located, proof::MockProver(), key,
+                  pool::from_wallet(wallet::Decision{state.request, *state.outcome}));
             })
             .map([](const Json& receipt) { return json_reply({{"receipt", receipt}}); });
       });

@@ -104,7 +104,8 @@ Result<> make_opening(Context& context, const Call::Ptr& call) {
             take_up(view, *proposal, notes::spending_key(context.setup.seed), *share);
         PLEDGER_TRY(built);
         PLEDGER_TRY(hold_to_one_share(context.wallet.store(), *proposal, *share));
-        context.proving.prove(view.pool, *built, on_proved);
+        context.proving.prove(view.pool->scope().ledger, {built->statement, built->witness},
+                              on_proved);
         return {};
       });
 }

@@ -1,4 +1,5 @@
 // Balances, now and over time, and the lines that led to them.
+#include "contracts/pool/wallet/engine.h"
 #include "service/api/routes.h"
 #include "service/desk/statement.h"
 
@@ -13,7 +14,7 @@ constexpr size_t kMaxPoints = 200;
 constexpr size_t kMaxSearchBytes = 256;
 
 Result<> reply_with_balances(Context& context, const Call::Ptr& call) {
-  const auto standing = context.wallet.standing();
+  const auto standing = pool::standing_of(context.wallet);
   PLEDGER_TRY(standing);
   if (context.wallet.follower().self() == nullptr) {
     return fail("not_a_member", "no member of this ledger has this wallet's seed");
@@ -21,11 +22,10 @@ Result<> reply_with_balances(Context& context, const Call::Ptr& call) {
   json view = balances_json(standing->balances);
   view["available"] = to_string(standing->available);
   view["in_flight"] = to_string(standing->in_flight);
-  view["pending"] = standing->pending;
-  view["awaiting_approval"] = context.desk.approvals().waiting().size();
+  view["pending"] = context.wallet.pending().size();
+  view["awaiting_approval"] = context.wallet.held().size();
   view["ledger_reachable"] = context.health.is_ledger_reachable();
-  const pool::State::Ptr state = context.wallet.pool_state();
-  view["frozen"] = state && state->terms().frozen;
+  view["frozen"] = context.wallet.follower().head()->pool->terms().frozen;
   call->reply(view);
   return {};
 }
@@ -102,7 +102,7 @@ Result<uint32_t> labels_for(const std::optional<std::string>& operation,
   if (status) labels = status == "committed" ? wallet::kCommittedLabel : wallet::kRefusedLabel;
   if (!operation) return labels;
   return pool::parse_operation(*operation).map([&](pool::Operation parsed) {
-    return labels | wallet::label_of(parsed);
+    return labels | wallet::label_of(to_wallet(parsed));
   });
 }
 

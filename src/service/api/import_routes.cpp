@@ -1,4 +1,5 @@
 // Uploading a spreadsheet, and watching it.
+#include "contracts/pool/wallet/codes.h"
 #include "service/api/orders.h"
 #include "service/api/routes.h"
 
@@ -91,7 +92,7 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
     return needs_approval(row.request.amount, context.desk.approvals().threshold());
   });
   for (const auto& row : std::span(sheet.rows).first(std::min(kPreviewRows, sheet.rows.size()))) {
-    view["first_rows"].push_back(context.views().request(row.request));
+    view["first_rows"].push_back(context.views().request(to_wallet(row.request)));
     view["first_rows"].back()["row"] = row.number;
   }
   call->reply(view);
@@ -150,9 +151,9 @@ Result<> list_setbacks(Context& context, const Call::Ptr& call) {
   const auto write = [views = context.views(), setbacks = std::move(*setbacks), call] {
     json rows = json::array();
     for (const auto& [row, ticket] : setbacks) {
-      json view = views.request(row.request);
+      json view = views.request(to_wallet(row.request));
       view["row"] = row.number;
-      view["reason"] = same_content(row.request, request_of(ticket))
+      view["reason"] = same_content(to_wallet(row.request), ticket.request)
                            ? views.ticket(ticket)["reason"]
                            : json{{"code", "conflict"},
                                   {"message", "The reference was used for another amount."}};

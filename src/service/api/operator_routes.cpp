@@ -38,20 +38,20 @@ Result<> show_metrics(Context& context, const Call::Ptr& call) {
   wallet::Wallet& wallet = context.wallet;
   const wallet::Counters& counters = wallet.counters();
   const wallet::Progress progress = wallet.follower().progress();
-  const auto standing = wallet.standing();
   add("ready", !context.health.problem(), "Whether /readyz answers 200.");
   add("restored", context.restore.is_unconfirmed(), "Whether a restore awaits confirmation.");
   add("fault", wallet.fault().has_value(), "Whether it needs an operator.");
   add("position", progress.reached, "The ledger records that it has read.");
   add("confirmed_position", progress.confirmed, "The ledger records that a quorum confirmed.");
-  add("pending_requests", standing ? standing->pending : 0, "Requests with no answer yet.");
-  add("requests_awaiting_approval", context.desk.approvals().waiting().size(),
-      "Requests that wait for a second clerk.");
+  add("pending_requests", wallet.pending().size(), "Requests with no answer yet.");
+  add("requests_awaiting_approval", wallet.held().size(), "Requests that wait for a second clerk.");
   add("longest_call_seconds", std::chrono::duration<double>(wallet.client().longest_wait()).count(),
       "How long the oldest open call to the validators has waited.");
   add("answers_total", counters.committed + counters.refused, "Requests that got their answer.");
   add("transactions_total", counters.transactions, "Transactions that committed.");
   add("proofs_total", counters.proofs, "Proofs started.");
+  add("proof_slots", context.proving.slots(),
+      "How many proofs it makes at once. It falls when proofs run long.");
   add("proofs_again_total", counters.proofs_again, "Proofs whose transaction did not commit.");
   add("proof_faults_total", counters.faults, "Proofs that failed or were called invalid.");
   add("envelopes_total", wallet.client().counts().envelopes,

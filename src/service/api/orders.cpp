@@ -1,5 +1,7 @@
 #include "service/api/orders.h"
 
+#include "contracts/pool/wallet/codes.h"
+
 namespace pledger::service {
 
 Result<RequestKey> read_key(Input& input) {
@@ -8,16 +10,16 @@ Result<RequestKey> read_key(Input& input) {
   PLEDGER_TRY(input.check());
   PLEDGER_TRY(operation);
   PLEDGER_TRY(ref);
-  return RequestKey(*operation, *ref);
+  return RequestKey(to_wallet(*operation), *ref);
 }
 
-Result<pool::Request> read_request(const Context& context, Input& input) {
+Result<wallet::Request> read_request(const Context& context, Input& input) {
   const auto amount = notes::parse_amount(input.text("amount"));
   const std::optional<std::string> counterparty = input.optional_text("counterparty");
   const auto key = read_key(input);
   PLEDGER_TRY(key);
   PLEDGER_TRY(amount);
-  pool::Request request{key->first, key->second, *amount};
+  wallet::Request request{key->first, key->second, *amount};
   if (!counterparty) return request;
   const auto state = pool_state(context);
   PLEDGER_TRY(state);
@@ -28,7 +30,7 @@ Result<pool::Request> read_request(const Context& context, Input& input) {
 }
 
 Result<pool::State::Ptr> pool_state(const Context& context) {
-  if (context.wallet.ready() && context.wallet.pool_state()) return context.wallet.pool_state();
+  if (context.wallet.ready()) return context.wallet.follower().head()->pool;
   return fail("catching_up", "the wallet is catching up with the ledger: try again in a moment");
 }
 

@@ -9,7 +9,7 @@ namespace pledger::service {
 Result<RequestKey> read_key(Input& input);
 
 // The same, with `amount` and `counterparty`.
-Result<pool::Request> read_request(const Context& context, Input& input);
+Result<wallet::Request> read_request(const Context& context, Input& input);
 
 // Fails with `catching_up` until the wallet knows the members.
 Result<pool::State::Ptr> pool_state(const Context& context);

@@ -14,34 +14,22 @@ Duration read_wait(Input& query) {
   return std::chrono::seconds(query.number("wait", 0, kMaxWaitSeconds).value_or(0));
 }
 
-// Running out of time is no error: `done` then gets the ticket as it stands.
-void wait_for_final(Context& context, const Ticket& known, Duration limit,
-                    Callback<const Ticket&> done) {
-  const auto current = [&context, known] {
-    const auto found = context.desk.find(key_of(request_of(known)));
-    return found && *found ? **found : known;
-  };
-  if (is_final(status_of(known))) return done(known);
-  const Ticket now = current();
-  if (is_final(status_of(now)) || limit == Duration{}) return done(now);
-  context.waiters.wait(key_of(request_of(known)), limit,
-                       [current, done = std::move(done)](std::optional<Ticket> final) mutable {
-                         done(final ? *final : current());
-                       });
+// Running out of time is no error: the call then gets the request as it stands.
+Result<> wait_for_final(Context& context, const Ticket& known, Duration limit,
+                        Callback<const wallet::Answer&> done) {
+  return context.wallet.when_final(known.request, limit, std::move(done));
 }
 
-void refuse_as_conflict(const Context& context, Call& call, const Ticket& holder) {
-  call.refuse({"conflict", "this reference was already used for another amount or counterparty"},
-              {{"request", context.views().ticket(holder)}});
-}
-
-void answer_entry(Context& context, Call& call, const pool::Request& asked, bool is_repeat,
-                  const Ticket& ticket) {
-  // Another copy of the wallet may have won the reference while this call waited.
-  if (!same_content(asked, request_of(ticket))) return refuse_as_conflict(context, call, ticket);
-  json view = context.views().ticket(ticket);
+void answer_entry(const Context& context, Call& call, const wallet::Answer& answer,
+                  bool is_repeat) {
+  json view = context.views().ticket(answer.state);
+  if (answer.is_conflict()) {
+    return call.refuse(
+        {"conflict", "this reference was already used for another amount or counterparty"},
+        {{"request", std::move(view)}});
+  }
   view["repeat"] = is_repeat;
-  call.reply(view, is_final(status_of(ticket)) ? 200 : 202);
+  call.reply(view, answer.state.outcome ? 200 : 202);
 }
 
 Result<> enter(Context& context, const Call::Ptr& call) {
@@ -58,15 +46,13 @@ Result<> enter(Context& context, const Call::Ptr& call) {
     if (!*known || try_again) return context.restore.check_confirmed();
   }
   return context.desk.enter(
-      *request, call->clerk.name, try_again,
-      [&context, call, wait, asked = *request](wallet::Novelty novelty, const Ticket& saved) {
-        if (novelty == wallet::Novelty::conflict) return refuse_as_conflict(context, *call, saved);
-        const bool needs_a_person = status_of(saved) == Status::awaiting_approval;
-        wait_for_final(context, saved, needs_a_person ? Duration{} : wait,
-                       [&context, call, asked, novelty](const Ticket& ticket) {
-                         answer_entry(context, *call, asked, novelty == wallet::Novelty::repeat,
-                                      ticket);
-                       });
+      *request, call->clerk.name, try_again, [&context, call, wait](const wallet::Answer& saved) {
+        const auto reply = [&context, call, is_repeat = saved.novelty == wallet::Novelty::repeat](
+                               const wallet::Answer& answer) {
+          answer_entry(context, *call, answer, is_repeat);
+        };
+        const bool can_wait = !saved.is_conflict() && !saved.state.is_held && !saved.state.outcome;
+        if (!can_wait || !wait_for_final(context, saved.state, wait, reply)) reply(saved);
       });
 }
 
@@ -78,23 +64,22 @@ Result<> show(Context& context, const Call::Ptr& call) {
   const auto found = context.desk.find(*key);
   PLEDGER_TRY(found);
   if (!*found) return fail("not_found", "no request has this operation and reference");
-  wait_for_final(context, **found, wait, [&context, call](const Ticket& ticket) {
-    call->reply(context.views().ticket(ticket));
+  return wait_for_final(context, **found, wait, [&context, call](const wallet::Answer& answer) {
+    call->reply(context.views().ticket(answer.state));
   });
-  return {};
 }
 
 Result<> list_pending(Context& context, const Call::Ptr& call) {
   Input query = Input::of_query(*call);
   const size_t limit = query.number("limit", 1, kMaxListed).value_or(50);
   PLEDGER_TRY(query.check());
-  const auto standing = context.wallet.standing();
-  PLEDGER_TRY(standing);
+  PLEDGER_TRY(pool_state(context));
   json requests = json::array();
-  for (const auto& state : context.wallet.pending(limit)) {
-    requests.push_back(context.views().ticket(state));
+  for (const auto& [ticket, record] : context.wallet.pending()) {
+    if (requests.size() == limit) break;
+    requests.push_back(context.views().ticket(record->state()));
   }
-  call->reply({{"count", standing->pending}, {"requests", std::move(requests)}});
+  call->reply({{"count", context.wallet.pending().size()}, {"requests", std::move(requests)}});
   return {};
 }
 

@@ -1,5 +1,6 @@
 #include "service/api/service.h"
 
+#include "contracts/pool/wallet/engine.h"
 #include "service/api/routes.h"
 
 namespace pledger::service {
@@ -10,13 +11,13 @@ Result<std::unique_ptr<Service>> Service::open(Setup setup, wallet::Ports ports)
   Loop& loop = ports.loop;
   wallet::Proving& proving = ports.proving;
   Listeners& listeners = service->listeners_;
-  ports.other_contracts = {&listeners.auctions, &listeners.period_ends};
+  ports.listeners = {&listeners.auctions, &listeners.period_ends};
   auto wallet = wallet::Wallet::open(
-      setup.seed, setup.validators, std::move(ports), {},
+      setup.seed, setup.validators, pool::pool_alone(), std::move(ports), {},
       {.on_outcome =
            [&context](const wallet::RequestState& state) {
              if (state.clerk.empty()) context->restore.on_unknown_request();
-             context->desk.on_outcome(state);
+             context->imports.on_final(state);
            },
        .on_history = [&context](const wallet::HistoryEntry&) { context->events.on_history(); }});
   PLEDGER_TRY(wallet);

@@ -5,7 +5,7 @@
 
 #include "disclosure/entries.h"
 #include "service/desk/ticket.h"
-#include "wallet/history.h"
+#include "wallet/wallet.h"
 
 namespace pledger::service {
 
@@ -14,19 +14,24 @@ std::string time_text(uint64_t unix_ms);
 
 using disclosure::balances_json;
 
-// Names members as `state` knows them. Any thread may use it.
+// Names members as the wallet knew them when it was made. Any thread may use it.
 class Views {
  public:
-  explicit Views(pool::State::Ptr state) : state_(std::move(state)) {}
+  explicit Views(wallet::Wallet& wallet)
+      : catalogue_(wallet.catalogue()), head_(wallet.follower().head()) {}
 
-  nlohmann::json request(const pool::Request& request) const;
+  nlohmann::json request(const wallet::Request& request) const;
   nlohmann::json ticket(const Ticket& ticket) const;
   nlohmann::json entry(const wallet::HistoryEntry& entry) const;
 
  private:
   nlohmann::json name_of(std::optional<notes::MemberId> id) const;
+  void add_outcome(nlohmann::json& view, wallet::Operation operation,
+                   std::optional<wallet::Outcome> outcome, ledger::Position position,
+                   const std::string& declined_by) const;
 
-  pool::State::Ptr state_;
+  const wallet::Catalogue& catalogue_;
+  wallet::SharedSeal head_;
 };
 
 }  // namespace pledger::service

@@ -1,7 +1,9 @@
+// The rules on who may approve or reject what, in front of the wallet's desk.
 #pragma once
 
 #include "service/clerks/clerk.h"
 #include "service/desk/approvals.h"
+#include "service/desk/ticket.h"
 #include "wallet/wallet.h"
 
 namespace pledger::service {
@@ -10,47 +12,39 @@ namespace pledger::service {
 // Requests come with their `ref` normalised. An error means that nothing changed.
 class Desk {
  public:
-  static constexpr size_t kMaxAwaitingApproval = 250'000;
-
-  // For a conflict, `ticket` is of the request that holds the `ref`.
-  using Saved = Callback<wallet::Novelty, const Ticket&>;
-
-  // `on_final` hears of each request that becomes final, at least once.
-  Desk(Loop& loop, wallet::Wallet& wallet, std::function<void(const Ticket&)> on_final);
+  Desk(Loop& loop, wallet::Wallet& wallet)
+      : loop_(loop), wallet_(wallet), approvals_(wallet.store()) {}
 
   Result<> load();
-  // For each outcome that the wallet learns. A request that has one no longer awaits approval.
-  void on_outcome(const wallet::RequestState& state);
 
   Approvals& approvals() { return approvals_; }
 
   // `saved` runs once the request is durable.
-  Result<> enter(const pool::Request& request, const std::string& clerk, bool try_again,
-                 Saved saved);
-  // The requests have distinct keys, and give way to single ones. `find` tells what each became.
-  Result<> enter_many(std::span<const pool::Request> requests, const std::string& clerk);
+  Result<> enter(const wallet::Request& request, const std::string& clerk, bool try_again,
+                 Callback<const wallet::Answer&> saved);
+  // Rows of a file, in order. `find` tells what each became.
+  Result<> enter_many(std::span<const wallet::Request> requests, const std::string& clerk,
+                      wallet::FileId file, bool try_again = false);
 
   // The approver restates each request, so an approval holds for that content and no other.
-  Result<> approve(std::span<const pool::Request> requests, const Clerk& approver);
-  // A clerk who may not approve can only withdraw their own.
-  Result<> reject(std::span<const pool::Request> requests, const Clerk& clerk);
+  Result<> approve(std::span<const wallet::Request> requests, const Clerk& approver);
+  // A clerk's own requests are withdrawn. Only an approver may reject the others.
+  Result<> reject(std::span<const wallet::Request> requests, const Clerk& clerk);
 
-  Result<std::optional<Ticket>> find(const RequestKey& key) const;
+  Result<std::optional<Ticket>> find(const RequestKey& key) const {
+    return wallet_.find(key.first, key.second);
+  }
 
  private:
-  // Null unless it awaits approval. Only a wallet that has caught up can tell.
-  Result<const Held*> find_waiting(const RequestKey& key) const;
-  // The request as it would be held, or none if it may go to the wallet.
-  Result<std::optional<Held>> to_hold(const pool::Request& request, const std::string& clerk,
-                                      bool try_again) const;
-  Result<> check_can_hold(size_t more) const;
-  Result<> check_fit(const pool::Request& request) const;
-  Result<std::vector<Held>> find_restated(std::span<const pool::Request> requests) const;
+  wallet::Order order_for(const wallet::Request& request, const std::string& clerk,
+                          bool try_again) const;
+  // Who entered a request that awaits approval.
+  Result<std::string> clerk_of(const wallet::Request& request) const;
+  void move_version_1_approvals();
 
   Loop& loop_;
   wallet::Wallet& wallet_;
   Approvals approvals_;
-  std::function<void(const Ticket&)> on_final_;
   Lifetime lifetime_;
 };
 

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "contracts/pool/wallet/codes.h"
 #include "crypto/hash.h"
+#include "service/desk/version1.h"
 
 namespace pledger::service {
 namespace {
@@ -12,7 +14,8 @@ namespace {
 constexpr const char* kImportsTable = "imports.1";
 constexpr const char* kRowsTable = "import_rows.1";
 constexpr const char* kEnteredTable = "import_entered.1";
-constexpr const char* kSetbacksTable = "import_setbacks.1";
+constexpr const char* kSetbacksTable = "import_setbacks.2";
+constexpr const char* kVersion1SetbacksTable = "import_setbacks.1";
 
 constexpr size_t kSliceRows = 500;
 // A single request takes many turns of the loop, and must not meet a slice in each.
@@ -20,10 +23,26 @@ constexpr std::chrono::milliseconds kBetweenSlices{25};
 constexpr std::chrono::seconds kAfterError{1};
 
 uint32_t& count_for(Tally& tally, const pool::Request& request, const Ticket& ticket) {
-  if (!same_content(request, request_of(ticket))) return tally.conflicts;
+  if (!same_content(to_wallet(request), ticket.request)) return tally.conflicts;
   const Status status = status_of(ticket);
   if (status == Status::committed) return tally.committed;
   return status == Status::refused ? tally.refused : tally.rejected;
+}
+
+Result<> upgrade_setbacks(wallet::Store& store) {
+  struct Old {
+    sheets::Row row;
+    version1::Ticket ticket;
+  };
+  const auto rows = store.list(kVersion1SetbacksTable);
+  PLEDGER_TRY(rows);
+  for (const auto& [key, value] : *rows) {
+    const auto old = decode<Old>(value);
+    PLEDGER_TRY(old);
+    store.put(kSetbacksTable, key, encode(Setback{old->row, version1::upgraded(old->ticket)}));
+    store.erase(kVersion1SetbacksTable, key);
+  }
+  return {};
 }
 
 }  // namespace
@@ -40,6 +59,7 @@ Result<Import> Imports::Open::counted() const {
 }
 
 Result<> Imports::load() {
+  PLEDGER_TRY(upgrade_setbacks(store_));
   const auto imports = store_.list_as<Import>(kImportsTable);
   PLEDGER_TRY(imports);
   for (const Import& import : *imports) {
@@ -92,8 +112,8 @@ Result<std::vector<Import>> Imports::newest(size_t limit) const {
 
 size_t Imports::awaiting_approval(const ImportId& id) const {
   if (!open_.contains(id)) return 0;
-  return std::ranges::count_if(desk_.approvals().waiting(), [&](const auto& waiting) {
-    const auto [first, last] = unsettled_.equal_range(key_of(waiting.second.request));
+  return std::ranges::count_if(wallet_.held(), [&](const auto& waiting) {
+    const auto [first, last] = unsettled_.equal_range(key_of(waiting.second->request()));
     return std::any_of(first, last, [&](const auto& entry) { return entry.second.import == id; });
   });
 }
@@ -106,7 +126,7 @@ Result<std::vector<Setback>> Imports::setbacks(const ImportId& id) const {
 }
 
 void Imports::on_final(const Ticket& ticket) {
-  while (const auto entry = unsettled_.extract(key_of(request_of(ticket)))) {
+  while (const auto entry = unsettled_.extract(key_of(ticket.request))) {
     settle(entry.mapped(), ticket);
   }
 }
@@ -130,17 +150,18 @@ void Imports::feed_later(const ImportId& id, Duration delay) {
 Result<> Imports::feed(Open& open) {
   const size_t end = std::min(open.followed + kSliceRows, open.rows.size());
   if (open.entered < end) {
-    std::vector<pool::Request> slice;
+    std::vector<wallet::Request> slice;
     for (size_t index = open.entered; index < end; ++index) {
-      slice.push_back(open.rows[index].request);
+      slice.push_back(to_wallet(open.rows[index].request));
     }
-    PLEDGER_TRY(desk_.enter_many(slice, open.import.clerk));
+    const auto file = decode<wallet::FileId>(ByteView(open.import.id.bytes).first(8));
+    PLEDGER_TRY(desk_.enter_many(slice, open.import.clerk, *file));
     open.entered = end;
     store_.put(kEnteredTable, encode(open.import.id), encode(open.entered));
   }
   std::vector<std::pair<Place, Ticket>> tickets;
   for (size_t index = open.followed; index < end; ++index) {
-    auto ticket = desk_.find(key_of(open.rows[index].request));
+    auto ticket = desk_.find(key_of(to_wallet(open.rows[index].request)));
     PLEDGER_TRY(ticket);
     PLEDGER_CHECK(ticket->has_value());
     tickets.emplace_back(Place{open.import.id, index}, std::move(**ticket));
@@ -148,11 +169,12 @@ Result<> Imports::feed(Open& open) {
   open.followed = end;
   if (end < open.rows.size()) feed_later(open.import.id, kBetweenSlices);
   for (const auto& [place, ticket] : tickets) {
-    const bool is_conflict = !same_content(open.rows[place.index].request, request_of(ticket));
+    const bool is_conflict =
+        !same_content(to_wallet(open.rows[place.index].request), ticket.request);
     if (is_conflict || is_final(status_of(ticket))) {
       settle(place, ticket);  // The last one destroys `open`.
     } else {
-      unsettled_.emplace(key_of(request_of(ticket)), place);
+      unsettled_.emplace(key_of(ticket.request), place);
     }
   }
   return {};

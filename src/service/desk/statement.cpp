@@ -20,11 +20,13 @@ void read_entries(wallet::Wallet& wallet, Statement statement, uint64_t sequence
                          done = std::move(done)](Page page) mutable {
     if (!page) return done(fail(page.error()));
     for (wallet::HistoryEntry& entry : *page) {
-      if (statement.entries.empty()) statement.opening = entry.after - entry.change;
-      if (!statement.entries.empty() && statement.closing + entry.change != entry.after) {
+      const auto after = pool::Balances::of(entry.after);
+      const auto before = after - pool::Balances::of(entry.change);
+      if (statement.entries.empty()) statement.opening = before;
+      if (!statement.entries.empty() && statement.closing != before) {
         return done(fail("storage", "the history does not add up: restore this wallet's store"));
       }
-      statement.closing = entry.after;
+      statement.closing = after;
       statement.entries.push_back(std::move(entry));
     }
     if (statement.entries.size() > kMaxStatementEntries) {
@@ -51,7 +53,7 @@ void read_balances_at(wallet::Wallet& wallet, uint64_t time_ms,
   wallet.history({.until_time_ms = time_ms, .limit = 1},
                  [done = std::move(done)](Page page) mutable {
                    if (!page) return done(fail(page.error()));
-                   done(page->empty() ? pool::Balances{} : page->front().after);
+                   done(page->empty() ? pool::Balances{} : pool::Balances::of(page->front().after));
                  });
 }
 

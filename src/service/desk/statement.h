@@ -1,5 +1,6 @@
 #pragma once
 
+#include "contracts/pool/wallet/codes.h"
 #include "wallet/wallet.h"
 
 namespace pledger::service {

@@ -65,6 +65,7 @@ class FeedFollower final : public Follower {
   }
 
   const SharedSeal& head() const override { return head_; }
+  bool has_applied_head() const override { return is_at_cursor() && !is_telling_findings_; }
   const notes::Member* self() const override { return head_ ? member_in(*head_) : nullptr; }
 
   void keep(ledger::Position position) override {

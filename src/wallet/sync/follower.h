@@ -63,6 +63,8 @@ class Follower {
   // The newest seal that listeners have seen, or are seeing. Null until there is one. After a
   // restart it is an older one, until the feed has come back to where the store stopped.
   virtual const SharedSeal& head() const = 0;
+  // Whether listeners have seen all of head(), and nothing later.
+  virtual bool has_applied_head() const = 0;
   // The member's record as of head(). Null until it is admitted.
   virtual const notes::Member* self() const = 0;
 

@@ -24,6 +24,7 @@ struct SealView {
   ledger::Fields fields;
   pool::State::Ptr pool;
 
+  const notes::Registry& registry() const { return pool->registry(); }
   ledger::Anchor anchor() const { return {header.number, header.root}; }
 };
 

@@ -53,7 +53,7 @@ Result<> check_outcome(const RequestWitness& witness, const Decision& decision) 
     case Outcome::suspended:
       return require(barred == Outcome::suspended, "a refusal's reason is true");
     default:
-      return require(decision.outcome < last_value(Outcome{}), "a refusal has a known reason");
+      return require(decision.outcome <= last_value(Outcome{}), "a refusal has a known reason");
   }
 }
 

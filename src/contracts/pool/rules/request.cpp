@@ -7,8 +7,8 @@ namespace {
 
 constexpr std::array<std::string_view, 5> kOperationNames{"draw", "repay", "grant", "release",
                                                           "pay"};
-constexpr std::array<std::string_view, 6> kOutcomeNames{"committed", "no_room", "no_debt",
-                                                        "no_cash",   "frozen",  "suspended"};
+constexpr std::array<std::string_view, 8> kOutcomeNames{
+    "committed", "no_room", "no_debt", "no_cash", "frozen", "suspended", "rejected", "withdrawn"};
 
 Result<> check_roles(const notes::Member& sender, const notes::Member& receiver,
                      Operation operation) {

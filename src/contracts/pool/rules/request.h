@@ -59,8 +59,17 @@ struct Request {
 };
 
 // Committed, or the reason for a refusal.
-enum class Outcome : uint8_t { committed, no_room, no_debt, no_cash, frozen, suspended };
-constexpr Outcome last_value(Outcome) { return Outcome::suspended; }
+enum class Outcome : uint8_t {
+  committed,
+  no_room,
+  no_debt,
+  no_cash,
+  frozen,
+  suspended,
+  rejected,
+  withdrawn
+};
+constexpr Outcome last_value(Outcome) { return Outcome::withdrawn; }
 std::string_view to_string(Outcome outcome);
 
 struct Decision {

@@ -1,0 +1,1 @@
+pledger_part(pool_wallet DEPS pledger_wallet pledger_wallet_plan TEST_DEPS pledger_wallet_testing)

@@ -1,0 +1,48 @@
+#include "contracts/pool/wallet/codes.h"
+
+namespace pledger::pool {
+namespace {
+
+static_assert(to_wallet(Outcome::committed) == wallet::Outcome::committed);
+static_assert(to_wallet(Outcome::rejected) == wallet::Outcome::rejected);
+static_assert(to_wallet(Outcome::withdrawn) == wallet::Outcome::withdrawn);
+
+wallet::Vocabulary make_vocabulary() {
+  wallet::Vocabulary words{"pool", contract()};
+  for (uint8_t code = 0; is_pools(wallet::Operation{code}); ++code) {
+    words.operations.push_back({wallet::Operation{code}, to_string(Operation{code})});
+  }
+  const auto refusal = [&](Outcome outcome, std::string_view message) {
+    words.refusals.push_back({to_wallet(outcome), to_string(outcome), message});
+  };
+  refusal(Outcome::no_room, "The amount is more than the unused limit.");
+  refusal(Outcome::no_debt, "The amount is more than what is drawn.");
+  refusal(Outcome::no_cash, "The amount is more than the cash held in the pool.");
+  refusal(Outcome::frozen, "The pool is frozen.");
+  refusal(Outcome::suspended, "The party is suspended.");
+  return words;
+}
+
+}  // namespace
+
+const wallet::Vocabulary& vocabulary() {
+  static const wallet::Vocabulary words = make_vocabulary();
+  return words;
+}
+
+std::vector<wallet::Line> lines_of(const Effects& effects) {
+  std::vector<wallet::Line> lines;
+  if (effects.opened != Balances{}) lines.push_back({wallet::Opening{}, effects.opened.values()});
+  for (const Decision& decision : effects.decisions) {
+    const Request& request = decision.request;
+    const Amount moved = decision.outcome == Outcome::committed ? request.amount : Amount{};
+    lines.push_back({to_wallet(decision), change_for_sender(request.operation, moved).values()});
+  }
+  for (const auto& [from, operation, amount] : effects.received) {
+    lines.push_back({wallet::Transfer{from, to_wallet(operation), amount},
+                     change_for_receiver(operation, amount).values()});
+  }
+  return lines;
+}
+
+}  // namespace pledger::pool

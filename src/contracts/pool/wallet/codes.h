@@ -1,0 +1,43 @@
+// The pool's requests and outcomes as the wallet knows them. Both sides use the same numbers.
+#pragma once
+
+#include "contracts/pool/rules/reader.h"
+#include "wallet/history/history.h"
+#include "wallet/requests/catalogue.h"
+
+namespace pledger::pool {
+
+const wallet::Vocabulary& vocabulary();
+
+constexpr wallet::Operation to_wallet(Operation operation) {
+  return static_cast<wallet::Operation>(operation);
+}
+constexpr wallet::Outcome to_wallet(Outcome outcome) {
+  return static_cast<wallet::Outcome>(outcome);
+}
+inline wallet::Request to_wallet(const Request& request) {
+  return {to_wallet(request.operation), request.ref, request.amount, request.to, request.round};
+}
+inline wallet::Decision to_wallet(const Decision& decision) {
+  return {to_wallet(decision.request), to_wallet(decision.outcome)};
+}
+
+constexpr bool is_pools(wallet::Operation operation) {
+  return operation <= to_wallet(last_value(Operation{}));
+}
+// These take one of the pool's.
+constexpr Operation from_wallet(wallet::Operation operation) {
+  return static_cast<Operation>(operation);
+}
+constexpr Outcome from_wallet(wallet::Outcome outcome) { return static_cast<Outcome>(outcome); }
+inline Request from_wallet(const wallet::Request& request) {
+  return {from_wallet(request.operation), request.ref, request.amount, request.to, request.round};
+}
+inline Decision from_wallet(const wallet::Decision& decision) {
+  return {from_wallet(decision.request), from_wallet(decision.outcome)};
+}
+
+// A transaction's lines of history.
+std::vector<wallet::Line> lines_of(const Effects& effects);
+
+}  // namespace pledger::pool

@@ -1,0 +1,99 @@
+#include "contracts/pool/wallet/holdings.h"
+
+#include <algorithm>
+
+namespace pledger::wallet {
+namespace {
+
+constexpr std::string_view kNotesTable = "notes";
+
+uint8_t bit_of(uint16_t index) { return static_cast<uint8_t>(1U << (index % 8)); }
+
+bool is_set(const Bytes& bits, uint16_t index) {
+  return index / 8 < std::ssize(bits) && (bits[index / 8] & bit_of(index)) != 0;
+}
+
+bool is_clear(const Bytes& bits) {
+  return std::ranges::all_of(bits, [](uint8_t byte) { return byte == 0; });
+}
+
+Bytes pieces_with_value(const notes::Note& note) {
+  Bytes bits((note.content.count + 7) / 8);
+  for (uint16_t index = 0; index < note.content.count; ++index) {
+    if (pool::balances_of(note, index) != pool::Balances{}) bits[index / 8] |= bit_of(index);
+  }
+  return bits;
+}
+
+}  // namespace
+
+Result<std::vector<plan::Piece>> Holdings::load() {
+  auto saved = store_.list_as<Kept>(kNotesTable);
+  if (!saved) return fail(saved.error());
+  std::vector<plan::Piece> pieces;
+  for (Kept& kept : *saved) take_in(std::move(kept), pieces);
+  return pieces;
+}
+
+std::vector<plan::Piece> Holdings::add(ledger::Position position,
+                                       std::span<const notes::HeldNote> notes, Follower& follower) {
+  std::vector<plan::Piece> pieces;
+  for (const notes::HeldNote& held : notes) {
+    Kept kept{position, held, pieces_with_value(held.note)};
+    if (is_clear(kept.unspent)) continue;
+    if (!has_note_at(position)) follower.keep(position);
+    save(kept);
+    take_in(std::move(kept), pieces);
+  }
+  return pieces;
+}
+
+std::optional<plan::Piece> Holdings::spend(const notes::PieceId& id, Follower& follower) {
+  const auto found = notes_.find({id.position, id.slot});
+  if (found == notes_.end() || !is_set(found->second.unspent, id.index)) return std::nullopt;
+  const plan::Piece spent = piece(id);
+  total_ -= spent.balances;
+  Kept& kept = found->second;
+  kept.unspent[id.index / 8] ^= bit_of(id.index);
+  if (is_clear(kept.unspent)) {
+    store_.erase(kNotesTable, ordered_key(id.position, id.slot));
+    notes_.erase(found);
+    if (!has_note_at(id.position)) follower.forget(id.position);
+  } else {
+    save(kept);
+  }
+  return spent;
+}
+
+plan::Piece Holdings::piece(const notes::PieceId& id) const {
+  return {id, pool::balances_of(notes_.at({id.position, id.slot}).held.note, id.index)};
+}
+
+notes::Input Holdings::input(const notes::PieceId& id, const Follower& follower) const {
+  return {.held = notes_.at({id.position, id.slot}).held,
+          .position = id.position,
+          .index = id.index,
+          .path = follower.path(id.position)};
+}
+
+void Holdings::save(const Kept& kept) {
+  store_.put(kNotesTable, ordered_key(kept.position, kept.held.slot), encode(kept));
+}
+
+void Holdings::take_in(Kept kept, std::vector<plan::Piece>& pieces) {
+  const notes::Note& note = kept.held.note;
+  for (uint16_t index = 0; index < note.content.count; ++index) {
+    if (!is_set(kept.unspent, index)) continue;
+    pieces.push_back({{kept.position, kept.held.slot, index}, pool::balances_of(note, index)});
+    total_ += pieces.back().balances;
+  }
+  const NoteId id{kept.position, kept.held.slot};
+  notes_.emplace(id, std::move(kept));
+}
+
+bool Holdings::has_note_at(ledger::Position position) const {
+  const auto next = notes_.lower_bound({position, 0});
+  return next != notes_.end() && next->first.first == position;
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,227 @@
+// What clerks see when power fails, disks fill, and copies of a wallet compete.
+#include <random>
+
+#include "contracts/pool/wallet/test_party.h"
+
+namespace pledger::pool {
+namespace {
+
+using consortium::kAlder;
+using consortium::kMill;
+using consortium::kPress;
+using Health = FakeNetwork::Health;
+
+std::vector<HistoryEntry> without_clerks(std::vector<HistoryEntry> history) {
+  for (HistoryEntry& entry : history) entry.clerk.clear();
+  return history;
+}
+
+TEST(WalletRestarts, ARequestWhoseAttemptWasLostIsProvedAgainAfterARestart) {
+  TestWorld world;
+  TestParty mill(world, kMill);
+  world.set_health(Health::silent);
+  mill.enter(draw("A", 400));
+  world.loop.run_for(3s);
+  mill.cut_power_and_restart();
+  world.loop.run_for(3s);
+  EXPECT_EQ(mill.standing().error().code, "catching_up");
+  world.set_health(Health::up);
+  mill.settle();
+  EXPECT_EQ(outcome_of(mill.state_of(Operation::draw, "A")), Outcome::committed);
+  EXPECT_EQ(mill->counters().proofs, 1U);
+}
+
+TEST(WalletRestarts, ARetryAfterALostReplyAndACrashCountsOnce) {
+  TestWorld world;
+  TestParty mill(world, kMill);
+  TestParty copy(world, kMill);
+  world.set_health(Health::losing_replies);
+  mill.enter(draw("A", 400));
+  world.loop.run_for(1010ms);
+  mill.cut_power_and_restart();
+  const SharedTold at_copy = copy.enter(draw("A", 400, "cy"));
+  world.set_health(Health::up);
+  mill.wait_until_ready();
+  const Told retried = mill.ask(draw("A", 400, "ben"));
+  copy.settle();
+  EXPECT_TRUE(retried.final->is_committed() && at_copy->final->is_committed());
+  EXPECT_EQ(retried.final->state.position, at_copy->final->state.position);
+  EXPECT_EQ(mill.on_ledger().drawn, Amount{30'400});
+  expect_can_spend_everything(copy);
+}
+
+TEST(WalletRestarts, OfTwoCopiesWithOtherContentOneGetsAConflict) {
+  TestWorld world;
+  TestParty mill(world, kMill);
+  TestParty copy(world, kMill);
+  const SharedTold first = mill.enter(draw("A", 400));
+  world.loop.run_for(50ms);
+  const SharedTold second = copy.enter(draw("A", 500));
+  const SharedTold companion = copy.enter(draw("B", 7));
+  copy.settle();
+  EXPECT_TRUE(first->final->is_committed());
+  EXPECT_TRUE(second->final->is_conflict());
+  EXPECT_TRUE(companion->final->is_committed());
+  EXPECT_EQ(mill.balances().drawn, Amount{30'407});
+}
+
+TEST(WalletRestarts, ARequestThatAnotherCopyUncoversIsRefused) {
+  TestWorld world;
+  TestParty press(world, kPress);
+  TestParty copy(world, kPress);
+  press.enter(draw("A", 30'000));
+  world.loop.run_for(50ms);
+  EXPECT_EQ(copy.ask(draw("B", 30'000)).outcome(), Outcome::no_room);
+  expect_can_spend_everything(copy);
+}
+
+TEST(WalletRestarts, NothingIsSentOrAcknowledgedWhileTheDiskIsFull) {
+  TestWorld world;
+  TestParty mill(world, kMill);
+  mill.storage->set_full(true);
+  const SharedTold told = mill.enter(draw("A", 400));
+  world.loop.run_for(10s);
+  EXPECT_FALSE(told->saved);
+  EXPECT_TRUE(mill->fault());
+  EXPECT_FALSE(mill->enter(draw("B", 1), {}));
+  EXPECT_EQ(mill.on_ledger().drawn, Amount{30'000});
+  mill.storage->set_full(false);
+  mill.settle();
+  EXPECT_TRUE(told->final->is_committed());
+  EXPECT_FALSE(mill->fault());
+}
+
+TEST(WalletRestarts, PowerFailsAtEachWrite) {
+  const std::vector<Order> orders{draw("A", 400), repay("B", 30'100), draw("C", 10'000'000),
+                                  send(Operation::release, "D", 50, kAlder)};
+  bool was_cut = true;
+  for (size_t syncs = 0; was_cut; ++syncs) {
+    SCOPED_TRACE(syncs);
+    TestWorld world;
+    TestParty mill(world, kMill);
+    mill.storage->cut_power_after(syncs);
+    std::vector<SharedTold> before;
+    for (const Order& order : orders) {
+      if (mill.storage->has_power()) before.push_back(mill.enter(order));
+      world.loop.run_until([&] { return !mill.storage->has_power(); }, 900ms);
+    }
+    was_cut = world.loop.run_until([&] { return !mill.storage->has_power(); }, 10s);
+    mill.cut_power_and_restart();
+    mill.wait_until_ready();
+    for (size_t index = 0; index < orders.size(); ++index) {
+      const Told after = mill.ask(orders[index]);
+      EXPECT_EQ(after.outcome(), index == 2 ? Outcome::no_room : Outcome::committed);
+      const Told earlier = index < before.size() ? *before[index] : Told{};
+      EXPECT_TRUE(!earlier.saved || after.final->novelty == Novelty::repeat);
+      EXPECT_TRUE(!earlier.final || after.final->state == earlier.final->state);
+    }
+    EXPECT_EQ(mill.balances(), (Balances{{99'650}, {300}, {300}}));
+    expect_can_spend_everything(mill);
+  }
+}
+
+TEST(WalletRestarts, ASeedAndAnOldBackupRestoreTheSameBalancesAndHistory) {
+  TestWorld world;
+  TestParty mill(world, kMill);
+  mill.ask(draw("A", 400));
+  mill.enter(draw("ABANDONED ONCE", 500));
+  world.loop.run_for(700ms);
+  const auto backup = mill.storage->after_power_cut();
+  add_seals(world, ledger::kWindowSeals);
+  world.ledger.commit(kAlder, {Operation::grant, "G", {5'000}, kMill});
+  mill.ask(draw("REFUSED", 1'000'000));
+  mill.ask(repay("B", 30'700));
+  mill.settle();
+
+  TestParty from_backup(world, kMill, {}, backup);
+  TestParty from_seed(world, kMill);
+  for (TestParty* restored : {&from_backup, &from_seed}) {
+    EXPECT_EQ(restored->balances(), mill.balances());
+    EXPECT_EQ(without_clerks(restored->history()), without_clerks(mill.history()));
+    EXPECT_EQ(restored->ask(draw("REFUSED", 1'000'000)).outcome(), Outcome::no_room);
+    EXPECT_TRUE(restored->ask(draw("A", 401)).final->is_conflict());
+    EXPECT_EQ((*restored)->counters().proofs, 0U);
+  }
+  expect_can_spend_everything(from_seed);
+}
+
+TEST(WalletRestarts, SmallNotesAreDrawnInStepsThatSurviveRestarts) {
+  auto members = consortium::sample_consortium();
+  members.members[kPress].small_notes = 1'200;
+  TestWorld world(members, 64);
+  TestParty press(world, kPress);
+  press.enter(draw("ALL", 50'000));
+  for (const Duration run : {1500ms, 2010ms, 900ms}) {
+    world.loop.run_for(run);
+    press.cut_power_and_restart();
+  }
+  press.settle();
+  EXPECT_EQ(outcome_of(press.state_of(Operation::draw, "ALL")), Outcome::committed);
+  EXPECT_EQ(press.on_ledger().room, Amount{});
+}
+
+TEST(WalletRestarts, SixteenThousandSmallPiecesAreAllDrawnAcrossARestart) {
+  TestWorld world;
+  for (int note = 0; note < 4; ++note) {
+    pool::Plan plan = world.ledger.plan(
+        kAlder, {{{Operation::grant, std::to_string(note), {4'000}, kPress}, Outcome::committed}});
+    plan.counterparty_pieces = 4'000;
+    ASSERT_TRUE(world.ledger.submit(world.ledger.prove(kAlder, plan).value()));
+    world.ledger.seal();
+  }
+  TestParty press(world, kPress);
+  press.enter(draw("ALL", 66'000));
+  world.loop.run_for(1800ms);
+  press.cut_power_and_restart();
+  press.settle();
+  EXPECT_EQ(outcome_of(press.state_of(Operation::draw, "ALL")), Outcome::committed);
+  EXPECT_EQ(press.balances().room, Amount{});
+}
+
+TEST(WalletRestarts, AnIdleWalletMergesItsDustAndThenRests) {
+  auto members = consortium::sample_consortium();
+  members.members[kPress].small_notes = 250;
+  TestWorld world(members);
+  TestParty press(world, kPress);
+  world.loop.run_for(150s);
+  EXPECT_LE(world.ledger.restore(kPress).unspent.size(), 120U);
+  const uint64_t proofs = press->counters().proofs;
+  world.loop.run_for(60s);
+  EXPECT_EQ(press->counters().proofs, proofs);
+}
+
+TEST(WalletRestarts, TwoCopiesUnderRandomFaultsAgreeWithTheLedger) {
+  for (uint32_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    TestWorld world(consortium::sample_consortium(seed % 2 == 0 ? 1 : 64), 1 + seed % 4);
+    std::array copies{TestParty(world, kMill), TestParty(world, kMill)};
+    std::vector<SharedTold> all;
+    for (int step = 0; step < 60; ++step) {
+      TestParty& copy = copies[random() % 2];
+      const auto number = random() % 40;
+      Order order = draw(std::to_string(number), static_cast<int64_t>(1 + number * number * 20));
+      if (number % 3 == 0) order.operation = to_wallet(Operation::repay);
+      if (copy->ready()) all.push_back(copy.enter(order));
+      if (random() % 8 == 0) copy.cut_power_and_restart();
+      if (random() % 8 == 0) world.set_health(static_cast<Health>(random() % 6));
+      if (random() % 3 == 0) world.set_health(Health::up);
+      world.loop.run_for(std::chrono::milliseconds(random() % 600));
+    }
+    world.set_health(Health::up);
+    for (TestParty& copy : copies) copy.wait_until_ready();
+    for (TestParty& copy : copies) copy.settle(300s);
+    for (const SharedTold& told : all) {
+      if (!told->saved) continue;
+      const wallet::Request& request = told->saved->state.request;
+      const auto state = copies[0]->find(request.operation, request.ref).value();
+      ASSERT_TRUE(state && state->outcome);
+      EXPECT_TRUE(!told->final || told->outcome() == outcome_of(*state));
+    }
+    EXPECT_EQ(without_clerks(copies[0].history()), without_clerks(copies[1].history()));
+    expect_can_spend_everything(copies[0]);
+  }
+}
+
+}  // namespace
+}  // namespace pledger::pool

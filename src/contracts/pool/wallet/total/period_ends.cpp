@@ -1,0 +1,36 @@
+#include "contracts/pool/wallet/total/period_ends.h"
+
+#include <algorithm>
+
+namespace pledger::wallet {
+namespace {
+
+using consortium::PeriodEnd;
+
+constexpr std::string_view kTable = "period_ends";
+
+}  // namespace
+
+Result<> PeriodEnds::attach(Store& store) {
+  store_ = &store;
+  return store.list_as<PeriodEnd>(kTable).map([&](std::vector<PeriodEnd>&& ends) {
+    ends_ = std::move(ends);
+    std::ranges::sort(ends_, {}, &PeriodEnd::act);
+  });
+}
+
+Result<PeriodEnd> PeriodEnds::find(ledger::SealNumber seal) const {
+  const auto found = std::ranges::find(ends_, seal, &PeriodEnd::seal);
+  if (found == ends_.end())
+    return fail("not_found", "governance has not named this seal as a period's end");
+  return *found;
+}
+
+void PeriodEnds::on_seal(const SealView& seal, std::span<const Finding>) {
+  if (const auto end = consortium::period_ended_by(seal.header, seal.fields, ends_)) {
+    ends_.push_back(*end);
+    store_->put(kTable, encode(end->act), encode(*end));
+  }
+}
+
+}  // namespace pledger::wallet

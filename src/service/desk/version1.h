@@ -1,0 +1,24 @@
+// Version 1 kept requests that awaited approval, and rejected ones, in the service's own tables.
+#pragma once
+
+#include "wallet/requests/version1.h"
+#include "wallet/wallet.h"
+
+namespace pledger::service::version1 {
+
+struct Held {
+  uint64_t sequence = 0;  // The order of entry.
+  wallet::version1::Request request;
+  std::string clerk;
+  uint64_t entered_ms = 0;
+  bool try_again = false;
+  std::string rejected_by;  // Empty while it waits.
+};
+
+using Ticket = std::variant<Held, wallet::version1::RequestState>;
+wallet::RequestState upgraded(const Ticket& ticket);
+
+// Moves them into the wallet, which must be ready. It then puts the rejections on the ledger.
+Result<> move_approvals(wallet::Wallet& wallet);
+
+}  // namespace pledger::service::version1

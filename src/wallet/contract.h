@@ -1,0 +1,89 @@
+// The port between the wallet and a contract. The wallet saves requests, paces proofs, sends
+// transactions and keeps history. A contract says which transaction to make next, and what a row
+// of the ledger means. SimpleContract does half of that for one request a transaction.
+#pragma once
+
+#include "wallet/history/history.h"
+#include "wallet/outbox/proving.h"
+#include "wallet/requests/catalogue.h"
+#include "wallet/requests/record.h"
+#include "wallet/sync/follower.h"
+
+namespace pledger::wallet {
+
+// A transaction that a contract wants to make.
+struct Draft {
+  using Id = uint64_t;
+  struct Item {
+    RecordView record;
+    Outcome outcome{};
+  };
+
+  Id id = 0;                // The contract's own number for it.
+  std::vector<Item> items;  // The requests that it answers. There may be none.
+  // Runs once, on another thread. The statement names the root of the seal that `next` was given.
+  absl::AnyInvocable<Result<Built>()> build;
+};
+
+// What the wallet lends to its contracts. It outlives them.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual const notes::SpendingKey& key() const = 0;
+  virtual Loop& loop() = 0;
+  virtual Store& store() = 0;
+  virtual Follower& follower() = 0;
+  // Whether the validators are pushing back, so that work which can wait should.
+  virtual bool is_ledger_busy() const = 0;
+
+  // Has `next` and `review` called again soon. The wallet does so by itself after each call that
+  // tells a contract of a change.
+  virtual void wake() = 0;
+  // Runs `task` once the wallet has read all that had committed before this call. Every proof
+  // sends the same question, so asking it for a refusal shows nothing to a relay.
+  virtual void confirm(Task task) = 0;
+  // Saves the outcome that a request must get, so that a restart cannot judge it differently.
+  virtual void rule(const Record& record, Outcome outcome) = 0;
+};
+
+// Used from the wallet's loop. A restart forgets all drafts: the contract is told of the pending
+// requests again and plans afresh, and request keys stop a second effect.
+class Contract {
+ public:
+  enum class Review : uint8_t { send, wait, drop };
+
+  virtual ~Contract() = default;
+
+  virtual const Vocabulary& vocabulary() const = 0;
+  // Loads what the contract keeps in the store. It comes before all the calls below.
+  virtual Result<> open(Host& host) = 0;
+
+  // Fails if `self` could never prove this request, not even as a refusal. Nothing is then saved.
+  virtual Result<> check(const SealView& head, const notes::Member& self,
+                         const Request& request) const = 0;
+  // A request was entered, or was loaded at a start. One that is held comes again once it has been
+  // approved or declined, and may not be in a draft before then.
+  virtual void on_entered(const RecordView& record) = 0;
+  // The request's outcome is in a seal. No draft has the request any more.
+  virtual void on_settled(const Record& record) = 0;
+
+  // Called whenever a proof can start. Everything of the member's up to `head` has been read.
+  virtual std::optional<Draft> next(const SealView& head) = 0;
+  // Whether a draft that has been proved may be sent.
+  virtual Review review(Draft::Id /*draft*/) { return Review::send; }
+  // The draft can never commit, so its requests and notes are free again.
+  virtual void on_dropped(Draft::Id draft) = 0;
+
+  // Called for each seal, before its rows are read.
+  virtual void on_seal(const SealView& /*seal*/) {}
+  // Applies a row whose tag names the member, and returns its lines of history, which may be
+  // none. Returns nothing if the row does not open in this contract. `draft` is set if this wallet
+  // made the row. Writes to the store are atomic with the wallet's place in the feed.
+  virtual std::optional<std::vector<Line>> read(const SealView& seal, const Finding& finding,
+                                                std::optional<Draft::Id> draft) = 0;
+};
+
+using Contracts = std::vector<std::unique_ptr<Contract>>;
+
+}  // namespace pledger::wallet

@@ -1,0 +1,42 @@
+// How lines get their sequence numbers and running balances.
+#include "base/check.h"
+#include "wallet/history/history.h"
+
+namespace pledger::wallet {
+namespace {
+
+// An entry's sequence is its position times a stride, plus its index in the transaction. Clients
+// resume events by it, so the stride of a format never changes. The later format's stride is
+// wider, and its positions are higher, so all its sequences are higher too.
+uint64_t stride_of(const ledger::SealHeader& seal) {
+  return seal.format == ledger::Format::v1 ? 8 : 256;
+}
+
+notes::Values sum(notes::Values one, const notes::Values& other) {
+  for (size_t i = 0; i < one.size(); ++i) one[i] += other[i];
+  return one;
+}
+
+}  // namespace
+
+HistoryEntry& Chronicle::add(const ledger::SealHeader& seal, ledger::Position position, Line line) {
+  const HistoryEntry* last = entries_.empty() ? nullptr : &entries_.back();
+  const bool is_same_transaction = last != nullptr && last->position == position;
+  const uint64_t sequence = is_same_transaction ? last->sequence + 1 : position * stride_of(seal);
+  PLEDGER_CHECK(sequence / stride_of(seal) == position);
+  balances_ = sum(balances_, line.change);
+  // A member's opening may take many transactions, which make one entry.
+  if (last != nullptr && std::holds_alternative<Opening>(last->what) &&
+      std::holds_alternative<Opening>(line.what)) {
+    line.change = sum(line.change, last->change);
+    entries_.pop_back();
+  }
+  return entries_.emplace_back(HistoryEntry{.sequence = sequence,
+                                            .unix_time_ms = seal.unix_time_ms,
+                                            .position = position,
+                                            .what = std::move(line.what),
+                                            .change = line.change,
+                                            .after = balances_});
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,84 @@
+// A member's history: a line for each thing that the ledger holds of it, in the ledger's order.
+#pragma once
+
+#include <variant>
+
+#include "ledger/seal.h"
+#include "notes/note.h"
+#include "wallet/requests/request.h"
+#include "wallet/store/storage.h"
+
+namespace pledger::wallet {
+
+// One of the member's own requests, with the outcome that the ledger holds.
+struct Decision {
+  Request request;
+  Outcome outcome{};
+  bool operator==(const Decision&) const = default;
+};
+
+// What another member's request sent to this one.
+struct Transfer {
+  MemberId from = 0;
+  Operation operation{};
+  Amount amount;
+  std::string ref;  // Empty if the sender's reference does not travel with it.
+  Bytes details;
+  bool operator==(const Transfer&) const = default;
+};
+
+// The genesis, or a later act, gave the member something.
+struct Opening {
+  bool operator==(const Opening&) const = default;
+};
+
+using Event = std::variant<Decision, Transfer, Opening>;
+
+// What a contract reads from a row of the ledger.
+struct Line {
+  Event what;
+  notes::Values change{};  // To the member's balances. Zero in a contract that moves no money.
+};
+
+// All but the clerks' names comes from the ledger, so a restored wallet has the same entries.
+struct HistoryEntry {
+  uint64_t sequence = 0;      // Rises, with gaps.
+  uint64_t unix_time_ms = 0;  // Of its seal.
+  ledger::Position position = 0;
+  Event what;
+  std::string clerk;
+  notes::Values change{};
+  notes::Values after{};  // The sum of all changes up to and including this one.
+  std::string approver;
+  std::string declined_by;
+  bool operator==(const HistoryEntry&) const = default;
+};
+
+// Turns a member's lines into entries, one seal after another.
+class Chronicle {
+ public:
+  explicit Chronicle(const notes::Values& balances = {}) : balances_(balances) {}
+
+  // Takes a line of the transaction at `position`, and returns its entry, which names no clerk.
+  HistoryEntry& add(const ledger::SealHeader& seal, ledger::Position position, Line line);
+  // The entries since the last call. Call it at the end of each seal.
+  std::vector<HistoryEntry> take() { return std::exchange(entries_, {}); }
+
+ private:
+  notes::Values balances_;
+  std::vector<HistoryEntry> entries_;
+};
+
+// For HistoryQuery::with_labels. Its `containing` looks in the ref, the clerks and the
+// counterparty.
+uint32_t label_of(Operation operation);
+inline constexpr uint32_t kCommittedLabel = 1U << 8;  // Transfers and openings have it too.
+inline constexpr uint32_t kRefusedLabel = 1U << 9;
+inline constexpr uint32_t kReceivedLabel = 1U << 10;
+inline constexpr uint32_t kRejectedLabel = 1U << 11;
+inline constexpr uint32_t kWithdrawnLabel = 1U << 12;
+
+HistoryRow to_row(const HistoryEntry& entry, const notes::Registry& registry);
+Result<std::vector<HistoryEntry>> from_rows(std::span<const HistoryRow> rows);
+
+}  // namespace pledger::wallet

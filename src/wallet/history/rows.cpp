@@ -1,0 +1,108 @@
+// How entries are stored, and labelled for searches.
+#include "base/codec.h"
+#include "base/overloaded.h"
+#include "wallet/history/history.h"
+#include "wallet/requests/version1.h"
+
+namespace pledger::wallet {
+namespace {
+
+// History is never rewritten. A row with this label begins with its version, and one without is of
+// version 1.
+constexpr uint32_t kVersionedLabel = 1U << 15;
+constexpr uint8_t kVersion = 2;
+
+struct Version1Decision {
+  version1::Request request;
+  Outcome outcome{};
+};
+
+struct Version1Transfer {
+  MemberId from = 0;
+  Operation operation{};
+  Amount amount;
+};
+
+struct Version1Entry {
+  uint64_t sequence = 0;
+  uint64_t unix_time_ms = 0;
+  ledger::Position position = 0;
+  std::variant<Version1Decision, Version1Transfer, Opening> what;
+  std::string clerks;
+  notes::Values change{};
+  notes::Values after{};
+
+  HistoryEntry upgraded() const {
+    const Overloaded upgrade{[](const Version1Decision& old) -> Event {
+                               return Decision{old.request.upgraded(), old.outcome};
+                             },
+                             [](const Version1Transfer& old) -> Event {
+                               return Transfer{old.from, old.operation, old.amount};
+                             },
+                             [](const Opening& opening) -> Event { return opening; }};
+    const auto [clerk, approver] = version1::split_clerks(clerks);
+    return {sequence, unix_time_ms, position, std::visit(upgrade, what),
+            clerk,    change,       after,    approver};
+  }
+};
+
+uint32_t label_of(Outcome outcome) {
+  if (outcome == Outcome::committed) return kCommittedLabel;
+  if (outcome == Outcome::rejected) return kRejectedLabel;
+  return outcome == Outcome::withdrawn ? kWithdrawnLabel : kRefusedLabel;
+}
+
+std::string name_of(const notes::Registry& registry, std::optional<MemberId> id) {
+  const notes::Member* member = id ? registry.find(*id) : nullptr;
+  return member != nullptr ? member->name : std::string();
+}
+
+std::string clerks_of(const HistoryEntry& entry) {
+  const std::string& second = entry.approver.empty() ? entry.declined_by : entry.approver;
+  return second.empty() ? entry.clerk : entry.clerk + '+' + second;
+}
+
+}  // namespace
+
+// The first eight operations have a bit each. For the others, the upper half holds the code and
+// its complement, so that no operation's bits are all among another's.
+uint32_t label_of(Operation operation) {
+  const auto code = static_cast<uint32_t>(operation);
+  return code < 8 ? 1U << code : code << 16 | (code ^ 0xFF) << 24;
+}
+
+HistoryRow to_row(const HistoryEntry& entry, const notes::Registry& registry) {
+  HistoryRow row{.sequence = entry.sequence,
+                 .unix_time_ms = entry.unix_time_ms,
+                 .labels = kVersionedLabel,
+                 .body = encode_versioned(kVersion, entry)};
+  std::visit(Overloaded{
+                 [&](const Decision& decision) {
+                   const Request& request = decision.request;
+                   row.labels |= label_of(decision.outcome) | label_of(request.operation);
+                   row.text =
+                       request.ref + '\n' + clerks_of(entry) + '\n' + name_of(registry, request.to);
+                 },
+                 [&](const Transfer& transfer) {
+                   row.labels |= kCommittedLabel | kReceivedLabel | label_of(transfer.operation);
+                   row.text = transfer.ref + "\n\n" + name_of(registry, transfer.from);
+                 },
+                 [&](const Opening&) { row.labels |= kCommittedLabel; },
+             },
+             entry.what);
+  return row;
+}
+
+Result<std::vector<HistoryEntry>> from_rows(std::span<const HistoryRow> rows) {
+  std::vector<HistoryEntry> entries;
+  for (const HistoryRow& row : rows) {
+    auto entry = (row.labels & kVersionedLabel) != 0
+                     ? decode_versioned<HistoryEntry>(kVersion, row.body)
+                     : decode<Version1Entry>(row.body).map(&Version1Entry::upgraded);
+    PLEDGER_TRY(entry);
+    entries.push_back(std::move(*entry));
+  }
+  return entries;
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,269 @@
+#include "wallet/outbox/outbox.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr Duration kPauseAfterFault = std::chrono::seconds(10);
+
+}  // namespace
+
+Outbox::Outbox(const Parts& parts)
+    : parts_(parts),
+      confirmer_(parts.ports.loop, parts.client, parts.follower),
+      pacer_(parts.ports.proving, parts.client) {}
+
+template <class Step>
+auto Outbox::with_attempt(Id id, Step step) {
+  return lifetime_.guard([this, id, step = std::move(step)](auto&&... arguments) mutable {
+    const auto found = attempts_.find(id);
+    if (found != attempts_.end())
+      step(found->second, std::forward<decltype(arguments)>(arguments)...);
+  });
+}
+
+void Outbox::start() {
+  has_started_ = true;
+  wake();
+}
+
+// In a task of its own, since the caller may be halfway through a seal.
+void Outbox::wake() {
+  if (!has_started_ || std::exchange(will_dispatch_, true)) return;
+  parts_.ports.loop.post(lifetime_.guard([this] {
+    will_dispatch_ = false;
+    dispatch();
+  }));
+}
+
+void Outbox::dispatch() {
+  for (const Id id : std::exchange(in_review_, {})) review(attempts_.at(id));
+  Loop& loop = parts_.ports.loop;
+  std::optional<Duration> wait;
+  while ((wait = pacer_.wait(loop.now())) == Duration{}) {
+    if (!start_next()) return;
+  }
+  if (!wait || std::exchange(has_alarm_, true)) return;
+  loop.after(*wait, lifetime_.guard([this] {
+    has_alarm_ = false;
+    dispatch();
+  }));
+}
+
+bool Outbox::start_next() {
+  const SealView& head = *parts_.follower.head();
+  // A root from before the ledger's switch of formats is no good to a transaction of this format.
+  if (is_stopped_ || parts_.follower.self() == nullptr ||
+      ledger::format_of(head.fields) != ledger::kCurrentFormat) {
+    return false;
+  }
+  for (size_t asked = 0; asked < parts_.contracts.size(); ++asked) {
+    Contract& contract = *parts_.contracts[next_contract_++ % parts_.contracts.size()];
+    if (auto draft = contract.next(head)) {
+      begin(contract, std::move(*draft), head);
+      return true;
+    }
+  }
+  return false;
+}
+
+// Exactly once rests on this step. Every transaction of the member's under the root has been
+// applied, and none of them answered these requests. Any that does is newer than the root, so the
+// ledger still has its request keys for as long as the root is valid.
+void Outbox::begin(Contract& contract, Draft draft, const SealView& head) {
+  PLEDGER_CHECK(parts_.follower.has_applied_head());
+  const Id id = next_id_++;
+  Attempt& attempt = attempts_[id] = {id, &contract, draft.id};
+  for (const auto& [view, outcome] : draft.items) {
+    const SharedRecord record = parts_.book.find_unsealed(view->request());
+    PLEDGER_CHECK(record == view && !record->state().outcome && !record->state().is_held);
+    PLEDGER_CHECK(record->saved.ruling.value_or(outcome) == outcome);
+    PLEDGER_CHECK(!std::exchange(record->has_attempt, true));
+    attempt.items.emplace_back(record, outcome);
+  }
+  Counters& counters = parts_.counters;
+  ++counters.proofs;
+  counters.housekeeping_proofs += draft.items.empty() ? 1 : 0;
+  counters.most_proofs_at_once =
+      std::max<uint64_t>(counters.most_proofs_at_once, pacer_.on_start(parts_.ports.loop.now()));
+  confirmer_.ask({});
+
+  auto on_built = [this, id, anchor = head.anchor()](Result<Built> built) {
+    const auto found = attempts_.find(id);
+    if (found == attempts_.end()) return free_prover();
+    if (!built) {
+      on_fault(found->second, built.error());
+      return free_prover();
+    }
+    PLEDGER_CHECK(built->statement.anchor == anchor);
+    prove(found->second, std::move(*built));
+  };
+  offload(
+      parts_.ports.scanning, parts_.ports.loop,
+      [build = std::make_shared<decltype(draft.build)>(std::move(draft.build))] {
+        return (*build)();
+      },
+      lifetime_.guard(on_built));
+}
+
+void Outbox::prove(Attempt& attempt, Built built) {
+  attempt.stage = Stage::proving;
+  attempt.transaction.statement = built.statement;
+  PLEDGER_CHECK(by_leaf_.emplace(ledger::leaf_of(built.statement), attempt.id).second);
+  // Nothing is sent before the entries, approvals and rulings behind it are on disk. Their sync
+  // may start late and serve many attempts, as long as it ends before the proof does.
+  auto parts_left = std::make_shared<int>(2);
+  const auto on_part = [this, parts_left](Attempt& ready) {
+    if (--*parts_left == 0) review(ready);
+  };
+  parts_.store.when_durable(with_attempt(attempt.id, on_part),
+                            parts_.ports.proving.proof_time() * 3 / 5);
+  auto on_proof =
+      with_attempt(attempt.id, [this, on_part](Attempt& proved, Result<ledger::Transaction> made) {
+        if (!made) return on_fault(proved, made.error());
+        proved.stage = Stage::proved;
+        proved.transaction = std::move(*made);
+        on_part(proved);
+      });
+  parts_.ports.proving.prove(parts_.client.validators().ledger, std::move(built),
+                             lifetime_.guard([this, on_proof](auto made) mutable {
+                               on_proof(std::move(made));
+                               free_prover();
+                             }));
+}
+
+void Outbox::free_prover() {
+  pacer_.on_end();
+  wake();
+}
+
+void Outbox::review(Attempt& attempt) {
+  PLEDGER_CHECK(attempt.stage == Stage::proved);
+  switch (attempt.contract->review(attempt.draft)) {
+    case Contract::Review::send:
+      return send(attempt);
+    case Contract::Review::drop:
+      return drop(attempt.id);
+    case Contract::Review::wait:
+      in_review_.insert(attempt.id);
+  }
+}
+
+void Outbox::send(Attempt& attempt) {
+  attempt.stage = Stage::sent;
+  attempt.sent_at = parts_.ports.loop.now();
+  attempt.call = parts_.client.submit(
+      attempt.transaction, with_attempt(attempt.id, std::bind_front(&Outbox::on_reply, this)));
+}
+
+void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
+  PLEDGER_CHECK(attempt.stage == Stage::sent);
+  attempt.call.reset();
+  if (reply.answer == protocol::Answer::invalid) {
+    return on_fault(attempt, {"invalid", "a validator found a transaction or its proof invalid"});
+  }
+  const ledger::Receipt& receipt = reply.receipt;
+  if (receipt.verdict == ledger::Verdict::committed) return on_commit(attempt, receipt.position);
+  // Proving again before the wallet has read the cause would only fail again.
+  attempt.stage = Stage::failed;
+  parts_.follower.when_reached(
+      receipt.position,
+      with_attempt(attempt.id, [this, verdict = receipt.verdict](Attempt& failed) {
+        // Reading a transaction of the member's that won would have dropped this attempt.
+        verdict == ledger::Verdict::spent ? on_unexplained_spend(failed) : drop(failed.id);
+      }));
+}
+
+void Outbox::on_commit(Attempt& attempt, ledger::Position position) {
+  if (attempt.stage == Stage::committed) return;
+  fault_.reset();
+  ++parts_.counters.transactions;
+  committed_end_ = std::max(committed_end_, position + 1);
+  for (const auto& [record, outcome] : attempt.items) {
+    parts_.book.decide({record->request(), outcome}, position);
+  }
+  if (attempt.stage == Stage::sent && parts_.observers.on_commit) {
+    parts_.observers.on_commit(parts_.ports.loop.now() - attempt.sent_at);
+  }
+  attempt.stage = Stage::committed;
+}
+
+// Request keys are short, so another member's may match one of these by chance. It expires with
+// the window of roots, and the requests are tried until then. A spend that outlasts it is a fault.
+void Outbox::on_unexplained_spend(Attempt& attempt) {
+  const ledger::SealNumber now = parts_.follower.head()->header.number;
+  bool may_be_chance = false;
+  for (const auto& [record, outcome] : attempt.items) {
+    if (!record->blocked_since) record->blocked_since = now;
+    may_be_chance |= now <= *record->blocked_since + 2 * ledger::kWindowSeals;
+  }
+  if (may_be_chance) return drop(attempt.id);
+  on_fault(attempt, {"spent", "the ledger holds a spend that this wallet cannot find"});
+}
+
+void Outbox::on_fault(Attempt& attempt, Error error) {
+  attempt.stage = Stage::failed;
+  ++parts_.counters.faults;
+  if (!fault_) spdlog::error("a transaction failed, and will be made again: {}", error.message);
+  fault_ = std::move(error);
+  parts_.ports.loop.after(kPauseAfterFault,
+                          with_attempt(attempt.id, [this](Attempt& failed) { drop(failed.id); }));
+}
+
+std::optional<Outbox::Made> Outbox::on_sealed(const ledger::TreeHash& leaf,
+                                              ledger::Position position) {
+  const auto found = by_leaf_.find(leaf);
+  if (found == by_leaf_.end()) return std::nullopt;
+  const Id id = found->second;
+  PLEDGER_CHECK(attempts_.at(id).stage >= Stage::sent);
+  on_commit(attempts_.at(id), position);
+  const Attempt attempt = remove(id);
+  return Made{attempt.contract, attempt.draft, detail_row_of(attempt.transaction.statement)};
+}
+
+void Outbox::drop_rivals(const ledger::Nullifiers& spent) {
+  std::vector<Id> beaten;
+  for (const auto& [id, attempt] : attempts_) {
+    // What an attempt spends is not known until it is built, and little is lost by dropping it.
+    const ledger::Nullifiers& own = attempt.transaction.statement.nullifiers;
+    if (own == ledger::Nullifiers{} || std::ranges::find_first_of(own, spent) != own.end()) {
+      beaten.push_back(id);
+    }
+  }
+  for (const Id id : beaten) drop(id);
+}
+
+void Outbox::drop_rival(const Record& answered) {
+  if (!answered.has_attempt) return;
+  const auto rival = std::ranges::find_if(attempts_, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.items,
+                               [&](const auto& item) { return item.first.get() == &answered; });
+  });
+  PLEDGER_CHECK(rival != attempts_.end());
+  drop(rival->first);
+}
+
+void Outbox::drop(Id id) {
+  ++parts_.counters.proofs_again;
+  const Attempt attempt = remove(id);
+  attempt.contract->on_dropped(attempt.draft);
+}
+
+Outbox::Attempt Outbox::remove(Id id) {
+  Attempt attempt = std::move(attempts_.extract(id).mapped());
+  if (attempt.call) parts_.client.cancel(*attempt.call);
+  by_leaf_.erase(ledger::leaf_of(attempt.transaction.statement));
+  in_review_.erase(id);
+  for (const auto& [record, outcome] : attempt.items) {
+    PLEDGER_CHECK(std::exchange(record->has_attempt, false));
+  }
+  wake();
+  return attempt;
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,112 @@
+// Takes contracts' drafts to a verdict: builds, proves and sends each, and reads the answer.
+#pragma once
+
+#include <set>
+
+#include "wallet/outbox/confirmer.h"
+#include "wallet/outbox/pacer.h"
+#include "wallet/requests/book.h"
+#include "wallet/wallet.h"
+
+namespace pledger::wallet {
+
+// An attempt is one draft on its way. It leaves only when it is sealed or can never commit, so a
+// request is in one attempt at most, and a contract's notes are never freed early. Attempts are not
+// saved: to a restarted wallet, an earlier one that commits is like another copy's transaction.
+class Outbox {
+ public:
+  struct Parts {
+    const Ports& ports;
+    const Contracts& contracts;
+    Store& store;
+    Client& client;
+    Follower& follower;
+    Book& book;
+    Counters& counters;
+    const Observers& observers;
+  };
+  // A row of the feed that one of the attempts made.
+  struct Made {
+    Contract* contract = nullptr;
+    Draft::Id draft = 0;
+    ledger::DetailRow detail;
+  };
+
+  explicit Outbox(const Parts& parts);
+
+  // Lets it start proofs. The follower must have caught up.
+  void start();
+  // Starts no more proofs, for good.
+  void stop() { is_stopped_ = true; }
+  // Asks the contracts for drafts and reviews, in a later task.
+  void wake();
+  void confirm(Task task) { confirmer_.ask(std::move(task)); }
+
+  bool has_made(const ledger::TreeHash& leaf) const { return by_leaf_.contains(leaf); }
+  // A row under the member's key is in the seal at hand. If an attempt made it, that attempt ends.
+  std::optional<Made> on_sealed(const ledger::TreeHash& leaf, ledger::Position position);
+  // Another transaction of the member's has committed. These drop the attempts that it has beaten.
+  void drop_rivals(const ledger::Nullifiers& spent);
+  void drop_rival(const Record& answered);
+
+  // The records that hold every outcome given so far end here.
+  ledger::Position committed_end() const { return committed_end_; }
+  const std::optional<Error>& fault() const { return fault_; }
+
+ private:
+  using Id = uint64_t;
+  enum class Stage : uint8_t {
+    building,
+    proving,
+    proved,  // It waits for the store's sync, and for its contract's review.
+    sent,
+    committed,  // It waits for its seal.
+    failed,     // It cannot commit, and waits for the wallet to read why.
+  };
+  struct Attempt {
+    Id id = 0;
+    Contract* contract = nullptr;
+    Draft::Id draft = 0;
+    std::vector<std::pair<SharedRecord, Outcome>> items;
+    Stage stage = Stage::building;
+    ledger::Transaction transaction;  // Its statement once it is built, and then its proof.
+    std::optional<Client::CallId> call;
+    Instant sent_at;
+  };
+
+  // A callback that runs `step(attempt, arguments...)` if the attempt is still here.
+  template <class Step>
+  auto with_attempt(Id id, Step step);
+
+  void dispatch();
+  bool start_next();
+  void begin(Contract& contract, Draft draft, const SealView& head);
+  void prove(Attempt& attempt, Built built);
+  void free_prover();
+  void review(Attempt& attempt);
+  void send(Attempt& attempt);
+  void on_reply(Attempt& attempt, const protocol::Reply& reply);
+  void on_commit(Attempt& attempt, ledger::Position position);
+  void on_unexplained_spend(Attempt& attempt);
+  void on_fault(Attempt& attempt, Error error);
+  void drop(Id id);
+  Attempt remove(Id id);
+
+  Parts parts_;
+  Confirmer confirmer_;
+  Pacer pacer_;
+  std::map<Id, Attempt> attempts_;
+  std::map<ledger::TreeHash, Id> by_leaf_;
+  std::set<Id> in_review_;
+  Id next_id_ = 1;
+  size_t next_contract_ = 0;  // Contracts take turns.
+  bool has_started_ = false;
+  bool is_stopped_ = false;
+  bool will_dispatch_ = false;
+  bool has_alarm_ = false;
+  ledger::Position committed_end_ = 0;
+  std::optional<Error> fault_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::wallet

@@ -1,0 +1,101 @@
+#include "wallet/reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr std::string_view kUnreadableTable = "unreadable_rows";  // By position.
+
+}  // namespace
+
+Result<> Reader::open(Storage& storage, Outbox& outbox, const Follower& follower) {
+  outbox_ = &outbox;
+  follower_ = &follower;
+  const auto newest = storage.history({.limit = 1}).and_then(from_rows);
+  PLEDGER_TRY(newest);
+  if (!newest->empty()) chronicle_ = Chronicle(newest->front().after);
+  return parts_.store.list_as<ledger::Position>(kUnreadableTable).map([&](const auto& positions) {
+    if (!positions.empty()) stop_at(positions.front());
+  });
+}
+
+void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
+  for (const auto& contract : parts_.contracts) contract->on_seal(seal);
+  for (const Finding& finding : findings) {
+    for (Line& line : read(seal, finding)) {
+      HistoryEntry& entry = chronicle_.add(seal.header, finding.position, std::move(line));
+      if (const auto* decision = std::get_if<Decision>(&entry.what)) settle(*decision, entry);
+    }
+  }
+  record_history(seal);
+  const bool has_requests = !parts_.book.pending().empty();
+  if (has_requests || !findings.empty()) outbox_->wake();
+}
+
+std::vector<Line> Reader::read(const SealView& seal, Finding finding) {
+  const bool is_own = finding.sender == follower_->self()->id;
+  const auto made =
+      is_own ? outbox_->on_sealed(finding.scan->leaf, finding.position) : std::nullopt;
+  if (made) {
+    finding.detail = &made->detail;
+  } else if (is_own) {
+    if (finding.detail == nullptr) return {};  // Another listener made it.
+    outbox_->drop_rivals(finding.detail->nullifiers);
+  }
+  for (const auto& contract : parts_.contracts) {
+    if (made && made->contract != contract.get()) continue;
+    auto lines = contract->read(seal, finding, made ? std::optional(made->draft) : std::nullopt);
+    if (lines) return std::move(*lines);
+  }
+  // Any contract can copy a tag, so most such rows mean nothing. But the relations of this
+  // wallet's contracts derive the tag from the sender's key, so such a row is the member's.
+  const auto is_named = [&](const auto& contract) {
+    return contract->vocabulary().id == finding.detail->contract;
+  };
+  if (is_own && std::ranges::any_of(parts_.contracts, is_named)) {
+    parts_.store.put(kUnreadableTable, ordered_key(finding.position), encode(finding.position));
+    stop_at(finding.position);
+  }
+  return {};
+}
+
+// The row may answer a pending request. Under a later root the ledger would take that one again.
+void Reader::stop_at(ledger::Position position) {
+  if (fault_) return;
+  fault_ = {"unreadable_row",
+            "this wallet cannot read its member's transaction at position " +
+                std::to_string(position) +
+                ", so it makes no more; restore it from its seed with the newest release"};
+  spdlog::error("{}", fault_->message);
+  outbox_->stop();
+}
+
+void Reader::settle(const Decision& decision, HistoryEntry& entry) {
+  const SharedRecord record = parts_.book.find_unsealed(decision.request);
+  if (record) outbox_->drop_rival(*record);
+  RequestState state = parts_.book.archive(decision, entry.position, entry.unix_time_ms);
+  if (record) {
+    parts_.contracts[parts_.catalogue.index_of_contract(decision.request.operation)]->on_settled(
+        *record);
+  }
+  entry.clerk = std::move(state.clerk);
+  entry.approver = std::move(state.approver);
+  entry.declined_by = std::move(state.declined_by);
+}
+
+void Reader::record_history(const SealView& seal) {
+  std::vector<HistoryEntry> entries = chronicle_.take();
+  if (entries.empty()) return;
+  for (const HistoryEntry& entry : entries) parts_.store.append(to_row(entry, seal.registry()));
+  if (!parts_.observers.on_history) return;
+  parts_.loop.post(lifetime_.guard([this, entries = std::move(entries)] {
+    for (const HistoryEntry& entry : entries) parts_.observers.on_history(entry);
+  }));
+}
+
+}  // namespace pledger::wallet

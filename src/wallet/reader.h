@@ -1,0 +1,43 @@
+// Applies the member's rows of the feed. Only this changes notes, answers and history on disk.
+#pragma once
+
+#include "wallet/outbox/outbox.h"
+
+namespace pledger::wallet {
+
+class Reader final : public Listener {
+ public:
+  struct Parts {
+    Loop& loop;
+    const Contracts& contracts;
+    const Catalogue& catalogue;
+    Store& store;
+    Book& book;
+    const Observers& observers;
+  };
+
+  explicit Reader(const Parts& parts) : parts_(parts) {}
+
+  // Call it in the task that opens the follower.
+  Result<> open(Storage& storage, Outbox& outbox, const Follower& follower);
+  // Set for good once a row of the member's own could not be read.
+  const std::optional<Error>& fault() const { return fault_; }
+
+  bool made(const ledger::ScanRow& row) const override { return outbox_->has_made(row.leaf); }
+  void on_seal(const SealView& seal, std::span<const Finding> findings) override;
+
+ private:
+  std::vector<Line> read(const SealView& seal, Finding finding);
+  void stop_at(ledger::Position position);
+  void settle(const Decision& decision, HistoryEntry& entry);
+  void record_history(const SealView& seal);
+
+  Parts parts_;
+  Outbox* outbox_ = nullptr;
+  const Follower* follower_ = nullptr;
+  Chronicle chronicle_;
+  std::optional<Error> fault_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::wallet

@@ -1,0 +1,149 @@
+#include "wallet/requests/book.h"
+
+#include <limits>
+
+#include "base/check.h"
+#include "wallet/requests/version1.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr std::string_view kPendingTable = "pending";  // By ticket.
+constexpr std::string_view kAnswersTable = "answers";  // By operation and ref: the newest round.
+
+// A store may hold millions of answers, so those of version 1 are never rewritten. They begin with
+// their operation, which is below 128. Later ones begin with 128 plus their version.
+constexpr uint8_t kAnswerVersion = 128 + 2;
+
+Result<RequestState> decode_answer(ByteView row) {
+  if (row.empty() || row[0] >= 128) return decode_versioned<RequestState>(kAnswerVersion, row);
+  return decode<version1::RequestState>(row).map(&version1::RequestState::upgraded);
+}
+
+}  // namespace
+
+Result<> Book::upgrade(Store& store) {
+  struct Pending {
+    Ticket ticket = 0;
+    FileId file = 0;
+    version1::RequestState state;
+  };
+  return store.list_as<Pending>(kPendingTable).map([&](const std::vector<Pending>& rows) {
+    for (const auto& [ticket, file, state] : rows) {
+      store.erase(kPendingTable, encode(ticket));
+      store.put(kPendingTable, ordered_key(ticket),
+                encode(Record::Saved{ticket, file, state.upgraded()}));
+    }
+  });
+}
+
+Result<Book::ByTicket> Book::load() {
+  auto rows = store_.list_as<Record::Saved>(kPendingTable);
+  PLEDGER_TRY(rows);
+  ByTicket all;
+  for (Record::Saved& saved : *rows) {
+    const SharedRecord record = remember(std::move(saved));
+    all.emplace(record->ticket(), record);
+  }
+  return all;
+}
+
+SharedRecord Book::find_unsealed(Operation operation, const std::string& ref) const {
+  constexpr uint16_t kLastRound = std::numeric_limits<uint16_t>::max();
+  auto newest = unsealed_.upper_bound(std::tie(operation, ref, kLastRound));
+  if (newest == unsealed_.begin()) return nullptr;
+  const Request& request = (--newest)->second->request();
+  return request.operation == operation && request.ref == ref ? newest->second : nullptr;
+}
+
+SharedRecord Book::find_unsealed(const Request& request) const {
+  const auto found = unsealed_.find(request.identity());
+  return found != unsealed_.end() ? found->second : nullptr;
+}
+
+Result<SharedRecord> Book::find(Operation operation, const std::string& ref) const {
+  if (SharedRecord record = find_unsealed(operation, ref)) return record;
+  const auto row = store_.get(kAnswersTable, encode(operation, ref));
+  PLEDGER_TRY(row);
+  if (!*row) return nullptr;
+  return decode_answer(**row).map([](RequestState&& state) {
+    return std::make_shared<Record>(Record{.saved = {.state = std::move(state)}});
+  });
+}
+
+SharedRecord Book::add(RequestState state, FileId file) {
+  SharedRecord record = remember({next_ticket_, file, std::move(state)});
+  save(*record);
+  return record;
+}
+
+void Book::approve(const SharedRecord& record, const std::string& approver) {
+  record->saved.state.approver = approver;
+  end_hold(record);
+}
+
+void Book::decline(const SharedRecord& record, Outcome outcome, const std::string& clerk) {
+  record->saved.state.declined_by = clerk;
+  record->saved.ruling = outcome;
+  end_hold(record);
+}
+
+void Book::rule(Record& record, Outcome outcome) {
+  PLEDGER_CHECK(outcome != Outcome::committed && pending_.contains(record.ticket()));
+  PLEDGER_CHECK(record.saved.ruling.value_or(outcome) == outcome);
+  record.saved.ruling = outcome;
+  save(record);
+}
+
+void Book::decide(const Decision& decision, ledger::Position position) {
+  const SharedRecord record = find_unsealed(decision.request);
+  if (!record || record->state().outcome) return;
+  RequestState& state = record->saved.state;
+  (state.is_held ? held_ : pending_).erase(record->ticket());
+  // A transaction from another copy of the wallet, or from before a restore, may have come first.
+  if (state.request != decision.request) state = {decision.request, {}, state.entered_ms};
+  if (record->saved.ruling != decision.outcome) state.declined_by.clear();
+  state.is_held = false;
+  state.outcome = decision.outcome;
+  state.position = position;
+  on_outcome_(record);
+}
+
+RequestState Book::archive(const Decision& decision, ledger::Position position,
+                           uint64_t unix_time_ms) {
+  const Request& request = decision.request;
+  SharedRecord record = find_unsealed(request);
+  if (record) {
+    PLEDGER_CHECK(!record->has_attempt);
+    decide(decision, position);
+    store_.erase(kPendingTable, ordered_key(record->ticket()));
+    unsealed_.erase(unsealed_.find(request.identity()));
+  } else {
+    record = std::make_shared<Record>();
+    record->saved.state = {request, {}, unix_time_ms, decision.outcome, position};
+    on_outcome_(record);
+  }
+  store_.put(kAnswersTable, encode(request.operation, request.ref),
+             encode_versioned(kAnswerVersion, record->state()));
+  return record->state();
+}
+
+SharedRecord Book::remember(Record::Saved saved) {
+  auto record = std::make_shared<Record>(Record{.saved = std::move(saved)});
+  next_ticket_ = std::max(next_ticket_, record->ticket() + 1);
+  PLEDGER_CHECK(unsealed_.emplace(record->request().identity(), record).second);
+  (record->state().is_held ? held_ : pending_).emplace(record->ticket(), record);
+  return record;
+}
+
+void Book::end_hold(const SharedRecord& record) {
+  PLEDGER_CHECK(std::exchange(record->saved.state.is_held, false));
+  pending_.insert(held_.extract(record->ticket()));
+  save(*record);
+}
+
+void Book::save(const Record& record) {
+  store_.put(kPendingTable, ordered_key(record.ticket()), encode(record.saved));
+}
+
+}  // namespace pledger::wallet

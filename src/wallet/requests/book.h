@@ -1,0 +1,57 @@
+// Every request that the member has made: in memory until its outcome is sealed, then on disk.
+#pragma once
+
+#include "wallet/history/history.h"
+#include "wallet/requests/record.h"
+#include "wallet/store/store.h"
+
+namespace pledger::wallet {
+
+class Book {
+ public:
+  using ByTicket = std::map<Ticket, SharedRecord>;
+
+  // `on_outcome` is told once of each request that gets one.
+  Book(Store& store, Callback<SharedRecord> on_outcome)
+      : store_(store), on_outcome_(std::move(on_outcome)) {}
+
+  // Rewrites the pending requests of a version 1 store. Its answers are read as they are.
+  static Result<> upgrade(Store& store);
+  // Returns the requests that have no outcome, in order of entry.
+  Result<ByTicket> load();
+
+  // The newest round of a request, or null. `ref` is normalised.
+  Result<SharedRecord> find(Operation operation, const std::string& ref) const;
+  SharedRecord find_unsealed(Operation operation, const std::string& ref) const;
+  // The one with this request's identity, unless its outcome is sealed.
+  SharedRecord find_unsealed(const Request& request) const;
+  // Requests with no outcome: those that await approval, and all the others.
+  const ByTicket& held() const { return held_; }
+  const ByTicket& pending() const { return pending_; }
+  Ticket next_ticket() const { return next_ticket_; }
+
+  SharedRecord add(RequestState state, FileId file);
+  // Both end a request's wait for approval.
+  void approve(const SharedRecord& record, const std::string& approver);
+  void decline(const SharedRecord& record, Outcome outcome, const std::string& clerk);
+  void rule(Record& record, Outcome outcome);
+
+  // The ledger committed this decision. Nothing is written: a restart reads it from the feed.
+  void decide(const Decision& decision, ledger::Position position);
+  // The decision is in the seal at hand. Returns the request as it is kept from now on.
+  RequestState archive(const Decision& decision, ledger::Position position, uint64_t unix_time_ms);
+
+ private:
+  SharedRecord remember(Record::Saved saved);
+  void end_hold(const SharedRecord& record);
+  void save(const Record& record);
+
+  Store& store_;
+  Callback<SharedRecord> on_outcome_;
+  std::map<Request::Identity, SharedRecord, std::less<>> unsealed_;
+  ByTicket held_;
+  ByTicket pending_;
+  Ticket next_ticket_ = 1;
+};
+
+}  // namespace pledger::wallet

@@ -1,0 +1,46 @@
+#include "wallet/requests/catalogue.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace pledger::wallet {
+
+Catalogue::Catalogue(std::vector<const Vocabulary*> vocabularies)
+    : vocabularies_(std::move(vocabularies)), entries_(size_t(last_value(Operation{})) + 1) {
+  for (size_t contract = 0; contract < vocabularies_.size(); ++contract) {
+    for (const auto& [code, name] : vocabularies_[contract]->operations) {
+      PLEDGER_CHECK(!knows(code) && !find(name));
+      entries_[size_t(code)] = {contract, name};
+    }
+    for (const Vocabulary::Reason& reason : vocabularies_[contract]->refusals) {
+      using enum Outcome;
+      PLEDGER_CHECK(reason.code != committed && reason.code != rejected &&
+                    reason.code != withdrawn);
+    }
+  }
+}
+
+std::optional<Operation> Catalogue::find(std::string_view name) const {
+  const auto found = std::ranges::find_if(
+      entries_, [&](const std::optional<Entry>& entry) { return entry && entry->name == name; });
+  if (found == entries_.end()) return std::nullopt;
+  return static_cast<Operation>(found - entries_.begin());
+}
+
+const Vocabulary& Catalogue::contract_of(Operation operation) const {
+  return *vocabularies_[index_of_contract(operation)];
+}
+
+const Vocabulary::Reason* Catalogue::refusal(Operation operation, Outcome outcome) const {
+  const auto& refusals = contract_of(operation).refusals;
+  const auto found = std::ranges::find(refusals, outcome, &Vocabulary::Reason::code);
+  return found != refusals.end() ? &*found : nullptr;
+}
+
+const Catalogue::Entry& Catalogue::entry_of(Operation operation) const {
+  PLEDGER_CHECK(knows(operation));
+  return *entries_[size_t(operation)];
+}
+
+}  // namespace pledger::wallet

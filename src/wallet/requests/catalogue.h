@@ -1,0 +1,53 @@
+// The names of the operations and refusals of a wallet's contracts.
+#pragma once
+
+#include "wallet/requests/request.h"
+
+namespace pledger::wallet {
+
+// What one contract calls things. The codes are stored, so they never change.
+struct Vocabulary {
+  struct OperationName {
+    Operation code{};  // The code and the name are both unique among all contracts.
+    std::string_view name;
+  };
+  struct Reason {
+    Outcome code{};  // Unique within the contract.
+    std::string_view name;
+    std::string_view message;  // A sentence for the clerk.
+  };
+
+  std::string_view name;  // The contract's, as the API shows it.
+  ledger::ContractId id;
+  std::vector<OperationName> operations;
+  std::vector<Reason> refusals;
+};
+
+// Immutable, so any thread may use it. The vocabularies must outlive it.
+class Catalogue {
+ public:
+  explicit Catalogue(std::vector<const Vocabulary*> vocabularies);
+
+  bool knows(Operation operation) const { return entries_.at(size_t(operation)).has_value(); }
+  std::optional<Operation> find(std::string_view name) const;
+
+  // These take an operation that it knows.
+  size_t index_of_contract(Operation operation) const { return entry_of(operation).contract; }
+  const Vocabulary& contract_of(Operation operation) const;
+  std::string_view name_of(Operation operation) const { return entry_of(operation).name; }
+  // Null for `committed`, `rejected` and `withdrawn`.
+  const Vocabulary::Reason* refusal(Operation operation, Outcome outcome) const;
+
+ private:
+  struct Entry {
+    size_t contract = 0;
+    std::string_view name;
+  };
+
+  const Entry& entry_of(Operation operation) const;
+
+  std::vector<const Vocabulary*> vocabularies_;
+  std::vector<std::optional<Entry>> entries_;  // By operation.
+};
+
+}  // namespace pledger::wallet

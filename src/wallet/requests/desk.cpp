@@ -1,0 +1,201 @@
+#include "wallet/requests/desk.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/check.h"
+#include "notes/ref.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr size_t kMaxClerkBytes = 256;
+constexpr size_t kMaxWaiters = 10'000;  // For one request.
+
+bool starts_a_round(const Order& order, const SharedRecord& earlier) {
+  if (!earlier) return true;
+  const auto& outcome = earlier->state().outcome;
+  return order.try_again && outcome && outcome != Outcome::committed &&
+         earlier->request().round < std::numeric_limits<uint16_t>::max();
+}
+
+Result<> check_can_wait_for(const SharedRecord& record) {
+  if (!record || record->waiters.size() < kMaxWaiters) return {};
+  return fail("too_many_pending", "too many repeats of this request are waiting for its answer");
+}
+
+}  // namespace
+
+// Until there is an outcome, another copy of the wallet may give the ref other content. So each
+// answer compares afresh.
+Answer Desk::Entered::answer() const {
+  if (!same_content(asked, record->request())) return {Novelty::conflict, record->state()};
+  return {is_fresh ? Novelty::fresh : Novelty::repeat, record->state()};
+}
+
+Result<> Desk::enter(Order order, Wallet::Replies replies) {
+  auto checked = check(std::move(order));
+  PLEDGER_TRY(checked);
+  PLEDGER_TRY(check_room({&*checked, 1}));
+  Entered entered = take(std::move(*checked), 0);
+  // The outbox has a request saved before it sends it, so only `saved` calls for a sync now.
+  const bool can_linger = !replies.saved && entered.is_fresh;
+  parts_.store.when_durable(
+      [this, entered = std::move(entered), replies = std::move(replies)]() mutable {
+        if (replies.saved) replies.saved(entered.answer());
+        if (replies.final) wait(std::move(entered), std::nullopt, std::move(replies.final));
+      },
+      can_linger ? Store::kLinger : Duration{});
+  return {};
+}
+
+Result<> Desk::enter_file(std::vector<Order> orders, Callback<std::vector<Novelty>> saved,
+                          Wallet::FileReply final, FileId file) {
+  std::vector<Checked> all;
+  for (Order& order : orders) {
+    auto checked = check(std::move(order));
+    if (!checked) {
+      const Error& error = checked.error();
+      return fail(error.code, "order " + std::to_string(all.size() + 1) + ": " + error.message);
+    }
+    all.push_back(std::move(*checked));
+  }
+  PLEDGER_TRY(check_room(all));
+  if (file == 0) file = parts_.book.next_ticket();
+  std::vector<Entered> rows;
+  rows.reserve(all.size());
+  for (Checked& checked : all) rows.push_back(take(std::move(checked), file));
+  auto reply = final ? std::make_shared<Wallet::FileReply>(std::move(final)) : nullptr;
+  parts_.store.when_durable(
+      [this, rows = std::move(rows), saved = std::move(saved), reply]() mutable {
+        std::vector<Novelty> novelties;
+        novelties.reserve(rows.size());
+        for (const Entered& row : rows) novelties.push_back(row.answer().novelty);
+        if (saved) saved(std::move(novelties));
+        for (size_t index = 0; reply && index < rows.size(); ++index) {
+          wait(std::move(rows[index]), std::nullopt,
+               [reply, index](const Answer& answer) { (*reply)(index, answer); });
+        }
+      });
+  return {};
+}
+
+Result<> Desk::approve(std::span<const Request> requests, const std::string& approver) {
+  const auto held = find_held(requests);
+  PLEDGER_TRY(held);
+  if (parts_.book.pending().size() + held->size() > parts_.max_pending) {
+    return fail("too_many_pending", "too many requests are pending; wait until some are answered");
+  }
+  for (const auto& [ticket, record] : *held) {
+    parts_.book.approve(record, approver);
+    parts_.on_entered(record);
+  }
+  return {};
+}
+
+Result<> Desk::decline(std::span<const Request> requests, Outcome outcome,
+                       const std::string& clerk) {
+  PLEDGER_CHECK(outcome == Outcome::rejected || outcome == Outcome::withdrawn);
+  return find_held(requests).map([&](const Book::ByTicket& held) {
+    for (const auto& [ticket, record] : held) {
+      parts_.book.decline(record, outcome, clerk);
+      parts_.on_entered(record);
+    }
+  });
+}
+
+Result<> Desk::when_final(const Request& request, Duration patience, Callback<const Answer&> done) {
+  Result<SharedRecord> record = parts_.book.find_unsealed(request);
+  if (!*record) record = parts_.book.find(request.operation, request.ref);
+  PLEDGER_TRY(record);
+  if (!*record) return fail("not_found", "no request has this operation and reference");
+  PLEDGER_TRY(check_can_wait_for(*record));
+  parts_.loop.post(lifetime_.guard(
+      [this, entered = Entered{request, *record}, patience, done = std::move(done)]() mutable {
+        wait(std::move(entered), patience, std::move(done));
+      }));
+  return {};
+}
+
+Result<Desk::Checked> Desk::check(Order order) const {
+  auto ref = notes::normalise_ref(order.ref);
+  PLEDGER_TRY(ref);
+  order.ref = std::move(*ref);
+  PLEDGER_TRY(parts_.check(order.request()));
+  if (order.clerk.size() > kMaxClerkBytes) return fail("bad_clerk", "the clerk's name is too long");
+  auto earlier = parts_.book.find(order.operation, order.ref);
+  PLEDGER_TRY(earlier);
+  return Checked{std::move(order), std::move(*earlier)};
+}
+
+Result<> Desk::check_room(std::span<const Checked> orders) const {
+  if (parts_.store.failure()) return fail(*parts_.store.failure());
+  size_t more_held = 0;
+  size_t more_pending = 0;
+  for (const auto& [order, earlier] : orders) {
+    PLEDGER_TRY(check_can_wait_for(earlier));
+    if (starts_a_round(order, earlier)) ++(order.needs_approval ? more_held : more_pending);
+  }
+  if (more_held > 0 && parts_.book.held().size() + more_held > parts_.max_pending) {
+    return fail("too_many_pending", "too many requests await approval: approve or reject some");
+  }
+  if (more_pending > 0 && parts_.book.pending().size() + more_pending > parts_.max_pending) {
+    return fail("too_many_pending", "a wallet holds at most " + std::to_string(parts_.max_pending) +
+                                        " pending requests; wait until some are answered");
+  }
+  return {};
+}
+
+Desk::Entered Desk::take(Checked checked, FileId file) {
+  Order& order = checked.order;
+  Entered entered{order.request(), std::move(checked.earlier)};
+  // An earlier row of the same file may have taken the ref.
+  if (auto newer = parts_.book.find_unsealed(order.operation, order.ref)) entered.record = newer;
+  entered.is_fresh = starts_a_round(order, entered.record);
+  if (!entered.is_fresh) {
+    ++(entered.answer().is_conflict() ? parts_.counters.conflicts : parts_.counters.repeats);
+    return entered;
+  }
+  if (entered.record) entered.asked.round = entered.record->request().round + 1;
+  entered.record =
+      parts_.book.add({.request = entered.asked,
+                       .clerk = std::move(order.clerk),
+                       .entered_ms = order.entered_ms.value_or(parts_.loop.unix_time_ms()),
+                       .is_held = order.needs_approval},
+                      file);
+  parts_.on_entered(entered.record);
+  return entered;
+}
+
+void Desk::wait(Entered entered, std::optional<Duration> patience, Callback<const Answer&> done) {
+  const SharedRecord record = entered.record;
+  if (record->state().outcome || patience == Duration{}) return done(entered.answer());
+  const uint64_t id = next_waiter_++;
+  // The record owns its waiters, so they must not own it.
+  record->waiters[id] = [asked = std::move(entered.asked), weak = std::weak_ptr(record),
+                         is_fresh = entered.is_fresh, done = std::move(done)]() mutable {
+    done(Entered{std::move(asked), weak.lock(), is_fresh}.answer());
+  };
+  if (!patience) return;
+  parts_.loop.after(*patience, lifetime_.guard([weak = std::weak_ptr(record), id] {
+    const SharedRecord waited_for = weak.lock();
+    if (!waited_for) return;
+    if (auto waiter = waited_for->waiters.extract(id)) waiter.mapped()();
+  }));
+}
+
+Result<Book::ByTicket> Desk::find_held(std::span<const Request> requests) const {
+  if (parts_.store.failure()) return fail(*parts_.store.failure());
+  Book::ByTicket held;
+  for (const Request& request : requests) {
+    const SharedRecord record = parts_.book.find_unsealed(request.operation, request.ref);
+    if (!record || !record->state().is_held || !same_content(record->request(), request)) {
+      return fail("not_awaiting_approval",
+                  "no such request awaits approval: it was decided or changed meanwhile");
+    }
+    held.emplace(record->ticket(), record);
+  }
+  return held;
+}
+
+}  // namespace pledger::wallet

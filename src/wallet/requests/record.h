@@ -1,0 +1,40 @@
+// A request from its entry until its outcome is in a seal.
+#pragma once
+
+#include <map>
+
+#include "base/loop.h"
+#include "wallet/requests/request.h"
+
+namespace pledger::wallet {
+
+using Ticket = uint64_t;  // Rises in order of entry.
+using FileId = uint64_t;  // Zero for a request that was entered singly.
+
+struct Record {
+  // What survives a restart.
+  struct Saved {
+    Ticket ticket = 0;
+    FileId file = 0;
+    RequestState state;
+    // The outcome that the wallet must ask the ledger for: a rejection, a withdrawal, or a refusal
+    // that the contract has found certain.
+    std::optional<Outcome> ruling;
+  };
+
+  Saved saved;
+  bool has_attempt = false;
+  // The seal at which the ledger first called its key spent, though the member had not used it.
+  std::optional<ledger::SealNumber> blocked_since;
+  std::map<uint64_t, Task> waiters;  // Each runs once there is an outcome.
+
+  Ticket ticket() const { return saved.ticket; }
+  const RequestState& state() const { return saved.state; }
+  // If another copy of the wallet wins the reference, this becomes that copy's request.
+  const Request& request() const { return saved.state.request; }
+};
+
+using SharedRecord = std::shared_ptr<Record>;
+using RecordView = std::shared_ptr<const Record>;
+
+}  // namespace pledger::wallet

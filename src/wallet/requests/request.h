@@ -1,0 +1,86 @@
+// What a clerk enters, and what becomes of it, in any contract.
+#pragma once
+
+#include "notes/amount.h"
+#include "notes/registry.h"
+
+namespace pledger::wallet {
+
+using notes::Amount;
+using notes::MemberId;
+
+// Each contract numbers its own operations, and the Catalogue knows their names.
+enum class Operation : uint8_t {};
+constexpr Operation last_value(Operation) { return Operation{255}; }
+
+// Every other value is a contract's reason for a refusal.
+enum class Outcome : uint8_t { committed = 0, rejected = 6, withdrawn = 7 };
+constexpr Outcome last_value(Outcome) { return Outcome{255}; }
+
+// A request is known by its operation and its `ref`.
+struct Request {
+  Operation operation{};
+  std::string ref;  // As notes::normalise_ref gives it.
+  Amount amount;    // The money at stake, by which the rule on approvals goes.
+  std::optional<MemberId> to;
+  uint16_t round = 0;  // Raised to try again after an outcome other than `committed`.
+  Bytes details;       // Anything else, in the contract's own encoding.
+  bool operator==(const Request&) const = default;
+
+  // Of all requests with one identity, from any copy of the wallet, only one gets an outcome.
+  using Identity = std::tuple<Operation, std::string, uint16_t>;
+  auto identity() const { return std::tie(operation, ref, round); }
+};
+
+// Whether two requests under one reference ask for the same thing.
+inline bool same_content(const Request& one, const Request& other) {
+  return one.amount == other.amount && one.to == other.to && one.details == other.details;
+}
+
+struct Order {
+  Operation operation{};
+  std::string ref;  // As the clerk typed it.
+  Amount amount;
+  std::optional<MemberId> to;
+  std::string clerk;
+  // After a refusal, rejection or withdrawal, asks afresh under the same `ref`, with any content.
+  bool try_again = false;
+  Bytes details;
+  // If the order makes a new request, that request is held until a second clerk decides on it.
+  bool needs_approval = false;
+  // Only for a request that was first entered elsewhere. Otherwise the time is now.
+  std::optional<uint64_t> entered_ms;
+
+  Request request() const { return {operation, ref, amount, to, 0, details}; }
+};
+
+inline Order order_of(const Request& request, std::string clerk) {
+  return {request.operation, request.ref, request.amount, request.to,
+          std::move(clerk),  false,       request.details};
+}
+
+struct RequestState {
+  Request request;
+  std::string clerk;               // Who entered it first. Empty if another copy of the wallet did.
+  uint64_t entered_ms = 0;         // Unix time. For another copy's request, that of its seal.
+  std::optional<Outcome> outcome;  // None until the ledger has given one. It never changes.
+  ledger::Position position = 0;   // With an outcome: the receipt.
+  bool is_held = false;            // It awaits approval.
+  std::string approver;
+  std::string declined_by;  // Who rejected or withdrew it.
+  bool operator==(const RequestState&) const = default;
+};
+
+// How an order relates to what the wallet knew.
+enum class Novelty : uint8_t { fresh, repeat, conflict };
+
+// For a conflict, `state` is of the request that holds the `ref`.
+struct Answer {
+  Novelty novelty{};
+  RequestState state;
+
+  bool is_conflict() const { return novelty == Novelty::conflict; }
+  bool is_committed() const { return !is_conflict() && state.outcome == Outcome::committed; }
+};
+
+}  // namespace pledger::wallet
