@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <deque>
 #include <future>
 
 #include "../meters.h"
@@ -19,6 +20,7 @@ using store::NullifierStore;
 
 constexpr size_t kSealRows = 5000;
 constexpr size_t kBatchRows = 100;
+constexpr size_t kBatchesAhead = 2;
 
 // As a seal has them: one in six carries an id.
 std::vector<ledger::SpentEntry> random_entries(size_t count) {
@@ -47,9 +49,9 @@ double background_seconds() {
 // Saves and merges as a validator does, on another thread.
 class KeptStore {
  public:
-  explicit KeptStore(const std::filesystem::path& folder)
+  KeptStore(const std::filesystem::path& folder, size_t filter_mib)
       : disk_(store::open_folder(folder).value()),
-        store_(NullifierStore::open(*disk_).value()),
+        store_(NullifierStore::open(*disk_, {.filter_budget_bytes = filter_mib << 20}).value()),
         state_(store_->saved_state()) {}
 
   NullifierStore& spent() { return *store_; }
@@ -116,8 +118,20 @@ void replay(KeptStore& store, uint64_t transactions, const ledger::Transcript& t
   const double background_before = background_seconds();
   double replaying = 0;
   double longest_close = 0;
+  const double began = seconds_of(CLOCK_MONOTONIC);
+  // As in a validator, each batch's reads start on another thread while the one before is judged.
+  const auto arrive = [&] {
+    return std::async(std::launch::async, [&, head = ledger.head()] {
+      auto batch = next_batch(id, head, transcript);
+      for (const auto& record : batch) store.spent().read_ahead(record.transactions[0].spends);
+      return batch;
+    });
+  };
+  std::deque<std::future<std::vector<ledger::Prepared>>> coming;
   for (uint64_t done = kBatchRows; done <= transactions; done += kBatchRows) {
-    const auto batch = next_batch(id, ledger.head(), transcript);
+    while (coming.size() < kBatchesAhead) coming.push_back(arrive());
+    const auto batch = coming.front().get();
+    coming.pop_front();
     replaying += timed(CLOCK_THREAD_CPUTIME_ID, [&] { ledger.apply(batch); });
     if (done % kSealRows != 0) continue;
     const double closing = timed(CLOCK_THREAD_CPUTIME_ID, [&] {
@@ -128,11 +142,14 @@ void replay(KeptStore& store, uint64_t transactions, const ledger::Transcript& t
     longest_close = std::max(longest_close, closing);
   }
   PLEDGER_CHECK(ledger.end() == transactions + 1);
+  fmt::print("{:.0f} transactions a second\n",
+             transactions / (seconds_of(CLOCK_MONOTONIC) - began));
   store.settle();
   const double scale = 1e6 / transactions;
-  fmt::print("CPU us/tx: replay {:.2f}, background {:.2f}; longest closing of a seal {:.2f} ms\n",
-             replaying * scale, (background_seconds() - background_before) * scale,
-             longest_close * 1e3);
+  fmt::print(
+      "CPU us/tx: replay {:.2f}, preparing and background {:.2f}; longest closing of a seal {:.2f} "
+      "ms\n",
+      replaying * scale, (background_seconds() - background_before) * scale, longest_close * 1e3);
 }
 
 }  // namespace
@@ -144,6 +161,7 @@ int main(int argc, char** argv) {
   std::filesystem::path folder;
   uint64_t fill_millions = 0;
   uint64_t thousands = 2000;
+  size_t filter_mib = pledger::store::NullifierSizes{}.filter_budget_bytes >> 20;
   bool bulk = false;
   bool bare = false;
   app.add_option("folder", folder)->required();
@@ -151,11 +169,13 @@ int main(int argc, char** argv) {
   app.add_flag("--bulk", bulk, "Fill as ageing does, not in the lots of a running validator");
   app.add_option("--replay", thousands, "Thousands of transactions")->capture_default_str();
   app.add_flag("--bare", bare, "Leave transcripts empty");
+  app.add_option("--filter-mib", filter_mib, "The memory for filters")->capture_default_str();
   CLI11_PARSE(app, argc, argv);
 
   std::optional<KeptStore> spent;
   const size_t fill_lot = bulk ? NullifierStore::kBulkEntries : NullifierStore::kRunEntries;
-  fmt::print("opened in {:.2f} s\n", timed(CLOCK_MONOTONIC, [&] { spent.emplace(folder); }));
+  fmt::print("opened in {:.2f} s\n",
+             timed(CLOCK_MONOTONIC, [&] { spent.emplace(folder, filter_mib); }));
   if (fill_millions > 0) {
     const double seconds =
         timed(CLOCK_MONOTONIC, [&] { spent->fill(fill_millions * 1'000'000, fill_lot); });

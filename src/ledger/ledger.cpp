@@ -14,6 +14,15 @@
 
 namespace pledger::ledger {
 
+namespace {
+
+SpentHash with(SpentHash hash, std::span<const SpentEntry> entries) {
+  for (const auto& [nullifier, spend] : entries) hash.add(shortened(nullifier), spend);
+  return hash;
+}
+
+}  // namespace
+
 class Ledger::State {
  public:
   State(const LedgerId& ledger, SpentSet& spent_set) : id(ledger), spent(spent_set) {}
@@ -57,6 +66,7 @@ class Ledger::State {
     if (format() != before) window.drop_older_roots();
     keys.advance();
     frontier = grown;
+    sealed_spent = unsealed_spent;
     head = header;
   }
 
@@ -90,6 +100,8 @@ class Ledger::State {
 
   const LedgerId id;
   SpentSet& spent;
+  SpentHash sealed_spent;
+  SpentHash unsealed_spent;  // With the sealed.
   SealHeader head;
   Frontier frontier;
   Window window;
@@ -104,7 +116,7 @@ class Ledger::State {
     const std::span<const Nullifier> spends = prepared.transactions.front().spends;
     // First, or a late retry of a committed spend would look like a failure.
     const std::optional<Spend> first = spent.find(spends.front());
-    if (first && first->id == prepared.id) return {Verdict::committed, first->position};
+    if (first && first->id == shortened(prepared.id)) return {Verdict::committed, first->position};
     if (const Receipt* earlier = window.refusal_of(prepared.id)) return *earlier;
 
     std::span<const crypto::Ciphertext> addends = prepared.addends;
@@ -156,7 +168,11 @@ class Ledger::State {
     }
     fields.keep();
     Position position = draft.end();
-    for (const auto& effects : prepared.transactions) spent.add(spends_of(effects, position++));
+    for (const auto& effects : prepared.transactions) {
+      const auto entries = spends_of(effects, position++);
+      spent.add(entries);
+      unsealed_spent = with(unsealed_spent, entries);
+    }
     add_keys(transactions_of(prepared.record), head.number + 1);
     draft.add(prepared);
     return {Verdict::committed, draft.end() - 1};
@@ -179,6 +195,7 @@ Ledger::Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoi
   if (!checkpoint) return;
   state_->head = checkpoint->header;
   state_->frontier = checkpoint->frontier;
+  state_->sealed_spent = state_->unsealed_spent = checkpoint->spent;
   state_->window = Window(checkpoint->header.number, checkpoint->window, checkpoint->refusals);
   state_->fields.advance(checkpoint->fields);
   state_->keys = RecentKeys(head().number);
@@ -239,6 +256,7 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
                     .closed_at = closed_at,
                     .unix_time_ms = std::max(unix_time_ms, head().unix_time_ms)};
   Draft& draft = state_->draft;
+  if (draft.format() != Format::v1) header.spent = state_->unsealed_spent;
   const std::vector<FieldChange> changes = state_->fields.unsealed_changes();
   SealFiles files = draft.close(header, changes);
   state_->advance(header, draft.frontier(), changes, draft.refusals());
@@ -258,6 +276,11 @@ Result<> Ledger::absorb(const Seal& seal) {
   }
   const auto spends = spends_of(seal);
   PLEDGER_TRY(spends);
+  const SpentHash spent = with(state_->sealed_spent, *spends);
+  if (header.format != Format::v1 && header.spent != spent) {
+    return fail("diverged", fmt::format("seal {} follows other nullifiers", header.number));
+  }
+  state_->unsealed_spent = spent;
   if (end() > head().end) {
     state_->spent.forget_from(head().end);
     state_->keys.forget_unsealed();
@@ -282,7 +305,11 @@ Position Ledger::end() const { return state_->draft.end(); }
 const Fields& Ledger::sealed_fields() const { return state_->fields.sealed(); }
 
 Checkpoint Ledger::checkpoint() const {
-  return {head(), state_->frontier, state_->window.roots(), sealed_fields().entries(),
+  return {head(),
+          state_->frontier,
+          state_->sealed_spent,
+          state_->window.roots(),
+          sealed_fields().entries(),
           state_->window.sealed_refusals()};
 }
 

@@ -14,6 +14,7 @@ namespace pledger::ledger {
 struct Checkpoint {
   SealHeader header;
   Frontier frontier;
+  SpentHash spent;
   std::vector<Root> window;  // Oldest first.
   std::vector<FieldChange> fields;
   std::vector<Refusal> refusals;

@@ -5,6 +5,7 @@
 #include "base/result.h"
 #include "ledger/fields.h"
 #include "ledger/record.h"
+#include "ledger/spent_hash.h"
 
 namespace pledger::ledger {
 
@@ -27,16 +28,18 @@ struct SealHeader {
   SealNumber number = 0;
   SealHash previous;  // For seal 1, the ledger's id.
   LogPoint closed_at;
-  uint64_t unix_time_ms = 0;  // The leader's clock, never going back.
+  uint64_t unix_time_ms = 0;  // By a majority of the validators' clocks, never going back.
   Position end = 0;           // Records committed up to and including this seal.
   Root root;
   std::array<PartHash, kParts.size()> parts;
+  SpentHash spent;                 // Of every nullifier since the genesis. Zero in format 1.
   Format format = kCurrentFormat;  // Of its rows and files. Filler is always in format 1.
   bool operator==(const SealHeader&) const = default;
 
-  static void layout(auto& self, Format, auto&& fields) {
+  static void layout(auto& self, Format format, auto&& fields) {
     fields(self.number, self.previous, self.closed_at, self.unix_time_ms, self.end, self.root,
            self.parts);
+    if (format != Format::v1) fields(self.spent);
   }
 };
 

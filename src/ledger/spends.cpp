@@ -8,7 +8,7 @@ std::array<SpentEntry, kNullifiersPerTx> spends_of(const Prepared::Effects& effe
   for (size_t slot = 0; slot < entries.size(); ++slot) {
     entries[slot] = {effects.spends[slot], {position, std::nullopt}};
   }
-  entries.front().spend.id = effects.id;
+  entries.front().spend.id = shortened(effects.id);
   return entries;
 }
 

@@ -2,17 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "ledger/types.h"
+#include "ledger/spent_hash.h"
 
 namespace pledger::ledger {
-
-// Who used a nullifier. Only a transaction's first nullifier carries its id: that is how a resent
-// transaction finds its receipt, with no index of ids.
-struct Spend {
-  Position position = 0;
-  std::optional<RecordId> id;
-  bool operator==(const Spend&) const = default;
-};
 
 struct SpentEntry {
   Nullifier nullifier;
@@ -39,7 +31,7 @@ class MemorySpentSet final : public SpentSet {
   void forget_from(Position first) override;
 
  private:
-  absl::flat_hash_map<Nullifier, Spend> spends_;
+  absl::flat_hash_map<ShortNullifier, Spend> spends_;
 };
 
 }  // namespace pledger::ledger

@@ -21,6 +21,8 @@ class File {
   virtual Result<uint64_t> size() const = 0;
   // kDamaged if the file ends first, or the disk cannot read that part.
   virtual Result<Bytes> read(uint64_t offset, size_t size) const = 0;
+  // A hint that these bytes will soon be read. It starts to fetch them, and does not wait.
+  virtual void read_ahead(uint64_t /*offset*/, size_t /*size*/) const {}
   // Until `sync`, a power cut may keep any part of it. So may a failure.
   virtual Result<> write(uint64_t offset, ByteView bytes) = 0;
   // The same, for many bytes that will not be read soon. They reach the disk a little at a time,

@@ -7,31 +7,27 @@
 #include "base/check.h"
 #include "crypto/random.h"
 #include "store/names.h"
+#include "store/nullifier_transfer.h"
 
 namespace pledger::store {
 namespace {
 
-constexpr uint8_t kVersion = 1;
 // Saving comes before merging, to keep restarts short, until lookups would suffer.
 constexpr size_t kUrgentRuns = RunTree::kRunsPerMerge + 2;
 constexpr size_t kMaxUnsavedRuns = 12;
 // Far enough ahead to hide a miss in the cache, and near enough to be there still.
 constexpr size_t kPrefetchAhead = 8;
 
-struct CheckpointFile {
-  HashKey key;
-  std::vector<RunLabel> runs;
-  Bytes state;
-};
-
 }  // namespace
 
-Result<std::unique_ptr<NullifierStore>> NullifierStore::open(FileSystem& disk, size_t run_entries) {
-  std::unique_ptr<NullifierStore> store(new NullifierStore(disk, run_entries));
+Result<std::unique_ptr<NullifierStore>> NullifierStore::open(FileSystem& disk,
+                                                             const NullifierSizes& sizes) {
+  std::unique_ptr<NullifierStore> store(new NullifierStore(disk, sizes));
   if (const auto loaded = store->load(); !loaded) {
     if (!is_lost(loaded.error())) return fail(loaded.error());
     PLEDGER_TRY(erase(disk));
     store->hashes_ = RecentHashes(crypto::random<HashKey>());
+    store->adopt(RunTree({}, sizes.filter_budget_bytes));
   }
   PLEDGER_TRY(store->remove_unlisted_runs());
   return store;
@@ -40,23 +36,35 @@ Result<std::unique_ptr<NullifierStore>> NullifierStore::open(FileSystem& disk, s
 Result<> NullifierStore::erase(FileSystem& disk) { return disk.remove(kCheckpointName); }
 
 Result<> NullifierStore::load() {
-  auto file = load_checked<CheckpointFile>(disk_, kCheckpointName, kVersion);
+  auto file = NullifierCheckpoint::load(disk_);
   PLEDGER_TRY(file);
-  auto tree = RunTree::load(disk_, file->runs);
+  auto tree = RunTree::load(disk_, file->runs, sizes_.filter_budget_bytes);
   PLEDGER_TRY(tree);
   for (const RunLabel& label : file->runs) next_run_ = std::max(next_run_, label.number + 1);
   hashes_ = RecentHashes(file->key);
   saved_state_ = std::move(file->state);
-  tree_ = std::move(*tree);
-  has_merge_ = tree_.most_crowded().size() >= RunTree::kRunsPerMerge;
+  adopt(std::move(*tree));
   return {};
+}
+
+void NullifierStore::adopt(RunTree tree) {
+  has_merge_ = !tree.next_merge().runs.empty();
+  reads_disk_ = !tree.is_all_filtered();
+  auto shared = std::make_shared<const RunTree>(std::move(tree));
+  const std::lock_guard lock(mutex_);
+  std::swap(tree_, shared);  // The old one is freed after the lock.
+}
+
+std::shared_ptr<const RunTree> NullifierStore::shared_tree() const {
+  const std::lock_guard lock(mutex_);
+  return tree_;
 }
 
 Result<> NullifierStore::remove_unlisted_runs() {
   auto numbers = list_numbers(disk_, kRunPrefix);
   PLEDGER_TRY(numbers);
   absl::flat_hash_set<uint64_t> listed;
-  for (const RunLabel& label : tree_.labels()) listed.insert(label.number);
+  for (const RunLabel& label : tree_->labels()) listed.insert(label.number);
   std::erase_if(*numbers, [&](uint64_t number) { return listed.contains(number); });
   // Or a crash could bring back an older checkpoint, which needs them.
   if (!numbers->empty()) PLEDGER_TRY(disk_.sync_names());
@@ -71,7 +79,7 @@ void NullifierStore::foresee(std::span<const ledger::Nullifier> nullifiers) {
   for (const ledger::Nullifier& nullifier : nullifiers) {
     const uint64_t hash = hashes_.of(nullifier);
     active_.prefetch(hash);
-    tree_.prefetch(hash);
+    tree_->prefetch(hash);
   }
 }
 
@@ -80,9 +88,28 @@ std::optional<ledger::Spend> NullifierStore::find(const ledger::Nullifier& nulli
   if (auto spend = active_.find(wanted)) return spend;
   const std::lock_guard lock(mutex_);
   if (auto spend = frozen_ ? frozen_->unsaved.find(wanted) : std::nullopt) return spend;
-  const auto found = tree_.find(disk_, wanted);
+  const auto found = tree_->find(disk_, wanted);
   if (!found) throw NullifiersUnreadable(note_failure(found.error()).message);
   return *found;
+}
+
+void NullifierStore::read_ahead(std::span<const ledger::Nullifier> nullifiers) const {
+  const std::shared_ptr<const RunTree> tree = shared_tree();
+  for (const ledger::Nullifier& nullifier : nullifiers) {
+    tree->read_ahead(disk_, keyed_hash(hashes_.key(), nullifier.bytes.data()));
+  }
+}
+
+Result<Bytes> NullifierStore::export_piece(uint32_t index, uint32_t count, ledger::Position end) {
+  const auto range = range_of_piece(index, count);
+  PLEDGER_TRY(range);
+  for (;;) {
+    const std::shared_ptr<const RunTree> tree = shared_tree();
+    auto piece = read_piece(disk_, hashes_.key(), tree->runs(), *range, end);
+    if (piece) return piece;
+    // A merge may have removed a run meanwhile, which is no damage.
+    if (tree == shared_tree()) return fail(note_failure(piece.error()));
+  }
 }
 
 void NullifierStore::add(std::span<const ledger::SpentEntry> entries) {
@@ -103,7 +130,7 @@ void NullifierStore::forget_from(ledger::Position first) {
 
 void NullifierStore::freeze(Bytes state) {
   PLEDGER_CHECK(!has_frozen_);
-  UnsavedEntries next(room_for(std::max<size_t>(added_, run_entries_)));
+  UnsavedEntries next(room_for(std::max<size_t>(added_, sizes_.run_entries)));
   auto frozen =
       std::make_unique<Frozen>(Frozen{std::exchange(active_, std::move(next)), std::move(state)});
   added_ = 0;
@@ -113,22 +140,21 @@ void NullifierStore::freeze(Bytes state) {
 }
 
 bool NullifierStore::overloaded() const {
-  return has_frozen_ && added_ >= kMaxUnsavedRuns * run_entries_;
+  return has_frozen_ && added_ >= kMaxUnsavedRuns * sizes_.run_entries;
 }
 
 Result<> NullifierStore::maintain(const std::function<Result<>()>& before_saving) {
   if (damaged_) return damaged("the set of nullifiers");
-  const RunTree::Runs& crowded = tree_.most_crowded();
-  if (has_frozen_ && crowded.size() < kUrgentRuns) {
+  if (has_frozen_ && tree_->crowding() < kUrgentRuns) {
     if (before_saving) PLEDGER_TRY(before_saving());
     return save_frozen();
   }
-  if (crowded.size() < RunTree::kRunsPerMerge) return {};
-  return merge({crowded.begin(), crowded.begin() + RunTree::kRunsPerMerge});
+  const RunTree::Merge due = tree_->next_merge();
+  return due.runs.empty() ? Result<>{} : merge(due);
 }
 
 Result<> NullifierStore::save_frozen() {
-  PLEDGER_TRY(extend(tree_.runs(), {}, frozen_->unsaved.entries(), frozen_->state));
+  PLEDGER_TRY(extend(tree_->runs(), {frozen_->unsaved.entries()}, frozen_->state));
   std::unique_lock lock(mutex_);
   const std::unique_ptr<Frozen> saved = std::move(frozen_);
   lock.unlock();
@@ -137,55 +163,53 @@ Result<> NullifierStore::save_frozen() {
   return {};
 }
 
-Result<> NullifierStore::merge(const RunTree::Runs& runs) {
-  RunTree::Runs rest = tree_.runs();
+Result<> NullifierStore::merge(const RunTree::Merge& due) {
+  RunTree::Runs rest = tree_->runs();
   std::vector<Bytes> packed;
   std::vector<PackedEntry> entries;
-  entries.reserve(runs.size() * room_for(runs.front()->label().entries));
-  for (const auto& run : runs) {
+  size_t total = 0;
+  for (const auto& run : due.runs) total += run->label().entries;
+  entries.reserve(total);
+  for (const auto& run : due.runs) {
     auto content = run->read_entries(disk_);
     if (!content) return fail(note_failure(content.error()));
     unpack_into(entries, hashes_.key(), packed.emplace_back(std::move(*content)));
     std::erase(rest, run);
   }
-  PLEDGER_TRY(extend(std::move(rest), runs.front()->label().range, entries, saved_state_));
+  const Run& any = *due.runs.front();
+  const Lot lot{entries, any.label().range, any.has_filter(), due.splits};
+  PLEDGER_TRY(extend(std::move(rest), lot, saved_state_));
   return remove_unlisted_runs();
 }
 
-// Makes these runs, with the entries added, the current tree, on disk and then in memory.
-Result<> NullifierStore::extend(RunTree::Runs runs, HashRange range,
-                                std::span<const PackedEntry> entries, const Bytes& state) {
-  auto saved = write_runs(runs, range, entries).and_then([&] { return disk_.sync_names(); });
-  RunTree tree(std::move(runs));
-  if (saved) {
-    saved = save_checked(disk_, kCheckpointName, kVersion,
-                         CheckpointFile{hashes_.key(), tree.labels(), state});
-  }
+// Makes these runs, with the lot added, the current tree, on disk and then in memory.
+Result<> NullifierStore::extend(RunTree::Runs runs, const Lot& lot, const Bytes& state) {
+  auto saved = write_runs(runs, lot);
+  RunTree tree(std::move(runs), sizes_.filter_budget_bytes);
+  if (saved) saved = NullifierCheckpoint{hashes_.key(), tree.labels(), state}.save(disk_);
   if (!saved) {
     if (saved.error().code == kDiskFull) PLEDGER_TRY(remove_unlisted_runs());
     return saved;
   }
-  has_merge_ = tree.most_crowded().size() >= RunTree::kRunsPerMerge;
-  const std::lock_guard lock(mutex_);
-  std::swap(tree_, tree);
+  adopt(std::move(tree));
   return {};
 }
 
 // Many entries go straight to deep ranges. So the further a bulk load runs ahead of the disk, the
 // fewer times it is merged.
-Result<> NullifierStore::write_runs(RunTree::Runs& runs, HashRange range,
-                                    std::span<const PackedEntry> entries) {
-  if (entries.empty()) return {};
-  if (entries.size() <= 2 * run_entries_) {
-    return Run::write(disk_, next_run_++, range, entries).map([&](Run run) {
-      runs.push_back(std::make_shared<const Run>(std::move(run)));
-    });
+Result<> NullifierStore::write_runs(RunTree::Runs& runs, const Lot& lot) {
+  if (lot.entries.empty()) return {};
+  if (!lot.splits && lot.entries.size() <= sizes_.most_run_entries()) {
+    return Run::write(disk_, next_run_++, lot.range, lot.entries, lot.with_filter)
+        .map([&](Run run) { runs.push_back(std::make_shared<const Run>(std::move(run))); });
   }
   std::array<std::vector<PackedEntry>, 4> quarters;
-  for (auto& quarter : quarters) quarter.reserve(entries.size() * 9 / 32);
-  for (const PackedEntry& entry : entries) quarters[range.part_of(entry.hash, 4)].push_back(entry);
+  for (auto& quarter : quarters) quarter.reserve(lot.entries.size() * 9 / 32);
+  for (const PackedEntry& entry : lot.entries) {
+    quarters[lot.range.part_of(entry.hash, 4)].push_back(entry);
+  }
   for (uint32_t quarter = 0; quarter < quarters.size(); ++quarter) {
-    PLEDGER_TRY(write_runs(runs, range.child(quarter), quarters[quarter]));
+    PLEDGER_TRY(write_runs(runs, {quarters[quarter], lot.range.child(quarter), lot.with_filter}));
   }
   return {};
 }

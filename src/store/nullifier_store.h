@@ -6,6 +6,7 @@
 #include <mutex>
 #include <stdexcept>
 
+#include "store/nullifier_checkpoint.h"
 #include "store/run_tree.h"
 #include "store/unsaved_entries.h"
 
@@ -20,13 +21,13 @@ class NullifiersUnreadable : public std::runtime_error {
 // One thread may find, add and freeze, while another maintains.
 class NullifierStore final : public ledger::SpentSet {
  public:
-  static constexpr size_t kRunEntries = 640'000;  // Their filter just fits one huge page.
+  static constexpr size_t kRunEntries = NullifierSizes{}.run_entries;
   // Freezing this many at once writes deep runs directly, which halves what a bulk load writes.
   static constexpr size_t kBulkEntries = 15 * kRunEntries;
 
-  // Starts empty if the checkpoint or a run's filter is missing or damaged.
+  // Starts empty if the checkpoint, a run or a filter is missing or damaged, or of version 1.
   static Result<std::unique_ptr<NullifierStore>> open(FileSystem& disk,
-                                                      size_t run_entries = kRunEntries);
+                                                      const NullifierSizes& sizes = {});
   // Makes the next `open` start empty.
   static Result<> erase(FileSystem& disk);
 
@@ -38,6 +39,14 @@ class NullifierStore final : public ledger::SpentSet {
   std::optional<ledger::Spend> find(const ledger::Nullifier& nullifier) override;
   void add(std::span<const ledger::SpentEntry> entries) override;
   void forget_from(ledger::Position first) override;  // Never back past a `freeze`.
+
+  // These three may be called from any thread.
+  // Whether some runs have no filter, so that lookups go to the disk.
+  bool reads_disk() const { return reads_disk_; }
+  // Starts the reads that `find` will need for these, and does not wait for them.
+  void read_ahead(std::span<const ledger::Nullifier> nullifiers) const;
+  // For NullifierImport: the saved entries from before position `end`, in one of `count` parts.
+  Result<Bytes> export_piece(uint32_t index, uint32_t count, ledger::Position end);
 
   size_t added_since_freeze() const { return added_; }
   bool has_frozen() const { return has_frozen_; }
@@ -54,34 +63,44 @@ class NullifierStore final : public ledger::SpentSet {
     UnsavedEntries unsaved;
     Bytes state;
   };
+  // Entries to be written as one run, or as several if they are many.
+  struct Lot {
+    std::span<const PackedEntry> entries;
+    HashRange range;
+    bool with_filter = true;
+    bool splits = false;
+  };
 
-  NullifierStore(FileSystem& disk, size_t run_entries)
-      : disk_(disk), run_entries_(run_entries), active_(room_for(run_entries)) {}
+  NullifierStore(FileSystem& disk, const NullifierSizes& sizes)
+      : disk_(disk), sizes_(sizes), active_(room_for(sizes.run_entries)) {}
   static size_t room_for(size_t entries) { return entries + entries / 8; }
   Result<> load();
   Result<> remove_unlisted_runs();
   Result<> save_frozen();
-  Result<> merge(const RunTree::Runs& runs);
-  Result<> extend(RunTree::Runs runs, HashRange range, std::span<const PackedEntry> entries,
-                  const Bytes& state);
-  Result<> write_runs(RunTree::Runs& runs, HashRange range, std::span<const PackedEntry> entries);
+  Result<> merge(const RunTree::Merge& due);
+  Result<> extend(RunTree::Runs runs, const Lot& lot, const Bytes& state);
+  Result<> write_runs(RunTree::Runs& runs, const Lot& lot);
+  void adopt(RunTree tree);
+  std::shared_ptr<const RunTree> shared_tree() const;
   Error note_failure(Error error);
 
   FileSystem& disk_;
-  const size_t run_entries_;
+  const NullifierSizes sizes_;
   RecentHashes hashes_{HashKey{}};
   UnsavedEntries active_;
 
   Bytes saved_state_;
   uint64_t next_run_ = 1;
 
-  std::mutex mutex_;  // Held to change these two, and to read them while `maintain` may run.
+  mutable std::mutex
+      mutex_;  // Held to change these two, and to read them while `maintain` may run.
   std::unique_ptr<Frozen> frozen_;
-  RunTree tree_;
+  std::shared_ptr<const RunTree> tree_;
 
   std::atomic<size_t> added_ = 0;
   std::atomic<bool> has_frozen_ = false;
   std::atomic<bool> has_merge_ = false;
+  std::atomic<bool> reads_disk_ = false;
   std::atomic<bool> damaged_ = false;
 };
 

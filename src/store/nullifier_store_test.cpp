@@ -3,50 +3,78 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 #include <thread>
 
-#include "crypto/hash.h"
 #include "store/memory_file_system.h"
 #include "store/names.h"
+#include "store/sample_entries.h"
 
 namespace pledger::store {
 namespace {
 
 constexpr size_t kRunEntries = 50;
 
-// All share their first 24 bytes, which is far more than a client could grind.
-ledger::SpentEntry entry(uint64_t serial) {
-  ledger::SpentEntry made{.spend = {.position = serial * 0x1234'5678 % (uint64_t{1} << 48)}};
-  std::memcpy(made.nullifier.bytes.data() + 24, &serial, sizeof serial);
-  if (serial % 6 == 0) made.spend.id = crypto::hash<ledger::RecordId>("test", serial);
-  return made;
-}
+constexpr NullifierSizes kSizes{.run_entries = kRunEntries};
 
-std::vector<ledger::SpentEntry> entries(uint64_t from, uint64_t to) {
-  std::vector<ledger::SpentEntry> made;
-  for (uint64_t serial = from; serial < to; ++serial) made.push_back(entry(serial));
-  return made;
-}
+using sample::entries;
+using sample::entry;
+using sample::expect_holds;
+using sample::fill;
+using sample::settle;
 
-// Of the serials from `from` to `to`, exactly those below `held` are found.
-void expect_holds(NullifierStore& store, uint64_t held, uint64_t from, uint64_t to) {
-  for (uint64_t serial = from; serial < to; ++serial) {
-    const auto [nullifier, spend] = entry(serial);
-    if (serial % 2 == 0) store.foresee({&nullifier, 1});
-    ASSERT_TRUE(store.find(nullifier) == (serial < held ? std::optional(spend) : std::nullopt))
-        << serial << " of " << held << " held";
+// Counts the pages that are read, and remembers those that were read ahead.
+class CountingDisk final : public FileSystem {
+ public:
+  Result<std::unique_ptr<File>> open(const std::string& name, Open mode) override {
+    return inner_.open(name, mode).map([&](std::unique_ptr<File> file) -> std::unique_ptr<File> {
+      return std::make_unique<Counted>(*this, name, std::move(file));
+    });
   }
-}
+  Result<std::vector<std::string>> list(std::string_view prefix) override {
+    return inner_.list(prefix);
+  }
+  Result<> rename(const std::string& from, const std::string& to) override {
+    return inner_.rename(from, to);
+  }
+  Result<> remove(const std::string& name) override { return inner_.remove(name); }
+  Result<> sync_names() override { return inner_.sync_names(); }
+  Result<uint64_t> free_bytes() override { return inner_.free_bytes(); }
 
-void settle(NullifierStore& store) {
-  while (store.needs_maintenance()) ASSERT_TRUE(store.maintain());
-}
+  size_t reads = 0;
+  size_t unforeseen_reads = 0;
+  std::set<std::pair<std::string, uint64_t>> foreseen;
+
+ private:
+  struct Counted final : File {
+    Counted(CountingDisk& owner, std::string path, std::unique_ptr<File> opened)
+        : disk(owner), name(std::move(path)), file(std::move(opened)) {}
+    Result<uint64_t> size() const override { return file->size(); }
+    Result<Bytes> read(uint64_t offset, size_t size) const override {
+      ++disk.reads;
+      disk.unforeseen_reads += !disk.foreseen.contains({name, offset});
+      return file->read(offset, size);
+    }
+    void read_ahead(uint64_t offset, size_t) const override { disk.foreseen.emplace(name, offset); }
+    Result<> write(uint64_t offset, ByteView bytes) override { return file->write(offset, bytes); }
+    Result<> sync() override { return file->sync(); }
+
+    CountingDisk& disk;
+    std::string name;
+    std::unique_ptr<File> file;
+  };
+
+  MemoryFileSystem inner_;
+};
 
 TEST(NullifierStore, IsExactThroughAnyMixOfSavesMergesAndPowerCuts) {
-  for (uint64_t seed = 0; seed < 4; ++seed) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    // Half of the seeds have room for all their filters, and the rest for few or none.
+    const NullifierSizes sizes{kRunEntries,
+                               seed < 4 ? kSizes.filter_budget_bytes : (seed - 4) * 4000};
     std::mt19937_64 random(seed);
     MemoryFileSystem disk;
-    auto store = NullifierStore::open(disk, kRunEntries).value();
+    auto store = NullifierStore::open(disk, sizes).value();
     uint64_t held = 0;
     for (int step = 0; step < 400; ++step) {
       const uint64_t more = random() % (step % 50 == 0 ? 1000 : 60);
@@ -58,7 +86,7 @@ TEST(NullifierStore, IsExactThroughAnyMixOfSavesMergesAndPowerCuts) {
       }
       if (random() % 40 == 0) {
         disk.cut_power(random());
-        store = NullifierStore::open(disk, kRunEntries).value();
+        store = NullifierStore::open(disk, sizes).value();
         held = decode<uint64_t>(store->saved_state()).value_or(0);
       }
       const uint64_t from = random() % (held + 1);
@@ -71,19 +99,19 @@ TEST(NullifierStore, IsExactThroughAnyMixOfSavesMergesAndPowerCuts) {
 
 TEST(NullifierStore, ForgottenEntriesAreNeitherFoundNorSaved) {
   MemoryFileSystem disk;
-  const auto store = NullifierStore::open(disk, kRunEntries).value();
+  const auto store = NullifierStore::open(disk, kSizes).value();
   store->add(entries(0, 3000));
   store->forget_from(entry(20).spend.position);
   expect_holds(*store, 20, 0, 3000);
   store->add(entries(20, 40));
   store->freeze({});
   settle(*store);
-  expect_holds(*NullifierStore::open(disk, kRunEntries).value(), 40, 0, 3000);
+  expect_holds(*NullifierStore::open(disk, kSizes).value(), 40, 0, 3000);
 }
 
 TEST(NullifierStore, GroundNullifiersSpreadEvenly) {
   MemoryFileSystem disk;
-  const auto store = NullifierStore::open(disk, 1000).value();
+  const auto store = NullifierStore::open(disk, {.run_entries = 1000}).value();
   store->add(entries(0, 16'000));
   store->freeze({});
   settle(*store);
@@ -108,6 +136,42 @@ TEST(NullifierStore, ANewNullifierAlmostNeverCostsARead) {
   EXPECT_LT(reads, 10);
 }
 
+TEST(NullifierStore, BeyondTheBudgetForFiltersALookupIsOneReadThatStartsEarly) {
+  constexpr NullifierSizes kTight{.run_entries = 2000, .filter_budget_bytes = 60'000};
+  constexpr uint64_t kHeld = 200'000;
+  constexpr uint64_t kLookups = 5000;
+  CountingDisk disk;
+  const auto store = NullifierStore::open(disk, kTight).value();
+  fill(*store, 0, kHeld, kTight.run_entries);
+  size_t filters = 0;
+  const auto checkpoint = NullifierCheckpoint::load(disk).value();
+  for (const RunLabel& label : checkpoint.runs) filters += filter_bytes(label);
+  EXPECT_LE(filters, kTight.filter_budget_bytes);
+  EXPECT_GT(filters, 0);
+
+  disk.reads = disk.unforeseen_reads = 0;
+  for (const auto& fresh : entries(kHeld, kHeld + kLookups)) {
+    disk.foreseen.clear();
+    store->read_ahead({&fresh.nullifier, 1});
+    EXPECT_EQ(store->find(fresh.nullifier), std::nullopt);
+  }
+  EXPECT_GE(disk.reads, kLookups);
+  EXPECT_LT(disk.reads, kLookups * 106 / 100);
+  EXPECT_LT(disk.unforeseen_reads, kLookups * 6 / 100);
+  expect_holds(*store, kHeld, 0, kHeld);
+}
+
+TEST(NullifierStore, OpensUnderALowerBudgetThanItWasWrittenWith) {
+  MemoryFileSystem disk;
+  fill(*NullifierStore::open(disk, kSizes).value(), 0, 3150, kRunEntries);
+  const auto store = NullifierStore::open(disk, {kRunEntries, 0}).value();
+  EXPECT_TRUE(store->reads_disk());
+  expect_holds(*store, 3150, 0, 3200);
+  EXPECT_TRUE(store->needs_maintenance());
+  settle(*store);
+  expect_holds(*store, 3150, 0, 3200);
+}
+
 TEST(NullifierStore, AFullSizeRunIsLoadedAgain) {
   constexpr uint64_t kHeld = NullifierStore::kRunEntries;
   MemoryFileSystem disk;
@@ -120,7 +184,7 @@ TEST(NullifierStore, AFullSizeRunIsLoadedAgain) {
 
 TEST(NullifierStore, AMergeDoesNotPassDamageOn) {
   MemoryFileSystem disk;
-  const auto store = NullifierStore::open(disk, kRunEntries).value();
+  const auto store = NullifierStore::open(disk, kSizes).value();
   for (uint64_t lot = 0; lot < RunTree::kRunsPerMerge; ++lot) {
     store->add(entries(lot * kRunEntries, (lot + 1) * kRunEntries));
     store->freeze(encode(lot));
@@ -134,7 +198,7 @@ TEST(NullifierStore, AMergeDoesNotPassDamageOn) {
 
 TEST(NullifierStore, AnswersWhileAnotherThreadMaintainsIt) {
   MemoryFileSystem disk;
-  const auto store = NullifierStore::open(disk, kRunEntries).value();
+  const auto store = NullifierStore::open(disk, kSizes).value();
   const std::jthread maintainer([&](const std::stop_token& stop) {
     for (; !stop.stop_requested(); std::this_thread::yield()) settle(*store);
   });

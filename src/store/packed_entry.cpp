@@ -6,19 +6,19 @@
 namespace pledger::store {
 namespace {
 
-constexpr size_t kPositionAt = ledger::Nullifier::kSize;
+constexpr size_t kPositionAt = ledger::ShortNullifier::kSize;
 constexpr size_t kPositionBytes = ledger::kTreeDepth / 8;
 constexpr size_t kFlagAt = kPositionAt + kPositionBytes;
 constexpr size_t kIdAt = kFlagAt + 1;
 
-constexpr size_t entry_bytes(bool has_id) { return kIdAt + (has_id ? ledger::RecordId::kSize : 0); }
+constexpr size_t entry_bytes(bool has_id) { return kIdAt + (has_id ? ledger::ShortId::kSize : 0); }
 static_assert(entry_bytes(true) == kMaxPackedBytes);
 
 }  // namespace
 
 uint64_t keyed_hash(const HashKey& key, const uint8_t* nullifier) {
   uint64_t hash = 0;
-  crypto_shorthash(reinterpret_cast<uint8_t*>(&hash), nullifier, ledger::Nullifier::kSize,
+  crypto_shorthash(reinterpret_cast<uint8_t*>(&hash), nullifier, ledger::ShortNullifier::kSize,
                    key.bytes.data());
   return hash;
 }
@@ -39,11 +39,17 @@ uint64_t RecentHashes::of(const ledger::Nullifier& nullifier) {
 
 ByteView PackedEntry::bytes() const { return {start, entry_bytes(start[kFlagAt] != 0)}; }
 
+ledger::ShortNullifier PackedEntry::nullifier() const {
+  ledger::ShortNullifier nullifier;
+  std::memcpy(nullifier.bytes.data(), start, nullifier.bytes.size());
+  return nullifier;
+}
+
 ledger::Spend PackedEntry::spend() const {
   ledger::Spend spend;
   std::memcpy(&spend.position, start + kPositionAt, kPositionBytes);
   if (start[kFlagAt] != 0) {
-    std::memcpy(spend.id.emplace().bytes.data(), start + kIdAt, ledger::RecordId::kSize);
+    std::memcpy(spend.id.emplace().bytes.data(), start + kIdAt, ledger::ShortId::kSize);
   }
   return spend;
 }
@@ -53,11 +59,17 @@ const uint8_t* append_packed(Bytes& packed, const ledger::SpentEntry& entry) {
   const size_t start = packed.size();
   packed.resize(start + entry_bytes(spend.id.has_value()));
   uint8_t* out = &packed[start];
-  std::memcpy(out, nullifier.bytes.data(), ledger::Nullifier::kSize);
+  std::memcpy(out, nullifier.bytes.data(), ledger::ShortNullifier::kSize);
   std::memcpy(out + kPositionAt, &spend.position, kPositionBytes);
   out[kFlagAt] = spend.id.has_value();
-  if (spend.id) std::memcpy(out + kIdAt, spend.id->bytes.data(), ledger::RecordId::kSize);
+  if (spend.id) std::memcpy(out + kIdAt, spend.id->bytes.data(), ledger::ShortId::kSize);
   return out;
+}
+
+bool is_whole_entries(ByteView packed) {
+  size_t at = 0;
+  while (at + kIdAt <= packed.size()) at += entry_bytes(packed[at + kFlagAt] != 0);
+  return at == packed.size();
 }
 
 void unpack_into(std::vector<PackedEntry>& entries, const HashKey& key, ByteView packed) {

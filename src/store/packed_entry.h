@@ -1,4 +1,4 @@
-// A spent nullifier as it is stored: its 32 bytes, 6 of position, and a flag for 32 more of id.
+// A spent nullifier as it is stored: its first 16 bytes, 6 of position, and a flag for 16 of id.
 #pragma once
 
 #include "ledger/spent_set.h"
@@ -29,19 +29,22 @@ struct PackedEntry {
   const uint8_t* start = nullptr;
 
   ByteView bytes() const;
+  ledger::ShortNullifier nullifier() const;
   ledger::Spend spend() const;
 
   bool operator==(const PackedEntry& other) const {
-    return hash == other.hash && std::memcmp(start, other.start, ledger::Nullifier::kSize) == 0;
+    return hash == other.hash &&
+           std::memcmp(start, other.start, ledger::ShortNullifier::kSize) == 0;
   }
 };
 
-inline constexpr size_t kMaxPackedBytes = 71;
+inline constexpr size_t kMaxPackedBytes = 39;
 
 // Returns where the entry starts.
 const uint8_t* append_packed(Bytes& packed, const ledger::SpentEntry& entry);
 
-// Both take entries back to back.
+// These take entries back to back. Only the first is safe on bytes that may be damaged.
+bool is_whole_entries(ByteView packed);
 void unpack_into(std::vector<PackedEntry>& entries, const HashKey& key, ByteView packed);
 std::optional<ledger::Spend> find_packed(ByteView packed, const PackedEntry& wanted);
 

@@ -68,6 +68,10 @@ class PosixFile final : public File {
     return bytes;
   }
 
+  void read_ahead(uint64_t offset, size_t size) const override {
+    ::posix_fadvise(descriptor_.get(), offset, size, POSIX_FADV_WILLNEED);
+  }
+
   Result<> write(uint64_t offset, ByteView bytes) override {
     for (size_t done = 0; done < bytes.size();) {
       const ssize_t count =

@@ -5,16 +5,33 @@
 namespace pledger::store {
 namespace {
 
-constexpr uint8_t kVersion = 1;
-constexpr uint32_t kPagesOffset = sizeof kVersion;
-constexpr size_t kEntriesPerPage = 64;
+constexpr uint8_t kVersion = 2;
+// Fuller pages would take less disk, and more of them would overflow and cost a second read.
+constexpr size_t kFillPercent = 85;
 // The log shares the disk, and its next sync waits for whatever is in flight. A run is read again
 // by lookups and merges, so it goes through the page cache and not by `write_bulk`.
 constexpr size_t kBytesPerSync = 2 << 20;
 
-template <class T>
-std::span<uint8_t> memory_of(std::span<T> items) {
-  return {reinterpret_cast<uint8_t*>(items.data()), items.size_bytes()};
+// As it is stored. An entry that does not fit its home page goes to the next one with room.
+struct Page {
+  Checksum checksum;  // Of the rest.
+  uint8_t version;
+  uint8_t overflows;  // Whether an entry was passed on from here to the next page.
+  uint16_t used;
+  std::array<uint8_t, 4088> content;
+
+  Checksum expected_checksum(uint64_t run, size_t page) const {
+    return checksum_of({&version, sizeof(Page) - sizeof checksum}, run << 32 | page);
+  }
+};
+static_assert(sizeof(Page) == 4096);
+
+std::span<Page> pages_in(Bytes& bytes) {
+  return {reinterpret_cast<Page*>(bytes.data()), bytes.size() / sizeof(Page)};
+}
+
+std::span<uint8_t> memory_of(std::span<FilterBlock> blocks) {
+  return {reinterpret_cast<uint8_t*>(blocks.data()), blocks.size_bytes()};
 }
 
 Result<> write_gently(File& file, std::initializer_list<ByteView> pieces) {
@@ -34,88 +51,106 @@ Result<> write_gently(File& file, std::initializer_list<ByteView> pieces) {
 
 }  // namespace
 
+size_t filter_bytes(const RunLabel& label) {
+  return label.filter_checksum ? filter_blocks_for(label.entries) * sizeof(FilterBlock) : 0;
+}
+
 Run::Run(const RunLabel& label)
-    : label_(label),
-      pages_(label.entries / kEntriesPerPage + 1),
-      filter_(filter_blocks_for(label.entries)) {}
+    : label_(label), filter_(filter_bytes(label) / sizeof(FilterBlock)) {}
+
+Run Run::without_filter() const {
+  RunLabel label = label_;
+  label.filter_checksum.reset();
+  return Run(label);
+}
 
 std::string Run::name() const { return numbered_name(kRunPrefix, label_.number); }
 
-ByteView Run::page_in(ByteView all_pages, size_t page) const {
-  return all_pages.subspan(page_start(page), pages_[page].end - page_start(page));
-}
-
-// A counting sort into pages. Within a page, order does not matter.
 Bytes Run::lay_out(std::span<const PackedEntry> entries) {
-  const HashRange range = label_.range;
+  size_t total = 0;
+  for (const PackedEntry& entry : entries) total += entry.bytes().size();
+  label_.home_pages = total * 100 / kFillPercent / sizeof Page::content + 1;
+  Bytes file(label_.home_pages * sizeof(Page));
   const std::span<FilterBlock> blocks = filter_.items();
-  std::vector<uint32_t> cursors(pages_.size());
   for (const PackedEntry& entry : entries) {
-    cursors[range.part_of(entry.hash, pages_.size())] += entry.bytes().size();
-    blocks[range.part_of(entry.hash, blocks.size())].add(FilterBlock::of(entry.hash));
-  }
-  for (size_t page = 0; page < pages_.size(); ++page) {
-    pages_[page].end = page_start(page) + cursors[page];
-    cursors[page] = page_start(page);
-  }
-  Bytes content(pages_.back().end);
-  for (const PackedEntry& entry : entries) {
-    uint32_t& cursor = cursors[range.part_of(entry.hash, pages_.size())];
     const ByteView bytes = entry.bytes();
-    std::memcpy(content.data() + cursor, bytes.data(), bytes.size());
-    cursor += bytes.size();
+    size_t at = home_of(entry.hash);
+    while (pages_in(file)[at].used + bytes.size() > sizeof Page::content) {
+      pages_in(file)[at].overflows = 1;
+      if (++at == pages_in(file).size()) file.resize(file.size() + sizeof(Page));
+    }
+    Page& page = pages_in(file)[at];
+    std::ranges::copy(bytes, page.content.begin() + page.used);
+    page.used += bytes.size();
+    if (has_filter()) {
+      blocks[label_.range.part_of(entry.hash, blocks.size())].add(FilterBlock::of(entry.hash));
+    }
   }
-  for (size_t page = 0; page < pages_.size(); ++page) {
-    pages_[page].checksum = checksum_of(page_in(content, page));
+  for (Page& page : pages_in(file)) {
+    page.version = kVersion;
+    page.checksum = page.expected_checksum(label_.number, label_.pages++);
   }
-  return content;
+  return file;
 }
 
 Result<Run> Run::write(FileSystem& disk, uint64_t number, HashRange range,
-                       std::span<const PackedEntry> entries) {
-  Run run({.number = number, .range = range, .entries = static_cast<uint32_t>(entries.size())});
-  const Bytes content = run.lay_out(entries);
-  const ByteView table = memory_of<Page>(run.pages_);
+                       std::span<const PackedEntry> entries, bool with_filter) {
+  RunLabel label{
+      .number = number, .range = range, .entries = static_cast<uint32_t>(entries.size())};
+  if (with_filter) label.filter_checksum.emplace();
+  Run run(label);
+  const Bytes pages = run.lay_out(entries);
   const ByteView filter = memory_of(run.filter_.items());
-  run.label_.table_offset = kPagesOffset + content.size();
-  run.label_.table_checksum = checksum_of(table);
-  run.label_.filter_checksum = checksum_of(filter);
+  if (with_filter) run.label_.filter_checksum = checksum_of(filter);
   const auto file = disk.open(run.name(), Open::create);
   PLEDGER_TRY(file);
-  PLEDGER_TRY(write_gently(**file, {encode(kVersion), content, table, filter}));
+  PLEDGER_TRY(write_gently(**file, {pages, filter}));
   return run;
 }
 
 Result<Run> Run::load(FileSystem& disk, const RunLabel& label) {
   Run run(label);
-  const auto table = memory_of<Page>(run.pages_);
   const auto filter = memory_of(run.filter_.items());
-  const auto bytes = read_range(disk, run.name(), label.table_offset, table.size() + filter.size());
+  // Without a filter this reads nothing, and only shows that the file is there.
+  const auto bytes = read_range(disk, run.name(), label.pages * sizeof(Page), filter.size());
   PLEDGER_TRY(bytes);
-  std::memcpy(table.data(), bytes->data(), table.size());
-  std::memcpy(filter.data(), bytes->data() + table.size(), filter.size());
-  if (checksum_of(table) != label.table_checksum || checksum_of(filter) != label.filter_checksum) {
-    return damaged(run.name());
-  }
+  if (run.has_filter() && checksum_of(*bytes) != label.filter_checksum) return damaged(run.name());
+  std::ranges::copy(*bytes, filter.begin());
   return run;
 }
 
-Result<std::optional<ledger::Spend>> Run::find(FileSystem& disk, const PackedEntry& wanted) const {
-  const size_t page = label_.range.part_of(wanted.hash, pages_.size());
-  const uint32_t start = page_start(page);
-  const auto bytes = read_range(disk, name(), kPagesOffset + start, pages_[page].end - start);
-  PLEDGER_TRY(bytes);
-  if (checksum_of(*bytes) != pages_[page].checksum) return damaged(name());
-  return find_packed(*bytes, wanted);
+// The entries of these pages, and of those into which the last one overflows.
+Result<Bytes> Run::read_pages(FileSystem& disk, size_t first, size_t last) const {
+  Bytes packed;
+  packed.reserve((last - first + 1) * sizeof(Page));
+  for (size_t at = first; at <= last;) {
+    auto bytes = read_range(disk, name(), at * sizeof(Page), (last - at + 1) * sizeof(Page));
+    PLEDGER_TRY(bytes);
+    for (const Page& page : pages_in(*bytes)) {
+      if (page.checksum != page.expected_checksum(label_.number, at++)) return damaged(name());
+      packed.insert(packed.end(), page.content.begin(), page.content.begin() + page.used);
+    }
+    last += pages_in(*bytes).back().overflows;
+  }
+  return packed;
 }
 
-Result<Bytes> Run::read_entries(FileSystem& disk) const {
-  auto content = read_range(disk, name(), kPagesOffset, pages_.back().end);
-  PLEDGER_TRY(content);
-  for (size_t page = 0; page < pages_.size(); ++page) {
-    if (checksum_of(page_in(*content, page)) != pages_[page].checksum) return damaged(name());
-  }
-  return content;
+Result<std::optional<ledger::Spend>> Run::find(FileSystem& disk, const PackedEntry& wanted) const {
+  const size_t home = home_of(wanted.hash);
+  return read_pages(disk, home, home).map([&](const Bytes& packed) {
+    return find_packed(packed, wanted);
+  });
+}
+
+void Run::read_ahead(FileSystem& disk, uint64_t hash) const {
+  // If it fails, `find` will say why.
+  const auto file = disk.open(name(), Open::read);
+  if (file) (*file)->read_ahead(home_of(hash) * sizeof(Page), sizeof(Page));
+}
+
+Result<Bytes> Run::read_entries(FileSystem& disk, HashRange range) const {
+  if (range.depth <= label_.range.depth) return read_pages(disk, 0, label_.pages - 1);
+  return read_pages(disk, home_of(range.first()), home_of(range.last()));
 }
 
 }  // namespace pledger::store

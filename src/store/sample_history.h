@@ -8,7 +8,7 @@ namespace pledger::store::sample {
 
 // Small enough that a few seals fill segments, and split and merge runs.
 inline constexpr Sizes kTinySizes{
-    .segment_bytes = 8000, .checkpoint_nullifiers = 20, .run_nullifiers = 16};
+    .segment_bytes = 8000, .checkpoint_nullifiers = 20, .nullifiers = {.run_entries = 16}};
 
 struct History : ledger::sample::Chain {
   std::vector<ledger::Transaction> transactions;  // Transaction i has position i + 1.

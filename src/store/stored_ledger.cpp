@@ -34,7 +34,7 @@ Result<std::unique_ptr<StoredLedger>> StoredLedger::open(FileSystem& disk,
 Result<> StoredLedger::restore(FileSystem& disk) {
   ledger_.reset();
   nullifiers_.reset();
-  auto nullifiers = NullifierStore::open(disk, sizes_.run_nullifiers);
+  auto nullifiers = NullifierStore::open(disk, sizes_.nullifiers);
   PLEDGER_TRY(nullifiers);
   nullifiers_ = std::move(*nullifiers);
   std::optional<ledger::Checkpoint> checkpoint;

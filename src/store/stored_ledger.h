@@ -13,7 +13,7 @@ struct Sizes {
   // A checkpoint is due after this many nullifiers or seals, which bounds a restart's work.
   size_t checkpoint_nullifiers = NullifierStore::kRunEntries;
   uint64_t checkpoint_seals = 4096;
-  size_t run_nullifiers = NullifierStore::kRunEntries;
+  NullifierSizes nullifiers;
 };
 
 // It keeps no thread. One thread uses `ledger`, `keep` and `hold`; another calls `maintain`.
@@ -26,7 +26,8 @@ class StoredLedger {
   static Result<std::unique_ptr<StoredLedger>> open(FileSystem& disk, const ledger::LedgerId& id,
                                                     const Sizes& sizes = {});
 
-  ledger::Ledger& ledger() { return *ledger_; }  // It may throw NullifiersUnreadable.
+  ledger::Ledger& ledger() { return *ledger_; }          // It may throw NullifiersUnreadable.
+  NullifierStore& nullifiers() { return *nullifiers_; }  // For what any thread may call.
   Archive& archive() { return *archive_; }
 
   // Call it with each seal that the ledger has just founded, sealed or absorbed. It does not sync.

@@ -163,6 +163,7 @@ bool Replica::wants_bodies() const {
 }
 
 void Replica::body_held(const BodyId& id) {
+  replay_.read_ahead(bodies_.records_of(id));
   ordering_.unblock();
   proposer_.offer(id);
 }

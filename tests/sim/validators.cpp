@@ -21,7 +21,8 @@ validator::Policy draw_policy(Dice& dice) {
   policy.disk_reserve_bytes = dice.any_of({0, 10'000});
   policy.sizes.segment_bytes = dice.any_of({10'000, 100'000});
   policy.sizes.checkpoint_seals = dice.any_of({4, 16, 64});
-  policy.sizes.run_nullifiers = dice.any_of({100, 1000});
+  policy.sizes.nullifiers.run_entries = dice.any_of({100, 1000});
+  policy.sizes.nullifiers.filter_budget_bytes = dice.any_of({0, 600, 1 << 20});
   policy.order.max_in_flight = dice.any_of({4, 4096});
   return policy;
 }

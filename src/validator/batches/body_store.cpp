@@ -19,6 +19,12 @@ SharedBody BodyStore::find(const BodyId& id) const {
   return found == held_.end() ? nullptr : found->second.body;
 }
 
+std::span<const ledger::Prepared> BodyStore::records_of(const BodyId& id) const {
+  const auto found = held_.find(id);
+  if (found == held_.end() || !found->second.records) return {};
+  return *found->second.records;
+}
+
 bool BodyStore::is_loose(const BodyId& id) const {
   const auto found = held_.find(id);
   return found != held_.end() && found->second.entries == 0;

@@ -25,7 +25,8 @@ class BodyStore {
  public:
   void add(const BodyCopy& copy, std::optional<PreparedRecords> records, Instant now);
 
-  SharedBody find(const BodyId& id) const;  // Null if it is not held.
+  SharedBody find(const BodyId& id) const;                               // Null if it is not held.
+  std::span<const ledger::Prepared> records_of(const BodyId& id) const;  // Empty if not at hand.
   bool holds(const BodyId& id) const { return held_.contains(id); }
   bool is_loose(const BodyId& id) const;
   std::vector<BodyId> loose() const;  // Oldest first.

@@ -141,6 +141,19 @@ void Replay::run(size_t bytes, Work work) {
       }));
 }
 
+void Replay::read_ahead(std::span<const ledger::Prepared> records) {
+  if (!stored_->nullifiers().reads_disk()) return;
+  std::vector<ledger::Nullifier> nullifiers;
+  for (const ledger::Prepared& record : records) {
+    for (const auto& effects : record.transactions) {
+      nullifiers.insert(nullifiers.end(), effects.spends.begin(), effects.spends.end());
+    }
+  }
+  context_.threads.helpers.run([stored = stored_, nullifiers = std::move(nullifiers)] {
+    stored->nullifiers().read_ahead(nullifiers);
+  });
+}
+
 void Replay::apply(std::vector<CommittedEntry> entries) {
   size_t bytes = 0;
   for (const CommittedEntry& entry : entries) bytes += size_of(entry);

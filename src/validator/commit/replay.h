@@ -57,6 +57,8 @@ class Replay {
   Replay(Context& context, std::shared_ptr<store::StoredLedger> stored,
          Callback<Result<Progress>> on_progress);
 
+  // Starts the disk reads that judging these will need, so that they overlap with ordering.
+  void read_ahead(std::span<const ledger::Prepared> records);
   void apply(std::vector<CommittedEntry> entries);
   // A seal that the ledger has already is skipped.
   void absorb(FetchedSeal fetched);

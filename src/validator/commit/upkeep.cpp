@@ -8,7 +8,8 @@ namespace {
 constexpr Duration kMeasureGap = 500ms;
 constexpr Duration kPause = 1s;
 // Merges fall due in waves, and one after another they would take a whole core from the verifiers.
-constexpr Duration kMergeGap = 2s;
+// So each is followed by a pause of this many times its length.
+constexpr int kPausePerMerge = 4;
 
 }  // namespace
 
@@ -76,8 +77,9 @@ void Upkeep::write_seals() {
 
 void Upkeep::maintain() {
   run([stored = stored_] { return stored->maintain(); },
-      [this, merging = !stored_->checkpoint_awaits()](const Result<>&) {
-        if (merging) merge_at_ = context_.now() + kMergeGap;
+      [this, merging = !stored_->checkpoint_awaits(), began = context_.now()](const Result<>&) {
+        const Instant now = context_.now();
+        if (merging) merge_at_ = now + kPausePerMerge * (now - began);
       });
 }
 

@@ -1,0 +1,24 @@
+#include "store/nullifier_checkpoint.h"
+
+#include "store/names.h"
+
+namespace pledger::store {
+namespace {
+
+constexpr uint8_t kVersion = 2;
+
+}  // namespace
+
+Result<NullifierCheckpoint> NullifierCheckpoint::load(FileSystem& disk) {
+  const auto version = read_range(disk, kCheckpointName, 0, sizeof kVersion);
+  PLEDGER_TRY(version);
+  if (version->front() < kVersion) return fail(kNotFound, "the checkpoint is of an older version");
+  return load_checked<NullifierCheckpoint>(disk, kCheckpointName, kVersion);
+}
+
+Result<> NullifierCheckpoint::save(FileSystem& disk) const {
+  PLEDGER_TRY(disk.sync_names());
+  return save_checked(disk, kCheckpointName, kVersion, *this);
+}
+
+}  // namespace pledger::store
