@@ -19,8 +19,9 @@ already on its way could be dated before that. Three of twenty grants fell betwe
   can lower it when the rest are too few, and time then stands almost still until they are mended.
 
 We took the last, since a time that is late heals and one that is early never does. The clock rides on the
-acknowledgement, which costs eight bytes and no message. The leader uses the reports as they came, without
-adding the time since, so a seal is dated up to one heartbeat (50 ms) before the true time.
+acknowledgement, which costs eight bytes and no message. At first the leader used the reports as they came.
+A seal was then dated up to a heartbeat (50 ms) early, and the test that seals are 250 ms apart saw 220. The
+leader now adds the time since each report, by its monotonic clock.
 
 The first sketch kept each voter's last report for the whole term. Then a clock that was fast, on a machine
 that died, would count together with clocks that went wrong later. Silent voters now count as having

@@ -14,7 +14,7 @@ from promises.wire import Genesis, Reader
 
 ANSWERS = ["judged", "confirmed", "invalid", "unavailable", "busy", "unknown"]
 VERDICTS = ["committed", "stale_root", "transcript_failed", "spent", "under_signed", "out_of_turn"]
-CONFIRM = b"\0"
+CONFIRM = bytes(9)  # Its kind, and no wanted seal.
 TRANSACTION = b"\1\0"
 
 
