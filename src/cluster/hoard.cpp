@@ -8,6 +8,7 @@
 #include "contracts/pool/rules/relation.h"
 #include "ledger/ledger.h"
 #include "notes/boxes.h"
+#include "notes/format1.h"
 #include "notes/scanner.h"
 
 namespace pledger::cluster {
@@ -33,7 +34,7 @@ std::span<const T> group_of(const std::vector<T>& items, size_t index, size_t co
 class Owner {
  public:
   Owner(const notes::Member& member, const notes::ViewingKey& key)
-      : id_(member.id), channel_(notes::Channel::own(key)), tag_key_(channel_.tag_key()) {}
+      : id_(member.id), owner_(owner_of(member)), channel_(notes::Channel::own(key)), tag_key_(channel_.tag_key()) {}
 
   void read_genesis(const pool::State& state, const notes::ViewingKey& key,
                     const ledger::Seal& genesis, const notes::TagColumns& tags) {
@@ -43,8 +44,9 @@ class Owner {
       if (!effects) continue;
       for (const auto& [note, slot, commitments] : effects->notes) {
         for (uint16_t index = 0; index < note.content.count; ++index) {
-          const auto nullifier = notes::piece_nullifier(state.scope(), key, note, index);
-          pieces_.push_back({{match.row, slot, index},
+          const notes::PieceId id{match.row, slot, index};
+          const auto nullifier = notes::piece_nullifier(state.scope(), key, note, id);
+          pieces_.push_back({id,
                              ledger::scoped(pool::contract(), nullifier),
                              pool::balances_of(note, index)});
         }
@@ -68,7 +70,7 @@ class Owner {
   // Keeps the row's salt, its counterparty's tag and box, and any nullifiers to spare.
   void write(const notes::Scope& scope, size_t turn, ledger::ScanRow& scan,
              ledger::DetailRow& detail) const {
-    static const Bytes memo = pool::encode_memo({});
+    static const Bytes memo = pool::empty_memo_of_format1();
     notes::OwnRecord record{.kept = notes_in(turn), .memo = memo};
     for (const OpeningPiece& piece : group_of(pieces_, turn, ledger::kNullifiersPerTx)) {
       detail.nullifiers[record.spent.size()] = piece.scoped_nullifier;
@@ -76,10 +78,10 @@ class Owner {
     }
     const ledger::Salt& salt = scan.delivery.salt;
     const notes::MadeNotes made =
-        notes::make_notes(scope, id_, channel_, channel_, salt, detail.nullifiers[0], record);
+        notes::make_notes({scope, salt, channel_, channel_}, owner_, record, detail.nullifiers.data());
     scan.leaf = ledger::leaf_of(scope.contract, made.commitments);
     scan.delivery.own_tag = notes::tag_of(tag_key_, salt);
-    detail.own_box = notes::seal_box(channel_.box_key(scope, salt), record).value();
+    detail.own_box = notes::format1::encrypt_own_record(channel_.box_key(scope, salt), record);
   }
 
  private:
@@ -95,6 +97,7 @@ class Owner {
   }
 
   notes::MemberId id_;
+  notes::Owner owner_;
   notes::Channel channel_;
   notes::TagKey tag_key_;
   std::vector<OpeningPiece> pieces_;

@@ -3,7 +3,8 @@
 // Members take the filler rows in turn. A member's first rows spend the pieces that the genesis
 // gave it, and all its rows together make notes of the same total, three to a row. The rows have no
 // proofs, but their leaves, tags, own boxes and nullifiers are those that a wallet reads, so a
-// restore from the seed finds the notes, and the pool's relation lets them be spent.
+// restore from the seed finds the notes, and the pool's relation lets them be spent. They are in
+// the ledger's format 1, whose rows are less than half the size.
 #pragma once
 
 #include "cluster/hoard_values.h"

@@ -18,7 +18,7 @@ ledger::Script system_script(const Founding& founding) {
 
 ledger::Script pool_script(const Founding& founding, const pool::State& state) {
   ledger::Transcript transcript{
-      ledger::Assign{pool::kTermsField, encode(state.terms())},
+      ledger::Assign{pool::kTermsField, encode_terms(state.terms())},
       ledger::Assign{pool::kCapacityField, encode(founding.capacity)},
       ledger::Assign{pool::kOpeningIntervalField, encode(founding.opening_interval_ms)}};
   for (const notes::Member& member : state.registry().members()) {
@@ -28,7 +28,7 @@ ledger::Script pool_script(const Founding& founding, const pool::State& state) {
           ledger::Insert{pool::kOpenersField, encode(member.id), encode(bank->opener)});
     }
   }
-  add_registry_root(transcript, state.registry().root());
+  notes::add_registry_root(transcript, state.registry().root());
   return {pool::contract(), std::move(transcript)};
 }
 

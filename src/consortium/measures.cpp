@@ -18,8 +18,8 @@ Steps on_pool(ledger::Transcript transcript) {
   return std::vector<ledger::Step>{ledger::Script{pool::contract(), std::move(transcript)}};
 }
 
-ledger::Transcript replace(const char* field, const auto& before, const auto& after) {
-  return {ledger::Equals{field, encode(before)}, ledger::Assign{field, encode(after)}};
+ledger::Transcript replace(const char* field, Bytes before, Bytes after) {
+  return {ledger::Equals{field, std::move(before)}, ledger::Assign{field, std::move(after)}};
 }
 
 ledger::Query require_newest_registry(const pool::State& pool) {
@@ -56,7 +56,7 @@ Steps carry_out(const PublicView& view, const Admit& admit) {
   }
   const Result<notes::Registry> registry = notes::Registry::of(std::move(members));
   PLEDGER_TRY(registry);
-  add_registry_root(records.transcript, registry->root());
+  notes::add_registry_root(records.transcript, registry->root());
   return std::vector<ledger::Step>{records, votes};
 }
 
@@ -75,7 +75,7 @@ Steps carry_out(const PublicView& view, const SetSuspended& set) {
                                 ledger::Clear{notes::kRegistriesField}};
   const Result<notes::Registry> registry = notes::Registry::of(std::move(members));
   PLEDGER_TRY(registry);
-  add_registry_root(transcript, registry->root());
+  notes::add_registry_root(transcript, registry->root());
   return on_pool(std::move(transcript));
 }
 
@@ -84,8 +84,10 @@ Steps carry_out(const PublicView& view, const SetFrozen& set) {
   if (terms.frozen == set.frozen) {
     return fail("no_change", set.frozen ? "the pool is frozen already" : "the pool is not frozen");
   }
-  return on_pool(
-      replace(pool::kTermsField, terms, pool::Terms{terms.version + 1, set.frozen, terms.sum_key}));
+  pool::Terms next = terms;
+  ++next.version;
+  next.frozen = set.frozen;
+  return on_pool(replace(pool::kTermsField, encode_terms(terms), encode_terms(next)));
 }
 
 Steps carry_out(const PublicView& view, const Raise& raise) {
@@ -98,7 +100,7 @@ Steps carry_out(const PublicView& view, const Raise& raise) {
   PLEDGER_TRY(steps);
   const notes::Amount capacity = view.pool->capacity();
   steps->emplace_back(ledger::Script{
-      pool::contract(), replace(pool::kCapacityField, capacity, capacity + raise.amount)});
+      pool::contract(), replace(pool::kCapacityField, encode(capacity), encode(capacity + raise.amount))});
   return steps;
 }
 

@@ -74,7 +74,7 @@ std::vector<Job> plan_openings(const TestConsortium& consortium,
     std::ranges::copy(pool::cut(balances[member].drawn, consortium.pieces, pool::as_debt),
                       std::back_inserter(outputs));
     for (uint32_t i = 0; i < outputs.size(); ++i) {
-      if (i % ledger::kNotesPerTx == 0) jobs.push_back({member, {intake, i}});
+      if (i % ledger::kNotesPerTx == 0) jobs.push_back({member, {intake}});
       jobs.back().opening.outputs.push_back(outputs[i]);
     }
   }

@@ -10,7 +10,7 @@ namespace pledger::ledger {
 enum class Format : uint8_t { v1 = 1, v2 = 2 };
 
 // What this release makes. It reads every earlier format too.
-inline constexpr Format kCurrentFormat = Format::v1;
+inline constexpr Format kCurrentFormat = Format::v2;
 
 constexpr bool is_known(Format format) { return format == Format::v1 || format == Format::v2; }
 

@@ -1,2 +1,2 @@
-find_package(ICU REQUIRED COMPONENTS uc)
-pledger_part(notes DEPS pledger_proof ICU::uc)
+find_package(ICU REQUIRED COMPONENTS uc i18n)
+pledger_part(notes DEPS pledger_proof ICU::uc ICU::i18n)

@@ -1,64 +1,77 @@
-// What the two sealed boxes of a transaction hold, and the notes that follow from them.
+// A transaction's two encrypted boxes, and the notes that follow from them.
+//
+// The peer box is in the scan row, which every wallet reads, so it is small. The own box is in the
+// detail row. It may end with an attachment, which is encrypted for the receiver like the peer box.
+// Only the two of them can tell whether there is one, and where it starts.
 #pragma once
 
 #include "ledger/seal.h"
 #include "notes/channel.h"
+#include "notes/records.h"
 
 namespace pledger::notes {
 
-// Commitments hide their notes and spending names no slot, so a fixed slot shows nothing.
-inline constexpr uint8_t kReceiverSlot = ledger::kNotesPerTx - 1;
+// The bytes that a contract can always use for its own memo, its attachment and the spare fields
+// of its notes, together.
+inline constexpr size_t kOwnBoxRoom =
+    ledger::kOwnBoxBytes - sizeof(uint16_t) - 2 * crypto::kCipherOverhead - kMaxOwnRecordOverhead;
+// Likewise for the content of the receiver's note, and the memo that goes with it. An attachment
+// takes one byte of this.
+inline constexpr size_t kPeerBoxRoom =
+    ledger::kPeerBoxBytes - crypto::kCipherOverhead - kPeerRecordOverhead;
 
-struct Sent {
-  MemberId receiver = 0;
-  Content content;
+// What a contract tells the receiver of a note.
+struct Message {
+  Bytes memo;        // In the scan row.
+  Bytes attachment;  // In the detail row.
+  bool operator==(const Message&) const = default;
 };
 
-// All that the sender needs to restore a transaction. `memo` is the contract's own.
-struct OwnRecord {
-  std::vector<PieceId> spent;
-  std::vector<Content> kept;  // In slots from 0.
-  std::optional<Sent> sent;
-  Bytes memo;
+// The secrets of one transaction. `peer` is Channel::unheard if it sends no note.
+struct Secrets {
+  Scope scope;
+  ledger::Salt salt;
+  Channel own;
+  Channel peer;
 };
 
-// All that the receiver needs, who reads only the leaf and the delivery.
-struct PeerRecord {
-  std::array<ledger::Commitment, kReceiverSlot> other_notes;
-  ledger::Nullifier first_nullifier;
-  Content content;
-  Bytes memo;
-};
-
-// A transaction's notes as its sender knows them. `peer` matters only if it sent one.
+// A transaction's notes as its sender knows them.
 struct MadeNotes {
   ledger::Commitments commitments;
   std::vector<HeldNote> kept;
 };
-MadeNotes make_notes(const Scope& scope, MemberId sender, const Channel& own, const Channel& peer,
-                     const ledger::Salt& salt, const ledger::Nullifier& first_nullifier,
-                     const OwnRecord& record);
+// Only a row of format 1 has a `first_nullifier`, from which its notes' unique inputs come.
+MadeNotes make_notes(const Secrets& secrets, Owner sender, const OwnRecord& record,
+                     const ledger::Nullifier* first_nullifier = nullptr);
 
-// Each pads its record with zeros, and fails if the record is too large.
-Result<ledger::OwnBox> seal_box(const crypto::Key& key, const OwnRecord& record);
-Result<ledger::PeerBox> seal_box(const crypto::Key& key, const PeerRecord& record);
+struct Boxes {
+  ledger::OwnBox own;
+  ledger::PeerBox peer;
+};
+// Fails with `bad_plan` if a record is too large for its box.
+Result<Boxes> encrypt_boxes(const Secrets& secrets, const OwnRecord& record,
+                            const ledger::Commitments& commitments, const Message& message);
 
 struct OwnTransaction {
   OwnRecord record;
   std::vector<HeldNote> kept;
+  Message message;  // Empty in format 1.
 };
 
 struct ReceivedNote {
   HeldNote held;
-  Bytes memo;
+  Message message;
+  bool has_attachment = false;  // It is in `message` only if the detail row was given.
 };
 
-// Each returns nothing unless the box opens and its notes give the row's leaf in this contract.
+// Each reads rows of any format, and returns nothing unless the box opens and its notes give the
+// row's leaf in this contract. `key` is the one that the member had when the row was made.
 std::optional<OwnTransaction> open_own(const Scope& scope, const Registry& registry,
                                        const ViewingKey& key, MemberId self,
                                        const ledger::ScanRow& row, const ledger::DetailRow& detail);
 std::optional<ReceivedNote> open_received(const Scope& scope, const Registry& registry,
                                           const ViewingKey& key, MemberId self, MemberId sender,
-                                          const ledger::ScanRow& row);
+                                          const ledger::ScanRow& row,
+                                          const ledger::DetailRow* detail = nullptr);
 
 }  // namespace pledger::notes

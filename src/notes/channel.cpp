@@ -10,19 +10,19 @@ Channel Channel::unheard(const ViewingKey& key) {
   return Channel(crypto::hash<crypto::KeyBytes>("unheard channel", key.own.reveal()));
 }
 
-std::optional<Channel> Channel::to(const ViewingKey& sender, MemberId sender_id,
-                                   const Member& receiver) {
-  return between(sender, receiver, sender_id, receiver.id);
+std::optional<Channel> Channel::to(const ViewingKey& key, MemberId sender, MemberId receiver,
+                                   const PublicKeys& receivers_keys) {
+  return between(key, receivers_keys, sender, receiver);
 }
 
-std::optional<Channel> Channel::from(const Member& sender, const ViewingKey& receiver,
-                                     MemberId receiver_id) {
-  return between(receiver, sender, sender.id, receiver_id);
+std::optional<Channel> Channel::from(MemberId sender, const PublicKeys& senders_keys,
+                                     const ViewingKey& key, MemberId receiver) {
+  return between(key, senders_keys, sender, receiver);
 }
 
-std::optional<Channel> Channel::between(const ViewingKey& mine, const Member& other,
+std::optional<Channel> Channel::between(const ViewingKey& mine, const PublicKeys& other,
                                         MemberId sender, MemberId receiver) {
-  const std::optional<crypto::Key> pair = crypto::shared_key(mine.exchange, other.keys.exchange);
+  const std::optional<crypto::Key> pair = crypto::shared_key(mine.exchange, other.exchange);
   if (!pair) return std::nullopt;
   // X25519 gives one secret for several spellings of a key. Without both ids, a member that
   // registered another spelling of a rival's key would seem to have sent the rival's notes too.

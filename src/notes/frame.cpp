@@ -5,13 +5,29 @@
 namespace pledger::notes {
 namespace {
 
-ledger::Nullifiers nullifiers_of(const Scope& scope, const ViewingKey& key, const Frame& frame) {
+// Null if the frame lacks it.
+const ViewingKey* key_numbered(KeyNumber number, const Frame& frame, const ViewingKey& present) {
+  if (number == frame.sender.member.key_number()) return &present;
+  const auto found = frame.earlier_keys.find(number);
+  return found == frame.earlier_keys.end() ? nullptr : &found->second;
+}
+
+Result<ledger::Nullifiers> nullifiers_of(const Scope& scope, const ViewingKey& key,
+                                         const Frame& frame) {
+  const auto lacks_key = [] {
+    return fail("missing_key", "this needs a viewing key that the member had before");
+  };
   ledger::Nullifiers nullifiers;
   uint8_t place = 0;
-  for (const Bytes& label : frame.markers)
-    nullifiers[place++] = marker_nullifier(scope, key, label);
+  for (const Bytes& label : frame.markers) {
+    const ViewingKey* first = key_numbered(0, frame, key);
+    if (first == nullptr) return lacks_key();
+    nullifiers[place++] = marker_nullifier(scope, *first, label);
+  }
   for (const Input& input : frame.inputs) {
-    nullifiers[place++] = piece_nullifier(scope, key, input.held.note, input.index);
+    const ViewingKey* owners = key_numbered(input.held.note.owner.key_number, frame, key);
+    if (owners == nullptr) return lacks_key();
+    nullifiers[place++] = piece_nullifier(scope, *owners, input.held.note, input.id());
   }
   for (; place < ledger::kNullifiersPerTx; ++place) {
     nullifiers[place] = dummy_nullifier(scope, key, frame.salt, place);
@@ -22,22 +38,26 @@ ledger::Nullifiers nullifiers_of(const Scope& scope, const ViewingKey& key, cons
 OwnRecord own_record(const Frame& frame) {
   OwnRecord record{.kept = frame.kept, .memo = frame.memo};
   for (const Input& input : frame.inputs) record.spent.push_back(input.id());
-  if (frame.parcel) record.sent = Sent{frame.parcel->receiver.member.id, frame.parcel->content};
+  if (frame.parcel) {
+    record.sent = Sent{owner_of(frame.parcel->receiver.member), frame.parcel->content};
+  }
   return record;
 }
 
-PeerRecord peer_record(const Frame& frame, const ledger::Statement& statement) {
-  if (!frame.parcel) return {};
-  return {{statement.notes[0], statement.notes[1]},
-          statement.nullifiers[0],
-          frame.parcel->content,
-          frame.parcel->memo};
+Result<> check_keys(const Frame& frame, const ViewingKey& key) {
+  const Member& sender = frame.sender.member;
+  PLEDGER_TRY(require(address_of(key) == sender.keys.address, "the spending key is the sender's"));
+  for (const auto& [number, earlier] : frame.earlier_keys) {
+    PLEDGER_TRY(require(sender.number_of(address_of(earlier)) == number,
+                        "each earlier key is the sender's, under its number"));
+  }
+  return require(!sender.locked, "the sender is not locked");
 }
 
 Result<> check_input(const Scope& scope, MemberId sender, const Input& input,
                      const ledger::Root& root) {
   const auto& [note, slot, commitments] = input.held;
-  PLEDGER_TRY(require(note.owner == sender, "each input is the sender's"));
+  PLEDGER_TRY(require(note.owner.member == sender, "each input is the sender's"));
   PLEDGER_TRY(check_content(note.content));
   PLEDGER_TRY(require(input.index < note.content.count, "each piece is within its note's count"));
   PLEDGER_TRY(require(slot < commitments.size() && commitments[slot] == commitment_of(scope, note),
@@ -59,14 +79,15 @@ Result<> check_parcel(const Frame& frame, const ViewingKey& key) {
   return check_content(parcel.content);
 }
 
-bool are_distinct(ledger::Nullifiers nullifiers) {
-  std::ranges::sort(nullifiers);
-  return std::ranges::adjacent_find(nullifiers) == nullifiers.end();
+bool are_distinct(auto values) {
+  std::ranges::sort(values);
+  return std::ranges::adjacent_find(values) == values.end();
 }
 
 Result<> check_same(const ledger::Statement& given, const ledger::Statement& derived) {
   PLEDGER_TRY(require(given.transcript == derived.transcript, "the transcript is the contract's"));
   PLEDGER_TRY(require(given.nullifiers == derived.nullifiers, "every nullifier is derived"));
+  PLEDGER_TRY(require(given.keys == derived.keys, "every request key is derived"));
   PLEDGER_TRY(require(given.notes == derived.notes, "the commitments are to the new notes"));
   return require(given == derived, "the contract, tags and boxes are those of the notes");
 }
@@ -87,39 +108,44 @@ Result<> check_content(const Content& content) {
 Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::Anchor& anchor,
                         const ledger::Transcript& transcript) {
   if (frame.inputs.size() + frame.markers.size() > ledger::kNullifiersPerTx ||
-      frame.kept.size() + (frame.parcel ? 1 : 0) > ledger::kNotesPerTx) {
-    return fail("bad_plan", "a transaction has at most 6 inputs and markers, and 3 new notes");
+      frame.kept.size() + (frame.parcel ? 1 : 0) > ledger::kNotesPerTx ||
+      frame.requests.size() > ledger::kRequestKeysPerTx) {
+    return fail("bad_plan", "a transaction has too many inputs, markers, new notes or requests");
   }
+  const Member& sender = frame.sender.member;
+  const Member* receiver = frame.parcel ? &frame.parcel->receiver.member : nullptr;
   const ViewingKey key = viewing_key(frame.key);
-  const Channel own = Channel::own(key);
   const std::optional<Channel> peer =
-      frame.parcel ? Channel::to(key, frame.sender.member.id, frame.parcel->receiver.member)
-                   : Channel::unheard(key);
+      receiver != nullptr ? Channel::to(key, sender.id, receiver->id, receiver->keys)
+                          : Channel::unheard(key);
   if (!peer) return fail("bad_counterparty", "the counterparty's registered key is unusable");
 
-  ledger::Statement statement{scope.contract, anchor, transcript, nullifiers_of(scope, key, frame)};
+  const Secrets secrets{scope, frame.salt, Channel::own(key), *peer};
   const OwnRecord record = own_record(frame);
-  MadeNotes made = make_notes(scope, frame.sender.member.id, own, *peer, frame.salt,
-                              statement.nullifiers[0], record);
-  statement.notes = made.commitments;
-
-  const auto own_box = seal_box(own.box_key(scope, frame.salt), record);
-  const auto peer_box = seal_box(peer->box_key(scope, frame.salt), peer_record(frame, statement));
-  PLEDGER_TRY(own_box);
-  PLEDGER_TRY(peer_box);
-  statement.own_box = *own_box;
-  statement.delivery = {frame.salt, tag_of(own.tag_key(), frame.salt),
-                        tag_of(peer->tag_key(), frame.salt), *peer_box};
-  return Framed{std::move(statement), std::move(made.kept)};
+  MadeNotes made = make_notes(secrets, owner_of(sender), record);
+  const Result<ledger::Nullifiers> nullifiers = nullifiers_of(scope, key, frame);
+  Result<Boxes> boxes = encrypt_boxes(secrets, record, made.commitments,
+                                      frame.parcel ? frame.parcel->message : Message{});
+  PLEDGER_TRY(nullifiers);
+  PLEDGER_TRY(boxes);
+  return Framed{{.contract = scope.contract,
+                 .anchor = anchor,
+                 .transcript = transcript,
+                 .nullifiers = *nullifiers,
+                 .notes = made.commitments,
+                 .delivery = {frame.salt, tag_of(secrets.own.tag_key(), frame.salt),
+                              tag_of(peer->tag_key(), frame.salt), std::move(boxes->peer)},
+                 .own_box = std::move(boxes->own),
+                 .keys = request_keys(scope, key, frame.salt, frame.requests)},
+                std::move(made.kept)};
 }
 
 Result<> check_frame(const Scope& scope, const Frame& frame, const ledger::Transcript& transcript,
                      const ledger::Statement& statement) {
   const ViewingKey key = viewing_key(frame.key);
-  const Member& sender = frame.sender.member;
-  PLEDGER_TRY(require(address_of(key) == sender.keys.address, "the spending key is the sender's"));
+  PLEDGER_TRY(check_keys(frame, key));
   for (const Input& input : frame.inputs) {
-    PLEDGER_TRY(check_input(scope, sender.id, input, statement.anchor.root));
+    PLEDGER_TRY(check_input(scope, frame.sender.member.id, input, statement.anchor.root));
   }
   for (const Content& content : frame.kept) PLEDGER_TRY(check_content(content));
   if (frame.parcel) PLEDGER_TRY(check_parcel(frame, key));
@@ -127,6 +153,7 @@ Result<> check_frame(const Scope& scope, const Frame& frame, const ledger::Trans
   const Result<Framed> derived = assemble(scope, frame, statement.anchor, transcript);
   PLEDGER_TRY(derived);
   PLEDGER_TRY(check_same(statement, derived->statement));
+  PLEDGER_TRY(require(are_distinct(frame.requests), "no request is carried twice"));
   return require(are_distinct(statement.nullifiers), "no piece or marker is spent twice");
 }
 

@@ -4,6 +4,8 @@
 // frame, computes that function and compares, so no byte of a statement is left to its sender.
 #pragma once
 
+#include <map>
+
 #include "notes/boxes.h"
 
 namespace pledger::notes {
@@ -12,18 +14,27 @@ namespace pledger::notes {
 struct Parcel {
   Membership receiver;
   Content content;
-  Bytes memo;  // For the receiver.
+  Message message;
 };
+
+// The viewing keys that a member had before its present one. A note's nullifier comes from the key
+// that the note was made for, and a marker from key 0, so neither changes with the member's key.
+using EarlierKeys = std::map<KeyNumber, ViewingKey>;
 
 struct Frame {
   SpendingKey key;
   Membership sender;
   ledger::Salt salt;  // Fresh for each attempt.
   std::vector<Input> inputs;
-  std::vector<Bytes> markers;  // Their labels.
+  // Labels of things that the sender does only once. The ledger keeps a marker for ever, in the
+  // place of an input. It keeps a request's key only for the window of roots, so the sender's wallet
+  // must know that the request has no outcome under the anchor.
+  std::vector<Bytes> markers;
+  std::vector<Bytes> requests;
   std::vector<Content> kept;
   std::optional<Parcel> parcel;
-  Bytes memo;  // For the sender's restores and viewers.
+  Bytes memo;                // For the sender's restores and viewers.
+  EarlierKeys earlier_keys;  // Those that the inputs and markers need.
 };
 
 struct Framed {
@@ -31,13 +42,14 @@ struct Framed {
   std::vector<HeldNote> kept;
 };
 
-// Fails only if the frame does not fit a transaction, or the receiver's key is unusable.
+// Fails only if the frame does not fit a transaction, lacks an earlier key that it needs, or has a
+// receiver whose key is unusable.
 Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::Anchor& anchor,
                         const ledger::Transcript& transcript);
 
-// Checks keys, ownership, tree paths, ranges and that the statement is the frame's, with exactly
-// this transcript. The contract must put root_of(frame.sender) in the transcript, and give the
-// values their meaning.
+// Checks keys, ownership, tree paths, ranges, that the sender is not locked, and that the statement
+// is the frame's, with exactly this transcript. The contract must put root_of(frame.sender) in the
+// transcript, and give the values their meaning.
 Result<> check_frame(const Scope& scope, const Frame& frame, const ledger::Transcript& transcript,
                      const ledger::Statement& statement);
 

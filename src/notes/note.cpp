@@ -1,5 +1,7 @@
 #include "notes/note.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "crypto/hash.h"
 
@@ -20,18 +22,17 @@ Values piece_values(const Content& content, uint16_t index) {
   return piece;
 }
 
-Unique unique_input(const ledger::Nullifier& first, uint8_t slot) {
-  return crypto::hash<Unique>("unique input", first, slot);
-}
-
 ledger::Commitment commitment_of(const Scope& scope, const Note& note) {
   return crypto::hash<ledger::Commitment>("note", kNoteVersion, scope, note);
 }
 
 ledger::Nullifier piece_nullifier(const Scope& scope, const ViewingKey& key, const Note& note,
-                                  uint16_t index) {
+                                  const PieceId& piece) {
+  if (note.unique == Unique{}) {
+    return crypto::hash<ledger::Nullifier>("placed note", key.nullifier.reveal(), scope, piece);
+  }
   return crypto::hash<ledger::Nullifier>("piece", key.nullifier.reveal(), scope, note.unique,
-                                         index);
+                                         piece.index);
 }
 
 ledger::Nullifier marker_nullifier(const Scope& scope, const ViewingKey& key, ByteView label) {
@@ -41,6 +42,25 @@ ledger::Nullifier marker_nullifier(const Scope& scope, const ViewingKey& key, By
 ledger::Nullifier dummy_nullifier(const Scope& scope, const ViewingKey& key,
                                   const ledger::Salt& salt, uint8_t place) {
   return crypto::hash<ledger::Nullifier>("dummy", key.nullifier.reveal(), scope, salt, place);
+}
+
+ledger::RequestKeys request_keys(const Scope& scope, const ViewingKey& key,
+                                 const ledger::Salt& salt, std::span<const Bytes> labels) {
+  PLEDGER_CHECK(labels.size() <= ledger::kRequestKeysPerTx);
+  const crypto::Key secret(
+      crypto::hash<crypto::KeyBytes>("request secret", key.nullifier.reveal(), scope));
+  ledger::RequestKeys keys;
+  keys.reserve(ledger::kRequestKeysPerTx);
+  const auto add = [&](std::string_view domain, const auto&... inputs) {
+    const auto hash = crypto::hash<ledger::Nullifier>(domain, secret.reveal(), inputs...);
+    ledger::RequestKey next;
+    std::copy_n(hash.bytes.begin(), next.bytes.size(), next.bytes.begin());
+    const auto place = std::ranges::lower_bound(keys, next);
+    if (place == keys.end() || *place != next) keys.insert(place, next);
+  };
+  for (const Bytes& label : labels) add("request", label);
+  for (uint8_t i = 0; keys.size() < ledger::kRequestKeysPerTx; ++i) add("dummy request", salt, i);
+  return keys;
 }
 
 }  // namespace pledger::notes

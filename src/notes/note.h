@@ -1,4 +1,5 @@
-// A note is hidden state with one owner. It stands for `count` pieces, each spent on its own.
+// A note is hidden state with one owner. One that was made in the ledger's format 1 stands for
+// `count` pieces, each spent on its own. Later notes are one piece.
 #pragma once
 
 #include "ledger/transaction.h"
@@ -32,10 +33,23 @@ struct Content {
 // Each value is divided by the count, and the last piece takes the remainders.
 Values piece_values(const Content& content, uint16_t index);
 
+// A member under one of its keys. With key 0, this has the same encoding as the member's id, which
+// is what the notes of format 1 commit to.
+struct Owner {
+  uint16_t member = 0;
+  KeyNumber key_number = 0;
+  bool operator==(const Owner&) const = default;
+};
+static_assert(kMaxMembers - 1 <= UINT16_MAX && sizeof(Owner) == sizeof(MemberId));
+
+inline Owner owner_of(const Member& member) {
+  return {static_cast<uint16_t>(member.id), member.key_number()};
+}
+
 struct Note {
-  MemberId owner = 0;
+  Owner owner;
   Content content;
-  Unique unique;
+  Unique unique;  // What the nullifiers of a note of format 1 come from. Zero in later notes.
   Blinding blinding;
   bool operator==(const Note&) const = default;
 };
@@ -65,17 +79,20 @@ struct Input {
   PieceId id() const { return {position, held.slot, index}; }
 };
 
-// From the first nullifier of the note's transaction, which the ledger accepts only once. So no
-// sender can make two notes with one nullifier.
-Unique unique_input(const ledger::Nullifier& first, uint8_t slot);
-
 ledger::Commitment commitment_of(const Scope& scope, const Note& note);
+// It comes from the note's place in the tree, so no sender can make two notes with one nullifier.
+// `key` is the one that the note was made for.
 ledger::Nullifier piece_nullifier(const Scope& scope, const ViewingKey& key, const Note& note,
-                                  uint16_t index);
+                                  const PieceId& piece);
 // A marker lets a member do the thing that `label` names only once.
 ledger::Nullifier marker_nullifier(const Scope& scope, const ViewingKey& key, ByteView label);
 // Fills an unused place. It is derived, so that nobody can publish another's nullifier as padding.
 ledger::Nullifier dummy_nullifier(const Scope& scope, const ViewingKey& key,
                                   const ledger::Salt& salt, uint8_t place);
+
+// A key for each label and dummies for the rest, sorted, so that the order does not tell them
+// apart. Two labels whose keys match by chance share one.
+ledger::RequestKeys request_keys(const Scope& scope, const ViewingKey& key,
+                                 const ledger::Salt& salt, std::span<const Bytes> labels);
 
 }  // namespace pledger::notes

@@ -92,7 +92,7 @@ ledger::ScanRow row_between(MemberId sender, const Member& receiver) {
   const auto salt = crypto::random<ledger::Salt>();
   return {{},
           {salt, tag_of(Channel::own(key_of(sender)).tag_key(), salt),
-           tag_of(Channel::to(key_of(sender), sender, receiver)->tag_key(), salt)}};
+           tag_of(Channel::to(key_of(sender), sender, receiver.id, receiver.keys)->tag_key(), salt)}};
 }
 
 TEST(Scanner, FindsOwnRowsAndThoseOfMembersThatItHasMet) {

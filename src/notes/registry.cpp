@@ -1,13 +1,11 @@
 #include "notes/registry.h"
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "crypto/hash.h"
-#include "notes/ref.h"
 #include "proof/proof.h"
 
 namespace pledger::notes {
@@ -15,7 +13,12 @@ namespace {
 
 using Level = std::vector<RegistryRoot>;
 
-RegistryRoot leaf_of(const Member& member) { return crypto::hash<RegistryRoot>("member", member); }
+RegistryRoot leaf_of(const Member& member) {
+  const Bytes record = encode_record(member);
+  crypto::Hasher hasher("member");
+  hasher(record.data(), record.size());
+  return {hasher.finish()};
+}
 
 RegistryRoot parent_of(const RegistryRoot& left, const RegistryRoot& right) {
   return crypto::hash<RegistryRoot>("member node", left, right);
@@ -60,16 +63,38 @@ Result<Role> parse_role(std::string_view text) {
   return fail("bad_role", "a role is bank or exporter");
 }
 
-Result<> check_name(std::string_view name) {
-  // Names become folder names, and are typed by other members' clerks.
-  if (name.size() <= kMaxNameBytes && normalise_ref(name) && !name.starts_with('.') &&
-      !name.starts_with(' ') && !name.ends_with(' ') &&
-      std::ranges::none_of(name, [](char c) { return c == '/' || absl::ascii_iscntrl(c); })) {
-    return {};
+const PublicKeys& Member::keys_at(KeyNumber number) const {
+  return number == key_number() ? keys : earlier_keys.at(number);
+}
+
+std::optional<KeyNumber> Member::number_of(const Address& address) const {
+  for (KeyNumber number = 0; number <= key_number(); ++number) {
+    if (keys_at(number).address == address) return number;
   }
-  return fail("bad_name", fmt::format("a member's name is 1 to {} bytes of text, with no slash, "
-                                      "leading dot or surrounding spaces",
-                                      kMaxNameBytes));
+  return std::nullopt;
+}
+
+Bytes encode_record(const Member& member) {
+  if (member.locked || member.retired || !member.earlier_keys.empty()) return encode(member);
+  return encode(member.id, member.name, member.role, member.suspended, member.keys);
+}
+
+Result<Member> decode_record(ByteView bytes) {
+  return decode<Member>(bytes).or_else([&](const Error&) {
+    Bytes whole = to_bytes(bytes);
+    const Member plain;
+    append_encoded(whole, plain.locked, plain.retired, plain.earlier_keys);
+    return decode<Member>(whole);
+  });
+}
+
+ledger::Query record_member(const Member& member) {
+  return ledger::Insert{kMembersField, encode(member.id), encode_record(member)};
+}
+
+void add_registry_root(ledger::Transcript& transcript, const RegistryRoot& root) {
+  transcript.emplace_back(ledger::Insert{kRegistriesField, encode(root)});
+  transcript.emplace_back(ledger::Assign{kRegistriesField, encode(root)});
 }
 
 bool may_deal(const Member& one, const Member& other) {
@@ -100,9 +125,15 @@ Result<Registry> Registry::of(std::vector<Member> members) {
     if (!registry.by_name_.emplace(member.name, member.id).second) {
       return fail("bad_registry", "two members are named " + member.name);
     }
-    if (!registry.by_address_.emplace(member.keys.address, member.id).second ||
-        !exchange_keys.insert(member.keys.exchange).second) {
-      return fail("bad_registry", member.name + " has another member's keys");
+    if (member.earlier_keys.size() > kMaxKeyNumber) {
+      return fail("bad_registry", fmt::format("a member can have at most {} new keys", kMaxKeyNumber));
+    }
+    for (KeyNumber number = 0; number <= member.key_number(); ++number) {
+      const PublicKeys& keys = member.keys_at(number);
+      if (!registry.by_address_.emplace(keys.address, member.id).second ||
+          !exchange_keys.insert(keys.exchange).second) {
+        return fail("bad_registry", member.name + " has another member's keys, or an earlier one");
+      }
     }
   }
   registry.levels_ = tree_over(members);
@@ -114,7 +145,7 @@ Result<Registry::Ptr> Registry::read(const ledger::Fields& fields) {
   const ledger::ContractId& contract = registry_contract();
   std::vector<Member> members;
   for (const ledger::FieldChange& entry : fields.entries(contract, kMembersField)) {
-    Result<Member> member = decode<Member>(*entry.value);
+    Result<Member> member = decode_record(*entry.value);
     PLEDGER_TRY(member);
     members.push_back(std::move(*member));
   }
@@ -154,8 +185,12 @@ Membership Registry::membership(MemberId id) const {
 }
 
 Result<Membership> Registry::membership(const SpendingKey& key) const {
-  const Member* member = find(address_of(viewing_key(key)));
+  const Address address = address_of(viewing_key(key));
+  const Member* member = find(address);
   if (member == nullptr) return fail("not_a_member", "these keys are not those of any member");
+  if (member->keys.address != address) {
+    return fail("not_a_member", "the banks have given this member a new key in place of this one");
+  }
   return membership(member->id);
 }
 

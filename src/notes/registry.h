@@ -8,21 +8,24 @@
 #include "base/codec.h"
 #include "ledger/fields.h"
 #include "notes/keys.h"
+#include "notes/names.h"
 
 namespace pledger::notes {
 
 using MemberId = uint32_t;  // From 0, in order of admission.
+using KeyNumber = uint16_t;  // From 0, in the order in which a member had its keys.
 using RegistryRoot = Digest<struct RegistryRootTag>;
 
 inline constexpr size_t kRegistryDepth = 16;
 inline constexpr size_t kMaxMembers = size_t{1} << kRegistryDepth;
-inline constexpr size_t kMaxNameBytes = 64;
+// A member's record must fit the transcript with which it locks itself.
+inline constexpr KeyNumber kMaxKeyNumber = 10;
 
 // The contract whose fields hold the members, for all contracts to read. It is the one that every
 // ledger is founded with.
 const ledger::ContractId& registry_contract();
 
-inline constexpr const char* kMembersField = "members";  // Item: encoded id. Value: encoded Member.
+inline constexpr const char* kMembersField = "members";  // Item: encoded id. Value: encode_record.
 // Items: every root that a proof may name. Value: the newest.
 inline constexpr const char* kRegistriesField = "registries";
 
@@ -30,7 +33,6 @@ enum class Role : uint8_t { bank, exporter };
 constexpr Role last_value(Role) { return Role::exporter; }
 std::string_view to_string(Role role);
 Result<Role> parse_role(std::string_view text);
-Result<> check_name(std::string_view name);
 
 struct Member {
   MemberId id = 0;
@@ -38,8 +40,25 @@ struct Member {
   Role role{};
   bool suspended = false;
   PublicKeys keys;
+  bool locked = false;   // It can prove nothing until an act gives it a new key.
+  bool retired = false;  // A bank that has left, and only settles what is open.
+  std::vector<PublicKeys> earlier_keys;  // By key number.
   bool operator==(const Member&) const = default;
+
+  KeyNumber key_number() const { return static_cast<KeyNumber>(earlier_keys.size()); }
+  const PublicKeys& keys_at(KeyNumber number) const;  // Up to key_number().
+  std::optional<KeyNumber> number_of(const Address& address) const;
 };
+
+// A record leaves out the fields after `keys` while they have their defaults. Those of format 1
+// had no such fields, and so keep their bytes and the registry's root.
+Bytes encode_record(const Member& member);
+Result<Member> decode_record(ByteView bytes);
+
+// The queries that write a member's record, and that make `root` the newest registry root while
+// leaving earlier ones valid.
+ledger::Query record_member(const Member& member);
+void add_registry_root(ledger::Transcript& transcript, const RegistryRoot& root);
 
 // Whether a transaction may pass between the two: one of them is a bank.
 bool may_deal(const Member& one, const Member& other);
@@ -57,7 +76,7 @@ class Registry {
  public:
   using Ptr = std::shared_ptr<const Registry>;
 
-  // Fails on ids that do not count from 0, an unfit name, or a repeated name or key.
+  // Fails on ids that do not count from 0, a name that check_name refuses, or a repeated name or key.
   static Result<Registry> of(std::vector<Member> members);
   // Takes some milliseconds. Fails before the genesis.
   static Result<Ptr> read(const ledger::Fields& fields);
@@ -66,12 +85,14 @@ class Registry {
 
   const RegistryRoot& root() const { return levels_.back().front(); }
   const std::vector<Member>& members() const { return members_; }  // Indexed by id.
-  // Each returns null for a stranger.
+  size_t key_count() const { return by_address_.size(); }  // Earlier keys too. It only rises.
+  // Each returns null for a stranger. An address may be one that the member had before.
   const Member* find(MemberId id) const;
   const Member* find(std::string_view name) const;
   const Member* find(const Address& address) const;
   Membership membership(MemberId id) const;                     // Of a member that exists.
-  Result<Membership> membership(const SpendingKey& key) const;  // Fails with `not_a_member`.
+  // Fails with `not_a_member` unless this is a member's present key.
+  Result<Membership> membership(const SpendingKey& key) const;
 
  private:
   Registry() = default;

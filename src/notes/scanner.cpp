@@ -27,12 +27,14 @@ Scanner::Scanner(const ViewingKey& key, MemberId self)
 void Scanner::meet(const Registry& registry) {
   const Member* self = registry.find(self_);
   if (self == nullptr) return;  // Nothing was sent to a member before it was admitted.
-  for (; members_met_ < registry.members().size(); ++members_met_) {
-    const Member& other = registry.members()[members_met_];
+  keys_met_.resize(std::max(keys_met_.size(), registry.members().size()));
+  for (const Member& other : registry.members()) {
     if (!may_deal(*self, other)) continue;
-    if (const std::optional<Channel> channel = Channel::from(other, key_, self_)) {
-      senders_.push_back(other.id);
-      sender_tag_keys_.push_back(channel->tag_key());
+    for (KeyNumber& met = keys_met_[other.id]; met <= other.key_number(); ++met) {
+      if (const auto channel = Channel::from(other.id, other.keys_at(met), key_, self_)) {
+        senders_.push_back(other.id);
+        sender_tag_keys_.push_back(channel->tag_key());
+      }
     }
   }
 }

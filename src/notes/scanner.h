@@ -27,7 +27,7 @@ class Scanner {
  public:
   Scanner(const ViewingKey& key, MemberId self);
 
-  // Learns the counterparties that are new in `registry`, at one key exchange (about 50 µs) each.
+  // Learns the counterparties' keys that are new in `registry`, at one key exchange (about 50 µs) each.
   // Call it with the registry as of a seal, or a later one, before scanning that seal.
   void meet(const Registry& registry);
 
@@ -43,7 +43,7 @@ class Scanner {
  private:
   ViewingKey key_;
   MemberId self_;
-  size_t members_met_ = 0;
+  std::vector<KeyNumber> keys_met_;  // How many of each member's.
   TagKey own_tag_key_;
   std::vector<MemberId> senders_;
   std::vector<TagKey> sender_tag_keys_;

@@ -100,7 +100,7 @@ pool::Plan TestLedger::plan(notes::MemberId member, std::vector<pool::Decision> 
   pool::Plan plan{.anchor = anchor(), .decisions = std::move(decisions)};
   pool::Balances left = change_of({.decisions = plan.decisions});
   for (const auto& [id, piece] : restore(member).unspent) {
-    if (plan.inputs.size() + plan.decisions.size() >= ledger::kNullifiersPerTx) break;
+    if (plan.inputs.size() == ledger::kNullifiersPerTx) break;
     plan.inputs.push_back(input(piece.held, id.position, id.index));
     left += piece.balances;
   }
@@ -147,6 +147,18 @@ void TestLedger::enact(const Proposal& proposal) {
   const auto receipt = submit(act_of(view(), proposal, endorsements).value());
   PLEDGER_CHECK(receipt.value().verdict == ledger::Verdict::committed);
   seal();
+}
+
+ledger::Verdict TestLedger::force(ledger::Motion motion) {
+  motion.sequence = next_sequence(fields());
+  ledger::Act act{std::move(motion)};
+  for (const notes::Member& member : state_->registry().members()) {
+    if (member.role != notes::Role::bank) continue;
+    act.endorsements.push_back(ledger::endorse(id_, act.motion, governor_of(key(member.id))));
+  }
+  const ledger::Verdict verdict = submit(std::move(act)).value().verdict;
+  seal();
+  return verdict;
 }
 
 void TestLedger::absorb(const ledger::SealFiles& files) {

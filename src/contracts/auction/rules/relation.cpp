@@ -31,8 +31,9 @@ std::optional<Sending> sending_of(const MoveWitness& witness) {
 Result<> check_rules(const MoveWitness& witness) {
   const notes::Member& sender = witness.sender.member;
   const bool is_seller = sender.id == witness.lot.seller;
-  PLEDGER_TRY(check(witness.lot));
-  PLEDGER_TRY(allow(!sender.suspended, "a suspended member takes no part in auctions"));
+  // The other moves require the lot to be listed, and what is on the ledger is not judged again.
+  if (std::holds_alternative<List>(witness.move)) PLEDGER_TRY(check(witness.lot));
+  PLEDGER_TRY(allow(!sender.suspended && !sender.retired, "a suspended member takes no part in auctions"));
   if (std::holds_alternative<Bid>(witness.move)) {
     PLEDGER_TRY(allow(sender.role == notes::Role::bank && !is_seller,
                       "only a bank can bid, and not for its own invoice"));
@@ -52,7 +53,7 @@ Result<> check_rules(const MoveWitness& witness) {
 }
 
 notes::Frame frame_of(const MoveWitness& witness) {
-  notes::Frame frame{witness.key, witness.sender, witness.salt};
+  notes::Frame frame{.key = witness.key, .sender = witness.sender, .salt = witness.salt, .earlier_keys = witness.earlier_keys};
   const auto kind = static_cast<uint8_t>(witness.move.index());
   frame.markers = {std::holds_alternative<List>(witness.move) ? encode(kind, witness.lot.invoice)
                                                               : encode(kind, id_of(witness.lot))};
@@ -70,7 +71,7 @@ ledger::Transcript transcript_of(const MoveWitness& witness) {
   const LotId lot = id_of(witness.lot);
   const Bytes id = encode(lot);
   const Query is_member =
-      Contains{notes::kRegistriesField, encode(root_of(witness.sender)), true, pool::contract()};
+      Contains{notes::kRegistriesField, encode(root_of(witness.sender)), true, notes::registry_contract()};
   const Query is_listed = Contains{kLotsField, id};
   const Query is_open = Contains{kClosedField, id, false};
   const Overloaded queries{

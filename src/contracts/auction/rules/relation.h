@@ -28,6 +28,7 @@ struct MoveWitness final : proof::Witness {
   ledger::Salt salt;
   Lot lot;
   Move move;
+  notes::EarlierKeys earlier_keys;  // After a change of keys, markers need key 0.
 
   ledger::ContractId contract() const override { return auction::contract(); }
   Result<> satisfies(const ledger::LedgerId& ledger,

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "consortium/testing/test_ledger.h"
+#include "contracts/pool/rules/place.h"
 #include "contracts/pool/rules/relation.h"
 
 namespace pledger::pool {
@@ -36,23 +37,55 @@ class Attack : public testing::Test {
 
 TEST_F(Attack, TheHonestWitnessHolds) { EXPECT_EQ(broken_rule(), "none"); }
 
-TEST_F(Attack, TwoGrantsWithOneSaltStillHaveDifferentNullifiers) {
+TEST_F(Attack, TwoEqualNotesStillHaveDifferentNullifiers) {
   const notes::ViewingKey mill = viewing_key(ledger.key(kMill));
-  const auto nullifier_of_grant = [&] {
-    const ledger::Statement sent = proved().statement;
-    const ledger::ScanRow row{ledger::leaf_of(sent), sent.delivery};
-    const Effects effects = read_received(*ledger.state(), mill, kMill, kAlder, row).value();
-    return piece_nullifier(ledger.state()->scope(), mill, effects.notes.at(0).note, 0);
+  const notes::Note note =
+      read_received(*ledger.state(), mill, kMill, kAlder, scan_row_of(statement()))
+          ->notes.at(0)
+          .note;
+  const auto nullifier_at = [&](ledger::Position position, uint8_t slot) {
+    return piece_nullifier(ledger.state()->scope(), mill, note, {position, slot});
   };
-  const ledger::Nullifier first = nullifier_of_grant();
-  witness.plan.decisions[0].request.ref = "G-2";
-  EXPECT_NE(nullifier_of_grant(), first);
+  EXPECT_NE(nullifier_at(8, 2), nullifier_at(9, 2));
+  EXPECT_NE(nullifier_at(8, 2), nullifier_at(8, 1));
 }
 
-TEST_F(Attack, PublishingAVictimsNullifierAsADummy) {
+TEST_F(Attack, NamingAnotherPlaceForASecondNullifier) {
+  const RequestWitness before = witness;
+  for (const ledger::Position step : {uint64_t{1}, uint64_t{1} << ledger::kTreeDepth}) {
+    witness = before;
+    witness.plan.inputs[0].position += step;
+    EXPECT_THAT(broken_rule(), HasSubstr("in the tree"));
+  }
+  witness = before;
+  ++witness.plan.inputs[0].held.slot;
+  EXPECT_THAT(broken_rule(), HasSubstr("opens its commitment"));
+}
+
+TEST_F(Attack, PublishingAVictimsNullifierOrKeyAsADummy) {
+  const ledger::Statement victims = honest(kMill, {draw, "D", {1}}).assemble()->statement;
   ledger::Statement claimed = statement();
-  claimed.nullifiers.back() = honest(kMill, {draw, "D", {1}}).assemble()->statement.nullifiers[1];
+  claimed.nullifiers.back() = victims.nullifiers[0];
   EXPECT_THAT(broken_rule(claimed), HasSubstr("every nullifier is derived"));
+  claimed = statement();
+  claimed.keys = victims.keys;
+  EXPECT_THAT(broken_rule(claimed), HasSubstr("every request key is derived"));
+}
+
+TEST_F(Attack, CarryingOneRequestTwiceUnderOneKey) {
+  witness.plan = ledger.plan(kAlder, {{{grant, "G", {5}, kMill}}, {{grant, "G", {6}, kMill}}});
+  EXPECT_THAT(broken_rule(), HasSubstr("no request is carried twice"));
+  witness.plan =
+      ledger.plan(kAlder, {{{accept, "P7-0", {}, kMill}}, {{return_release, "P7-0", {6}, kMill}}});
+  EXPECT_THAT(broken_rule(), HasSubstr("no request is carried twice"));
+}
+
+TEST_F(Attack, CarryingMoreRequestsThanKeys) {
+  while (witness.plan.decisions.size() <= kMaxRequestsPerTx) {
+    witness.plan.decisions.push_back(
+        {{draw, std::to_string(witness.plan.decisions.size()), {1}}, Outcome::no_room});
+  }
+  EXPECT_THAT(broken_rule(ledger::Statement{contract(), ledger.anchor()}), HasSubstr("too many"));
 }
 
 TEST_F(Attack, OpeningACommitmentAnotherWay) {
@@ -126,6 +159,13 @@ TEST_F(Attack, NegativeAndOverflowingAmounts) {
   witness = honest(kAlder, {draw, "D", {1}});
   witness.plan.decisions[0].request.amount = {-1};
   EXPECT_THAT(broken_rule(), HasSubstr("an amount is from 0.01"));
+
+  const ledger::Statement any = statement();
+  witness.plan.decisions.clear();
+  for (int i = 0; i < 20; ++i) {
+    witness.plan.decisions.push_back({{draw, std::to_string(i), notes::kMaxAmount}});
+  }
+  EXPECT_THAT(broken_rule(any), HasSubstr("sums are in range"));
 }
 
 TEST_F(Attack, MakingRoomOrLosingDebt) {
@@ -163,6 +203,45 @@ TEST_F(Attack, ActingBeyondOnesRole) {
   EXPECT_THAT(broken_rule(), HasSubstr("to or from a bank"));
 }
 
+TEST_F(Attack, AnExporterAnswersAPaymentOrChangesALine) {
+  witness = honest(kMill, {pay, "P7-0", {5}, kAlder});
+  for (const Operation operation :
+       {accept, return_payment, return_release, stop, resume, cut, write_off}) {
+    witness.plan.decisions[0].request.operation = operation;
+    witness.plan.decisions[0].request.amount = {has_amount(operation) ? 5 : 0};
+    EXPECT_THAT(broken_rule(), HasSubstr("only a bank can answer"));
+  }
+}
+
+TEST_F(Attack, ASecondKeyForOnePayment) {
+  for (const char* ref : {"P07-0", "P7-00", "P7-256", "P+7-0", "P7", "7-0"}) {
+    witness.plan = ledger.plan(kAlder, {{{accept, ref, {}, kMill}}});
+    EXPECT_THAT(broken_rule(), HasSubstr("name the payment by its id")) << ref;
+  }
+}
+
+TEST_F(Attack, AGrantInAFreezeDressedAsAReturn) {
+  ledger.commit(kMill, {release, "R", {700}, kAlder});
+  const ledger::Position released_at = ledger.seals().back().header.end - 1;
+  ledger.enact(SetFrozen{});
+  const auto returning = [&](ledger::Position position, MemberId to, std::vector<int64_t> cents) {
+    std::vector<Decision> decisions;
+    for (const int64_t amount : cents) {
+      const Place place{position, static_cast<uint8_t>(decisions.size())};
+      decisions.push_back({{return_release, to_string(place), {amount}, to}});
+    }
+    witness = honest(kAlder, decisions[0].request);
+    witness.plan = ledger.plan(kAlder, decisions);
+    return broken_rule();
+  };
+  const auto is_stopped = HasSubstr("returns only room of the released note");
+  EXPECT_EQ(returning(released_at, kMill, {300, 400}), "none");
+  EXPECT_THAT(returning(released_at, kMill, {701}), is_stopped);
+  EXPECT_THAT(returning(released_at, kMill, {300, 401}), is_stopped);
+  EXPECT_THAT(returning(released_at, kPress, {1}), is_stopped);
+  EXPECT_THAT(returning(witness.plan.inputs[0].position, kMill, {1}), is_stopped);
+}
+
 TEST_F(Attack, AMadeUpRegistryIsProvedAndRefused) {
   witness = honest(kMill, {draw, "D", {5}});
   witness.sender.member.role = notes::Role::bank;
@@ -174,7 +253,7 @@ TEST_F(Attack, TwoCounterpartiesInOneTransaction) {
   EXPECT_THAT(broken_rule(), HasSubstr("counterparty"));
 }
 
-TEST_F(Attack, ASecondMarkerForOneRef) {
+TEST_F(Attack, ASecondKeyForOneRef) {
   witness.plan.decisions[0].request.ref = "g-1";
   EXPECT_THAT(broken_rule(), HasSubstr("normal form"));
 }
@@ -248,10 +327,12 @@ TEST_F(Attack, ABoxCopiedOntoAnotherLeafIsPassedOver) {
 TEST_F(Attack, TheSenderCannotSeeItsGrantBeingSpent) {
   ledger.submit(proved()).value();
   ledger.seal();
-  const notes::Note granted = ledger.restore(kMill).history.back().notes.at(0).note;
-  const auto spend = ledger.prove(kMill, ledger.plan(kMill, {})).value().statement;
+  const Plan plan = ledger.plan(kMill, {});
+  const notes::Input& granted = plan.inputs.back();
+  const auto spend = ledger.prove(kMill, plan).value().statement;
   const auto nullifier_for = [&](MemberId member) {
-    return piece_nullifier(ledger.state()->scope(), viewing_key(ledger.key(member)), granted, 0);
+    return piece_nullifier(ledger.state()->scope(), viewing_key(ledger.key(member)),
+                           granted.held.note, granted.id());
   };
   EXPECT_THAT(spend.nullifiers, testing::Contains(nullifier_for(kMill)));
   EXPECT_THAT(spend.nullifiers, testing::Not(testing::Contains(nullifier_for(kAlder))));

@@ -9,9 +9,6 @@ Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, cons
   const notes::Registry& registry = state->registry();
   const Result<notes::Membership> sender = registry.membership(key);
   PLEDGER_TRY(sender);
-  if (plan.decisions.size() > kMaxRequestsPerTx) {
-    return fail("bad_plan", "a transaction has at most 5 requests");
-  }
 
   auto witness = std::make_shared<RequestWitness>();
   witness->state = state;

@@ -1,12 +1,12 @@
 // Turns a wallet's plan into a statement and the witness that proves it.
 #pragma once
 
+#include "contracts/pool/rules/batch.h"
 #include "contracts/pool/rules/reader.h"
+#include "notes/frame.h"
 #include "proof/proof.h"
 
 namespace pledger::pool {
-
-inline constexpr size_t kMaxRequestsPerTx = 5;
 
 // A note that the sender keeps. `count` is from 1 to notes::kMaxPieces.
 struct Output {
@@ -23,17 +23,20 @@ inline Balances balances_of(const Output& output, uint16_t piece) {
 }
 
 // The relation holds when:
-// - inputs and decisions are at most 6 together, and decisions at most 5. Either may be empty;
-// - every `to` is the same member, in refusals too;
+// - there are at most 6 inputs, and a Batch accepts the decisions. Either may be empty;
 // - starting from the sum of the inputs, each committed request is covered in its turn;
-// - the outputs add up to what is then left. There are at most 3, or at most 2 if a committed
-//   request has a counterparty, who gets one note that the builder adds.
+// - the outputs add up to what is then left. There are at most 3, or at most 2 if the batch
+//   sends a note to its counterparty, which the builder adds.
+//
+// The ledger catches a request that was decided after the anchor. The caller must know of every one
+// that was decided under it.
 struct Plan {
   ledger::Anchor anchor;
   std::vector<notes::Input> inputs;
   std::vector<Decision> decisions;
   std::vector<Output> outputs;
   uint16_t counterparty_pieces = 1;
+  notes::EarlierKeys earlier_keys;  // For inputs that were made for one of them.
 };
 
 struct Built {

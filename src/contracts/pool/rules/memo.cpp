@@ -1,62 +1,203 @@
 #include "contracts/pool/rules/memo.h"
 
 #include <algorithm>
+#include <map>
 
-#include "base/codec.h"
+#include "notes/packing.h"
 
 namespace pledger::pool {
 namespace {
 
-enum class Label : uint8_t { request, opening };
+using notes::Packer;
+using notes::Unpacker;
 
-struct PackedDecision {
+// A request starts with one byte: its operation, its outcome, and whether a round follows.
+constexpr uint8_t kOutcomeShift = 4;
+constexpr uint8_t kHasRound = 0x80;
+static_assert(static_cast<int>(last_value(Operation{})) < 1 << kOutcomeShift);
+static_assert(static_cast<int>(last_value(Outcome{})) << kOutcomeShift < kHasRound);
+
+Operation operation_in(uint8_t flags, Unpacker& in) {
+  const auto operation = static_cast<Operation>(flags % (1 << kOutcomeShift));
+  if (operation > last_value(operation)) in.reject();
+  return operation;
+}
+
+void pack_ref_and_amount(Packer& out, const Request& request) {
+  out.text(request.ref);
+  if (has_amount(request.operation)) out.number(static_cast<uint64_t>(request.amount.cents));
+}
+
+Amount unpack_amount(Unpacker& in) {
+  return {static_cast<int64_t>(in.number(notes::kMaxAmount.cents))};
+}
+
+void unpack_ref_and_amount(Unpacker& in, Request& request) {
+  request.ref = in.text();
+  if (has_amount(request.operation)) request.amount = unpack_amount(in);
+}
+
+// In the order of the operations. Those that move nothing are left out.
+std::vector<Sum> sums_of(std::span<const Request> requests) {
+  std::map<Operation, Amount> by_operation;
+  for (const Request& request : requests) {
+    if (change_for_receiver(request.operation, request.amount) != Balances{}) {
+      by_operation[request.operation] += request.amount;
+    }
+  }
+  std::vector<Sum> sums;
+  sums.reserve(by_operation.size());
+  for (const auto& [operation, amount] : by_operation) sums.push_back({operation, amount});
+  return sums;
+}
+
+namespace format1 {
+
+struct Decision {
   Operation operation{};
   Outcome outcome{};
   uint16_t round = 0;
   Amount amount;
-  std::array<char, notes::kMaxRefBytes> ref{};  // Padded with zeros, which no ref holds.
+  std::array<char, 64> ref{};  // Padded with zeros, which no ref holds.
 };
 
-struct PackedMemo {
+struct Memo {
   bool opening = false;
   MemberId counterparty = 0;
-  std::vector<PackedDecision> decisions;
+  std::vector<Decision> decisions;
 };
 
-}  // namespace
-
-Bytes encode_memo(const OwnMemo& memo) {
-  PackedMemo packed{memo.opening};
-  for (const auto& [request, outcome] : memo.decisions) {
-    packed.counterparty = request.to.value_or(packed.counterparty);
-    packed.decisions.push_back({request.operation, outcome, request.round, request.amount});
-    request.ref.copy(packed.decisions.back().ref.data(), notes::kMaxRefBytes);
-  }
-  return encode(packed);
-}
-
-std::optional<OwnMemo> decode_own_memo(ByteView bytes) {
-  const Result<PackedMemo> packed = decode<PackedMemo>(bytes);
-  if (!packed) return std::nullopt;
-  OwnMemo memo{packed->opening};
-  for (const PackedDecision& decision : packed->decisions) {
+std::optional<OwnMemo> own_memo_in(ByteView bytes) {
+  const Result<Memo> old = decode<Memo>(bytes);
+  if (!old) return std::nullopt;
+  OwnMemo memo{old->opening};
+  for (const Decision& decision : old->decisions) {
     Request request{.operation = decision.operation,
                     .ref = {decision.ref.begin(), std::ranges::find(decision.ref, '\0')},
                     .amount = decision.amount,
                     .round = decision.round};
-    if (has_counterparty(request.operation)) request.to = packed->counterparty;
+    if (has_counterparty(request.operation)) request.to = old->counterparty;
     memo.decisions.push_back({std::move(request), decision.outcome});
   }
   return memo;
 }
 
-Bytes marker_label(const Request& request) {
-  return std::apply([](const auto&... parts) { return encode(Label::request, parts...); },
-                    request.identity());
+// The memo is the room that was granted. The rest was released, and all the cash was paid.
+std::optional<std::vector<Sum>> sums_in(const notes::ReceivedNote& note) {
+  const Result<Amount> granted = decode<Amount>(note.message.memo);
+  if (!granted) return std::nullopt;
+  const Balances total = balances_of(note.held.note);
+  return sums_of(std::array{Request{.operation = Operation::grant, .amount = *granted},
+                            Request{.operation = Operation::release, .amount = total.room - *granted},
+                            Request{.operation = Operation::pay, .amount = total.cash}});
 }
 
-Bytes opening_label(ByteView intake, uint32_t number) {
-  return encode(Label::opening, intake, number);
+}  // namespace format1
+}  // namespace
+
+PackedSize packed_size(const Decision& decision) {
+  const Request& request = decision.request;
+  const size_t head = 1 + (request.round != 0 ? notes::packed_size(request.round) : 0);
+  const size_t body =
+      notes::packed_size(request.ref) +
+      (has_amount(request.operation) ? notes::packed_size(static_cast<uint64_t>(request.amount.cents)) : 0);
+  return is_addressed(decision) ? PackedSize{head, 1 + body} : PackedSize{head + body};
+}
+
+Bytes pack_own_memo(const OwnMemo& memo) {
+  MemberId counterparty = 0;
+  for (const Decision& decision : memo.decisions) {
+    counterparty = decision.request.to.value_or(counterparty);
+  }
+  Packer out;
+  out.byte(memo.opening ? 1 : 0);
+  out.number(counterparty);
+  for (const Decision& decision : memo.decisions) {
+    const Request& request = decision.request;
+    out.byte(static_cast<uint8_t>(request.operation) |
+             static_cast<uint8_t>(decision.outcome) << kOutcomeShift |
+             (request.round != 0 ? kHasRound : 0));
+    if (request.round != 0) out.number(request.round);
+    if (!is_addressed(decision)) pack_ref_and_amount(out, request);
+  }
+  return out.take();
+}
+
+notes::Message pack_message(std::span<const Decision> decisions, notes::Role receiver) {
+  std::vector<Request> requests;
+  Packer list;
+  for (const Decision& decision : decisions) {
+    if (!is_addressed(decision)) continue;
+    requests.push_back(decision.request);
+    list.byte(static_cast<uint8_t>(decision.request.operation));
+    pack_ref_and_amount(list, decision.request);
+  }
+  if (receiver != notes::Role::bank) return {.memo = list.take()};
+  Packer sums;
+  for (const auto& [operation, amount] : sums_of(requests)) {
+    sums.byte(static_cast<uint8_t>(operation));
+    sums.number(static_cast<uint64_t>(amount.cents));
+  }
+  return {.memo = sums.take(), .attachment = list.take()};
+}
+
+std::optional<OwnMemo> unpack_own_memo(ledger::Format format, const notes::OwnTransaction& own) {
+  if (format == ledger::Format::v1) return format1::own_memo_in(own.record.memo);
+  std::optional<std::vector<Request>> addressed = unpack_requests(own.message);
+  if (!addressed) return std::nullopt;
+  auto next_addressed = addressed->begin();
+
+  Unpacker in(own.record.memo);
+  OwnMemo memo{.opening = in.byte() != 0};
+  const auto counterparty = static_cast<MemberId>(in.number(notes::kMaxMembers - 1));
+  while (in.has_more()) {
+    const uint8_t flags = in.byte();
+    Decision& decision = memo.decisions.emplace_back();
+    Request& request = decision.request;
+    request.operation = operation_in(flags, in);
+    decision.outcome = static_cast<Outcome>(flags % kHasRound >> kOutcomeShift);
+    if (has_counterparty(request.operation)) request.to = counterparty;
+    if ((flags & kHasRound) != 0) request.round = static_cast<uint16_t>(in.number(UINT16_MAX));
+    if (!is_addressed(decision)) {
+      unpack_ref_and_amount(in, request);
+    } else if (next_addressed == addressed->end()) {
+      in.reject();
+    } else {
+      request.ref = std::move(next_addressed->ref);
+      request.amount = next_addressed++->amount;
+    }
+  }
+  return in.ok() ? std::optional(std::move(memo)) : std::nullopt;
+}
+
+std::optional<std::vector<Sum>> unpack_sums(ledger::Format format,
+                                            const notes::ReceivedNote& note) {
+  if (format == ledger::Format::v1) return format1::sums_in(note);
+  if (!note.has_attachment) {
+    const auto requests = unpack_requests(note.message);
+    return requests ? std::optional(sums_of(*requests)) : std::nullopt;
+  }
+  Unpacker in(note.message.memo);
+  std::vector<Sum> sums;
+  while (in.has_more()) sums.push_back({operation_in(in.byte(), in), unpack_amount(in)});
+  return in.ok() ? std::optional(std::move(sums)) : std::nullopt;
+}
+
+std::optional<std::vector<Request>> unpack_requests(const notes::Message& message) {
+  Unpacker in(message.attachment.empty() ? message.memo : message.attachment);
+  std::vector<Request> requests;
+  while (in.has_more()) {
+    Request& request = requests.emplace_back();
+    request.operation = operation_in(in.byte(), in);
+    unpack_ref_and_amount(in, request);
+  }
+  return in.ok() ? std::optional(std::move(requests)) : std::nullopt;
+}
+
+Bytes empty_memo_of_format1() { return encode(format1::Memo{}); }
+
+Bytes key_label(const Request& request) {
+  return std::apply([](const auto&... parts) { return encode(parts...); }, request.identity());
 }
 
 }  // namespace pledger::pool

@@ -1,27 +1,52 @@
-// What the pool writes in the two boxes, beside the notes.
+// What the pool writes in a transaction's boxes, beside the notes.
+//
+// Requests are packed end to end. Those that the counterparty is to read are written once, for it,
+// and the sender's own memo keeps only their place in the order and their round. An exporter finds
+// them in the scan row. A bank finds their sums there, and the requests in the attachment.
 #pragma once
 
 #include "contracts/pool/rules/request.h"
+#include "notes/boxes.h"
 
 namespace pledger::pool {
 
 struct OwnMemo {
   bool opening = false;             // The notes are new capacity, and not made from others.
   std::vector<Decision> decisions;  // With one counterparty at most.
+  bool operator==(const OwnMemo&) const = default;
 };
 
-// Five decisions with the longest refs just fit the own box. A longer ref is cut short.
-Bytes encode_memo(const OwnMemo& memo);
-std::optional<OwnMemo> decode_own_memo(ByteView bytes);
-
-// The rest of the room in the receiver's note was released, and all its cash was paid.
-struct PeerMemo {
-  Amount granted;
+// The requests of one kind that a transaction sends, added up.
+struct Sum {
+  Operation operation{};
+  Amount amount;
 };
 
-// What a request's marker comes from.
-Bytes marker_label(const Request& request);
-// What the marker of an opening comes from. No request has such a label.
-Bytes opening_label(ByteView intake, uint32_t number);
+// The most that an own memo takes beside its decisions.
+inline constexpr size_t kMaxMemoOverhead = 4;
+
+// What a decision adds to the own memo, and to the counterparty's list.
+struct PackedSize {
+  size_t own = 0;
+  size_t addressed = 0;
+};
+PackedSize packed_size(const Decision& decision);
+
+// Each request must pass check_request.
+Bytes pack_own_memo(const OwnMemo& memo);
+notes::Message pack_message(std::span<const Decision> decisions, notes::Role receiver);
+
+// These read boxes of any format.
+std::optional<OwnMemo> unpack_own_memo(ledger::Format format, const notes::OwnTransaction& own);
+std::optional<std::vector<Sum>> unpack_sums(ledger::Format format, const notes::ReceivedNote& note);
+
+// The requests that a message lists, with no `to` or round. A bank's needs its attachment.
+std::optional<std::vector<Request>> unpack_requests(const notes::Message& message);
+
+// The own memo of a format-1 row that only moves notes.
+Bytes empty_memo_of_format1();
+
+// What a request's key comes from.
+Bytes key_label(const Request& request);
 
 }  // namespace pledger::pool

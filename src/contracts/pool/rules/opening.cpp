@@ -36,9 +36,8 @@ Result<Balances> total_of(const Opening& opening) {
 notes::Frame frame_of(const OpeningWitness& witness) {
   const Opening& opening = witness.opening;
   notes::Frame frame{witness.key, witness.sender, witness.salt};
-  frame.markers = {opening_label(opening.intake.nonce, opening.number)};
   for (const Output& output : opening.outputs) frame.kept.push_back(content_of(output));
-  frame.memo = encode_memo({.opening = true});
+  frame.memo = pack_own_memo({.opening = true});
   return frame;
 }
 
@@ -46,6 +45,7 @@ ledger::Transcript opening_transcript(const OpeningWitness& witness, const notes
                                       const Balances& total) {
   ledger::Transcript transcript = transcript_of(*witness.state, frame, total.drawn);
   transcript.emplace_back(ledger::Equals{kIntakeField, encode(witness.opening.intake)});
+  transcript.emplace_back(ledger::Assign{kMakerField, encode(witness.sender.member.id)});
   transcript.emplace_back(
       ledger::AddToSum{kTakenUpField, commit(total.limit(), witness.opening.blinding)});
   return transcript;
@@ -69,12 +69,6 @@ Result<Scalar> pairwise_blinding(const State& state, const notes::SpendingKey& k
     blinding = self->id < id ? blinding + term : blinding - term;
   }
   return blinding;
-}
-
-bool is_opening(const ledger::Transaction& transaction, const Intake& intake) {
-  const ledger::Query gate = ledger::Equals{kIntakeField, encode(intake)};
-  return transaction.statement.contract == contract() &&
-         std::ranges::count(transaction.statement.transcript, gate) == 1;
 }
 
 }  // namespace
@@ -118,13 +112,27 @@ Result<Built> build_share(const State::Ptr& state, const notes::SpendingKey& key
   if (share > intake.amount) return fail("bad_amount", "the share is more than the whole");
   return pairwise_blinding(*state, key, intake, takers).and_then([&](const Scalar& blinding) {
     return build(state, key,
-                 Opening{intake, 0, cut(share, kPiecesInThreeNotes, as_room), blinding});
+                 Opening{intake, cut(share, kPiecesInThreeNotes, as_room), blinding});
   });
+}
+
+std::optional<MemberId> maker_of(const ledger::Transaction& opening, const Intake& intake) {
+  const ledger::Statement& statement = opening.statement;
+  const ledger::Query gate = ledger::Equals{kIntakeField, encode(intake)};
+  if (statement.contract != contract() || std::ranges::count(statement.transcript, gate) != 1) {
+    return std::nullopt;
+  }
+  for (const ledger::Query& query : statement.transcript) {
+    const auto* assign = std::get_if<ledger::Assign>(&query);
+    if (assign == nullptr || assign->field != kMakerField) continue;
+    if (const Result<MemberId> maker = decode<MemberId>(assign->value)) return *maker;
+  }
+  return std::nullopt;
 }
 
 Result<std::vector<ledger::Step>> intake_steps(const Intake& intake,
                                                std::vector<ledger::Transaction> openings) {
-  if (!std::ranges::all_of(openings, [&](const auto& one) { return is_opening(one, intake); })) {
+  if (!std::ranges::all_of(openings, [&](const auto& one) { return maker_of(one, intake).has_value(); })) {
     return fail("bad_opening", "an opening was made for another draft or proposal; make it again");
   }
   std::vector<ledger::Step> steps;
@@ -137,7 +145,7 @@ Result<std::vector<ledger::Step>> intake_steps(const Intake& intake,
   steps.emplace_back(
       ledger::Script{contract(),
                      {ledger::Equals{kTakenUpField, encode(commit(intake.amount, Scalar()))},
-                      ledger::Clear{kTakenUpField}, ledger::Clear{kIntakeField}}});
+                      ledger::Clear{kTakenUpField}, ledger::Clear{kMakerField}, ledger::Clear{kIntakeField}}});
   return steps;
 }
 

@@ -3,6 +3,7 @@
 // The act sets `intake`, runs the openings, checks their sum and clears `intake` again. Each
 // opening requires `intake`, so it holds nowhere else. Each adds a Pedersen commitment to the limit
 // that it makes. The blindings cancel, so the ledger checks the sum and learns no single share.
+// Each names its maker, so that whoever gathers them cannot put its own in another's place.
 #pragma once
 
 #include "contracts/pool/rules/builder.h"
@@ -13,6 +14,7 @@ namespace pledger::pool {
 
 inline constexpr const char* kIntakeField = "intake";     // Value: encoded Intake.
 inline constexpr const char* kTakenUpField = "taken_up";  // The sum of the commitments.
+inline constexpr const char* kMakerField = "maker";  // Value: the encoded id of the last to open.
 
 struct Intake {
   Digest<struct IntakeNonceTag> nonce;
@@ -24,7 +26,6 @@ struct Intake {
 
 struct Opening {
   Intake intake;
-  uint32_t number = 0;  // Tells one member's openings in an intake apart.
   std::vector<Output> outputs;
   crypto::Scalar blinding;
 };
@@ -48,6 +49,9 @@ Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, cons
 // taker, so that all add up to zero. The intake's nonce must depend on the list of takers.
 Result<Built> build_share(const State::Ptr& state, const notes::SpendingKey& key,
                           const Intake& intake, std::span<const MemberId> takers, Amount share);
+
+// The member that an opening names. None for a transaction that is no opening of this intake.
+std::optional<MemberId> maker_of(const ledger::Transaction& opening, const Intake& intake);
 
 // The steps of an act that takes the openings in. Fails on anything that is not an opening of this
 // intake: an act checks no anchor, so a transaction with inputs could spend notes that never were.

@@ -15,7 +15,7 @@ class Openings : public testing::Test {
  protected:
   Result<ledger::Transaction> open(MemberId member, const Balances& balances) const {
     Built built =
-        build(ledger.state(), ledger.key(member), Opening{intake, 99, {{balances}}}).value();
+        build(ledger.state(), ledger.key(member), Opening{intake, {{balances}}}).value();
     built.statement.anchor = ledger.anchor();
     return prove(ledger.prover(), *ledger.state(), built);
   }
@@ -66,7 +66,7 @@ TEST_F(Openings, GiveOnlyBanksOnlyRoomInRange) {
   EXPECT_FALSE(open(kMill, {.room = {600}}));
   EXPECT_FALSE(open(kAlder, {.cash = {600}}));
   EXPECT_FALSE(open(kAlder, as_debt({600})));
-  EXPECT_FALSE(build(ledger.state(), ledger.key(kAlder), Opening{intake, 0, {{as_room({-1})}}}));
+  EXPECT_FALSE(build(ledger.state(), ledger.key(kAlder), Opening{intake, {{as_room({-1})}}}));
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
@@ -7,6 +8,7 @@
 #include <set>
 
 #include "consortium/testing/test_ledger.h"
+#include "contracts/pool/rules/place.h"
 
 namespace pledger::pool {
 namespace {
@@ -39,26 +41,126 @@ TEST(Pool, EachOperationMovesWhatItShould) {
   EXPECT_EQ(ledger.restore(kCedar).history.size(), 1U);
 }
 
-TEST(Pool, FiveRequestsWithTheLongestRefsShareATransactionAndAreRestored) {
-  TestLedger ledger;
-  const auto ref = [](char letter) { return std::string(notes::kMaxRefBytes, letter); };
-  Plan plan = ledger.plan(kAlder, {{{draw, ref('A'), {500}}},
-                                   {{pay, ref('B'), {200}, kBirch}},
-                                   {{grant, ref('C'), {30}, kBirch, 7}},
-                                   {{release, ref('D'), {4}, kBirch}},
-                                   {{repay, ref('E'), notes::kMaxAmount}, Outcome::no_debt}});
-  plan.outputs = {{cents(899'466, 0, 0), notes::kMaxPieces}, {cents(0, 500, 300), 3}};
-  plan.counterparty_pieces = 2;
-  const Built built = build(ledger.state(), ledger.key(kAlder), plan).value();
-  ledger.submit(prove(ledger.prover(), *ledger.state(), built).value()).value();
-  ledger.seal();
+// Refs of this length, with amounts of some tens of thousands, for as long as they fit.
+std::vector<Decision> fill(const TestLedger& ledger, size_t ref_length, Request request,
+                           Outcome outcome = Outcome::committed) {
+  Batch batch(ledger.state()->registry());
+  std::vector<Decision> decisions;
+  for (;;) {
+    request.ref = fmt::format("{:X>{}}", decisions.size(), ref_length);
+    if (!batch.add({request, outcome})) return decisions;
+    decisions.push_back({request, outcome});
+  }
+}
 
-  EXPECT_EQ(ledger.restore(kAlder).history.back(), built.effects);
-  EXPECT_EQ(ledger.restore(kAlder).unspent.size(), notes::kMaxPieces + 3U);
-  EXPECT_THAT(ledger.restore(kBirch).history.back().received,
-              ElementsAre(Transfer{kAlder, grant, {30}}, Transfer{kAlder, release, {4}},
-                          Transfer{kAlder, pay, {200}}));
-  EXPECT_EQ(ledger.restore(kBirch).unspent.size(), 1U + 2U);
+TEST(Pool, DozensOfRequestsFitATransaction) {
+  const TestLedger ledger;
+  const Amount usual{50'000'00};
+  EXPECT_EQ(fill(ledger, 12, {draw, "", usual}).size(), kMaxRequestsPerTx);
+  EXPECT_EQ(fill(ledger, 12, {pay, "", usual, kAlder}).size(), kMaxRequestsPerTx);
+  EXPECT_EQ(fill(ledger, 36, {draw, "", usual}).size(), 42U);
+  EXPECT_EQ(fill(ledger, 12, {grant, "", usual, kMill}).size(), 5U);
+}
+
+Decision any_decision(const TestLedger& ledger, MemberId to, size_t number) {
+  const auto operation =
+      *rc::gen::element(draw, grant, pay, accept, return_release, stop, cut, write_off);
+  const size_t length = *rc::gen::element<size_t>(2, 12, 36, notes::kMaxRefBytes);
+  const char filler = *rc::gen::element('_', '~');  // Only the first packs into six bits.
+  Decision decision{
+      {operation, std::to_string(number), {}, to, *rc::gen::element<uint16_t>(0, 0, 65'535)},
+      *rc::gen::element(Outcome::committed, Outcome::committed, Outcome::no_room, Outcome::rejected,
+                        Outcome::withdrawn)};
+  Request& request = decision.request;
+  request.ref.resize(length, filler);
+  if (is_answer(operation))
+    request.ref = to_string(Place{ledger.anchor().seal << 40, static_cast<uint8_t>(number)});
+  if (!has_counterparty(operation)) request.to.reset();
+  if (!has_amount(operation)) return decision;
+  const bool moves = decision.outcome == Outcome::committed && operation != cut;
+  request.amount = moves ? Amount{*rc::gen::inRange<int64_t>(1, 200)} : notes::kMaxAmount;
+  return decision;
+}
+
+TEST(Pool, WhatABatchAcceptsIsProvedAndReadBackByBothSides) {
+  TestLedger ledger(sample_consortium(6));
+  ledger.commit(kAlder, {draw, "CASH", {20'000}});
+  EXPECT_TRUE(rc::check([&] {
+    const MemberId to = *rc::gen::element(kBirch, kMill);
+    Batch batch(ledger.state()->registry());
+    std::vector<Decision> decisions;
+    std::vector<Request> addressed;
+    for (size_t number = 0; number < 80; ++number) {
+      const Decision decision = any_decision(ledger, to, number);
+      RC_ASSERT(Batch(ledger.state()->registry()).fits(decision));
+      if (!batch.add(decision)) continue;
+      decisions.push_back(decision);
+      if (is_addressed(decision)) addressed.emplace_back(decision.request).round = 0;
+    }
+    const Built built =
+        build(ledger.state(), ledger.key(kAlder), ledger.plan(kAlder, decisions)).value();
+    RC_ASSERT(prove(ledger.prover(), *ledger.state(), built).has_value());
+
+    const ledger::ScanRow row = scan_row_of(built.statement);
+    const ledger::DetailRow detail = detail_row_of(built.statement);
+    RC_ASSERT(read_own(*ledger.state(), viewing_key(ledger.key(kAlder)), kAlder, row, detail) ==
+              built.effects);
+    const auto incoming = read_incoming(*ledger.state(), viewing_key(ledger.key(to)), to, kAlder,
+                                        row, to == kBirch ? &detail : nullptr);
+    RC_ASSERT(incoming.has_value() == batch.sends());
+    RC_ASSERT(incoming.value_or(addressed) == addressed);
+  }));
+}
+
+TEST(Pool, TheLargestRecordsFitBesideAFullBatch) {
+  const notes::Content largest{{notes::kMaxAmount, notes::kMaxAmount, notes::kMaxAmount}};
+  const notes::PieceId last{(uint64_t{1} << ledger::kTreeDepth) - 1, 2, notes::kMaxPieces - 1};
+  const notes::OwnRecord record{std::vector(ledger::kNullifiersPerTx, last),
+                                {largest, largest},
+                                notes::Sent{{UINT16_MAX, notes::kMaxKeyNumber}, largest},
+                                Bytes(notes::kOwnBoxRoom / 2)};
+  const notes::Channel channel = notes::Channel::own({});
+  const notes::Message message{Bytes(notes::kPeerBoxRoom - packed_size(largest) - 1),
+                               Bytes(notes::kOwnBoxRoom - record.memo.size())};
+  EXPECT_TRUE(encrypt_boxes({{}, {}, channel, channel}, record, {}, message));
+  EXPECT_EQ(notes::unpack_own_record(pack(record)), record);
+}
+
+TEST(Pool, ABankGetsSumsFromTheScanRowAndNothingOfOtherRequests) {
+  TestLedger ledger;
+  const auto told = [&](std::vector<Decision> decisions) {
+    const auto sent =
+        ledger.prove(kAlder, ledger.plan(kAlder, std::move(decisions))).value().statement;
+    const ledger::DetailRow detail = detail_row_of(sent);
+    const notes::ViewingKey key = viewing_key(ledger.key(kBirch));
+    EXPECT_THAT(read_received(*ledger.state(), key, kBirch, kAlder, scan_row_of(sent))->received,
+                ElementsAre(Transfer{kAlder, grant, {30}}, Transfer{kAlder, release, {9}}));
+    return open_received(ledger.state()->scope(), ledger.state()->registry(), key, kBirch, kAlder,
+                         scan_row_of(sent), &detail)
+        ->message;
+  };
+  EXPECT_EQ(told({{{release, "A", {4}, kBirch}},
+                  {{grant, "B", {30}, kBirch}},
+                  {{release, "C", {5}, kBirch}}}),
+            told({{{draw, "D", {500}}},
+                  {{release, "A", {4}, kBirch, 3}},
+                  {{pay, "E", {501}, kBirch}, Outcome::no_cash},
+                  {{grant, "B", {30}, kBirch}},
+                  {{write_off, "F", {1}, kBirch}},
+                  {{release, "C", {5}, kBirch}}}));
+}
+
+TEST(Pool, ANoticeMovesNothingAndAReturnMovesWhatItSays) {
+  TestLedger ledger;
+  ledger.commit(kMill, {pay, "P", {40}, kAlder});
+  ledger.commit(kAlder, {cut, "C", {1'000}, kMill});
+  EXPECT_EQ(ledger.restore(kMill).history.back(), Effects{});
+  ledger.commit(kAlder, {return_payment, "P7-0", {40}, kMill});
+  EXPECT_THAT(ledger.restore(kMill).history.back().received,
+              ElementsAre(Transfer{kAlder, return_payment, {40}}));
+  EXPECT_EQ(ledger.restore(kMill).balances, cents(70'000, 30'000, 30'000));
+  EXPECT_EQ(verdict_of(ledger, kAlder, ledger.plan(kAlder, {{{accept, "P7-0", {}, kMill}}})),
+            Verdict::spent);
 }
 
 TEST(Pool, ARetryWithOtherNotesCannotDrawTwice) {
@@ -98,7 +200,8 @@ TEST(Pool, PiecesOfOneNoteAreSpentApart) {
   EXPECT_EQ(spend(2, 16'668), Verdict::spent);
 }
 
-// Every party, operation and outcome, at several amounts, all proved against the genesis.
+// Several parties, operations, outcomes and amounts, from empty to full, all proved against the
+// genesis.
 std::vector<ledger::Transaction> assorted_transactions(const TestLedger& ledger) {
   const std::vector<std::pair<MemberId, std::vector<Decision>>> kinds{
       {kMill, {}},
@@ -109,7 +212,11 @@ std::vector<ledger::Transaction> assorted_transactions(const TestLedger& ledger)
       {kMill, {{{pay, "F", {5}, kAlder}}}},
       {kPress, {{{release, "G", {50'000}, kBirch}}}},
       {kAlder, {{{grant, "H", {900'000}, kPress}}}},
-      {kCedar, {{{draw, "I", {77}}}}}};
+      {kCedar, {{{draw, "I", {77}}}}},
+      {kAlder, {{{stop, "J", {}, kMill}}}},
+      {kPress, fill(ledger, 12, {draw, "", {7}})},
+      {kPress, fill(ledger, 64, {draw, "", notes::kMaxAmount}, Outcome::rejected)},
+      {kMill, fill(ledger, 36, {pay, "", {7}, kAlder})}};
   std::vector<ledger::Transaction> transactions;
   transactions.reserve(kinds.size());
   for (const auto& [member, decisions] : kinds) {
@@ -138,16 +245,41 @@ TEST(Pool, NothingRepeatsBetweenOnePartysCommits) {
   TestLedger ledger;
   for (const char* ref : {"A", "B", "C"}) ledger.commit(kAlder, {grant, ref, {5}, kMill});
   for (const char* ref : {"A", "B", "C"}) ledger.commit(kAlder, {draw, ref, {5}});
+  for (const Request& request : {Request{draw, "", {5}}, Request{pay, "", {1}, kBirch}}) {
+    ASSERT_EQ(verdict_of(ledger, kAlder, ledger.plan(kAlder, fill(ledger, 12, request))),
+              Verdict::committed);
+    ledger.seal();
+  }
 
   std::set<Bytes> seen;
   for (const ledger::Seal& seal : std::span(ledger.seals()).subspan(1)) {
     const auto statement = std::get<ledger::Transaction>(records_of(seal).value().at(0)).statement;
     const Bytes hidden =
         encode(statement.nullifiers, statement.notes, statement.delivery, statement.own_box,
-               std::get<ledger::AddToSum>(statement.transcript.back()).addend);
+               statement.keys, std::get<ledger::AddToSum>(statement.transcript.back()).addend);
     for (auto at = hidden.begin(); at + 8 <= hidden.end(); ++at) {
       ASSERT_TRUE(seen.emplace(at, at + 8).second);
     }
+  }
+}
+
+// Without a key, the bytes of a box must not tell how full it is, or where an attachment starts.
+TEST(Pool, AFullTransactionsBytesLookLikeThoseOfASingleRequest) {
+  const TestLedger ledger;
+  constexpr int kSamples = 64;
+  for (const auto& decisions :
+       {std::vector<Decision>{{{draw, "A", {1}}}}, fill(ledger, 36, {pay, "", {7}, kAlder})}) {
+    const Plan plan = ledger.plan(kMill, decisions);
+    std::vector<std::set<uint8_t>> values(ledger::kOwnBoxBytes + ledger::kPeerBoxBytes);
+    for (int sample = 0; sample < kSamples; ++sample) {
+      const auto statement = build(ledger.state(), ledger.key(kMill), plan).value().statement;
+      ASSERT_TRUE(std::ranges::is_sorted(statement.keys));
+      Bytes boxes = statement.own_box;
+      std::ranges::copy(statement.delivery.peer_box, std::back_inserter(boxes));
+      for (size_t at = 0; at < values.size(); ++at) values[at].insert(boxes.at(at));
+    }
+    // Random bytes give 57 values on average, and fewer than 32 less than once in 10^18.
+    for (const auto& seen : values) ASSERT_GE(seen.size(), 32U);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "contracts/pool/rules/reader.h"
 
+#include "base/check.h"
 #include "contracts/pool/rules/memo.h"
 #include "notes/boxes.h"
 
@@ -8,7 +9,7 @@ namespace pledger::pool {
 std::optional<Effects> read_own(const State& state, const notes::ViewingKey& key, MemberId self,
                                 const ledger::ScanRow& row, const ledger::DetailRow& detail) {
   auto own = notes::open_own(state.scope(), state.registry(), key, self, row, detail);
-  std::optional<OwnMemo> memo = own ? decode_own_memo(own->record.memo) : std::nullopt;
+  std::optional<OwnMemo> memo = own ? unpack_own_memo(row.format, *own) : std::nullopt;
   if (!memo) return std::nullopt;
   Effects effects{std::move(own->record.spent), std::move(own->kept), std::move(memo->decisions)};
   if (memo->opening) {
@@ -21,18 +22,27 @@ std::optional<Effects> read_received(const State& state, const notes::ViewingKey
                                      MemberId self, MemberId sender, const ledger::ScanRow& row) {
   const auto received =
       notes::open_received(state.scope(), state.registry(), key, self, sender, row);
-  if (!received) return std::nullopt;
-  const Result<PeerMemo> memo = decode<PeerMemo>(received->memo);
-  if (!memo) return std::nullopt;
-
-  const Balances total = balances_of(received->held.note);
-  Effects effects{.notes = {received->held}};
-  for (const Transfer& transfer : {Transfer{sender, Operation::grant, memo->granted},
-                                   Transfer{sender, Operation::release, total.room - memo->granted},
-                                   Transfer{sender, Operation::pay, total.cash}}) {
-    if (transfer.amount != Amount{}) effects.received.push_back(transfer);
-  }
+  const auto sums = received ? unpack_sums(row.format, *received) : std::nullopt;
+  if (!sums) return std::nullopt;
+  Effects effects;
+  if (!sums->empty()) effects.notes = {received->held};  // That of a notice holds nothing.
+  for (const auto& [operation, amount] : *sums) effects.received.push_back({sender, operation, amount});
   return effects;
+}
+
+std::optional<std::vector<Request>> read_incoming(const State& state, const notes::ViewingKey& key,
+                                                  MemberId self, MemberId sender,
+                                                  const ledger::ScanRow& row,
+                                                  const ledger::DetailRow* detail) {
+  const auto received =
+      notes::open_received(state.scope(), state.registry(), key, self, sender, row, detail);
+  if (!received) return std::nullopt;
+  if (row.format == ledger::Format::v1) return std::vector<Request>{};
+  PLEDGER_CHECK(detail != nullptr || !received->has_attachment);
+  std::optional<std::vector<Request>> requests = unpack_requests(received->message);
+  if (!requests) return std::nullopt;
+  for (Request& request : *requests) request.to = self;
+  return requests;
 }
 
 }  // namespace pledger::pool

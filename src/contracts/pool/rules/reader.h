@@ -7,7 +7,7 @@
 
 namespace pledger::pool {
 
-// What a counterparty sent in one transaction: its requests of one kind arrive as their sum.
+// What a counterparty moved in one transaction by its requests of one kind.
 struct Transfer {
   MemberId from = 0;
   Operation operation{};
@@ -25,7 +25,7 @@ struct Effects {
   bool operator==(const Effects&) const = default;
 };
 
-// Both are thread-safe, check the notes against the row's leaf, and return nothing for a row that
+// All are thread-safe, read rows of any format, check the notes against the row's leaf, and return nothing for a row that
 // is not the pool's or not this member's. `state` may be from any seal that knows the members.
 
 // For a match whose sender is the member itself.
@@ -35,5 +35,13 @@ std::optional<Effects> read_own(const State& state, const notes::ViewingKey& key
 // For any other match.
 std::optional<Effects> read_received(const State& state, const notes::ViewingKey& key,
                                      MemberId self, MemberId sender, const ledger::ScanRow& row);
+
+// The committed requests that such a row addresses to the member, one by one with their references,
+// in the order of their Place. Their rounds are not shown. A bank needs the detail row, and an
+// exporter does not. A row of format 1 lists none.
+std::optional<std::vector<Request>> read_incoming(const State& state, const notes::ViewingKey& key,
+                                                  MemberId self, MemberId sender,
+                                                  const ledger::ScanRow& row,
+                                                  const ledger::DetailRow* detail);
 
 }  // namespace pledger::pool

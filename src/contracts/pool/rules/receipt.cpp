@@ -10,9 +10,9 @@ namespace {
 // A relation of its own, which is never deployed: these statements do not go on the ledger.
 ledger::ContractId receipt_relation() { return proof::contract_id("pool-receipt/1"); }
 
-ledger::Statement statement_of(const notes::Member& member, const Rows& rows, const Claim& claim) {
+ledger::Statement statement_of(const notes::PublicKeys& keys, const Rows& rows, const Claim& claim) {
   return {.contract = receipt_relation(),
-          .transcript = {ledger::Equals{"claim", encode(claim, member.keys, rows.scan.leaf)}},
+          .transcript = {ledger::Equals{"claim", encode(claim, keys, rows.scan.leaf)}},
           .nullifiers = rows.detail.nullifiers,
           .delivery = rows.scan.delivery,
           .own_box = rows.detail.own_box,
@@ -33,7 +33,7 @@ class ReceiptWitness final : public proof::Witness {
     PLEDGER_TRY(notes::require(member != nullptr && member->id == claim_.member,
                                "the viewing key is the member's"));
     PLEDGER_TRY(notes::require(
-        ledger == state_.scope().ledger && statement == statement_of(*member, rows_, claim_),
+        ledger == state_.scope().ledger && statement == statement_of(public_keys(key_), rows_, claim_),
         "the statement is that of the claim and the rows"));
     const auto effects = read_own(state_, key_, member->id, rows_.scan, rows_.detail);
     return notes::require(effects && std::ranges::count(effects->decisions, claim_.decision) > 0,
@@ -52,17 +52,18 @@ class ReceiptWitness final : public proof::Witness {
 Result<ledger::Proof> prove_receipt(const proof::Prover& prover, const State& state,
                                     const notes::ViewingKey& key, const Rows& rows,
                                     const Claim& claim) {
-  const notes::Member* member = state.registry().find(claim.member);
-  if (member == nullptr) return fail("not_a_member", "a receipt is of a member's request");
-  return prover.prove(state.scope().ledger, statement_of(*member, rows, claim),
+  return prover.prove(state.scope().ledger, statement_of(public_keys(key), rows, claim),
                       ReceiptWitness(state, key, rows, claim));
 }
 
 bool verify_receipt(const proof::Verifier& verifier, const State& state, const Rows& rows,
                     const Claim& claim, const ledger::Proof& proof) {
   const notes::Member* member = state.registry().find(claim.member);
-  return member != nullptr &&
-         verifier.verify(state.scope().ledger, {statement_of(*member, rows, claim), proof});
+  if (member == nullptr) return false;
+  const auto holds_under = [&](const notes::PublicKeys& keys) {
+    return verifier.verify(state.scope().ledger, {statement_of(keys, rows, claim), proof});
+  };
+  return holds_under(member->keys) || std::ranges::any_of(member->earlier_keys, holds_under);
 }
 
 }  // namespace pledger::pool

@@ -1,6 +1,9 @@
 #include "contracts/pool/rules/relation.h"
 
+#include <algorithm>
+
 #include "contracts/pool/rules/memo.h"
+#include "contracts/pool/rules/place.h"
 #include "crypto/hash.h"
 
 namespace pledger::pool {
@@ -12,36 +15,60 @@ using notes::require;
 struct Totals {
   Amount drawn_change;
   Balances sent;
-  Amount granted;
+  bool has_addressed = false;
+  bool has_release = false;
 };
 
-Totals totals_of(const Plan& plan) {
+bool is_in_range(const Balances& balances) {
+  return std::ranges::all_of(balances.values(), notes::in_range);
+}
+
+// No total of the whole pool exceeds the largest amount, so the bounds stop no honest sender.
+Result<Totals> totals_of(const Plan& plan) {
   Totals totals;
-  for (const auto& [request, outcome] : plan.decisions) {
-    if (outcome != Outcome::committed) continue;
+  for (const Decision& decision : plan.decisions) {
+    if (decision.outcome != Outcome::committed) continue;
+    const Request& request = decision.request;
     totals.drawn_change += change_for_sender(request.operation, request.amount).drawn;
     totals.sent += change_for_receiver(request.operation, request.amount);
-    if (request.operation == Operation::grant) totals.granted += request.amount;
+    totals.has_addressed |= is_addressed(decision);
+    totals.has_release |= request.operation == Operation::release;
+    PLEDGER_TRY(require(is_in_range(totals.sent) && notes::in_range(std::max(totals.drawn_change, -totals.drawn_change)),
+                        "the requests' sums are in range"));
   }
   return totals;
 }
 
+// Marks a note as holding room that this member released. No other note of the pool has a spare.
+notes::Spare released_by(MemberId sender) {
+  notes::Spare mark;
+  std::ranges::copy(encode(sender), mark.bytes.begin());
+  return mark;
+}
+
 notes::Frame frame_of(const RequestWitness& witness, const Totals& totals) {
   const Plan& plan = witness.plan;
-  notes::Frame frame{witness.key, witness.sender, witness.salt, plan.inputs};
+  notes::Frame frame{.key = witness.key,
+                     .sender = witness.sender,
+                     .salt = witness.salt,
+                     .inputs = plan.inputs,
+                     .memo = pack_own_memo({.decisions = plan.decisions}),
+                     .earlier_keys = plan.earlier_keys};
   for (const Decision& decision : plan.decisions) {
-    frame.markers.push_back(marker_label(decision.request));
+    frame.requests.push_back(key_label(decision.request));
   }
   for (const Output& output : plan.outputs) frame.kept.push_back(content_of(output));
-  if (witness.counterparty && totals.sent != Balances{}) {
+  // A notice moves nothing, but its empty note is how the receiver checks it against the leaf.
+  if (witness.counterparty && totals.has_addressed) {
     frame.parcel = {*witness.counterparty, content_of({totals.sent, plan.counterparty_pieces}),
-                    encode(PeerMemo{totals.granted})};
+                    pack_message(plan.decisions, witness.counterparty->member.role)};
+    if (totals.has_release) frame.parcel->content.spare = released_by(witness.sender.member.id);
   }
-  frame.memo = encode_memo({.decisions = plan.decisions});
   return frame;
 }
 
-// Nobody can prove that it lacks an amount, so the other refusals are the sender's own word.
+// Nobody can prove that it lacks an amount, or that a clerk said no. So those outcomes are the
+// sender's own word.
 Result<> check_outcome(const RequestWitness& witness, const Decision& decision) {
   const std::optional<Outcome> barred =
       bar(witness.state->terms().frozen, witness.sender.member, decision.request.operation);
@@ -59,8 +86,6 @@ Result<> check_outcome(const RequestWitness& witness, const Decision& decision) 
 
 Result<> check_decisions(const RequestWitness& witness) {
   const auto& counterparty = witness.counterparty;
-  PLEDGER_TRY(require(witness.plan.decisions.size() <= kMaxRequestsPerTx,
-                      "a transaction has at most 5 requests"));
   PLEDGER_TRY(require(!counterparty || root_of(*counterparty) == root_of(witness.sender),
                       "the counterparty is in the sender's registry"));
   for (const Decision& decision : witness.plan.decisions) {
@@ -75,6 +100,7 @@ Result<> check_decisions(const RequestWitness& witness) {
 Result<> check_conservation(const Plan& plan) {
   Balances held;
   for (const notes::Input& input : plan.inputs) held += balances_of(input.held.note, input.index);
+  PLEDGER_TRY(require(is_in_range(held), "the inputs' sums are in range"));
   for (const auto& [request, outcome] : plan.decisions) {
     if (outcome != Outcome::committed) continue;
     PLEDGER_TRY(require(!shortfall(held, request.operation, request.amount),
@@ -85,33 +111,53 @@ Result<> check_conservation(const Plan& plan) {
   return require(held == Balances{}, "the new notes hold exactly what is left");
 }
 
+// Returning room is a grant in all but name. So a bank that may not grant can only undo a release.
+Result<> check_returns(const RequestWitness& witness) {
+  if (!bar(witness.state->terms().frozen, witness.sender.member, Operation::grant)) return {};
+  const std::vector<notes::Input>& inputs = witness.plan.inputs;
+  std::vector<Amount> returned(inputs.size());
+  for (const auto& [request, outcome] : witness.plan.decisions) {
+    if (request.operation != Operation::return_release || outcome != Outcome::committed) continue;
+    const auto input = std::ranges::find_if(inputs, [&](const notes::Input& one) {
+      return one.position == parse_place(request.ref).value().position &&
+             one.held.note.content.spare == released_by(request.to.value());
+    });
+    PLEDGER_TRY(require(input != inputs.end() && (returned[input - inputs.begin()] += request.amount) <= balances_of(input->held.note, input->index).room,
+                        "a bank that may not grant returns only room of the released note that it spends"));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> RequestWitness::satisfies(const ledger::LedgerId& ledger,
                                    const ledger::Statement& statement) const {
   // Each step bounds the amounts that the next one adds up.
   PLEDGER_TRY(check_decisions(*this));
-  const Totals totals = totals_of(plan);
-  const notes::Frame frame = frame_of(*this, totals);
+  const Result<Totals> totals = totals_of(plan);
+  PLEDGER_TRY(totals);
+  const notes::Frame frame = frame_of(*this, *totals);
   PLEDGER_TRY(notes::check_frame({ledger, contract()}, frame,
-                                 transcript_of(*state, frame, totals.drawn_change), statement));
-  return check_conservation(plan);
+                                 transcript_of(*state, frame, totals->drawn_change), statement));
+  PLEDGER_TRY(check_conservation(plan));
+  return check_returns(*this);
 }
 
 Result<notes::Framed> RequestWitness::assemble() const {
-  const Totals totals = totals_of(plan);
-  const notes::Frame frame = frame_of(*this, totals);
-  return notes::assemble(state->scope(), frame, plan.anchor,
-                         transcript_of(*state, frame, totals.drawn_change));
+  return totals_of(plan).and_then([&](const Totals& totals) {
+    const notes::Frame frame = frame_of(*this, totals);
+    return notes::assemble(state->scope(), frame, plan.anchor,
+                           transcript_of(*state, frame, totals.drawn_change));
+  });
 }
 
 ledger::Transcript transcript_of(const State& state, const notes::Frame& frame,
                                  Amount drawn_change) {
   const crypto::Scalar randomness = crypto::Scalar::reduce(
       crypto::hash<crypto::ScalarBytes>("outstanding randomness", frame.key.reveal(), frame.salt));
-  return {ledger::Equals{kTermsField, encode(state.terms())},
+  return {ledger::Equals{kTermsField, encode_terms(state.terms())},
           ledger::Contains{notes::kRegistriesField, encode(root_of(frame.sender))},
-          ledger::AddToSum{kOutstandingField, state.encrypt(drawn_change, randomness)}};
+          ledger::AddToSum{state.terms().sum_field, state.encrypt(drawn_change, randomness)}};
 }
 
 }  // namespace pledger::pool

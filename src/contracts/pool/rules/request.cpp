@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "contracts/pool/rules/place.h"
+
 namespace pledger::pool {
 namespace {
 
-constexpr std::array<std::string_view, 5> kOperationNames{"draw", "repay", "grant", "release",
-                                                          "pay"};
+constexpr std::array<std::string_view, 12> kOperationNames{
+    "draw",   "repay",          "grant", "release", "pay", "accept",
+    "return", "return-release", "stop",  "resume",  "cut", "write-off"};
 constexpr std::array<std::string_view, 8> kOutcomeNames{
     "committed", "no_room", "no_debt", "no_cash", "frozen", "suspended", "rejected", "withdrawn"};
 
@@ -14,6 +17,9 @@ Result<> check_roles(const notes::Member& sender, const notes::Member& receiver,
                      Operation operation) {
   if (operation == Operation::grant && sender.role != notes::Role::bank) {
     return fail("not_allowed", "only a bank can grant a limit");
+  }
+  if (operation > Operation::pay && sender.role != notes::Role::bank) {
+    return fail("not_allowed", "only a bank can answer a payment or change a line");
   }
   if (operation == Operation::release && receiver.role != notes::Role::bank) {
     return fail("not_allowed", "a limit can be released only to a bank");
@@ -32,7 +38,7 @@ std::string_view to_string(Operation operation) {
 
 Result<Operation> parse_operation(std::string_view text) {
   const auto* found = std::ranges::find(kOperationNames, text);
-  if (found == kOperationNames.end()) {
+  if (found - kOperationNames.begin() > static_cast<int>(Operation::pay)) {
     return fail("bad_operation", "an operation is draw, repay, grant, release or pay");
   }
   return static_cast<Operation>(found - kOperationNames.begin());
@@ -52,12 +58,17 @@ Result<> check_request(const notes::Member& sender, const notes::Member* receive
                        const Request& request) {
   if (request.operation > last_value(Operation{}))
     return fail("bad_operation", "no such operation");
-  if (request.amount == Amount{} || !notes::in_range(request.amount)) {
+  if (!has_amount(request.operation)) {
+    if (request.amount != Amount{}) return fail("bad_amount", "this operation has no amount");
+  } else if (request.amount == Amount{} || !notes::in_range(request.amount)) {
     return fail("bad_amount", "an amount is from 0.01 to " + to_string(notes::kMaxAmount));
   }
   const Result<std::string> ref = notes::normalise_ref(request.ref);
   PLEDGER_TRY(ref);
   if (*ref != request.ref) return fail("bad_ref", "the reference is not in its normal form");
+  if (is_answer(request.operation) && !parse_place(request.ref)) {
+    return fail("bad_ref", "name the payment by its id, such as P1042-0");
+  }
 
   if (!has_counterparty(request.operation)) {
     if (request.to) return fail("bad_counterparty", "a draw or repayment has no counterparty");
@@ -76,8 +87,12 @@ Balances change_for_sender(Operation operation, Amount amount) {
 }
 
 Balances change_for_receiver(Operation operation, Amount amount) {
-  if (!has_counterparty(operation)) return {};
-  return operation == Operation::pay ? Balances{.cash = amount} : Balances{.room = amount};
+  using enum Operation;
+  if (operation == pay || operation == return_payment) return {.cash = amount};
+  if (operation == grant || operation == release || operation == return_release) {
+    return {.room = amount};
+  }
+  return {};
 }
 
 std::optional<Outcome> shortfall(const Balances& balances, Operation operation, Amount amount) {
@@ -90,7 +105,7 @@ std::optional<Outcome> shortfall(const Balances& balances, Operation operation, 
 
 std::optional<Outcome> bar(bool frozen, const notes::Member& sender, Operation operation) {
   if (operation != Operation::draw && operation != Operation::grant) return std::nullopt;
-  if (sender.suspended) return Outcome::suspended;
+  if (sender.suspended || sender.retired) return Outcome::suspended;
   if (frozen) return Outcome::frozen;
   return std::nullopt;
 }

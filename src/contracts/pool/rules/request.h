@@ -37,37 +37,65 @@ inline Balances balances_of(const notes::Note& note, uint16_t piece) {
   return Balances::of(notes::piece_values(note.content, piece));
 }
 
-enum class Operation : uint8_t { draw, repay, grant, release, pay };
-constexpr Operation last_value(Operation) { return Operation::pay; }
+enum class Operation : uint8_t {
+  draw,
+  repay,
+  grant,
+  release,
+  pay,
+  // A bank's answer to a payment or a release. The ref is the Place of what it answers.
+  accept,
+  return_payment,
+  return_release,
+  // What a bank decides about a counterparty's line. They move nothing.
+  stop,
+  resume,
+  cut,
+  write_off,
+};
+constexpr Operation last_value(Operation) { return Operation::write_off; }
 std::string_view to_string(Operation operation);
-Result<Operation> parse_operation(std::string_view text);  // Fails with `bad_operation`.
+// Knows those from draw to pay, which a clerk can enter. Fails with `bad_operation`.
+Result<Operation> parse_operation(std::string_view text);
+
 constexpr bool has_counterparty(Operation operation) {
   return operation != Operation::draw && operation != Operation::repay;
+}
+constexpr bool has_amount(Operation operation) {
+  using enum Operation;
+  return operation != accept && operation != stop && operation != resume;
+}
+constexpr bool is_answer(Operation operation) {
+  return operation >= Operation::accept && operation <= Operation::return_release;
 }
 
 struct Request {
   Operation operation{};
   std::string ref;  // As notes::normalise_ref gives it.
-  Amount amount;
-  std::optional<MemberId> to;  // For grant, release and pay.
-  uint16_t round = 0;          // Raised only to try again after a refusal.
+  Amount amount;  // Zero unless has_amount.
+  std::optional<MemberId> to;  // If has_counterparty.
+  uint16_t round = 0;          // Raised only to try again after one that did not commit.
   bool operator==(const Request&) const = default;
 
-  // What its marker comes from. Of all requests with one identity, only one ever gets an outcome.
+  // What its key comes from. Of all requests with one identity, only one ever gets an outcome.
+  // Accepting and returning one payment are the same request in this sense.
   using Identity = std::tuple<Operation, std::string, uint16_t>;
-  auto identity() const { return std::tie(operation, ref, round); }
+  std::tuple<Operation, const std::string&, uint16_t> identity() const {
+    return {is_answer(operation) ? Operation::accept : operation, ref, round};
+  }
 };
 
-// Committed, or the reason for a refusal.
 enum class Outcome : uint8_t {
   committed,
+  // The reasons for a refusal. A retired bank counts as suspended.
   no_room,
   no_debt,
   no_cash,
   frozen,
   suspended,
+  // The party's own approver said no, or its clerk took the request back.
   rejected,
-  withdrawn
+  withdrawn,
 };
 constexpr Outcome last_value(Outcome) { return Outcome::withdrawn; }
 std::string_view to_string(Outcome outcome);
@@ -77,6 +105,13 @@ struct Decision {
   Outcome outcome{};
   bool operator==(const Decision&) const = default;
 };
+
+// Whether the counterparty gets to read it. A borrower is not told of a write-off.
+inline bool is_addressed(const Decision& decision) {
+  const Operation operation = decision.request.operation;
+  return decision.outcome == Outcome::committed && has_counterparty(operation) &&
+         operation != Operation::write_off;
+}
 
 // Whether `sender` could ever make this request. Fails with `bad_amount`, `bad_ref`,
 // `bad_counterparty` or `not_allowed`; such a request cannot be proved, not even as a refusal.

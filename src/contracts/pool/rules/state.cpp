@@ -11,6 +11,19 @@ const ledger::ContractId& contract() {
   return id;
 }
 
+Bytes encode_terms(const Terms& terms) {
+  if (terms.sum_field != kOutstandingField) return encode(terms);
+  return encode(terms.version, terms.frozen, terms.sum_key);
+}
+
+Result<Terms> decode_terms(ByteView bytes) {
+  Terms terms;
+  Decoder decoder(bytes);
+  const bool names_no_field = decoder.read(terms.version) && decoder.read(terms.frozen) &&
+                              decoder.read(terms.sum_key) && decoder.rest().empty();
+  return names_no_field ? terms : decode<Terms>(bytes);
+}
+
 State::State(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount capacity,
              notes::Registry::Ptr registry, const crypto::Point& sum_key)
     : scope_{ledger, contract()},
@@ -26,7 +39,7 @@ Result<State::Ptr> State::read(const ledger::LedgerId& ledger, const ledger::Fie
 
 Result<State::Ptr> State::read(const ledger::LedgerId& ledger, const ledger::Fields& fields,
                                notes::Registry::Ptr registry) {
-  const auto terms = decode<Terms>(fields.value(contract(), kTermsField));
+  const auto terms = decode_terms(fields.value(contract(), kTermsField));
   const auto capacity = decode<notes::Amount>(fields.value(contract(), kCapacityField));
   if (!terms || !capacity) return fail("no_pool", "this ledger has no credit pool");
   return of(ledger, *terms, *capacity, std::move(registry));

@@ -10,10 +10,10 @@ namespace pledger::pool {
 inline constexpr const char* kRelation = "pool/1";
 const ledger::ContractId& contract();
 
-inline constexpr const char* kTermsField = "terms";        // Value: encoded Terms.
+inline constexpr const char* kTermsField = "terms";        // Value: encode_terms.
 inline constexpr const char* kCapacityField = "capacity";  // Value: encoded Amount.
-inline constexpr const char* kOutstandingField =
-    "outstanding";  // The encrypted sum of all `drawn`.
+// The encrypted sum of all `drawn`, until the terms name another field.
+inline constexpr const char* kOutstandingField = "outstanding";
 // Item: an encoded MemberId of a founding bank. Value: its part of the sum key.
 inline constexpr const char* kOpenersField = "openers";
 // Value: the least time between two openings of `outstanding`, as an encoded uint64_t.
@@ -25,8 +25,13 @@ struct Terms {
   uint64_t version = 0;  // Only rises, so a proof made under earlier terms never holds again.
   bool frozen = false;
   crypto::PointBytes sum_key;  // The sum of the founding banks' keys.
+  ledger::FieldName sum_field = kOutstandingField;  // The sum under that key.
   bool operator==(const Terms&) const = default;
 };
+
+// The first sum's field is left out, since the terms of format 1 did not name it.
+Bytes encode_terms(const Terms& terms);
+Result<Terms> decode_terms(ByteView bytes);
 
 // What a wallet needs of the public fields in order to build and read transactions. Immutable, so
 // any number of threads and wallets may share one. It takes some milliseconds to make.
@@ -41,7 +46,7 @@ class State {
                           notes::Registry::Ptr registry);
   static Result<Ptr> of(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount capacity,
                         notes::Registry::Ptr registry);
-  // Whether a seal with these changes calls for a new State. Only acts make such changes.
+  // Whether a seal with these changes calls for a new State. Only acts and locks make them.
   static bool is_outdated_by(std::span<const ledger::FieldChange> changes);
 
   const notes::Scope& scope() const { return scope_; }

@@ -1,6 +1,7 @@
 // Pinned values. If one changes, notes already on a ledger can no longer be found or spent.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
+#include "contracts/pool/rules/memo.h"
 #include "contracts/pool/rules/relation.h"
 
 namespace pledger::pool {
@@ -12,7 +13,7 @@ notes::Member member(uint8_t id, const char* name, notes::Role role) {
   return {id, name, role, false, public_keys(viewing_key(spending_key(seed(id))))};
 }
 
-// A bank with 10.00 of room in four pieces grants 1.00 out of the last.
+// A bank with a note of format 1, 10.00 of room in four pieces, grants 1.00 out of the last.
 RequestWitness sample_grant() {
   const auto registry = notes::Registry::of({member(0, "bank", notes::Role::bank),
                                              member(1, "exporter", notes::Role::exporter)})
@@ -27,7 +28,7 @@ RequestWitness sample_grant() {
   witness.counterparty = registry.membership(1);
   witness.salt = {{2}};
 
-  notes::Input input{.held = {{0, {{Amount{1000}}, 4}, {{3}}, {{4}}}}, .position = 5, .index = 3};
+  notes::Input input{.held = {{{}, {{Amount{1000}}, 4}, {{3}}, {{4}}}}, .position = 5, .index = 3};
   input.held.commitments[0] = commitment_of(witness.state->scope(), input.held.note);
   const ledger::TreeHash leaf = ledger::leaf_of(contract(), input.held.commitments);
   witness.plan = {{6, ledger::root_from_path(leaf, input.position, input.path).value()},
@@ -54,17 +55,59 @@ TEST(Vectors, AGrant) {
   const RequestWitness witness = sample_grant();
   const ledger::Statement statement = witness.assemble().value().statement;
   ASSERT_TRUE(witness.satisfies(ledger::LedgerId{{1}}, statement));
+  // This is the nullifier that the piece had in format 1.
   EXPECT_EQ(to_hex(statement.nullifiers[0]),
-            "8ec34c1eeb58dc46f8b6271f29f6d95689d1f2d62fd09d57430837117a55b989");
-  EXPECT_EQ(to_hex(statement.nullifiers[1]),
             "6e137c277c94d57763f55aaff8fe2164b5a8be4400242458b639a0a4d9ba66e0");
+  EXPECT_EQ(to_hex(statement.keys.front()), "029a9ed1de79cd51327c");
   EXPECT_EQ(to_hex(statement.notes[notes::kReceiverSlot]),
-            "200703faa171fcd4fb757ad688d2864546a05eb1b694682c5ff4eb4d4d861a0e");
+            "1ba641844951ce22722ffa449ed75d3fea4495f61c762ecb37401f122cbcb0b6");
   EXPECT_EQ(to_hex(encode(statement.delivery.own_tag, statement.delivery.peer_tag)),
             "53b079b2dafc3aab691e2f8ec2dbc1a4");
   EXPECT_EQ(to_hex(ledger::id_of(statement)),
-            "85db8be547585d8575ad56f6b24f85c3b094a61579c3aa6eb46c90fafa8121c8");
-  EXPECT_EQ(encoded_size(ledger::Transaction{statement}), 1480U);
+            "158bf30b02387f72e8cb11aa889e51a8a32487bb5ec3f588af1a0cc9d8e42bff");
+  EXPECT_EQ(encoded_size(ledger::Transaction{statement}), 3200U);
+}
+
+TEST(Vectors, ANewNotesNullifierAndARequestsKey) {
+  const RequestWitness witness = sample_grant();
+  const notes::ViewingKey key = viewing_key(witness.key);
+  const notes::Scope& scope = witness.state->scope();
+  EXPECT_EQ(to_hex(piece_nullifier(scope, key, {}, {5, 1})),
+            "9f1c2cb90d035add00c95d2e9e9429493074244af6b5b507edb251057dbb6795");
+
+  // Only the request's key is the same under two salts.
+  const std::array labels{key_label(witness.plan.decisions[0].request)};
+  ledger::RequestKeys shared;
+  std::ranges::set_intersection(request_keys(scope, key, {{1}}, labels),
+                                request_keys(scope, key, {{2}}, labels),
+                                std::back_inserter(shared));
+  EXPECT_EQ(to_hex(encode(shared)), "01000000cf281cff9e6bfad21590");
+}
+
+TEST(Vectors, PackedRequests) {
+  const std::vector<Decision> decisions{{{Operation::draw, "INV-20270001", {1'250'000}}},
+                                        {{Operation::pay, "\u00c5-1", {1}, 7, 2}},
+                                        {{Operation::stop, "S", {}, 7}, Outcome::rejected}};
+  EXPECT_EQ(to_hex(pack_own_memo({.decisions = decisions})),
+            "0007008ca96b3712245d100445d0a54c8402688133");
+  EXPECT_EQ(to_hex(encode(pack_message(decisions, notes::Role::bank))),
+            "020000000401070000000404c3852d3101");
+}
+
+TEST(Vectors, TheTermsAndRecordsOfFormat1KeepTheirBytes) {
+  const RequestWitness witness = sample_grant();
+  Terms terms = witness.state->terms();
+  EXPECT_EQ(encode_terms(terms), encode(uint64_t{0}, false, terms.sum_key));
+  EXPECT_EQ(decode_terms(encode_terms(terms)).value(), terms);
+  terms.sum_field = "outstanding/2";
+  EXPECT_EQ(decode_terms(encode_terms(terms)).value(), terms);
+
+  notes::Member member = witness.sender.member;
+  EXPECT_EQ(encode_record(member),
+            encode(uint32_t{0}, std::string("bank"), uint16_t{0}, member.keys));
+  EXPECT_EQ(notes::decode_record(encode_record(member)).value(), member);
+  member.earlier_keys.emplace_back();
+  EXPECT_EQ(notes::decode_record(encode_record(member)).value(), member);
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ struct Policy {
   bool share_transactions = true;
   uint16_t max_pieces_in_note = notes::kMaxPieces;
 
-  size_t max_requests() const { return share_transactions ? pool::kMaxRequestsPerTx : 1; }
+  size_t max_requests() const { return share_transactions ? ledger::kNullifiersPerTx - 1 : 1; }
 };
 
 }  // namespace pledger::wallet::plan

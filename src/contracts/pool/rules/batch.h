@@ -1,0 +1,35 @@
+// Tells a planner, in constant time, whether one more request fits a transaction.
+#pragma once
+
+#include "contracts/pool/rules/request.h"
+
+namespace pledger::pool {
+
+inline constexpr size_t kMaxRequestsPerTx = ledger::kRequestKeysPerTx;
+
+// The decisions that it accepts fit together, in any order and beside any inputs and outputs. It
+// does not look at balances.
+class Batch {
+ public:
+  // The registry must outlive it.
+  explicit Batch(const notes::Registry& registry) : registry_(&registry) {}
+
+  // False if no request key is left, a box would overflow, or the decision names a second
+  // counterparty. Its request must pass check_request, and then always fits an empty batch.
+  bool fits(const Decision& decision) const { return Batch(*this).add(decision); }
+  // Adds it if it fits.
+  bool add(const Decision& decision);
+
+  size_t size() const { return size_; }
+  // Whether a note goes to the counterparty, which leaves room for one output fewer.
+  bool sends() const { return addressed_bytes_ > 0; }
+
+ private:
+  const notes::Registry* registry_;
+  std::optional<MemberId> counterparty_;
+  size_t size_ = 0;
+  size_t own_bytes_ = 0;
+  size_t addressed_bytes_ = 0;
+};
+
+}  // namespace pledger::pool

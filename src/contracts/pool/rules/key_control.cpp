@@ -1,0 +1,83 @@
+#include "contracts/pool/rules/key_control.h"
+
+#include "contracts/pool/rules/memo.h"
+#include "crypto/random.h"
+
+namespace pledger::pool {
+namespace {
+
+ledger::Transcript lock_transcript(const notes::Membership& sender) {
+  notes::Membership locked = sender;
+  locked.member.locked = true;
+  // The new root is made from the sender's path, so that path must be of the newest tree.
+  ledger::Transcript transcript{ledger::Equals{notes::kRegistriesField, encode(root_of(sender))},
+                                record_member(locked.member),
+                                ledger::Clear{notes::kRegistriesField}};
+  notes::add_registry_root(transcript, root_of(locked));
+  return transcript;
+}
+
+ledger::Transcript consent_transcript(const Succession& succession) {
+  return {ledger::Equals{kSuccessionField, encode(succession)}};
+}
+
+// Both relations spend nothing and make nothing. The frame shows that the key is the sender's.
+class KeyWitness final : public proof::Witness {
+ public:
+  KeyWitness(const notes::SpendingKey& key, const notes::Membership& sender)
+      : frame_(frame_of(key, sender)), transcript_(lock_transcript(sender)) {}
+  KeyWitness(const notes::SpendingKey& key, const Succession& succession)
+      : frame_(frame_of(key, {{.id = succession.member, .keys = succession.from}})),
+        transcript_(consent_transcript(succession)) {}
+
+  ledger::ContractId contract() const override { return pool::contract(); }
+  Result<> satisfies(const ledger::LedgerId& ledger,
+                     const ledger::Statement& statement) const override {
+    return notes::check_frame({ledger, contract()}, frame_, transcript_, statement);
+  }
+
+  Result<Built> build(const State& state, const ledger::Anchor& anchor) const {
+    return notes::assemble(state.scope(), frame_, anchor, transcript_)
+        .map([&](notes::Framed&& framed) {
+          return Built{std::move(framed.statement), std::make_shared<KeyWitness>(*this)};
+        });
+  }
+
+ private:
+  static notes::Frame frame_of(const notes::SpendingKey& key, const notes::Membership& sender) {
+    return {.key = key,
+            .sender = sender,
+            .salt = crypto::random<ledger::Salt>(),
+            .memo = pack_own_memo({})};
+  }
+
+  notes::Frame frame_;
+  ledger::Transcript transcript_;
+};
+
+}  // namespace
+
+Result<Built> build_lock(const State::Ptr& state, const notes::SpendingKey& key,
+                         const ledger::Anchor& anchor) {
+  return state->registry().membership(key).and_then([&](const notes::Membership& sender) {
+    return KeyWitness(key, sender).build(*state, anchor);
+  });
+}
+
+Result<Built> build_consent(const State::Ptr& state, const notes::SpendingKey& key,
+                            const Succession& succession) {
+  return KeyWitness(key, succession).build(*state, ledger::Anchor{});
+}
+
+Result<std::vector<ledger::Step>> consent_steps(const Succession& succession,
+                                                ledger::Transaction consent) {
+  if (consent.statement.contract != contract() ||
+      consent.statement.transcript != consent_transcript(succession)) {
+    return fail("bad_consent", "this is not the old key's consent to this new key");
+  }
+  return std::vector<ledger::Step>{
+      ledger::Script{contract(), {ledger::Assign{kSuccessionField, encode(succession)}}},
+      std::move(consent), ledger::Script{contract(), {ledger::Clear{kSuccessionField}}}};
+}
+
+}  // namespace pledger::pool
