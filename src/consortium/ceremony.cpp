@@ -1,7 +1,5 @@
 #include "consortium/ceremony.h"
 
-#include <fmt/format.h>
-
 #include <set>
 
 #include "ledger/ledger.h"
@@ -20,6 +18,7 @@ std::vector<notes::MemberId> banks_of(const Founding& founding) {
 Result<pool::State::Ptr> checked_state(const Founding& founding) {
   if (founding.charter.test) return fail("bad_founding", "this draft is marked as a test");
   PLEDGER_TRY(ledger::check(founding.charter));
+  PLEDGER_TRY(check_new_names(founding.members, {}));
   std::set<crypto::SignerKey> governors;
   for (const Enrolment& member : founding.members) {
     PLEDGER_TRY(check(member));
@@ -55,11 +54,8 @@ Result<Assembled> assemble(const Founding& founding, std::vector<ledger::Transac
                            const proof::Verifier& verifier) {
   const Result<pool::State::Ptr> state = checked_state(founding);
   PLEDGER_TRY(state);
-  if (const size_t banks = banks_of(founding).size(); openings.size() != banks) {
-    return fail("bad_opening",
-                fmt::format("each of the {} banks makes one opening, and {} were given", banks,
-                            openings.size()));
-  }
+  PLEDGER_TRY(pool::check_makers((*state)->registry(), founding_intake(founding),
+                                 banks_of(founding), openings));
   std::ranges::sort(openings, {}, [](const auto& opening) { return opening.statement.nullifiers; });
   Result<ledger::Genesis> genesis = genesis_of(founding, **state, std::move(openings));
   PLEDGER_TRY(genesis);
@@ -72,7 +68,7 @@ Result<Assembled> assemble(const Founding& founding, std::vector<ledger::Transac
   ledger::Ledger ledger(id, spent);
   if (!ledger.found(genesis->founding, founding.charter.founded_unix_ms)) {
     return fail("bad_opening",
-                "the shares do not add up to the capacity, or one bank's opening is given twice. "
+                "the shares do not add up to the capacity. "
                 "To change a share, start from a new draft");
   }
   return Assembled{std::move(*genesis), ledger.head_hash()};

@@ -6,7 +6,7 @@
 
 namespace pledger::consortium {
 
-// Refuses a test charter, an unfit charter or enrolment, and repeated names or keys.
+// Refuses a test charter, an unfit charter or enrolment, repeated keys, and names that look alike.
 Result<> check(const Founding& founding);
 
 Result<ledger::Transaction> open_share(const Founding& founding, const notes::SpendingKey& key,
@@ -17,8 +17,8 @@ struct Assembled {
   ledger::SealHash first_seal;  // For the founders to compare.
 };
 
-// Verifies the openings and runs the founding act as a validator will. The same files give the
-// same bytes, in any order.
+// Verifies that there is one opening by each bank, and runs the founding act as a validator will.
+// The same files give the same bytes, in any order.
 Result<Assembled> assemble(const Founding& founding, std::vector<ledger::Transaction> openings,
                            const proof::Verifier& verifier);
 

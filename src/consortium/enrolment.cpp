@@ -1,5 +1,10 @@
 #include "consortium/enrolment.h"
 
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+
+#include "crypto/hash.h"
+
 namespace pledger::consortium {
 namespace {
 
@@ -43,6 +48,26 @@ Result<> check(const Enrolment& enrolment) {
                 "the public file of " + enrolment.name + " does not prove that it holds its keys");
   }
   return {};
+}
+
+Result<> check_new_names(std::span<const Enrolment> newcomers,
+                         std::span<const notes::Member> members) {
+  const auto names_of = [](const auto& named) {
+    std::vector<std::string> names;
+    names.reserve(named.size());
+    for (const auto& one : named) names.push_back(one.name);
+    return names;
+  };
+  return notes::check_new_names(names_of(newcomers), names_of(members));
+}
+
+std::string fingerprint_of(const Enrolment& enrolment) {
+  constexpr size_t kBytes = 16;
+  const BankKeys bank = enrolment.bank.value_or(BankKeys{});
+  const auto hash = crypto::hash<Digest<struct FingerprintTag>>("fingerprint", enrolment.keys,
+                                                                bank.governor, bank.opener);
+  return absl::StrJoin(absl::StrSplit(to_hex(ByteView(hash).first(kBytes)), absl::ByLength(4)),
+                       "-");
 }
 
 notes::Member member_of(const Enrolment& enrolment, notes::MemberId id) {

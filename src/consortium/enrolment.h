@@ -29,6 +29,11 @@ crypto::Scalar opener_secret(const notes::SpendingKey& key);
 Enrolment enrolment_of(const std::string& name, notes::Role role, const notes::SpendingKey& key);
 // Refuses an unfit name, an unusable key, or a false proof of possession.
 Result<> check(const Enrolment& enrolment);
+// Refuses names that look like one another, or like a member's. See notes::check_new_names.
+Result<> check_new_names(std::span<const Enrolment> newcomers,
+                         std::span<const notes::Member> members);
+// Stands for all its public keys, in a form that two people can compare by telephone.
+std::string fingerprint_of(const Enrolment& enrolment);
 notes::Member member_of(const Enrolment& enrolment, notes::MemberId id);
 
 }  // namespace pledger::consortium

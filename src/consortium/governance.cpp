@@ -37,6 +37,27 @@ std::vector<std::string> active_banks(const notes::Registry& registry) {
   return names;
 }
 
+// Not part of motion_of, whose answer must not depend on the installed Unicode tables.
+Result<> check_names(const PublicView& view, const Measure& measure) {
+  const Admit* admit = std::get_if<Admit>(&measure);
+  return admit != nullptr ? check_new_names(admit->members, view.pool->registry().members())
+                          : Result<>{};
+}
+
+// None for a member that takes no part in the raise.
+Result<std::optional<notes::Amount>> share_in(const Raise& raise, const pool::State& pool,
+                                              const notes::ViewingKey& key) {
+  const notes::Member* self = pool.registry().find(address_of(key));
+  for (const ledger::Transaction& opening : raise.openings) {
+    if (self == nullptr || pool::maker_of(opening, intake_of(raise)) != self->id) continue;
+    const auto effects = pool::read_own(pool, key, self->id, scan_row_of(opening.statement),
+                                        detail_row_of(opening.statement));
+    if (!effects) return fail("bad_opening", "the opening in this bank's name is not its own");
+    return effects->opened.room;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<Governor> governors_of(const ledger::Fields& fields) {
@@ -70,6 +91,7 @@ Result<Proposal> propose(const PublicView& view, Measure measure) {
     if (raise->takers.empty()) raise->takers = active_banks(view.pool->registry());
     PLEDGER_TRY(takers_of(*view.pool, *raise));
   } else {
+    PLEDGER_TRY(check_names(view, measure));
     PLEDGER_TRY(steps_of(view, measure));
   }
   return Proposal{view.pool->scope().ledger, next_sequence(view.fields), std::move(measure)};
@@ -78,7 +100,20 @@ Result<Proposal> propose(const PublicView& view, Measure measure) {
 Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposal) {
   PLEDGER_TRY(check_turn(view, proposal));
   return steps_of(view, proposal.measure).map([&](std::vector<ledger::Step>&& steps) {
-    return ledger::Motion{proposal.sequence, describe(proposal.measure), std::move(steps)};
+    return ledger::Motion{proposal.sequence, describe(proposal.measure), std::move(steps),
+                          encode_proposal(proposal)};
+  });
+}
+
+Result<Review> review(const PublicView& view, const Proposal& proposal,
+                      const notes::ViewingKey& key) {
+  Result<ledger::Motion> motion = motion_of(view, proposal);
+  PLEDGER_TRY(motion);
+  PLEDGER_TRY(check_names(view, proposal.measure));
+  const Raise* raise = std::get_if<Raise>(&proposal.measure);
+  if (raise == nullptr) return Review{std::move(*motion)};
+  return share_in(*raise, *view.pool, key).map([&](const std::optional<notes::Amount>& share) {
+    return Review{std::move(*motion), share};
   });
 }
 
@@ -98,8 +133,8 @@ Result<ledger::Endorsement> endorse(const PublicView& view, const Proposal& prop
   if (!view.fields.contains(ledger::kSystem, ledger::kGovernorsField, governor.key())) {
     return fail("not_allowed", "only a bank can sign a proposal");
   }
-  return motion_of(view, proposal).map([&](const ledger::Motion& motion) {
-    return ledger::endorse(proposal.ledger, motion, governor);
+  return review(view, proposal, notes::viewing_key(key)).map([&](const Review& reviewed) {
+    return ledger::endorse(proposal.ledger, reviewed.motion, governor);
   });
 }
 

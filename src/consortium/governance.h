@@ -27,11 +27,21 @@ Result<Proposal> propose(const PublicView& view, Measure measure);
 // Fails with `wrong_ledger`, `out_of_turn`, `no_change`, or the fault in the measure.
 Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposal);
 
+struct Review {
+  ledger::Motion motion;
+  std::optional<notes::Amount> own_share;  // Of a raise that this member takes part in.
+};
+
+// What one member checks before it signs. Beyond motion_of, it refuses new names that could be
+// taken for others, and an opening in the member's name that the member cannot read.
+Result<Review> review(const PublicView& view, const Proposal& proposal,
+                      const notes::ViewingKey& key);
+
 // A bank's opening for a raise, still to be proved.
 Result<pool::Built> take_up(const PublicView& view, const Proposal& proposal,
                             const notes::SpendingKey& key, notes::Amount share);
 
-// Fails with `not_allowed` unless the key is a governor's.
+// Fails with `not_allowed` unless the key is a governor's, and as review does.
 Result<ledger::Endorsement> endorse(const PublicView& view, const Proposal& proposal,
                                     const notes::SpendingKey& key);
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "consortium/documents.h"
+#include "consortium/measures.h"
 #include "consortium/testing/test_ledger.h"
 
 namespace pledger::consortium {
@@ -65,6 +66,65 @@ TEST_F(Governance, AdmissionNeedsNewNamesAndKeysThatTheMemberHolds) {
   }
 }
 
+TEST_F(Governance, ANameThatLooksLikeAnotherIsNeitherProposedNorSigned) {
+  for (const char* name : {"Mill", "MILL", "mi\u200bll", "miIl", "mi11", "rnill", "m\u0456ll",
+                           "\uff4dill", "new\u00a0name"}) {
+    const Admit admit{{newcomer(name, notes::Role::exporter)}};
+    EXPECT_EQ(propose(ledger.view(), admit).error().code, "bad_name") << name;
+    const Proposal by_hand{ledger.id(), 1, admit};
+    EXPECT_EQ(endorse(ledger.view(), by_hand, ledger.key(kAlder)).error().code, "bad_name") << name;
+  }
+  const auto admits = [&](const char* one, const char* other) {
+    return propose(ledger.view(), Admit{{newcomer(one, notes::Role::exporter),
+                                         newcomer(other, notes::Role::exporter)}})
+        .has_value();
+  };
+  EXPECT_FALSE(admits("loom works", "Loom  Works"));
+  EXPECT_TRUE(admits("mill 2", "M\u00fchle"));
+}
+
+TEST_F(Governance, NamesOnTheLedgerAreNotJudgedAgain) {
+  const Proposal earlier{ledger.id(), 1,
+                         Admit{{newcomer("Mi\u200bll", notes::Role::exporter),
+                                newcomer("\u200b", notes::Role::exporter)}}};
+  ASSERT_EQ(ledger.force(motion_of(ledger.view(), earlier).value()), Verdict::committed);
+  ledger.enact(Admit{{newcomer("loom", notes::Role::exporter)}});
+  EXPECT_EQ(ledger.state()->registry().members().size(), 8U);
+}
+
+TEST_F(Governance, AFingerprintCoversEveryKey) {
+  const Enrolment bank = newcomer("dogwood", notes::Role::bank);
+  std::vector<Enrolment> swapped(4, bank);
+  swapped[0].keys.address = {};
+  swapped[1].keys.exchange = {};
+  swapped[2].bank->governor = {};
+  swapped[3].bank->opener = {};
+  for (const Enrolment& other : swapped) EXPECT_NE(fingerprint_of(other), fingerprint_of(bank));
+}
+
+TEST_F(Governance, TheBankThatGathersARaiseCannotSwapInOpeningsOfItsOwn) {
+  Proposal proposal = propose(ledger.view(), Raise{{900}}).value();
+  Raise& raise = std::get<Raise>(proposal.measure);
+  const auto alders = [&](int64_t cents) {
+    return build_and_prove(ledger.prover(), ledger.state(), ledger.key(kAlder),
+                           pool::Opening{intake_of(raise), {{{.room = {cents}}}}})
+        .value();
+  };
+  raise.openings = {alders(300), alders(300), alders(300)};
+  EXPECT_THAT(endorse(ledger.view(), proposal, ledger.key(kBirch)).error().message,
+              testing::HasSubstr("3 of those given are by alder"));
+
+  // Writing the others' ids in them gets past the count, but not past the banks that they name.
+  for (const MemberId victim : {kBirch, kCedar}) {
+    for (ledger::Query& query : raise.openings[victim].statement.transcript) {
+      if (auto* maker = std::get_if<ledger::Assign>(&query)) maker->value = encode(victim);
+    }
+  }
+  EXPECT_THAT(endorse(ledger.view(), proposal, ledger.key(kBirch)).error().message,
+              testing::HasSubstr("is not its own"));
+  EXPECT_FALSE(ledger.submit(ledger::Act{motion_of(ledger.view(), proposal).value()}));
+}
+
 TEST_F(Governance, TwoNewBanksCannotShareAVotingKey) {
   const notes::SpendingKey key = notes::spending_key(notes::random_seed());
   const Enrolment first = enrolment_of("dogwood", notes::Role::bank, key);
@@ -103,6 +163,10 @@ TEST_F(Governance, ARaiseGivesEachBankItsHiddenShare) {
     std::get<Raise>(proposal.measure)
         .openings.push_back(pool::prove(ledger.prover(), *ledger.state(), built).value());
   }
+  EXPECT_EQ(review(ledger.view(), proposal, viewing_key(ledger.key(kBirch)))->own_share,
+            Amount{999});
+  EXPECT_EQ(review(ledger.view(), proposal, viewing_key(ledger.key(kMill)))->own_share,
+            std::nullopt);
   const ledger::Transaction in_flight = prove(kMill, {draw, "D", {5}});
   ledger.enact(read_proposal(to_document(proposal)).value());
 

@@ -91,16 +91,15 @@ Steps carry_out(const PublicView& view, const SetFrozen& set) {
 }
 
 Steps carry_out(const PublicView& view, const Raise& raise) {
-  PLEDGER_TRY(takers_of(*view.pool, raise));
-  if (raise.openings.size() != raise.takers.size()) {
-    return fail("bad_opening", fmt::format("the proposal has {} of its {} banks' openings",
-                                           raise.openings.size(), raise.takers.size()));
-  }
+  const Result<std::vector<notes::MemberId>> takers = takers_of(*view.pool, raise);
+  PLEDGER_TRY(takers);
+  PLEDGER_TRY(pool::check_makers(view.pool->registry(), intake_of(raise), *takers, raise.openings));
   Steps steps = pool::intake_steps(intake_of(raise), raise.openings);
   PLEDGER_TRY(steps);
   const notes::Amount capacity = view.pool->capacity();
   steps->emplace_back(ledger::Script{
-      pool::contract(), replace(pool::kCapacityField, encode(capacity), encode(capacity + raise.amount))});
+      pool::contract(),
+      replace(pool::kCapacityField, encode(capacity), encode(capacity + raise.amount))});
   return steps;
 }
 
@@ -136,6 +135,12 @@ Result<std::vector<notes::MemberId>> takers_of(const pool::State& pool, const Ra
   if (raise.amount <= notes::Amount{} || raise.amount > notes::kMaxAmount - pool.capacity()) {
     return fail("bad_amount", "a raise is more than zero, and keeps the capacity within " +
                                   to_string(notes::kMaxAmount));
+  }
+  if (raise.takers.size() > kMaxTakers) {
+    return fail("bad_proposal",
+                fmt::format("at most {} banks take up one raise; name them, and propose another "
+                            "for the rest",
+                            kMaxTakers));
   }
   std::vector<notes::MemberId> takers;
   for (const std::string& name : raise.takers) {

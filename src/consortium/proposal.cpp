@@ -6,6 +6,17 @@
 #include "consortium/times.h"
 
 namespace pledger::consortium {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+
+}  // namespace
+
+Bytes encode_proposal(const Proposal& proposal) { return encode_versioned(kVersion, proposal); }
+
+Result<Proposal> decode_proposal(ByteView bytes) {
+  return decode_versioned<Proposal>(kVersion, bytes);
+}
 
 std::string describe(const Measure& measure) {
   const Overloaded words{

@@ -8,6 +8,8 @@
 namespace pledger::consortium {
 
 inline constexpr size_t kMaxAdmissions = 1000;  // In one act.
+// An act holds each opening twice, as a step and in its proposal, and must stay within its size.
+inline constexpr size_t kMaxTakers = 64;
 
 // Proofs in flight stay valid. A bank also becomes a governor.
 struct Admit {
@@ -50,6 +52,11 @@ struct Proposal {
   uint64_t sequence = 0;
   Measure measure;
 };
+
+// As an act carries it. Wallets make every act again from these bytes, also years later, so what a
+// measure of this version does must never change, and nor must its title.
+Bytes encode_proposal(const Proposal& proposal);
+Result<Proposal> decode_proposal(ByteView bytes);
 
 // One sentence, which is also the act's title on the ledger.
 std::string describe(const Measure& measure);

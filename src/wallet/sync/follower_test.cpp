@@ -146,7 +146,10 @@ TEST_F(FollowerTest, RestoresOverASlowLinkWithoutChokingIt) {
   trade(1);
   add_strangers(400, 20);
   network.time_for_each_feed_byte = 10us;
-  const Duration once = 400 * 20 * 1000 * network.time_for_each_feed_byte;
+  const auto row_bytes =
+      static_cast<int>(ledger::row_size<ledger::ScanRow>(ledger::kCurrentFormat) +
+                       ledger::row_size<ledger::DetailRow>(ledger::kCurrentFormat));
+  const Duration once = 400 * 20 * row_bytes * network.time_for_each_feed_byte;
   const auto viewer = open(kMill);
   EXPECT_TRUE(catches_up(*viewer, once * 3 / 2));
 }

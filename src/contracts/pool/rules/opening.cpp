@@ -1,6 +1,9 @@
 #include "contracts/pool/rules/opening.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <set>
 
 #include "contracts/pool/rules/cut.h"
 #include "contracts/pool/rules/memo.h"
@@ -71,6 +74,10 @@ Result<Scalar> pairwise_blinding(const State& state, const notes::SpendingKey& k
   return blinding;
 }
 
+auto made_for_another() {
+  return fail("bad_opening", "an opening was made for another draft or proposal; make it again");
+}
+
 }  // namespace
 
 Result<> OpeningWitness::satisfies(const ledger::LedgerId& ledger,
@@ -111,8 +118,7 @@ Result<Built> build_share(const State::Ptr& state, const notes::SpendingKey& key
   constexpr uint16_t kPiecesInThreeNotes = 4;
   if (share > intake.amount) return fail("bad_amount", "the share is more than the whole");
   return pairwise_blinding(*state, key, intake, takers).and_then([&](const Scalar& blinding) {
-    return build(state, key,
-                 Opening{intake, cut(share, kPiecesInThreeNotes, as_room), blinding});
+    return build(state, key, Opening{intake, cut(share, kPiecesInThreeNotes, as_room), blinding});
   });
 }
 
@@ -130,10 +136,33 @@ std::optional<MemberId> maker_of(const ledger::Transaction& opening, const Intak
   return std::nullopt;
 }
 
+Result<> check_makers(const notes::Registry& registry, const Intake& intake,
+                      std::span<const MemberId> takers,
+                      std::span<const ledger::Transaction> openings) {
+  std::multiset<MemberId> makers;
+  for (const ledger::Transaction& opening : openings) {
+    const std::optional<MemberId> maker = maker_of(opening, intake);
+    if (!maker) return made_for_another();
+    makers.insert(*maker);
+  }
+  for (const MemberId taker : takers) {
+    if (const size_t count = makers.erase(taker); count != 1) {
+      return fail(
+          "bad_opening",
+          fmt::format(
+              "each bank that takes a share makes one opening, and {} of those given are by {}",
+              count, registry.members().at(taker).name));
+    }
+  }
+  if (!makers.empty()) return fail("bad_opening", "an opening is by a member that takes no share");
+  return {};
+}
+
 Result<std::vector<ledger::Step>> intake_steps(const Intake& intake,
                                                std::vector<ledger::Transaction> openings) {
-  if (!std::ranges::all_of(openings, [&](const auto& one) { return maker_of(one, intake).has_value(); })) {
-    return fail("bad_opening", "an opening was made for another draft or proposal; make it again");
+  if (!std::ranges::all_of(openings,
+                           [&](const auto& one) { return maker_of(one, intake).has_value(); })) {
+    return made_for_another();
   }
   std::vector<ledger::Step> steps;
   steps.reserve(openings.size() + 3);
@@ -142,10 +171,10 @@ Result<std::vector<ledger::Step>> intake_steps(const Intake& intake,
   steps.emplace_back(
       ledger::Script{contract(), {ledger::AddToSum{kTakenUpField, commit({}, Scalar())}}});
   for (ledger::Transaction& opening : openings) steps.emplace_back(std::move(opening));
-  steps.emplace_back(
-      ledger::Script{contract(),
-                     {ledger::Equals{kTakenUpField, encode(commit(intake.amount, Scalar()))},
-                      ledger::Clear{kTakenUpField}, ledger::Clear{kMakerField}, ledger::Clear{kIntakeField}}});
+  steps.emplace_back(ledger::Script{
+      contract(),
+      {ledger::Equals{kTakenUpField, encode(commit(intake.amount, Scalar()))},
+       ledger::Clear{kTakenUpField}, ledger::Clear{kMakerField}, ledger::Clear{kIntakeField}}});
   return steps;
 }
 

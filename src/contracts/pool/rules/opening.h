@@ -53,6 +53,11 @@ Result<Built> build_share(const State::Ptr& state, const notes::SpendingKey& key
 // The member that an opening names. None for a transaction that is no opening of this intake.
 std::optional<MemberId> maker_of(const ledger::Transaction& opening, const Intake& intake);
 
+// Fails with `bad_opening`, naming the bank, unless there is exactly one opening by each taker.
+Result<> check_makers(const notes::Registry& registry, const Intake& intake,
+                      std::span<const MemberId> takers,
+                      std::span<const ledger::Transaction> openings);
+
 // The steps of an act that takes the openings in. Fails on anything that is not an opening of this
 // intake: an act checks no anchor, so a transaction with inputs could spend notes that never were.
 Result<std::vector<ledger::Step>> intake_steps(const Intake& intake,

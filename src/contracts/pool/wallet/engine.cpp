@@ -36,6 +36,8 @@ Result<> Engine::open(wallet::Host& host) {
 Result<> Engine::check(const wallet::SealView& head, const notes::Member& self,
                        const wallet::Request& request) const {
   if (!request.details.empty()) return fail("bad_request", "the pool's requests have no details");
+  // The relation has more operations, but the wallet keeps no lines for them to act on.
+  PLEDGER_TRY(parse_operation(to_string(from_wallet(request).operation)));
   return check_request(head.registry(), self.id, from_wallet(request));
 }
 

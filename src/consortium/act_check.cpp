@@ -1,0 +1,61 @@
+#include "consortium/act_check.h"
+
+#include <fmt/format.h>
+
+#include "consortium/governance.h"
+
+namespace pledger::consortium {
+namespace {
+
+auto bad_act(const std::string& why) {
+  return fail("bad_act",
+              why +
+                  ". Install the newest release. If that says the same, a majority of the banks "
+                  "has signed what the rules do not allow: make no more transactions on this "
+                  "ledger, and tell the other members");
+}
+
+// What keeps single amounts closed.
+Bytes guards_of_the_sum(const ledger::Fields& fields) {
+  const ledger::ContractId& pool = pool::contract();
+  const pool::Terms terms =
+      pool::decode_terms(fields.value(pool, pool::kTermsField)).value_or(pool::Terms{});
+  return encode(terms.sum_key, terms.sum_field, fields.entries(pool, pool::kOpenersField),
+                fields.entries(pool, pool::kOpeningIntervalField));
+}
+
+// A bank signs only on a sealed ledger that has the act before, so a second act in one seal is
+// never an honest one, and fails here as out of turn.
+Result<> rebuild(const PublicView& view, const ledger::ActNotice& act) {
+  const auto motion = decode_proposal(act.proposal).and_then([&](const Proposal& proposal) {
+    return motion_of(view, proposal);
+  });
+  PLEDGER_TRY(motion);
+  if (ledger::id_of(view.pool->scope().ledger, *motion) == act.id) return {};
+  return fail("bad_act",
+              fmt::format("it does not do what it says, which is \"{}\"", motion->title));
+}
+
+}  // namespace
+
+Result<> check_acts(const ledger::LedgerId& ledger, const ledger::Fields& before,
+                    const ledger::Fields& after, std::span<const ledger::ActNotice> acts) {
+  if (guards_of_the_sum(before) != guards_of_the_sum(after)) {
+    return bad_act(
+        "an act has changed the key of the pool's total, its openers or its interval, so single "
+        "amounts could be read");
+  }
+  if (acts.empty()) return {};
+  const Result<pool::State::Ptr> state = pool::State::read(ledger, before);
+  PLEDGER_TRY(state);
+  for (const ledger::ActNotice& act : acts) {
+    if (const Result<> rebuilt = rebuild({before, *state}, act); !rebuilt) {
+      return bad_act(
+          fmt::format("the act at position {} cannot be made again from its proposal: {}",
+                      act.position, rebuilt.error().message));
+    }
+  }
+  return {};
+}
+
+}  // namespace pledger::consortium
