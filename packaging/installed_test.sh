@@ -1,9 +1,14 @@
 #!/usr/bin/env bash
 # Installs the build folder $1 somewhere else, and runs the demo there, which checks every answer.
+# Also checks that systemd would never give up on a unit.
 set -euo pipefail
 
 prefix=$(mktemp -d)
 trap 'rm -rf "$prefix"' EXIT
 cmake --install "$1" --prefix "$prefix" >/dev/null
 cd "$prefix"
+for unit in lib/systemd/system/pledger-{relay,validator,wallet}.service; do
+  sed '/^\[Service\]/q' "$unit" | grep -qx 'StartLimitIntervalSec=0'
+  grep -qx 'Restart=always' "$unit"
+done
 bin/pledger demo --proving-ms 200

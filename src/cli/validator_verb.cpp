@@ -29,9 +29,10 @@ Result<> run(const Config& config) {
 Result<> check(const Config& config) {
   return validator::load_member(config).map([](const validator::Member& member) {
     const ledger::Charter& charter = member.setup.genesis->charter;
-    fmt::print("The configuration is good: {} is validator {} of {} in {}.\n",
+    fmt::print("The configuration is good: {} is validator {} of {} in {}{}.\n",
                charter.validators[member.setup.self].name, member.setup.self,
-               charter.validators.size(), charter.name);
+               charter.validators.size(), charter.name,
+               charter.test ? ", a test ledger on which nothing is private" : "");
   });
 }
 

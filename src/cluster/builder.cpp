@@ -136,6 +136,8 @@ class Builder {
     config.peer_listen = listen_address(peers_[part.index], remote);
     config.client_listen = listen_address(layout_.addresses().validators[part.index], remote);
     config.peers = peers_;
+    config.validators_on_machine =
+        std::ranges::count(peers_, peers_[part.index].host, &net::Address::host);
 
     std::error_code error;
     create_hard_link(layout_.folder() / kGenesisFile, layout_.folder_of(part) / kGenesisFile,
@@ -146,6 +148,7 @@ class Builder {
 
   Result<> make_relay(Part part) const {
     constexpr uint32_t kMostLocalThreads = 4;
+    constexpr uint32_t kCallsWithQuickProofs = 5000;
     const bool remote = !plan_.relay_hosts.empty();
     const net::Address& address = layout_.addresses().relays[part.index];
     relay::Config config{.listen = listen_address(address, remote),
@@ -153,6 +156,8 @@ class Builder {
                          .member_authority = kOfficeCertificateFile,
                          .charter = kCharterFile,
                          .validators = layout_.addresses().validators};
+    // A wallet's rate follows its prover's.
+    if (plan_.proving_time < Plan{}.proving_time) config.calls_per_second = kCallsWithQuickProofs;
     if (!remote) config.threads = std::min(kMostLocalThreads, usable_cores());
 
     const auto identity = net::issue(office_, {.name = "relay", .hosts = {address.host}});

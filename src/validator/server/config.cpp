@@ -12,8 +12,9 @@ config::Settings settings_of(Config& config) {
       {"peers", &config.peers,
        "Every validator's peer address, this one's too, in the order of the genesis.",
        config::kRequired},
-      {"cores", &config.cores,
-       "The cores to plan for. With 0, the machine's, shared among the peers on this host."},
+      {"cores", &config.cores, "The cores to plan for. With 0, all that the process may use."},
+      {"validators_on_machine", &config.validators_on_machine,
+       "Above 1 only in a test cluster. They then share the cores, and batch more slowly."},
       {"disk_reserve_mib", &config.disk_reserve_mib,
        "With less free space, new transactions get `busy`."},
   };

@@ -13,6 +13,7 @@ struct Config {
   net::Address client_listen{"0.0.0.0", 7443};
   std::vector<net::Address> peers;
   uint32_t cores = 0;
+  uint32_t validators_on_machine = 1;
   uint64_t disk_reserve_mib = 1024;
 };
 

@@ -1,10 +1,11 @@
 #include "validator/server/member.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <cmath>
-#include <thread>
 
+#include "base/cores.h"
 #include "base/files.h"
 #include "validator/server/keys.h"
 
@@ -35,11 +36,8 @@ Result<order::NodeId> find_self(const ledger::Charter& charter, const Secrets& s
 
 // A machine with several validators is a local cluster, whose relays and wallets need cores too.
 void plan_cores(const Config& config, Member& member) {
-  const std::string& host = config.peers[member.setup.self].host;
-  const double sharing = std::ranges::count(config.peers, host, &net::Address::host);
-  const double cores = config.cores != 0
-                           ? config.cores
-                           : std::max(1U, std::thread::hardware_concurrency()) / sharing;
+  const double sharing = std::max(config.validators_on_machine, 1U);
+  const double cores = config.cores != 0 ? config.cores : usable_cores() / sharing;
   member.shares_machine = sharing > 1 && config.cores == 0;
   member.cores = std::ceil(cores);
   Policy& policy = member.setup.policy;
@@ -66,14 +64,15 @@ Result<Member> load_member(const Config& config) {
   }
   const auto expiry = net::expiry_of(keys->certificate.certificate_pem);
   PLEDGER_TRY(expiry);
-  if (*expiry < std::chrono::system_clock::now()) {
-    return fail("certificate_expired",
-                "the certificate has expired; run `pledger certificate renew`");
-  }
+  PLEDGER_TRY(net::check_current(keys->certificate.certificate_pem,
+                                 (config.keys / kCertificateFile).string()));
   Member member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
                  Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20}, *expiry},
                 keys->certificate};
   plan_cores(config, member);
+  if (member.setup.genesis->charter.test) {
+    spdlog::warn("this is a test ledger: one tool made all its keys, so nothing on it is private");
+  }
   return member;
 }
 

@@ -1,6 +1,8 @@
 #include "validator/server/server.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
 
 #include "base/files.h"
 #include "base/temp_dir.h"
@@ -84,6 +86,28 @@ TEST_F(ServerTest, FilesThatDoNotBelongTogetherAreRefused) {
   genesis_.charter.name = "another";
   ASSERT_TRUE(write_file(configs_[0].genesis, ledger::encode_genesis(genesis_)));
   EXPECT_EQ(Server::start(configs_[0]).error().code, "wrong_ledger");
+}
+
+TEST_F(ServerTest, OnlyItsOwnSettingPutsAValidatorInTheModeForASharedMachine) {
+  configs_[0].cores = 0;
+  EXPECT_FALSE(load_member(configs_[0]).value().shares_machine);  // All peers have one host.
+  configs_[0].validators_on_machine = 3;
+  EXPECT_TRUE(load_member(configs_[0]).value().shares_machine);
+}
+
+TEST_F(ServerTest, SaysThatItsCharterIsForTests) {
+  const auto log_of_loading = [&] {
+    std::ostringstream text;
+    spdlog::default_logger()->sinks().push_back(
+        std::make_shared<spdlog::sinks::ostream_sink_mt>(text));
+    EXPECT_TRUE(load_member(configs_[0]));
+    spdlog::default_logger()->sinks().pop_back();
+    return text.str();
+  };
+  EXPECT_EQ(log_of_loading(), "");
+  genesis_.charter.test = true;
+  ASSERT_TRUE(write_file(configs_[0].genesis, ledger::encode_genesis(genesis_)));
+  EXPECT_NE(log_of_loading().find("test ledger"), std::string::npos);
 }
 
 }  // namespace
