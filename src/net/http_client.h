@@ -25,8 +25,8 @@ struct HttpClientOptions {
 };
 
 // Errors: `unreachable` and `busy` mean that the request was never sent. After `timeout`,
-// `connection_lost` or `bad_response`, the server may have acted on it. HTTP/2 also names the
-// failures of a handshake: `untrusted_certificate` for the server's, and `certificate_expired` or
+// `connection_lost` or `bad_response`, the server may have acted on it. A handshake fails with
+// `untrusted_certificate` for the server's, and `certificate_expired` or
 // `certificate_rejected` when the server refuses ours.
 using HttpDone = Callback<Result<HttpResponse>>;
 

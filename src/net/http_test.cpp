@@ -298,6 +298,32 @@ TEST_F(HttpTest, ClosesAConnectionThatNeverFinishesItsRequest) {
   EXPECT_EQ(send_raw("GET / HTTP/1.1\r\n"), "");
 }
 
+TEST_F(HttpTest, ARequestThatNeverFinishesEndsNoOtherOnItsHttp2Connection) {
+  options.idle_limit = 200ms;
+  serve();
+  const auto client = std::make_shared<RawClient>(loop, trust);
+  using namespace std::string_literals;
+  loop.call([&] {
+    client->offer_only_http2();
+    client->connect(address, address.host);
+    client->send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"s);
+    client->send("\0\0\14\1\5\0\0\0\1\x82\x87\4\5/hold\1\1x"s);  // A whole GET, as stream 1.
+    client->send("\0\0\6\1\4\0\0\0\3\x83\x87\x84\1\1x"s);        // Only the head of a POST.
+  });
+  const auto receives = [&](const std::string& text) {
+    bool has_come = false;
+    return eventually([&] {
+      loop.call([&] { has_come = client->received.find(text) != std::string::npos; });
+      return has_come;
+    });
+  };
+  const Responder patient = await_held(1).at(0);
+  ASSERT_TRUE(receives("\0\0\4\3\0\0\0\0\3"s));  // The reset of stream 3.
+  patient.send(make_reply(200, "text/plain", "still here"));
+  EXPECT_TRUE(receives("still here"));
+  loop.call([&] { client->close(); });
+}
+
 TEST_F(HttpTest, AnswersPipelinedRequestsInOrderAndLetsNoTextAddAHeader) {
   serve();
   const std::string replies = send_raw(

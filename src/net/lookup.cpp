@@ -5,14 +5,26 @@
 
 namespace pledger::net {
 
-Address prefer_ipv4(const Address& address) {
+bool is_ip_address(const std::string& host) {
+  boost::system::error_code error;
+  boost::asio::ip::make_address(host, error);
+  return !error;
+}
+
+std::optional<std::string> look_up(const std::string& host) {
   using boost::asio::ip::tcp;
   boost::asio::io_context context;
-  boost::system::error_code error;
-  const auto found = tcp::resolver(context).resolve(tcp::v4(), address.host, "0",
-                                                    tcp::resolver::numeric_service, error);
-  if (error) return address;
-  return {found.begin()->endpoint().address().to_string(), address.port};
+  for (const tcp& family : {tcp::v4(), tcp::v6()}) {
+    boost::system::error_code error;
+    const auto found =
+        tcp::resolver(context).resolve(family, host, "0", tcp::resolver::numeric_service, error);
+    if (!error) return found.begin()->endpoint().address().to_string();
+  }
+  return std::nullopt;
+}
+
+Address prefer_ipv4(const Address& address) {
+  return {look_up(address.host).value_or(address.host), address.port};
 }
 
 }  // namespace pledger::net

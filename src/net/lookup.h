@@ -1,11 +1,19 @@
+// Looking host names up with the system's resolver. It blocks.
 #pragma once
+
+#include <optional>
 
 #include "net/address.h"
 
 namespace pledger::net {
 
-// For whoever can use only one of a name's addresses. Replaces the name with its IPv4 address if it
-// has one, since servers listen on 0.0.0.0 by default. It blocks.
+bool is_ip_address(const std::string& host);
+
+// An IP address of the host. Of a name with both kinds it is the IPv4 one, so that a server that
+// listens on a name and a relay that calls it agree.
+std::optional<std::string> look_up(const std::string& host);
+
+// With its host looked up, or unchanged if the name is not found.
 Address prefer_ipv4(const Address& address);
 
 }  // namespace pledger::net

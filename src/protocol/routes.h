@@ -11,6 +11,10 @@ namespace pledger::protocol {
 std::string call_path(uint32_t validator);
 std::optional<uint32_t> parse_call_path(std::string_view path);
 
+// In the clear, on the reply to a call that no honest wallet of this ledger sends: one that cannot
+// be opened, or is `invalid`. It lets a relay name and limit the sender.
+inline constexpr const char* kFaultHeader = "Pledger-Fault";
+
 // GET /v1/seals/FIRST/COUNT/PART. Status 200 carries that part of seals FIRST onwards: at least
 // one, at most COUNT, and no more once kMaxFeedBytes is passed. If FIRST is not sealed yet, the
 // validator holds the request for up to kFeedHoldMs, and then answers 204. A reply with all COUNT
@@ -22,9 +26,11 @@ struct FeedRange {
   bool operator==(const FeedRange&) const = default;
 };
 
-inline constexpr size_t kMaxFeedBytes = 8 << 20;
+inline constexpr size_t kMaxFeedBytes = 4 << 20;
 inline constexpr uint32_t kMaxFeedSeals = 1024;
 inline constexpr int kFeedHoldMs = 1000;
+// Ask another validator. Unlike 503, it does not make a relay take this one for failed.
+inline constexpr int kFeedBusyStatus = 425;
 
 std::string feed_path(const FeedRange& range);
 std::optional<FeedRange> parse_feed_path(std::string_view path);

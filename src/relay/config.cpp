@@ -21,7 +21,10 @@ config::Settings settings_of(Config& config) {
        "Each validator's HTTPS address, in the charter's order, as \"HOST:PORT\".", kRequired},
       {"scratch", &config.scratch, "A folder for the files that are written for HAProxy."},
       {"calls_per_second", &config.calls_per_second,
-       "The most that one member may send to validators. More get status 429."},
+       "The most that one member may send to validators. More get status 429. A wallet sends about "
+       "one for each of its cores."},
+      {"feed_mib_per_second", &config.feed_mib_per_second,
+       "The most that one member may read of the feed, as it does in a restore."},
       {"barred", &config.barred,
        "Names of certificates to refuse, such as a stolen one's. Issue its successor under a new "
        "name."},

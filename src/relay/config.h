@@ -14,7 +14,8 @@ struct Config {
   std::filesystem::path charter = "charter";
   std::vector<net::Address> validators;
   std::filesystem::path scratch = "scratch";
-  uint32_t calls_per_second = 5000;
+  uint32_t calls_per_second = 200;
+  uint32_t feed_mib_per_second = 64;
   std::vector<std::string> barred;
   uint32_t threads = 0;
 };

@@ -5,6 +5,8 @@
 
 #include "protocol/envelope.h"
 #include "protocol/routes.h"
+#include "relay/addresses.h"
+#include "relay/member_limits.h"
 
 namespace pledger::relay {
 namespace {
@@ -13,6 +15,7 @@ constexpr std::string_view kTemplate =
     R"(# Written from relay.toml at every start. Change that file, not this one.
 global
   log stderr format iso daemon notice
+  stats socket unix@{admin_socket} mode 600 level admin
   fd-hard-limit 262144
   {threads}
   ssl-default-bind-options ssl-min-ver TLSv1.3 no-tls-tickets
@@ -21,7 +24,7 @@ global
   ssl-default-server-ciphersuites TLS_AES_128_GCM_SHA256
   tune.ssl.cachesize 0
   tune.pattern.cache-size 0
-  tune.h2.max-concurrent-streams 2048
+  tune.h2.max-concurrent-streams {streams}
   # A wallet holds a request open for each seal, and each needs a connection to a validator.
   tune.pool-low-fd-ratio 50
   tune.pool-high-fd-ratio 60
@@ -39,20 +42,19 @@ defaults
   http-reuse always
   default-server ssl verify required tcp-ut 5s pool-purge-delay 2m init-addr libc,none
 
-# It logs no request: a record of who called when is what the relay exists to avoid.
+# It logs only members that break a limit: a record of who called when is what the relay exists to avoid.
 frontend members
   bind {listen} ssl crt {certificate} ca-file {member_authority} verify required alpn h2,http/1.1
   backlog 4096
   # A slow sender then holds no connection to a validator.
   option http-buffer-request
-  stick-table type string len 256 size 1m expire 10s store http_req_rate(1s)
+{connection_rules}
   acl is_call path_reg ^/v1/call/[0-9]+$
   acl is_feed path_reg ^/v1/seals/[0-9]+/[0-9]+/[a-z]+$
 {barred}{readiness}
   http-request return {not_found} unless is_call METH_POST or is_feed METH_GET
   http-request return {too_large} if {{ req.body_size gt {max_body} }} or is_call !{{ req.hdr(content-length) -m found }}
-  http-request track-sc0 ssl_c_s_dn(CN) if is_call
-  http-request return {too_fast} if is_call {{ sc_http_req_rate(0) gt {calls_per_second} }}
+{request_rules}
   # Only the path and the body go on.
   http-request del-header ^(?!content-length$) -m reg
   http-request set-uri %[path]
@@ -64,6 +66,8 @@ frontend members
 backend nowhere
   http-request return {not_found}
 
+{tables}
+
 frontend metrics
   bind {metrics_listen}
   http-request use-service prometheus-exporter if {{ path /metrics }}
@@ -71,14 +75,15 @@ frontend metrics
   http-request return {not_found}
 
 # Any ready validator has the feed. Three failed checks outlast an election, during which none is
-# ready, while one failed request takes a dead or paused validator out at once.
+# ready, while one failed request takes a dead or paused validator out at once. One that is
+# short of memory for readers answers {feed_busy}, which is no failure, or one member could take all out.
 backend feed
   log global
   balance roundrobin
   option httpchk GET /readyz
   option redispatch 1
   retries 3
-  retry-on conn-failure empty-response response-timeout 503
+  retry-on conn-failure empty-response response-timeout 503 {feed_busy}
   timeout server {feed_timeout_ms}ms
   timeout connect 1s
   timeout check 1s
@@ -104,12 +109,6 @@ std::string quote(const std::string& text) {
   return '"' + quoted + '"';
 }
 
-std::string refusal(int status, std::string_view code, std::string_view message) {
-  return fmt::format(
-      R"(status {} content-type application/json string '{{"error":{{"code":"{}","message":"{}"}}}}')",
-      status, code, message);
-}
-
 // HAProxy takes an IPv6 address without brackets.
 std::string spell(const net::Address& address) {
   return fmt::format("{}:{}", address.host, address.port);
@@ -127,7 +126,7 @@ std::string barring_rules(const std::vector<std::string>& names) {
   }
   if (names.empty()) return rules;
   return fmt::format("{}  http-request return {} if is_barred\n", rules,
-                     refusal(403, "barred", "ask the office for a new certificate"));
+                     error_reply(403, "barred", "ask the office for a new certificate"));
 }
 
 }  // namespace
@@ -144,19 +143,21 @@ std::string haproxy_text(const Config& config) {
         fmt::format("backend call-{}\n  retries 0\n  default-server proto h2 alpn h2\n{}", id,
                     server_line(config, id));
   }
+  const MemberLimits limits = member_limits(config);
   return fmt::format(
-      kTemplate,
+      kTemplate, arg("connection_rules", limits.connection_rules),
+      arg("request_rules", limits.request_rules), arg("tables", limits.tables),
+      arg("streams", limits.streams), arg("admin_socket", kAdminSocket),
+      arg("feed_busy", protocol::kFeedBusyStatus),
       arg("threads", config.threads > 0 ? fmt::format("nbthread {}", config.threads) : ""),
       arg("readiness", kReadiness), arg("listen", spell(config.listen)),
       arg("metrics_listen", spell(config.metrics_listen)),
       arg("certificate", quote(config.certificate)),
       arg("member_authority", quote(config.member_authority)),
       arg("barred", barring_rules(config.barred)), arg("max_body", protocol::kMaxEnvelopeBytes),
-      arg("calls_per_second", config.calls_per_second),
-      arg("not_found", refusal(404, "not_found", "a relay passes on only calls and seals")),
+      arg("not_found", error_reply(404, "not_found", "a relay passes on only calls and seals")),
       arg("too_large",
-          refusal(413, "body_too_large", "a call must state a length within the limit")),
-      arg("too_fast", refusal(429, "too_many_calls", "this member is past its rate; slow down")),
+          error_reply(413, "body_too_large", "a call must state a length within the limit")),
       arg("feed_timeout_ms", 2 * protocol::kFeedHoldMs), arg("feed_servers", feed_servers),
       arg("call_backends", call_backends));
 }

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "protocol/envelope.h"
+#include "relay/addresses.h"
 #include "relay/test_rig.h"
 
 namespace pledger::relay {
@@ -131,6 +132,25 @@ TEST_F(RelayTest, TheCheckFindsWhatWouldStopAStart) {
   EXPECT_THAT(check(config).error().message, HasSubstr("absent.pem"));
   config.validators.pop_back();
   EXPECT_THAT(check(config).error().message, HasSubstr("3 validators, but 2"));
+}
+
+TEST_F(RelayTest, TheCheckFindsAnExpiredCertificateAndAnotherLedgersValidator) {
+  serve(1, net::make_authority("validator"));
+  EXPECT_THAT(check(config).error().message, HasSubstr("another ledger"));
+  const net::Leaf expired{.name = "relay", .lifetime = std::chrono::days(-3)};
+  ASSERT_TRUE(net::write_identity(config.certificate, net::issue(office, expired).value()));
+  EXPECT_THAT(check(config).error().message, HasSubstr("relay.pem: the certificate expired"));
+}
+
+TEST_F(RelayTest, UsesValidatorsWhoseNamesAreFoundOnlyAfterItHasStarted) {
+  // It is no legal name, so the resolver fails without asking any server.
+  for (net::Address& address : config.validators) address.host = "not!yet";
+  ASSERT_TRUE(start()) << process::end_of_log(log);
+  const net::Tls bank = member("bank-01");
+  EXPECT_EQ(send(bank, call("2")).value().status, 503);
+  ASSERT_TRUE(refresh_addresses(config, [](const std::string&) { return "127.0.0.1"; }));
+  EXPECT_EQ(send(bank, call("2")).value().status, 200);
+  EXPECT_TRUE(eventually([&] { return send(bank, kFeed).value().status == 200; }));
 }
 
 }  // namespace

@@ -56,10 +56,10 @@ size_t Http1Connection::on_data(ByteView bytes) {
 }
 
 void Http1Connection::on_closed(const Error& reason) {
-  if (!is_established())
-    return owner_.on_dialled(*this, fail_at(options_.server, "unreachable", reason.message));
-  const std::string code = reason.code == "bad_response" ? reason.code : "connection_lost";
-  owner_.on_finished(*this, fail_at(options_.server, code, reason.message));
+  std::string code = is_established() ? "connection_lost" : "unreachable";
+  if (reason.code == "bad_response" || is_about_certificate(reason)) code = reason.code;
+  const auto failure = fail_at(options_.server, code, reason.message);
+  is_established() ? owner_.on_finished(*this, failure) : owner_.on_dialled(*this, failure);
 }
 
 }  // namespace pledger::net

@@ -45,7 +45,7 @@ class Http1Server final : public ServerProtocol {
     session_.count_body(body_bytes_, 0);
   }
 
-  bool is_overdue(Instant now) const override {
+  bool expire(Instant now) override {
     const bool our_turn =
         phase_ == Phase::handling || (phase_ == Phase::streaming && session_.is_drained());
     return !our_turn && now > deadline_;

@@ -29,14 +29,21 @@ class Http2Server final : public ServerProtocol, Http2Wire::Observer {
     while (!requests_.empty()) on_stream_closed(requests_.begin()->first, false);
   }
 
-  bool is_overdue(Instant now) const override {
+  // A relay's connection carries every member's calls, so one that trickles in ends alone.
+  bool expire(Instant now) override {
     if (requests_.empty()) return now > idle_deadline_;
-    return std::ranges::any_of(requests_, [&](const auto& entry) {
-      const Request& request = entry.second;
-      if (!request.has_ended) return now > request.deadline;
-      return now > std::max(request.deadline, write_deadline_) &&
-             wire_.unsent_bytes(entry.first) > 0;
-    });
+    std::vector<RequestId> trickling;
+    for (const auto& [id, request] : requests_) {
+      if (now <= request.deadline) continue;
+      if (!request.has_ended) trickling.push_back(id);
+      if (request.has_ended && now > write_deadline_ && wire_.unsent_bytes(id) > 0) return true;
+    }
+    for (const RequestId id : trickling) {
+      wire_.cancel(id);
+      on_stream_closed(id, false);
+    }
+    wire_.pump();
+    return false;
   }
 
   void reply(RequestId id, HttpReply reply) override {

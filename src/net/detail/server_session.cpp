@@ -39,7 +39,7 @@ void ServerSession::on_closed(const Error&) {
 
 void ServerSession::close_if_overdue(Instant now) {
   const bool refused_long_enough = !seat_ && now > handshake_deadline_;
-  if (refused_long_enough || (protocol_ ? protocol_->is_overdue(now) : now > handshake_deadline_)) {
+  if (refused_long_enough || (protocol_ ? protocol_->expire(now) : now > handshake_deadline_)) {
     abort({"idle", "the client has gone silent"});
   }
 }

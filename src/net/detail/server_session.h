@@ -25,7 +25,8 @@ class ServerProtocol {
   virtual size_t on_data(ByteView bytes) = 0;
   virtual void on_written() = 0;
   virtual void on_closed() = 0;
-  virtual bool is_overdue(Instant now) const = 0;
+  // Ends the requests that are overdue, where that spares the others. True if all must end.
+  virtual bool expire(Instant now) = 0;
 
   virtual void reply(RequestId id, HttpReply reply) = 0;
   virtual void begin_stream(RequestId id, unsigned status, const Headers& headers) = 0;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMaxRecentSeals = 256;
 constexpr size_t kMaxRecentBytes = 32 << 20;
+constexpr size_t kSealsAtHead = 4;
 constexpr size_t kMaxWaiting = 16'000;
 constexpr size_t kMaxWaitingAtLeader = 8;
 constexpr size_t kMaxBusyBytes = 256 << 20;
@@ -28,7 +29,10 @@ net::HttpReply ask_another(std::string_view code, std::string_view reason) {
   return net::error_reply(503, code, std::string(reason) + "; ask another validator");
 }
 
-net::HttpReply too_many_readers() { return ask_another("busy", "too many are reading old seals"); }
+net::HttpReply too_many_readers() {
+  return net::error_reply(protocol::kFeedBusyStatus, "busy",
+                          "too many are reading old seals; ask another validator");
+}
 
 struct Read {
   Bytes body;
@@ -70,6 +74,7 @@ Feed::Feed(Context& context, Callback<ledger::SealNumber> on_damage)
       loop_(context.threads.feed_loop),
       on_damage_(std::move(on_damage)),
       pacer_(loop_),
+      pacer_for_laggards_(loop_),
       alarm_(loop_, [this] { serve_held(); }) {}
 
 void Feed::reset(std::shared_ptr<const store::Archive> archive, ledger::SealNumber last) {
@@ -128,7 +133,8 @@ std::string Feed::sign(const ledger::SealHeader& header) const {
 bool Feed::is_full(const protocol::FeedRange& range) const {
   const bool sheds = state_ == State::leading && context_.size() > 2;
   const size_t polls = range.first > last_ ? held_.size() : 0;
-  return polls + pacer_.waiting() >= (sheds ? kMaxWaitingAtLeader : kMaxWaiting);
+  return polls + pacer_.waiting() + pacer_for_laggards_.waiting() >=
+         (sheds ? kMaxWaitingAtLeader : kMaxWaiting);
 }
 
 void Feed::serve(Held request) {
@@ -140,8 +146,9 @@ void Feed::serve(Held request) {
   if (range.first <= last_) {
     const bool is_recent =
         range.first + recent_.size() > last_ && range.part != ledger::Part::evidence;
-    return is_recent ? pacer_.send(from_memory(range), std::move(request.respond))
-                     : serve_from_archive(std::move(request));
+    if (!is_recent) return serve_from_archive(std::move(request));
+    ReplyPacer& pacer = range.first + kSealsAtHead > last_ ? pacer_ : pacer_for_laggards_;
+    return pacer.send(from_memory(range), std::move(request.respond));
   }
   if (state_ == State::cut_off) {
     return request.respond(ask_another("unavailable", "this validator is not in a quorum"));

@@ -61,6 +61,7 @@ class Feed {
   size_t recent_bytes_ = 0;
   std::vector<Held> held_;
   ReplyPacer pacer_;
+  ReplyPacer pacer_for_laggards_;  // So that long replies never hold up the newest seal.
   Alarm alarm_;
   // Of replies from the archive that are being read or sent.
   std::shared_ptr<std::atomic<size_t>> busy_bytes_ = std::make_shared<std::atomic<size_t>>();
