@@ -61,6 +61,8 @@ struct Act {
 // new.
 Format format_of(const Fields& fields);
 
+inline bool is_majority(size_t signers, size_t governors) { return 2 * signers > governors; }
+
 RecordId id_of(const LedgerId& ledger, const Motion& motion);
 Endorsement endorse(const LedgerId& ledger, const Motion& motion, const crypto::Signer& governor);
 

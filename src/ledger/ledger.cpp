@@ -92,6 +92,22 @@ class Ledger::State {
     }
   }
 
+  Turn turn_of(const Motion& motion) const {
+    Turn turn{.end = draft.end()};
+    if (is_listed(kActsField, encode(motion.sequence)) ||
+        !is_listed(kActsField, encode(motion.sequence - 1))) {
+      turn.objection = Verdict::out_of_turn;
+    } else if (motion.format != draft.format()) {
+      turn.objection = Verdict::stale_root;
+    }
+    // An entry that is no key still counts towards the number of governors.
+    for (const FieldChange& entry : fields.current().entries(kSystem, kGovernorsField)) {
+      const auto key = decode<crypto::SignerKey>(entry.key.item.value_or(Bytes{}));
+      turn.governors.push_back(key.value_or(crypto::SignerKey{}));
+    }
+    return turn;
+  }
+
   Frontier grown_by(const Scan& scan) const {
     Frontier grown = frontier;
     for (const ScanRow& row : scan.rows) grown.append(row.leaf);
@@ -134,14 +150,11 @@ class Ledger::State {
   }
 
   Receipt judge_act(const Act& act, const Prepared& prepared) {
-    const uint64_t sequence = act.motion.sequence;
-    if (is_listed(kActsField, encode(sequence)) || !is_listed(kActsField, encode(sequence - 1))) {
-      return refuse(Verdict::out_of_turn);
-    }
-    if (act.motion.format != draft.format()) return refuse(Verdict::stale_root);
+    const Turn turn = turn_of(act.motion);
+    if (turn.objection) return refuse(*turn.objection);
     const size_t signed_by = std::ranges::count_if(
         prepared.signers, [&](const auto& key) { return is_listed(kGovernorsField, key); });
-    if (2 * signed_by <= fields.current().entries(kSystem, kGovernorsField).size()) {
+    if (!is_majority(signed_by, turn.governors.size())) {
       return refuse(Verdict::under_signed);
     }
     const bool is_spent =
@@ -291,6 +304,14 @@ Result<> Ledger::absorb(const Seal& seal) {
   state_->draft = Draft(format(), grown);
   return {};
 }
+
+std::optional<Position> Ledger::position_of(const Prepared::Effects& transaction) const {
+  const std::optional<Spend> first = state_->spent.find(transaction.spends.front());
+  if (!first || first->id != transaction.id) return std::nullopt;
+  return first->position;
+}
+
+Turn Ledger::turn_of(const Motion& motion) const { return state_->turn_of(motion); }
 
 Format Ledger::format() const { return state_->format(); }
 

@@ -25,6 +25,13 @@ struct Sealed {
   SealFiles files;
 };
 
+// What can be said of an act before its signatures are looked at.
+struct Turn {
+  std::optional<Verdict> objection;
+  std::vector<crypto::SignerKey> governors;
+  Position end = 0;
+};
+
 // The replicated state machine: deterministic, with no I/O, for one thread at a time.
 class Ledger {
  public:
@@ -60,6 +67,10 @@ class Ledger {
   // Takes the next seal as another replica made it, in place of any unsealed work, without
   // judging again. Changes nothing if it does not follow the last.
   Result<> absorb(const Seal& seal);
+
+  // For a validator that decides whether to take a record. Unsealed records count.
+  std::optional<Position> position_of(const Prepared::Effects& transaction) const;  // If committed.
+  Turn turn_of(const Motion& motion) const;
 
   Format format() const;           // Of the records that it takes now.
   const SealHeader& head() const;  // Number 0 before the genesis.

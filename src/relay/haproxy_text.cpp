@@ -40,7 +40,8 @@ defaults
   timeout server 10s
   # All members share the connections to a validator, so a connection says nothing of the sender.
   http-reuse always
-  default-server ssl verify required tcp-ut 5s pool-purge-delay 2m init-addr libc,none
+  # A name that is not found yet gets an address that fails at once. With none, it could not be set.
+  default-server ssl verify required tcp-ut 5s pool-purge-delay 2m init-addr libc,255.255.255.255
 
 # It logs only members that break a limit: a record of who called when is what the relay exists to avoid.
 frontend members

@@ -40,7 +40,11 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
       spreading_(context, pace_, signing_, exchange_, bodies_, ordering_, proposer_,
                  std::bind_front(&Intake::settle, &intake_)),
       held_results_(head(), cross_check_,
-                    {.sealed = std::bind_front(&Feed::publish, &feed_),
+                    {.sealed =
+                         [this](std::vector<SharedSealed> seals) {
+                           precheck_.cross_checked(seals.back()->header.end);
+                           feed_.publish(std::move(seals));
+                         },
                      .judged = std::bind_front(&Spreading::judged, &spreading_)}),
       intake_(
           context,
@@ -50,6 +54,9 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
           },
           std::bind_front(&Spreading::add, &spreading_)),
       confirmations_(context, ordering_, replay_, cross_check_),
+      precheck_(context, replay_,
+                {.confirm = std::bind_front(&Replica::confirm, this, protocol::Confirm{}),
+                 .passed = std::bind_front(&Intake::submit, &intake_)}),
       upkeep_(context, storage.ledger, ordering_, std::bind_front(&Replica::fault, this)),
       seal_server_(context, storage.archive(), std::bind_front(&Replica::report_damage, this)),
       joiner_(context.size()),
@@ -124,8 +131,14 @@ void Replica::connection_closed(ValidatorId peer) {
   ordering_.tell().connection_closed(peer, context_.now());
 }
 
-void Replica::submit(Submission submission, Respond respond) {
-  intake_.submit(std::move(submission), std::move(respond));
+void Replica::submit(Submission transaction, Respond respond) {
+  // Intake then answers at once, and knows whether it has already taken this one.
+  if (!is_ready()) return intake_.submit(std::move(transaction), std::move(respond));
+  precheck_.check_transaction(std::move(transaction), std::move(respond));
+}
+
+void Replica::submit(ledger::Act act, Respond respond) {
+  precheck_.check_act(std::move(act), std::move(respond));
 }
 
 void Replica::confirm(const protocol::Confirm& call, Respond respond) {

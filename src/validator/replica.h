@@ -9,6 +9,7 @@
 #include "validator/feed/feed.h"
 #include "validator/intake/confirmations.h"
 #include "validator/intake/intake.h"
+#include "validator/intake/precheck.h"
 #include "validator/repair/agreement.h"
 #include "validator/repair/catch_up.h"
 #include "validator/repair/seal_repair.h"
@@ -27,7 +28,8 @@ class Replica {
 
   void receive(ValidatorId from, Message message);
   void connection_closed(ValidatorId peer);
-  void submit(Submission submission, Respond respond);
+  void submit(Submission transaction, Respond respond);
+  void submit(ledger::Act act, Respond respond);
   void confirm(const protocol::Confirm& call, Respond respond);
   void report_damage(ledger::SealNumber number) { repair_.report(number); }
   void lower_max_old_disks(ValidatorId count) { ordering_.tell().lower_max_old_disks(count); }
@@ -82,6 +84,7 @@ class Replica {
   HeldResults held_results_;
   Intake intake_;
   Confirmations confirmations_;
+  Precheck precheck_;
   Upkeep upkeep_;
   SealServer seal_server_;
   PieceJoiner joiner_;

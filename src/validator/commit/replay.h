@@ -63,6 +63,20 @@ class Replay {
   // A seal that the ledger has already is skipped.
   void absorb(FetchedSeal fetched);
 
+  // Runs `look` on the ledger, on the replay thread, and `done` with its result on the loop. If the
+  // disk fails it, the result is a default one, and replay will meet the same fault.
+  template <class Look, class Done>
+  void inspect(Look look, Done done) {
+    auto guarded = [stored = stored_, look = std::move(look)] {
+      try {
+        return look(stored->ledger());
+      } catch (const store::NullifiersUnreadable&) {
+        return std::invoke_result_t<Look, const ledger::Ledger&>{};
+      }
+    };
+    offload(context_.threads.replay, context_.threads.loop, std::move(guarded), std::move(done));
+  }
+
   const Head& head() const { return head_; }
   // Whether so much is waiting that no more should be accepted.
   bool overloaded() const;

@@ -1,6 +1,5 @@
 #include "validator/intake/calls.h"
 
-#include "crypto/hash.h"
 #include "protocol/envelope.h"
 
 namespace pledger::validator {
@@ -13,12 +12,24 @@ constexpr Duration kWaitIsKnownFor = std::chrono::seconds(2);
 // An earlier wait counts half after about this long, however many records come meanwhile.
 constexpr Duration kWaitFades = std::chrono::milliseconds(250);
 
-Result<Submission> submission_of(const ledger::LedgerId& ledger, ledger::Record record) {
-  auto prepared = ledger::prepare(ledger, std::move(record));
-  PLEDGER_TRY(prepared);
-  const auto key = crypto::hash<SubmissionKey>("pledger.submission", prepared->record);
-  const size_t bytes = encoded_size(prepared->record);
-  return Submission{key, std::move(prepared->record), bytes};
+// What can be made of a call with no state and little work.
+struct Malformed {};
+using Checked = std::variant<Malformed, protocol::Confirm, Submission, ledger::Act>;
+
+Checked check_shape(const ledger::LedgerId& ledger, Result<protocol::Call> call) {
+  if (!call) return Malformed{};
+  if (const auto* confirm = std::get_if<protocol::Confirm>(&*call)) return *confirm;
+  auto& record = std::get<ledger::Record>(*call);
+  if (auto* act = std::get_if<ledger::Act>(&record)) {
+    return encoded_size(*act) > ledger::kMaxActBytes ? Malformed{} : Checked(std::move(*act));
+  }
+  auto submission = submission_of(ledger, std::move(record));
+  return submission ? Checked(std::move(*submission)) : Malformed{};
+}
+
+net::HttpReply marked_as_fault(net::HttpReply reply) {
+  reply.headers.emplace_back(protocol::kFaultHeader, "1");
+  return reply;
 }
 
 }  // namespace
@@ -35,25 +46,28 @@ void Calls::on_judged(Duration held) {
                     : usual + (held - usual) * gap.count() / (gap + kWaitFades).count();
 }
 
-Respond Calls::sealing_replies(const crypto::Key& key, HttpRespond respond) {
-  return
-      [this, key, arrived = context_.now(), respond = std::move(respond)](Outcome outcome) mutable {
-        const Duration held = context_.now() - arrived;
-        if (outcome.answer == Answer::judged) on_judged(held);
-        protocol::Reply reply{.answer = outcome.answer,
-                              .receipt = outcome.receipt,
-                              .held_us = static_cast<uint32_t>(held.count()),
-                              .usual_wait_us = static_cast<uint32_t>(usual_wait().count())};
-        if (const Replica* replica = supervisor_.replica()) {
-          const NamedSeal seal = replica->cross_checked_seal();
-          reply.seal = seal.number;
-          reply.seal_hash = seal.hash;
-        }
-        context_.metrics.count(outcome.answer);
-        respond({200,
-                 {{"Content-Type", "application/octet-stream"}},
-                 {net::share(protocol::seal_reply(key, reply))}});
-      };
+Respond Calls::encrypting_replies(const crypto::Key& key, HttpRespond respond) {
+  return [this, key, arrived = context_.now(),
+          respond = std::move(respond)](Outcome outcome) mutable {
+    const Duration held = context_.now() - arrived;
+    if (outcome.answer == Answer::judged && outcome.source == Outcome::Source::ordering) {
+      on_judged(held);
+    }
+    protocol::Reply reply{.answer = outcome.answer,
+                          .receipt = outcome.receipt,
+                          .held_us = static_cast<uint32_t>(held.count()),
+                          .usual_wait_us = static_cast<uint32_t>(usual_wait().count())};
+    if (const Replica* replica = supervisor_.replica()) {
+      const NamedSeal seal = replica->cross_checked_seal();
+      reply.seal = seal.number;
+      reply.seal_hash = seal.hash;
+    }
+    context_.metrics.count(outcome.answer);
+    net::HttpReply http{200,
+                        {{"Content-Type", "application/octet-stream"}},
+                        {net::share(protocol::seal_reply(key, reply))}};
+    respond(outcome.answer == Answer::invalid ? marked_as_fault(std::move(http)) : std::move(http));
+  };
 }
 
 void Calls::serve(ByteView envelope, HttpRespond respond) {
@@ -62,26 +76,23 @@ void Calls::serve(ByteView envelope, HttpRespond respond) {
   }
   const ledger::LedgerId& ledger = context_.rules.ledger();
   auto opened = protocol::open_call(ledger, context_.setup.secrets.envelope, envelope);
-  if (!opened) return respond(net::error_reply(400, opened.error().code, opened.error().message));
-
-  auto* record = opened->call ? std::get_if<ledger::Record>(&*opened->call) : nullptr;
-  std::optional<Submission> submission;
-  bool is_valid = opened->call.has_value();
-  if (record != nullptr) {
-    auto checked = submission_of(ledger, std::move(*record));
-    is_valid = checked.has_value();
-    if (checked) submission = std::move(*checked);
+  if (!opened) {
+    return respond(
+        marked_as_fault(net::error_reply(400, opened.error().code, opened.error().message)));
   }
-  const auto* asked = opened->call ? std::get_if<protocol::Confirm>(&*opened->call) : nullptr;
-  const protocol::Confirm confirm = asked != nullptr ? *asked : protocol::Confirm{};
-  context_.threads.loop.post([this, is_valid, confirm, submission = std::move(submission),
+  context_.threads.loop.post([this, call = check_shape(ledger, std::move(opened->call)),
                               key = opened->reply_key, respond = std::move(respond)]() mutable {
-    Respond answer = sealing_replies(key, std::move(respond));
+    Respond answer = encrypting_replies(key, std::move(respond));
     Replica* replica = supervisor_.replica();
-    if (!is_valid) return answer({Answer::invalid});
+    if (std::holds_alternative<Malformed>(call)) return answer({Answer::invalid});
     if (replica == nullptr) return answer({Answer::unavailable});
-    submission ? replica->submit(std::move(*submission), std::move(answer))
-               : replica->confirm(confirm, std::move(answer));
+    if (auto* submission = std::get_if<Submission>(&call)) {
+      return replica->submit(std::move(*submission), std::move(answer));
+    }
+    if (auto* act = std::get_if<ledger::Act>(&call)) {
+      return replica->submit(std::move(*act), std::move(answer));
+    }
+    replica->confirm(std::get<protocol::Confirm>(call), std::move(answer));
   });
 }
 

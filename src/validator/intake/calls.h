@@ -11,12 +11,12 @@ class Calls {
       : context_(context), supervisor_(supervisor) {}
 
   // Opens the envelope and checks its shape on the caller's thread, so that the thread that votes
-  // spends nothing on them, and seals the reply.
+  // spends nothing on them, and encrypts the reply.
   void serve(ByteView envelope, HttpRespond respond);
 
  private:
   // These are for the node's loop.
-  Respond sealing_replies(const crypto::Key& key, HttpRespond respond);
+  Respond encrypting_replies(const crypto::Key& key, HttpRespond respond);
   Duration usual_wait() const;
   void on_judged(Duration held);
 

@@ -1,5 +1,7 @@
 #include "validator/intake/intake.h"
 
+#include "base/check.h"
+
 namespace pledger::validator {
 namespace {
 
@@ -45,7 +47,8 @@ void Intake::consider(Submission submission, Respond respond, Instant give_up_at
     early_.push_back({std::move(submission), std::move(respond), give_up_at});
     return;
   }
-  Pending& pending = pending_[submission.key] = {context_.now(), submission.bytes};
+  Pending& pending = pending_[submission.key] = {context_.now(), submission.bytes, submission.cost};
+  pending_cost_ += submission.cost;
   pending_bytes_ += submission.bytes;
   hold(pending, std::move(respond));
   pass_on_(std::move(submission));
@@ -60,11 +63,17 @@ void Intake::hold(Pending& pending, Respond respond) const {
 bool Intake::is_full() const {
   const size_t limit =
       std::max({kBurstForValidator, kBurstForCluster / context_.size(), settled_lately_.size()});
-  return pending_.size() >= limit || pending_bytes_ >= kMaxPendingBytes;
+  return pending_cost_ >= limit || pending_bytes_ >= kMaxPendingBytes;
 }
 
 void Intake::settle(const SubmissionKey& key, const Outcome& outcome) {
-  Pending pending = std::move(pending_.extract(key).mapped());
+  auto entry = pending_.extract(key);
+  PLEDGER_CHECK(!entry.empty());
+  Pending& pending = entry.mapped();
+  PLEDGER_CHECK(pending_cost_ >= pending.cost && pending_bytes_ >= pending.bytes);
+  // Those two promise that the record was not passed on.
+  PLEDGER_CHECK(outcome.answer != Answer::busy && outcome.answer != Answer::unavailable);
+  pending_cost_ -= pending.cost;
   pending_bytes_ -= pending.bytes;
   if (outcome.answer == Answer::judged) {
     settled_lately_.push_back(context_.now());

@@ -32,6 +32,7 @@ class Intake {
   struct Pending {
     Instant taken_at;
     size_t bytes = 0;
+    size_t cost = 0;
     Instant answer_by;
     std::vector<Respond> callers;
 
@@ -54,6 +55,7 @@ class Intake {
   Callback<Submission> pass_on_;
   std::map<SubmissionKey, Pending> pending_;
   size_t pending_bytes_ = 0;
+  size_t pending_cost_ = 0;
   std::vector<Early> early_;
   std::deque<Instant> settled_lately_;
 };

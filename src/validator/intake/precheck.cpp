@@ -1,0 +1,137 @@
+#include "validator/intake/precheck.h"
+
+#include "base/check.h"
+
+namespace pledger::validator {
+namespace {
+
+using protocol::Answer;
+
+constexpr size_t kMaxWaitingBytes = 16 << 20;
+constexpr size_t kMaxRefusals = 16'384;
+
+// Checks at most one signature for each governor, and drops all that do not count.
+Result<Submission> check_signers(const ledger::LedgerId& ledger, ledger::Act act,
+                                 std::vector<crypto::SignerKey> unheard) {
+  const size_t governors = unheard.size();
+  const ledger::RecordId id = ledger::id_of(ledger, act.motion);
+  bool has_forgery = false;
+  for (const ledger::Endorsement& one : std::exchange(act.endorsements, {})) {
+    if (std::erase(unheard, one.governor) == 0) continue;
+    if (crypto::is_signed_by(one.governor, id, one.signature)) {
+      act.endorsements.push_back(one);
+    } else {
+      has_forgery = true;
+    }
+  }
+  if (ledger::is_majority(act.endorsements.size(), governors)) {
+    return submission_of(ledger, std::move(act));
+  }
+  return fail(has_forgery ? "invalid" : "under_signed", "too few governors have signed it");
+}
+
+}  // namespace
+
+// A caller whose record counts towards the limit for as long as this lives.
+struct Precheck::Waiting {
+  Waiting(std::shared_ptr<std::atomic<size_t>> total, size_t bytes, Respond respond)
+      : total(std::move(total)), bytes(bytes), respond(std::move(respond)) {
+    *this->total += bytes;
+  }
+  Waiting(const Waiting&) = delete;
+  Waiting& operator=(const Waiting&) = delete;
+  ~Waiting() { *total -= bytes; }
+
+  std::shared_ptr<std::atomic<size_t>> total;
+  size_t bytes;
+  Respond respond;
+};
+
+std::unique_ptr<Precheck::Waiting> Precheck::take(size_t bytes, Respond respond) {
+  if (*waiting_bytes_ < kMaxWaitingBytes) {
+    return std::make_unique<Waiting>(waiting_bytes_, bytes, std::move(respond));
+  }
+  respond({Answer::busy});
+  return nullptr;
+}
+
+void Precheck::check_transaction(Submission submission, Respond respond) {
+  if (const auto refused = refusals_.find(submission.key); refused != refusals_.end()) {
+    return respond({Answer::judged, refused->second, Outcome::Source::precheck});
+  }
+  auto waiting = take(submission.bytes, std::move(respond));
+  if (!waiting) return;
+  auto find = [effects = submission.effects.value()](const ledger::Ledger& ledger) {
+    return ledger.position_of(effects);
+  };
+  auto go_on = [this, submission = std::move(submission),
+                waiting = std::move(waiting)](std::optional<ledger::Position> position) mutable {
+    if (position && *position < cross_checked_end_) {
+      return waiting->respond(
+          {Answer::judged, {ledger::Verdict::committed, *position}, Outcome::Source::precheck});
+    }
+    const SubmissionKey key = submission.key;
+    events_.passed(std::move(submission),
+                   lifetime_.guard(
+                       [this, key, respond = std::move(waiting->respond)](Outcome outcome) mutable {
+                         if (outcome.answer == Answer::judged)
+                           remember_refusal(key, outcome.receipt);
+                         respond(outcome);
+                       }));
+  };
+  replay_.inspect(std::move(find), lifetime_.guard(std::move(go_on)));
+}
+
+// A transaction that was refused never commits. An act may, when its turn comes.
+void Precheck::remember_refusal(const SubmissionKey& key, const ledger::Receipt& receipt) {
+  if (receipt.verdict == ledger::Verdict::committed || !refusals_.emplace(key, receipt).second) {
+    return;
+  }
+  refusals_by_age_.push_back(key);
+  if (refusals_by_age_.size() > kMaxRefusals) {
+    refusals_.erase(refusals_by_age_.front());
+    refusals_by_age_.pop_front();
+  }
+  PLEDGER_CHECK(refusals_.size() == refusals_by_age_.size());
+}
+
+// The Confirm brings this ledger up to date, or it might refuse an act whose turn has come.
+void Precheck::check_act(ledger::Act act, Respond respond) {
+  auto waiting = take(encoded_size(act), std::move(respond));
+  if (!waiting) return;
+  events_.confirm(lifetime_.guard(
+      [this, act = std::move(act), waiting = std::move(waiting)](Outcome outcome) mutable {
+        if (outcome.answer != Answer::confirmed) return waiting->respond(outcome);
+        check_turn(std::move(act), std::move(waiting));
+      }));
+}
+
+void Precheck::check_turn(ledger::Act act, std::unique_ptr<Waiting> waiting) {
+  const auto shared = std::make_shared<ledger::Act>(std::move(act));
+  auto go_on = [this, shared, waiting = std::move(waiting)](ledger::Turn turn) mutable {
+    if (turn.objection) return refuse_act({*turn.objection, turn.end}, std::move(waiting));
+    offload(
+        context_.threads.verifiers, context_.threads.loop,
+        [ledger = context_.rules.ledger(), shared, governors = std::move(turn.governors)] {
+          return check_signers(ledger, std::move(*shared), governors);
+        },
+        lifetime_.guard([this, end = turn.end,
+                         waiting = std::move(waiting)](Result<Submission> checked) mutable {
+          if (checked) return events_.passed(std::move(*checked), std::move(waiting->respond));
+          if (checked.error().code != "under_signed") return waiting->respond({Answer::invalid});
+          refuse_act({ledger::Verdict::under_signed, end}, std::move(waiting));
+        }));
+  };
+  replay_.inspect([shared](const ledger::Ledger& ledger) { return ledger.turn_of(shared->motion); },
+                  lifetime_.guard(std::move(go_on)));
+}
+
+// Like any verdict, it leaves only once a peer has vouched for the state that it rests on.
+void Precheck::refuse_act(const ledger::Receipt& receipt, std::unique_ptr<Waiting> waiting) {
+  events_.confirm([receipt, waiting = std::move(waiting)](Outcome outcome) {
+    if (outcome.answer != Answer::confirmed) return waiting->respond(outcome);
+    waiting->respond({Answer::judged, receipt, Outcome::Source::precheck});
+  });
+}
+
+}  // namespace pledger::validator
