@@ -6,7 +6,6 @@ import sys
 
 UNSHARE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--fork", "--kill-child",
            "--mount-proc"]
-SKIPPED = 77
 
 
 def enter() -> None:
@@ -15,6 +14,5 @@ def enter() -> None:
         os.environ["PATH"] += ":/usr/sbin:/sbin"
         return
     if subprocess.run([*UNSHARE, "true"]).returncode != 0:
-        print("Skipped: this system does not allow user namespaces.")
-        sys.exit(SKIPPED)
+        sys.exit("The fault harness cannot run: this system does not allow user namespaces.")
     os.execvp(UNSHARE[0], UNSHARE + sys.orig_argv)

@@ -43,8 +43,8 @@ class RunbookTest(unittest.TestCase):
         missed = {heading for heading, _ in set(Machine.blocks) - Machine.followed}
         self.assertEqual(missed - {"A full disk"}, set())
 
-    @unittest.skipUnless("OWN_MOUNTS" in os.environ, "a small disk needs a mount namespace")
     def test_a_validator_outlasts_a_full_disk(self) -> None:
+        self.assertIn("OWN_MOUNTS", os.environ, "a small disk needs user namespaces")
         validator = self.site.validators[0]
         validator.run("mount -t tmpfs -o size=1200m tmpfs /var/lib/pledger")
         self.cleanup.callback(validator.run, "umount --lazy /var/lib/pledger")
