@@ -62,7 +62,7 @@ class FeedServer {
         {.position = head.end},
         head.number,
         ledger::hash_of(head)};
-    return {.body = {net::share(protocol::seal_reply(opened.reply_key, reply))}};
+    return {.body = {net::share(protocol::encrypt_reply(opened.reply_key, reply))}};
   }
 
   ledger::LedgerId id_;

@@ -31,6 +31,11 @@ Result<bench::Workload> prepare(Options& options) {
   auto workload = bench::read_workload(options.workload);
   if (workload) options.plan.consortium = workload->opening;
   options.plan.history = options.play.history;
+  // A relay's default limit on calls suits wallets of up to about this many cores.
+  constexpr uint32_t kMostUsualCores = 150;
+  options.plan.has_fast_senders |=
+      !options.play.share_transactions ||
+      std::max(options.play.wallet_cores, options.play.bank_cores) > kMostUsualCores;
   options.play.delay_prover = options.prover == "delay";
   return workload;
 }
@@ -115,6 +120,8 @@ void add_plan_options(CLI::App& verb, Options& options) {
   verb.add_option("--validators", options.plan.validators, "How many; default 5")
       ->check(CLI::Range(1, 200));
   verb.add_option("--relays", options.plan.relays, "How many; default 2");
+  verb.add_flag("--fast-senders", options.plan.has_fast_senders,
+                "Raise the relays' limit on calls");
   verb.add_option("--verifiers", options.plan.verifiers, "Of each proof; 0 means every validator");
 }
 

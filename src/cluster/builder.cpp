@@ -148,7 +148,7 @@ class Builder {
 
   Result<> make_relay(Part part) const {
     constexpr uint32_t kMostLocalThreads = 4;
-    constexpr uint32_t kCallsWithQuickProofs = 5000;
+    constexpr uint32_t kCallsOfFastSenders = 5000;
     const bool remote = !plan_.relay_hosts.empty();
     const net::Address& address = layout_.addresses().relays[part.index];
     relay::Config config{.listen = listen_address(address, remote),
@@ -157,7 +157,9 @@ class Builder {
                          .charter = kCharterFile,
                          .validators = layout_.addresses().validators};
     // A wallet's rate follows its prover's.
-    if (plan_.proving_time < Plan{}.proving_time) config.calls_per_second = kCallsWithQuickProofs;
+    if (plan_.has_fast_senders || plan_.proving_time < Plan{}.proving_time) {
+      config.calls_per_second = kCallsOfFastSenders;
+    }
     if (!remote) config.threads = std::min(kMostLocalThreads, usable_cores());
 
     const auto identity = net::issue(office_, {.name = "relay", .hosts = {address.host}});

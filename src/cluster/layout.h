@@ -42,6 +42,7 @@ struct Plan {
 
   std::vector<std::string> wallets;  // The members that get a `pledger wallet` on this machine.
   std::chrono::milliseconds proving_time{1000};
+  bool has_fast_senders = false;  // Some member sends more calls than a relay allows by default.
 };
 
 enum class Kind : uint8_t { validator, relay, wallet };

@@ -11,12 +11,12 @@ constexpr uint8_t kEnvelopeVersion = 1;
 
 struct CallEnvelope {
   crypto::ExchangeKey ephemeral;
-  Bytes sealed;
+  Bytes encrypted;
 };
 
 struct ReplyEnvelope {
   uint64_t nonce = 0;
-  Bytes sealed;
+  Bytes encrypted;
 };
 
 struct Keys {
@@ -34,8 +34,8 @@ Keys derive_keys(const ledger::LedgerId& ledger, const crypto::Key& shared,
 
 }  // namespace
 
-SealedCall seal_call(const ledger::LedgerId& ledger, const crypto::ExchangeKey& validator,
-                     const Call& call) {
+EncryptedCall encrypt_call(const ledger::LedgerId& ledger, const crypto::ExchangeKey& validator,
+                           const Call& call) {
   const crypto::Key secret = crypto::random_key();
   const crypto::ExchangeKey ephemeral = crypto::exchange_key(secret);
   // A validator that published a weak key gets an envelope that nobody can open.
@@ -52,24 +52,24 @@ Result<OpenedCall> open_call(const ledger::LedgerId& ledger, const crypto::Key& 
   PLEDGER_TRY(parts);
   if (const auto shared = crypto::shared_key(validator, parts->ephemeral)) {
     const Keys keys = derive_keys(ledger, *shared, parts->ephemeral);
-    if (const auto plain = crypto::decrypt(keys.call, 0, parts->sealed)) {
+    if (const auto plain = crypto::decrypt(keys.call, 0, parts->encrypted)) {
       return OpenedCall{decode_padded(*plain), keys.reply};
     }
   }
-  return fail("malformed", "the call is not sealed to this validator of this ledger");
+  return fail("malformed", "the call is not encrypted to this validator of this ledger");
 }
 
-Bytes seal_reply(const crypto::Key& reply_key, const Reply& reply) {
+Bytes encrypt_reply(const crypto::Key& reply_key, const Reply& reply) {
   const auto nonce = crypto::random<uint64_t>();
   return encode_versioned(kEnvelopeVersion,
                           ReplyEnvelope{nonce, crypto::encrypt(reply_key, nonce, encode(reply))});
 }
 
-Result<Reply> open_reply(const crypto::Key& reply_key, ByteView sealed) {
-  const auto parts = decode_versioned<ReplyEnvelope>(kEnvelopeVersion, sealed);
+Result<Reply> open_reply(const crypto::Key& reply_key, ByteView envelope) {
+  const auto parts = decode_versioned<ReplyEnvelope>(kEnvelopeVersion, envelope);
   PLEDGER_TRY(parts);
-  const auto plain = crypto::decrypt(reply_key, parts->nonce, parts->sealed);
-  if (!plain) return fail("malformed", "the reply is not sealed to this call");
+  const auto plain = crypto::decrypt(reply_key, parts->nonce, parts->encrypted);
+  if (!plain) return fail("malformed", "the reply is not encrypted to this call");
   return decode<Reply>(*plain);
 }
 

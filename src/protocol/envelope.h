@@ -1,4 +1,4 @@
-// As in Oblivious HTTP (RFC 9458), a call is sealed to one validator under a fresh key, and the
+// As in Oblivious HTTP (RFC 9458), a call is encrypted to one validator under a fresh key, and the
 // reply under a key that only those two can derive. The relay between them reads neither.
 #pragma once
 
@@ -9,25 +9,25 @@ namespace pledger::protocol {
 
 inline constexpr size_t kMaxEnvelopeBytes = ledger::kMaxActBytes + 1024;
 
-struct SealedCall {
+struct EncryptedCall {
   Bytes envelope;
   crypto::Key reply_key;
 };
 
 struct OpenedCall {
-  Result<Call> call;  // An error here deserves the sealed answer `invalid`.
+  Result<Call> call;  // An error here deserves the encrypted answer `invalid`.
   crypto::Key reply_key;
 };
 
-SealedCall seal_call(const ledger::LedgerId& ledger, const crypto::ExchangeKey& validator,
-                     const Call& call);
+EncryptedCall encrypt_call(const ledger::LedgerId& ledger, const crypto::ExchangeKey& validator,
+                           const Call& call);
 
-// Fails if the envelope was not sealed to this validator of this ledger.
+// Fails if the envelope was not encrypted to this validator of this ledger.
 Result<OpenedCall> open_call(const ledger::LedgerId& ledger, const crypto::Key& validator,
                              ByteView envelope);
 
 // Safe to call again with one key, as a replayed envelope makes a validator do.
-Bytes seal_reply(const crypto::Key& reply_key, const Reply& reply);
-Result<Reply> open_reply(const crypto::Key& reply_key, ByteView sealed);
+Bytes encrypt_reply(const crypto::Key& reply_key, const Reply& reply);
+Result<Reply> open_reply(const crypto::Key& reply_key, ByteView envelope);
 
 }  // namespace pledger::protocol

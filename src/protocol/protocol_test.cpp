@@ -11,21 +11,21 @@ namespace {
 TEST(Envelope, OpensOnlyForItsValidatorAndLedger) {
   const crypto::Key validator = crypto::random_key();
   const ledger::Record record = ledger::sample::transaction(1, {});
-  SealedCall sealed = seal_call({}, crypto::exchange_key(validator), record);
-  EXPECT_EQ(std::get<ledger::Record>(open_call({}, validator, sealed.envelope)->call.value()),
+  EncryptedCall encrypted = encrypt_call({}, crypto::exchange_key(validator), record);
+  EXPECT_EQ(std::get<ledger::Record>(open_call({}, validator, encrypted.envelope)->call.value()),
             record);
-  EXPECT_FALSE(open_call({}, crypto::random_key(), sealed.envelope));
-  EXPECT_FALSE(open_call(crypto::hash<ledger::LedgerId>("other"), validator, sealed.envelope));
-  sealed.envelope.back() ^= 1;
-  EXPECT_FALSE(open_call({}, validator, sealed.envelope));
+  EXPECT_FALSE(open_call({}, crypto::random_key(), encrypted.envelope));
+  EXPECT_FALSE(open_call(crypto::hash<ledger::LedgerId>("other"), validator, encrypted.envelope));
+  encrypted.envelope.back() ^= 1;
+  EXPECT_FALSE(open_call({}, validator, encrypted.envelope));
 }
 
 TEST(Envelope, TransactionsWithLongAndShortTranscriptsHaveOneSize) {
   const crypto::ExchangeKey validator = crypto::exchange_key(crypto::random_key());
   ledger::Transaction transaction = ledger::sample::transaction(1, {});
-  const size_t usual = seal_call({}, validator, transaction).envelope.size();
+  const size_t usual = encrypt_call({}, validator, transaction).envelope.size();
   transaction.statement.transcript = {ledger::Equals{"field", Bytes(500)}};
-  EXPECT_EQ(seal_call({}, validator, transaction).envelope.size(), usual);
+  EXPECT_EQ(encrypt_call({}, validator, transaction).envelope.size(), usual);
 }
 
 TEST(FeedSignature, CoversEverySealOfTheReplyAndOnlyAValidatorCanMakeIt) {
@@ -53,13 +53,13 @@ TEST(FeedSignature, CoversEverySealOfTheReplyAndOnlyAValidatorCanMakeIt) {
 
 TEST(Envelope, RepliesHaveOneSizeAndBelongToOneCall) {
   const crypto::Key validator = crypto::random_key();
-  const SealedCall call = seal_call({}, crypto::exchange_key(validator), Confirm{});
+  const EncryptedCall call = encrypt_call({}, crypto::exchange_key(validator), Confirm{});
   const crypto::Key key = open_call({}, validator, call.envelope)->reply_key;
-  const Bytes judged = seal_reply(key, {Answer::judged, {ledger::Verdict::spent, 77}, 9});
+  const Bytes judged = encrypt_reply(key, {Answer::judged, {ledger::Verdict::spent, 77}, 9});
   EXPECT_EQ(open_reply(call.reply_key, judged)->receipt.position, 77);
-  EXPECT_EQ(seal_reply(key, {Answer::busy}).size(), judged.size());
-  EXPECT_NE(seal_reply(key, {Answer::busy}), seal_reply(key, {Answer::busy}));
-  EXPECT_FALSE(open_reply(seal_call({}, crypto::exchange_key(validator), {}).reply_key, judged));
+  EXPECT_EQ(encrypt_reply(key, {Answer::busy}).size(), judged.size());
+  EXPECT_NE(encrypt_reply(key, {Answer::busy}), encrypt_reply(key, {Answer::busy}));
+  EXPECT_FALSE(open_reply(encrypt_call({}, crypto::exchange_key(validator), {}).reply_key, judged));
 }
 
 TEST(Routes, ReadWhatTheyWriteAndNothingElse) {

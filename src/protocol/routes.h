@@ -7,7 +7,7 @@
 
 namespace pledger::protocol {
 
-// POST an envelope to /v1/call/ID. Status 200 carries a sealed reply; all else means `unknown`.
+// POST an envelope to /v1/call/ID. Status 200 carries an encrypted reply; all else means `unknown`.
 std::string call_path(uint32_t validator);
 std::optional<uint32_t> parse_call_path(std::string_view path);
 

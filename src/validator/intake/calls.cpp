@@ -65,7 +65,7 @@ Respond Calls::encrypting_replies(const crypto::Key& key, HttpRespond respond) {
     context_.metrics.count(outcome.answer);
     net::HttpReply http{200,
                         {{"Content-Type", "application/octet-stream"}},
-                        {net::share(protocol::seal_reply(key, reply))}};
+                        {net::share(protocol::encrypt_reply(key, reply))}};
     respond(outcome.answer == Answer::invalid ? marked_as_fault(std::move(http)) : std::move(http));
   };
 }

@@ -76,7 +76,7 @@ TEST(Intake, MalformedInputGetsAClearErrorAndChangesNothing) {
   };
   const auto& others_key = story.cluster.genesis().charter.validators[1].envelope;
   const auto misdirected =
-      protocol::seal_call(story.cluster.ledger(), others_key, story.transaction());
+      protocol::encrypt_call(story.cluster.ledger(), others_key, story.transaction());
   EXPECT_EQ(post(protocol::call_path(0), {}), 400);
   EXPECT_EQ(post(protocol::call_path(0), Bytes(2000, 1)), 400);
   EXPECT_EQ(post(protocol::call_path(0), misdirected.envelope), 400);

@@ -46,7 +46,7 @@ class PrecheckTest : public ::testing::Test {
   }
   bool is_marked_as_fault(const protocol::Call& call) {
     const auto& key = story.cluster.genesis().charter.validators[0].envelope;
-    return is_marked_as_fault(protocol::seal_call(story.cluster.ledger(), key, call).envelope);
+    return is_marked_as_fault(protocol::encrypt_call(story.cluster.ledger(), key, call).envelope);
   }
 
   Story story{3};

@@ -168,7 +168,7 @@ void Cluster::request(ValidatorId id, net::HttpRequest request, Callback<net::Ht
 }
 
 void Cluster::call(ValidatorId id, const protocol::Call& call, Callback<protocol::Reply> done) {
-  auto sealed = protocol::seal_call(ledger_, genesis_->charter.validators[id].envelope, call);
+  auto sealed = protocol::encrypt_call(ledger_, genesis_->charter.validators[id].envelope, call);
   request(
       id, {.method = "POST", .target = protocol::call_path(id), .body = sealed.envelope},
       [key = sealed.reply_key, done = std::move(done)](const net::HttpResponse& response) mutable {

@@ -230,9 +230,9 @@ Duration Client::hedge_delay(const OpenCall& open) const {
 
 void Client::seal_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call) {
   auto seal = [validators = validators_, to = copy.validator, call = std::move(call)] {
-    return protocol::seal_call(validators->ledger, validators->keys[to], *call);
+    return protocol::encrypt_call(validators->ledger, validators->keys[to], *call);
   };
-  auto post = [this, copy](protocol::SealedCall sealed) {
+  auto post = [this, copy](protocol::EncryptedCall sealed) {
     transport_.post(copy.route, copy.validator, std::move(sealed.envelope), kCopyTimeout,
                     lifetime_.guard([this, copy, key = sealed.reply_key](const Response& response) {
                       on_response(copy, key, response);

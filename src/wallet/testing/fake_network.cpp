@@ -87,7 +87,7 @@ void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pen
   }
   if (reply.answer == Answer::confirmed) reply.held_us = confirm_time.count();
   respond(pending, one_way + Duration(reply.held_us),
-          {Response::kOk, protocol::seal_reply(opened.reply_key, reply)});
+          {Response::kOk, protocol::encrypt_reply(opened.reply_key, reply)});
 }
 
 protocol::Reply FakeNetwork::answer(Health health, const Result<protocol::Call>& call) {

@@ -15,7 +15,7 @@ class FakeNetwork final : public Transport {
     up,
     refusing,        // The relay answers with an error at once.
     silent,          // Nothing comes back.
-    unavailable,     // It says so, in a sealed reply.
+    unavailable,     // It says so, in an encrypted reply.
     busy,            // Likewise.
     losing_replies,  // Records are judged, and then nothing comes back.
   };
