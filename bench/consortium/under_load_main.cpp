@@ -9,6 +9,7 @@
 #include "cluster/layout.h"
 #include "consortium/governance.h"
 #include "contracts/auction/rules/relation.h"
+#include "contracts/pool/wallet/state_of.h"
 #include "net/worker_pool.h"
 #include "proof/mock.h"
 #include "wallet/link/https_transport.h"
@@ -70,16 +71,16 @@ class Meddler {
 
   void enact(const Measure& measure) {
     const wallet::SharedSeal before = head();
-    const PublicView view{before->fields, before->pool};
+    const PublicView view{before->fields, pool::state_of(*before)};
     ledger::Act act{motion_of(view, propose(view, measure).value()).value()};
-    for (const notes::Member& member : before->pool->registry().members()) {
+    for (const notes::Member& member : before->registry().members()) {
       if (member.role != notes::Role::bank) continue;
       act.endorsements.push_back(
           ledger::endorse(validators_->ledger, act.motion, governor_of(key(member.id))));
     }
     submit({act});
     const wallet::SharedSeal after = head();
-    PLEDGER_CHECK(is_enacted({after->fields, after->pool}, act.motion));
+    PLEDGER_CHECK(is_enacted({after->fields, pool::state_of(*after)}, act.motion));
     fmt::print("{}, at about position {}\n", act.motion.title, after->header.end);
   }
 
@@ -92,8 +93,7 @@ class Meddler {
 
   ledger::Transaction prove(const wallet::SealView& seal, notes::MemberId member,
                             const auction::Lot& lot, const auction::Move& move) const {
-    const auto witness =
-        auction::make_witness(seal.pool->registry(), key(member), lot, move).value();
+    const auto witness = auction::make_witness(seal.registry(), key(member), lot, move).value();
     const auto statement = witness.statement(validators_->ledger, seal.anchor()).value();
     return {statement, proof::MockProver(proof::CpuCost::zero())
                            .prove(validators_->ledger, statement, witness)
@@ -155,7 +155,7 @@ void run(const std::filesystem::path& folder, const std::string& mode, std::chro
   if (mode == "freeze") return meddler.enact(SetFrozen{});
   if (mode == "suspend") {
     const notes::MemberId member = meddler.admit(notes::Role::exporter);
-    return meddler.enact(SetSuspended{meddler.head()->pool->registry().find(member)->name});
+    return meddler.enact(SetSuspended{meddler.head()->registry().find(member)->name});
   }
   for (; Clock::now() < end; std::this_thread::sleep_for(std::chrono::seconds(1)))
     meddler.admit(notes::Role::exporter);

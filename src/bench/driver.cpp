@@ -12,7 +12,6 @@
 #include "bench/meeting.h"
 #include "bench/shares.h"
 #include "net/worker_pool.h"
-#include "wallet/sync/feed.h"
 
 namespace pledger::bench {
 namespace {
@@ -101,8 +100,7 @@ class Driver {
     PLEDGER_TRY(filler);
     feed_loop_.call([&] {
       feed_client_.emplace(feed_loop_, *feed_transport_, validators_);
-      feed_.emplace(feed_loop_, scanning_, *feed_transport_, *feed_client_, validators_->ledger,
-                    std::move(*filler));
+      feed_.emplace(feed_loop_, scanning_, *feed_transport_, *feed_client_, std::move(*filler));
     });
     return {};
   }
@@ -173,7 +171,7 @@ class Driver {
   net::EventLoop feed_loop_{"feed"};
   std::unique_ptr<wallet::Transport> feed_transport_;
   std::optional<wallet::Client> feed_client_;
-  std::optional<wallet::Feed> feed_;
+  std::optional<SharedFeed> feed_;
   std::unique_ptr<Stage> stage_;
   std::vector<std::unique_ptr<Lane>> lanes_;
 };

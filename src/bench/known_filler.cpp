@@ -17,8 +17,8 @@ Result<store::FillerOwners> owners_of(const cluster::Layout& layout,
 
 }  // namespace
 
-wallet::KnownFiller known_filler(const ledger::LedgerId& ledger, uint64_t notes,
-                                 store::FillerOwners owners) {
+KnownFiller known_filler(const ledger::LedgerId& ledger, uint64_t notes,
+                         store::FillerOwners owners) {
   const bool has_owners = owners != nullptr;
   auto make = [ledger, notes, owners = std::move(owners)](ledger::SealNumber number) {
     const size_t rows = store::filler_rows_in(notes, number);
@@ -31,8 +31,7 @@ wallet::KnownFiller known_filler(const ledger::LedgerId& ledger, uint64_t notes,
   return {1 + store::filler_seals(notes), has_owners, std::move(make)};
 }
 
-Result<wallet::KnownFiller> known_filler(const cluster::Layout& layout,
-                                         const cluster::History& history) {
+Result<KnownFiller> known_filler(const cluster::Layout& layout, const cluster::History& history) {
   return owners_of(layout, history).map([&](store::FillerOwners&& owners) {
     return known_filler(id_of(layout.charter()), history.notes, std::move(owners));
   });

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "bench/shared_feed.h"
 #include "cluster/hoard.h"
 #include "contracts/pool/wallet/test_party.h"
 #include "store/ageing.h"
@@ -45,12 +46,13 @@ class OwnedHistory : public ::testing::Test {
   }
 
   // What a wallet has stored of its notes and their paths, once it is ready.
-  std::vector<std::vector<wallet::Row>> tables_of(notes::MemberId member, wallet::Feed* feed) {
+  std::vector<std::vector<wallet::Row>> tables_of(notes::MemberId member, SharedFeed* feed) {
     auto& loop = world_.loop;
     const auto wallet =
         wallet::Wallet::open(genesis_.seeds[member], world_.network.directory(), pool::pool_alone(),
                              {loop, loop, loop, *world_.proving, world_.network,
-                              std::make_shared<wallet::MemoryStorage>(), feed})
+                              std::make_shared<wallet::MemoryStorage>(),
+                              feed != nullptr ? feed->subscribe(loop) : nullptr})
             .value();
     if (feed != nullptr) feed->start();
     EXPECT_TRUE(loop.run_until([&] { return wallet->ready(); }, 60s));
@@ -91,8 +93,8 @@ TEST_F(OwnedHistory, TheOpeningNotesAreSpentAndTheNewOnesCanBe) {
 TEST_F(OwnedHistory, ADriversWalletHoldsWhatARestoreFromTheSeedFinds) {
   age();
   wallet::Client client(world_.loop, world_.network, world_.network.directory());
-  wallet::Feed feed(world_.loop, world_.loop, world_.network, client, world_.ledger.id(),
-                    known_filler(world_.ledger.id(), kNotes, hoard()));
+  SharedFeed feed(world_.loop, world_.loop, world_.network, client,
+                  known_filler(world_.ledger.id(), kNotes, hoard()));
   const auto in_a_driver = tables_of(kMill, &feed);
   EXPECT_EQ(in_a_driver, tables_of(kMill, nullptr));
 }

@@ -68,10 +68,11 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
     measures_.commits.push_back({uint32_t(elapsed_s() * 1000), uint32_t(wait.count())});
   };
   auto proving = open_proving(party, cpu_prover);
-  auto wallet = wallet::Wallet::open(
-      stage_.seeds[party], stage_.validators, pool::pool_alone(stage_.options.share_transactions),
-      {loop_, stage_.disk, stage_.scanning, *proving, **transport, *storage, &stage_.feed}, {},
-      {.on_commit = on_commit});
+  auto wallet = wallet::Wallet::open(stage_.seeds[party], stage_.validators,
+                                     pool::pool_alone(stage_.options.share_transactions),
+                                     {loop_, stage_.disk, stage_.scanning, *proving, **transport,
+                                      *storage, stage_.feed.subscribe(loop_)},
+                                     {}, {.on_commit = on_commit});
   PLEDGER_TRY(wallet);
   // Writing out what it read of an aged ledger is no part of the run.
   (*wallet)->when_ready(

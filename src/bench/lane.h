@@ -5,6 +5,7 @@
 #include <map>
 
 #include "bench/driver.h"
+#include "bench/shared_feed.h"
 #include "net/event_loop.h"
 #include "wallet/wallet.h"
 
@@ -21,7 +22,7 @@ struct Stage {
   Workers& scanning;
   Workers& cpu_provers;
   Workers& delay_provers;
-  wallet::Feed& feed;
+  SharedFeed& feed;
   Results& results;
   std::atomic<size_t> steps_left = 0;  // Of the phase at hand: wallets or requests.
 };

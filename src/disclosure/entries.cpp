@@ -1,5 +1,7 @@
 #include "disclosure/entries.h"
 
+#include "contracts/pool/wallet/state_of.h"
+
 namespace pledger::disclosure {
 namespace {
 
@@ -18,10 +20,10 @@ pool::Outcome outcome_in(const Json& object) {
 std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
                                           const wallet::Finding& finding,
                                           const notes::ViewingKey& key) {
-  const notes::MemberId self = seal.pool->registry().find(address_of(key))->id;
+  const notes::MemberId self = seal.registry().find(address_of(key))->id;
   return finding.sender == self
-             ? read_own(*seal.pool, key, self, *finding.scan, *finding.detail)
-             : read_received(*seal.pool, key, self, finding.sender, *finding.scan);
+             ? read_own(*pool::state_of(seal), key, self, *finding.scan, *finding.detail)
+             : read_received(*pool::state_of(seal), key, self, finding.sender, *finding.scan);
 }
 
 Json balances_json(const pool::Balances& balances) {

@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "consortium/times.h"
 #include "contracts/pool/wallet/codes.h"
+#include "contracts/pool/wallet/state_of.h"
 #include "disclosure/entries.h"
 
 namespace pledger::disclosure {
@@ -56,7 +57,7 @@ class Draft {
           continue;
         }
         if (made_.entry_count <= kMaxStatementEntries)
-          made_.add_entry(entry_json(entry, seal.pool->registry()));
+          made_.add_entry(entry_json(entry, seal.registry()));
         closing_ = pool::Balances::of(entry.after);
       }
     }
@@ -170,7 +171,7 @@ Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingK
   const auto last = reader.read(
       key, [&](const wallet::SharedSeal& seal, auto findings) { draft.add(*seal, findings); });
   PLEDGER_TRY(last);
-  return draft.finish(*(*last)->pool);
+  return draft.finish(*pool::state_of(*(*last)));
 }
 
 Result<FullStatement> read_statement(std::string_view text) {

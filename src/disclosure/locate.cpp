@@ -1,5 +1,7 @@
 #include "disclosure/locate.h"
 
+#include "contracts/pool/wallet/state_of.h"
+
 namespace pledger::disclosure {
 
 Result<Located> locate(LedgerReader& reader, const notes::ViewingKey& key,
@@ -17,8 +19,10 @@ Result<Located> locate(LedgerReader& reader, const notes::ViewingKey& key,
   if (!found) return fail("false_receipt", "the ledger has no record at this position");
   const size_t row = position - found->tree.first();
   const auto with = [&](const ledger::DetailRow& detail) {
-    return Located{
-        position, {found->rows.at(row), detail}, found->header.unix_time_ms, found->pool};
+    return Located{position,
+                   {found->rows.at(row), detail},
+                   found->header.unix_time_ms,
+                   pool::state_of(*found)};
   };
   // Only a stranger asks for that one file, which would show which seal is the member's.
   if (own_detail) return with(*own_detail);

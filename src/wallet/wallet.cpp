@@ -44,7 +44,7 @@ class RunningWallet final : public Wallet, Host {
     std::vector<Listener*> listeners = ports_.listeners;
     listeners.push_back(&reader_);
     auto follower = Follower::open(
-        {ports_.loop, ports_.scanning, ports_.transport, client_, store_, ports_.shared_feed},
+        {ports_.loop, ports_.scanning, ports_.transport, client_, store_, ports_.source},
         client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);

@@ -16,9 +16,9 @@ struct Ports {
   Workers& scanning;
   Proving& proving;
   Transport& transport;
-  std::shared_ptr<Storage> storage;       // An empty one restores from the seed.
-  Feed* shared_feed = nullptr;            // See FollowerPorts.
-  std::vector<Listener*> listeners = {};  // Others who want to see each seal.
+  std::shared_ptr<Storage> storage;              // An empty one restores from the seed.
+  std::shared_ptr<SealSource> source = nullptr;  // Without one, it opens a Feed.
+  std::vector<Listener*> listeners = {};         // Others who want to see each seal.
 };
 
 struct Options {

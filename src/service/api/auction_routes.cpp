@@ -11,7 +11,7 @@ using consortium::PublicView;
 // The public listing, with the bids and the award that this member can read.
 Json listing_json(const Context& context, const Listing& listing) {
   const std::vector<notes::Member>& members =
-      context.wallet.follower().head()->pool->registry().members();
+      context.wallet.follower().head()->registry().members();
   const auction::LotId id = id_of(listing.lot);
   Json answer{{"id", to_hex(id)},
               {"seller", members.at(listing.lot.seller).name},

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "consortium/documents.h"
+#include "contracts/pool/wallet/state_of.h"
 #include "service/api/routes.h"
 
 namespace pledger::service {
 
 inline consortium::PublicView public_view(const Context& context) {
   const wallet::SealView& head = *context.wallet.follower().head();
-  return {head.fields, head.pool};
+  return {head.fields, pool::state_of(head)};
 }
 
 // Runs `answer(view)` once the wallet shows all that had committed before now. It answers the

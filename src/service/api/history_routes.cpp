@@ -1,5 +1,6 @@
 // Balances, now and over time, and the lines that led to them.
 #include "contracts/pool/wallet/engine.h"
+#include "contracts/pool/wallet/state_of.h"
 #include "service/api/routes.h"
 #include "service/desk/statement.h"
 
@@ -25,7 +26,7 @@ Result<> reply_with_balances(Context& context, const Call::Ptr& call) {
   view["pending"] = context.wallet.pending().size();
   view["awaiting_approval"] = context.wallet.held().size();
   view["ledger_reachable"] = context.health.is_ledger_reachable();
-  view["frozen"] = context.wallet.follower().head()->pool->terms().frozen;
+  view["frozen"] = pool::state_of(*context.wallet.follower().head())->terms().frozen;
   call->reply(view);
   return {};
 }

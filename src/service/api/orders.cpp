@@ -1,6 +1,7 @@
 #include "service/api/orders.h"
 
 #include "contracts/pool/wallet/codes.h"
+#include "contracts/pool/wallet/state_of.h"
 
 namespace pledger::service {
 
@@ -30,7 +31,7 @@ Result<wallet::Request> read_request(const Context& context, Input& input) {
 }
 
 Result<pool::State::Ptr> pool_state(const Context& context) {
-  if (context.wallet.ready()) return context.wallet.follower().head()->pool;
+  if (context.wallet.ready()) return pool::state_of(*context.wallet.follower().head());
   return fail("catching_up", "the wallet is catching up with the ledger: try again in a moment");
 }
 

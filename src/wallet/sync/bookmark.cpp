@@ -1,8 +1,5 @@
 #include "wallet/sync/bookmark.h"
 
-#include "crypto/random.h"
-#include "wallet/sync/chain.h"
-
 namespace pledger::wallet {
 namespace {
 
@@ -12,16 +9,15 @@ constexpr std::string_view kFields = "sync.fields";
 
 // About 8 s at the peak, and at most 48 MB for a restart to fetch again.
 constexpr uint32_t kRowsBetweenWaypoints = 50'000;
-// Thousands of wallets that share a feed also share a disk.
-constexpr uint32_t kRowsBetweenSharedWaypoints = 1'000'000;
 constexpr uint64_t kRowsForEachSeal = 1000;
+
+uint64_t stretch_of(const ledger::SealHeader& header) {
+  return (header.end + header.number * kRowsForEachSeal) / kRowsBetweenWaypoints;
+}
 
 }  // namespace
 
 Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
-  // So that those on one disk do not all write at the same seal.
-  if (fields_ == Fields::leave_out)
-    shared_phase_ = crypto::random_below(kRowsBetweenSharedWaypoints);
   saved_.ledger = ledger;
   const auto row = store_.get(kCursor, {});
   PLEDGER_TRY(row);
@@ -41,30 +37,25 @@ Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
   return resume_view(ledger, saved_.waypoint, saved_.frontier, std::move(fields));
 }
 
-bool Bookmark::advance(const SealView& seal) {
+void Bookmark::advance(const SealView& seal) {
   if (seal.header.number > saved_.cursor.number) saved_.cursor = seal.header;
   if (saved_.has_fields) {
     for (const auto& [key, value] : seal.changes) unsaved_fields_[key] = value;
   }
-  const bool lacks_fields = fields_ == Fields::keep && !saved_.has_fields;
-  if (!lacks_fields && stretch_of(seal.header) == stretch_of(saved_.waypoint)) return false;
+}
+
+bool Bookmark::is_due(const SealView& seal) const {
+  return !saved_.has_fields || stretch_of(seal.header) != stretch_of(saved_.waypoint);
+}
+
+void Bookmark::set_waypoint(const SealView& seal, bool with_fields) {
   saved_.waypoint = seal.header;
   saved_.frontier = seal.tree.frontier();
   // Once a store has the fields, they are kept up to date whoever opens it.
-  if (saved_.has_fields || lacks_fields) save_fields(seal.fields);
-  // Left to linger, it would reach the disk sooner in a wallet that has other things to write, and
-  // a crash would show which kind this is. Those that share a feed make no request from it.
-  if (fields_ == Fields::keep) store_.when_durable([] {});
-  return true;
+  if (saved_.has_fields || with_fields) save_fields(seal.fields);
 }
 
 void Bookmark::save() { store_.put(kCursor, {}, encode_versioned(kVersion, saved_)); }
-
-uint64_t Bookmark::stretch_of(const ledger::SealHeader& header) const {
-  const uint64_t rows = header.end + header.number * kRowsForEachSeal;
-  return fields_ == Fields::keep ? rows / kRowsBetweenWaypoints
-                                 : (rows + shared_phase_) / kRowsBetweenSharedWaypoints;
-}
 
 void Bookmark::save_fields(const ledger::Fields& fields) {
   if (!std::exchange(saved_.has_fields, true)) {

@@ -12,11 +12,7 @@ namespace pledger::wallet {
 
 class Bookmark {
  public:
-  // Wallets that share a feed leave the public fields out, since each would hold the same copy.
-  // Opened alone later, such a wallet reads the public state again from the genesis.
-  enum class Fields : uint8_t { keep, leave_out };
-
-  Bookmark(Store& store, Fields fields) : store_(store), fields_(fields) {}
+  explicit Bookmark(Store& store) : store_(store) {}
 
   // Returns the waypoint's view: null if the store is new or has no fields.
   Result<SharedSeal> load(const ledger::LedgerId& ledger);
@@ -26,9 +22,12 @@ class Bookmark {
   const ledger::SealHeader& waypoint() const { return saved_.waypoint; }
   bool has_met_other_copy() const { return saved_.has_met_other_copy; }
 
-  // Takes each seal after the waypoint, in memory. Returns whether it is the new waypoint, which
-  // the caller must then save.
-  bool advance(const SealView& seal);
+  // Takes each seal after the waypoint, in memory.
+  void advance(const SealView& seal);
+  // Whether the schedule makes this seal the next waypoint.
+  bool is_due(const SealView& seal) const;
+  // Without the public fields, a restart has to read them again from the genesis.
+  void set_waypoint(const SealView& seal, bool with_fields);
   void note_other_copy() { saved_.has_met_other_copy = true; }
   void save();
 
@@ -42,14 +41,11 @@ class Bookmark {
     bool has_met_other_copy = false;
   };
 
-  uint64_t stretch_of(const ledger::SealHeader& header) const;
   void save_fields(const ledger::Fields& fields);
 
   Store& store_;
-  Fields fields_;
   Saved saved_;
   std::map<ledger::FieldKey, std::optional<Bytes>> unsaved_fields_;
-  uint64_t shared_phase_ = 0;
 };
 
 }  // namespace pledger::wallet

@@ -7,46 +7,20 @@
 
 namespace pledger::wallet {
 
-// A seal's files, each checked against its header.
-struct FetchedSeal {
-  ledger::SealHeader header;
-  ledger::Scan scan;
-  ledger::Detail detail;  // See SealView::details.
-};
-
 // Two different seals with this number have each been signed or vouched for.
 Error contradiction(ledger::SealNumber seal);
 
 // Also checks that the file has a row for each of the scan file's.
 Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t rows, ByteView file);
 
-// The seals after the genesis that aged a test ledger. A benchmark makes their rows much faster
-// than it could fetch them. It fetches only the last, whose signed root covers every leaf.
-struct KnownFiller {
-  ledger::SealNumber last = 1;
-  // Whether rows hold notes that members made for themselves. If not, they are hashed unscanned.
-  bool has_owners = false;
-  // A seal without its header, and with details only if it has owners. Thread-safe.
-  std::function<FetchedSeal(ledger::SealNumber)> make;
-
-  bool contains(ledger::SealNumber seal) const { return 1 < seal && seal <= last; }
-  bool is_made(ledger::SealNumber seal) const { return 1 < seal && seal < last; }
-  bool is_unscanned(ledger::SealNumber seal) const { return contains(seal) && !has_owners; }
-};
-
-// What a restart needs in order to go on after a seal.
-Result<SharedSeal> resume_view(const ledger::LedgerId& ledger, const ledger::SealHeader& header,
-                               const ledger::Frontier& frontier, ledger::Fields fields);
-
 class Chain {
  public:
-  // Goes on after `from`, or starts before the genesis if it is null. Filler that has no owners
-  // becomes one view without rows.
-  Chain(const ledger::LedgerId& ledger, const SharedSeal& from, KnownFiller filler);
+  // Goes on after `from`, or starts before the genesis if it is null.
+  Chain(const ledger::LedgerId& ledger, const SharedSeal& from);
 
-  ledger::SealNumber next() const { return number_ + 1; }
+  ledger::SealNumber next() const { return number() + 1; }
 
-  // Null within such filler. Fails with `bad_seal`, changing nothing, if the seal does not follow
+  // Fails with `bad_seal`, changing nothing, if the seal does not follow
   // the last or its leaves do not give its root. Any other error is for good.
   Result<SharedSeal> extend(FetchedSeal seal);
 
@@ -60,20 +34,13 @@ class Chain {
     ledger::SealHash hash;
   };
 
-  TreeStep grow(const ledger::Scan& scan) const;
+  ledger::SealNumber number() const { return last_ ? last_->header.number : 0; }
   Result<> check(const ledger::SealHeader& header, const ledger::Frontier& grown);
-  Result<SharedSeal> view_of(FetchedSeal seal);
 
   ledger::LedgerId ledger_;
-  KnownFiller filler_;
-  ledger::SealNumber number_ = 0;
-  uint64_t unix_time_ms_ = 0;
+  SharedSeal last_;
   std::deque<ledger::SealHash> hashes_;  // Of the last seals, newest last.
   std::optional<Claim> awaited_;
-  TreeStep tree_;
-  ledger::Fields fields_;
-  std::vector<ledger::FieldChange> changes_;  // Since the last view.
-  pool::State::Ptr pool_;
 };
 
 }  // namespace pledger::wallet

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <limits>
+#include <optional>
 
 #include "ledger/types.h"
 
@@ -13,40 +14,29 @@ namespace pledger::wallet {
 
 class DetailNeed {
  public:
-  enum class Stage : uint8_t {
-    // Only with a shared feed, which is a benchmark's: thousands would fetch the same files.
-    waiting,
-    starting,  // Until nothing that was made before this start can still commit.
-    always,    // Another copy of the wallet has been at work since a start.
-  };
+  static constexpr ledger::SealNumber kForGood = std::numeric_limits<ledger::SealNumber>::max();
 
-  explicit DetailNeed(Stage stage = Stage::waiting) : stage_(stage) {}
-  bool is_for_good() const { return stage_ == Stage::always; }
+  // Until nothing that was made before this start can still commit.
+  DetailNeed() = default;
+  explicit DetailNeed(ledger::SealNumber last) : last_(last) {}
 
   // The last seal whose file is read. Zero for none.
-  ledger::SealNumber last() const {
-    if (stage_ == Stage::starting) return start_ends_;
-    return is_for_good() ? kNoEnd : 0;
-  }
+  ledger::SealNumber last() const { return last_.value_or(kForGood); }
 
   // A validator has named its newest seal. Only the first since the start counts.
   void on_confirmed(ledger::SealNumber newest) {
-    if (start_ends_ == kNoEnd) start_ends_ = newest + ledger::kWindowSeals + kValidatorsLag;
+    if (!last_) last_ = newest + ledger::kWindowSeals + kValidatorsLag;
   }
 
-  // This seal was read without details, and has a transaction of the member's made elsewhere.
-  // Reading never stops again, since each new beginning would show another such seal.
-  void on_other_copy(ledger::SealNumber seal) {
-    stage_ = seal <= start_ends_ ? Stage::starting : Stage::always;
-  }
+  // A later seal has a transaction of the member's that another copy of the wallet made. Reading
+  // never stops again, since each new beginning would show another such seal.
+  void on_other_copy() { last_ = kForGood; }
 
  private:
-  static constexpr ledger::SealNumber kNoEnd = std::numeric_limits<ledger::SealNumber>::max();
   // If it is more, the wallet may take its own past for another copy.
   static constexpr ledger::SealNumber kValidatorsLag = 8;
 
-  Stage stage_;
-  ledger::SealNumber start_ends_ = kNoEnd;
+  std::optional<ledger::SealNumber> last_;
 };
 
 }  // namespace pledger::wallet

@@ -24,22 +24,19 @@ Result<FetchedSeal> read_files(const FeedFile& scan_file,
 
 }  // namespace
 
-Feed::Feed(Loop& loop, Workers& workers, Transport& transport, Client& client,
-           const ledger::LedgerId& ledger, KnownFiller filler)
+Feed::Feed(Loop& loop, Workers& workers, Transport& transport, Client& client)
     : loop_(loop),
       workers_(workers),
       client_(client),
-      ledger_(ledger),
-      filler_(std::move(filler)),
-      audience_(loop, lifetime_.guard([this] { pump(); })),
       scans_(
           loop, transport, ledger::Part::scan, FileStream::AtEnd::poll, [this] { pump(); },
           client.validators().signers),
       genesis_details_(loop, transport, ledger::Part::detail, FileStream::AtEnd::stop,
                        [this] { pump(); }) {}
 
-void Feed::start(const SharedSeal& from) {
-  chain_.emplace(ledger_, from, filler_);
+void Feed::start(const SharedSeal& from, Receiver receiver) {
+  receiver_ = std::move(receiver);
+  chain_.emplace(client_.validators().ledger, from);
   scans_.seek(chain_->next());
   if (!from) {
     genesis_details_.seek(1);
@@ -47,6 +44,11 @@ void Feed::start(const SharedSeal& from) {
   }
   client_.observe(lifetime_.guard([this](const protocol::Reply& reply) { on_reply(reply); }));
   keep_asking();
+}
+
+void Feed::acknowledge(const SealView& seal) {
+  backlog_.remove(seal);
+  pump();
 }
 
 void Feed::keep_asking() {
@@ -64,17 +66,13 @@ void Feed::on_reply(const protocol::Reply& reply) {
 }
 
 void Feed::pump() {
-  while (chain_ && !readings_.empty() && *readings_.front() && !audience_.is_full()) link_next();
+  while (chain_ && !readings_.empty() && *readings_.front() && !backlog_.is_full()) link_next();
   while (chain_ && readings_.size() < kReadingsAtOnce && read_next()) {
   }
 }
 
 bool Feed::read_next() {
   const ledger::SealNumber number = chain_->next() + readings_.size();
-  if (filler_.is_made(number)) {
-    read_aside([make = filler_.make, number] { return make(number); });
-    return true;
-  }
   if (number == 1 && !genesis_detail_) {
     genesis_detail_ = genesis_details_.take();
     if (!genesis_detail_) return false;
@@ -82,22 +80,17 @@ bool Feed::read_next() {
   if (scans_.next() != number) scans_.seek(number);
   auto file = scans_.take();
   if (!file) return false;
-  read_aside([file = std::move(*file), detail = std::exchange(genesis_detail_, {}),
-              make = filler_.contains(number) ? filler_.make : nullptr] {
-    auto seal = read_files(file, detail);
-    if (seal && make) seal->detail = make(file.seal).detail;
-    return seal;
-  });
-  return true;
-}
-
-void Feed::read_aside(absl::AnyInvocable<Result<FetchedSeal>()> read) {
   const Reading reading = readings_.emplace_back(std::make_shared<Reading::element_type>());
-  offload(workers_, loop_, std::move(read),
-          lifetime_.guard([this, reading](Result<FetchedSeal> seal) {
-            *reading = std::move(seal);
-            pump();
-          }));
+  offload(
+      workers_, loop_,
+      [file = std::move(*file), detail = std::exchange(genesis_detail_, {})] {
+        return read_files(file, detail);
+      },
+      lifetime_.guard([this, reading](Result<FetchedSeal> seal) {
+        *reading = std::move(seal);
+        pump();
+      }));
+  return true;
 }
 
 void Feed::link_next() {
@@ -106,7 +99,12 @@ void Feed::link_next() {
   if (!fetched) return reject(fetched.error());
   const auto seal = chain_->extend(std::move(*fetched));
   if (!seal) return seal.error().code == "bad_seal" ? reject(seal.error()) : stop(seal.error());
-  if (*seal) audience_.publish(seal);
+  backlog_.add(**seal);
+  give(seal);
+}
+
+void Feed::give(Result<SharedSeal> seal) {
+  loop_.post(lifetime_.guard([receiver = receiver_, seal = std::move(seal)] { receiver(seal); }));
 }
 
 void Feed::reject(const Error& error) {
@@ -120,7 +118,7 @@ void Feed::reject(const Error& error) {
 void Feed::stop(const Error& error) {
   spdlog::error("the feed has stopped: {}", error.message);
   chain_.reset();
-  audience_.publish(fail(error));
+  give(fail(error));
 }
 
 }  // namespace pledger::wallet

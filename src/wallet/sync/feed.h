@@ -1,35 +1,28 @@
-// Follows the chain of seals, for one wallet or for all in a process. It holds nothing private.
+// Follows the chain of seals, and checks each. It holds nothing private.
 #pragma once
 
 #include "wallet/link/client.h"
-#include "wallet/sync/audience.h"
 #include "wallet/sync/chain.h"
 #include "wallet/sync/file_stream.h"
+#include "wallet/sync/seal_source.h"
 
 namespace pledger::wallet {
 
-// It goes only as fast as its slowest subscriber. Apart from `audience`, it is used from one loop.
-// It must outlive its subscribers.
-class Feed {
+class Feed final : public SealSource {
  public:
   // The feed becomes the client's observer.
-  Feed(Loop& loop, Workers& workers, Transport& transport, Client& client,
-       const ledger::LedgerId& ledger, KnownFiller filler = {});
+  Feed(Loop& loop, Workers& workers, Transport& transport, Client& client);
 
-  // Subscribe before `start`.
-  Audience& audience() { return audience_; }
-  // Goes on after `from`, or from the genesis.
-  void start(const SharedSeal& from = nullptr);
-  // False before `start`, and once an error has stopped it for good.
-  bool is_running() const { return chain_.has_value(); }
+  void start(const SharedSeal& from, Receiver receiver) override;
+  void acknowledge(const SealView& seal) override;
 
  private:
   using Reading = std::shared_ptr<std::optional<Result<FetchedSeal>>>;
 
   void pump();
   bool read_next();
-  void read_aside(absl::AnyInvocable<Result<FetchedSeal>()> read);
   void link_next();
+  void give(Result<SharedSeal> seal);
   void reject(const Error& error);
   void stop(const Error& error);
   void on_reply(const protocol::Reply& reply);
@@ -38,10 +31,9 @@ class Feed {
   Loop& loop_;
   Workers& workers_;
   Client& client_;
-  ledger::LedgerId ledger_;
-  KnownFiller filler_;
   Lifetime lifetime_;
-  Audience audience_;
+  Receiver receiver_;
+  Backlog backlog_;
   FileStream scans_;
   FileStream genesis_details_;
   std::optional<FeedFile> genesis_detail_;

@@ -25,42 +25,32 @@ std::vector<Finding> findings_in(const SealScanner::Sifted& sifted) {
   return findings;
 }
 
-// Filler that a shared feed made has no link to the seal before, so only its root is comparable.
-bool is_same_seal(const ledger::SealHeader& one, const ledger::SealHeader& other) {
-  const bool is_made = one.previous == ledger::SealHash{} || other.previous == ledger::SealHash{};
-  return is_made ? one.root == other.root : one == other;
-}
-
 class FeedFollower final : public Follower {
  public:
-  FeedFollower(const FollowerPorts& ports, const ledger::LedgerId& ledger,
-               const notes::ViewingKey& key, std::vector<Listener*> listeners)
+  FeedFollower(const FollowerPorts& ports, const notes::ViewingKey& key,
+               std::vector<Listener*> listeners)
       : loop_(ports.loop),
         client_(ports.client),
+        store_(ports.store),
         address_(notes::address_of(key)),
         listeners_(std::move(listeners)),
-        own_feed_(ports.shared_feed != nullptr
-                      ? nullptr
-                      : std::make_unique<Feed>(ports.loop, ports.workers, ports.transport,
-                                               ports.client, ledger)),
-        audience_((own_feed_ ? *own_feed_ : *ports.shared_feed).audience()),
-        bookmark_(ports.store, own_feed_ ? Bookmark::Fields::keep : Bookmark::Fields::leave_out),
+        source_(ports.source ? ports.source
+                             : std::make_shared<Feed>(ports.loop, ports.workers, ports.transport,
+                                                      ports.client)),
+        bookmark_(ports.store),
         tree_(ports.store),
-        scanner_(ports.loop, ports.workers, ports.transport, key, [this] { read_ready_seals(); }),
-        subscription_(audience_.subscribe(
-            loop_, lifetime_.guard([this](const Result<SharedSeal>& seal) { receive(seal); }))) {}
-
-  ~FeedFollower() override { audience_.unsubscribe(subscription_); }
+        scanner_(ports.loop, ports.workers, ports.transport, key, [this] { read_ready_seals(); }) {}
 
   Result<> start(const ledger::LedgerId& ledger) {
     const auto head = bookmark_.load(ledger);
     PLEDGER_TRY(head);
     PLEDGER_TRY(tree_.load());
     head_ = *head;
-    using enum DetailNeed::Stage;
-    details_ = DetailNeed(bookmark_.has_met_other_copy() ? always : own_feed_ ? starting : waiting);
+    details_ = source_->details_at_start();
+    if (bookmark_.has_met_other_copy()) details_.on_other_copy();
     scanner_.read_details_to(details_.last());
-    if (own_feed_) loop_.post(lifetime_.guard([this] { own_feed_->start(head_); }));
+    source_->start(head_,
+                   lifetime_.guard([this](const Result<SharedSeal>& seal) { receive(seal); }));
     return {};
   }
 
@@ -89,7 +79,11 @@ class FeedFollower final : public Follower {
           confirmed_ = std::max(confirmed_, reply.receipt.position);
           details_.on_confirmed(reply.seal);
           scanner_.read_details_to(details_.last());
-          when_reached(reply.receipt.position, std::move(task));
+          when_reached(reply.receipt.position, [this, task = std::move(task)]() mutable {
+            // Such a source has no schedule. This spares the next start a search of old seals.
+            if (!source_->can_resume()) save_waypoint();
+            task();
+          });
         }));
   }
 
@@ -106,7 +100,7 @@ class FeedFollower final : public Follower {
     return seal.header.number <= bookmark_.cursor().number;
   }
   const notes::Member* member_in(const SealView& seal) const {
-    return seal.pool->registry().find(address_);
+    return seal.registry().find(address_);
   }
 
   void receive(const Result<SharedSeal>& seal) {
@@ -115,7 +109,7 @@ class FeedFollower final : public Follower {
       return;
     }
     const ledger::SealNumber number = (*seal)->header.number;
-    if (number == bookmark_.cursor().number && !is_same_seal((*seal)->header, bookmark_.cursor())) {
+    if (number == bookmark_.cursor().number && (*seal)->header != bookmark_.cursor()) {
       failure_ = contradiction(number);
       return;
     }
@@ -124,7 +118,7 @@ class FeedFollower final : public Follower {
     if (number > bookmark_.waypoint().number) return scanner_.push(*seal);
     // The feed began before the waypoint.
     if (number == bookmark_.waypoint().number) head_ = *seal;
-    audience_.acknowledge(subscription_, **seal);
+    source_->acknowledge(**seal);
     wake_waiters();
   }
 
@@ -134,14 +128,14 @@ class FeedFollower final : public Follower {
         pass(sifted->seal);
       } else if (const auto findings = findings_in(*sifted);
                  needs_details(*sifted->seal, findings)) {
-        details_.on_other_copy(sifted->seal->header.number);
-        if (details_.is_for_good()) bookmark_.note_other_copy();
+        details_.on_other_copy();
+        bookmark_.note_other_copy();
         scanner_.read_details_to(details_.last());
         continue;
       } else {
         apply(sifted->seal, findings);
       }
-      audience_.acknowledge(subscription_, *sifted->seal);
+      source_->acknowledge(*sifted->seal);
       scanner_.pop();
     }
     wake_waiters();
@@ -159,18 +153,35 @@ class FeedFollower final : public Follower {
 
   void pass(const SharedSeal& seal) {
     head_ = seal;
-    if (bookmark_.advance(*seal)) bookmark_.save();
+    bookmark_.advance(*seal);
+    if (is_waypoint(*seal)) save_waypoint();
   }
 
   void apply(const SharedSeal& seal, std::span<const Finding> findings) {
     PLEDGER_CHECK(seal->tree.first() == bookmark_.cursor().end);
     head_ = seal;
     tree_.advance(seal->tree);
-    const bool is_waypoint = bookmark_.advance(*seal);
+    bookmark_.advance(*seal);
     is_telling_findings_ = !findings.empty();
     for (Listener* listener : listeners_) listener->on_seal(*seal, findings);
     is_telling_findings_ = false;
-    if (findings.empty() && !is_waypoint) return;
+    if (is_waypoint(*seal)) return save_waypoint();
+    if (!findings.empty()) save();
+  }
+
+  bool is_waypoint(const SealView& seal) const {
+    return source_->can_resume() && bookmark_.is_due(seal);
+  }
+
+  void save_waypoint() {
+    bookmark_.set_waypoint(*head_, source_->can_resume());
+    save();
+    // Left to linger, it would reach the disk sooner in a wallet that has other things to write,
+    // and a crash would show which kind this is.
+    store_.when_durable([] {});
+  }
+
+  void save() {
     tree_.save();
     bookmark_.save();
   }
@@ -183,16 +194,15 @@ class FeedFollower final : public Follower {
 
   Loop& loop_;
   Client& client_;
+  Store& store_;
   const notes::Address address_;
   const std::vector<Listener*> listeners_;
   Lifetime lifetime_;
-  std::unique_ptr<Feed> own_feed_;
-  Audience& audience_;
+  std::shared_ptr<SealSource> source_;
   Bookmark bookmark_;
   SparseTree tree_;
   DetailNeed details_;
   SealScanner scanner_;
-  Audience::Id subscription_;
   SharedSeal head_;
   ledger::Position confirmed_ = 0;
   std::multimap<ledger::Position, Task> waiters_;
@@ -206,7 +216,7 @@ Result<std::unique_ptr<Follower>> Follower::open(const FollowerPorts& ports,
                                                  const ledger::LedgerId& ledger,
                                                  const notes::ViewingKey& key,
                                                  std::vector<Listener*> listeners) {
-  auto follower = std::make_unique<FeedFollower>(ports, ledger, key, std::move(listeners));
+  auto follower = std::make_unique<FeedFollower>(ports, key, std::move(listeners));
   PLEDGER_TRY(follower->start(ledger));
   return follower;
 }

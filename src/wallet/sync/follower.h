@@ -4,11 +4,9 @@
 #include "notes/keys.h"
 #include "wallet/link/client.h"
 #include "wallet/store/store.h"
-#include "wallet/sync/seal_view.h"
+#include "wallet/sync/seal_source.h"
 
 namespace pledger::wallet {
-
-class Feed;
 
 // A row whose tag names the member. It may be of any contract, so pass over one that does not open.
 struct Finding {
@@ -19,7 +17,7 @@ struct Finding {
   const ledger::DetailRow* detail = nullptr;
 };
 
-// One contract's part of a wallet, or a viewer.
+// A wallet's reader, or a viewer.
 class Listener {
  public:
   virtual ~Listener() = default;
@@ -39,8 +37,7 @@ struct FollowerPorts {
   Transport& transport;
   Client& client;
   Store& store;
-  // A feed that other wallets share, not yet started. Without one the follower has its own.
-  Feed* shared_feed = nullptr;
+  std::shared_ptr<SealSource> source = nullptr;  // Without one, it opens a Feed.
 };
 
 struct Progress {

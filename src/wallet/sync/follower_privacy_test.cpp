@@ -1,5 +1,5 @@
 // What a relay is asked for must not depend on what the wallet owns.
-#include "wallet/sync/test_viewer.h"
+#include "contracts/pool/wallet/test_viewer.h"
 
 namespace pledger::wallet {
 namespace {

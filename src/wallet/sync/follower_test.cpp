@@ -1,4 +1,4 @@
-#include "wallet/sync/test_viewer.h"
+#include "contracts/pool/wallet/test_viewer.h"
 
 namespace pledger::wallet {
 namespace {
@@ -227,48 +227,6 @@ TEST_F(FollowerTest, DoesNotCatchUpWithoutAQuorumsWord) {
   const auto viewer = open(kMill);
   EXPECT_FALSE(catches_up(*viewer));
   EXPECT_EQ(viewer->follower->head()->anchor(), ledger.anchor());
-}
-
-TEST_F(FollowerTest, AFeedStopsIfTheFillerThatItMadeIsNotTheLedgers) {
-  add_strangers(10, 2);
-  KnownFiller other_leaf = copied_filler(11);
-  other_leaf.make = [make = other_leaf.make](ledger::SealNumber number) {
-    FetchedSeal seal = make(number);
-    if (number == 3) seal.scan.rows[0].leaf.bytes[0] ^= 1;
-    return seal;
-  };
-  const KnownFiller too_long{.last = 20, .make = [](auto) { return FetchedSeal{}; }};
-  for (const KnownFiller& filler : {other_leaf, too_long}) {
-    Client client(loop, network, network.directory());
-    Feed feed(loop, loop, network, client, ledger.id(), filler);
-    const auto mill = open(kMill, nullptr, &feed);
-    feed.start();
-    EXPECT_FALSE(catches_up(*mill));
-    EXPECT_EQ(mill->follower->failure().value().code, "other_filler");
-  }
-}
-
-TEST_F(FollowerTest, WalletsShareAFeedThatSkipsFillerAndLaterOpenAlone) {
-  add_strangers(40, 9);
-  trade(2);
-  Client client(loop, network, network.directory());
-  auto feed = std::make_unique<Feed>(loop, loop, network, client, ledger.id(), copied_filler(41));
-  auto mill = open(kMill, nullptr, feed.get());
-  auto press = open(kPress, nullptr, feed.get());
-  feed->start();
-  expect_complete(*mill, kMill);
-  expect_complete(*press, kPress);
-  EXPECT_EQ(press->seals_seen, ledger.anchor().seal - 39);
-  EXPECT_EQ(*details_fetched().upper_bound(1), 42U);
-
-  const auto storage = mill->storage;
-  mill.reset();
-  press.reset();
-  feed.reset();
-  expect_complete(*open(kMill, storage), kMill);
-  trade(1);
-  expect_complete(*open(kMill, storage), kMill);
-  expect_complete(*open(kMill, storage), kMill);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "wallet/sync/fresh_seal.h"
 
-#include "wallet/sync/test_viewer.h"
+#include "contracts/pool/wallet/test_viewer.h"
 
 namespace pledger::wallet {
 namespace {

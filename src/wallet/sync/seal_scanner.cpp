@@ -14,14 +14,14 @@ class SealScanner::TagSearch {
   explicit TagSearch(const notes::ViewingKey& key) : key_(key), address_(notes::address_of(key)) {}
 
   const notes::Member* self_in(const SealView& seal) const {
-    return seal.pool->registry().find(address_);
+    return seal.registry().find(address_);
   }
 
   // None unless it takes less time than handing it to another thread would.
   std::optional<std::vector<notes::Match>> find_if_quick(const SealView& seal) {
     constexpr size_t kQuickPairs = 50'000;
     const std::shared_lock lock(mutex_, std::try_to_lock);
-    if (!lock || members_met_ < seal.pool->registry().members().size() ||
+    if (!lock || members_met_ < seal.registry().members().size() ||
         scanner_->work_for(seal.tags) > kQuickPairs) {
       return std::nullopt;
     }
@@ -29,7 +29,7 @@ class SealScanner::TagSearch {
   }
 
   std::vector<notes::Match> find(const SealView& seal) {
-    const notes::Registry& registry = seal.pool->registry();
+    const notes::Registry& registry = seal.registry();
     const notes::Member* self = self_in(seal);
     if (self == nullptr) return {};
     if (!has_met(registry)) meet(registry, self->id);

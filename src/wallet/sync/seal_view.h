@@ -1,33 +1,73 @@
-// What is public of one seal, worked out once for any number of wallets.
+// What is public of one seal, worked out once for any number of readers.
 #pragma once
 
+#include <any>
+#include <map>
 #include <memory>
+#include <mutex>
+#include <typeindex>
 
-#include "contracts/pool/rules/state.h"
 #include "ledger/seal.h"
 #include "notes/scanner.h"
 #include "wallet/sync/tree_step.h"
 
 namespace pledger::wallet {
 
+// A seal's files, each checked against its header.
+struct FetchedSeal {
+  ledger::SealHeader header;
+  ledger::Scan scan;
+  ledger::Detail detail;  // See SealView::details.
+};
+
+// Values that are costly to work out from the public fields, and that only an act can change.
+// Thread-safe.
+class ActCache {
+ public:
+  // Calls `make` only the first time that its type of result is asked for.
+  template <class Make>
+  const std::invoke_result_t<Make>& get(Make make) {
+    using Value = std::invoke_result_t<Make>;
+    const std::scoped_lock lock(mutex_);
+    std::any& value = values_[typeid(Value)];
+    if (!value.has_value()) value = make();
+    return std::any_cast<const Value&>(value);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::type_index, std::any> values_;
+};
+
 // Immutable, so any thread may read it.
 struct SealView {
+  ledger::LedgerId ledger;
   ledger::SealHeader header;
   // Empty, or one for each position from `tree.first()`.
   std::vector<ledger::ScanRow> rows;
   notes::TagColumns tags;  // Of `rows`.
-  // Only of the genesis, whose detail file every wallet reads, and of filler that has owners.
+  // Empty, unless the source gives them to everyone, as the feed does for the genesis.
   std::vector<ledger::DetailRow> details;
   std::vector<ledger::FieldChange> changes;
   TreeStep tree;
-  // As of this seal. `pool` holds the members, and stays one object until an act changes it.
+  // All three are as of this seal. Seals share the last two until an act comes between them.
   ledger::Fields fields;
-  pool::State::Ptr pool;
+  notes::Registry::Ptr members;
+  std::shared_ptr<ActCache> cache;
 
-  const notes::Registry& registry() const { return pool->registry(); }
+  const notes::Registry& registry() const { return *members; }
   ledger::Anchor anchor() const { return {header.number, header.root}; }
 };
 
 using SharedSeal = std::shared_ptr<const SealView>;
+
+// The view of a seal that follows `before`, which is null for the genesis. `tree` has the seal's
+// leaves appended. It checks nothing, and fails only if the members cannot be read.
+Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& before,
+                            FetchedSeal seal, TreeStep tree);
+
+// A view without rows, from what a store keeps of a seal in order to go on after it.
+Result<SharedSeal> resume_view(const ledger::LedgerId& ledger, const ledger::SealHeader& header,
+                               const ledger::Frontier& frontier, ledger::Fields fields);
 
 }  // namespace pledger::wallet

@@ -86,13 +86,11 @@ Result<> Auctioneer::attempt(const ErrandPtr& errand) {
     return {};
   }
 
-  const auto witness =
-      auction::make_witness(head.pool->registry(), key_, next->listing.lot, *next->move);
+  const auto witness = auction::make_witness(head.registry(), key_, next->listing.lot, *next->move);
   PLEDGER_TRY(witness);
-  const auto statement = witness->statement(head.pool->scope().ledger, head.anchor());
+  const auto statement = witness->statement(head.ledger, head.anchor());
   PLEDGER_TRY(statement);
-  proving_.prove(head.pool->scope().ledger,
-                 {*statement, std::make_shared<auction::MoveWitness>(*witness)},
+  proving_.prove(head.ledger, {*statement, std::make_shared<auction::MoveWitness>(*witness)},
                  lifetime_.guard([this, errand](const Result<ledger::Transaction>& proved) {
                    proved ? send(errand, *proved) : errand->done(fail(proved.error()));
                  }));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "consortium/governance.h"
+#include "contracts/pool/wallet/state_of.h"
 
 namespace pledger::wallet {
 namespace {
@@ -61,8 +62,8 @@ void AuctionBook::on_seal(const SealView& seal, std::span<const Finding> finding
 void AuctionBook::read(const SealView& seal, const Finding& finding) {
   const auto attempt = attempts_.find(finding.scan->leaf);
   const std::optional<auction::Event> event =
-      auction::read(*seal.pool, key_, follower_->self()->id, finding.sender, *finding.scan,
-                    attempt == attempts_.end() ? finding.detail : &attempt->second);
+      auction::read(*pool::state_of(seal), key_, follower_->self()->id, finding.sender,
+                    *finding.scan, attempt == attempts_.end() ? finding.detail : &attempt->second);
   if (attempt != attempts_.end()) drop_attempt(finding.scan->leaf);
   if (!event) return;
 

@@ -1,5 +1,6 @@
 #include "contracts/pool/wallet/engine.h"
 
+#include "contracts/pool/wallet/state_of.h"
 #include "crypto/random.h"
 
 namespace pledger::pool {
@@ -60,7 +61,7 @@ std::optional<Outcome> Engine::obstacle(const Judged& judged, const Balances& ba
   if (const auto ruling = judged.record->saved.ruling) return from_wallet(*ruling);
   const Request& request = judged.request;
   const wallet::Follower& follower = host_->follower();
-  const bool frozen = follower.head()->pool->terms().frozen;
+  const bool frozen = pool::state_of(*follower.head())->terms().frozen;
   if (const auto barred = bar(frozen, *follower.self(), request.operation)) return barred;
   return shortfall(balances, request.operation, request.amount);
 }
@@ -90,7 +91,7 @@ void Engine::admit(Judged& judged) {
 void Engine::readmit_if_needed() {
   if (judged_under_) return;
   drop_planned();
-  judged_under_ = host_->follower().head()->pool;
+  judged_under_ = pool::state_of(*host_->follower().head());
   planner_.withdraw_waiting();
   for (auto& [ticket, judged] : requests_) {
     if (!judged.has_job) admit(judged);
@@ -150,7 +151,7 @@ std::optional<wallet::Draft> Engine::next(const wallet::SealView& head) {
   for (const Piece& piece : job.inputs) {
     plan.inputs.push_back(holdings_->input(piece.id, host_->follower()));
   }
-  draft.build = [state = head.pool, key = host_->key(), plan = std::move(plan)] {
+  draft.build = [state = pool::state_of(head), key = host_->key(), plan = std::move(plan)] {
     return build(state, key, plan).map([](Built&& built) {
       return wallet::Built{std::move(built.statement), std::move(built.witness)};
     });
@@ -197,7 +198,7 @@ void Engine::release(const Job& job) {
 void Engine::on_dropped(wallet::Draft::Id draft) { release(started_.extract(draft).mapped().job); }
 
 void Engine::on_seal(const wallet::SealView& seal) {
-  if (judged_under_ != seal.pool) judged_under_ = nullptr;
+  if (judged_under_ != pool::state_of(seal)) judged_under_ = nullptr;
 }
 
 std::optional<std::vector<wallet::Line>> Engine::read(const wallet::SealView& seal,
@@ -207,8 +208,8 @@ std::optional<std::vector<wallet::Line>> Engine::read(const wallet::SealView& se
   const MemberId self = follower.self()->id;
   const auto effects =
       finding.sender == self
-          ? read_own(*seal.pool, viewing_key_, self, *finding.scan, *finding.detail)
-          : read_received(*seal.pool, viewing_key_, self, finding.sender, *finding.scan);
+          ? read_own(*pool::state_of(seal), viewing_key_, self, *finding.scan, *finding.detail)
+          : read_received(*pool::state_of(seal), viewing_key_, self, finding.sender, *finding.scan);
   if (!effects) return std::nullopt;
   if (draft) {
     planner_.finish(started_.extract(*draft).mapped().job);

@@ -6,16 +6,15 @@
 #include <mutex>
 
 #include "base/loop.h"
-#include "wallet/sync/seal_view.h"
+#include "wallet/sync/seal_source.h"
 
-namespace pledger::wallet {
+namespace pledger::bench {
 
 // Thread-safe.
 class Audience {
  public:
   using Id = uint64_t;
-  // An error is the last thing that a subscriber gets.
-  using Receiver = std::function<void(const Result<SharedSeal>&)>;
+  using Receiver = wallet::SealSource::Receiver;
 
   // `on_room` runs on `loop` when `is_full` has been true and may no longer be.
   Audience(Loop& loop, std::function<void()> on_room) : loop_(loop), on_room_(std::move(on_room)) {}
@@ -23,19 +22,19 @@ class Audience {
   Id subscribe(Loop& loop, Receiver receiver);
   void unsubscribe(Id id);
   // The subscriber is done with a seal.
-  void acknowledge(Id id, const SealView& seal);
+  void acknowledge(Id id, const wallet::SealView& seal);
 
-  void publish(const Result<SharedSeal>& seal);
+  void publish(const Result<wallet::SharedSeal>& seal);
   bool is_full();
 
  private:
   struct Subscriber {
     Loop* loop = nullptr;
     std::shared_ptr<Receiver> receiver;
-    size_t backlog_rows = 0;
+    wallet::Backlog backlog;
   };
 
-  void set_backlog(Subscriber& subscriber, size_t rows);
+  void count_full(bool was_full, bool is_full);
 
   Loop& loop_;
   std::function<void()> on_room_;
@@ -45,4 +44,4 @@ class Audience {
   size_t full_subscribers_ = 0;
 };
 
-}  // namespace pledger::wallet
+}  // namespace pledger::bench

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "contracts/pool/rules/builder.h"
+#include "contracts/pool/wallet/state_of.h"
 #include "ledger/sample.h"
 #include "testing/seeded_random.h"
 #include "wallet/store/memory_storage.h"
@@ -19,12 +20,12 @@ namespace pledger::wallet {
 class Viewer final : public Listener {
  public:
   Viewer(testing::VirtualLoop& loop, FakeNetwork& network, const notes::ViewingKey& key,
-         std::shared_ptr<MemoryStorage> disk, Feed* feed)
+         std::shared_ptr<MemoryStorage> disk, std::shared_ptr<SealSource> source)
       : storage(std::move(disk)),
         store(loop, loop, storage),
         key_(key),
         client_(loop, network, network.directory()) {
-    follower = Follower::open({loop, loop, network, client_, store, feed},
+    follower = Follower::open({loop, loop, network, client_, store, std::move(source)},
                               network.directory()->ledger, key, {this})
                    .value();
     follower->catch_up([] {});
@@ -37,9 +38,10 @@ class Viewer final : public Listener {
     if (!findings.empty()) store.when_durable([] {});
     for (const auto& [position, sender, scan, detail] : findings) {
       const notes::MemberId self = follower->self()->id;
-      const auto effects = made(*scan)      ? attempts.at(scan->leaf)
-                           : sender == self ? read_own(*seal.pool, key_, self, *scan, *detail)
-                                            : read_received(*seal.pool, key_, self, sender, *scan);
+      const auto effects = made(*scan) ? attempts.at(scan->leaf)
+                           : sender == self
+                               ? read_own(*pool::state_of(seal), key_, self, *scan, *detail)
+                               : read_received(*pool::state_of(seal), key_, self, sender, *scan);
       const Bytes key = ordered_key(position);
       EXPECT_EQ(store.get("lines", key).value(), std::nullopt) << "seen twice";
       store.put("lines", key, encode(Line{position, scan->leaf, effects.value()}));
@@ -69,10 +71,10 @@ class Viewer final : public Listener {
 struct FollowedWorld {
   std::unique_ptr<Viewer> open(notes::MemberId member,
                                std::shared_ptr<MemoryStorage> storage = nullptr,
-                               Feed* feed = nullptr) {
+                               std::shared_ptr<SealSource> source = nullptr) {
     if (!storage) storage = std::make_shared<MemoryStorage>();
     return std::make_unique<Viewer>(loop, network, notes::viewing_key(ledger.key(member)), storage,
-                                    feed);
+                                    std::move(source));
   }
 
   bool catches_up(Viewer& viewer, Duration limit = std::chrono::seconds(10)) {
@@ -130,12 +132,6 @@ struct FollowedWorld {
                 ledger.anchor().root);
     }
     EXPECT_EQ(history, ledger.restore(member).history);
-  }
-
-  KnownFiller copied_filler(ledger::SealNumber last) const {
-    return {.last = last, .make = [this](ledger::SealNumber seal) {
-              return FetchedSeal{.scan = ledger.seals().at(seal - 1).scan};
-            }};
   }
 
   std::set<ledger::SealNumber> details_fetched() const {

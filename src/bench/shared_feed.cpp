@@ -1,0 +1,80 @@
+#include "bench/shared_feed.h"
+
+namespace pledger::bench {
+namespace {
+
+using wallet::SharedSeal;
+
+class Subscription final : public wallet::SealSource {
+ public:
+  Subscription(Audience& audience, Loop& loop) : audience_(audience), loop_(loop) {}
+  ~Subscription() override {
+    if (id_) audience_.unsubscribe(*id_);
+  }
+
+  void start(const SharedSeal&, Receiver receiver) override {
+    id_ = audience_.subscribe(loop_, std::move(receiver));
+  }
+  void acknowledge(const wallet::SealView& seal) override { audience_.acknowledge(*id_, seal); }
+  // Thousands of wallets would each store the same fields, and fetch the same files.
+  bool can_resume() const override { return false; }
+  wallet::DetailNeed details_at_start() const override { return wallet::DetailNeed(0); }
+
+ private:
+  Audience& audience_;
+  Loop& loop_;
+  std::optional<Audience::Id> id_;
+};
+
+}  // namespace
+
+SharedFeed::SharedFeed(Loop& loop, Workers& workers, wallet::Transport& transport,
+                       wallet::Client& client, KnownFiller filler)
+    : loop_(loop),
+      workers_(workers),
+      transport_(transport),
+      client_(client),
+      filler_(std::move(filler)),
+      audience_(loop, lifetime_.guard([this] { acknowledge_if_room(); })) {}
+
+std::unique_ptr<wallet::SealSource> SharedFeed::subscribe(Loop& loop) {
+  return std::make_unique<Subscription>(audience_, loop);
+}
+
+void SharedFeed::start() {
+  is_running_ = true;
+  if (filler_.last == 1) return follow_after(nullptr);
+  source_ = std::make_unique<wallet::Feed>(loop_, workers_, transport_, client_);
+  source_->start(nullptr, [this](const Result<SharedSeal>& genesis) { on_genesis(genesis); });
+}
+
+void SharedFeed::on_genesis(const Result<SharedSeal>& genesis) {
+  publish(genesis);
+  if (!genesis) return;
+  unacknowledged_.clear();
+  source_ = std::make_unique<FillerReplay>(loop_, workers_, transport_, client_, filler_);
+  source_->start(*genesis, [this](const Result<SharedSeal>& seal) {
+    publish(seal);
+    if (seal && (*seal)->header.number == filler_.last) follow_after(*seal);
+  });
+}
+
+void SharedFeed::follow_after(const SharedSeal& seal) {
+  unacknowledged_.clear();
+  source_ = std::make_unique<wallet::Feed>(loop_, workers_, transport_, client_);
+  source_->start(seal, [this](const Result<SharedSeal>& next) { publish(next); });
+}
+
+void SharedFeed::publish(const Result<SharedSeal>& seal) {
+  audience_.publish(seal);
+  is_running_ = seal.has_value();
+  if (seal) unacknowledged_.push_back(*seal);
+  acknowledge_if_room();
+}
+
+void SharedFeed::acknowledge_if_room() {
+  if (audience_.is_full()) return;
+  for (const SharedSeal& seal : std::exchange(unacknowledged_, {})) source_->acknowledge(*seal);
+}
+
+}  // namespace pledger::bench

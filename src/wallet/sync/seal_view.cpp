@@ -1,0 +1,51 @@
+#include "wallet/sync/seal_view.h"
+
+#include <algorithm>
+
+namespace pledger::wallet {
+namespace {
+
+// Every act changes one of the ledger's own fields.
+bool has_an_act(std::span<const ledger::FieldChange> changes) {
+  return std::ranges::any_of(
+      changes, [](const auto& change) { return change.key.contract == ledger::kSystem; });
+}
+
+}  // namespace
+
+Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& before,
+                            FetchedSeal seal, TreeStep tree) {
+  SealView view{.ledger = ledger,
+                .header = seal.header,
+                .rows = std::move(seal.scan.rows),
+                .details = std::move(seal.detail.rows),
+                .changes = std::move(seal.scan.changes),
+                .tree = std::move(tree),
+                .fields = before ? before->fields : ledger::Fields()};
+  view.tags = notes::tags_of(view.rows);
+  view.tree.finish();
+  for (const ledger::FieldChange& change : view.changes) view.fields.apply(change);
+  const bool has_new_members = !before || notes::Registry::is_outdated_by(view.changes);
+  const auto members = has_new_members ? notes::Registry::read(view.fields) : before->members;
+  PLEDGER_TRY(members);
+  view.members = *members;
+  view.cache =
+      has_new_members || has_an_act(view.changes) ? std::make_shared<ActCache>() : before->cache;
+  return view;
+}
+
+Result<SharedSeal> resume_view(const ledger::LedgerId& ledger, const ledger::SealHeader& header,
+                               const ledger::Frontier& frontier, ledger::Fields fields) {
+  auto members = notes::Registry::read(fields);
+  PLEDGER_TRY(members);
+  auto view = std::make_shared<SealView>(SealView{.ledger = ledger,
+                                                  .header = header,
+                                                  .tree = TreeStep(frontier),
+                                                  .fields = std::move(fields),
+                                                  .members = std::move(*members),
+                                                  .cache = std::make_shared<ActCache>()});
+  view->tree.finish();
+  return view;
+}
+
+}  // namespace pledger::wallet
