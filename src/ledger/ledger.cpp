@@ -307,7 +307,7 @@ Result<> Ledger::absorb(const Seal& seal) {
 
 std::optional<Position> Ledger::position_of(const Prepared::Effects& transaction) const {
   const std::optional<Spend> first = state_->spent.find(transaction.spends.front());
-  if (!first || first->id != transaction.id) return std::nullopt;
+  if (!first || first->id != shortened(transaction.id)) return std::nullopt;
   return first->position;
 }
 
