@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
+#include <sodium.h>
 #include <unicode/unistr.h>
 
 #include "notes/amount.h"
@@ -60,6 +61,30 @@ TEST(Refs, HaveANormalFormThatIsItsOwn) {
       }
     }
   }
+}
+
+// The digest is of what release 0.1 gave under ICU 72. If another ICU fails this test, do not ship
+// with it: a request that is sent again would count twice.
+TEST(Refs, HaveTheNormalFormOfTheFirstRelease) {
+  std::string forms;
+  for (UChar32 letter = 0; letter < 0xE1100; letter = letter == 0x1FFFF ? 0xE0000 : letter + 1) {
+    if (U_IS_SURROGATE(letter)) continue;
+    std::string text;
+    icu::UnicodeString(u"a").append(letter).append(u"\u0307\u0345").toUTF8String(text);
+    forms += normalise_ref(text).value_or("REFUSED") + "\n";
+  }
+  std::array<uint8_t, crypto_hash_sha256_BYTES> digest{};
+  crypto_hash_sha256(digest.data(), as_bytes(forms).data(), forms.size());
+  EXPECT_EQ(to_hex(digest), "390bd320ec689807bf9fa629118625547d5602d348b6982cb42c2081ee976692");
+}
+
+TEST(Refs, HaveAPlainFormWithoutGuardsAndOddDashes) {
+  for (const char* text :
+       {"a-7", "'A-7", "=\"a-7\"", "'=\" A\u20117\"", "’A\u20137", "A\u22127", "Ａー７"}) {
+    EXPECT_EQ(plain_ref(normalise_ref(text).value()), "A-7") << text;
+  }
+  for (const char* ref : {"'", "=\"\"", "=\" \"", "O'NEIL", "=1+1", "コーヒー"})
+    EXPECT_EQ(plain_ref(ref), ref);
 }
 
 TEST(KeyText, RoundTripsAndCatchesSlips) {

@@ -13,7 +13,8 @@ Result<> move_one(wallet::Wallet& wallet, const Held& held) {
   const auto known = wallet.find(request.operation, request.ref);
   PLEDGER_TRY(known);
   // It was entered again after its rejection, or another copy of the wallet has answered it.
-  if (*known && (*known)->request.round >= request.round) return {};
+  if (*known && (*known)->request.ref == request.ref && (*known)->request.round >= request.round)
+    return {};
   wallet::Order order = wallet::order_of(request, held.clerk);
   order.try_again = held.try_again;
   order.needs_approval = true;

@@ -3,6 +3,8 @@
 #include <limits>
 
 #include "base/check.h"
+#include "notes/ref.h"
+#include "wallet/requests/spellings.h"
 #include "wallet/requests/version1.h"
 
 namespace pledger::wallet {
@@ -28,6 +30,7 @@ Result<> Book::upgrade(Store& store) {
     FileId file = 0;
     version1::RequestState state;
   };
+  PLEDGER_TRY(spellings::remember_all(store, kAnswersTable));
   return store.list_as<Pending>(kPendingTable).map([&](const std::vector<Pending>& rows) {
     for (const auto& [ticket, file, state] : rows) {
       store.erase(kPendingTable, encode(ticket));
@@ -62,6 +65,16 @@ SharedRecord Book::find_unsealed(const Request& request) const {
 }
 
 Result<SharedRecord> Book::find(Operation operation, const std::string& ref) const {
+  auto record = find_exactly(operation, ref);
+  if (!record || *record) return record;
+  const std::string plain = notes::plain_ref(ref);
+  if (plain != ref) return find(operation, plain);
+  const auto spelling = spellings::find(store_, operation, plain);
+  PLEDGER_TRY(spelling);
+  return *spelling ? find_exactly(operation, **spelling) : nullptr;
+}
+
+Result<SharedRecord> Book::find_exactly(Operation operation, const std::string& ref) const {
   if (SharedRecord record = find_unsealed(operation, ref)) return record;
   const auto row = store_.get(kAnswersTable, encode(operation, ref));
   PLEDGER_TRY(row);
@@ -119,6 +132,7 @@ RequestState Book::archive(const Decision& decision, ledger::Position position,
     store_.erase(kPendingTable, ordered_key(record->ticket()));
     unsealed_.erase(unsealed_.find(request.identity()));
   } else {
+    spellings::remember(store_, request.operation, request.ref);
     record = std::make_shared<Record>();
     record->saved.state = {request, {}, unix_time_ms, decision.outcome, position};
     on_outcome_(record);
@@ -130,6 +144,7 @@ RequestState Book::archive(const Decision& decision, ledger::Position position,
 
 SharedRecord Book::remember(Record::Saved saved) {
   auto record = std::make_shared<Record>(Record{.saved = std::move(saved)});
+  spellings::remember(store_, record->request().operation, record->request().ref);
   next_ticket_ = std::max(next_ticket_, record->ticket() + 1);
   PLEDGER_CHECK(unsealed_.emplace(record->request().identity(), record).second);
   (record->state().is_held ? held_ : pending_).emplace(record->ticket(), record);

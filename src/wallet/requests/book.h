@@ -20,8 +20,10 @@ class Book {
   // Returns the requests that have no outcome, in order of entry.
   Result<ByTicket> load();
 
-  // The newest round of a request, or null. `ref` is normalised.
+  // The newest round of a request, or null. `ref` is normalised. If no request has exactly that
+  // reference, one with the same plain form will do.
   Result<SharedRecord> find(Operation operation, const std::string& ref) const;
+  Result<SharedRecord> find_exactly(Operation operation, const std::string& ref) const;
   SharedRecord find_unsealed(Operation operation, const std::string& ref) const;
   // The one with this request's identity, unless its outcome is sealed.
   SharedRecord find_unsealed(const Request& request) const;

@@ -120,11 +120,14 @@ Result<> Desk::when_final(const Request& request, Duration patience, Callback<co
 Result<Desk::Checked> Desk::check(Order order) const {
   auto ref = notes::normalise_ref(order.ref);
   PLEDGER_TRY(ref);
-  order.ref = std::move(*ref);
+  // A request that was first entered elsewhere keeps the reference that it had there.
+  auto earlier = order.entered_ms ? parts_.book.find_exactly(order.operation, *ref)
+                                  : parts_.book.find(order.operation, *ref);
+  PLEDGER_TRY(earlier);
+  order.ref = order.entered_ms ? std::move(*ref) : notes::plain_ref(std::move(*ref));
+  if (*earlier) order.ref = (*earlier)->request().ref;
   PLEDGER_TRY(parts_.check(order.request()));
   if (order.clerk.size() > kMaxClerkBytes) return fail("bad_clerk", "the clerk's name is too long");
-  auto earlier = parts_.book.find(order.operation, order.ref);
-  PLEDGER_TRY(earlier);
   return Checked{std::move(order), std::move(*earlier)};
 }
 

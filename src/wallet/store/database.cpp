@@ -83,6 +83,10 @@ class Database final : public Storage {
     return rows;
   }
 
+  Result<std::vector<Bytes>> keys(std::string_view table, ByteView first, size_t most) override {
+    return in_turn([&] { return keys_from(table, first, most); });
+  }
+
   Result<std::vector<HistoryRow>> history(const HistoryQuery& query) override {
     auto spans = in_turn([&] { return history_table::spans_for(connection_, query); });
     PLEDGER_TRY(spans);

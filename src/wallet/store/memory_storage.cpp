@@ -54,6 +54,18 @@ Result<std::vector<Row>> MemoryStorage::list(std::string_view table, ByteView pr
   return found;
 }
 
+Result<std::vector<Bytes>> MemoryStorage::keys(std::string_view table, ByteView first,
+                                               size_t most) {
+  const std::scoped_lock lock(mutex_);
+  const auto& rows = contents_.tables[std::string(table)];
+  std::vector<Bytes> found;
+  for (auto row = rows.lower_bound(to_bytes(first)); row != rows.end() && found.size() < most;
+       ++row) {
+    found.push_back(row->first);
+  }
+  return found;
+}
+
 Result<std::vector<HistoryRow>> MemoryStorage::history(const HistoryQuery& query) {
   const std::scoped_lock lock(mutex_);
   const auto& rows = contents_.history;

@@ -13,6 +13,7 @@ class MemoryStorage final : public Storage {
   Result<> sync() override;
   Result<std::optional<Bytes>> get(std::string_view table, ByteView key) override;
   Result<std::vector<Row>> list(std::string_view table, ByteView prefix) override;
+  Result<std::vector<Bytes>> keys(std::string_view table, ByteView first, size_t most) override;
   Result<std::vector<HistoryRow>> history(const HistoryQuery& query) override;
   Result<> back_up(const std::filesystem::path& file) override;
 

@@ -71,6 +71,8 @@ class Storage {
   virtual Result<std::optional<Bytes>> get(std::string_view table, ByteView key) = 0;
   // The rows whose keys start with `prefix`, in byte order.
   virtual Result<std::vector<Row>> list(std::string_view table, ByteView prefix) = 0;
+  // Up to `most` keys from `first` on, in byte order, for a table too large to list.
+  virtual Result<std::vector<Bytes>> keys(std::string_view table, ByteView first, size_t most) = 0;
   virtual Result<std::vector<HistoryRow>> history(const HistoryQuery& query) = 0;
 
   // Writes a consistent copy under the same key, while reads and writes go on.

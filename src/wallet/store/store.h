@@ -56,6 +56,11 @@ class Store {
     return values;
   }
 
+  // As in Storage. It sees only what has been written out, so it is for upgrades at the start.
+  Result<std::vector<Bytes>> saved_keys(std::string_view table, ByteView first, size_t most) const {
+    return storage_->keys(table, first, most);
+  }
+
   // These run off the loop, once every write so far is durable. They fail if a write does.
   void history(HistoryQuery query, Callback<Result<std::vector<HistoryRow>>> done);
   void back_up(std::filesystem::path file, Callback<Result<>> done);

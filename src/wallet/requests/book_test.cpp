@@ -1,0 +1,44 @@
+#include "wallet/requests/book.h"
+
+#include <gtest/gtest.h>
+
+#include "testing/virtual_loop.h"
+#include "wallet/requests/version1.h"
+#include "wallet/store/memory_storage.h"
+
+namespace pledger::wallet {
+namespace {
+
+class Spellings : public ::testing::Test {
+ protected:
+  std::string holder_of(const std::string& ref) {
+    const SharedRecord record = book.find({}, ref).value();
+    return record ? record->request().ref : "none";
+  }
+
+  testing::VirtualLoop loop;
+  Store store{loop, loop, std::make_shared<MemoryStorage>()};
+  Book book{store, [](const SharedRecord&) {}};
+};
+
+TEST_F(Spellings, ThoseInAReleasedStoreAreFoundByAnyOther) {
+  for (const std::string ref : {"'007", "A-1\u20132", "B-1", "B\u20101"}) {
+    store.put("answers", encode(Operation{}, ref),
+              encode(version1::RequestState{.request = {.ref = ref}}));
+  }
+  loop.run_for(2 * Store::kLinger);
+  ASSERT_TRUE(Book::upgrade(store));
+
+  for (const char* ref : {"'007", "007", "=\"007\""}) EXPECT_EQ(holder_of(ref), "'007");
+  EXPECT_EQ(holder_of("A\u20101-2"), "A-1\u20132");
+  for (const char* ref : {"B-1", "B\u20101"}) EXPECT_EQ(holder_of(ref), ref);
+  EXPECT_EQ(holder_of("7"), "none");
+}
+
+TEST_F(Spellings, ThoseReadFromTheLedgerAfterARestoreAreFoundToo) {
+  book.archive({.request = {.ref = "'007"}}, 1, 1);
+  EXPECT_EQ(holder_of("007"), "'007");
+}
+
+}  // namespace
+}  // namespace pledger::wallet
