@@ -63,9 +63,10 @@ paths:
     get:
       operationId: listPending
       x-role: view
-      summary: The requests that wait for the ledger, oldest first.
+      summary: The requests that wait for the ledger.
       parameters:
         - $ref: "#/components/parameters/limit"
+        - &order {name: order, in: query, schema: {enum: [oldest, newest], default: oldest}}
       responses:
         "200": {$ref: "#/components/responses/Requests"}
         default: *error
@@ -89,9 +90,10 @@ paths:
     get:
       operationId: listApprovals
       x-role: view
-      summary: The requests that wait for a second clerk, oldest first.
+      summary: The requests that wait for a second clerk.
       parameters:
         - $ref: "#/components/parameters/limit"
+        - *order
       responses:
         "200": {$ref: "#/components/responses/Requests"}
         default: *error
@@ -295,10 +297,14 @@ paths:
       parameters: &reading
         - {name: name, in: query, description: The file's name., schema: {type: string}}
         - {name: encoding, in: query, schema: {type: string}}
+        - {name: sheet, in: query, description: Of a workbook., schema: {type: string}}
         - {name: decimal, in: query, schema: {enum: [point, comma]}}
         - {name: reference_column, in: query, schema: {type: string}}
         - {name: operation_column, in: query, schema: {type: string}}
         - {name: amount_column, in: query, schema: {type: string}}
+        - {name: counterparty_column, in: query, schema: {type: string}}
+        - {name: draw_column, in: query, schema: {type: string}}
+        - {name: repay_column, in: query, schema: {type: string}}
         - {name: draw_word, in: query, schema: {type: string}}
         - {name: repay_word, in: query, schema: {type: string}}
       requestBody: {$ref: "#/components/requestBodies/Spreadsheet"}
@@ -308,12 +314,24 @@ paths:
           content:
             application/json:
               schema:
-                required: [draws, repayments, encoding, ref_to_check, decimal, first_rows,
-                           need_approval, earlier]
+                allOf: [{$ref: "#/components/schemas/Totals"}]
+                required: [rows, encoding, sheet, ref_to_check, decimal, ignored_columns, remembered,
+                           first_rows, new, new_totals, entered_before, conflicts, need_approval,
+                           earlier]
                 properties:
-                  draws: {$ref: "#/components/schemas/Sum"}
-                  repayments: {$ref: "#/components/schemas/Sum"}
-                  encoding: {type: string}
+                  rows: *count
+                  encoding: {type: string, description: "`xlsx` for a workbook."}
+                  sheet: {type: [string, "null"]}
+                  ignored_columns: {type: array, items: {type: string}}
+                  remembered:
+                    description: >-
+                      If no column or word was stated: those last used with the same headings, by
+                      their parameters' names.
+                    type: [object, "null"]
+                  new: *count
+                  new_totals: {$ref: "#/components/schemas/Totals"}
+                  entered_before: *count
+                  conflicts: *count
                   ref_to_check:
                     description: >-
                       A reference that another encoding would have read differently. If there is
@@ -325,7 +343,7 @@ paths:
                   earlier:
                     description: The import that already has these rows.
                     anyOf: [{$ref: "#/components/schemas/Import"}, {type: "null"}]
-                additionalProperties: false
+                unevaluatedProperties: false
         default: *error
   /v1/imports:
     post:
@@ -352,7 +370,10 @@ paths:
     get:
       operationId: listImports
       x-role: view
-      summary: The newest 20 imports.
+      summary: The newest imports.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
+        - {name: before, in: query, description: The last id of a page., schema: {type: string}}
       responses:
         "200":
           description: Newest first.
@@ -382,7 +403,10 @@ paths:
     get:
       operationId: listSetbacks
       x-role: view
-      summary: The rows that were refused, rejected or in conflict.
+      summary: The rows that now stand refused, rejected or in conflict.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200000}}
+        - {name: after, in: query, description: The last row of a page., schema: {type: integer}}
       responses:
         "200":
           description: In the file's order.
@@ -391,13 +415,34 @@ paths:
               schema:
                 required: [rows]
                 properties:
-                  rows:
-                    type: array
-                    items:
-                      allOf: [{$ref: "#/components/schemas/Row"}]
-                      required: [reason]
-                      properties:
-                        reason: {$ref: "#/components/schemas/Reason"}
+                  rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        default: *error
+  /v1/imports/{id}/result:
+    parameters: *import
+    get:
+      operationId: downloadImportResult
+      x-role: view
+      summary: Each row's present status, reason and receipt, as a file.
+      responses:
+        "200":
+          description: In the file's order.
+          content:
+            text/csv:
+              schema: {type: string}
+        default: *error
+  /v1/imports/{id}/retry:
+    parameters: *import
+    post:
+      operationId: retryImport
+      x-role: enter
+      summary: Ask afresh for the rows that stand refused, in order. With none, it is `no_change`.
+      responses:
+        "200":
+          description: The same refusals are being tried again already.
+          content: *begun
+        "202":
+          description: The rows are saved as an import of their own.
+          content: *begun
         default: *error
 
   /v1/session:
@@ -1020,9 +1065,11 @@ components:
                 {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Content"}}
     Spreadsheet:
       required: true
-      description: At most 16 MiB and 200,000 rows.
+      description: CSV or .xlsx, told apart by content. At most 16 MiB and 200,000 rows.
       content:
         text/csv:
+          schema: {type: string}
+        application/octet-stream:
           schema: {type: string}
 
   responses:
@@ -1077,11 +1124,12 @@ components:
                     $ref: "#/components/schemas/Request"
                     description: For `conflict`, the request that holds the reference.
                   rows:
-                    description: For a spreadsheet, every bad row.
+                    description: For a spreadsheet, the first 1,000 of its `bad_rows`.
                     type: array
                     items:
                       required: [row, problem]
                       properties: {row: *count, problem: {type: string}}
+                  bad_rows: *count
                   headings: {type: array, items: {type: string}}
                 additionalProperties: false
 
@@ -1102,8 +1150,14 @@ components:
         counterparty: {type: [string, "null"], description: "The member's name: grant, release, pay."}
     Row:
       allOf: [{$ref: "#/components/schemas/Content"}]
-      required: [row]
-      properties: {row: *count}
+      required: [row, status, reason, receipt]
+      properties:
+        row: *count
+        status:
+          description: That of its request. Only a preview has `new`.
+          enum: [new, conflict, awaiting_approval, pending, committed, refused, rejected]
+        reason: {anyOf: [{$ref: "#/components/schemas/Reason"}, {type: "null"}]}
+        receipt: {anyOf: [{$ref: "#/components/schemas/Receipt"}, {type: "null"}]}
     Request:
       allOf: [{$ref: "#/components/schemas/Content"}]
       required: [counterparty, status, entered_at, entered_by, approved_by, receipt, reason]
@@ -1153,17 +1207,26 @@ components:
     Sum:
       required: [count, total]
       properties: {count: *count, total: {$ref: "#/components/schemas/Amount"}}
+    Totals:
+      description: The last three are there only if the file has such rows.
+      required: [draws, repayments]
+      properties:
+        draws: {$ref: "#/components/schemas/Sum"}
+        repayments: {$ref: "#/components/schemas/Sum"}
+        grants: {$ref: "#/components/schemas/Sum"}
+        releases: {$ref: "#/components/schemas/Sum"}
+        payments: {$ref: "#/components/schemas/Sum"}
     Import:
       type: object
-      required: [id, name, entered_by, entered_at, draws, repayments, rows, awaiting_approval,
+      allOf: [{$ref: "#/components/schemas/Totals"}]
+      required: [id, name, retry, entered_by, entered_at, rows, awaiting_approval,
                  pending, committed, refused, rejected, conflicts]
       properties:
         id: {type: string}
         name: {type: string}
         entered_by: {type: string}
         entered_at: *time
-        draws: {$ref: "#/components/schemas/Sum"}
-        repayments: {$ref: "#/components/schemas/Sum"}
+        retry: {type: boolean, description: Its rows are the refused ones of another import.}
         rows: *count
         awaiting_approval: *count
         pending: *count
@@ -1272,9 +1335,11 @@ components:
         - missing_share # 422
         - no_rows # 422
         - number_format_unclear # 422
+        - sheet_unclear # 422
         - total_too_large # 422
         - under_signed # 422
         - unreadable_text # 422
+        - unreadable_workbook # 422
         - throttled # 429
         - internal # 500
         - busy # 503

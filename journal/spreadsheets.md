@@ -35,9 +35,12 @@ reference, and missed a Cyrillic `Я` misread as `ß`, which in capitals is `SS`
 
 ## Other choices
 
-- **libcsv, in strict mode.** A lenient parser lets one unclosed quote in a remarks column swallow the
-  rows after it, and the totals still look plausible. After a misplaced quote we restart the parser on the
-  next line, so that all bad rows are still listed at once.
+- **libcsv, strict first.** A lenient parser lets one unclosed quote in a remarks column swallow the
+  rows after it, and the totals still look plausible. The first release was only strict, and refused
+  `Steel pipe 8" x 40`. Now a record that the strict rules refuse is read again leniently, as one line, and
+  counts only if it still has a cell for every heading. We had believed that strict rules could not lose
+  a row, and were wrong: two ditto marks on successive rows are one valid quoted cell. So a cell with a
+  line break and a row's worth of separators is refused too.
 - **The separator does not settle the number format.** Semicolons suggest a decimal comma, but a wrong
   guess is a factor of a thousand. Only a cell that fits one format alone settles it.
 - **An unquoted `12,500.00`** does not always make a row too wide: the extra cell may be empty, or fill
@@ -47,3 +50,30 @@ reference, and missed a Cyrillic `Я` misread as `ß`, which in capitals is `SS`
 
 Re-saving the examples in about 200 ordinary ways found one wrong refusal: a remark beside an otherwise
 empty row. Such rows are now skipped.
+
+## Other columns are not irrelevant
+
+The first release read three columns and ignored the rest. Tried with real reports, it drew 250,000 yen
+as dollars, drew a subtotal, and drew a row marked as reverted. We considered refusing any file with a
+column that the clerk had not dismissed by name. Nearly every export has such columns, so clerks would
+learn to dismiss them all. We look at what the cells say instead, and list the ignored columns in the
+preview.
+
+Word lists cannot be complete, so two of the checks need no language. A total is also known by being the
+sum of the rows just above it, if its reference is the first with no digit. The sum alone is not enough:
+100, 100, 200 is an ordinary run of invoices. And since a draw is a debit in one party's books and a
+credit in the other's, a mark is held only against the marks of the file's other rows.
+
+## Which library reads .xlsx
+
+Debian 12 has one C or C++ library that reads the format, Orcus 0.17 (its FreeXL reads only .xls). Given a
+three-row workbook from openpyxl, Orcus returned no cell and no error, and it dropped the strike-through
+of a font. That workbook has inline strings, as many report generators write. So the archive is unpacked
+by libzip and parsed by Expat, as streams with limits, and we interpret the few elements that hold cells.
+That also lets a format count: `[$¥-411]#,##0` makes a number yen, and `000000` gives a reference its zeros.
+
+## What a layout remembers
+
+Columns and words are kept, by the file's exact headings. The number format is not, although that costs
+a click on each ambiguous file: one template is saved by colleagues in different locales, and a remembered
+decimal comma turns `1,250` into 1.25.

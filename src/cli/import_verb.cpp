@@ -1,10 +1,11 @@
-// `pledger import`: a spreadsheet of draws and repayments.
+// `pledger import`: a spreadsheet of requests.
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <thread>
 
 #include "base/files.h"
+#include "cli/import_report.h"
 #include "cli/wallet_calls.h"
 #include "sheets/sheet.h"
 
@@ -14,10 +15,14 @@ namespace {
 using nlohmann::json;
 
 constexpr std::chrono::milliseconds kBetweenLooks{500};
+// Rows that depend on one awaiting approval stay pending until a person decides.
+constexpr int kLooksWithoutProgress = 20;
 
 struct ImportOptions {
   std::string file;
   bool only_preview = false;
+  bool try_again = false;
+  std::string result_file;
   std::string decimal;
   sheets::ReadOptions read;
   CallerOptions caller;
@@ -30,83 +35,112 @@ Result<Bytes> read_within_limit(const std::string& file) {
   return read_file(file);
 }
 
-Error print_refusal(const sheets::Refusal& refusal) {
-  static const std::map<std::string, std::string> kHints = {
-      {"columns_unclear", " (--reference-column, --operation-column, --amount-column)"},
-      {"encoding_unclear", " (--encoding)"},
-      {"number_format_unclear", " (--decimal point or --decimal comma)"},
-      {"unreadable_text", " (--encoding)"}};
-  std::string listing;
-  for (const sheets::BadRow& row : refusal.bad_rows) {
-    listing += fmt::format("row {}: {}\n", row.number, row.problem);
-  }
-  fmt::print(stderr, "{}", listing);
-  Error error = refusal.error;
-  if (kHints.contains(error.code)) error.message += kHints.at(error.code);
-  return error;
-}
-
-void print_preview(const sheets::Sheet& sheet) {
-  fmt::print("Read as {}, with a decimal {}.\n", sheet.encoding, name_of(sheet.number_format));
-  if (sheet.ref_to_check) {
-    fmt::print("To enter it, check the reference {:?} and state the --encoding.\n",
-               *sheet.ref_to_check);
-  }
-  for (const auto& [name, sum] :
-       {std::pair("draws", sheet.draws), {"repayments", sheet.repayments}}) {
-    fmt::print("{:<11}{:>7}{:>22}\n", name, sum.count, to_string(sum.total));
-  }
-  std::fflush(stdout);
-}
-
-Result<json> upload(const Caller& caller, const ImportOptions& options, Bytes content) {
+Result<net::HttpResponse> send_file(const Caller& caller, std::string path,
+                                    const ImportOptions& options, const Bytes& content) {
   std::vector<std::pair<std::string, std::string>> query = {
-      {"name", std::filesystem::path(options.file).filename()}, {"decimal", options.decimal}};
-  for (const auto& option : sheets::kTextOptions) {
-    query.emplace_back(option.name, options.read.*option.value);
+      {"name", std::filesystem::path(options.file).filename()},
+      {"decimal", options.decimal},
+      {"encoding", options.read.encoding},
+      {"sheet", options.read.sheet}};
+  for (const auto& option : sheets::kMappingOptions) {
+    query.emplace_back(option.name, options.read.mapping.*option.value);
   }
-  return caller.api
-      .send({.method = "POST",
-             .target = service::with_query("/v1/imports", query),
-             .headers = {{"Content-Type", "text/csv"}},
-             .body = std::move(content)})
-      .and_then(service::read_response)
+  return caller.api.send({.method = "POST",
+                          .target = service::with_query(std::move(path), query),
+                          .headers = {{"Content-Type", "application/octet-stream"}},
+                          .body = content});
+}
+
+Result<json> answer_to_file(const net::HttpResponse& response) {
+  return service::read_response(response).map_error([&](Error error) {
+    const json body = json::parse(response.body, nullptr, false);
+    if (body.contains("error")) print_bad_rows(body["error"]);
+    return with_hint(std::move(error));
+  });
+}
+
+Result<json> preview_here(const ImportOptions& options, const Bytes& content) {
+  const auto sheet = sheets::read_sheet(content, options.read);
+  if (sheet) return sheets::preview_json(*sheet);
+  print_bad_rows(sheets::refusal_json(sheet.error(), SIZE_MAX));
+  return fail(with_hint(sheet.error().error));
+}
+
+// A wallet also knows the members, the layouts used before, and which rows it has. But a file can
+// be checked with none, so a wallet that does not get as far as reading it is no error yet.
+Result<json> preview(const Result<Caller>& caller, const ImportOptions& options,
+                     const Bytes& content) {
+  const auto response = caller.and_then([&](const Caller& wallet) {
+    return send_file(wallet, "/v1/import-previews", options, content);
+  });
+  const bool was_read = response && (response->status == 200 || response->status == 422);
+  return was_read ? answer_to_file(*response) : preview_here(options, content);
+}
+
+Result<json> upload(const Caller& caller, const ImportOptions& options, const Bytes& content) {
+  return send_file(caller, "/v1/imports", options, content)
+      .and_then(answer_to_file)
       .map_error([](Error error) {
         if (service::is_passing(error)) error.message += ". Importing again does nothing twice";
         return error;
       });
 }
 
-std::string progress_line(const json& import) {
-  std::string line = text_of(import, "committed") + " of " + text_of(import, "rows") + " committed";
-  for (const char* kind : {"pending", "awaiting_approval", "refused", "rejected", "conflicts"}) {
-    if (import[kind] != 0) line += fmt::format(", {} {}", text_of(import, kind), kind);
-  }
-  return absl::StrReplaceAll(line, {{"_", " "}});
-}
+std::string path_of(const json& import) { return "/v1/imports/" + text_of(import, "id"); }
 
 // The wallet has the whole file, so its being away only delays this.
 Result<json> watch(const Caller& caller, json import) {
-  for (std::string shown; import["pending"] != 0;) {
+  std::string shown;
+  for (int idle_looks = 0; import["pending"] != 0; ++idle_looks) {
     const std::string line = progress_line(import);
-    if (std::exchange(shown, line) != line) fmt::print(stderr, "{}\n", line);
+    if (std::exchange(shown, line) != line) {
+      fmt::print(stderr, "{}\n", line);
+      idle_looks = 0;
+    }
+    if (import["awaiting_approval"] != 0 && idle_looks >= kLooksWithoutProgress) break;
     std::this_thread::sleep_for(kBetweenLooks);
-    const auto newer = caller.api.get("/v1/imports/" + text_of(import, "id"));
+    const auto newer = caller.api.get(path_of(import));
     if (!newer && !service::is_passing(newer.error())) return newer;
     if (newer) import.update(*newer);
   }
   return import;
 }
 
+Result<json> try_refused_again(const Caller& caller, json import) {
+  if (import["refused"] == 0) return import;
+  const auto retry = caller.api.call("POST", path_of(import) + "/retry", json::object());
+  if (!retry && retry.error().code == "no_change") return import;
+  PLEDGER_TRY(retry);
+  const auto watched = watch(caller, *retry);
+  const auto newer = watched.and_then([&](const json&) { return caller.api.get(path_of(import)); });
+  PLEDGER_TRY(newer);
+  import.update(*newer);
+  // The file's own count has these as refused until they have a new answer.
+  if ((*watched)["awaiting_approval"] != 0) {
+    fmt::print(stderr, "tried again: {}\n", progress_line(*watched));
+  }
+  return import;
+}
+
+Result<> save_result(const Caller& caller, const json& import, const std::string& file) {
+  const auto response = caller.api.send({.method = "GET", .target = path_of(import) + "/result"});
+  PLEDGER_TRY(response);
+  if (response->status != 200) PLEDGER_TRY(service::read_response(*response));
+  return write_file(file, response->body, Access::owner_only);
+}
+
 Result<> report(const Caller& caller, const json& import) {
-  const auto setbacks = caller.api.get("/v1/imports/" + text_of(import, "id") + "/setbacks");
-  PLEDGER_TRY(setbacks);
-  for (const json& row : (*setbacks)["rows"]) {
-    fmt::print(stderr, "row {}: {}\n", text_of(row, "row"), describe(row));
+  if (import["committed"] != import["rows"]) {
+    const auto setbacks = caller.api.get(path_of(import) + "/setbacks");
+    PLEDGER_TRY(setbacks);
+    for (const json& row : (*setbacks)["rows"]) {
+      fmt::print(stderr, "row {}: {}\n", text_of(row, "row"), describe(row));
+    }
   }
   PLEDGER_TRY(caller.print(import, [](const json& shown) {
-    if (shown["repeat"] == true)
+    if (shown["repeat"] == true) {
       fmt::print("These rows were imported before: none is entered twice.\n");
+    }
     fmt::print("{}\n", progress_line(shown));
   }));
   if (import["committed"] == import["rows"]) return {};
@@ -115,38 +149,43 @@ Result<> report(const Caller& caller, const json& import) {
 
 Result<> run_import(ImportOptions options) {
   options.read.number_format = sheets::number_format_named(options.decimal);
-  auto content = read_within_limit(options.file);
+  const auto content = read_within_limit(options.file);
   PLEDGER_TRY(content);
-  const auto sheet = sheets::read_sheet(*content, options.read);
-  if (!sheet) return fail(print_refusal(sheet.error()));
+  const Result<Caller> caller = options.caller.connect();
+  const Result<json> found = preview(caller, options, *content);
+  PLEDGER_TRY(found);
+  // With --json, standard output has nothing but the JSON.
+  print_reading(options.caller.wants_json ? stderr : stdout, *found);
   if (!options.caller.wants_json) {
-    print_preview(*sheet);
+    print_totals(*found);
   } else if (options.only_preview) {
-    fmt::print("{}\n", sheets::totals_json(sheet->draws, sheet->repayments).dump());
+    fmt::print("{}\n", totals_in(*found).dump());
   }
   if (options.only_preview) return {};
-  if (const Result<> sure = check_encoding_is_sure(*sheet); !sure) {
-    return fail(print_refusal({sure.error()}));
-  }
-  const auto caller = options.caller.connect();
   PLEDGER_TRY(caller);
-  return upload(*caller, options, std::move(*content))
-      .and_then([&](const json& import) { return watch(*caller, import); })
-      .and_then([&](const json& import) { return report(*caller, import); });
+  auto import = upload(*caller, options, *content).and_then(std::bind_front(watch, *caller));
+  if (options.try_again) import = import.and_then(std::bind_front(try_refused_again, *caller));
+  PLEDGER_TRY(import);
+  if (!options.result_file.empty()) PLEDGER_TRY(save_result(*caller, *import, options.result_file));
+  return report(*caller, *import);
 }
 
 }  // namespace
 
 void add_import_verb(CLI::App& app) {
   auto options = std::make_shared<ImportOptions>();
-  CLI::App& verb = *app.add_subcommand("import", "Enter a CSV file of draws and repayments");
+  CLI::App& verb = *app.add_subcommand("import", "Enter a CSV or .xlsx file of requests");
   verb.add_option("file", options->file, "At most 16 MiB and 200,000 rows")->required();
   verb.add_flag("--preview", options->only_preview, "Only show its totals. This needs no wallet");
+  verb.add_flag("--try-again", options->try_again, "Ask afresh for the rows that stand refused");
+  verb.add_option("--result", options->result_file, "Save each row's status and receipt as CSV");
   verb.add_option("--decimal", options->decimal, "The number format: 1,250.50 or 1.250,50")
       ->check(CLI::IsMember({"point", "comma"}));
-  for (const auto& option : sheets::kTextOptions) {
+  verb.add_option("--encoding", options->read.encoding, "A CSV file's, such as windows-1252");
+  verb.add_option("--sheet", options->read.sheet, "Which of a workbook's sheets to read");
+  for (const auto& option : sheets::kMappingOptions) {
     verb.add_option("--" + absl::StrReplaceAll(option.name, {{"_", "-"}}),
-                    options->read.*option.value, option.help);
+                    options->read.mapping.*option.value, option.help);
   }
   options->caller.add_to(verb);
   verb.footer(

@@ -2,79 +2,84 @@
 
 #include <csv.h>
 
+#include <algorithm>
+
 #include "sheets/text.h"
 
 namespace pledger::sheets {
 namespace {
 
-class Reader {
- public:
-  Reader(char separator, const std::function<bool(const Record&)>& take)
-      : separator_(separator), take_(take) {}
+// Takes the first line off `text`, and returns it without its ending.
+std::string_view take_line(std::string_view& text) {
+  const auto is_break = [](char c) { return c == '\r' || c == '\n'; };
+  const std::string_view line(text.begin(), std::ranges::find_if(text, is_break));
+  text.remove_prefix(line.size());
+  text.remove_prefix(std::min<size_t>(text.starts_with("\r\n") ? 2 : 1, text.size()));
+  return line;
+}
 
-  // Reads up to the end or the first misplaced quote, and returns the text after that line.
-  std::string_view read(std::string_view text) {
-    csv_parser parser;
-    // A lenient parser would let one unclosed quote swallow the rows after it in silence.
-    csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
-    csv_set_delim(&parser, separator_);
-    csv_set_blk_size(&parser, kBlockBytes);
-    size_t done = 0;
-    bool sound = true;
-    while (sound && wanted_ && done < text.size()) {
-      const std::string_view block = text.substr(done, kBlockBytes);
-      const size_t read = csv_parse(&parser, block.data(), block.size(), on_cell, on_end, this);
-      sound = read == block.size();
-      done += read;
+// Reads one record at a time, so that a bad one can be read again by other rules.
+class Parser {
+ public:
+  Parser(char separator, unsigned char rules) {
+    csv_init(&parser_, rules | CSV_STRICT_FINI | CSV_REPALL_NL);
+    csv_set_delim(&parser_, separator);
+    csv_set_blk_size(&parser_, 1 << 16);
+  }
+  Parser(const Parser&) = delete;
+  Parser& operator=(const Parser&) = delete;
+  ~Parser() { csv_free(&parser_); }
+
+  // Takes a record's lines off `text`. After false, the parser must not be used again.
+  bool read(std::string_view& text, std::vector<std::string>& cells) {
+    cells.clear();
+    cells_ = &cells;
+    for (has_ended_ = false; !has_ended_;) {
+      const char* start = text.data();
+      if (text.empty()) return false;
+      take_line(text);
+      if (!parse({start, text.data()})) return false;
+      if (text.empty() && !has_ended_ && !parse("\n")) return false;
     }
-    sound = sound && csv_fini(&parser, on_cell, on_end, this) == 0;
-    csv_free(&parser);
-    if (sound) return {};
-    record_.misquoted = true;
-    const size_t line_end = text.find_first_of("\r\n", done);
-    if (line_end == std::string_view::npos) {
-      end_record(EOF);
-      return {};
-    }
-    end_record(text[line_end]);
-    return wanted_ ? text.substr(line_end + 1) : std::string_view();
+    return true;
   }
 
  private:
-  static constexpr size_t kBlockBytes = 1 << 16;
-
+  bool parse(std::string_view text) {
+    return csv_parse(&parser_, text.data(), text.size(), on_cell, on_end, this) == text.size();
+  }
   static void on_cell(void* data, size_t size, void* self) {
-    auto& cells = static_cast<Reader*>(self)->record_.cells;
+    auto& cells = *static_cast<Parser*>(self)->cells_;
     if (cells.size() <= kMaxColumns) cells.emplace_back(static_cast<const char*>(data), size);
   }
-  static void on_end(int terminator, void* self) {
-    static_cast<Reader*>(self)->end_record(terminator);
+  static void on_end(int /*terminator*/, void* self) {
+    static_cast<Parser*>(self)->has_ended_ = true;
   }
 
-  void end_record(int terminator) {
-    const bool second_half_of_crlf = terminator == '\n' && last_terminator_ == '\r' &&
-                                     record_.cells.empty() && !record_.misquoted;
-    last_terminator_ = terminator;
-    if (second_half_of_crlf) return;
-    ++record_.row;
-    wanted_ = wanted_ && take_(record_);
-    record_.cells.clear();
-    record_.misquoted = false;
-  }
-
-  char separator_;
-  const std::function<bool(const Record&)>& take_;
-  Record record_;
-  int last_terminator_ = 0;
-  bool wanted_ = true;
+  csv_parser parser_{};
+  std::vector<std::string>* cells_ = nullptr;
+  bool has_ended_ = false;
 };
 
 }  // namespace
 
-void read_records(std::string_view text, char separator,
-                  const std::function<bool(const Record&)>& take) {
-  Reader reader(separator, take);
-  while (!text.empty()) text = reader.read(text);
+// Lenient rules would let one unclosed quote swallow the rows after it in silence. So they are
+// tried only on a record that the strict ones refuse, and only on its first line.
+void read_records(std::string_view text, char separator, const TakeRecord& take) {
+  std::optional<Parser> strict(std::in_place, separator, CSV_STRICT);
+  for (Record record; !text.empty();) {
+    ++record.row;
+    record.misquoted = false;
+    const std::string_view start = text;
+    record.has_stray_quote = !strict->read(text, record.cells);
+    if (record.has_stray_quote) {
+      strict.emplace(separator, CSV_STRICT);
+      text = start;
+      std::string_view line = take_line(text);
+      record.misquoted = !Parser(separator, 0).read(line, record.cells);
+    }
+    if (!take(record)) return;
+  }
 }
 
 std::string as_text_cell(std::string_view text) {

@@ -5,8 +5,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <set>
 
-#include "sheets/csv.h"
 #include "sheets/text.h"
 
 namespace pledger::sheets {
@@ -17,63 +17,86 @@ constexpr size_t kMaxListedHeadings = 40;
 
 struct Column {
   std::string_view name;
-  std::string ReadOptions::* stated;
+  std::string Mapping::* stated;
   std::optional<size_t> Layout::* index;
   std::vector<std::string> known_as;  // Best first: "Reference" wins over "Invoice No".
 };
 
+const std::vector<std::string>& amount_headings() {
+  static const std::vector<std::string> kHeadings = {"amount",   "amountusd", "amountinusd",
+                                                     "amountus", "usdamount", "usd"};
+  return kHeadings;
+}
+
+// "Debit" and "Credit" are not known: which is a draw depends on whose books the file is from.
 const std::vector<Column>& columns() {
   static const std::vector<Column> kColumns = {
       {"reference",
-       &ReadOptions::reference_column,
+       &Mapping::reference_column,
        &Layout::reference,
        {"reference", "ref", "referencenumber", "referenceno", "refnumber", "refno", "ourreference",
         "ourref", "invoicenumber", "invoiceno"}},
       {"operation",
-       &ReadOptions::operation_column,
+       &Mapping::operation_column,
        &Layout::operation,
        {"operation", "operationtype", "transactiontype", "requesttype", "action", "type"}},
-      {"amount", &ReadOptions::amount_column, &Layout::amount, {"amount", "amountusd", "usd"}}};
+      {"amount", &Mapping::amount_column, &Layout::amount, amount_headings()},
+      {"counterparty",
+       &Mapping::counterparty_column,
+       &Layout::counterparty,
+       {"counterparty", "to", "member", "borrower"}},
+      {"draws",
+       &Mapping::draw_column,
+       &Layout::draws,
+       {"drawdown", "drawdowns", "draw", "draws", "drawdownamount", "drawamount", "drawdownusd"}},
+      {"repayments",
+       &Mapping::repay_column,
+       &Layout::repayments,
+       {"repayment", "repayments", "repay", "repaymentamount", "repayamount", "repaymentusd"}}};
   return kColumns;
 }
 
-// "Ref. No" and "ref_no" are the same heading.
-std::string key_of(std::string_view heading) {
-  std::string key = fold(heading);
-  std::erase_if(key, [](char c) { return absl::ascii_isspace(c) || absl::ascii_ispunct(c); });
-  return key;
-}
-
-std::optional<size_t> find_column(const std::vector<std::string>& keys, const Column& column,
-                                  const ReadOptions& options) {
-  const std::string& stated = options.*column.stated;
-  for (const std::string& name : stated.empty() ? column.known_as : std::vector{key_of(stated)}) {
-    if (const auto found = std::ranges::find(keys, name); found != keys.end()) {
-      return found - keys.begin();
+std::optional<size_t> find_column(const Layout& layout, const Column& column) {
+  const std::string& stated = layout.mapping.*column.stated;
+  // "Amount" and "Amount ($)" have one key, so the exact heading is looked for first.
+  const auto exact = std::ranges::find(layout.headings, stated);
+  if (!stated.empty() && exact != layout.headings.end()) return exact - layout.headings.begin();
+  for (const auto& key : stated.empty() ? column.known_as : std::vector{heading_key(stated)}) {
+    if (const auto found = std::ranges::find(layout.keys, key); found != layout.keys.end()) {
+      return found - layout.keys.begin();
     }
   }
   return std::nullopt;
 }
 
-Layout layout_at(const Record& record, char separator, const ReadOptions& options) {
-  Layout layout{.separator = separator, .heading_row = record.row, .headings = record.cells};
-  std::vector<std::string> keys;
-  std::ranges::transform(record.cells, std::back_inserter(keys), key_of);
-  for (const Column& column : columns()) layout.*column.index = find_column(keys, column, options);
+bool is_split_by_clerk(const Mapping& mapping) {
+  return !mapping.draw_column.empty() || !mapping.repay_column.empty();
+}
+
+// Unless the clerk says so, it takes both columns: a lone "Repayment" may well hold dates.
+void choose_between_shapes(Layout& layout) {
+  const Mapping& mapping = layout.mapping;
+  const bool is_joined = (layout.operation && layout.amount) || !mapping.amount_column.empty() ||
+                         !mapping.operation_column.empty();
+  if (is_split_by_clerk(mapping) || (!is_joined && layout.draws && layout.repayments)) {
+    layout.operation = layout.amount = std::nullopt;
+  } else {
+    layout.draws = layout.repayments = std::nullopt;
+  }
+}
+
+Layout layout_at(const Record& record, const ReadOptions& options) {
+  Layout layout{.heading_row = record.row, .headings = record.cells, .mapping = options.mapping};
+  std::ranges::transform(record.cells, std::back_inserter(layout.keys), heading_key);
+  while (!layout.keys.empty() && layout.keys.back().empty()) layout.keys.pop_back();
+  const auto known =
+      std::ranges::find(options.known_layouts, layout.keys, &KnownLayout::heading_keys);
+  layout.is_remembered = options.mapping == Mapping{} && known != options.known_layouts.end();
+  if (layout.is_remembered) layout.mapping = known->mapping;
+  for (const Column& column : columns()) layout.*column.index = find_column(layout, column);
+  choose_between_shapes(layout);
   return layout;
 }
-
-// Columns found, then cells without a digit, which tell headings from titles and from data.
-std::pair<size_t, size_t> likeness(const Layout& layout) {
-  const auto is_found = [&](const Column& column) { return (layout.*column.index).has_value(); };
-  const auto is_wordy = [](const std::string& cell) {
-    return !cell.empty() && std::ranges::none_of(cell, absl::ascii_isdigit);
-  };
-  return {std::ranges::count_if(columns(), is_found),
-          std::ranges::count_if(layout.headings, is_wordy)};
-}
-
-bool is_complete(const Layout& layout) { return likeness(layout).first == columns().size(); }
 
 std::string list_headings(const Layout& layout) {
   std::vector<std::string> listed;
@@ -84,47 +107,93 @@ std::string list_headings(const Layout& layout) {
   return fmt::format("The headings found are {}.", fmt::join(listed, ", "));
 }
 
+auto unclear(std::string why) { return fail("columns_unclear", std::move(why)); }
+
+Result<> check_none_is_missing(const Layout& layout) {
+  const bool is_split = layout.draws || layout.repayments || is_split_by_clerk(layout.mapping);
+  std::vector<std::string> missing;
+  for (const Column& column : columns()) {
+    if (layout.*column.index) continue;
+    const std::string& stated = layout.mapping.*column.stated;
+    const bool is_joint = column.index == &Layout::operation || column.index == &Layout::amount;
+    if (is_joint && is_split) {
+      if (stated.empty()) continue;
+      return unclear(
+          "state either the operation and amount columns, or those of draws and "
+          "repayments, but not both");
+    }
+    if (!stated.empty()) {
+      missing.push_back(quoted(stated));
+    } else if (is_joint || column.index == &Layout::reference) {
+      missing.emplace_back(column.name);
+    }
+  }
+  if (missing.empty()) return {};
+  return unclear(fmt::format(
+      "no column is headed {}. {} State which holds the reference, the operation and the amount, "
+      "or which holds draws and which repayments",
+      fmt::join(missing, " or "), list_headings(layout)));
+}
+
 }  // namespace
 
-Layout find_layout(std::string_view text, const ReadOptions& options) {
+// Columns found count first. Then cells without a digit, which tell headings from titles and data.
+bool Layout::is_likelier_than(const Layout& other) const {
+  const auto likeness = [](const Layout& layout) {
+    const auto is_found = [&](const Column& column) { return (layout.*column.index).has_value(); };
+    const auto is_wordy = [](const std::string& cell) {
+      return !cell.empty() && std::ranges::none_of(cell, absl::ascii_isdigit);
+    };
+    return std::tuple(layout.is_complete(), std::ranges::count_if(columns(), is_found),
+                      std::ranges::count_if(layout.headings, is_wordy));
+  };
+  return likeness(*this) > likeness(other);
+}
+
+Result<Layout> find_layout(const Records& records, const ReadOptions& options) {
   Layout best;
-  for (const char separator : {',', ';', '\t', '|'}) {
-    read_records(text, separator, [&](const Record& record) {
-      Layout candidate = layout_at(record, separator, options);
-      if (!record.misquoted && likeness(candidate) > likeness(best)) best = std::move(candidate);
-      return !is_complete(best) && record.row <= kMaxTitleRows;
-    });
-    if (is_complete(best)) break;
-  }
+  PLEDGER_TRY(records([&](const Record& record) {
+    Layout candidate = layout_at(record, options);
+    if (!record.misquoted && candidate.is_likelier_than(best)) best = std::move(candidate);
+    return !best.is_complete() && record.row <= kMaxTitleRows;
+  }));
   return best;
 }
 
-Result<> check(const Layout& layout, const ReadOptions& options) {
-  std::vector<std::string> missing;
+Result<> check(const Layout& layout) {
+  PLEDGER_TRY(check_none_is_missing(layout));
+  std::set<size_t> taken;
   for (const Column& column : columns()) {
-    const std::string& stated = options.*column.stated;
     const std::optional<size_t> index = layout.*column.index;
-    if (!index) {
-      missing.push_back(stated.empty() ? std::string(column.name) : quoted(stated));
-      continue;
-    }
+    if (!index) continue;
     const std::string& heading = layout.headings[*index];
-    if (std::ranges::count(layout.headings, key_of(heading), key_of) > 1) {
-      return fail("columns_unclear", fmt::format("two columns are headed {}: rename the one that "
-                                                 "is not the {}",
-                                                 quoted(heading), column.name));
+    const auto namesakes = layout.mapping.*column.stated == heading
+                               ? std::ranges::count(layout.headings, heading)
+                               : std::ranges::count(layout.keys, heading_key(heading));
+    if (namesakes > 1) {
+      return unclear(fmt::format("two columns are headed {}: rename the one that is not the {}",
+                                 quoted(heading), column.name));
+    }
+    if (!taken.insert(*index).second) {
+      return unclear(
+          fmt::format("the column {} cannot hold the {} as well", quoted(heading), column.name));
     }
   }
-  if (!missing.empty()) {
-    return fail("columns_unclear",
-                fmt::format("no column is headed {}. {} State which holds the reference, the "
-                            "operation and the amount",
-                            fmt::join(missing, " or "), list_headings(layout)));
-  }
-  if (layout.reference == layout.operation || layout.reference == layout.amount ||
-      layout.operation == layout.amount) {
-    return fail("columns_unclear",
-                "the reference, the operation and the amount need a column each");
+  return {};
+}
+
+Result<> check_amount_has_no_rival(const Layout& layout) {
+  if (!layout.amount || !layout.mapping.amount_column.empty()) return {};
+  for (size_t column = 0; column < layout.keys.size(); ++column) {
+    const std::string& key = layout.keys[column];
+    const bool is_rival = std::ranges::count(amount_headings(), key) > 0 ||
+                          (key.find("amount") != key.npos && key.find("usd") != key.npos) ||
+                          key == "netamount" || key == "grossamount";
+    if (is_rival && layout.ignores(column)) {
+      return unclear(fmt::format("both {} and {} could be the amounts: state which column is",
+                                 quoted(layout.headings[*layout.amount]),
+                                 quoted(layout.headings[column])));
+    }
   }
   return {};
 }

@@ -1,25 +1,45 @@
-// Finding the table in a file: its separator, its row of headings and its three columns.
+// Finding the table in a file: its row of headings, and what each column holds.
 #pragma once
 
-#include <vector>
-
 #include "sheets/options.h"
+#include "sheets/record.h"
 
 namespace pledger::sheets {
 
 struct Layout {
-  char separator = ',';
   size_t heading_row = 0;
   std::vector<std::string> headings;
+  std::vector<std::string> keys;  // The headings, as they are compared.
+  Mapping mapping;
+  bool is_remembered = false;  // The mapping is that of a known layout.
   std::optional<size_t> reference;
+  std::optional<size_t> counterparty;
+  // A complete layout has either these two,
   std::optional<size_t> operation;
   std::optional<size_t> amount;
+  // or one or both of these.
+  std::optional<size_t> draws;
+  std::optional<size_t> repayments;
+
+  bool is_complete() const { return reference && ((operation && amount) || draws || repayments); }
+  bool holds_amounts(size_t column) const {
+    return column == amount || column == draws || column == repayments;
+  }
+  bool ignores(size_t column) const {
+    return column != reference && column != counterparty && column != operation &&
+           !holds_amounts(column);
+  }
+  // Whether its row looks more like a row of headings than the other's does.
+  bool is_likelier_than(const Layout& other) const;
 };
 
-// The first row that names all three columns, or else the one most like a row of headings.
-Layout find_layout(std::string_view text, const ReadOptions& options);
+// The first row that names all the columns needed, or else the one most like a row of headings.
+Result<Layout> find_layout(const Records& records, const ReadOptions& options);
 
 // Names the columns that are missing or doubled, and lists the headings found.
-Result<> check(const Layout& layout, const ReadOptions& options);
+Result<> check(const Layout& layout);
+
+// Fails if a second column could as well be the amounts, and the clerk has not said which is.
+Result<> check_amount_has_no_rival(const Layout& layout);
 
 }  // namespace pledger::sheets

@@ -1,12 +1,16 @@
 #include "sheets/lines.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
-#include "sheets/csv.h"
 #include "sheets/damage.h"
+#include "sheets/qualifiers.h"
 #include "sheets/text.h"
+#include "sheets/totals.h"
+#include "sheets/units.h"
 
 namespace pledger::sheets {
 namespace {
@@ -18,25 +22,22 @@ constexpr std::string_view kTooWide =
     "there are more cells than headings: put a cell that holds the separator in quotes";
 constexpr std::string_view kSplit =
     "the amount seems to be split at a comma: put it in quotes, or give it two decimals";
-
-bool is_blank(const std::string& cell) { return cell.empty() || fold(cell).empty(); }
-
-std::string cell_at(const std::vector<std::string>& cells, size_t index) {
-  return index < cells.size() ? cells[index] : "";
-}
+constexpr std::string_view kHidden = "the row is hidden: show it, or delete it";
+constexpr std::string_view kStruckOut = "the row is struck out: delete it, or clear the format";
+constexpr std::string_view kTwoAmounts =
+    "it has both a draw and a repayment: give each a row of its own";
 
 // Tells an amount that an unquoted comma cut in two from one that has a number beside it.
 class SplitFinder {
  public:
-  explicit SplitFinder(const Layout& layout) : layout_(layout), next_(*layout.amount + 1) {}
+  SplitFinder(const Layout& layout, size_t amount) : layout_(layout), amount_(amount) {}
 
   void look_at(const Record& record, size_t line_index) {
-    if (layout_.separator != ',' || next_ >= record.cells.size()) return;
-    const std::string& next = record.cells[next_];
-    if (!looks_split(record.cells[*layout_.amount], next)) {
+    const size_t column = amount_ + 1;
+    const std::string_view next = record.cell(column);
+    if (!looks_split(record.cell(amount_), next)) {
       next_holds_numbers_ |= std::ranges::any_of(next, absl::ascii_isdigit);
-    } else if (record.cells.size() > layout_.headings.size() ||
-               cell_at(layout_.headings, next_).empty()) {
+    } else if (record.cells.size() > layout_.headings.size() || layout_.headings[column].empty()) {
       certain_.push_back(line_index);
     } else if (next.size() >= 3) {
       possible_.push_back(line_index);
@@ -51,43 +52,149 @@ class SplitFinder {
 
  private:
   const Layout& layout_;
-  size_t next_;
+  size_t amount_;
   bool next_holds_numbers_ = false;
   std::vector<size_t> certain_;
   std::vector<size_t> possible_;
 };
 
-std::string_view flaw_in(const Record& record, const Layout& layout) {
-  if (record.misquoted) return kMisquoted;
-  const size_t named = std::min(record.cells.size(), layout.headings.size());
-  return std::all_of(record.cells.begin() + named, record.cells.end(), is_blank) ? "" : kTooWide;
+// Reports fill the column that a row does not use with a zero or a dash.
+bool is_nil(std::string_view amount) {
+  const std::string text = fold(amount);
+  return text.find_first_not_of("0.,-$ ") == text.npos || text == "–" || text == "—";
 }
 
-// A remark in another column does not make a row a request.
-bool is_empty(const Line& line) {
-  return line.flaw.empty() && is_blank(line.reference) && is_blank(line.operation) &&
-         is_blank(line.amount);
-}
+class LineReader {
+ public:
+  LineReader(const Layout& layout, char separator)
+      : layout_(layout), separator_(separator), qualifiers_(layout) {
+    for (const std::optional<size_t> column : {layout.amount, layout.draws, layout.repayments}) {
+      if (column && separator == ',') splits_.emplace_back(layout, *column);
+    }
+  }
+
+  void read(const Record& record) {
+    if (record.row < layout_.heading_row) return read_note(record);
+    if (record.row == layout_.heading_row) return read_headings(record);
+    if (repeats_headings(record)) return;
+    Line line = line_of(record);
+    if (line.flaw.empty() && is_blank(line.reference) && is_blank(line.operation) &&
+        is_blank(line.amount)) {
+      return read_note(record);  // A remark in another column does not make a row a request.
+    }
+    if (line.flaw.empty()) line.flaw = flaw_in_look(record);
+    if (line.flaw.empty()) line.flaw = qualifiers_.objection_to(record, line.operation);
+    for (SplitFinder& splits : splits_) splits.look_at(record, lines_.size());
+    lines_.push_back(std::move(line));
+  }
+
+  size_t count() const { return lines_.size(); }
+
+  std::vector<Line> finish() && {
+    for (const SplitFinder& splits : splits_) splits.mark(lines_);
+    return std::move(lines_);
+  }
+
+ private:
+  void object_to_unit(const Record& record, std::string_view cell, std::string_view unit) {
+    lines_.push_back({.number = static_cast<uint32_t>(record.row),
+                      .flaw = fmt::format("{} says that the amounts are {}: the pool takes only "
+                                          "plain dollars",
+                                          quoted(cell), unit)});
+  }
+
+  void read_note(const Record& record) {
+    for (const std::string& cell : record.cells) {
+      if (const auto unit = unit_in_note(cell)) return object_to_unit(record, cell, *unit);
+    }
+  }
+
+  void read_headings(const Record& record) {
+    for (size_t column = 0; column < record.cells.size(); ++column) {
+      const std::string& cell = record.cells[column];
+      const auto unit = layout_.holds_amounts(column) ? unit_in_heading(cell) : std::nullopt;
+      if (unit) return object_to_unit(record, cell, *unit);
+    }
+  }
+
+  // A report prints them again on each page.
+  bool repeats_headings(const Record& record) const {
+    for (size_t column = 0; column < layout_.keys.size(); ++column) {
+      if (fold(record.cell(column)) != fold(layout_.headings[column])) return false;
+    }
+    return true;
+  }
+
+  Line line_of(const Record& record) const {
+    Line line{.number = static_cast<uint32_t>(record.row),
+              .reference = std::string(record.cell(layout_.reference)),
+              .operation = std::string(record.cell(layout_.operation)),
+              .counterparty = std::string(record.cell(layout_.counterparty)),
+              .flaw = std::string(flaw_in_cells(record))};
+    std::optional<size_t> amount = layout_.amount;
+    if (!amount) {
+      const bool is_draw = !is_nil(record.cell(layout_.draws));
+      const bool is_repayment = !is_nil(record.cell(layout_.repayments));
+      if (is_draw && is_repayment && line.flaw.empty()) line.flaw = kTwoAmounts;
+      if (!is_draw && !is_repayment && is_blank(line.reference)) return line;
+      amount = is_repayment ? layout_.repayments : layout_.draws;
+      line.operation = is_repayment ? "repay" : "draw";
+    }
+    line.amount = record.cell(amount);
+    line.amount_is_number = record.look(amount).is_number;
+    for (size_t column = 0; column < record.cells.size(); ++column) {
+      line.has_label_of_total |=
+          layout_.ignores(column) && is_label_of_a_total(record.cell(column));
+    }
+    return line;
+  }
+
+  std::string_view flaw_in_cells(const Record& record) const {
+    if (separator_ == 0) return "";  // A workbook's cells cannot run into each other.
+    const size_t named = std::min(record.cells.size(), layout_.headings.size());
+    if (record.misquoted || (record.has_stray_quote && named < layout_.keys.size()) ||
+        std::ranges::any_of(record.cells, std::bind_front(&LineReader::holds_a_row, this))) {
+      return kMisquoted;
+    }
+    return std::all_of(record.cells.begin() + named, record.cells.end(), is_blank) ? "" : kTooWide;
+  }
+
+  // Two stray quotes, such as ditto marks, make one valid cell of all the text between them.
+  bool holds_a_row(const std::string& cell) const {
+    if (cell.find('\n') == cell.npos) return false;
+    const size_t separators = std::ranges::count(cell, separator_);
+    if (separators + 1 < layout_.keys.size()) return false;
+    const std::vector<std::string> pieces =
+        absl::StrSplit(cell, absl::ByAnyChar(std::string{separator_, '\n'}));
+    return std::ranges::any_of(
+        pieces, [](std::string_view piece) { return bare_number(piece).has_value(); });
+  }
+
+  std::string_view flaw_in_look(const Record& record) const {
+    if (record.is_hidden) return kHidden;
+    for (size_t column = 0; column < record.looks.size(); ++column) {
+      if (!layout_.ignores(column) && record.looks[column].is_struck_out) return kStruckOut;
+    }
+    return "";
+  }
+
+  const Layout& layout_;
+  char separator_;
+  Qualifiers qualifiers_;
+  std::vector<SplitFinder> splits_;
+  std::vector<Line> lines_;
+};
 
 }  // namespace
 
-std::vector<Line> read_lines(std::string_view text, const Layout& layout, size_t max_rows) {
-  std::vector<Line> lines;
-  SplitFinder splits(layout);
-  read_records(text, layout.separator, [&](const Record& record) {
-    if (record.row <= layout.heading_row) return true;
-    Line line{.number = static_cast<uint32_t>(record.row),
-              .reference = cell_at(record.cells, *layout.reference),
-              .operation = cell_at(record.cells, *layout.operation),
-              .amount = cell_at(record.cells, *layout.amount),
-              .flaw = flaw_in(record, layout)};
-    if (is_empty(line)) return true;
-    splits.look_at(record, lines.size());
-    lines.push_back(std::move(line));
-    return lines.size() <= max_rows;
-  });
-  splits.mark(lines);
-  return lines;
+Result<std::vector<Line>> read_lines(const Records& records, const Layout& layout, char separator,
+                                     size_t max_rows) {
+  LineReader reader(layout, separator);
+  PLEDGER_TRY(records([&](const Record& record) {
+    reader.read(record);
+    return reader.count() <= max_rows;
+  }));
+  return std::move(reader).finish();
 }
 
 }  // namespace pledger::sheets

@@ -10,10 +10,16 @@ struct Line {
   std::string reference;
   std::string operation;
   std::string amount;
-  std::string_view flaw;  // Why the cells may not be the ones that the clerk meant.
+  std::string counterparty;
+  bool amount_is_number = false;  // As opposed to text, whose number format must be worked out.
+  bool has_label_of_total = false;
+  std::string flaw;  // Why these cells may not be the request that they seem to be.
 };
 
-// Skips empty rows, and stops after one more than `max_rows`.
-std::vector<Line> read_lines(std::string_view text, const Layout& layout, size_t max_rows);
+// Skips empty rows and repeated headings, and stops after one more than `max_rows`. A title,
+// heading or footnote that puts the amounts in another unit becomes a line with that flaw.
+// `separator` is 0 for a workbook.
+Result<std::vector<Line>> read_lines(const Records& records, const Layout& layout, char separator,
+                                     size_t max_rows);
 
 }  // namespace pledger::sheets

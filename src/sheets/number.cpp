@@ -41,8 +41,10 @@ std::optional<NumberFormat> number_format_named(std::string_view name) {
 
 Result<std::string> bare_number(std::string_view cell) {
   static const RE2 kDollars(R"((?:usd|us\$|\$)? *([\d.,' ]*\d) *(?:usd|us\$|\$)?)");
-  static const RE2 kSigned(R"([^\d]*[-+−(].*\d.*|.*\d *-)");
+  static const RE2 kSigned(R"([^\d]*[-+−–(▲△].*\d.*|.*\d *-)");
   static const RE2 kRounded(R"([\d.,]+e[-+]?\d+)");
+  static const RE2 kMarked(R"((?:cr|dr)\b.*\d.*|.*\d *(?:cr|dr|c|d)\.?)");
+  static const RE2 kScaled(R"(.*\d *(?:k|m|mm|mn|mio\.?|bn|%))");
   static const RE2 kForeign(R"([^\d#]{1,4}[\d.,' ]*\d|\d[\d.,' ]*[^\d]{1,4})");
   const std::string text = absl::StrReplaceAll(fold(cell), {{"’", "'"}});
   if (std::string number; RE2::FullMatch(text, kDollars, &number)) return number;
@@ -53,6 +55,10 @@ Result<std::string> bare_number(std::string_view cell) {
   if (RE2::FullMatch(text, kSigned)) {
     return unreadable("has a sign: amounts are positive, and the operation gives the direction");
   }
+  if (RE2::FullMatch(text, kMarked)) {
+    return unreadable("has a debit or credit mark: the operation alone gives the direction");
+  }
+  if (RE2::FullMatch(text, kScaled)) return unreadable("is abbreviated: write all its digits");
   if (RE2::FullMatch(text, kForeign)) {
     return unreadable("is not in dollars, the pool's only currency");
   }

@@ -1,37 +1,63 @@
+// What a clerk may state about a file. Whatever is left empty is worked out from the file.
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 #include <string>
 
+#include "contracts/pool/rules/request.h"
 #include "sheets/number.h"
 
 namespace pledger::sheets {
 
-// What a clerk may state about a file. Whatever is left empty is worked out from the file.
-struct ReadOptions {
-  std::string encoding;
-  std::optional<NumberFormat> number_format;
+// Which columns and words mean what.
+struct Mapping {
   std::string reference_column;
   std::string operation_column;
   std::string amount_column;
+  std::string counterparty_column;
+  std::string draw_column;  // These two stand in for the operation and the amount.
+  std::string repay_column;
   std::string draw_word;
   std::string repay_word;
+  bool operator==(const Mapping&) const = default;
 };
 
-// The options that are free text, by their names in the API. The command line has - for _.
-struct TextOption {
+// A mapping that a clerk used before, and the headings that it was for. The number format and the
+// encoding are never remembered, since two files with the same headings may differ in them.
+struct KnownLayout {
+  std::vector<std::string> heading_keys;
+  Mapping mapping;
+};
+
+struct ReadOptions {
+  std::string encoding;
+  std::string sheet;
+  std::optional<NumberFormat> number_format;
+  Mapping mapping;
+  // One is used if `mapping` is empty and the file has exactly its headings.
+  std::vector<KnownLayout> known_layouts;
+  // Sets a request's counterparty from its name, and checks that the party may make the request.
+  // It is empty where the members are not known, as in a preview without a wallet.
+  std::function<Result<>(pool::Request&, std::string_view name)> address;
+};
+
+// The parts of a mapping, by their names in the API. The command line has - for _.
+struct MappingOption {
   const char* name;
-  std::string ReadOptions::* value;
+  std::string Mapping::* value;
   const char* help;
 };
-inline constexpr std::array<TextOption, 6> kTextOptions = {{
-    {"encoding", &ReadOptions::encoding, "The file's encoding, such as windows-1252"},
-    {"reference_column", &ReadOptions::reference_column, "The heading of the references"},
-    {"operation_column", &ReadOptions::operation_column, "The heading of the operations"},
-    {"amount_column", &ReadOptions::amount_column, "The heading of the amounts"},
-    {"draw_word", &ReadOptions::draw_word, "The file's word for a draw"},
-    {"repay_word", &ReadOptions::repay_word, "The file's word for a repayment"},
+inline constexpr std::array<MappingOption, 8> kMappingOptions = {{
+    {"reference_column", &Mapping::reference_column, "The heading of the references"},
+    {"operation_column", &Mapping::operation_column, "The heading of the operations"},
+    {"amount_column", &Mapping::amount_column, "The heading of the amounts"},
+    {"counterparty_column", &Mapping::counterparty_column, "The heading of the members' names"},
+    {"draw_column", &Mapping::draw_column, "The heading of a column with only draws' amounts"},
+    {"repay_column", &Mapping::repay_column, "The same for repayments"},
+    {"draw_word", &Mapping::draw_word, "The file's word for a draw"},
+    {"repay_word", &Mapping::repay_word, "The file's word for a repayment"},
 }};
 
 }  // namespace pledger::sheets

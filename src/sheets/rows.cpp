@@ -6,11 +6,14 @@
 
 #include "sheets/damage.h"
 #include "sheets/text.h"
+#include "sheets/totals.h"
 
 namespace pledger::sheets {
 namespace {
 
 using pool::Operation;
+
+constexpr std::string_view kIsTotal = "it is a total or a balance, not a request: delete the row";
 
 struct Evidence {
   size_t only_point = 0;
@@ -26,7 +29,8 @@ Evidence weigh(const std::vector<Line>& lines, const std::vector<Result<std::str
   Evidence evidence;
   for (size_t index = 0; index < lines.size(); ++index) {
     const Result<std::string>& number = numbers[index];
-    if (!lines[index].flaw.empty() || !number || !has_separator(*number)) continue;
+    if (!lines[index].flaw.empty() || lines[index].amount_is_number) continue;
+    if (!number || !has_separator(*number)) continue;
     const bool point = fits(*number, NumberFormat::decimal_point);
     const bool comma = fits(*number, NumberFormat::decimal_comma);
     evidence.only_point += point && !comma;
@@ -45,10 +49,11 @@ Error unclear_format(const Line& line) {
 
 class RowReader {
  public:
-  RowReader(const ReadOptions& options, NumberFormat format) {
+  RowReader(const Mapping& mapping, const ReadOptions& options, NumberFormat format)
+      : options_(options) {
     sheet_.number_format = format;
-    if (!options.draw_word.empty()) words_[fold(options.draw_word)] = Operation::draw;
-    if (!options.repay_word.empty()) words_[fold(options.repay_word)] = Operation::repay;
+    if (!mapping.draw_word.empty()) words_[fold(mapping.draw_word)] = Operation::draw;
+    if (!mapping.repay_word.empty()) words_[fold(mapping.repay_word)] = Operation::repay;
   }
 
   void read(const Line& line, const Result<std::string>& number) {
@@ -77,17 +82,38 @@ class RowReader {
   }
 
   void read_cells(const Line& line, const Result<std::string>& number) {
+    if (is_label_of_a_total(line.reference) || is_label_of_a_total(line.operation)) {
+      problems_.emplace_back(kIsTotal);
+      return;
+    }
     const auto ref = read_reference(line.reference);
     const auto operation = read_operation(line.operation);
-    const auto amount = number.and_then(
-        [&](const std::string& bare) { return read_amount(bare, sheet_.number_format); });
+    const auto format = line.amount_is_number ? NumberFormat::decimal_point : sheet_.number_format;
+    const auto amount =
+        number.and_then([&](const std::string& bare) { return read_amount(bare, format); });
     if (!amount) complain("amount", line.amount, amount.error().message);
     if (!ref || !operation) return;
-    const auto [first, is_new] = rows_of_.try_emplace(std::pair(*operation, *ref), line.number);
+    const auto [first, is_new] =
+        rows_of_.try_emplace(std::pair(*operation, notes::plain_ref(*ref)), line.number);
     if (!is_new) {
       complain("reference", line.reference, fmt::format("repeats row {}", first->second));
     }
-    if (problems_.empty()) add({line.number, {*operation, *ref, *amount}});
+    if (!problems_.empty()) return;
+    pool::Request request{*operation, *ref, *amount};
+    if (pool::has_counterparty(*operation)) address(request, line.counterparty);
+    if (problems_.empty()) add(line, std::move(request));
+  }
+
+  void address(pool::Request& request, const std::string& name) {
+    if (is_blank(name)) {
+      problems_.push_back(
+          fmt::format("the operation {} needs a member's name, in a column headed "
+                      "Counterparty",
+                      to_string(request.operation)));
+    } else if (const auto done = options_.address ? options_.address(request, name) : Result<>();
+               !done) {
+      complain("counterparty", name, fmt::format("is refused ({})", done.error().message));
+    }
   }
 
   std::optional<std::string> read_reference(const std::string& cell) {
@@ -102,26 +128,31 @@ class RowReader {
   }
 
   std::optional<Operation> read_operation(const std::string& cell) {
-    if (const auto found = words_.find(fold(cell)); found != words_.end()) return found->second;
-    complain("operation", cell, "is not the word for a draw or a repayment");
+    const std::string word = fold(cell);
+    if (const auto found = words_.find(word); found != words_.end()) return found->second;
+    if (const auto operation = pool::parse_operation(word)) return *operation;
+    complain("operation", cell, "is not the word for a draw, a repayment or another operation");
     return std::nullopt;
   }
 
-  void add(Row row) {
-    Sum& sum = row.request.operation == Operation::draw ? sheet_.draws : sheet_.repayments;
-    if (!notes::in_range(sum.total + row.request.amount)) {
+  void add(const Line& line, pool::Request request) {
+    const auto sum = std::ranges::find(sheet_.sums, request.operation, &Sum::operation);
+    if (sum != sheet_.sums.end() && !notes::in_range(sum->total + request.amount)) {
       problems_.emplace_back("the amount takes the file's total past the largest amount there is");
-      return;
+    } else if (totals_.is_total(request, line.has_label_of_total)) {
+      problems_.emplace_back(kIsTotal);
+    } else {
+      add_to(sheet_.sums, request);
+      sheet_.rows.push_back({line.number, std::move(request)});
     }
-    ++sum.count;
-    sum.total += row.request.amount;
-    sheet_.rows.push_back(std::move(row));
   }
 
-  absl::flat_hash_map<std::string, Operation> words_ = {
-      {"draw", Operation::draw},      {"drawdown", Operation::draw},
-      {"draw down", Operation::draw}, {"draw-down", Operation::draw},
-      {"repay", Operation::repay},    {"repayment", Operation::repay}};
+  const ReadOptions& options_;
+  absl::flat_hash_map<std::string, Operation> words_ = {{"drawdown", Operation::draw},
+                                                        {"draw down", Operation::draw},
+                                                        {"draw-down", Operation::draw},
+                                                        {"repayment", Operation::repay}};
+  TotalFinder totals_;
   absl::flat_hash_map<std::pair<Operation, std::string>, uint32_t> rows_of_;
   std::vector<std::string> problems_;
   std::vector<BadRow> bad_rows_;
@@ -130,7 +161,8 @@ class RowReader {
 
 }  // namespace
 
-tl::expected<Sheet, Refusal> read_rows(const std::vector<Line>& lines, const ReadOptions& options) {
+tl::expected<Sheet, Refusal> read_rows(const std::vector<Line>& lines, const Mapping& mapping,
+                                       const ReadOptions& options) {
   std::vector<Result<std::string>> numbers;
   numbers.reserve(lines.size());
   for (const Line& line : lines) numbers.push_back(bare_number(line.amount));
@@ -145,10 +177,10 @@ tl::expected<Sheet, Refusal> read_rows(const std::vector<Line>& lines, const Rea
     unsettled = unclear_format(lines[*evidence.first_ambiguous]);
   }
 
-  RowReader reader(options, options.number_format.value_or(likelier));
+  RowReader reader(mapping, options, options.number_format.value_or(likelier));
   for (size_t index = 0; index < lines.size(); ++index) {
     // Until the format is stated, such a cell is neither right nor wrong.
-    const bool in_doubt = unsettled && numbers[index] &&
+    const bool in_doubt = unsettled && numbers[index] && !lines[index].amount_is_number &&
                           fits(*numbers[index], NumberFormat::decimal_comma) &&
                           has_separator(*numbers[index]);
     reader.read(lines[index], in_doubt ? "1" : numbers[index]);

@@ -4,41 +4,132 @@
 
 #include <nlohmann/json.hpp>
 
+#include "sheets/csv.h"
 #include "sheets/doubt.h"
 #include "sheets/rows.h"
 #include "sheets/text.h"
+#include "sheets/xlsx/workbook.h"
 
 namespace pledger::sheets {
 namespace {
 
-Result<Text> read_text(ByteView file, const ReadOptions& options) {
-  PLEDGER_TRY(check_size(file.size()));
-  if (file.empty()) return fail("no_rows", "the file is empty");
-  if (as_text(file).starts_with("PK\x03\x04") || as_text(file).starts_with("\xD0\xCF\x11\xE0")) {
-    return fail("unreadable_text", "this is a workbook: save the sheet as CSV UTF-8");
+constexpr size_t kMaxListedHeadings = 100;
+constexpr size_t kMaxListedHeadingBytes = 200;
+
+// The part of a file that holds its requests.
+struct Table {
+  Records records;
+  Layout layout;
+  char separator = 0;
+  std::string encoding;
+  std::string name;
+};
+
+Result<Table> find_in_text(ByteView file, const ReadOptions& options) {
+  auto decoded = decode_text(file, options.encoding);
+  PLEDGER_TRY(decoded);
+  const auto text = std::make_shared<const Text>(std::move(*decoded));
+  Table best;
+  for (const char separator : {',', ';', '\t', '|'}) {
+    const Records records = [text, separator](const TakeRecord& take) {
+      read_records(text->utf8, separator, take);
+      return Result<>();
+    };
+    Layout layout = find_layout(records, options).value();
+    if (layout.is_likelier_than(best.layout)) {
+      best = {records, std::move(layout), separator, text->encoding};
+    }
+    if (best.layout.is_complete()) break;
   }
-  return decode_text(file, options.encoding);
+  return best;
 }
 
-tl::expected<Sheet, Refusal> read_table(const Text& text, const Layout& layout,
-                                        const ReadOptions& options) {
+Result<Table> find_in_workbook(ByteView file, const ReadOptions& options) {
+  const auto tabs = xlsx::open_workbook(file);
+  PLEDGER_TRY(tabs);
+  Table best;
+  for (const auto& [name, records] : *tabs) {
+    if (!options.sheet.empty() && fold(name) != fold(options.sheet)) continue;
+    auto layout = find_layout(records, options);
+    PLEDGER_TRY(layout);
+    if (layout->is_complete() && best.layout.is_complete()) {
+      return fail("sheet_unclear", fmt::format("both the sheets {} and {} have requests: state "
+                                               "which to read",
+                                               sheets::quoted(best.name), sheets::quoted(name)));
+    }
+    if (!best.records || layout->is_likelier_than(best.layout)) {
+      best = {.records = records, .layout = std::move(*layout), .name = name};
+    }
+  }
+  if (best.records) return best;
+  return fail("sheet_unclear",
+              "the workbook has no visible sheet named " + sheets::quoted(options.sheet));
+}
+
+Result<Table> find_table(ByteView file, const ReadOptions& options) {
+  PLEDGER_TRY(check_size(file.size()));
+  if (file.empty()) return fail("no_rows", "the file is empty");
+  if (as_text(file).starts_with("\xD0\xCF\x11\xE0")) {
+    return fail("unreadable_workbook",
+                "this workbook is in the old .xls format or has a password: save it as a plain "
+                ".xlsx, or as CSV UTF-8");
+  }
+  return as_text(file).starts_with("PK\x03\x04") ? find_in_workbook(file, options)
+                                                 : find_in_text(file, options);
+}
+
+std::vector<std::string> list_headings(const Layout& layout, bool only_ignored) {
+  std::vector<std::string> listed;
+  for (size_t column = 0; column < layout.keys.size(); ++column) {
+    const std::string& heading = layout.headings[column];
+    if (listed.size() == kMaxListedHeadings) break;
+    if (is_blank(heading) || (only_ignored && !layout.ignores(column))) continue;
+    listed.push_back(heading.size() <= kMaxListedHeadingBytes ? heading : sheets::quoted(heading));
+  }
+  return listed;
+}
+
+tl::expected<Sheet, Refusal> read_table(const Table& table, const ReadOptions& options) {
   const auto refuse = [](Error error) { return tl::unexpected(Refusal{std::move(error)}); };
-  if (const Result<> found = check(layout, options); !found) return refuse(found.error());
-  const std::vector<Line> lines = read_lines(text.utf8, layout, kMaxRows);
-  if (lines.empty()) return refuse({"no_rows", "there are no rows under the headings"});
-  if (lines.size() > kMaxRows) {
+  const Layout& layout = table.layout;
+  if (const Result<> found = check(layout); !found) return refuse(found.error());
+  const auto lines = read_lines(table.records, layout, table.separator, kMaxRows);
+  if (!lines) return refuse(lines.error());
+  if (lines->empty()) return refuse({"no_rows", "there are no rows under the headings"});
+  if (lines->size() > kMaxRows) {
     return refuse({"too_large", fmt::format("the file has over {} rows: split it", kMaxRows)});
   }
-  auto sheet = read_rows(lines, options);
-  if (sheet && options.encoding.empty()) sheet->ref_to_check = ref_in_doubt(lines, text.encoding);
+  auto sheet = read_rows(*lines, layout.mapping, options);
+  if (const Result<> alone = check_amount_has_no_rival(layout); !alone) {
+    // What is wrong with the likelier column's rows helps the clerk to choose.
+    if (sheet) return refuse(alone.error());
+    sheet.error().error = alone.error();
+  }
+  if (!sheet) return sheet;
+  if (options.encoding.empty() && !table.encoding.empty()) {
+    sheet->ref_to_check = ref_in_doubt(*lines, table.encoding);
+  }
+  sheet->encoding = table.encoding;
+  sheet->name = table.name;
+  sheet->layout = {layout.keys, layout.mapping};
+  sheet->is_remembered = layout.is_remembered;
+  sheet->ignored_columns = list_headings(layout, true);
   return sheet;
 }
 
-nlohmann::json json_of(const Sum& sum) {
-  return {{"count", sum.count}, {"total", to_string(sum.total)}};
+std::string plural_of(pool::Operation operation) {
+  const std::string name(to_string(operation));
+  return name + (name.ends_with("pay") ? "ments" : "s");
 }
 
 }  // namespace
+
+void add_to(std::vector<Sum>& sums, const pool::Request& request) {
+  const auto found = std::ranges::find(sums, request.operation, &Sum::operation);
+  Sum& sum = found != sums.end() ? *found : sums.emplace_back(Sum{request.operation});
+  ++sum.count;
+  sum.total += request.amount;
+}
 
 Result<> check_size(size_t file_bytes) {
   if (file_bytes <= kMaxFileBytes) return {};
@@ -46,15 +137,10 @@ Result<> check_size(size_t file_bytes) {
 }
 
 tl::expected<Sheet, Refusal> read_sheet(ByteView file, const ReadOptions& options) {
-  const Result<Text> text = read_text(file, options);
-  if (!text) return tl::unexpected(Refusal{text.error()});
-  const Layout layout = find_layout(text->utf8, options);
-  auto sheet = read_table(*text, layout, options);
-  if (sheet) {
-    sheet->encoding = text->encoding;
-  } else {
-    sheet.error().headings = layout.headings;
-  }
+  const Result<Table> table = find_table(file, options);
+  if (!table) return tl::unexpected(Refusal{table.error()});
+  auto sheet = read_table(*table, options);
+  if (!sheet) sheet.error().headings = list_headings(table->layout, false);
   return sheet;
 }
 
@@ -66,8 +152,45 @@ Result<> check_encoding_is_sure(const Sheet& sheet) {
                           sheet.encoding, sheets::quoted(*sheet.ref_to_check)));
 }
 
-nlohmann::json totals_json(const Sum& draws, const Sum& repayments) {
-  return {{"draws", json_of(draws)}, {"repayments", json_of(repayments)}};
+nlohmann::json totals_json(const std::vector<Sum>& sums) {
+  nlohmann::json totals;
+  const auto add = [&](const Sum& sum) {
+    totals[plural_of(sum.operation)] = {{"count", sum.count}, {"total", to_string(sum.total)}};
+  };
+  add({pool::Operation::draw});
+  add({pool::Operation::repay});
+  std::ranges::for_each(sums, add);
+  return totals;
+}
+
+nlohmann::json preview_json(const Sheet& sheet) {
+  const auto or_null = [](const std::string& text) {
+    return text.empty() ? nlohmann::json() : nlohmann::json(text);
+  };
+  nlohmann::json view = totals_json(sheet.sums);
+  view.update({{"rows", sheet.rows.size()},
+               {"encoding", sheet.encoding.empty() ? "xlsx" : sheet.encoding},
+               {"sheet", or_null(sheet.name)},
+               {"ref_to_check", or_null(sheet.ref_to_check.value_or(""))},
+               {"decimal", name_of(sheet.number_format)},
+               {"ignored_columns", sheet.ignored_columns},
+               {"remembered", nullptr}});
+  for (const MappingOption& option : kMappingOptions) {
+    const std::string& value = sheet.layout.mapping.*option.value;
+    if (sheet.is_remembered && !value.empty()) view["remembered"][option.name] = value;
+  }
+  return view;
+}
+
+nlohmann::json refusal_json(const Refusal& refusal, size_t most_rows) {
+  nlohmann::json rows = nlohmann::json::array();
+  for (const BadRow& row : refusal.bad_rows) {
+    if (rows.size() == most_rows) break;
+    rows.push_back({{"row", row.number}, {"problem", row.problem}});
+  }
+  return {{"rows", std::move(rows)},
+          {"bad_rows", refusal.bad_rows.size()},
+          {"headings", refusal.headings}};
 }
 
 }  // namespace pledger::sheets

@@ -1,10 +1,9 @@
-// Reading a clerk's spreadsheet of draws and repayments. A file is read whole or not at all.
+// Reading a clerk's spreadsheet of requests, as CSV or .xlsx. A file is read whole or not at all.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/bytes.h"
-#include "contracts/pool/rules/request.h"
 #include "sheets/options.h"
 
 namespace pledger::sheets {
@@ -18,18 +17,25 @@ struct Row {
 };
 
 struct Sum {
+  pool::Operation operation{};
   size_t count = 0;
   notes::Amount total;
 };
 
+// Counts the request in the sum for its operation.
+void add_to(std::vector<Sum>& sums, const pool::Request& request);
+
 struct Sheet {
-  std::string encoding;
+  std::string encoding;  // Empty for a workbook.
+  std::string name;      // Of the workbook's sheet that was read.
   // As it was read, if the encoding was guessed and another would have read it differently.
   std::optional<std::string> ref_to_check;
   NumberFormat number_format{};
   std::vector<Row> rows;
-  Sum draws;
-  Sum repayments;
+  std::vector<Sum> sums;
+  KnownLayout layout;
+  bool is_remembered = false;  // The layout is one of the known ones.
+  std::vector<std::string> ignored_columns;
 };
 
 struct BadRow {
@@ -37,12 +43,12 @@ struct BadRow {
   std::string problem;
 };
 
-// The codes are too_large, unreadable_text, columns_unclear, no_rows, number_format_unclear and
-// bad_rows.
+// The codes are too_large, unreadable_text, unreadable_workbook, sheet_unclear, columns_unclear,
+// no_rows, number_format_unclear and bad_rows.
 struct Refusal {
   Error error;
-  std::vector<BadRow> bad_rows;  // Every one, in order.
-  std::vector<std::string> headings;
+  std::vector<BadRow> bad_rows;       // Every one, in order.
+  std::vector<std::string> headings;  // The first few.
 };
 
 tl::expected<Sheet, Refusal> read_sheet(ByteView file, const ReadOptions& options);
@@ -54,6 +60,13 @@ Result<> check_encoding_is_sure(const Sheet& sheet);
 Result<> check_size(size_t file_bytes);
 
 // {"draws":{"count":3,"total":"1217791.05"},"repayments":{"count":1,"total":"4350.35"}}
-nlohmann::json totals_json(const Sum& draws, const Sum& repayments);
+// Other operations are listed only if they occur, as "grants", "releases" or "payments".
+nlohmann::json totals_json(const std::vector<Sum>& sums);
+
+// The totals, and how the file was read.
+nlohmann::json preview_json(const Sheet& sheet);
+
+// The headings, the number of bad rows, and the first `most_rows` of them.
+nlohmann::json refusal_json(const Refusal& refusal, size_t most_rows);
 
 }  // namespace pledger::sheets

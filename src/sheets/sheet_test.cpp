@@ -6,41 +6,16 @@
 #include <unicode/unistr.h>
 
 #include "sheets/csv.h"
+#include "sheets/reading_test.h"
 
 namespace pledger::sheets {
 namespace {
-
-using ::testing::ElementsAre;
-using ::testing::HasSubstr;
-
-const std::string kHeadings = "reference,operation,amount\n";
 
 std::string encoded(const std::string& utf8, const char* encoding) {
   const auto wide = icu::UnicodeString::fromUTF8(utf8);
   std::string bytes(utf8.size() * 4, '\0');
   bytes.resize(wide.extract(0, wide.length(), bytes.data(), bytes.size(), encoding));
   return bytes;
-}
-
-// Each row as "draw REF 1.00", or the refusal's message.
-std::vector<std::string> read(const std::string& file, const ReadOptions& options = {}) {
-  const auto sheet = read_sheet(as_bytes(file), options);
-  if (!sheet) return {sheet.error().error.message};
-  std::vector<std::string> rows;
-  for (const auto& [number, request] : sheet->rows) {
-    rows.push_back(fmt::format("{} {} {}", to_string(request.operation), request.ref,
-                               to_string(request.amount)));
-  }
-  return rows;
-}
-
-Refusal refusal(const std::string& file, const ReadOptions& options = {}) {
-  const auto sheet = read_sheet(as_bytes(file), options);
-  return sheet ? Refusal{{"accepted", ""}} : sheet.error();
-}
-
-auto is_bad(uint32_t row, const std::string& why) {
-  return ::testing::FieldsAre(row, HasSubstr(why));
 }
 
 TEST(Sheet, ReadsCurrencyFormatsQuotesAndEmptyRowsUnderATitle) {
@@ -56,11 +31,11 @@ TEST(Sheet, OtherHeadingsAreListedUntilTheClerkMapsThem) {
       "Söhne\r\nKÖ-2;Rückführung;4.000;Größe\r\n",
       "windows-1252");
   EXPECT_THAT(read(file), ElementsAre(HasSubstr(R"("Beleg", "Art", "Summe", "Kunde")")));
-  EXPECT_THAT(read(file, {.reference_column = "beleg",
-                          .operation_column = "Art",
-                          .amount_column = "Summe",
-                          .draw_word = "Abruf",
-                          .repay_word = "Rückführung"}),
+  EXPECT_THAT(read(file, {.mapping = {.reference_column = "beleg",
+                                      .operation_column = "Art",
+                                      .amount_column = "Summe",
+                                      .draw_word = "Abruf",
+                                      .repay_word = "Rückführung"}}),
               ElementsAre("draw KÖ-1 1200.50", "repay KÖ-2 4000.00"));
 }
 
@@ -101,7 +76,9 @@ TEST(Sheet, NoReferenceThatRestsOnAGuessMayBeEntered) {
 TEST(Sheet, AGuessWillDoWhereNoCodePageThatFitsTheFileChangesAReference) {
   const auto in_doubt = [](const std::string& rows) {
     const std::string file = encoded("ref,type,amount,buyer\n" + rows, "windows-1252");
-    return read_sheet(as_bytes(file), {.repay_word = "Rückzahlung"}).value().ref_to_check;
+    return read_sheet(as_bytes(file), {.mapping = {.repay_word = "Rückzahlung"}})
+        .value()
+        .ref_to_check;
   };
   EXPECT_EQ(in_doubt("A,draw,1,Müller Söhne"), std::nullopt);
   EXPECT_EQ(in_doubt("MÜ-1,Rückzahlung,1,"), std::nullopt);
@@ -151,12 +128,12 @@ TEST(Sheet, EveryBadRowIsListedAtOnce) {
                                   "D,draw,4,100.00\n"
                                   "E,draw,€5\n"
                                   " ａ,draw,1.00\n"
-                                  "F,grant,1\n"
+                                  "F,lend,1\n"
                                   "G,draw,\n"
                                   "H,repay,-5\n"
                                   "I,repay,(5.00)\n"
                                   "J,draw,0\n"
-                                  "K\"L,draw,1\n"
+                                  "\"K\"L,draw,1\n"
                                   "M,draw,1.2E+15\n"
                                   "N,draw,99999999999999999999\n"
                                   ",,7\n"

@@ -63,6 +63,14 @@ std::string fold(std::string_view utf8) {
   return folded;
 }
 
+bool is_blank(std::string_view utf8) { return utf8.empty() || fold(utf8).empty(); }
+
+std::string heading_key(std::string_view utf8) {
+  std::string key = fold(utf8);
+  std::erase_if(key, [](char c) { return absl::ascii_isspace(c) || absl::ascii_ispunct(c); });
+  return key;
+}
+
 std::string quoted(std::string_view utf8) {
   if (utf8.size() <= kMaxQuotedBytes) return fmt::format("{:?}", utf8);
   size_t end = kMaxQuotedBytes;

@@ -17,6 +17,11 @@ Result<Text> decode_text(ByteView bytes, const std::string& encoding);
 // The form in which words are compared: any case, width and surrounding space are the same.
 std::string fold(std::string_view utf8);
 
+bool is_blank(std::string_view utf8);
+
+// The form in which headings are compared: "Ref. No" and "ref_no" are the same.
+std::string heading_key(std::string_view utf8);
+
 // A cell as a message shows it: in quotes, shortened, and with control characters escaped.
 std::string quoted(std::string_view utf8);
 

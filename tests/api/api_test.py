@@ -54,6 +54,10 @@ class ApiTest(unittest.TestCase):
         self.assertEqual(admin("listMembers")["members"][0]["name"], "bank-01")
 
     def import_and_approve(self, admin: Client) -> None:
+        early = admin("beginImport", b"ref,type,amount\nE,repay,9999\n")["id"]
+        eventually(lambda: admin("showImport", id=early)["refused"] == 1, "the refusal")
+        retry = admin("retryImport", id=early)["id"]
+        eventually(lambda: admin("showImport", id=retry)["refused"] == 1, "the second refusal")
         admin("setPolicy", {"approval_above": "1000"})
         self.assertEqual(admin("showPolicy"), {"approval_above": "1000.00"})
         sheet = b"ref,type,amount\nA,draw,5\nB,draw,2000\nC,draw,3000\ninv-1,draw,9\n"
@@ -69,7 +73,9 @@ class ApiTest(unittest.TestCase):
         self.assertEqual([(row["row"], row["reason"]["code"]) for row in rows],
                          [(4, "rejected"), (5, "conflict")])
         self.assertTrue(admin("beginImport", sheet)["repeat"])
-        self.assertEqual(len(admin("listImports")["imports"]), 1)
+        self.assertEqual(len(admin("listImports")["imports"]), 3)
+        self.assertIn('"5","draw","INV-1","","9.00","conflict"',
+                      admin("downloadImportResult", id=begun["id"]))
         no_policy = {"approval_above": None}
         self.assertEqual(admin.refusal("setPolicy", no_policy)["code"], "needs_consent")
         second("consent", second("listChanges")["changes"][0])

@@ -6,7 +6,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace pledger;
   const auto sheet = sheets::read_sheet({data, size}, {});
   if (!sheet) return 0;
-  PLEDGER_CHECK(sheet->rows.size() == sheet->draws.count + sheet->repayments.count);
+  size_t counted = 0;
+  for (const sheets::Sum& sum : sheet->sums) counted += sum.count;
+  PLEDGER_CHECK(sheet->rows.size() == counted);
   for (const auto& [number, request] : sheet->rows) {
     PLEDGER_CHECK(pool::check_request({}, nullptr, request).has_value());
     PLEDGER_CHECK(notes::normalise_ref(request.ref) == request.ref);

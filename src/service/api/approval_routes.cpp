@@ -11,18 +11,7 @@ constexpr size_t kMaxAtOnce = 1'000;
 constexpr std::chrono::seconds kPatienceForRejection{10};
 
 Result<> list(Context& context, const Call::Ptr& call) {
-  Input query = Input::of_query(*call);
-  const size_t limit = query.number("limit", 1, kMaxAtOnce).value_or(50);
-  PLEDGER_TRY(query.check());
-  PLEDGER_TRY(pool_state(context));
-  const auto& waiting = context.wallet.held();
-  json requests = json::array();
-  for (const auto& [ticket, held] : waiting) {
-    if (requests.size() == limit) break;
-    requests.push_back(context.views().ticket(held->state()));
-  }
-  call->reply({{"count", waiting.size()}, {"requests", std::move(requests)}});
-  return {};
+  return list_open(context, *call, context.wallet.held(), kMaxAtOnce);
 }
 
 Result<std::vector<wallet::Request>> read_restated(Context& context, const Call::Ptr& call) {

@@ -101,7 +101,9 @@ Result<> update(Context& context, const Call::Ptr& call) {
     const Clerk clerk = apply(*before);
     PLEDGER_TRY(check_consent(context, *call, *before, clerk));
     PLEDGER_TRY(context.staff.update(clerk));
-    if (clerk.password_hash != before->password_hash) context.sessions.end_all_of(clerk.name);
+    if (clerk.password_hash != before->password_hash) {
+      context.sessions.end_all_of(clerk.name, "an administrator set a new password for you");
+    }
     context.reply_to_change_of_access(call, clerk_json(clerk));
     return {};
   });
@@ -112,7 +114,7 @@ Result<> remove(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(clerk);
   PLEDGER_TRY(check_consent(context, *call, *clerk, {.name = clerk->name}));
   PLEDGER_TRY(context.staff.remove(clerk->name));
-  context.sessions.end_all_of(clerk->name);
+  context.sessions.end_all_of(clerk->name, "an administrator removed your access");
   context.reply_to_change_of_access(call, json::object());
   return {};
 }

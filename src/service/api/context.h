@@ -82,6 +82,7 @@ struct Context {
   const Slots password_slots{64};
   const Slots stranger_password_slots{64};  // Apart, so that guessing cannot use up the clerks'.
   const Slots upload_slots{4};
+  const Slots import_walk_slots{4};  // For calls that look up each row of a file.
   // The wallet's disk workers must outnumber these, or its writes could wait behind them.
   const Slots search_slots{4};
   const Slots statement_slots{2};

@@ -49,8 +49,12 @@ Result<Clerk> Gate::identify(const net::HttpRequest& request) {
     return known(staff_.copy_of(hash_token(given.substr(std::strlen(kBearer)))));
   }
   const std::optional<std::string> secret = session_secret(request);
-  const std::optional<std::string> name = secret ? sessions_.resume(*secret) : std::nullopt;
-  if (!name) return known(std::nullopt);
+  if (!secret) return known(std::nullopt);
+  const std::optional<std::string> name = sessions_.resume(*secret);
+  if (!name) {
+    return fail("not_signed_in",
+                fmt::format("your session ended because {}", sessions_.why_ended(*secret)));
+  }
   // Hashes are compared, so that the time taken tells nothing about the token.
   if (request.method != "GET" &&
       hash_token(header(request, "X-CSRF-Token")) != hash_token(Sessions::csrf_token(*secret))) {

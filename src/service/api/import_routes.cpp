@@ -1,5 +1,6 @@
-// Uploading a spreadsheet, and watching it.
-#include "contracts/pool/wallet/codes.h"
+// Previewing and uploading a spreadsheet.
+#include "service/api/import_replies.h"
+#include "service/api/member_names.h"
 #include "service/api/orders.h"
 #include "service/api/routes.h"
 
@@ -10,7 +11,7 @@ using nlohmann::json;
 
 constexpr size_t kMaxNameBytes = 255;
 constexpr size_t kPreviewRows = 10;
-constexpr size_t kListedImports = 20;
+constexpr size_t kMaxListedBadRows = 1'000;
 
 struct Upload {
   std::string name;
@@ -18,24 +19,36 @@ struct Upload {
   ImportId id;
 };
 
-void refuse_sheet(Call& call, const sheets::Refusal& refusal) {
-  json rows = json::array();
-  for (const sheets::BadRow& row : refusal.bad_rows) {
-    rows.push_back({{"row", row.number}, {"problem", row.problem}});
-  }
-  call.refuse(refusal.error, {{"rows", std::move(rows)}, {"headings", refusal.headings}});
+// The function may run on any one thread.
+auto addressing(pool::State::Ptr state, const notes::Member* self) {
+  return [state, sender = self != nullptr ? self->id : notes::MemberId{notes::kMaxMembers},
+          names = MemberNames(state->registry())](pool::Request& request,
+                                                  std::string_view name) mutable {
+    return names.find(name).and_then([&](notes::MemberId receiver) {
+      request.to = receiver;
+      return pool::check_request(state->registry(), sender, request);
+    });
+  };
 }
 
-Result<sheets::ReadOptions> read_options(Input& query) {
-  sheets::ReadOptions options;
-  for (const auto& option : sheets::kTextOptions) {
-    options.*option.value = query.optional_text(option.name).value_or("");
+Result<sheets::ReadOptions> read_options(Context& context, Input& query) {
+  sheets::ReadOptions options{.encoding = query.optional_text("encoding").value_or(""),
+                              .sheet = query.optional_text("sheet").value_or("")};
+  for (const auto& option : sheets::kMappingOptions) {
+    options.mapping.*option.value = query.optional_text(option.name).value_or("");
   }
   const std::optional<std::string> decimal = query.optional_text("decimal");
   PLEDGER_TRY(query.check());
-  if (!decimal) return options;
-  options.number_format = sheets::number_format_named(*decimal);
-  if (!options.number_format) return fail("bad_request", "`decimal` is point or comma");
+  if (decimal) {
+    options.number_format = sheets::number_format_named(*decimal);
+    if (!options.number_format) return fail("bad_request", "`decimal` is point or comma");
+  }
+  const auto state = pool_state(context);
+  auto layouts = context.imports.tables().layouts();
+  PLEDGER_TRY(state);
+  PLEDGER_TRY(layouts);
+  options.known_layouts = std::move(*layouts);
+  options.address = addressing(*state, context.wallet.follower().self());
   return options;
 }
 
@@ -44,16 +57,16 @@ template <auto kThen>
 Result<> with_upload(Context& context, const Call::Ptr& call) {
   Input query = Input::of_query(*call);
   const std::string name = query.optional_text("name").value_or("");
-  const auto options = read_options(query);
+  const auto options = read_options(context, query);
   PLEDGER_TRY(options);
   if (name.size() > kMaxNameBytes) return fail("bad_request", "`name` is over 255 bytes");
   const auto read = [call, name, options = *options]() -> std::optional<Upload> {
     auto sheet = sheets::read_sheet(call->request.body, options);
     if (!sheet) {
-      refuse_sheet(*call, sheet.error());
+      call->refuse(sheet.error().error, sheets::refusal_json(sheet.error(), kMaxListedBadRows));
       return std::nullopt;
     }
-    const ImportId id = id_of(*sheet);
+    const ImportId id = id_of(sheet->rows);
     return Upload{name, std::move(*sheet), id};
   };
   return context.offload(context.setup.workers, context.upload_slots, call, read,
@@ -62,117 +75,79 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
                          });
 }
 
-json import_json(const Context& context, const Import& import) {
-  const size_t awaiting = context.imports.awaiting_approval(import.id);
-  json view = sheets::totals_json(import.draws, import.repayments);
-  view.update({{"id", to_hex(import.id)},
-               {"name", import.name},
-               {"entered_by", import.clerk},
-               {"entered_at", time_text(import.entered_ms)},
-               {"rows", import.rows()},
-               {"awaiting_approval", awaiting},
-               {"pending", import.rows() - import.tally.final() - awaiting},
-               {"committed", import.tally.committed},
-               {"refused", import.tally.refused},
-               {"rejected", import.tally.rejected},
-               {"conflicts", import.tally.conflicts}});
-  return view;
-}
+// What entering a file would do, given the requests that the wallet has.
+struct Forecast {
+  Views views;
+  std::optional<notes::Amount> approval_above;
+  std::vector<sheets::Sum> new_sums;
+  size_t new_rows = 0;
+  size_t entered_before = 0;
+  size_t conflicts = 0;
+  size_t need_approval = 0;
+  json first_rows = json::array();
+
+  void add(const sheets::Row& row, const std::optional<Ticket>& ticket) {
+    if (first_rows.size() < kPreviewRows) first_rows.push_back(row_json(views, row, ticket, "new"));
+    if (ticket) {
+      ++(ending_of(row.request, *ticket) == Ending::conflict ? conflicts : entered_before);
+      return;
+    }
+    ++new_rows;
+    add_to(new_sums, row.request);
+    need_approval += needs_approval(row.request.amount, approval_above) ? 1 : 0;
+  }
+
+  json to_json() const {
+    return {{"new", new_rows},
+            {"new_totals", sheets::totals_json(new_sums)},
+            {"entered_before", entered_before},
+            {"conflicts", conflicts},
+            {"need_approval", need_approval},
+            {"first_rows", first_rows}};
+  }
+};
 
 Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   const auto earlier = context.imports.find(upload.id);
+  const auto slot = context.import_walk_slots.take();
   PLEDGER_TRY(earlier);
-  const sheets::Sheet& sheet = upload.sheet;
-  json view = sheets::totals_json(sheet.draws, sheet.repayments);
-  view["encoding"] = sheet.encoding;
-  view["ref_to_check"] = sheet.ref_to_check ? json(*sheet.ref_to_check) : json();
-  view["decimal"] = name_of(sheet.number_format);
+  PLEDGER_TRY(slot);
+  json view = sheets::preview_json(upload.sheet);
   view["earlier"] = *earlier ? import_json(context, **earlier) : json();
-  view["need_approval"] = std::ranges::count_if(sheet.rows, [&](const sheets::Row& row) {
-    return needs_approval(row.request.amount, context.desk.approvals().threshold());
-  });
-  for (const auto& row : std::span(sheet.rows).first(std::min(kPreviewRows, sheet.rows.size()))) {
-    view["first_rows"].push_back(context.views().request(to_wallet(row.request)));
-    view["first_rows"].back()["row"] = row.number;
-  }
-  call->reply(view);
+  const auto forecast =
+      std::make_shared<Forecast>(Forecast{context.views(), context.desk.approvals().threshold()});
+  context.imports.walk(
+      [rows = std::move(upload.sheet.rows)](size_t first) {
+        const size_t end = std::min(first + ImportTables::kSliceRows, rows.size());
+        return std::vector(rows.begin() + first, rows.begin() + end);
+      },
+      [forecast](const sheets::Row& row, const std::optional<Ticket>& ticket) {
+        forecast->add(row, ticket);
+        return true;
+      },
+      [call, forecast, view = std::move(view), held = *slot](const Result<>& walked) mutable {
+        if (!walked) return call->refuse(walked.error());
+        view.update(forecast->to_json());
+        call->reply(view);
+      });
   return {};
 }
 
 Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
-  PLEDGER_TRY(check_encoding_is_sure(upload.sheet));
-  const auto earlier = context.imports.find(upload.id);
-  PLEDGER_TRY(earlier);
-  const Import import = earlier->value_or(Import{upload.id, upload.name, call->clerk.name,
-                                                 context.loop.unix_time_ms(), upload.sheet.draws,
-                                                 upload.sheet.repayments});
-  if (!*earlier) {
-    PLEDGER_TRY(pool_state(context));
-    if (context.wallet.follower().self() == nullptr) {
-      return fail("not_a_member", "the consortium has not admitted this party");
-    }
-    PLEDGER_TRY(context.imports.begin(import, std::move(upload.sheet.rows)));
-  }
-  json view = import_json(context, import);
-  view["repeat"] = earlier->has_value();
-  context.reply_when_durable(call, std::move(view), *earlier ? 200 : 202);
-  return {};
-}
-
-Result<Import> named(const Context& context, const Call& call) {
-  const auto found = id_in_path<ImportId>(call, "import").and_then([&](const ImportId& id) {
-    return context.imports.find(id);
-  });
-  PLEDGER_TRY(found);
-  if (!*found) return fail("not_found", "no import has this id");
-  return **found;
-}
-
-Result<> list(Context& context, const Call::Ptr& call) {
-  const auto newest = context.imports.newest(kListedImports);
-  PLEDGER_TRY(newest);
-  json imports = json::array();
-  for (const Import& import : *newest) imports.push_back(import_json(context, import));
-  call->reply({{"imports", std::move(imports)}});
-  return {};
-}
-
-Result<> show(Context& context, const Call::Ptr& call) {
-  return named(context, *call).map([&](const Import& import) {
-    call->reply(import_json(context, import));
-  });
-}
-
-Result<> list_setbacks(Context& context, const Call::Ptr& call) {
-  auto setbacks = named(context, *call).and_then([&](const Import& import) {
-    return context.imports.setbacks(import.id);
-  });
-  PLEDGER_TRY(setbacks);
-  const auto write = [views = context.views(), setbacks = std::move(*setbacks), call] {
-    json rows = json::array();
-    for (const auto& [row, ticket] : setbacks) {
-      json view = views.request(to_wallet(row.request));
-      view["row"] = row.number;
-      view["reason"] = same_content(to_wallet(row.request), ticket.request)
-                           ? views.ticket(ticket)["reason"]
-                           : json{{"code", "conflict"},
-                                  {"message", "The reference was used for another amount."}};
-      rows.push_back(std::move(view));
-    }
-    call->reply({{"rows", std::move(rows)}});
-    return Result<>();
-  };
-  return context.offload(context.setup.workers, context.upload_slots, call, write, std::identity());
+  sheets::Sheet& sheet = upload.sheet;
+  PLEDGER_TRY(check_encoding_is_sure(sheet));
+  PLEDGER_TRY(context.imports.tables().remember(std::move(sheet.layout)));
+  return begin_once(
+      context, call,
+      {upload.id, upload.name, call->clerk.name, context.loop.unix_time_ms(), sheet.sums},
+      sheet.rows);
 }
 
 }  // namespace
 
 Routes import_routes() {
   return {{"POST", "/v1/import-previews", Role::enter, with_upload<preview>, sheets::kMaxFileBytes},
-          {"POST", "/v1/imports", Role::enter, with_upload<begin>, sheets::kMaxFileBytes},
-          {"GET", "/v1/imports", Role::view, list},
-          {"GET", "/v1/imports/{id}", Role::view, show},
-          {"GET", "/v1/imports/{id}/setbacks", Role::view, list_setbacks}};
+          {"POST", "/v1/imports", Role::enter, with_upload<begin>, sheets::kMaxFileBytes}};
 }
 
 }  // namespace pledger::service

@@ -1,3 +1,5 @@
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "service/api/story_test.h"
@@ -104,6 +106,69 @@ TEST_F(Import, ARowWhoseReferenceAnotherWaitingRequestHoldsIsAConflictAtOnce) {
   const std::string id = upload("a,draw,5\n").json()["id"];
   loop.run_for(1s);
   EXPECT_EQ(get("/v1/imports/" + id)["conflicts"], 1);
+}
+
+TEST_F(Import, AGuardOrAnOddDashNeverMakesASecondDraw) {
+  enter(draw("004417", "1"));
+  enter(draw("A\u20111", "2"));
+  for (const json& again : {draw("'004417", "1"), draw("=\"004417\"", "1"), draw("A-1", "2")}) {
+    EXPECT_EQ(enter(again).json()["repeat"], true) << again;
+  }
+  EXPECT_EQ(enter(draw("A\u20131", "3")).code(), "conflict");
+  const std::string id = upload("=\"004417\",draw,1\n'A-1,draw,2\n").json()["id"];
+  EXPECT_EQ(drawn(), "303.00");
+  EXPECT_EQ(get("/v1/imports/" + id)["committed"], 2);
+}
+
+TEST_F(Import, TheWalletsOwnStatementDrawsNothingAgain) {
+  enter(draw("-7", "5"));
+  std::string rows;
+  const Response statement = call("viewer", "GET /v1/statement?format=csv");
+  for (const absl::string_view line : absl::StrSplit(statement.text, '\n')) {
+    if (!absl::StrContains(line, "opening") && !absl::StrContains(line, "closing")) {
+      rows += std::string(line) + "\n";
+    }
+  }
+  ASSERT_THAT(rows, ::testing::HasSubstr("'-7"));
+  EXPECT_EQ(send(request_by("enterer", "POST /v1/imports?operation_column=entry", rows)).status,
+            202);
+  EXPECT_EQ(drawn(), "305.00");
+}
+
+TEST_F(Import, TheAnswerToAFileOfBadRowsIsShort) {
+  std::string rows;
+  for (int row = 0; row < 5'000; ++row) rows += "x,y,z\n";
+  const json error = upload(rows).json()["error"];
+  EXPECT_EQ(error["rows"].size(), 1'000);
+  EXPECT_EQ(error["bad_rows"], 5'000);
+}
+
+TEST_F(Import, ThePreviewTellsRowsEnteredBeforeFromNewOnes) {
+  upload("a,draw,1\nb,draw,2\n");
+  ASSERT_EQ(drawn(), "303.00");
+  const json preview = send(request_by("enterer", "POST /v1/import-previews",
+                                       "ref,type,amount\na,draw,1\nb,draw,9\nc,draw,4\n"))
+                           .json();
+  EXPECT_EQ(preview["entered_before"], 1);
+  EXPECT_EQ(preview["conflicts"], 1);
+  EXPECT_EQ(preview["new_totals"]["draws"], json({{"count", 1}, {"total", "4.00"}}));
+}
+
+TEST_F(Import, RefusedRowsAreRetriedOnceAndInOrderAndTheFilesCountFollows) {
+  const std::string path =
+      "/v1/imports/" +
+      upload("a,repay,400\nb,draw,1000\nc,draw,100\n").json()["id"].get<std::string>();
+  ASSERT_EQ(drawn(), "400.00");
+  ASSERT_EQ(get(path)["refused"], 2);
+  EXPECT_EQ(get(path + "/setbacks?after=2&limit=1")["rows"][0]["ref"], "B");
+  EXPECT_EQ(call("enterer", "POST " + path + "/retry").status, 202);
+  cut_power_and_restart();
+  EXPECT_EQ(drawn(), "1000.00");
+  EXPECT_EQ(get(path)["committed"], 3);
+  EXPECT_EQ(get(path)["refused"], 0);
+  EXPECT_EQ(call("enterer", "POST " + path + "/retry").code(), "no_change");
+  const std::string newest = get("/v1/imports?limit=1")["imports"][0]["id"];
+  EXPECT_EQ(get("/v1/imports?before=" + newest)["imports"][0]["rows"], 3);
 }
 
 }  // namespace

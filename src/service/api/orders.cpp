@@ -2,6 +2,7 @@
 
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/state_of.h"
+#include "service/api/member_names.h"
 
 namespace pledger::service {
 
@@ -24,10 +25,30 @@ Result<wallet::Request> read_request(const Context& context, Input& input) {
   if (!counterparty) return request;
   const auto state = pool_state(context);
   PLEDGER_TRY(state);
-  const notes::Member* member = (*state)->registry().find(*counterparty);
-  if (member == nullptr) return fail("bad_counterparty", "no member has this name");
-  request.to = member->id;
-  return request;
+  return MemberNames((*state)->registry()).find(*counterparty).map([&](notes::MemberId receiver) {
+    request.to = receiver;
+    return request;
+  });
+}
+
+Result<> list_open(Context& context, Call& call,
+                   const std::map<wallet::Ticket, wallet::SharedRecord>& requests, size_t most) {
+  Input query = Input::of_query(call);
+  const size_t limit = query.number("limit", 1, most).value_or(50);
+  const std::string order = query.optional_text("order").value_or("oldest");
+  PLEDGER_TRY(query.check());
+  if (order != "oldest" && order != "newest")
+    return fail("bad_request", "`order` is oldest or newest");
+  PLEDGER_TRY(pool_state(context));
+  nlohmann::json listed = nlohmann::json::array();
+  const auto list_from = [&](auto entry) {
+    for (; listed.size() < std::min(limit, requests.size()); ++entry) {
+      listed.push_back(context.views().ticket(entry->second->state()));
+    }
+  };
+  order == "oldest" ? list_from(requests.begin()) : list_from(requests.rbegin());
+  call.reply({{"count", requests.size()}, {"requests", std::move(listed)}});
+  return {};
 }
 
 Result<pool::State::Ptr> pool_state(const Context& context) {

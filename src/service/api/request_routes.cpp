@@ -70,17 +70,7 @@ Result<> show(Context& context, const Call::Ptr& call) {
 }
 
 Result<> list_pending(Context& context, const Call::Ptr& call) {
-  Input query = Input::of_query(*call);
-  const size_t limit = query.number("limit", 1, kMaxListed).value_or(50);
-  PLEDGER_TRY(query.check());
-  PLEDGER_TRY(pool_state(context));
-  json requests = json::array();
-  for (const auto& [ticket, record] : context.wallet.pending()) {
-    if (requests.size() == limit) break;
-    requests.push_back(context.views().ticket(record->state()));
-  }
-  call->reply({{"count", context.wallet.pending().size()}, {"requests", std::move(requests)}});
-  return {};
+  return list_open(context, *call, context.wallet.pending(), kMaxListed);
 }
 
 Result<> list_members(Context& context, const Call::Ptr& call) {

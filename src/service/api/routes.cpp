@@ -84,6 +84,7 @@ const Routes& all_routes() {
              governance_routes,
              history_routes,
              import_routes,
+             import_result_routes,
              operator_routes,
              page_routes,
              request_routes,

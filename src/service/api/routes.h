@@ -34,6 +34,7 @@ Routes disclosure_routes();
 Routes governance_routes();
 Routes history_routes();
 Routes import_routes();
+Routes import_result_routes();
 Routes operator_routes();
 Routes page_routes();
 Routes request_routes();

@@ -107,7 +107,7 @@ Result<> change_password(Context& context, const Call::Ptr& call) {
                        [&context, call](Clerk clerk, const std::string& new_hash) -> Result<> {
                          clerk.password_hash = new_hash;
                          PLEDGER_TRY(context.staff.update(clerk));
-                         context.sessions.end_all_of(clerk.name);
+                         context.sessions.end_all_of(clerk.name, "your password was changed");
                          context.reply_to_change_of_access(call, json::object());
                          return {};
                        });

@@ -60,7 +60,9 @@ Result<> Restore::confirm() {
 
 void Restore::end_credentials() {
   const std::string_view kept = provenance_.has_new_administrator ? kFirstAdministrator : "";
-  for (const std::string& name : staff_.suspend_all_but(kept)) sessions_.end_all_of(name);
+  for (const std::string& name : staff_.suspend_all_but(kept)) {
+    sessions_.end_all_of(name, "the wallet was restored");
+  }
   provenance_.stage = unconfirmed;
 }
 

@@ -6,10 +6,14 @@ namespace pledger::service {
 
 std::string Sessions::begin(const std::string& clerk) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(sessions_, [&](const auto& entry) { return is_over(entry.second); });
-  std::multimap<Instant, TokenHash> own;
+  // A clerk who comes back on the next day can still be told why the session ended.
+  std::erase_if(sessions_, [&](const auto& entry) {
+    return loop_.now() - entry.second.began > 8 * kLifetime;
+  });
+  std::multimap<std::pair<bool, Instant>, TokenHash> own;  // Those that have ended go first.
   for (const auto& [hash, session] : sessions_) {
-    if (session.clerk == clerk) own.emplace(session.began, hash);
+    const bool is_live = !is_over(session) && session.why_ended.empty();
+    if (session.clerk == clerk) own.emplace(std::pair(is_live, session.began), hash);
   }
   if (own.size() >= kMaxPerClerk) sessions_.erase(own.begin()->second);
 
@@ -21,7 +25,9 @@ std::string Sessions::begin(const std::string& clerk) {
 std::optional<std::string> Sessions::resume(std::string_view secret) {
   const std::scoped_lock lock(mutex_);
   const auto found = sessions_.find(hash_token(secret));
-  if (found == sessions_.end() || is_over(found->second)) return std::nullopt;
+  if (found == sessions_.end() || is_over(found->second) || !found->second.why_ended.empty()) {
+    return std::nullopt;
+  }
   found->second.used = loop_.now();
   return found->second.clerk;
 }
@@ -31,9 +37,23 @@ void Sessions::end(std::string_view secret) {
   sessions_.erase(hash_token(secret));
 }
 
-void Sessions::end_all_of(const std::string& clerk) {
+void Sessions::end_all_of(const std::string& clerk, std::string_view why) {
   const std::scoped_lock lock(mutex_);
-  std::erase_if(sessions_, [&](const auto& entry) { return entry.second.clerk == clerk; });
+  for (auto& [hash, session] : sessions_) {
+    if (session.clerk == clerk && session.why_ended.empty()) session.why_ended = why;
+  }
+}
+
+std::string_view Sessions::why_ended(std::string_view secret) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = sessions_.find(hash_token(secret));
+  if (found == sessions_.end()) {
+    return "the wallet restarted, or you signed in or out elsewhere";
+  }
+  const Session& session = found->second;
+  if (!session.why_ended.empty()) return session.why_ended;
+  return loop_.now() - session.began > kLifetime ? "it had lasted 12 hours"
+                                                 : "the page was not in use for 30 minutes";
 }
 
 std::string Sessions::csrf_token(std::string_view secret) {

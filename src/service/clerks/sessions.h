@@ -22,7 +22,10 @@ class Sessions {
   // The clerk whose session this is, if it is still good. It counts as use.
   std::optional<std::string> resume(std::string_view secret);
   void end(std::string_view secret);
-  void end_all_of(const std::string& clerk);
+  // `why` is a literal that goes on from "your session ended because".
+  void end_all_of(const std::string& clerk, std::string_view why);
+  // The same for a secret that `resume` does not take.
+  std::string_view why_ended(std::string_view secret);
 
   // What the page must send beside the cookie. Another site cannot learn it.
   static std::string csrf_token(std::string_view secret);
@@ -32,6 +35,7 @@ class Sessions {
     std::string clerk;
     Instant began;
     Instant used;
+    std::string_view why_ended;  // Empty unless `end_all_of` ended it.
   };
 
   bool is_over(const Session& session) const;

@@ -24,6 +24,7 @@ TEST(Sessions, EndWhenIdleAndWhenOldHoweverBusy) {
   }
   loop.run_for(1s);
   EXPECT_EQ(sessions.resume(busy), std::nullopt);
+  EXPECT_EQ(sessions.why_ended(busy), "it had lasted 12 hours");
 }
 
 TEST(Sessions, OneTooManyEndsOnlyThatClerksOldest) {

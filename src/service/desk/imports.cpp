@@ -4,54 +4,19 @@
 
 #include "base/check.h"
 #include "contracts/pool/wallet/codes.h"
-#include "crypto/hash.h"
-#include "service/desk/version1.h"
 
 namespace pledger::service {
 namespace {
 
-// An open import's tally is not saved: after a restart its rows are looked up again.
-constexpr const char* kImportsTable = "imports.1";
-constexpr const char* kRowsTable = "import_rows.1";
-constexpr const char* kEnteredTable = "import_entered.1";
-constexpr const char* kSetbacksTable = "import_setbacks.2";
-constexpr const char* kVersion1SetbacksTable = "import_setbacks.1";
-
-constexpr size_t kSliceRows = 500;
 // A single request takes many turns of the loop, and must not meet a slice in each.
 constexpr std::chrono::milliseconds kBetweenSlices{25};
 constexpr std::chrono::seconds kAfterError{1};
 
-uint32_t& count_for(Tally& tally, const pool::Request& request, const Ticket& ticket) {
-  if (!same_content(to_wallet(request), ticket.request)) return tally.conflicts;
-  const Status status = status_of(ticket);
-  if (status == Status::committed) return tally.committed;
-  return status == Status::refused ? tally.refused : tally.rejected;
-}
-
-Result<> upgrade_setbacks(wallet::Store& store) {
-  struct Old {
-    sheets::Row row;
-    version1::Ticket ticket;
-  };
-  const auto rows = store.list(kVersion1SetbacksTable);
-  PLEDGER_TRY(rows);
-  for (const auto& [key, value] : *rows) {
-    const auto old = decode<Old>(value);
-    PLEDGER_TRY(old);
-    store.put(kSetbacksTable, key, encode(Setback{old->row, version1::upgraded(old->ticket)}));
-    store.erase(kVersion1SetbacksTable, key);
-  }
-  return {};
+wallet::FileId file_of(const ImportId& id) {
+  return decode<wallet::FileId>(ByteView(id.bytes).first(sizeof(wallet::FileId))).value();
 }
 
 }  // namespace
-
-ImportId id_of(const sheets::Sheet& sheet) {
-  crypto::Hasher hasher("pledger.import");
-  for (const sheets::Row& row : sheet.rows) encode_to(hasher, row.request);
-  return {hasher.finish()};
-}
 
 Result<Import> Imports::Open::counted() const {
   if (followed >= entered) return import;
@@ -59,47 +24,48 @@ Result<Import> Imports::Open::counted() const {
 }
 
 Result<> Imports::load() {
-  PLEDGER_TRY(upgrade_setbacks(store_));
-  const auto imports = store_.list_as<Import>(kImportsTable);
+  PLEDGER_TRY(tables_.upgrade());
+  const auto imports = tables_.all();
   PLEDGER_TRY(imports);
   for (const Import& import : *imports) {
     if (import.finished()) continue;
-    auto rows = store_.get_as<std::vector<sheets::Row>>(kRowsTable, encode(import.id));
-    const auto entered = store_.get_as<uint64_t>(kEnteredTable, encode(import.id));
-    PLEDGER_TRY(rows);
+    const auto entered = tables_.entered(import.id);
     PLEDGER_TRY(entered);
-    PLEDGER_CHECK(rows->has_value());
-    PLEDGER_TRY(forget_setbacks(import.id));
-    open_[import.id] = {import, std::move(**rows), entered->value_or(0)};
+    open_[import.id] = {import, *entered};
     wallet_.when_ready(lifetime_.guard([this, id = import.id] { feed_later(id, {}); }));
   }
   return {};
 }
 
-Result<> Imports::begin(Import import, std::vector<sheets::Row> rows) {
-  if (const auto& failure = store_.failure()) return fail(*failure);
+Result<> Imports::begin(const Import& import, std::span<const sheets::Row> rows) {
+  if (const auto& failure = wallet_.store().failure()) return fail(*failure);
   size_t open_rows = rows.size();
-  for (const auto& [id, open] : open_) open_rows += open.rows.size();
+  for (const auto& [id, open] : open_) open_rows += open.import.rows();
   if (open_rows > kMaxOpenRows) {
     return fail("too_many_pending", "earlier files are still in progress: upload this one later");
   }
-  const ImportId id = import.id;
-  store_.put(kImportsTable, encode(id), encode(import));
-  store_.put(kRowsTable, encode(id), encode(rows));
-  open_[id] = {std::move(import), std::move(rows)};
-  feed_later(id, {});
+  tables_.put(import);
+  tables_.put_rows(import.id, rows);
+  open_[import.id] = {import};
+  feed_later(import.id, {});
   return {};
 }
 
 Result<std::optional<Import>> Imports::find(const ImportId& id) const {
   if (const auto found = open_.find(id); found != open_.end()) return found->second.counted();
-  return store_.get_as<Import>(kImportsTable, encode(id));
+  return tables_.find(id);
 }
 
-Result<std::vector<Import>> Imports::newest(size_t limit) const {
-  auto imports = store_.list_as<Import>(kImportsTable);
+Result<std::vector<Import>> Imports::newest(size_t limit,
+                                            const std::optional<ImportId>& before) const {
+  auto imports = tables_.all();
   PLEDGER_TRY(imports);
-  std::ranges::sort(*imports, std::greater(), &Import::entered_ms);
+  std::ranges::stable_sort(*imports, std::greater(), &Import::entered_ms);
+  if (before) {
+    const auto last_seen = std::ranges::find(*imports, *before, &Import::id);
+    if (last_seen == imports->end()) return fail("not_found", "no import has this id");
+    imports->erase(imports->begin(), last_seen + 1);
+  }
   imports->resize(std::min(limit, imports->size()));
   for (Import& import : *imports) {
     if (!open_.contains(import.id)) continue;
@@ -118,81 +84,130 @@ size_t Imports::awaiting_approval(const ImportId& id) const {
   });
 }
 
-Result<std::vector<Setback>> Imports::setbacks(const ImportId& id) const {
-  auto setbacks = store_.list_as<Setback>(kSetbacksTable, encode(id));
-  PLEDGER_TRY(setbacks);
-  std::ranges::sort(*setbacks, {}, [](const Setback& setback) { return setback.row.number; });
-  return setbacks;
+Imports::Rows Imports::rows_of(const ImportId& id) const {
+  return [this, id](size_t first) { return tables_.slice(id, first); };
+}
+
+void Imports::walk(Rows rows, Visit visit, Callback<Result<>> done, size_t first) {
+  const Instant start = loop_.now();
+  const auto slice = rows(first);
+  const auto tickets = slice.and_then([&](const auto& each) { return look_up(each); });
+  if (!tickets) return done(fail(tickets.error()));
+  for (size_t index = 0; index < slice->size(); ++index) {
+    if (!visit((*slice)[index], (*tickets)[index])) return done(Result<>());
+  }
+  if (slice->size() < ImportTables::kSliceRows) return done(Result<>());
+  // A walk takes at most a third of the loop's time.
+  loop_.after(2 * (loop_.now() - start),
+              lifetime_.guard([this, rows = std::move(rows), visit = std::move(visit),
+                               done = std::move(done), next = first + slice->size()]() mutable {
+                walk(std::move(rows), std::move(visit), std::move(done), next);
+              }));
 }
 
 void Imports::on_final(const Ticket& ticket) {
-  while (const auto entry = unsettled_.extract(key_of(ticket.request))) {
-    settle(entry.mapped(), ticket);
+  revise_setbacks(ticket);
+  std::vector<Place> places;
+  while (auto entry = unsettled_.extract(key_of(ticket.request))) {
+    places.push_back(std::move(entry.mapped()));
   }
+  for (const Place& place : places) follow(place, ticket);
 }
 
-// They are found again with the tally, and a clerk may have tried one again meanwhile.
-Result<> Imports::forget_setbacks(const ImportId& id) {
-  return setbacks(id).map([&](const std::vector<Setback>& stale) {
-    for (const Setback& setback : stale)
-      store_.erase(kSetbacksTable, encode(id, setback.row.number));
-  });
+Result<std::vector<std::optional<Ticket>>> Imports::look_up(
+    std::span<const sheets::Row> rows) const {
+  std::vector<std::optional<Ticket>> tickets;
+  for (const sheets::Row& row : rows) {
+    auto ticket = desk_.find(key_of(to_wallet(row.request)));
+    PLEDGER_TRY(ticket);
+    tickets.push_back(std::move(*ticket));
+  }
+  return tickets;
 }
 
 void Imports::feed_later(const ImportId& id, Duration delay) {
   loop_.after(delay, lifetime_.guard([this, id] {
-    Open& open = open_.at(id);
     // Every error here passes: the wallet is catching up, is full, or waits for disk space.
-    if (!feed(open)) feed_later(id, kAfterError);
+    if (!feed(open_.at(id))) feed_later(id, kAfterError);
   }));
 }
 
 Result<> Imports::feed(Open& open) {
-  const size_t end = std::min(open.followed + kSliceRows, open.rows.size());
+  const ImportId id = open.import.id;
+  const size_t first = open.followed;
+  const auto rows = tables_.slice(id, first);
+  PLEDGER_TRY(rows);
+  PLEDGER_CHECK(!rows->empty());
+  const size_t end = first + rows->size();
   if (open.entered < end) {
-    std::vector<wallet::Request> slice;
-    for (size_t index = open.entered; index < end; ++index) {
-      slice.push_back(to_wallet(open.rows[index].request));
+    std::vector<wallet::Request> requests;
+    for (const sheets::Row& row : std::span(*rows).subspan(open.entered - first)) {
+      requests.push_back(to_wallet(row.request));
     }
-    const auto file = decode<wallet::FileId>(ByteView(open.import.id.bytes).first(8));
-    PLEDGER_TRY(desk_.enter_many(slice, open.import.clerk, *file));
+    PLEDGER_TRY(desk_.enter_many(requests, open.import.clerk, file_of(id), open.import.is_retry));
     open.entered = end;
-    store_.put(kEnteredTable, encode(open.import.id), encode(open.entered));
+    tables_.set_entered(id, end);
   }
-  std::vector<std::pair<Place, Ticket>> tickets;
-  for (size_t index = open.followed; index < end; ++index) {
-    auto ticket = desk_.find(key_of(to_wallet(open.rows[index].request)));
-    PLEDGER_TRY(ticket);
-    PLEDGER_CHECK(ticket->has_value());
-    tickets.emplace_back(Place{open.import.id, index}, std::move(**ticket));
-  }
-  open.followed = end;
-  if (end < open.rows.size()) feed_later(open.import.id, kBetweenSlices);
-  for (const auto& [place, ticket] : tickets) {
-    const bool is_conflict =
-        !same_content(to_wallet(open.rows[place.index].request), ticket.request);
-    if (is_conflict || is_final(status_of(ticket))) {
-      settle(place, ticket);  // The last one destroys `open`.
-    } else {
-      unsettled_.emplace(key_of(ticket.request), place);
-    }
+  const auto tickets = look_up(*rows);
+  PLEDGER_TRY(tickets);
+  if (end < open.import.rows()) feed_later(id, kBetweenSlices);
+  for (size_t index = first; index < end; ++index) {
+    const std::optional<Ticket>& ticket = (*tickets)[index - first];
+    PLEDGER_CHECK(ticket.has_value());
+    if (ticket->outcome) revise_setbacks(*ticket);  // In case a crash came before the news of it.
+    ++open.followed;
+    follow({id, index, (*rows)[index - first].request}, *ticket);  // The last may destroy `open`.
   }
   return {};
 }
 
-void Imports::settle(const Place& place, const Ticket& ticket) {
-  Open& open = open_.at(place.import);
-  const sheets::Row& row = open.rows[place.index];
-  uint32_t& count = count_for(open.import.tally, row.request, ticket);
-  ++count;
-  if (&count != &open.import.tally.committed) {
-    store_.put(kSetbacksTable, encode(place.import, row.number), encode(Setback{row, ticket}));
+// Counts the row if it has ended, and otherwise waits for that.
+void Imports::follow(const Place& place, const Ticket& ticket) {
+  const RequestKey key = key_of(ticket.request);
+  const std::optional<Ending> ending = ending_of(place.request, ticket);
+  if (auto setbacks = tables_.setbacks(key)) {
+    // One may have been filed before a restart.
+    const size_t stale =
+        std::erase_if(*setbacks, [&](const Setback& old) { return old.import == place.import; });
+    const bool is_setback = ending && ending != Ending::committed;
+    if (is_setback) setbacks->push_back({place.import, place.index, place.request, *ending});
+    if (is_setback || stale > 0) tables_.set_setbacks(key, *setbacks);
   }
-  if (!open.import.finished()) return;
-  store_.put(kImportsTable, encode(place.import), encode(open.import));
-  store_.erase(kRowsTable, encode(place.import));
-  store_.erase(kEnteredTable, encode(place.import));
+  if (!ending) {
+    unsettled_.emplace(key, place);
+    return;
+  }
+  Import& import = open_.at(place.import).import;
+  ++import.tally[*ending];
+  if (!import.finished()) return;
+  tables_.put(import);
+  tables_.set_entered(place.import, std::nullopt);
   open_.erase(place.import);
+}
+
+void Imports::revise_setbacks(const Ticket& ticket) {
+  auto setbacks = tables_.setbacks(key_of(ticket.request));
+  if (!setbacks || setbacks->empty()) return;
+  for (Setback& setback : *setbacks) {
+    const Ending ending = ending_of(setback.request, ticket).value_or(setback.ending);
+    if (ending != setback.ending) recount(setback, ending);
+    setback.ending = ending;
+  }
+  std::erase_if(*setbacks, [](const Setback& each) { return each.ending == Ending::committed; });
+  tables_.set_setbacks(key_of(ticket.request), *setbacks);
+}
+
+void Imports::recount(const Setback& setback, Ending ending) {
+  const auto move = [&](Tally& tally) {
+    PLEDGER_CHECK(tally[setback.ending]-- > 0);
+    ++tally[ending];
+  };
+  if (const auto open = open_.find(setback.import); open != open_.end()) {
+    if (setback.index < open->second.followed) move(open->second.import.tally);
+  } else if (auto import = tables_.find(setback.import); import && *import) {
+    move((*import)->tally);
+    tables_.put(**import);
+  }
 }
 
 }  // namespace pledger::service

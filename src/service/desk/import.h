@@ -1,0 +1,44 @@
+// An uploaded file, and the count of its rows' answers.
+#pragma once
+
+#include "service/desk/ticket.h"
+#include "sheets/sheet.h"
+
+namespace pledger::service {
+
+// The hash of a file's requests, so that the same rows are the same import however they were saved.
+using ImportId = Digest<struct ImportIdTag>;
+
+// How a row ended. In a conflict, its reference belongs to a request with other content.
+enum class Ending : uint8_t { committed, refused, rejected, conflict };
+constexpr Ending last_value(Ending) { return Ending::conflict; }
+
+// Of the row that asks for `request`, given what holds its reference. None while it has no answer.
+std::optional<Ending> ending_of(const pool::Request& request, const Ticket& ticket);
+
+struct Tally {
+  uint32_t committed = 0;
+  uint32_t refused = 0;
+  uint32_t rejected = 0;
+  uint32_t conflicts = 0;
+
+  uint32_t& operator[](Ending ending);
+  uint32_t final() const { return committed + refused + rejected + conflicts; }
+};
+
+struct Import {
+  ImportId id;
+  std::string name;
+  std::string clerk;
+  uint64_t entered_ms = 0;
+  std::vector<sheets::Sum> sums;
+  Tally tally;
+  bool is_retry = false;  // Its rows are the refused ones of another import, and are asked afresh.
+
+  size_t rows() const;
+  bool finished() const { return tally.final() == rows(); }
+};
+
+ImportId id_of(std::span<const sheets::Row> rows);
+
+}  // namespace pledger::service

@@ -1,0 +1,169 @@
+// Files in which a row means something else than its three cells say, and other shapes of table.
+#include <nlohmann/json.hpp>
+
+#include "sheets/reading_test.h"
+
+namespace pledger::sheets {
+namespace {
+
+// Two rows, with `cell` in a fourth column of the second.
+std::string with_column(const std::string& heading, const std::string& cell) {
+  return fmt::format("ref,type,amount,{}\nA-1,draw,5.00,\nA-2,draw,7.00,{}\n", heading, cell);
+}
+
+using Pairs = std::vector<std::pair<std::string, std::string>>;
+
+TEST(Meaning, AColumnThatNamesAnotherCurrencyRefusesTheRow) {
+  for (const auto& [heading, cell] : Pairs{{"Currency", "JPY"},
+                                           {"Ccy", "ALL"},
+                                           {"Währung", "Euro"},
+                                           {"", "EUR"},
+                                           {"Col 4", "£"},
+                                           {"In", "C$"}}) {
+    EXPECT_THAT(refusal(with_column(heading, cell)).bad_rows,
+                ElementsAre(is_bad(3, "another currency")))
+        << cell;
+  }
+  for (const char* dollars : {"USD", "$", "US$", "US Dollar"}) {
+    EXPECT_EQ(read(with_column("Currency", dollars)).size(), 2) << dollars;
+  }
+}
+
+TEST(Meaning, TwoColumnsOfAmountsAreNeverChosenBetweenInSilence) {
+  const std::string file =
+      "Ref,Type,Amount,Currency,Amount (USD)\nA-1,draw,80,USD,80\nA-2,draw,64000,JPY,422\n";
+  EXPECT_THAT(read(file), ElementsAre(HasSubstr(R"x(both "Amount" and "Amount (USD)")x")));
+  EXPECT_THAT(refusal(file).bad_rows, ElementsAre(is_bad(3, "JPY")));
+  EXPECT_THAT(refusal(file, {.mapping = {.amount_column = "Amount"}}).bad_rows,
+              ElementsAre(is_bad(3, "JPY")));
+  EXPECT_THAT(read(file, {.mapping = {.amount_column = "Amount (USD)"}}),
+              ElementsAre("draw A-1 80.00", "draw A-2 422.00"));
+}
+
+TEST(Meaning, ThePreviewListsTheColumnsThatItIgnores) {
+  const auto sheet = read_sheet(as_bytes("Date,Ref,Type,Amount,,Buyer\n,A,draw,1,,"), {});
+  EXPECT_EQ(preview_json(*sheet)["ignored_columns"], nlohmann::json({"Date", "Buyer"}));
+}
+
+TEST(Meaning, AHeadingTitleOrFootnoteThatChangesTheUnitRefusesTheFile) {
+  for (const std::string heading : {"Amount (EUR)", "Amount €", "Amount ($000)", "Amount (USD m)",
+                                    "Betrag in TEUR", "Amount in thousands", "金額(千円)"}) {
+    EXPECT_THAT(refusal("ref,type," + heading + "\nA,draw,5",
+                        {.encoding = "UTF-8", .mapping = {.amount_column = heading}})
+                    .bad_rows,
+                ElementsAre(is_bad(1, "plain dollars")))
+        << heading;
+  }
+  for (const std::string note : {"All amounts in thousands", "(USD millions)", "$'000",
+                                 "Currency: EUR", "Drawdowns in euros", "JPY", "EUR drawdowns"}) {
+    const std::string table = "ref,type,amount,remark\nA,draw,5,\n";
+    EXPECT_THAT(refusal(note + "\n" + table).bad_rows, ElementsAre(is_bad(1, "plain dollars")))
+        << note;
+    EXPECT_THAT(refusal(table + ",,," + note).bad_rows, ElementsAre(is_bad(3, "plain dollars")))
+        << note;
+  }
+  EXPECT_THAT(refusal(with_column("Unit", "thousands")).bad_rows,
+              ElementsAre(is_bad(3, "multiple")));
+  for (const std::string title : {"USD 50 million facility", "Euro Mills Ltd", "Amounts in USD",
+                                  "Limit $1,000,000", "Miles & Sons", "Exports to Europe"}) {
+    EXPECT_THAT(read("\"" + title + "\"\n" + kHeadings + "A,draw,5"), ElementsAre("draw A 5.00"))
+        << title;
+  }
+}
+
+TEST(Meaning, ARowThatIsCancelledOrReversedIsNamed) {
+  for (const auto& [heading, cell] : Pairs{{"Status", "Reverted"},
+                                           {"Status", "REVERSED on 3 May"},
+                                           {"State", "on hold"},
+                                           {"Remarks", "cancelled - see A-9"},
+                                           {"Beleg", "Storniert"},
+                                           {"", "*VOID*"},
+                                           {"Reversed?", "Y"},
+                                           {"Document", "Credit note"},
+                                           {"状態", "取消済"}}) {
+    EXPECT_THAT(refusal(with_column(heading, cell), {.encoding = "UTF-8"}).bad_rows,
+                ElementsAre(is_bad(3, "does not stand")))
+        << cell;
+  }
+  for (const auto& [heading, cell] : Pairs{{"Status", "Approved"},
+                                           {"Reversed?", "No"},
+                                           {"Buyer", "Void Filling Ltd"},
+                                           {"Buyer", "Total"}}) {
+    EXPECT_EQ(read(with_column(heading, cell)).size(), 2) << cell;
+  }
+}
+
+TEST(Meaning, AMarkThatReversesARowIsNamed) {
+  EXPECT_THAT(refusal("ref,type,amount,D/C\nA,draw,1.00,D\nB,repay,1.00,C\nC,draw,1.00,C").bad_rows,
+              ElementsAre(is_bad(4, "opposite of row 2")));
+  EXPECT_THAT(refusal(kHeadings + "A,draw,5.00 CR\nB,draw,1.5m\nC,draw,–5").bad_rows,
+              ElementsAre(is_bad(2, "credit mark"), is_bad(3, "abbreviated"), is_bad(4, "sign")));
+}
+
+TEST(Meaning, ATotalIsNeverDrawn) {
+  const std::string rows = "ref,type,amount,buyer\nS-1,draw,40.00,\nS-2,draw,2.50,\n";
+  for (const std::string label : {"Subtotal", "Sub-total:", "GRAND TOTAL", "Total drawdowns",
+                                  "Zwischensumme", "Sous-total", "小計", "Итого", "Balance b/f"}) {
+    EXPECT_THAT(refusal(rows + label + ",draw,9.00,", {.encoding = "UTF-8"}).bad_rows,
+                ElementsAre(is_bad(4, "total")))
+        << label;
+  }
+  // These are known only by their amounts.
+  for (const char* row : {"Kokku,draw,42.50,", "Total Q1,draw,42.50,", "S-2 Total,draw,2.50,",
+                          "2027-Q1,draw,42.50,Subtotal"}) {
+    EXPECT_THAT(refusal(rows + row).bad_rows, ElementsAre(is_bad(4, "total"))) << row;
+  }
+  EXPECT_EQ(read(rows + "S-3,draw,42.50,\nTOTAL-77,draw,85.00,\nTotal 4417,draw,1.00,").size(), 5);
+}
+
+TEST(Meaning, GuardsAndDashesDoNotMakeARowAnotherOne) {
+  EXPECT_THAT(
+      refusal(kHeadings + "007,draw,1\n=\"007\",draw,1\n'007,draw,1\nA-1,draw,1\nA\u20111,draw,1",
+              {.encoding = "UTF-8"})
+          .bad_rows,
+      ElementsAre(is_bad(3, "repeats row 2"), is_bad(4, "repeats row 2"),
+                  is_bad(6, "repeats row 5")));
+}
+
+TEST(Shapes, HeadingsThatAReportRepeatsAreSkippedButOthersAreNot) {
+  EXPECT_THAT(read(kHeadings + "A,draw,1\n" + kHeadings + "B,draw,2"),
+              ElementsAre("draw A 1.00", "draw B 2.00"));
+  EXPECT_THAT(refusal(kHeadings + "A,draw,1\nreference,operation,amount (EUR)\nB,draw,2").bad_rows,
+              ElementsAre(is_bad(3, "operation")));
+}
+
+TEST(Shapes, DrawsAndRepaymentsMayHaveAColumnEach) {
+  const std::string rows = "A,7400.00,\nB,0.00,12.25\nC,-,3.00\n,,\n";
+  const auto expected = ElementsAre("draw A 7400.00", "repay B 12.25", "repay C 3.00");
+  EXPECT_THAT(read("Reference,Drawdown,Repayment\n" + rows), expected);
+  EXPECT_EQ(refusal("Reference,Debit,Credit\n" + rows).error.code, "columns_unclear");
+  EXPECT_THAT(read("Reference,Debit,Credit\n" + rows,
+                   {.mapping = {.draw_column = "debit", .repay_column = "credit"}}),
+              expected);
+  EXPECT_THAT(refusal("Ref,Draw,Repay\nA,1.00,2.00\nB,,\nC,-1.00,").bad_rows,
+              ElementsAre(is_bad(2, "both"), is_bad(3, "empty"), is_bad(4, "sign")));
+}
+
+TEST(Shapes, AStrayQuoteIsTextUnlessItSwallowsCellsOrRows) {
+  const std::string headings = "ref,type,goods,amount,buyer\n";
+  EXPECT_THAT(read(headings + "A,draw,Pipe 8\" x 40,1.00,\"Mill, Inc.\"\nB,draw,Rod 2\",2.00,"),
+              ElementsAre("draw A 1.00", "draw B 2.00"));
+  EXPECT_THAT(refusal(headings + "A,draw,\"Big\" pipe,1.00,\"Mill\"\n").bad_rows,
+              ElementsAre(is_bad(2, "quotation")));
+  EXPECT_THAT(refusal(headings + "A,draw,Pipe,1.00,\"\nB,draw,Rod,2.00,\"\n").bad_rows,
+              ElementsAre(is_bad(2, "quotation")));
+}
+
+TEST(Shapes, AKnownLayoutHoldsOnlyForItsOwnHeadings) {
+  const Mapping mapping{.reference_column = "Beleg", .draw_word = "Abruf"};
+  const std::string file = "Beleg;Type;Amount\nA;Abruf;1,5\n";
+  const ReadOptions known{
+      .known_layouts = {read_sheet(as_bytes(file), {.mapping = mapping})->layout}};
+  EXPECT_EQ(preview_json(*read_sheet(as_bytes(file), known))["remembered"]["draw_word"], "Abruf");
+  EXPECT_EQ(refusal("Beleg;Type;Amount;More\nA;Abruf;1,5\n", known).error.code, "columns_unclear");
+  EXPECT_EQ(refusal("Beleg;Type;Amount\nA;Abruf;1,250\n", known).error.code,
+            "number_format_unclear");
+}
+
+}  // namespace
+}  // namespace pledger::sheets

@@ -1,0 +1,126 @@
+#include "sheets/qualifiers.h"
+
+#include <fmt/format.h>
+#include <re2/re2.h>
+
+#include <algorithm>
+
+#include "sheets/text.h"
+#include "sheets/units.h"
+
+namespace pledger::sheets {
+namespace {
+
+// All patterns are for folded text.
+constexpr std::string_view kCancelled =
+    R"((?:revert(?:ed)?|revers(?:ed|al)|cancell?(?:ed|ation)?|void(?:ed)?|rejected|refused|)"
+    R"(declined|failed|deleted|withdrawn|superseded|duplicate|rolled back|credit (?:note|memo)|)"
+    R"(do not (?:pay|draw|process|use|enter)|storn(?:o|iert|ato)|abgelehnt|gutschrift|annulée?|)"
+    R"(extournée?|rejetée?|anulad[oa]|cancelad[oa]|rechazad[oa]|revertid[oa]|estornad[oa]|)"
+    R"(annullat[oa]|geannuleerd|anulowan[oay]|iptal|отмен\pL*|сторно|)"
+    R"(\p{Han}*(?:取消|取り消し|キャンセル|無効|作废|作廢|撤销|冲销|冲正)\p{Han}*|취소\pL*))";
+// These say that a row is not to be entered only where they stand for its status.
+constexpr std::string_view kNotInForce =
+    "(?:returned|refunded|expired|draft|hold|blocked|stopped|error|invalid|inactive|"
+    "not approved|unapproved)";
+
+RE2 among_words(std::string_view pattern) {
+  return RE2(fmt::format(R"((?:^|[^\pL\d]){}(?:[^\pL\d]|$))", pattern));
+}
+
+bool is_no(const std::string& text) {
+  static const RE2 kNo(R"(n|no|nein|non|false|falsch|0|0[.,]00|-|n/a)");
+  return RE2::FullMatch(text, kNo);
+}
+
+}  // namespace
+
+Qualifiers::Kind Qualifiers::kind_of(const std::string& heading_key) {
+  static const std::array<std::pair<RE2, Kind>, 6> kKinds = {{
+      {".*(?:currency|ccy)(?:code)?|curr?|währung|whg|devise|monnaie|moneda|moeda|divisa|valuta|"
+       "waluta|валюта|通貨|币种|幣別|货币|통화",
+       Kind::currency},
+      {"(?:amount)?(?:units?|scale|multiplier|factor|einheit|単位|单位)", Kind::unit},
+      {".*status|state|statut|état|estado|stato|result|outcome|статус|状態|状态|ステータス|상태",
+       Kind::status},
+      {"(?:remark|note|comment|memo|narrative|description|detail|flag)s?|bemerkung|kommentar|"
+       "備考|备注|비고",
+       Kind::remark},
+      {fmt::format("(?:is)?{}(?:flag|ind|indicator|on|date|by)?", kCancelled), Kind::cancelled},
+      {"(?:dc|cd|drcr|crdr|debitcredit|creditdebit|sh|sollhaben)(?:mark|ind|indicator)?|sign",
+       Kind::side},
+  }};
+  for (const auto& [pattern, kind] : kKinds) {
+    if (RE2::FullMatch(heading_key, pattern)) return kind;
+  }
+  return Kind::other;
+}
+
+Qualifiers::Qualifiers(const Layout& layout) : layout_(layout) {
+  static const RE2 kAmounts(".*(?:amount|value|betrag|montant|importe).*");
+  std::ranges::transform(layout.keys, std::back_inserter(kinds_), kind_of);
+  if (!layout.amount) return;
+  const std::string heading = fold(layout.headings[*layout.amount]);
+  if (heading.find("usd") == heading.npos && heading.find('$') == heading.npos) return;
+  for (size_t column = 0; column < layout.keys.size(); ++column) {
+    const std::string& key = layout.keys[column];
+    is_converted_ |= layout.ignores(column) && key != "valuedate" && RE2::FullMatch(key, kAmounts);
+  }
+}
+
+std::string Qualifiers::objection_to(const Record& record, std::string_view operation) {
+  for (size_t column = 0; column < record.cells.size(); ++column) {
+    const std::string& cell = record.cells[column];
+    if (cell.empty() || !layout_.ignores(column)) continue;
+    const Kind kind = column < kinds_.size() ? kinds_[column] : Kind::other;
+    std::string why(objection_to(cell, kind));
+    if (const auto row = opposite_row(record, column, kind, operation)) {
+      why = fmt::format(
+          "is the opposite of row {}'s mark for the same operation, so one of the "
+          "two is a reversal",
+          *row);
+    }
+    if (why.empty()) continue;
+    const bool is_headed = column < layout_.headings.size() && !is_blank(layout_.headings[column]);
+    return fmt::format("{} in column {} {}", quoted(cell),
+                       is_headed ? quoted(layout_.headings[column]) : std::to_string(column + 1),
+                       why);
+  }
+  return "";
+}
+
+std::string_view Qualifiers::objection_to(std::string_view cell, Kind kind) const {
+  static const RE2 kOnlyCancelled(fmt::format(R"(\PL*{}\PL*)", kCancelled));
+  static const RE2 kMentionsCancelled = among_words(kCancelled);
+  static const RE2 kMentionsNotInForce = among_words(kNotInForce);
+  const std::string text = fold(cell);
+  if (text.empty()) return "";
+  if (!is_converted_ && (kind == Kind::currency ? !is_dollars(text) : is_other_currency(text))) {
+    return "is another currency: the pool takes only dollars";
+  }
+  if (kind == Kind::unit && is_multiple(text)) return "is a multiple: write the amount in dollars";
+  const bool is_free_text = kind == Kind::status || kind == Kind::remark;
+  if ((is_free_text ? RE2::PartialMatch(text, kMentionsCancelled)
+                    : RE2::FullMatch(text, kOnlyCancelled)) ||
+      (kind == Kind::status && RE2::PartialMatch(text, kMentionsNotInForce)) ||
+      (kind == Kind::cancelled && !is_no(text))) {
+    return "says that the row does not stand: delete the row, or clear that cell if it does";
+  }
+  return "";
+}
+
+// Whether a draw is a debit depends on whose books these are, so only a mix of marks is telling.
+std::optional<size_t> Qualifiers::opposite_row(const Record& record, size_t column, Kind kind,
+                                               std::string_view operation) {
+  static const RE2 kWord(R"((?i)(dr|db|debit|soll)\.?|(?:cr|credit|haben)\.?)");
+  static const RE2 kWordOrLetter(R"((?i)(d[rb]?|debit|s|soll|\+)\.?|(?:cr?|credit|h|haben|-)\.?)");
+  std::string debit;
+  if (!RE2::FullMatch(record.cells[column], kind == Kind::side ? kWordOrLetter : kWord, &debit)) {
+    return std::nullopt;
+  }
+  const Side side{!debit.empty(), record.row};
+  const Side& first = first_sides_.try_emplace({column, fold(operation)}, side).first->second;
+  return first.is_debit == side.is_debit ? std::nullopt : std::optional(first.row);
+}
+
+}  // namespace pledger::sheets

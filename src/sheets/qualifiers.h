@@ -1,0 +1,39 @@
+// Cells in the other columns that change what a row means: its currency, its unit, a status that
+// cancels it, or a mark that reverses it.
+#pragma once
+
+#include <map>
+
+#include "sheets/layout.h"
+
+namespace pledger::sheets {
+
+class Qualifiers {
+ public:
+  explicit Qualifiers(const Layout& layout);
+
+  // Why the row is not the plain request that it seems to be, or nothing. Takes rows in order.
+  std::string objection_to(const Record& record, std::string_view operation);
+
+ private:
+  // What a heading says of its column.
+  enum class Kind : uint8_t { other, currency, unit, status, remark, cancelled, side };
+  struct Side {
+    bool is_debit = false;
+    size_t row = 0;
+  };
+
+  static Kind kind_of(const std::string& heading_key);
+  std::string_view objection_to(std::string_view cell, Kind kind) const;
+  // The earlier row with this operation that has the opposite mark in this column, if any.
+  std::optional<size_t> opposite_row(const Record& record, size_t column, Kind kind,
+                                     std::string_view operation);
+
+  const Layout& layout_;
+  std::vector<Kind> kinds_;
+  // The amounts are headed as dollars, and a currency belongs to another column of amounts.
+  bool is_converted_ = false;
+  std::map<std::pair<size_t, std::string>, Side> first_sides_;
+};
+
+}  // namespace pledger::sheets

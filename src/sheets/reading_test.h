@@ -1,0 +1,37 @@
+// What the tests of reading spreadsheets share.
+#pragma once
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "sheets/sheet.h"
+
+namespace pledger::sheets {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+inline const std::string kHeadings = "reference,operation,amount\n";
+
+// Each row as "draw REF 1.00", or the refusal's message.
+inline std::vector<std::string> read(const std::string& file, const ReadOptions& options = {}) {
+  const auto sheet = read_sheet(as_bytes(file), options);
+  if (!sheet) return {sheet.error().error.message};
+  std::vector<std::string> rows;
+  for (const auto& [number, request] : sheet->rows) {
+    rows.push_back(fmt::format("{} {} {}", to_string(request.operation), request.ref,
+                               to_string(request.amount)));
+  }
+  return rows;
+}
+
+inline Refusal refusal(const std::string& file, const ReadOptions& options = {}) {
+  const auto sheet = read_sheet(as_bytes(file), options);
+  return sheet ? Refusal{{"accepted", ""}} : sheet.error();
+}
+
+inline auto is_bad(uint32_t row, const std::string& why) {
+  return ::testing::FieldsAre(row, HasSubstr(why));
+}
+
+}  // namespace pledger::sheets
