@@ -2,7 +2,7 @@
 import { call, get } from "./api.js";
 import { card, field, form, h, hint, input, submitButton } from "./dom.js";
 
-export function passwordInput(name, isNew, attributes = {}) {
+function passwordInput(name, isNew, attributes = {}) {
   return input(name, {
     type: "password",
     required: true,
@@ -12,7 +12,17 @@ export function passwordInput(name, isNew, attributes = {}) {
   });
 }
 
-export function signInScreen(onSignedIn) {
+// A password cannot be seen as it is typed, so a new one is typed twice.
+export function newPasswordFields(label, name, attributes) {
+  const [first, again] = [name, "again"].map((each) => passwordInput(each, true, attributes));
+  const compare = () =>
+    again.setCustomValidity(again.value === first.value ? "" : "The two passwords differ.");
+  for (const each of [first, again]) each.addEventListener("input", compare);
+  return [field(label, first), field("The same again", again)];
+}
+
+// `why` says what ended the last session, and `unsent` shows what its clerk had not got saved.
+export function signInScreen(onSignedIn, why, unsent) {
   const signIn = async (values) => onSignedIn(await call("POST", "/v1/session", values));
   return h(
     "main",
@@ -22,6 +32,7 @@ export function signInScreen(onSignedIn) {
       { class: "card" },
       h("img", { src: "/web/icon.svg", alt: "" }),
       h("h1", {}, "Sign in to pledger"),
+      why && h("p", { class: "notice", role: "alert" }, why),
       form(
         { class: "stack" },
         signIn,
@@ -29,13 +40,14 @@ export function signInScreen(onSignedIn) {
         field("Password", passwordInput("password", false)),
         submitButton("Sign in"),
       ),
+      unsent && [hint("The wallet does not have these yet. Sign in again to go on."), unsent],
     ),
   );
 }
 
 export function accountScreen(session) {
-  const change = async (values) => {
-    await call("PUT", "/v1/session/password", values);
+  const change = async ({ password, new_password }) => {
+    await call("PUT", "/v1/session/password", { password, new_password });
     await get("/v1/session"); // Finds the session ended, which brings up the sign-in screen.
   };
   return h(
@@ -48,7 +60,7 @@ export function accountScreen(session) {
         { class: "stack" },
         change,
         field("Current password", passwordInput("password", false)),
-        field("New password", passwordInput("new_password", true)),
+        newPasswordFields("New password", "new_password"),
         hint("At least 12 characters. You will be signed out everywhere."),
         submitButton("Change password"),
       ),

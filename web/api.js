@@ -1,8 +1,14 @@
 // Calls to the wallet.
 
-// The frame replaces these. `onTrouble` gets a message, or null once a refresh succeeds.
-export const hooks = { onSignedOut() {}, onTrouble(_message) {} };
+// The frame replaces these. `onTrouble` gets a message, or nothing once all refreshes succeed.
+export const hooks = { onSignedOut(_why) {}, onTrouble(_message) {} };
+const patienceMs = 20000;
+const troubles = new Map();
 let session = null;
+
+export function currentSession() {
+  return session;
+}
 
 export function isSignedInAs(name) {
   return session?.name === name;
@@ -28,26 +34,55 @@ export function withQuery(path, query = {}) {
   return pairs.length ? `${path}?${pairs.join("&")}` : path;
 }
 
-// A Blob is sent as it is, and any other body as JSON.
-export async function call(method, target, body) {
-  const isFile = body instanceof Blob;
-  const headers = {
-    "Content-Type": isFile ? "text/csv" : "application/json",
-    "X-CSRF-Token": session?.csrf_token ?? "",
-  };
+function abortAfter(ms) {
+  const controller = new AbortController();
+  setTimeout(() => controller.abort(), ms);
+  return controller.signal;
+}
+
+// Returns `read(response)`, or throws an ApiError.
+async function exchange(target, request, read) {
   let response, answer;
   try {
-    response = await fetch(target, { method, headers, body: isFile ? body : JSON.stringify(body) });
-    answer = await response.json();
+    const headers = { ...request.headers, "X-CSRF-Token": session?.csrf_token ?? "" };
+    response = await fetch(target, { ...request, headers });
+    answer = await (response.ok ? read(response) : response.json());
   } catch {
     throw new ApiError({ code: "unreachable", message: "The wallet cannot be reached." }, true);
   }
-  if (answer.csrf_token) session = answer;
   if (response.ok) return answer;
   // A stale token means that another tab has signed in afresh, perhaps as another clerk.
   const isSignedOut = ["not_signed_in", "bad_csrf_token"].includes(answer.error.code);
-  if (isSignedOut) hooks.onSignedOut();
+  if (isSignedOut) hooks.onSignedOut(answer.error);
   throw new ApiError(answer.error, isSignedOut || response.status >= 500);
+}
+
+// A Blob is sent as it is, for as long as that takes. Any other body is sent as JSON.
+export async function call(method, target, body) {
+  const request =
+    body instanceof Blob
+      ? { body, headers: { "Content-Type": "application/octet-stream" } }
+      : {
+          body: JSON.stringify(body),
+          headers: { "Content-Type": "application/json" },
+          signal: abortAfter(patienceMs),
+        };
+  const answer = await exchange(target, { method, ...request }, (response) => response.json());
+  if (answer.csrf_token) session = answer;
+  return answer;
+}
+
+// Saves the answer under the name that the wallet gives it. A plain link would fail in silence.
+export async function download(target) {
+  const { disposition, content } = await exchange(target, {}, async (response) => ({
+    disposition: response.headers.get("Content-Disposition"),
+    content: await response.blob(),
+  }));
+  const link = document.createElement("a");
+  link.download = decodeURIComponent(disposition.match(/.*filename\*?=(?:UTF-8'')?"?([^";]+)/)[1]);
+  link.href = URL.createObjectURL(content);
+  link.click();
+  setTimeout(() => URL.revokeObjectURL(link.href), 60000);
 }
 
 export function get(path, query) {
@@ -66,11 +101,13 @@ export function keepFresh(signal, refresh) {
     if (signal.aborted) return;
     try {
       await refresh();
-      hooks.onTrouble(null);
+      troubles.delete(refresh);
     } catch (error) {
-      hooks.onTrouble(error.message);
+      if (!signal.aborted) troubles.set(refresh, error.message);
     }
+    hooks.onTrouble([...troubles.values()][0]);
   };
+  signal.addEventListener("abort", () => troubles.delete(refresh));
   // One after another, so that an older answer never replaces a newer one.
   const run = () => (last = last.then(once));
   (async () => {

@@ -4,9 +4,11 @@ import { call, forgetSession, get, hooks, keepFresh } from "./api.js";
 import { approvalsScreen } from "./approvals.js";
 import { clerksScreen } from "./clerks.js";
 import { button, h, problemBox, show } from "./dom.js";
-import { count } from "./format.js";
+import { enteredBy, unsentBy } from "./entered.js";
+import { count, sentence } from "./format.js";
 import { historyScreen } from "./history.js";
 import { overviewScreen } from "./overview.js";
+import { retryHooks } from "./retry.js";
 import { statementsScreen } from "./statements.js";
 import { uploadScreen } from "./upload.js";
 
@@ -21,7 +23,7 @@ const screens = [
   { id: "account", title: "Account", draw: accountScreen },
 ];
 
-const trouble = h("p", { class: "banner trouble", role: "status" });
+const trouble = h("p", { class: "banner trouble sticky", role: "status" });
 let session = null;
 let visit = new AbortController();
 
@@ -49,7 +51,7 @@ function header(allowed, current, signal) {
       screen.id === "approvals" && waitingCount(signal),
     );
   const problem = problemBox();
-  const signOut = () => problem.attempt(() => call("DELETE", "/v1/session").then(showSignIn));
+  const signOut = () => problem.attempt(() => call("DELETE", "/v1/session").then(() => leave()));
   return [
     h(
       "header",
@@ -71,7 +73,7 @@ function showScreen() {
   if (!session) return;
   const signal = beginVisit();
   const allowed = screens.filter(({ role }) => !role || session.roles.includes(role));
-  const screen = allowed.find(({ id }) => location.hash === `#${id}`) ?? allowed[0];
+  const screen = allowed.find(({ id }) => location.hash.split("?")[0] === `#${id}`) ?? allowed[0];
   const title = h("h1", { tabindex: "-1" }, screen.title);
   document.title = `${screen.title} · pledger`;
   show(
@@ -80,6 +82,13 @@ function showScreen() {
     session.ledger.test && h("p", { class: "banner" }, "This is a test ledger: no real money."),
     session.party?.suspended &&
       h("p", { class: "banner trouble" }, "This party is suspended: it cannot draw or grant."),
+    session.restored &&
+      h(
+        "p",
+        { class: "banner trouble" },
+        "This wallet was restored, and takes no new request until an administrator has confirmed " +
+          "its clerks.",
+      ),
     trouble,
     h("main", {}, title, screen.draw(session, signal)),
   );
@@ -91,18 +100,29 @@ function enter(newSession) {
   showScreen();
 }
 
-function showSignIn() {
+// `why` is given if the clerk did not choose to.
+function leave(why) {
+  const unsent = session && unsentBy(session.name);
   session = null;
   forgetSession();
   beginVisit();
   show(trouble);
   document.title = "Sign in · pledger";
-  show(document.body, signInScreen(enter));
+  show(document.body, signInScreen(enter, why, unsent));
   document.querySelector("input").focus();
 }
 
-hooks.onSignedOut = () => session && showSignIn();
+hooks.onSignedOut = ({ code, message }) =>
+  session &&
+  leave(code === "bad_csrf_token" ? "Someone signed in again in another tab." : sentence(message));
+retryHooks.enter = (order) => {
+  enteredBy(session.name).add(order);
+  if (!document.querySelector("#entry")) location.hash = "#overview";
+};
 hooks.onTrouble = (message) =>
   session && show(trouble, message && `What is shown may be out of date. ${message}`);
 addEventListener("hashchange", showScreen);
-get("/v1/session").then(enter, showSignIn);
+get("/v1/session").then(enter, ({ code, message }) => {
+  const hadSession = code === "not_signed_in" && message.startsWith("your session");
+  leave(hadSession && sentence(message));
+});

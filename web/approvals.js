@@ -2,7 +2,7 @@
 import { call, get, keepFresh } from "./api.js";
 import { column, contentOf, describe } from "./columns.js";
 import { consentsCard } from "./consents.js";
-import { button, h, hint, live, problemBox, show, table } from "./dom.js";
+import { button, h, hint, live, problemBox, reveal, show, table } from "./dom.js";
 import { capitalise, count, money } from "./format.js";
 
 const pageSize = 200;
@@ -35,7 +35,7 @@ export function approvalsScreen(session, signal) {
     show(done);
     await problem.attempt(async () => {
       await call("POST", `/v1/approvals/${decision}`, { requests: requests.map(contentOf) });
-      show(done, `${past}: ${what}.`);
+      reveal(done, `${past}: ${what}.`);
     });
     refresh();
   };

@@ -1,5 +1,5 @@
 // An administrator's screen: clerks, their roles, and the rule on approvals.
-import { passwordInput } from "./account.js";
+import { newPasswordFields } from "./account.js";
 import { call, get, keepFresh } from "./api.js";
 import { policyText } from "./approvals.js";
 import {
@@ -12,11 +12,13 @@ import {
   input,
   live,
   problemBox,
+  reveal,
   show,
   submitButton,
   table,
 } from "./dom.js";
-import { capitalise, requireAmount } from "./format.js";
+import { capitalise, money, requireAmount } from "./format.js";
+import { restoreCard } from "./restore.js";
 
 const roles = ["view", "enter", "approve", "administer"];
 
@@ -40,14 +42,14 @@ function pathOf(clerk) {
 }
 
 function passwordForm(clerk, onDone) {
-  const save = async (values) => {
-    await call("PATCH", pathOf(clerk), values);
+  const save = async ({ password }) => {
+    await call("PATCH", pathOf(clerk), { password });
     onDone(h("p", { class: "done" }, `${clerk.name} has a new password.`));
   };
   return form(
     { class: "fields" },
     save,
-    field(`New password for ${clerk.name}`, passwordInput("password", true)),
+    newPasswordFields(`New password for ${clerk.name}`, "password"),
     submitButton("Set"),
   );
 }
@@ -70,7 +72,7 @@ function staffCard(signal) {
     change(async () => {
       if (clerk.has_token && !confirm(`End the token that ${clerk.name} has now?`)) return;
       const { token } = await call("POST", `${pathOf(clerk)}/token`);
-      show(
+      reveal(
         panel,
         h(
           "p",
@@ -80,16 +82,23 @@ function staffCard(signal) {
         ),
       );
     });
+  const revokeToken = (clerk) =>
+    confirm(`End the token of ${clerk.name}?`) &&
+    change(() => call("DELETE", `${pathOf(clerk)}/token`));
   const remove = (clerk) =>
     confirm(`Remove ${clerk.name}?`) && change(() => call("DELETE", pathOf(clerk)));
   const actions = (clerk) => [
     button("Set password", () =>
-      show(
+      reveal(
         panel,
         passwordForm(clerk, (done) => show(panel, done)),
       ),
     ),
     button("New API token", () => newToken(clerk)),
+    clerk.has_token &&
+      button("Revoke token", () => revokeToken(clerk), {
+        "aria-label": `Revoke the token of ${clerk.name}`,
+      }),
     button("Remove", () => remove(clerk), { "aria-label": `Remove ${clerk.name}` }),
   ];
   const columns = [
@@ -123,7 +132,7 @@ function addCard(onAdded) {
         "div",
         { class: "fields" },
         field("Name", input("name", { required: true })),
-        field("Password", passwordInput("password", true, { required: false })),
+        newPasswordFields("Password", "password", { required: false }),
       ),
       roleBoxes(["view"]),
       hint("Entering and approving include viewing. A program needs a token and no password."),
@@ -134,16 +143,28 @@ function addCard(onAdded) {
 
 function policyCard(signal) {
   const current = live((policy) => h("p", {}, policyText(policy)), { role: "status" });
-  const set = async (above) =>
-    current.update(await call("PUT", "/v1/policy", { approval_above: above }));
-  keepFresh(signal, async () => current.update(await get("/v1/policy")));
+  const above = input("above", { inputmode: "decimal", disabled: true });
+  // A field shows its default until it is edited, so this never overwrites what is being typed.
+  const update = (policy) => {
+    current.update(policy);
+    above.defaultValue = policy.approval_above === null ? "" : money(policy.approval_above);
+    above.disabled = false;
+  };
+  const save = async (_values, element) => {
+    if (above.value === above.defaultValue) return;
+    const amount = above.value.trim() ? requireAmount(above.value) : null;
+    if (amount === null && !confirm("Let every request through with no second clerk?")) return;
+    update(await call("PUT", "/v1/policy", { approval_above: amount }));
+    element.reset();
+  };
+  keepFresh(signal, async () => update(await get("/v1/policy")));
   return card(
     "Approval by a second clerk",
     current.element,
     form(
       { class: "stack", id: "policy" },
-      ({ above }) => set(above ? requireAmount(above) : null),
-      field("Require it above", input("above", { inputmode: "decimal" })),
+      save,
+      field("Require it above", above),
       hint("Leave it empty to require none. It holds for each row of an upload too."),
       submitButton("Save"),
     ),
@@ -152,5 +173,9 @@ function policyCard(signal) {
 
 export function clerksScreen(session, signal) {
   const staff = staffCard(signal);
-  return [staff.element, h("div", { class: "pair" }, addCard(staff.refresh), policyCard(signal))];
+  return [
+    session.restored && restoreCard(signal),
+    staff.element,
+    h("div", { class: "pair" }, addCard(staff.refresh), policyCard(signal)),
+  ];
 }

@@ -1,4 +1,5 @@
 // Building elements. Strings only ever become text, so nothing that a user wrote is read as markup.
+import { sentence } from "./format.js";
 
 function fill(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
@@ -21,6 +22,12 @@ export function svg(tag, attributes = {}, ...children) {
 // Replaces an element's children. Lists are flattened, and empty values are left out.
 export function show(element, ...children) {
   element.replaceChildren(...children.flat(Infinity).filter((child) => child));
+}
+
+// The same, for an answer to what the clerk has just done, which must not appear out of sight.
+export function reveal(element, ...children) {
+  show(element, children);
+  element.scrollIntoView({ block: "nearest" });
 }
 
 // An element that is redrawn only when its data changes, so that polling disturbs no one's focus.
@@ -61,7 +68,7 @@ export function select(name, choices, attributes = {}) {
   return h("select", { name, ...attributes }, options);
 }
 
-// Each column is {title, cell(row), class}.
+// Each column is {title, cell(row), class}. On a narrow screen each cell carries its own title.
 export function table(columns, rows, whenEmpty) {
   if (rows.length === 0) return h("p", { class: "empty" }, whenEmpty);
   const heading = (column) => h("th", { scope: "col", class: column.class }, column.title);
@@ -69,7 +76,9 @@ export function table(columns, rows, whenEmpty) {
     h(
       "tr",
       {},
-      columns.map((column) => h("td", { class: column.class }, column.cell(row))),
+      columns.map((column) =>
+        h("td", { class: column.class, "data-title": column.title }, column.cell(row)),
+      ),
     );
   return h(
     "div",
@@ -91,7 +100,7 @@ export function problemBox() {
       await action();
       show(element);
     } catch (error) {
-      show(element, error.message.charAt(0).toUpperCase() + error.message.slice(1));
+      reveal(element, sentence(error.message));
     }
   };
   return { element, attempt };

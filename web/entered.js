@@ -1,9 +1,10 @@
 // What a clerk entered on this page, each followed to its final answer. A list outlasts changes
 // of screen, and rests while its clerk is signed out.
 import { call, get, isSignedInAs, pause } from "./api.js";
-import { column, contentOf, describe, status } from "./columns.js";
+import { column, describe, status } from "./columns.js";
 import { button, h, show } from "./dom.js";
-import { capitalise, money } from "./format.js";
+import { money, parseAmount, requireAmount, sentence, when } from "./format.js";
+import { canBeRetried, retryButton } from "./retry.js";
 
 const keptLines = 3;
 const lists = new Map();
@@ -13,15 +14,15 @@ let undelivered = 0;
 addEventListener("beforeunload", (event) => undelivered > 0 && event.preventDefault());
 
 // Sending an order twice enters it once, so it is sent until the wallet answers.
-async function deliver(clerk, order, onDelay) {
+async function deliver(clerk, order, onLost) {
   ++undelivered;
   try {
     for (; ; await pause(1000)) {
       try {
-        if (isSignedInAs(clerk)) return await call("POST", "/v1/requests?wait=2", order);
+        if (isSignedInAs(clerk)) return await call("POST", "/v1/requests", order);
       } catch (error) {
         if (!error.passes) throw error;
-        onDelay();
+        if (error.code === "unreachable") onLost();
       }
     }
   } finally {
@@ -33,68 +34,112 @@ async function follow(clerk, request, onState) {
   const { operation, ref } = request;
   onState(request);
   while (["pending", "awaiting_approval"].includes(request.status)) {
-    await pause(request.status === "pending" ? 500 : 2000);
+    await pause(request.status === "pending" ? 200 : 2000);
     if (document.hidden || !isSignedInAs(clerk)) continue;
-    const newer = await get("/v1/requests", { operation, ref }).catch(() => request);
+    const wait = request.status === "pending" ? 10 : 0;
+    const newer = await get("/v1/requests", { operation, ref, wait }).catch(() => request);
     if (newer.status !== request.status) onState(newer);
     request = newer;
   }
 }
 
-function explain(error) {
-  const holder = error.details.request;
-  if (!holder) return capitalise(error.message);
-  return `This reference is taken: ${describe(holder)} ${money(holder.amount)}.`;
+function explainRepeat(request) {
+  return canBeRetried(request)
+    ? `This is the earlier answer, to the entry of ${when(request.entered_at)}.`
+    : "Entered before, so it counts once.";
 }
 
-function lineFor(clerk, order, onAnswer) {
+function explainConflict(holder) {
+  const what = `${describe(holder)} ${money(holder.amount)}`;
+  return canBeRetried(holder)
+    ? `Under this reference, ${what} was ${holder.status} earlier.`
+    : `This reference is taken: ${what}.`;
+}
+
+// `typed` is an order with its amount as the clerk wrote it.
+function lineFor(clerk, typed, list) {
   const line = h("li");
-  const draw = (request, remark) => {
-    const again = () => run({ ...contentOf(request), try_again: true });
+  const draw = (request, remark, action) => {
+    const amount = parseAmount(request.amount);
+    const hasFailed = canBeRetried(request) || request.status === "not_entered";
+    line.classList.toggle("failed", hasFailed);
+    line.dataset.key = `${request.operation} ${request.ref}`;
     show(
       line,
       h("div", {}, h("strong", {}, describe(request)), " ", column.ref.cell(request)),
-      h("div", { class: "number" }, money(request.amount)),
+      h("div", { class: "number" }, amount ? money(amount) : request.amount),
       h(
         "div",
         { class: "outcome" },
         status(request),
         h("span", { class: "detail" }, remark),
-        request.status === "refused" && button("Try again", again, { class: "link" }),
+        action,
+        hasFailed && button("Dismiss", () => line.remove(), { class: "link" }),
       ),
     );
   };
-  const run = async (sent) => {
-    const pending = { ...sent, status: "pending" };
-    draw(pending);
+  const correct = () => {
+    line.remove();
+    list.onCorrect(typed);
+  };
+  const run = async () => {
+    let mayBeSaved = false;
     try {
-      const first = await deliver(clerk, sent, () => draw(pending, "Keep this page open."));
+      const order = { ...typed, amount: requireAmount(typed.amount) };
+      draw({ ...order, status: "not_saved_yet" }, "Keep this page open.");
+      const first = await deliver(clerk, order, () => (mayBeSaved = true));
       await follow(clerk, first, (request) => {
-        draw(request, first.repeat && "Entered before, so it counts once.");
-        onAnswer();
+        const remark = first.repeat && !mayBeSaved && explainRepeat(request);
+        draw(request, remark, canBeRetried(request) && retryButton(request));
+        list.onAnswer();
       });
     } catch (error) {
-      draw({ ...sent, status: "not_entered" }, explain(error));
+      const holder = error.details?.request;
+      const doubt = mayBeSaved ? " An earlier try may have been saved: look in History." : "";
+      draw(
+        { ...typed, status: "not_entered" },
+        holder ? explainConflict(holder) : sentence(error.message) + doubt,
+        holder && canBeRetried(holder)
+          ? retryButton({ ...typed, ref: holder.ref, amount: parseAmount(typed.amount) })
+          : button("Correct", correct, { class: "link" }),
+      );
     }
   };
-  run(order);
+  run();
   return line;
 }
 
 function newList(clerk) {
   const element = h("ul", { class: "entered", "aria-live": "polite" });
-  const add = (order) => {
-    element.prepend(lineFor(clerk, order, () => list.onAnswer()));
-    // Only committed lines are dropped, so that no other answer goes unseen.
-    for (const line of [...element.children].slice(keptLines)) {
-      if (line.querySelector(".committed")) line.remove();
+  const add = (typed) => {
+    const line = lineFor(clerk, typed, list);
+    // A failure stays until it is dealt with, so that none goes unseen.
+    for (const [index, old] of [...element.children].entries()) {
+      const isRetried = typed.try_again && old.dataset.key === line.dataset.key;
+      const isDone = index + 1 >= keptLines && old.querySelector(".committed");
+      if (isDone || (isRetried && old.matches(".failed"))) old.remove();
     }
+    element.prepend(line);
+    element.scrollTop = 0;
   };
-  const list = { element, add, onAnswer() {} };
+  // `draft` is what the entry form holds.
+  const list = { element, add, draft: {}, onAnswer() {}, onCorrect(_typed) {} };
   return list;
 }
 
 export function enteredBy(clerk) {
   if (!lists.has(clerk)) lists.set(clerk, newList(clerk));
   return lists.get(clerk);
+}
+
+// A copy of what the clerk has typed or entered and the wallet has not saved, or null.
+export function unsentBy(clerk) {
+  const { element, draft } = enteredBy(clerk);
+  const lines = [...element.children]
+    .filter((line) => line.querySelector(".not_saved_yet"))
+    .map((line) => line.cloneNode(true));
+  if (draft.ref || draft.amount) {
+    lines.push(h("li", {}, `${describe(draft)} ${draft.ref} ${draft.amount}: typed, not entered`));
+  }
+  return lines.length > 0 ? h("ul", { class: "entered" }, lines) : null;
 }

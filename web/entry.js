@@ -2,7 +2,7 @@
 import { get } from "./api.js";
 import { card, field, form, h, input, show, submitButton } from "./dom.js";
 import { enteredBy } from "./entered.js";
-import { capitalise, money, parseAmount, requireAmount } from "./format.js";
+import { capitalise, money, parseAmount } from "./format.js";
 
 function operationChoice(operations) {
   const choice = (value, index) =>
@@ -27,10 +27,11 @@ function counterpartyField(party) {
     );
   };
   const onfocus = () => names.childElementCount || load();
-  return field("To", [input("counterparty", { list: "members", required: true, onfocus }), names]);
+  return field("To", [input("counterparty", { list: "members", onfocus }), names]);
 }
 
-export function entryCard(session, onAnswer) {
+// `notice` is shown between the form and the answers.
+export function entryCard(session, notice, onAnswer) {
   const isBank = session.party?.role === "bank";
   const entered = enteredBy(session.name);
   entered.onAnswer = onAnswer;
@@ -42,12 +43,27 @@ export function entryCard(session, onAnswer) {
     counterparty.hidden = to.disabled = ["draw", "repay"].includes(operation.value);
     const parsed = parseAmount(amount.value);
     show(submit, capitalise(operation.value), parsed && ` ${money(parsed)}`);
+    entered.draft = Object.fromEntries(new FormData(entry));
   };
-  const enter = (values, { elements }) => {
-    entered.add({ ...values, amount: requireAmount(values.amount) });
-    elements.ref.value = elements.amount.value = "";
+  const load = (values) => {
+    for (const [name, value] of Object.entries(values)) {
+      if (entry.elements[name]) entry.elements[name].value = value ?? "";
+    }
     adjust();
+  };
+  // Clerks type on without looking. So even a bad entry leaves the form, for the list below it,
+  // and the next keys always start the next entry.
+  const enter = (values, { elements }) => {
+    if (!values.ref && !values.amount) return elements.ref.focus();
+    if (!values.amount && document.activeElement === elements.ref) return elements.amount.focus();
+    entered.add(values);
+    load({ ref: "", amount: "" });
     elements.ref.focus();
+    entered.element.scrollIntoView({ block: "nearest" });
+  };
+  entered.onCorrect = (typed) => {
+    load(typed);
+    entry.elements.ref.focus();
   };
   const entry = form(
     { class: "stack", id: "entry", oninput: adjust },
@@ -57,14 +73,11 @@ export function entryCard(session, onAnswer) {
     h(
       "div",
       { class: "fields" },
-      field("Reference", input("ref", { required: true, maxlength: 64, "data-first": true })),
-      field(
-        "Amount",
-        input("amount", { required: true, inputmode: "decimal", placeholder: "0.00" }),
-      ),
+      field("Reference", input("ref", { "data-first": true })),
+      field("Amount", input("amount", { inputmode: "decimal", placeholder: "0.00" })),
     ),
     submit,
   );
-  adjust();
-  return card("New request", entry, entered.element);
+  load(entered.draft);
+  return card("New request", entry, notice, entered.element);
 }

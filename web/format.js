@@ -5,19 +5,33 @@ export function money(amount) {
   return `${sign && "−"}$${BigInt(whole).toLocaleString("en-US")}.${cents}`;
 }
 
-// What a clerk typed, as the API takes it, or null. Commas must group thousands.
+const amountShape = /^(\d*|[1-9]\d{0,2}(?:(?:,\d{3})+|(?: \d{3})+|(?:['’]\d{3})+))(?:\.(\d\d?)?)?$/;
+// The first that matches says why an amount has another shape.
+const amountFaults = [
+  { shape: /^$/, why: "The amount is missing." },
+  { shape: /^[-+−–(]|-$/, why: "An amount has no sign: the operation gives the direction." },
+  { shape: /\p{Sc}/u, why: "The pool takes only dollars." },
+  { shape: /[^\d.,'’ ]/, why: "The amount is not a number: write it like 12,500.00." },
+  { shape: /,\d\d?$/, why: "Write the cents after a decimal point, not a comma: 12,500.50." },
+  { shape: /\.\d{3}/, why: "An amount has at most two decimals. Group thousands with commas: 12,500.00." },
+  { shape: /^/, why: "Digits are grouped in threes: write the amount like 12,500.00." },
+];
+
+function withoutDollars(text) {
+  return text.normalize("NFKC").replace(/^\s*(usd|us\$|\$)?\s*|\s*(usd|\$)?\s*$/gi, "");
+}
+
+// What a clerk typed, as the API takes it, or null. The decimal mark is always a point.
 export function parseAmount(text) {
-  const match = text
-    .normalize("NFKC")
-    .trim()
-    .match(/^\$? *(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d\d?))?$/);
-  return match && `${match[1].replaceAll(",", "")}.${(match[2] ?? "").padEnd(2, "0")}`;
+  const [number, whole, cents = ""] = withoutDollars(text).match(amountShape) ?? [""];
+  if (!/\d/.test(number)) return null;
+  return `${whole.replace(/\D/g, "") || "0"}.${cents.padEnd(2, "0")}`;
 }
 
 export function requireAmount(text) {
   const amount = parseAmount(text);
-  if (amount === null) throw new Error("Write the amount like 12,500.00, with a decimal point.");
-  return amount;
+  if (amount !== null) return amount;
+  throw new Error(amountFaults.find(({ shape }) => shape.test(withoutDollars(text))).why);
 }
 
 export function count(number, noun) {
@@ -26,6 +40,11 @@ export function count(number, noun) {
 
 export function when(time) {
   return new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
+}
+
+// One of the wallet's messages, which start in lower case and may have no full stop.
+export function sentence(message) {
+  return message.charAt(0).toUpperCase() + message.slice(1) + (/[.?]$/.test(message) ? "" : ".");
 }
 
 export function capitalise(word) {

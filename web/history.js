@@ -1,15 +1,16 @@
 // Searching the history.
-import { get } from "./api.js";
+import { get, withQuery } from "./api.js";
 import { column, moneyColumn } from "./columns.js";
 import { button, field, h, input, problemBox, select, show, table } from "./dom.js";
 import { capitalise, periodOf } from "./format.js";
+import { statusColumn } from "./retry.js";
 
 const columns = [
   column.time,
   column.operation,
   column.ref,
   column.amount,
-  column.status,
+  statusColumn,
   column.clerk,
   moneyColumn("Drawn after", (entry) => entry.balances.drawn),
 ];
@@ -38,7 +39,10 @@ export function historyScreen() {
       );
     });
   const search = () => {
-    const { first, last, ...rest } = Object.fromEntries(new FormData(filters));
+    const values = Object.fromEntries(new FormData(filters));
+    // The filters are kept in the address, so that they outlast a reload.
+    if (filters.isConnected) history.replaceState(null, "", withQuery("#history", values));
+    const { first, last, ...rest } = values;
     load({ ...rest, ...periodOf(first, last) });
   };
   const oninput = () => {
@@ -54,6 +58,9 @@ export function historyScreen() {
     field("From", input("first", { type: "date" })),
     field("To", input("last", { type: "date" })),
   );
+  for (const [name, value] of new URLSearchParams(location.hash.split("?")[1])) {
+    if (filters.elements[name]) filters.elements[name].value = value;
+  }
   search();
   return h("section", { class: "card" }, filters, problem.element, results);
 }

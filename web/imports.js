@@ -1,10 +1,12 @@
-// The progress of uploaded files.
-import { get, keepFresh } from "./api.js";
+// The progress and results of uploaded files.
+import { call, download, get, keepFresh } from "./api.js";
 import { column } from "./columns.js";
-import { button, card, h, hint, live, problemBox, show, table } from "./dom.js";
+import { button, card, h, live, problemBox, table } from "./dom.js";
 import { count } from "./format.js";
+import { statusColumn } from "./retry.js";
 
-const maxListed = 1000;
+const uploadsAtOnce = 20;
+const setbacksAtOnce = 200;
 const kinds = ["committed", "pending", "awaiting_approval", "refused", "rejected", "conflicts"];
 
 function progress(upload) {
@@ -21,36 +23,95 @@ function progress(upload) {
   ];
 }
 
-function drawSetbacks(upload, rows) {
-  const why = { title: "Reason", cell: (row) => row.reason.message };
-  return [
-    h("h3", {}, `Rows of ${upload.name || "the file"} that did not commit`),
-    table([column.row, column.operation, column.ref, column.amount, why], rows.slice(0, maxListed)),
-    rows.length > maxListed &&
-      hint(`These are the first ${count(maxListed)} of ${count(rows.length)}.`),
-  ];
+function setbacksIn(upload) {
+  return upload.refused + upload.rejected + upload.conflicts;
+}
+
+// The rows of one upload that did not commit. They are read again whenever its counts change.
+function setbacksPanel(problem) {
+  let upload;
+  let wanted;
+  const load = async () => {
+    const asked = upload;
+    const { rows } = await get(`/v1/imports/${asked.id}/setbacks`, { limit: wanted });
+    if (asked === upload) update({ name: asked.name, rows, hasMore: rows.length === wanted });
+  };
+  const open = (chosen, limit = setbacksAtOnce) =>
+    problem.attempt(async () => {
+      [upload, wanted] = [chosen, limit];
+      await load();
+      if (limit === setbacksAtOnce) element.scrollIntoView({ block: "nearest" });
+    });
+  const follow = async (uploads) => {
+    const newer = uploads.find(({ id }) => id === upload?.id);
+    if (!newer || setbacksIn(newer) === setbacksIn(upload)) return;
+    upload = newer;
+    await load();
+  };
+  const { row, operation, ref, amount } = column;
+  const { element, update } = live(
+    ({ name, rows, hasMore }) => [
+      h("h3", {}, `Rows of ${name || "the file"} that did not commit`),
+      table([row, operation, ref, amount, statusColumn], rows, "There are none now."),
+      hasMore && button("Show more", () => open(upload, Math.min(wanted * 2, 200000))),
+    ],
+    { id: "setbacks", "aria-live": "polite" },
+  );
+  return { element, open, follow };
+}
+
+async function readUploads(pages) {
+  const uploads = [];
+  for (let page = 0; page < pages && uploads.length === page * uploadsAtOnce; ++page) {
+    const query = { limit: uploadsAtOnce, before: uploads.at(-1)?.id };
+    uploads.push(...(await get("/v1/imports", query)).imports);
+  }
+  return uploads;
 }
 
 export function importsCard(signal) {
   const problem = problemBox();
-  const setbacks = h("div", { "aria-live": "polite" });
-  const explain = (upload) =>
-    problem.attempt(async () => {
-      show(setbacks, drawSetbacks(upload, (await get(`/v1/imports/${upload.id}/setbacks`)).rows));
-    });
-  const why = (upload) =>
-    upload.refused + upload.rejected + upload.conflicts > 0 &&
-    button("See why", () => explain(upload), { class: "link" });
+  const setbacks = setbacksPanel(problem);
+  let pages = 1;
+
+  const retry = async ({ id, name, refused }) => {
+    if (!confirm(`Try the ${count(refused, "refused row")} of ${name} again?`)) return;
+    await problem.attempt(() => call("POST", `/v1/imports/${id}/retry`));
+    refresh();
+  };
+  const actions = (upload) => {
+    const link = (label, action) => button(label, action, { class: "link" });
+    return [
+      setbacksIn(upload) > 0 && link("See why", () => setbacks.open(upload)),
+      upload.refused > 0 && link("Retry refused rows", () => retry(upload)),
+      link("Download result", () =>
+        problem.attempt(() => download(`/v1/imports/${upload.id}/result`)),
+      ),
+    ];
+  };
+  const title = ({ name, retry: isRetry }) => [h("bdi", {}, name), isRetry && " (tried again)"];
   const columns = [
     column.time,
-    { title: "File", class: "ref", cell: (upload) => h("bdi", {}, upload.name) },
+    { title: "File", class: "ref", cell: title },
     column.clerk,
     { title: "Rows", class: "number", cell: (upload) => count(upload.rows) },
-    { title: "Progress", cell: (upload) => [progress(upload), why(upload)] },
+    { title: "Progress", cell: (upload) => [progress(upload), h("div", {}, actions(upload))] },
   ];
-  const list = live((uploads) => table(columns, uploads, "No file has been uploaded."), {
-    id: "imports",
+  const showOlder = () => {
+    ++pages;
+    refresh();
+  };
+  const list = live(
+    ({ uploads, hasMore }) => [
+      table(columns, uploads, "No file has been uploaded."),
+      hasMore && button("Show older", showOlder),
+    ],
+    { id: "imports" },
+  );
+  const refresh = keepFresh(signal, async () => {
+    const uploads = await readUploads(pages);
+    list.update({ uploads, hasMore: uploads.length === pages * uploadsAtOnce });
+    await setbacks.follow(uploads);
   });
-  const refresh = keepFresh(signal, async () => list.update((await get("/v1/imports")).imports));
-  return { element: card("Uploads", list.element, problem.element, setbacks), refresh };
+  return { element: card("Uploads", list.element, problem.element, setbacks.element), refresh };
 }

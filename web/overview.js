@@ -5,6 +5,7 @@ import { column } from "./columns.js";
 import { card, h, live, table } from "./dom.js";
 import { entryCard } from "./entry.js";
 import { count, money } from "./format.js";
+import { statusColumn } from "./retry.js";
 
 function tile(id, label, amount, remark) {
   return h(
@@ -42,8 +43,31 @@ function drawTiles(balances) {
 }
 
 function drawLatest(requests) {
-  const { time, operation, ref, amount, status, clerk } = column;
-  return table([time, operation, ref, amount, status, clerk], requests, "Nothing yet.");
+  const { time, operation, ref, amount, clerk } = column;
+  return table([time, operation, ref, amount, statusColumn, clerk], requests, "Nothing yet.");
+}
+
+function drawReach(isReachable) {
+  return (
+    isReachable === false &&
+    h(
+      "p",
+      { class: "notice" },
+      "The ledger is out of reach. Pending requests are saved, and get their answers once it is back.",
+    )
+  );
+}
+
+// The newest first: those that have no answer yet, and then the history's.
+async function readLatest() {
+  const [{ entries }, ...open] = await Promise.all([
+    get("/v1/history", { limit: 8 }),
+    get("/v1/requests/pending", { limit: 5, order: "newest" }),
+    get("/v1/approvals", { limit: 5, order: "newest" }),
+  ]);
+  const unanswered = open.flatMap(({ requests }) => requests);
+  unanswered.sort((one, other) => other.entered_at.localeCompare(one.entered_at));
+  return { entries, unanswered };
 }
 
 export function overviewScreen(session, signal) {
@@ -51,19 +75,23 @@ export function overviewScreen(session, signal) {
   const latest = live(drawLatest, { id: "latest" });
   const chart = chartCard();
   tiles.update({});
+  const reach = live(drawReach, { role: "status" });
   const refresh = keepFresh(signal, async () => {
-    tiles.update(await get("/v1/balances"));
-    const { entries } = await get("/v1/history", { limit: 8 });
-    const { requests } = await get("/v1/requests/pending", { limit: 5 });
-    latest.update([...requests.reverse(), ...entries]);
+    const balances = await get("/v1/balances");
+    tiles.update(balances);
+    reach.update(balances.ledger_reachable);
+    const { entries, unanswered } = await readLatest();
+    latest.update([...unanswered, ...entries]);
     await chart.follow(entries[0]?.sequence);
   });
+  const mayEnter = session.roles.includes("enter");
   return [
+    !mayEnter && reach.element,
     tiles.element,
     h(
       "div",
       { class: "pair" },
-      session.roles.includes("enter") && entryCard(session, refresh),
+      mayEnter && entryCard(session, reach.element, refresh),
       chart.element,
     ),
     card("Latest requests", latest.element),

@@ -1,7 +1,7 @@
 // A period's statement, on the screen and as a file.
-import { get, withQuery } from "./api.js";
+import { download, get, withQuery } from "./api.js";
 import { column, moneyColumn } from "./columns.js";
-import { button, field, form, h, hint, input, show, submitButton, table } from "./dom.js";
+import { button, field, form, h, hint, input, problemBox, show, submitButton, table } from "./dom.js";
 import { periodOf } from "./format.js";
 
 const maxShown = 200;
@@ -61,22 +61,18 @@ function drawStatement({ opening, entries, closing, isWhole }) {
 export function statementsScreen() {
   const result = h("div", { id: "statement" });
   const [first, last] = ["first", "last"].map((name) => input(name, { type: "date" }));
-  const links = h("span", { class: "downloads" });
-  const period = () => periodOf(first.value, last.value);
-  const link = (format) =>
-    h(
-      "a",
-      {
-        class: "button",
-        download: true,
-        href: withQuery("/v1/statement", { ...period(), format }),
-      },
-      `Download ${format.toUpperCase()}`,
-    );
-  const onPeriod = () => {
-    show(links, link("csv"), link("json"));
-    show(result);
+  const problem = problemBox();
+  const period = () => {
+    if (first.value && last.value && first.value > last.value) {
+      throw new Error("The first day is after the last.");
+    }
+    return periodOf(first.value, last.value);
   };
+  const save = (format) =>
+    button(`Download ${format.toUpperCase()}`, () =>
+      problem.attempt(() => download(withQuery("/v1/statement", { ...period(), format }))),
+    );
+  const onPeriod = () => show(result);
   const choose = (months, back) => {
     [first.value, last.value] = span(months, back);
     onPeriod();
@@ -97,7 +93,7 @@ export function statementsScreen() {
         field("From", first),
         field("To", last),
         submitButton("Show"),
-        links,
+        h("span", { class: "buttons" }, save("csv"), save("json")),
       ),
       h(
         "div",
@@ -108,6 +104,7 @@ export function statementsScreen() {
         preset("Last month", 1, 1),
       ),
     ),
+    problem.element,
     result,
   );
 }

@@ -3,7 +3,8 @@
 import os
 import re
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -49,8 +50,11 @@ class Browser:
         except AssertionError as error:
             raise AssertionError(f"{error}. The page says:\n{self.text()}") from None
 
+    def find(self, selector: str) -> Any:
+        return self.driver.find_element("css selector", selector)
+
     def text(self, within: str = "body") -> str:
-        return str(self.driver.find_element("css selector", within).text)
+        return str(self.find(within).text)
 
     def expect(self, pattern: str, within: str = "body") -> None:
         self.persist(lambda: re.search(pattern, self.text(within)), f"{pattern!r} in {within}")
@@ -60,18 +64,22 @@ class Browser:
                 f"[starts-with(normalize-space(), '{words}') or @aria-label='{words}']")
 
         def attempt() -> bool:
-            self.driver.find_element("css selector", within).find_element("xpath", path).click()
+            self.find(within).find_element("xpath", path).click()
             return True
         self.persist(attempt, f"something to click that says {words!r}")
 
     def fill(self, within: str, **values: str) -> None:
         def attempt() -> bool:
             for name, value in values.items():
-                field = self.driver.find_element("css selector", f"{within} [name={name}]")
+                field = self.find(f"{within} [name={name}]")
                 field.clear()
                 field.send_keys(value)
             return True
         self.persist(attempt, f"the fields {list(values)}")
+
+    def type(self, keys: str) -> None:
+        """Types without looking, wherever the focus is."""
+        webdriver.ActionChains(self.driver).send_keys(keys).perform()
 
     def confirm(self) -> str:
         """Accepts the open dialog, and returns what it asked."""
@@ -85,7 +93,29 @@ class Browser:
         self.expect(screen, "h1")
 
     def choose_file(self, path: Path) -> None:
-        self.driver.find_element("css selector", "[type=file]").send_keys(str(path))
+        self.find("[type=file]").send_keys(str(path))
+
+    @contextmanager
+    def as_phone(self) -> Iterator[None]:
+        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+            "width": 375, "height": 667, "deviceScaleFactor": 1, "mobile": True})
+        try:
+            yield
+        finally:
+            self.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+    def is_in_view(self, selector: str) -> bool:
+        return bool(self.driver.execute_script("""
+            const { x, y, width, height } = arguments[0].getBoundingClientRect();
+            return arguments[0].contains(document.elementFromPoint(x + width / 2, y + height / 2))
+            """, self.find(selector)))
+
+    def off_to_the_side(self) -> list[str]:
+        """The cells and controls that reach past the screen's edge."""
+        return list(self.driver.execute_script("""
+            return [...document.querySelectorAll("td, button, input, select, dd, .badge")]
+                .filter((each) => each.getBoundingClientRect().right > screen.width)
+                .map((each) => each.textContent)"""))
 
     def look(self, name: str) -> None:
         """Checks what must hold on every screen."""

@@ -3,42 +3,14 @@
 import csv
 import os
 import signal
-import tempfile
 import unittest
-from pathlib import Path
 
-from browser import Browser
-from local_cluster import LocalCluster, eventually, pledger, running_cluster
-
-PASSWORD = "a long enough password"
+from clerk_case import PASSWORD, ClerkCase
+from local_cluster import eventually, pledger
 
 
-class PageTest(unittest.TestCase):
-    cluster: LocalCluster
-    folder: Path
-    page: Browser
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        cls.cluster = cls.enterClassContext(running_cluster(exporters=7))
-        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
-        cls.page = Browser(cls.folder)
-        cls.addClassCleanup(cls.page.driver.quit)
-
-    def visit(self, party: str) -> None:
-        self.party = party
-        self.page.driver.get(f"https://{self.cluster.login(party)['wallet']}/")
-
-    def sign_in(self, name: str = "admin", password: str = "") -> None:
-        password = password or self.cluster.login(self.party)["password"]
-        self.page.fill(".sign-in", name=name, password=password + "\n")
-        self.page.expect(name, ".who")
-
-    def enter(self, ref: str, amount: str) -> None:
-        self.page.fill("#entry", ref=ref, amount=amount + "\n")
-
-    def expect_answer(self, pattern: str) -> None:
-        self.page.expect(f"(?s){pattern}", ".entered li")
+class PageTest(ClerkCase):
+    exporters = 7
 
     def test_a_clerk_signs_in_draws_and_repays(self) -> None:
         page = self.page
@@ -50,7 +22,7 @@ class PageTest(unittest.TestCase):
         page.expect(r"\$1,000,000.00", "#available")
 
         self.enter("inv-1", "12,50")
-        page.expect("Write the amount like")
+        page.expect("Write the cents after a decimal point")
         self.enter("inv-1", "250,000.5")
         self.expect_answer(r"INV-1.*\$250,000.50.*Committed\s*Receipt \d+")
         self.enter("INV-1", "250000.50")
@@ -63,6 +35,7 @@ class PageTest(unittest.TestCase):
         self.enter("inv-1", "100,000")
         page.expect(r"\$150,000.50", "#drawn")
         page.click("Try again")
+        page.click("Enter it again")
         page.expect(r"\$950,000.50", "#drawn")
         page.persist(lambda: "950,000.50 drawn" in page.driver.find_element(
             "css selector", ".chart svg").get_attribute("aria-label"), "the chart")
@@ -86,7 +59,7 @@ class PageTest(unittest.TestCase):
         page.fill("#policy", above="10,000\n")
         page.expect(r"above \$10,000.00 needs")
         page.click("Approve", "#add-clerk")
-        page.fill("#add-clerk", name="second", password=PASSWORD + "\n")
+        page.fill("#add-clerk", name="second", password=PASSWORD, again=PASSWORD + "\n")
         page.expect("second", "#staff")
         page.look("clerks")
         page.fill("#policy", above="20,000\n")
@@ -122,7 +95,8 @@ class PageTest(unittest.TestCase):
 
         page.go("Account")
         page.look("account")
-        page.fill("main", password=PASSWORD, new_password=PASSWORD + "!\n")
+        page.fill("main", password=PASSWORD, new_password=PASSWORD + "!", again=PASSWORD + "!\n")
+        page.expect("your password was changed", ".sign-in")
         self.sign_in("second", PASSWORD + "!")
 
     def test_a_file_is_corrected_previewed_and_entered_once(self) -> None:
@@ -216,6 +190,7 @@ class PageTest(unittest.TestCase):
         self.expect_answer("NO-QUORUM.*Pending")
         page.expect(r"\$20.00", "#in-flight")
         page.expect("NO-QUORUM.*Pending", "#latest")
+        page.expect("The ledger is out of reach", ".pair")
         page.look("pending")
         self.cluster.run("start")
         self.expect_answer("NO-QUORUM.*Committed")
@@ -227,10 +202,11 @@ class PageTest(unittest.TestCase):
         self.page.expect(r"\$0.00", "#drawn")
         self.cluster.run("stop", "--only=wallets/exporter-0007")
         self.enter("patient", "5")
-        self.expect_answer("Pending.*Keep this page open")
+        self.expect_answer("Not saved yet.*Keep this page open")
         self.page.expect("may be out of date")
         self.page.look("wallet-down")
         self.cluster.run("start")
+        self.page.expect("(?s)the wallet restarted.*patient.*Not saved yet", ".sign-in")
         self.sign_in()
         self.expect_answer("PATIENT.*Committed")
         self.page.expect(r"\$5.00", "#drawn")

@@ -1,0 +1,52 @@
+"""What the page's tests share: one cluster and one browser for a class, and a party for a test."""
+
+import json
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Any
+
+from browser import Browser
+from local_cluster import LocalCluster, pledger, running_cluster
+
+PASSWORD = "a long enough password"
+
+
+class ClerkCase(unittest.TestCase):
+    exporters: int
+    cluster: LocalCluster
+    folder: Path
+    page: Browser
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = cls.enterClassContext(running_cluster(exporters=cls.exporters))
+        cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        cls.page = Browser(cls.folder)
+        cls.addClassCleanup(cls.page.driver.quit)
+
+    def visit(self, party: str) -> None:
+        self.party = party
+        self.page.driver.get(f"https://{self.cluster.login(party)['wallet']}/")
+
+    def sign_in(self, name: str = "admin", password: str = "") -> None:
+        password = password or self.cluster.login(self.party)["password"]
+        self.page.fill(".sign-in", name=name, password=password + "\n")
+        self.page.expect(name, ".who")
+
+    def start_as(self, party: str) -> None:
+        self.visit(party)
+        self.sign_in()
+
+    def enter(self, ref: str, amount: str) -> None:
+        self.page.fill("#entry", ref=ref, amount=amount + "\n")
+
+    def expect_answer(self, pattern: str) -> None:
+        self.page.expect(f"(?s){pattern}", ".entered li")
+
+    def command(self, *words: str | Path, exits: int = 0) -> str:
+        """Runs `pledger` as the administrator of the party that was visited last."""
+        return pledger(*words, "--login", self.cluster.login_file(self.party), exits=exits).stdout
+
+    def balances(self) -> Any:
+        return json.loads(self.command("wallet", "balances", "--json"))

@@ -1,0 +1,121 @@
+"""Files on the page and by `pledger import`: settings, workbooks, results and retries."""
+
+import csv
+import json
+import unittest
+from pathlib import Path
+
+import openpyxl
+
+from clerk_case import ClerkCase
+from local_cluster import eventually
+
+
+class UploadTest(ClerkCase):
+    exporters = 5
+
+    def write(self, name: str, text: str) -> Path:
+        (self.folder / name).write_text(text)
+        return self.folder / name
+
+    def test_settings_never_pass_unseen_to_another_file(self) -> None:
+        page = self.page
+        self.start_as("exporter-0001")
+        page.go("Upload")
+        for english in ("english.csv", "export.csv"):
+            page.choose_file(self.write("export.csv", "Ref;Type;Amount\nA;draw;1.250\n"))
+            page.expect("state the number format", "#preview")
+            page.find("[name=decimal] [value=comma]").click()
+            page.expect(r"\$1,250.00", "#preview")
+            page.click("How to read the file")
+            page.choose_file(self.write(english, 'Ref,Type,Amount\nB,draw,"1,250"\n'))
+            page.expect('"1,250" reads differently', "#preview")
+
+    def test_saving_the_untouched_approval_form_changes_nothing(self) -> None:
+        page = self.page
+        self.start_as("exporter-0002")
+        page.go("Clerks")
+        page.fill("#policy", above="10,000\n")
+        page.expect(r"above \$10,000.00 needs")
+        page.driver.refresh()
+        page.expect(r"above \$10,000.00 needs")
+        self.assertEqual(page.find("[name=above]").get_attribute("value"), "$10,000.00")
+        page.click("Save", "#policy")
+        self.command("wallet", "draw", "large", "20000", exits=3)
+
+    def test_a_layout_is_remembered_for_the_page_and_the_command(self) -> None:
+        page = self.page
+        self.start_as("exporter-0003")
+        headings = "Beleg;Soll;Haben;Kunde\n"
+        self.command("import", self.write("may.csv", headings + "A-1;700,00;;Mill\n"),
+                     "--reference-column=Beleg", "--draw-column=Soll", "--repay-column=Haben")
+        self.assertIn('--draw-column "Soll"',
+                      self.command("import", self.write("june.csv", headings + "A-2;;50,00;\n")))
+        page.go("Upload")
+        page.choose_file(self.write("july.csv", headings + "A-1;700,00;;\nA-3;1,50;;\n"))
+        page.expect("(?s)1 entered before, 1 new.*last used.*Ignored columns: Kunde", "#preview")
+        self.assertTrue(page.find("[name=draw_column]").is_displayed())
+        page.look("upload-remembered")
+        page.click("Enter 1 request")
+        eventually(lambda: self.balances()["drawn"] == "651.50", "the new row")
+
+    def test_refused_rows_are_retried_together_and_the_result_follows(self) -> None:
+        page = self.page
+        self.start_as("exporter-0004")
+        file = self.write("März.csv", "Ref,Type,Amount\n=1+1,repay,5\nB,repay,6\nC,draw,1\n")
+        self.command("import", file, exits=2)
+        page.go("Upload")
+        page.click("See why")
+        page.expect("more than what is drawn", "#setbacks")
+        page.look("upload-setbacks")
+        self.command("wallet", "draw", "debt", "100")
+        page.click("Retry refused rows")
+        page.confirm()
+        page.expect("(?s)tried again.*2 committed.*3 committed", "#imports")
+        page.expect("none now", "#setbacks")
+
+        page.click("Download result", "#imports tbody tr:last-child")
+        saved = page.downloads / "März-result.csv"
+        eventually(lambda: saved.exists() and ",\"C\"," in saved.read_text(), "the download")
+        rows = list(csv.DictReader(saved.read_text("utf-8-sig").splitlines()))
+        self.assertEqual([(row["row"], row["reference"], row["status"]) for row in rows],
+                         [("2", "'=1+1", "committed"), ("3", "B", "committed"),
+                          ("4", "C", "committed")])
+        self.assertTrue(all(row["receipt"] for row in rows))
+
+    def test_the_command_retries_refused_rows_and_saves_the_result(self) -> None:
+        self.party = "exporter-0005"
+        file = self.write("early.csv", "Ref,Type,Amount\nA,repay,5\n")
+        self.command("import", file, exits=2)
+        self.command("wallet", "draw", "debt", "100")
+        self.command("import", file, exits=2)
+        self.command("import", file, "--try-again", "--result", self.folder / "result.csv")
+        self.assertIn('"5.00","committed"', (self.folder / "result.csv").read_text())
+
+    def test_a_bank_grants_limits_from_a_workbook(self) -> None:
+        page = self.page
+        book = openpyxl.Workbook()
+        sheet = book.worksheets[0]
+        for row in (["New facilities"], ["Reference", "Operation", "Counterparty", "Amount"],
+                    [17, "Grant", "EXPORTER-0001 ", 1250.5], [18, "Grant", "nobody", 7]):
+            sheet.append(row)
+        sheet["A3"].number_format = "0000"
+        file = self.folder / "facilities.xlsx"
+        book.save(file)
+        self.start_as("bank-01")
+        page.go("Upload")
+        page.choose_file(file)
+        page.expect("Row 4: .*no member has this name", "#preview")
+
+        sheet.delete_rows(4)
+        book.save(file)
+        totals = json.loads(self.command("import", "--preview", "--json", file))
+        self.assertEqual(totals["grants"], {"count": 1, "total": "1250.50"})
+        page.choose_file(file)
+        page.expect(r"Grant to exporter-0001 0017 \$1,250.50", "#preview")
+        page.click("Enter 1 request")
+        page.expect("1 committed", "#imports")
+
+
+if __name__ == "__main__":
+    unittest.main()

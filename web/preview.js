@@ -1,0 +1,81 @@
+// What a file was found to hold, or why it cannot be entered.
+import { column } from "./columns.js";
+import { button, h, hint, table } from "./dom.js";
+import { count, money, sentence, when } from "./format.js";
+
+export function drawRefusal({ message, rows = [], bad_rows: all = 0 }) {
+  return [
+    h("p", { class: "problem", role: "alert" }, sentence(message)),
+    rows.length > 0 &&
+      h(
+        "pre",
+        { class: "bad-rows", tabindex: "0" },
+        rows.map(({ row, problem }) => `Row ${row}: ${problem}`).join("\n"),
+      ),
+    all > rows.length && hint(`These are the first ${count(rows.length)} of ${count(all)}.`),
+  ];
+}
+
+// A misread reference would be another reference, so the clerk settles a guess before entering.
+function drawDoubt({ ref_to_check: ref }, confirmEncoding) {
+  return [
+    h(
+      "p",
+      { class: "problem", role: "alert" },
+      `The encoding is only a guess. Is the reference ${ref} spelled right? If not, set the encoding.`,
+    ),
+    button("It is spelled right", confirmEncoding),
+  ];
+}
+
+function drawSum([plural, { count: number, total }]) {
+  const label = count(number, plural.slice(0, -1));
+  return h("div", { class: "tile" }, h("dt", {}, label), h("dd", {}, money(total)));
+}
+
+function drawReading(preview) {
+  const { rows, first_rows: first, sheet, ignored_columns: ignored } = preview;
+  return hint([
+    rows > first.length && `These are the first of ${count(rows, "row")}. `,
+    sheet
+      ? `Read from the sheet ${sheet}. `
+      : `Read as ${preview.encoding}, with a decimal ${preview.decimal}. `,
+    preview.remembered && "The settings above are those last used with these headings. ",
+    ignored.length > 0 && `Ignored columns: ${ignored.join(", ")}. `,
+    preview.need_approval > 0 && `${count(preview.need_approval, "row")} will need approval.`,
+  ]);
+}
+
+function drawNovelty({ entered_before: before, conflicts, new: fresh }) {
+  return h(
+    "p",
+    { class: "notice" },
+    `${count(before)} entered before, ${count(fresh)} new`,
+    conflicts > 0 && `, ${count(conflicts)} in conflict with an earlier entry`,
+    ". The totals are those of the new rows, and only they are entered.",
+  );
+}
+
+function drawChoice(preview, enter, confirmEncoding) {
+  const { earlier } = preview;
+  if (earlier) {
+    const upload = `${earlier.entered_by} uploaded these rows on ${when(earlier.entered_at)}`;
+    return h("p", { class: "done" }, `${upload}. They are not entered twice.`);
+  }
+  if (preview.ref_to_check) return drawDoubt(preview, confirmEncoding);
+  const label = preview.new > 0 ? `Enter ${count(preview.new, "request")}` : "Add it to the uploads";
+  return button(label, enter, { class: "primary" });
+}
+
+export function drawPreview(preview, enter, confirmEncoding) {
+  const isAllNew = preview.new === preview.rows;
+  const { row, operation, ref, amount, status } = column;
+  const sums = Object.entries(preview.new_totals).filter(([, sum]) => sum.count > 0);
+  return [
+    !isAllNew && drawNovelty(preview),
+    h("dl", { class: "tiles" }, sums.map(drawSum)),
+    table([row, operation, ref, amount, ...(isAllNew ? [] : [status])], preview.first_rows),
+    drawReading(preview),
+    drawChoice(preview, enter, confirmEncoding),
+  ];
+}

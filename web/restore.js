@@ -1,0 +1,37 @@
+// Confirming the clerks and the rule on approvals of a wallet that was restored.
+import { call, get, keepFresh } from "./api.js";
+import { policyText } from "./approvals.js";
+import { button, card, h, hint, live, problemBox } from "./dom.js";
+
+export function restoreCard(signal) {
+  const problem = problemBox();
+  // Sends back exactly what was on the screen, so that nothing else can be confirmed in its place.
+  const confirmAll = (shown) => () =>
+    problem.attempt(async () => {
+      await call("POST", "/v1/restore/confirm", shown);
+      location.reload();
+    });
+  const summary = live((shown) => [
+    h(
+      "ul",
+      {},
+      shown.clerks.map(({ name, roles }) => h("li", {}, `${name}: ${roles.join(", ") || "no role"}`)),
+    ),
+    h("p", {}, policyText(shown)),
+    button("These are right: take requests again", confirmAll(shown), { class: "primary" }),
+  ]);
+  keepFresh(signal, async () => {
+    const { clerks } = await get("/v1/clerks");
+    const { approval_above } = await get("/v1/policy");
+    summary.update({ clerks: clerks.map(({ name, roles }) => ({ name, roles })), approval_above });
+  });
+  return card(
+    "Confirm this restored wallet",
+    hint(
+      "Changes since the backup are lost, so a clerk who was removed may be back, and the " +
+        "approval amount may be gone. Put that right below, and then confirm.",
+    ),
+    summary.element,
+    problem.element,
+  );
+}
