@@ -39,10 +39,11 @@ class AuditTest : public ::testing::Test {
     return ledger::sample::transaction(serial, {head.number, head.root});
   }
 
-  // As validators that check no proof and remember no nullifier would seal them.
+  // As validators that check no proof and remember no nullifier or request key would seal them.
   ledger::SealFiles seal(MemoryFileSystem& disk, const std::vector<ledger::Record>& records) const {
     ForgetfulSet spent;
     ledger::Ledger ledger(id_, spent, checkpoint(disk));
+    while (const auto number = ledger.seal_to_recall()) ledger.recall({.number = *number}, {});
     for (const ledger::Record& record : records) {
       const ledger::Prepared prepared = ledger::prepare(id_, record).value();
       ledger.apply({&prepared, 1});
@@ -105,6 +106,12 @@ TEST_F(AuditTest, FindsADoubleSpend) {
   EXPECT_EQ(run().error().message, "seal 4 holds a record that the rules refuse, at position 12");
 }
 
+TEST_F(AuditTest, FindsARepeatedRequestKey) {
+  commit({transaction(1)});
+  commit({ledger::sample::sharing_a_key(transaction(2), transaction(1))});
+  EXPECT_EQ(run().error().message, "seal 4 holds a record that the rules refuse, at position 12");
+}
+
 TEST_F(AuditTest, FindsAChangeThatNoRecordMade) {
   ledger::Seal forged = ledger::read_seal(seal(disk_, {transaction(1)})).value();
   forged.scan.changes.push_back({{ledger::sample::kContract, "capacity"}, Bytes{9}});
@@ -120,7 +127,8 @@ TEST_F(AuditTest, FindsANoteHiddenInFiller) {
   forged.header = {.number = 3,
                    .previous = hash_of(before.header),
                    .end = before.frontier.size,
-                   .root = before.frontier.root()};
+                   .root = before.frontier.root(),
+                   .format = store::kFillerFormat};
   put(disk_, ledger::encode_seal(forged));
   ASSERT_EQ(checkpoint(disk_).header.number, 3);
   EXPECT_EQ(run().error().code, "invalid_seal");

@@ -150,6 +150,10 @@ TEST(Replicas, ALedgerGoesOnFromItsCheckpoint) {
   Chain chain;
   Chain twin;
   Ledger restarted(twin.id, twin.spent, twin.ledger.checkpoint());
+  while (const auto number = restarted.seal_to_recall()) {
+    const Seal seal = *read_seal(twin.seals[*number - 1].files);
+    restarted.recall(seal.header, seal.evidence);
+  }
   const Prepared prepared = *prepare(chain.id, transaction(1, chain.anchor()));
   chain.ledger.apply({&prepared, 1});
   chain.seal();

@@ -105,8 +105,13 @@ TEST(Recovery, ATransferOverASlowLinkOutlastsARestartAndAChangeOfLeader) {
   story.cluster.kill(joiner);
   story.cluster.disk(joiner) = {};
   ASSERT_TRUE(story.fill_seals(writer, 20));
-  story.cluster.set_network([&](ValidatorId, ValidatorId to, ByteView bytes) {
-    return to == joiner ? 1ms + bytes.size() * 300us : 1ms;
+  // As on a connection, a short last piece does not overtake the long one before it.
+  std::map<ValidatorId, Instant> last_piece_at;
+  story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) -> Duration {
+    const Duration delay = to == joiner ? 1ms + bytes.size() * 300us : 1ms;
+    if (!is_a<Piece>(bytes)) return delay;
+    last_piece_at[from] = std::max(last_piece_at[from], story.loop.now() + delay);
+    return last_piece_at[from] - story.loop.now();
   });
   story.cluster.start(joiner);
   ASSERT_TRUE(story.loop.run_until([&] { return story.status(joiner).seal > 1; }, 10s));

@@ -195,6 +195,8 @@ TEST(Signing, APeerWithABacklogDeclinesAndNoProofIsWasted) {
   for (int sent = 0; sent < 30; ++sent) {
     ASSERT_TRUE(is_committed(story.call(0, story.transaction())));
   }
+  // Once its backlog is gone it is asked again, and a slow check would then be hedged.
+  story.cluster.set_proof_time(1, [] { return 0s; });
   ASSERT_TRUE(story.fill_seals(0, 4));
   EXPECT_GT(story.metric(1, "checks_declined_total"), 0);
   EXPECT_EQ(story.metric(0, "hedges_total"), 0);

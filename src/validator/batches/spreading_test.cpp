@@ -94,7 +94,7 @@ TEST(Spreading, MemoryAndTheLogDoNotGrowWithTheLedger) {
   Story story(3);
   ASSERT_TRUE(story.fill_seals(0, 40));
   for (ValidatorId id = 0; id < 3; ++id) {
-    EXPECT_LT(story.metric(id, "body_bytes"), 5 * sizeof(ledger::Transaction));
+    EXPECT_LT(story.metric(id, "body_bytes"), 5 * encoded_size(ledger::Transaction{}));
     EXPECT_LT(story.cluster.disk(id).list("log").value().size(), 8);
     EXPECT_GT(story.cluster.disk(id).list("log").value().size(), 0);
   }
