@@ -72,7 +72,7 @@ void Faults::at_next_commit(ledger::Position told_end, Fault fault) {
 
 void Faults::back_up() {
   for (const ValidatorId id : validators_.all()) {
-    disk_images_[id] = {validators_[id].disk, validators_[id].has_damaged_seals};
+    disk_images_[id] = {validators_.disk(id), validators_[id].has_damaged_seals};
   }
   for (Office& office : offices_) {
     wallet_backups_[office.name()] = office.storage().after_power_cut();
@@ -97,7 +97,7 @@ void Faults::calm() {
 
 ValidatorId Faults::victim() {
   const ValidatorId anyone = dice_.below(validators_.size());
-  return dice_.one_in(2) ? validators_.leader().value_or(anyone) : anyone;
+  return dice_.one_in(2) ? validators_.newest_leader().value_or(anyone) : anyone;
 }
 
 ValidatorIds Faults::victims(size_t most) {

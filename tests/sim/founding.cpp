@@ -1,11 +1,10 @@
 #include "sim/founding.h"
 
-#include <fmt/format.h>
-
 #include <map>
 
 #include "consortium/testing/test_ledger.h"
 #include "testing/seeded_random.h"
+#include "validator/testing/machines.h"
 
 namespace pledger::sim {
 namespace {
@@ -34,15 +33,9 @@ std::vector<PlannedAct> plan_acts(consortium::TestLedger& rehearsal) {
 Founding found(size_t validators, bool everyone_verifies, uint16_t pieces) {
   const testing::SeededRandom seeded(0);
   Founding founding;
-  ledger::Charter charter{.name = "simulated", .test = true};
-  if (everyone_verifies) charter.verifiers = ledger::kEveryValidatorVerifies;
-  for (size_t id = 0; id < validators; ++id) {
-    const validator::Secrets& secrets = founding.validators.emplace_back(
-        validator::Secrets{crypto::random_key(), crypto::random_key()});
-    const std::string name = fmt::format("v{}", id);
-    charter.validators.push_back(
-        {name, name, crypto::Signer(secrets.signer).key(), crypto::exchange_key(secrets.envelope)});
-  }
+  const uint32_t verifiers = everyone_verifies ? ledger::kEveryValidatorVerifies : 2;
+  const auto [charter, secrets] = validator::testing::make_operators(validators, verifiers);
+  founding.validators = secrets;
   using enum notes::Role;
   const consortium::TestConsortium members{
       .members = {{"alder", bank, units(300)},

@@ -23,7 +23,7 @@ void Faults::crash() {
 void Faults::crash_while_writing() {
   const ValidatorId id = victim();
   world_.trace("the disk of v{} is failing", id);
-  validators_[id].disk.fail_after(dice_.below(12));
+  validators_.disk(id).fail_after(dice_.below(12));
   undo_later([this, id] { take_down(id, true); });
 }
 
@@ -49,7 +49,7 @@ bool Faults::may_spoil(ValidatorId id) {
     if (!validators_.is_up(other) || validators_[other].has_damaged_seals) return false;
     const validator::Status status = validators_.status(other);
     const auto identity = [&] {
-      store::MemoryFileSystem after_crash = validators_[other].disk;
+      store::MemoryFileSystem after_crash = validators_.disk(other);
       after_crash.cut_power(0);
       return store::load_identity(after_crash, world_.founding.id);
     };
@@ -73,13 +73,14 @@ void Faults::spoil(ValidatorId id) {
   world_.trace("{} the disk of v{}", std::array{"wipe", "roll back", "damage"}[kind], id);
   if (kind == 2) {
     machine.has_damaged_seals = true;
-    for (uint64_t bits = 1 + dice_.below(3); bits > 0; --bits) machine.disk.damage(dice_.next());
+    for (uint64_t bits = 1 + dice_.below(3); bits > 0; --bits)
+      validators_.disk(id).damage(dice_.next());
     return;
   }
   const DiskImage image = kind == 0 ? DiskImage{} : disk_images_.at(id);
-  machine.disk = image.disk;
-  machine.disk.cut_power(dice_.next());
-  machine.disk.set_capacity(kAmpleBytes);
+  validators_.disk(id) = image.disk;
+  validators_.disk(id).cut_power(dice_.next());
+  validators_.disk(id).set_capacity(kAmpleBytes);
   machine.has_damaged_seals = image.has_damaged_seals;
 }
 
@@ -87,7 +88,7 @@ void Faults::fill_disk() {
   const size_t spare = dice_.below(20'000);
   for (const ValidatorId id : dice_.one_in(3) ? validators_.all() : victims(1)) {
     world_.trace("fill the disk of v{}", id);
-    store::MemoryFileSystem& disk = validators_[id].disk;
+    store::MemoryFileSystem& disk = validators_.disk(id);
     disk.set_capacity(disk.used_bytes() + spare);
     undo_later([&disk] { disk.set_capacity(kAmpleBytes); });
   }

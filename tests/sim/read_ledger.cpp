@@ -5,22 +5,23 @@
 namespace pledger::sim {
 namespace {
 
-Bytes fetch(World& world, Machine& machine, const protocol::FeedRange& range) {
+Bytes fetch(World& world, validator::Node& node, const protocol::FeedRange& range) {
   const auto response = std::make_shared<wallet::Response>();
-  machine.node->handle({.target = protocol::feed_path(range)},
-                       [response](const net::HttpReply& reply) { *response = response_of(reply); });
+  node.handle({.target = protocol::feed_path(range)},
+              [response](const net::HttpReply& reply) { *response = response_of(reply); });
   for (const Duration end = world.now() + 2s; response->status == wallet::Response::kNone;) {
     if (world.now() > end || !world.scheduler.run_for(1ms)) break;
   }
   return response->status == wallet::Response::kOk ? std::move(response->body) : Bytes{};
 }
 
-void read_part(World& world, Machine& machine, ledger::Part part,
+void read_part(World& world, Validators& validators, ValidatorId id, ledger::Part part,
                std::vector<ledger::SealFiles>& agreed) {
   for (size_t read = 0; read < agreed.size();) {
-    const Bytes body = fetch(world, machine, {read + 1, uint32_t(agreed.size() - read), part});
+    const Bytes body =
+        fetch(world, validators.node(id), {read + 1, uint32_t(agreed.size() - read), part});
     if (body.empty()) {
-      world.report.require(machine.has_damaged_seals, Promise::commit_survives,
+      world.report.require(validators[id].has_damaged_seals, Promise::commit_survives,
                            "a validator that was never damaged cannot serve a seal");
       ++read;
       continue;
@@ -44,7 +45,7 @@ std::vector<ledger::Seal> read_ledger(World& world, Validators& validators) {
   }
   std::vector<ledger::SealFiles> agreed(last);
   for (const ValidatorId id : validators.all()) {
-    for (const ledger::Part part : ledger::kParts) read_part(world, validators[id], part, agreed);
+    for (const ledger::Part part : ledger::kParts) read_part(world, validators, id, part, agreed);
   }
   std::vector<ledger::Seal> seals;
   for (const ledger::SealFiles& files : agreed) {

@@ -90,10 +90,10 @@ void Relays::send_back(const Deliver& deliver, Response response) {
   });
 }
 
-void Relays::on_machine(ValidatorId id, const Deliver& deliver, Callback<Machine&> serve) {
-  Machine& machine = validators_[id];
-  if (machine.node) {
-    machine.process->post([&machine, serve = std::move(serve)]() mutable { serve(machine); });
+void Relays::on_machine(ValidatorId id, const Deliver& deliver, Callback<validator::Node&> serve) {
+  if (validators_.is_up(id)) {
+    validators_[id].process->post(
+        [this, id, serve = std::move(serve)]() mutable { serve(validators_.node(id)); });
   } else if (!world_.dice.one_in(4)) {
     send_back(deliver, {kBadGateway});
   }
@@ -107,18 +107,18 @@ std::optional<Duration> Relays::time_to_know_of_minority(ValidatorId id) {
 }
 
 void Relays::post(ValidatorId to, const net::SharedBytes& envelope, const Deliver& deliver) {
-  on_machine(to, deliver, [=, this](Machine& machine) {
+  on_machine(to, deliver, [=, this](validator::Node& node) {
     const CallCheck::Arrival call = check_.on_call(to, *envelope);
     if (call.transaction) submissions_.emplace_back(to, envelope);
-    machine.node->handle(
-        {.method = "POST", .target = protocol::call_path(to), .body = *envelope},
-        [=, this, since = validators_.in_minority_since(to),
-         in_minority_for = time_to_know_of_minority(to)](const net::HttpReply& reply) {
-          Response response = response_of(reply);
-          const bool is_still_cut_off = validators_.in_minority_since(to) == since;
-          check_.on_reply(call, response.body, is_still_cut_off ? in_minority_for : std::nullopt);
-          send_back(deliver, std::move(response));
-        });
+    node.handle({.method = "POST", .target = protocol::call_path(to), .body = *envelope},
+                [=, this, since = validators_.in_minority_since(to),
+                 in_minority_for = time_to_know_of_minority(to)](const net::HttpReply& reply) {
+                  Response response = response_of(reply);
+                  const bool is_still_cut_off = validators_.in_minority_since(to) == since;
+                  check_.on_reply(call, response.body,
+                                  is_still_cut_off ? in_minority_for : std::nullopt);
+                  send_back(deliver, std::move(response));
+                });
   });
 }
 
@@ -129,10 +129,9 @@ void Relays::get(const protocol::FeedRange& range, const Deliver& deliver) {
        ++tries) {
     from = world_.dice.below(validators_.size());
   }
-  on_machine(from, deliver, [=, this](Machine& machine) {
-    machine.node->handle(
-        {.target = protocol::feed_path(range)},
-        [=, this](const net::HttpReply& reply) { send_back(deliver, response_of(reply)); });
+  on_machine(from, deliver, [=, this](validator::Node& node) {
+    node.handle({.target = protocol::feed_path(range)},
+                [=, this](const net::HttpReply& reply) { send_back(deliver, response_of(reply)); });
   });
 }
 

@@ -116,7 +116,7 @@ class Simulation {
     const FinalLedger final(world_, seals);
     calls_.check_against(seals, final);
     books_.check_against(final);
-    world_.leaks.scan_disk(validators_[world_.dice.below(validators_.size())].disk);
+    world_.leaks.scan_disk(validators_.disk(world_.dice.below(validators_.size())));
     report_[Count::seals] = seals.size();
     report_[Count::transactions] = seals.back().header.end - seals.front().header.end;
     report_[Count::terms] = validators_.status(0).order.term;

@@ -1,10 +1,6 @@
 #include "sim/validators.h"
 
-#include <numeric>
-
-#include "base/check.h"
 #include "validator/messages.h"
-#include "validator/storage.h"
 
 namespace pledger::sim {
 namespace {
@@ -35,59 +31,23 @@ bool is_leaders_word(ByteView bytes) {
 
 }  // namespace
 
-class Validators::Link final : public validator::Transport {
- public:
-  Link(Validators& validators, ValidatorId self) : validators_(validators), self_(self) {}
-
-  void send(ValidatorId to, validator::SharedBytes message) override {
-    validators_.send(self_, to, std::move(message));
-  }
-  bool reaches(ValidatorId peer) const override {
-    return !validators_.cuts_are_seen_ ||
-           (validators_.is_up(peer) && !validators_.is_cut(self_, peer));
-  }
-  size_t queued_bytes(ValidatorId) const override { return 0; }
-
- private:
-  Validators& validators_;
-  ValidatorId self_;
-};
-
 Validators::Validators(World& world)
-    : world_(world),
-      policy_(draw_policy(world.dice)),
+    : Machines(world.founding.genesis, world.founding.validators, draw_policy(world.dice)),
+      world_(world),
       cuts_are_seen_(world.dice.one_in(2)),
-      machines_(world.founding.validators.size()) {
+      machines_(size()) {
   heal();
-  for (const ValidatorId id : all()) {
-    PLEDGER_CHECK(validator::init_storage(machines_[id].disk, *world.founding.genesis, verifier_));
-    start(id);
-  }
+  for (const ValidatorId id : all()) start(id);
 }
 
 Validators::~Validators() {
-  for (Machine& machine : machines_) {
-    if (machine.node) machine.process->kill();
-  }
-}
-
-ValidatorIds Validators::all() const {
-  ValidatorIds ids(size());
-  std::iota(ids.begin(), ids.end(), 0);
-  return ids;
-}
-
-std::optional<ValidatorId> Validators::leader() const {
-  std::optional<ValidatorId> newest;
-  order::Term newest_term = 0;
   for (const ValidatorId id : all()) {
-    if (!is_up(id)) continue;
-    const order::Status order = status(id).order;
-    if (order.role != order::Role::leader || order.term < newest_term) continue;
-    newest = id;
-    newest_term = order.term;
+    if (is_up(id)) machines_[id].process->kill();
   }
-  return newest;
+}
+
+bool Validators::reaches(ValidatorId from, ValidatorId to) const {
+  return !cuts_are_seen_ || (is_up(to) && !is_cut(from, to));
 }
 
 void Validators::start(ValidatorId id) {
@@ -106,23 +66,19 @@ void Validators::start(ValidatorId id) {
                                    .archive = process.add_thread(sync),
                                    .readers = process.add_pool(sync)};
   machine.process = &process;
-  machine.transport = std::make_unique<Link>(*this, id);
-  machine.node = std::make_unique<validator::Node>(
-      validator::Setup{world_.founding.genesis, id, world_.founding.validators[id], policy_},
-      validator::Ports{threads, *machine.transport, machine.disk, verifier_});
+  start_node(id, threads);
 }
 
 void Validators::stop(ValidatorId id, bool cuts_power) {
-  Machine& machine = machines_[id];
   if (is_up(id)) {
     world_.trace("{} v{}", cuts_power ? "cut the power of" : "kill", id);
-    machine.process->kill();
-    machine.node.reset();
+    machines_[id].process->kill();
+    stop_node(id);
   }
-  if (cuts_power) return machine.disk.cut_power(world_.dice.next());
-  for (Machine& peer : machines_) {
-    if (peer.node)
-      peer.process->post([node = peer.node.get(), id] { node->connection_closed(id); });
+  if (cuts_power) return disk(id).cut_power(world_.dice.next());
+  for (const ValidatorId peer : all()) {
+    if (is_up(peer))
+      machines_[peer].process->post([this, peer, id] { node(peer).connection_closed(id); });
   }
 }
 
@@ -144,7 +100,7 @@ void Validators::carry(ValidatorId from, ValidatorId to, validator::SharedBytes 
                        Duration sent_at) {
   auto read = [this, from, to, sent_at, message = std::move(message)] {
     allow_for_old_news(from, to, *message, world_.now() - sent_at);
-    machines_[to].node->receive(from, *message);
+    node(to).receive(from, *message);
   };
   world_.carry(world_.between_validators, [this, from, to, read = std::move(read)]() mutable {
     if (!is_cut(from, to) && is_up(to)) machines_[to].process->post(std::move(read));

@@ -1,0 +1,87 @@
+#include "validator/testing/machines.h"
+
+#include <numeric>
+
+#include "base/check.h"
+#include "crypto/random.h"
+#include "validator/storage.h"
+
+namespace pledger::validator::testing {
+
+Operators make_operators(size_t validators, uint32_t verifiers) {
+  Operators operators{{.name = "test", .test = true, .verifiers = verifiers}};
+  operators.charter.nonce = crypto::random<decltype(operators.charter.nonce)>();
+  for (size_t id = 0; id < validators; ++id) {
+    const Secrets secrets{crypto::random_key(), crypto::random_key()};
+    operators.secrets.push_back(secrets);
+    operators.charter.validators.push_back(
+        {"validator-" + std::to_string(id), "operator-" + std::to_string(id),
+         crypto::Signer(secrets.signer).key(), crypto::exchange_key(secrets.envelope)});
+  }
+  return operators;
+}
+
+class Machines::Link final : public Transport {
+ public:
+  Link(Machines& machines, ValidatorId self) : machines_(machines), self_(self) {}
+
+  void send(ValidatorId to, SharedBytes message) override {
+    machines_.send(self_, to, std::move(message));
+  }
+  bool reaches(ValidatorId peer) const override { return machines_.reaches(self_, peer); }
+  size_t queued_bytes(ValidatorId) const override { return 0; }
+
+ private:
+  Machines& machines_;
+  ValidatorId self_;
+};
+
+Machines::Machines(std::shared_ptr<const ledger::Genesis> genesis, std::vector<Secrets> secrets,
+                   const Policy& policy)
+    : genesis_(std::move(genesis)), secrets_(std::move(secrets)), policy_(policy) {
+  store::MemoryFileSystem first_disk;
+  PLEDGER_CHECK(init_storage(first_disk, *genesis_, verifier_).has_value());
+  while (machines_.size() < secrets_.size()) {
+    machines_.push_back({first_disk, &verifier_, std::make_unique<Link>(*this, size())});
+  }
+}
+
+Machines::~Machines() = default;
+
+std::vector<ValidatorId> Machines::all() const {
+  std::vector<ValidatorId> ids(size());
+  std::iota(ids.begin(), ids.end(), 0);
+  return ids;
+}
+
+Node& Machines::node(ValidatorId id) const {
+  PLEDGER_CHECK(is_up(id));
+  return *machines_[id].node;
+}
+
+void Machines::set_verifier(ValidatorId id, const proof::Verifier& verifier) {
+  machines_[id].verifier = &verifier;
+}
+
+std::optional<ValidatorId> Machines::newest_leader() const {
+  std::optional<ValidatorId> newest;
+  order::Term newest_term = 0;
+  for (const ValidatorId id : all()) {
+    if (!is_up(id)) continue;
+    const order::Status order = status(id).order;
+    if (order.role != order::Role::leader || order.term < newest_term) continue;
+    newest = id;
+    newest_term = order.term;
+  }
+  return newest;
+}
+
+void Machines::start_node(ValidatorId id, const Threads& threads) {
+  PLEDGER_CHECK(!is_up(id));
+  Parts& machine = machines_[id];
+  machine.node =
+      std::make_unique<Node>(Setup{genesis_, id, secrets_[id], policy_},
+                             Ports{threads, *machine.link, machine.disk, *machine.verifier});
+}
+
+}  // namespace pledger::validator::testing

@@ -1,0 +1,67 @@
+// Real Nodes with disks in memory, on one thread in virtual time. A subclass gives them their
+// processes and their network: Cluster scripts these for tests, and the simulator draws them by
+// lot.
+#pragma once
+
+#include <deque>
+
+#include "proof/mock.h"
+#include "store/memory_file_system.h"
+#include "testing/virtual_process.h"
+#include "validator/node.h"
+
+namespace pledger::validator::testing {
+
+// A test charter whose validators each have an operator of their own.
+struct Operators {
+  ledger::Charter charter;
+  std::vector<Secrets> secrets;
+};
+Operators make_operators(size_t validators, uint32_t verifiers = 2);
+
+class Machines {
+ public:
+  ValidatorId size() const { return machines_.size(); }
+  std::vector<ValidatorId> all() const;
+  const ledger::Genesis& genesis() const { return *genesis_; }
+  const Secrets& secrets(ValidatorId id) const { return secrets_[id]; }
+
+  bool is_up(ValidatorId id) const { return machines_[id].node != nullptr; }
+  Node& node(ValidatorId id) const;  // It must be up.
+  Status status(ValidatorId id) const { return node(id).status(); }
+  store::MemoryFileSystem& disk(ValidatorId id) { return machines_[id].disk; }
+  // For its next start. Every validator begins with a MockVerifier that costs nothing.
+  void set_verifier(ValidatorId id, const proof::Verifier& verifier);
+
+  // Of those that think they lead, the one in the highest term.
+  std::optional<ValidatorId> newest_leader() const;
+
+ protected:
+  // Makes each validator's first disk. None is up yet.
+  Machines(std::shared_ptr<const ledger::Genesis> genesis, std::vector<Secrets> secrets,
+           const Policy& policy);
+  virtual ~Machines();
+
+  void start_node(ValidatorId id, const Threads& threads);
+  void stop_node(ValidatorId id) { machines_[id].node.reset(); }
+
+  virtual void send(ValidatorId from, ValidatorId to, SharedBytes message) = 0;
+  virtual bool reaches(ValidatorId from, ValidatorId to) const = 0;
+
+ private:
+  class Link;
+  struct Parts {
+    store::MemoryFileSystem disk;
+    const proof::Verifier* verifier = nullptr;
+    std::unique_ptr<Transport> link;
+    std::unique_ptr<Node> node;
+  };
+
+  std::shared_ptr<const ledger::Genesis> genesis_;
+  std::vector<Secrets> secrets_;
+  Policy policy_;
+  proof::MockVerifier verifier_{proof::CpuCost{}};
+  std::deque<Parts> machines_;
+};
+
+}  // namespace pledger::validator::testing
