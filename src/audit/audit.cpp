@@ -138,13 +138,13 @@ class Auditor {
     }
     for (const ledger::Receipt& receipt : ledger_.apply(prepared)) {
       if (receipt.verdict != ledger::Verdict::committed) {
-        return invalid(number, fmt::format("holds a record that the rules refuse, at position {}",
+        return invalid(number, fmt::format("holds a record that breaks the rules, at position {}",
                                            receipt.position));
       }
     }
     if (is_the_switch(seal)) ledger_.raise_format(ledger::Format::v2);
-    ledger_.carry(seal.evidence.refusals);
-    report_.carried_refusals += seal.evidence.refusals.size();
+    ledger_.carry(seal.evidence.aborts);
+    report_.carried_aborts += seal.evidence.aborts.size();
     ledger_.seal(seal.header.closed_at, seal.header.unix_time_ms, true);
     return {};
   }

@@ -17,11 +17,11 @@ struct Copy {
 
 struct Report {
   ledger::SealNumber seals = 0;
-  ledger::SealHash digest;        // Of the last seal, and so of the whole state.
-  uint64_t transactions = 0;      // Each with its proof verified; those inside acts included.
-  uint64_t acts = 0;              // The genesis included.
-  uint64_t filler_rows = 0;       // Of an aged test ledger. They have no proofs.
-  uint64_t carried_refusals = 0;  // A refused transaction is not stored, so it is not judged again.
+  ledger::SealHash digest;      // Of the last seal, and so of the whole state.
+  uint64_t transactions = 0;    // Each with its proof verified; those inside acts included.
+  uint64_t acts = 0;            // The genesis included.
+  uint64_t filler_rows = 0;     // Of an aged test ledger. They have no proofs.
+  uint64_t carried_aborts = 0;  // A aborted transaction is not stored, so it is not judged again.
   std::vector<ledger::SealNumber> seals_in_copy;
 };
 

@@ -70,7 +70,7 @@ class AuditTest : public ::testing::Test {
   MemoryFileSystem disk_;
 };
 
-TEST_F(AuditTest, ASoundLedgerPassesWithItsFillerAndRefusalsCounted) {
+TEST_F(AuditTest, ASoundLedgerPassesWithItsFillerAndAbortsCounted) {
   MemoryFileSystem lagging = disk_;
   auto stale = transaction(0);
   stale.statement.anchor.root = {};
@@ -82,7 +82,7 @@ TEST_F(AuditTest, ASoundLedgerPassesWithItsFillerAndRefusalsCounted) {
   EXPECT_EQ(report.transactions, 3);
   EXPECT_EQ(report.acts, 1);
   EXPECT_EQ(report.filler_rows, 10);
-  EXPECT_EQ(report.carried_refusals, 1);
+  EXPECT_EQ(report.carried_aborts, 1);
   EXPECT_EQ(report.seals_in_copy, (std::vector<ledger::SealNumber>{2, 4}));
 }
 
@@ -103,13 +103,13 @@ TEST_F(AuditTest, FindsADoubleSpend) {
   auto second = transaction(2);
   second.statement.nullifiers[3] = transaction(1).statement.nullifiers[4];
   commit({second});
-  EXPECT_EQ(run().error().message, "seal 4 holds a record that the rules refuse, at position 12");
+  EXPECT_EQ(run().error().message, "seal 4 holds a record that breaks the rules, at position 12");
 }
 
 TEST_F(AuditTest, FindsARepeatedRequestKey) {
   commit({transaction(1)});
   commit({ledger::sample::sharing_a_key(transaction(2), transaction(1))});
-  EXPECT_EQ(run().error().message, "seal 4 holds a record that the rules refuse, at position 12");
+  EXPECT_EQ(run().error().message, "seal 4 holds a record that breaks the rules, at position 12");
 }
 
 TEST_F(AuditTest, FindsAChangeThatNoRecordMade) {

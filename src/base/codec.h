@@ -1,4 +1,4 @@
-// The one binary layout, for everything that is hashed, sealed, stored or sent.
+// The one binary layout, for everything that is hashed, encrypted, stored or sent.
 //
 // A value has exactly one encoding: integers and enums little-endian at their own width, bool as
 // 0 or 1, structs and arrays field by field, vectors and strings behind a 32-bit count, optionals

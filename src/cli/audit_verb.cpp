@@ -23,7 +23,7 @@ void print_report(const audit::Report& report, const AuditOptions& options) {
   fmt::print("  digest: {}\n", to_hex(report.digest));
   fmt::print("  transactions, each judged again and its proof verified: {}\n", report.transactions);
   fmt::print("  acts, the genesis included: {}\n", report.acts);
-  fmt::print("  refusals, taken as recorded: {}\n", report.carried_refusals);
+  fmt::print("  aborted transactions, taken as recorded: {}\n", report.carried_aborts);
   if (report.filler_rows > 0) {
     fmt::print("  filler rows that age this test ledger, with no proofs: {}\n", report.filler_rows);
   }

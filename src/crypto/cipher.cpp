@@ -20,19 +20,20 @@ auto widen(uint64_t nonce) {
 Key random_key() { return Key(random<KeyBytes>()); }
 
 Bytes encrypt(const Key& key, uint64_t nonce, ByteView plain, ByteView context) {
-  Bytes sealed(plain.size() + kCipherOverhead);
-  crypto_aead_chacha20poly1305_ietf_encrypt(sealed.data(), nullptr, plain.data(), plain.size(),
+  Bytes ciphertext(plain.size() + kCipherOverhead);
+  crypto_aead_chacha20poly1305_ietf_encrypt(ciphertext.data(), nullptr, plain.data(), plain.size(),
                                             context.data(), context.size(), nullptr,
                                             widen(nonce).data(), key.reveal().bytes.data());
-  return sealed;
+  return ciphertext;
 }
 
-std::optional<Bytes> decrypt(const Key& key, uint64_t nonce, ByteView sealed, ByteView context) {
-  if (sealed.size() < kCipherOverhead) return std::nullopt;
-  Bytes plain(sealed.size() - kCipherOverhead);
+std::optional<Bytes> decrypt(const Key& key, uint64_t nonce, ByteView ciphertext,
+                             ByteView context) {
+  if (ciphertext.size() < kCipherOverhead) return std::nullopt;
+  Bytes plain(ciphertext.size() - kCipherOverhead);
   const int failed = crypto_aead_chacha20poly1305_ietf_decrypt(
-      plain.data(), nullptr, nullptr, sealed.data(), sealed.size(), context.data(), context.size(),
-      widen(nonce).data(), key.reveal().bytes.data());
+      plain.data(), nullptr, nullptr, ciphertext.data(), ciphertext.size(), context.data(),
+      context.size(), widen(nonce).data(), key.reveal().bytes.data());
   if (failed != 0) return std::nullopt;
   return plain;
 }

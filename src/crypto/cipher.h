@@ -16,7 +16,7 @@ Key random_key();
 
 // A key and `nonce` must never encrypt two different messages.
 Bytes encrypt(const Key& key, uint64_t nonce, ByteView plain, ByteView context = {});
-std::optional<Bytes> decrypt(const Key& key, uint64_t nonce, ByteView sealed,
+std::optional<Bytes> decrypt(const Key& key, uint64_t nonce, ByteView ciphertext,
                              ByteView context = {});
 
 ExchangeKey exchange_key(const Key& secret);

@@ -43,6 +43,17 @@ TEST(Signature, BindsTheMessageAndTheSigner) {
   EXPECT_FALSE(is_signed_by(Signer(random_key()).key(), as_bytes("yes"), signature));
 }
 
+// Libraries differ on these, and validators that differed would disagree about an act.
+TEST(Signature, NeitherASecondEncodingNorAWeakKeyPasses) {
+  const Signer signer(random_key());
+  Signature padded = signer.sign(as_bytes("act"));
+  const Bytes order = *from_hex("edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010");
+  sodium_add(padded.bytes.data() + order.size(), order.data(), order.size());
+  EXPECT_FALSE(is_signed_by(signer.key(), as_bytes("act"), padded));
+  // The identity as the key and as R, with S zero, satisfies the equation for every message.
+  EXPECT_FALSE(is_signed_by(SignerKey{{1}}, as_bytes("act"), Signature{{1}}));
+}
+
 TEST(Group, IsRistretto255AsLibsodiumHasIt) {
   const Scalar scalar = Scalar::of(-123456789);
   PointBytes expected;

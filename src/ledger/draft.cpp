@@ -56,8 +56,7 @@ SealFiles Draft::close(SealHeader& header, const std::vector<FieldChange>& chang
   header.end = frontier_.size;
   header.root = frontier_.root();
   SealFiles files{finish_scan(std::move(scan_), header, changes, acts_),
-                  std::move(detail_).finish(header),
-                  std::move(evidence_).finish(header, refusals_)};
+                  std::move(detail_).finish(header), std::move(evidence_).finish(header, aborts_)};
   write_header(header, files);
   return files;
 }

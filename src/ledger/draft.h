@@ -15,10 +15,10 @@ class Draft {
   Format format() const { return format_; }
   const Frontier& frontier() const { return frontier_; }
   Position end() const { return frontier_.size; }
-  const std::vector<Refusal>& refusals() const { return refusals_; }
+  const std::vector<Abort>& aborts() const { return aborts_; }
 
   void add(const Prepared& prepared);
-  void add(const Refusal& refusal) { refusals_.push_back(refusal); }
+  void add(const Abort& entry) { aborts_.push_back(entry); }
 
   // Fills in the header's format, end, root and part hashes. Nothing may be added afterwards.
   SealFiles close(SealHeader& header, const std::vector<FieldChange>& changes);
@@ -33,7 +33,7 @@ class Draft {
   SealFileWriter detail_;
   SealFileWriter evidence_;
   std::vector<ActNotice> acts_;
-  std::vector<Refusal> refusals_;
+  std::vector<Abort> aborts_;
 };
 
 }  // namespace pledger::ledger

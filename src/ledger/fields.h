@@ -1,3 +1,4 @@
+// The contracts' public state.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -1,3 +1,4 @@
+// What a ledger starts from: the charter that names its validators, and the founding act.
 #pragma once
 
 #include "base/result.h"
@@ -10,7 +11,7 @@ struct ValidatorInfo {
   std::string name;
   std::string operator_name;
   crypto::SignerKey signer;      // Signs batches whose proofs it checked.
-  crypto::ExchangeKey envelope;  // Wallets seal their calls to it.
+  crypto::ExchangeKey envelope;  // Wallets encrypt their calls to it.
   std::string authority_pem;     // The root of its TLS certificates.
 };
 

@@ -57,10 +57,11 @@ class Ledger::State {
 
   // The one way in which a seal becomes the head, whether it was made here or fetched.
   void advance(const SealHeader& header, const Frontier& grown,
-               std::span<const FieldChange> changes, std::span<const Refusal> refusals) {
+               std::span<const FieldChange> changes, std::span<const Abort> aborts) {
+    PLEDGER_CHECK(header.number == head.number + 1 && header.end == grown.size);
     const Format before = format();
     fields.advance(changes);
-    window.advance(header.root, refusals);
+    window.advance(header.root, aborts);
     // The formats catch repeated requests in different ways. So a proof in the new one must name a
     // root that covers every transaction of the old one.
     if (format() != before) window.drop_older_roots();
@@ -129,40 +130,41 @@ class Ledger::State {
  private:
   Receipt judge_transaction(const Prepared& prepared) {
     const Statement& statement = std::get<Transaction>(prepared.record).statement;
+    PLEDGER_CHECK(prepared.transactions.size() == 1);
     const std::span<const Nullifier> spends = prepared.transactions.front().spends;
     // First, or a late retry of a committed spend would look like a failure.
     const std::optional<Spend> first = spent.find(spends.front());
     if (first && first->id == shortened(prepared.id)) return {Verdict::committed, first->position};
-    if (const Receipt* earlier = window.refusal_of(prepared.id)) return *earlier;
+    if (const Receipt* earlier = window.abort_of(prepared.id)) return *earlier;
 
     std::span<const crypto::Ciphertext> addends = prepared.addends;
     const bool is_current = statement.format == draft.format() && window.holds(statement.anchor);
-    const Receipt receipt = !is_current ? refuse(Verdict::stale_root)
+    const Receipt receipt = !is_current ? aborted(Verdict::stale_root)
                             : first || any_spent(spends.subspan(1)) || repeats_a_key(statement)
-                                ? refuse(Verdict::spent)
+                                ? aborted(Verdict::spent)
                                 : settle(prepared, run(statement, addends));
     if (receipt.verdict != Verdict::committed && !window.has_left(statement.anchor.seal)) {
-      const Refusal refusal{prepared.id, statement.anchor.seal, receipt};
-      window.refuse(refusal);
-      draft.add(refusal);
+      const Abort entry{prepared.id, statement.anchor.seal, receipt};
+      window.add(entry);
+      draft.add(entry);
     }
     return receipt;
   }
 
   Receipt judge_act(const Act& act, const Prepared& prepared) {
     const Turn turn = turn_of(act.motion);
-    if (turn.objection) return refuse(*turn.objection);
+    if (turn.objection) return aborted(*turn.objection);
     const size_t signed_by = std::ranges::count_if(
         prepared.signers, [&](const auto& key) { return is_listed(kGovernorsField, key); });
     if (!is_majority(signed_by, turn.governors.size())) {
-      return refuse(Verdict::under_signed);
+      return aborted(Verdict::under_signed);
     }
     const bool is_spent =
         std::ranges::any_of(prepared.transactions,
                             [&](const auto& one) { return any_spent(one.spends); }) ||
         std::ranges::any_of(transactions_of(act.motion),
                             [&](const auto* one) { return repeats_a_key(one->statement); });
-    return is_spent ? refuse(Verdict::spent) : enact(act.motion, prepared);
+    return is_spent ? aborted(Verdict::spent) : enact(act.motion, prepared);
   }
 
   bool is_listed(const char* system_field, ByteView item) const {
@@ -177,7 +179,7 @@ class Ledger::State {
   Receipt settle(const Prepared& prepared, bool holds) {
     if (!holds) {
       fields.undo();
-      return refuse(Verdict::transcript_failed);
+      return aborted(Verdict::transcript_failed);
     }
     fields.keep();
     Position position = draft.end();
@@ -188,10 +190,12 @@ class Ledger::State {
     }
     add_keys(transactions_of(prepared.record), head.number + 1);
     draft.add(prepared);
+    // The spent set and the seal must give each transaction the same position.
+    PLEDGER_CHECK(draft.end() == position + std::holds_alternative<Act>(prepared.record));
     return {Verdict::committed, draft.end() - 1};
   }
 
-  Receipt refuse(Verdict verdict) const { return {verdict, draft.end()}; }
+  Receipt aborted(Verdict verdict) const { return {verdict, draft.end()}; }
 
   bool repeats_a_key(const Statement& statement) const {
     return keys.has_any(statement.contract, statement.keys);
@@ -206,10 +210,11 @@ class Ledger::State {
 Ledger::Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoint>& checkpoint)
     : state_(std::make_unique<State>(id, spent)) {
   if (!checkpoint) return;
+  PLEDGER_CHECK(checkpoint->frontier.size == checkpoint->header.end);
   state_->head = checkpoint->header;
   state_->frontier = checkpoint->frontier;
   state_->sealed_spent = state_->unsealed_spent = checkpoint->spent;
-  state_->window = Window(checkpoint->header.number, checkpoint->window, checkpoint->refusals);
+  state_->window = Window(checkpoint->header.number, checkpoint->window, checkpoint->aborts);
   state_->fields.advance(checkpoint->fields);
   state_->keys = RecentKeys(head().number);
   if (format() != Format::v1) state_->newest_unrecalled = head().number;
@@ -257,8 +262,8 @@ std::vector<Receipt> Ledger::apply(std::span<const Prepared> records) {
   return receipts;
 }
 
-void Ledger::carry(std::span<const Refusal> refusals) {
-  for (const Refusal& refusal : refusals) state_->draft.add(refusal);
+void Ledger::carry(std::span<const Abort> aborts) {
+  for (const Abort& entry : aborts) state_->draft.add(entry);
 }
 
 std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bool even_if_empty) {
@@ -270,9 +275,10 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
                     .unix_time_ms = std::max(unix_time_ms, head().unix_time_ms)};
   Draft& draft = state_->draft;
   if (draft.format() != Format::v1) header.spent = state_->unsealed_spent;
+  PLEDGER_CHECK(draft.end() >= head().end);
   const std::vector<FieldChange> changes = state_->fields.unsealed_changes();
   SealFiles files = draft.close(header, changes);
-  state_->advance(header, draft.frontier(), changes, draft.refusals());
+  state_->advance(header, draft.frontier(), changes, draft.aborts());
   draft = Draft(format(), state_->frontier, files);
   return Sealed{header, std::move(files)};
 }
@@ -300,7 +306,7 @@ Result<> Ledger::absorb(const Seal& seal) {
   }
   state_->spent.add(*spends);
   state_->add_keys(seal.evidence, header.number);
-  state_->advance(header, grown, seal.scan.changes, seal.evidence.refusals);
+  state_->advance(header, grown, seal.scan.changes, seal.evidence.aborts);
   state_->draft = Draft(format(), grown);
   return {};
 }
@@ -331,7 +337,7 @@ Checkpoint Ledger::checkpoint() const {
           state_->sealed_spent,
           state_->window.roots(),
           sealed_fields().entries(),
-          state_->window.sealed_refusals()};
+          state_->window.sealed_aborts()};
 }
 
 }  // namespace pledger::ledger

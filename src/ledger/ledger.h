@@ -1,3 +1,4 @@
+// The ledger: it judges records in the order that consensus gave, and closes seals.
 #pragma once
 
 #include <memory>
@@ -17,7 +18,7 @@ struct Checkpoint {
   SpentHash spent;
   std::vector<Root> window;  // Oldest first.
   std::vector<FieldChange> fields;
-  std::vector<Refusal> refusals;
+  std::vector<Abort> aborts;
 };
 
 struct Sealed {
@@ -53,11 +54,11 @@ class Ledger {
   // A transaction that was judged before gets its first receipt.
   std::vector<Receipt> apply(std::span<const Prepared> records);
 
-  // For an audit, which lacks the refused transactions: puts a seal's refusals in the next seal.
-  void carry(std::span<const Refusal> refusals);
+  // For an audit, which lacks the aborted transactions: puts a seal's aborts in the next seal.
+  void carry(std::span<const Abort> aborts);
 
   // Closes what has committed since the last seal. If no record has, it does nothing unless
-  // `even_if_empty`, which lets a log of nothing but refusals be dropped.
+  // `even_if_empty`, which lets a log of nothing but aborts be dropped.
   std::optional<Sealed> seal(LogPoint closed_at, uint64_t unix_time_ms, bool even_if_empty = false);
 
   // The switch: makes the next seal, even an empty one, raise the ledger to `format`. That seal

@@ -53,17 +53,17 @@ TEST(Receipts, AResentTransactionGetsItsFirstReceiptForEver) {
   EXPECT_EQ(chain.ledger.end(), end);
 }
 
-TEST(Receipts, ARefusalStandsAfterItsTranscriptComesTrue) {
+TEST(Receipts, AnAbortStandsAfterItsTranscriptComesTrue) {
   Chain chain;
   const Transaction early = transaction(1, chain.anchor(), {Equals{"terms", {1}}});
-  const Receipt refusal = chain.submit(early);
-  ASSERT_EQ(refusal.verdict, Verdict::transcript_failed);
+  const Receipt failure = chain.submit(early);
+  ASSERT_EQ(failure.verdict, Verdict::transcript_failed);
   chain.submit(transaction(2, chain.anchor(), {Assign{"terms", {1}}}));
   add_seals(chain, kWindowSeals - 1);
-  EXPECT_EQ(chain.submit(early), refusal);
+  EXPECT_EQ(chain.submit(early), failure);
   add_seals(chain, 1);
   EXPECT_EQ(chain.submit(early).verdict, Verdict::stale_root);
-  EXPECT_TRUE(chain.ledger.checkpoint().refusals.empty());
+  EXPECT_TRUE(chain.ledger.checkpoint().aborts.empty());
 }
 
 TEST(Nullifiers, NoneIsAcceptedTwiceInAnySlotBatchOrSeal) {
@@ -115,9 +115,9 @@ TEST(Replicas, AbsorbingReplacesUnsealedWorkAndGivesTheSameVerdicts) {
   Chain ahead;
   Chain behind;
   const Transaction counted = transaction(1, ahead.anchor(), {BoundedAdd{"count", 1, 2}});
-  const Transaction refused = transaction(2, ahead.anchor(), {Equals{"count", {}}});
+  const Transaction aborted = transaction(2, ahead.anchor(), {Equals{"count", {}}});
   const Receipt receipt = ahead.submit(counted);
-  const Receipt refusal = ahead.submit(refused);
+  const Receipt failure = ahead.submit(aborted);
   ahead.submit(transaction(3, ahead.anchor(), {Clear{"count"}}));
   ahead.seal();
 
@@ -127,7 +127,7 @@ TEST(Replicas, AbsorbingReplacesUnsealedWorkAndGivesTheSameVerdicts) {
   EXPECT_FALSE(behind.ledger.absorb(seal));
   EXPECT_EQ(encode(behind.ledger.checkpoint()), encode(ahead.ledger.checkpoint()));
   EXPECT_EQ(behind.submit(counted), receipt);
-  EXPECT_EQ(behind.submit(refused), refusal);
+  EXPECT_EQ(behind.submit(aborted), failure);
   for (Chain* chain : {&ahead, &behind}) {
     chain->submit(transaction(4, chain->anchor(), {BoundedAdd{"count", 2, 2}}));
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/overloaded.h"
 
@@ -26,6 +27,7 @@ bool Replay::run(const ContractId& contract, const Transcript& transcript,
       },
       [&](const BoundedAdd& query) { return add_bounded(key_of(query), query); },
       [&](const AddToSum& query) {
+        PLEDGER_CHECK(!addends.empty());
         const crypto::Ciphertext& addend = addends.front();
         addends = addends.subspan(1);
         return add_to_sum(key_of(query), addend);
@@ -61,6 +63,7 @@ std::vector<FieldChange> Replay::unsealed_changes() const {
 }
 
 void Replay::advance(std::span<const FieldChange> changes) {
+  PLEDGER_CHECK(undo_.empty());  // No seal closes in the middle of a record.
   for (const FieldKey& key : touched_) current_.apply({key, entry_in(sealed_, key)});
   touched_.clear();
   sums_.clear();

@@ -46,13 +46,13 @@ TEST(RequestKeys, OneStaysExactlyAsLongAsAnOlderRootIsValid) {
   chain.seal();
   add_seals(chain, kWindowSeals - 2);
   EXPECT_EQ(chain.submit(repeat_of(first, 2, before)).verdict, Verdict::spent);
-  const Transaction refused = repeat_of(first, 3, chain.anchor());
-  const Receipt refusal = chain.submit(refused);
-  EXPECT_EQ(refusal.verdict, Verdict::spent);
+  const Transaction aborted = repeat_of(first, 3, chain.anchor());
+  const Receipt failure = chain.submit(aborted);
+  EXPECT_EQ(failure.verdict, Verdict::spent);
 
   add_seals(chain, 1);
   EXPECT_EQ(chain.submit(repeat_of(first, 4, before)).verdict, Verdict::stale_root);
-  EXPECT_EQ(chain.submit(refused), refusal);
+  EXPECT_EQ(chain.submit(aborted), failure);
   EXPECT_EQ(chain.submit(repeat_of(first, 5, chain.anchor())).verdict, Verdict::committed);
 }
 

@@ -71,7 +71,7 @@ SealFiles encode_seal(Seal& seal) {
   SealFiles files{finish_scan(write_rows(header.format, Part::scan, scan.rows), header,
                               scan.changes, scan.acts),
                   write_rows(header.format, Part::detail, detail.rows).finish(header),
-                  std::move(records).finish(header, evidence.refusals)};
+                  std::move(records).finish(header, evidence.aborts)};
   write_header(header, files);
   return files;
 }

@@ -119,12 +119,13 @@ struct Remainder {
   }
 };
 
-// A refusal that later state could overturn, kept until its anchor leaves the window.
-struct Refusal {
+// A transaction that did not commit. Later state could make it hold, so its verdict is kept until
+// its anchor leaves the window.
+struct Abort {
   RecordId id;
   SealNumber anchor = 0;
   Receipt receipt;
-  bool operator==(const Refusal&) const = default;
+  bool operator==(const Abort&) const = default;
 };
 
 // What validators and audit read as well. An act covers its transactions' rows and its own.
@@ -132,7 +133,7 @@ struct Refusal {
 // their nullifiers count as scoped, and their leaves stand in for ids.
 struct Evidence {
   std::vector<std::variant<Remainder, Act>> records;
-  std::vector<Refusal> refusals;
+  std::vector<Abort> aborts;
 };
 
 struct Seal {

@@ -1,3 +1,4 @@
+// The port through which the ledger reaches the nullifiers that have been spent.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

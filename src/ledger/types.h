@@ -1,3 +1,4 @@
+// The names that all of the ledger shares.
 #pragma once
 
 #include "base/bytes.h"
@@ -31,7 +32,7 @@ enum class Verdict : uint8_t {
 };
 constexpr Verdict last_value(Verdict) { return Verdict::out_of_turn; }
 
-// For a refusal, `position` is the number of records that had committed before it.
+// For an abort, `position` is the number of records that had committed before it.
 struct Receipt {
   Verdict verdict{};
   Position position = 0;

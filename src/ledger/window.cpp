@@ -2,11 +2,10 @@
 
 namespace pledger::ledger {
 
-Window::Window(SealNumber newest, std::span<const Root> roots, std::span<const Refusal> refusals)
-    : newest_(newest),
-      roots_(roots.begin(), roots.end()),
-      sealed_(refusals.begin(), refusals.end()) {
-  for (const Refusal& refusal : sealed_) refuse(refusal);
+Window::Window(SealNumber newest, std::span<const Root> roots, std::span<const Abort> aborts)
+    : newest_(newest), roots_(roots.begin(), roots.end()), sealed_(aborts.begin(), aborts.end()) {
+  PLEDGER_CHECK(roots_.size() <= std::min<SealNumber>(newest_, kWindowSeals));
+  for (const Abort& entry : sealed_) add(entry);
 }
 
 bool Window::holds(const Anchor& anchor) const {
@@ -14,32 +13,33 @@ bool Window::holds(const Anchor& anchor) const {
          roots_[roots_.size() - 1 - (newest_ - anchor.seal)] == anchor.root;
 }
 
-const Receipt* Window::refusal_of(const RecordId& id) const {
+const Receipt* Window::abort_of(const RecordId& id) const {
   const auto found = receipts_.find(id);
   return found == receipts_.end() ? nullptr : &found->second;
 }
 
-void Window::refuse(const Refusal& refusal) { receipts_.emplace(refusal.id, refusal.receipt); }
+void Window::add(const Abort& entry) { receipts_.emplace(entry.id, entry.receipt); }
 
-void Window::advance(const Root& root, std::span<const Refusal> refusals) {
+void Window::advance(const Root& root, std::span<const Abort> aborts) {
   ++newest_;
   roots_.push_back(root);
   if (roots_.size() > kWindowSeals) roots_.pop_front();
-  // Unsealed refusals are a prefix of this seal's, since every replica judges the same order.
-  for (const Refusal& refusal : refusals) refuse(refusal);
-  sealed_.insert(sealed_.end(), refusals.begin(), refusals.end());
+  // Unsealed aborts are a prefix of this seal's, since every replica judges the same order.
+  for (const Abort& entry : aborts) add(entry);
+  sealed_.insert(sealed_.end(), aborts.begin(), aborts.end());
   drop_expired();
 }
 
 void Window::drop_older_roots() {
+  PLEDGER_CHECK(!roots_.empty());
   roots_ = {roots_.back()};
   drop_expired();
 }
 
 void Window::drop_expired() {
-  std::erase_if(sealed_, [&](const Refusal& refusal) {
-    if (!has_left(refusal.anchor)) return false;
-    receipts_.erase(refusal.id);
+  std::erase_if(sealed_, [&](const Abort& entry) {
+    if (!has_left(entry.anchor)) return false;
+    receipts_.erase(entry.id);
     return true;
   });
 }

@@ -3,6 +3,7 @@
 namespace pledger::validator {
 
 void BatchCheck::add(Records records) {
+  PLEDGER_CHECK(batch_.records.size() + records.size() <= kMaxBatchRecords);
   const auto first = static_cast<uint32_t>(batch_.records.size());
   batch_.records.insert(batch_.records.end(), records.begin(), records.end());
   ++parts_unchecked_;
@@ -16,6 +17,7 @@ void BatchCheck::add(Records records) {
 }
 
 void BatchCheck::close(Records last, Callback<Places> done) {
+  PLEDGER_CHECK(!done_);
   done_ = std::move(done);
   add(std::move(last));
 }

@@ -48,6 +48,7 @@ Instant Batching::cut_due() const {
 
 // A batch that filled early leaves no debt, or a flood would hold up the records that follow it.
 void Batching::cut(Records last) {
+  PLEDGER_CHECK(!keys_.empty() && keys_.size() <= kMaxBatchRecords && bytes_ <= kMaxBatchBytes);
   const Instant now = context_.now();
   const Duration gap = pace_.batch_gap();
   paid_until_ = std::clamp(paid_until_ + gap, now + gap, now + kBurstOfBatches * gap);

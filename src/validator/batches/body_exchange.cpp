@@ -93,6 +93,7 @@ void BodyExchange::verify_and_unpack(Bringer from, const BodyCopy& copy, Instant
 
 void BodyExchange::finish(Bringer from, const BodyCopy& copy, Instant arrived,
                           Result<PreparedRecords> records) {
+  PLEDGER_CHECK(checking_.contains(copy.id) && checking_bytes_ >= copy.body->batch.size());
   checking_.erase(copy.id);
   checking_bytes_ -= copy.body->batch.size();
   if (!records) return context_.refuse(from.id, records.error());

@@ -39,6 +39,7 @@ std::vector<BodyId> BodyStore::loose() const {
 }
 
 void BodyStore::name(order::Index index, std::vector<BodyId> ids) {
+  PLEDGER_CHECK(named_.empty() || named_.rbegin()->first < index);
   for (const BodyId& id : ids) {
     Held& held = held_.at(id);
     if (held.entries++ == 0) loose_bytes_ -= held.body->batch.size();
@@ -65,6 +66,7 @@ void BodyStore::drop_through(order::Index index) {
 
 CommittedBody BodyStore::take(const BodyId& id) {
   Held& held = held_.at(id);
+  PLEDGER_CHECK(held.entries > 0);  // Only what the log holds is replayed.
   return {id, held.body, std::exchange(held.records, std::nullopt)};
 }
 
@@ -86,8 +88,10 @@ void BodyStore::loosen(const BodyId& id, Instant now) {
 }
 
 void BodyStore::erase(const BodyId& id) {
+  PLEDGER_CHECK(held_.at(id).entries == 0);
   bytes_ -= held_.at(id).body->batch.size();
   held_.erase(id);
+  PLEDGER_CHECK(loose_bytes_ <= bytes_);
 }
 
 }  // namespace pledger::validator

@@ -35,6 +35,7 @@ void ProofChecks::verify(Records records, Callback<Records, Places> done) {
   waiting_since_.insert(waiting_since_.end(), count, context_.now());
   const auto finish = lifetime_.guard([this, job, count, queued = std::ssize(waiting_since_),
                                        since = context_.now()] {
+    PLEDGER_CHECK(count <= waiting_since_.size());
     if (count > 0)
       wait_per_record_.add(std::max(context_.now() - since - kCostOfProof, Duration{}) / queued);
     waiting_since_.erase(waiting_since_.begin(), std::next(waiting_since_.begin(), count));

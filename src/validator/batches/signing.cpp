@@ -148,6 +148,9 @@ bool Signing::could_sign(const Round& round, ValidatorId peer) const {
 
 void Signing::finish_if_signed(Round& round) {
   if (round.attestations.size() < context_.rules.signers_needed()) return;
+  // Receivers take the first signer for the origin.
+  PLEDGER_CHECK(round.attestations.front().signer == context_.self());
+  PLEDGER_CHECK(round.attestations.size() == context_.rules.signers_needed());
   const auto finished = rounds_.extract(round.salt());
   const BodyId id = id_of(round.hash, round.attestations);
   round.done({id,

@@ -102,7 +102,8 @@ void CrossCheck::accept(const Mark& mark) {
   if (mark.before_seal != own_.at(mark.index).before_seal) uncompared = mark.index;
   uncompared_through_ = std::max(uncompared_through_, uncompared);
   advance_to(mark.index);
-  if (mark.before_seal && leads() && !wanted_.empty()) ask();  // Its questions stopped here.
+  // A request for hashes ends at a seal, so ask again for the next one.
+  if (mark.before_seal && leads() && !wanted_.empty()) ask();
 }
 
 void CrossCheck::advance_to(order::Index index) {

@@ -8,6 +8,7 @@ void HeldResults::hold(Progress progress) {
     receipts_.push_back(std::move(judged));
   }
   for (SharedSealed& sealed : progress.seals) {
+    PLEDGER_CHECK(sealed->header.number > newest_released_.number);
     cross_check_.want(sealed->header.closed_at.index);
     seals_.push_back(std::move(sealed));
   }

@@ -98,7 +98,10 @@ void Ordering::write(order::Write write) {
   order::Index index = write.first;
   for (const order::Entry& entry : write.entries) {
     std::vector<BodyId> ids = bodies_of(command_of(entry.payload));
-    for (const BodyId& id : ids) change.bodies.push_back({id, bodies_.find(id)});
+    for (const BodyId& id : ids) {
+      PLEDGER_CHECK(bodies_.holds(id));  // No entry reaches the disk without its bodies.
+      change.bodies.push_back({id, bodies_.find(id)});
+    }
     bodies_.name(index++, std::move(ids));
   }
   if (write.base) bodies_.drop_through(write.base->index);

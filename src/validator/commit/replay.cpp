@@ -52,6 +52,7 @@ class Replay::Runner {
     if (!is_known(ledger_.format())) {
       return fail("unknown_version", "the ledger has a newer format; upgrade this validator");
     }
+    PLEDGER_CHECK(entry.point.index > applied_);  // No entry is replayed twice.
     applied_ = entry.point.index;
     progress_.marks.push_back({{applied_, hash_}});
     const Overloaded apply{[&](std::vector<CommittedBody>& bodies) {
@@ -135,7 +136,11 @@ void Replay::run(size_t bytes, Work work) {
       [runner = runner_, work = std::move(work)]() mutable { return runner->run(work); },
       lifetime_.guard([this, bytes, started = context_.now()](Result<Progress> progress) {
         waiting_bytes_ -= bytes;
-        if (progress) head_ = progress->head;
+        if (progress) {
+          PLEDGER_CHECK(progress->head.applied >= head_.applied &&
+                        progress->head.seal.number >= head_.seal.number);
+          head_ = progress->head;
+        }
         context_.metrics.observe(Stage::replay, context_.now() - started);
         on_progress_(std::move(progress));
       }));

@@ -47,7 +47,8 @@ bool Sealing::awaits_switch() const {
          ledger::kCurrentFormat != ledger::Format::v1;
 }
 
-// Only a seal lets the log go, so refusals and replayed calls alone would fill memory and disk.
+// Only a seal lets the log go, so aborted transactions and replayed calls alone would fill memory
+// and disk.
 bool Sealing::seals_even_if_empty() const {
   const Head& head = replay_.head();
   return wanted_ > head.seal.number ||

@@ -61,6 +61,7 @@ void Upkeep::run(Job job, Done done) {
 void Upkeep::sync_seals() {
   run([stored = stored_] { return stored->archive().sync(); },
       [this, durable = seals_in_log_.size()](const Result<>&) {
+        PLEDGER_CHECK(durable > 0 && durable <= seals_in_log_.size());
         order::Core& core = ordering_.tell();
         core.restore(seals_in_log_[durable - 1]);
         core_awaits_seals_ &= seals_in_log_.size() > durable;
