@@ -24,7 +24,6 @@ Verdict verdict_of(Story& story, ValidatorId id, const ledger::Transaction& tran
 }
 
 TEST(FormatSwitch, TheFirstLeaderOfAnIdleLedgerMakesItAndNoLaterOneDoes) {
-  if (ledger::kCurrentFormat == Format::v1) GTEST_SKIP();
   Story story(3, 2, tiny_policy(), Format::v1);
   story.loop.run_for(1s);
   ASSERT_EQ(story.status(0).seal, 2);

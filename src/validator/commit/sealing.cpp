@@ -42,10 +42,7 @@ bool Sealing::has_work() const {
 }
 
 // Wallets of this release can prove nothing in format 1, so the switch does not wait for an act.
-bool Sealing::awaits_switch() const {
-  return replay_.head().format == ledger::Format::v1 &&
-         ledger::kCurrentFormat != ledger::Format::v1;
-}
+bool Sealing::awaits_switch() const { return replay_.head().format == ledger::Format::v1; }
 
 // Only a seal lets the log go, so aborted transactions and replayed calls alone would fill memory
 // and disk.
