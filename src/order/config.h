@@ -9,8 +9,8 @@ namespace pledger::order {
 
 struct Config {
   NodeId self = 0;
-  NodeId voters = 1;
-  // The most disks that may be old or empty at once. Unset means the largest minority.
+  NodeId voters = 1;  // At the founding. `self` is among them unless it joined later.
+  // The most disks that may be old or empty at once. Unset means each set's largest minority.
   std::optional<NodeId> max_old_disks;
 
   Duration heartbeat = std::chrono::milliseconds(50);

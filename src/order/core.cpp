@@ -11,11 +11,22 @@
 namespace pledger::order {
 namespace {
 
+bool is_a_set(const NodeIds& ids) {
+  return std::ranges::adjacent_find(ids, std::greater_equal{}) == ids.end();
+}
+
+bool is_well_formed(const Payload& payload) {
+  const auto* membership = std::get_if<Membership>(&payload);
+  return membership == nullptr || (!membership->voters.empty() && is_a_set(membership->voters) &&
+                                   is_a_set(membership->next));
+}
+
 // The log is searched on the understanding that its terms never fall.
 bool is_well_formed(const Append& append, Term term) {
   Term before = append.previous.term;
   for (const Entry& entry : append.entries) {
-    if (entry.term < std::exchange(before, entry.term)) return false;
+    if (entry.term < std::exchange(before, entry.term) || !is_well_formed(entry.payload))
+      return false;
   }
   return before <= term;
 }
@@ -27,8 +38,7 @@ struct Core::Parts {
   Parts(const Config& config, Saved saved, Nonce nonce, HoldsBodies holds, Instant now)
       : local(config, std::move(saved), nonce),
         holds_bodies(std::move(holds)),
-        election(local, now),
-        heard_at(config.voters) {}
+        election(local, now) {}
 
   void stand_down(Instant now) {
     leader.reset();
@@ -104,12 +114,11 @@ struct Core::Parts {
   bool write_failed = false;
   Index handed_out = 0;  // Below the log's base while the host lacks seals.
   ReadId read_handed_out = 0;
-  std::vector<std::optional<Instant>> heard_at;
+  std::map<NodeId, Instant> heard_at;
   Instant drained_at;
 };
 
 Core::Core(const Config& config, Saved saved, Nonce nonce, HoldsBodies holds_bodies, Instant now) {
-  PLEDGER_CHECK(config.self < config.voters);
   parts_ = std::make_unique<Parts>(config, std::move(saved), nonce, std::move(holds_bodies), now);
   parts_->drained_at = now;
 }
@@ -127,7 +136,9 @@ Output Core::drain(Instant now) {
 void Core::receive(NodeId from, Message message, Instant now) {
   Parts& parts = *parts_;
   Local& local = parts.local;
-  if (from >= local.config.voters || from == local.config.self || parts.write_failed) return;
+  const bool is_known =
+      local.log.has_named(from) || std::ranges::binary_search(local.learners, from);
+  if (!is_known || from == local.config.self || parts.write_failed) return;
   const bool is_request = std::holds_alternative<RequestVote>(message.body) ||
                           std::holds_alternative<Append>(message.body) ||
                           std::holds_alternative<Ping>(message.body);
@@ -179,6 +190,16 @@ std::optional<Point> Core::propose(Bytes command) {
   return parts_->leader->propose(Command{std::move(command)});
 }
 
+void Core::set_learners(NodeIds learners) {
+  PLEDGER_CHECK(is_a_set(learners));
+  parts_->local.learners = std::move(learners);
+}
+
+bool Core::change_voters(const NodeIds& next, Instant now) {
+  PLEDGER_CHECK(!next.empty() && is_a_set(next));
+  return parts_->leader && parts_->leader->change_voters(next, now);
+}
+
 void Core::hurry(NodeId voter, Index index) {
   if (parts_->leader) parts_->leader->hurry(voter, index);
 }
@@ -218,14 +239,14 @@ void Core::compact(Index index) {
   parts_->local.log.compact(index);
 }
 
-void Core::restore(Point point) {
+void Core::restore(Point point, const std::optional<Membership>& membership) {
   Parts& parts = *parts_;
   Local& local = parts.local;
   if (point.index <= parts.handed_out) return;
   if (point.term > local.term()) parts.raise_term(point.term, parts.drained_at);
   if (point.index >= local.log.base().index && !local.log.matches(point)) {
     PLEDGER_CHECK(point.index > local.commit);
-    local.log.reset(point);
+    local.log.reset(point, membership);
     if (parts.follower) parts.follower->log_replaced();
     if (parts.leader || parts.election.is_campaigning()) parts.stand_down(parts.drained_at);
   }
@@ -233,7 +254,7 @@ void Core::restore(Point point) {
   parts.handed_out = point.index;
 }
 
-void Core::lower_max_old_disks(NodeId count) { parts_->local.recovery.lower_max_old_disks(count); }
+void Core::lower_max_old_disks(NodeId count) { parts_->local.promised_old_disks = count; }
 
 std::optional<NodeId> Core::leader() const {
   if (parts_->leader) return parts_->local.config.self;
@@ -242,6 +263,8 @@ std::optional<NodeId> Core::leader() const {
 }
 
 Term Core::term() const { return parts_->local.term(); }
+
+const Membership& Core::membership() const { return parts_->local.log.membership(); }
 
 uint64_t Core::majority_time_ms(Instant now) const {
   if (parts_->leader) return parts_->leader->majority_time_ms(now);
@@ -260,22 +283,21 @@ Status Core::status(Instant now) const {
   Status status{.standing = local.recovery.standing(),
                 .term = local.term(),
                 .leader = leader(),
+                .membership = membership(),
                 .in_quorum = parts.is_recent(local.quorum_contact_at, now),
                 .write_failed = parts.write_failed,
                 .base = local.log.base().index,
                 .commit = local.commit,
                 .last = local.log.last().index,
-                .max_old_disks = static_cast<NodeId>(local.quorum().max_old_disks)};
+                .max_old_disks = local.quorum().max_old_disks()};
   if (parts.leader) status.role = Role::leader;
   if (parts.election.is_campaigning()) status.role = Role::candidate;
-  if (status.leader && local.trusted_voters > local.quorum().majority()) {
-    status.may_fail = local.trusted_voters - local.quorum().majority();
-  }
+  if (status.leader) status.may_fail = local.may_fail.value_or(0);
   if (status.leader && !parts.leader) return status;
-  for (NodeId id = 0; id < local.config.voters; ++id) {
-    if (id != local.config.self && !parts.is_recent(parts.heard_at[id], now)) {
-      status.waiting_for.push_back(id);
-    }
+  for (const NodeId id : local.log.all_voters()) {
+    const auto heard = parts.heard_at.find(id);
+    const bool is_heard = heard != parts.heard_at.end() && parts.is_recent(heard->second, now);
+    if (id != local.config.self && !is_heard) status.waiting_for.push_back(id);
   }
   return status;
 }

@@ -19,6 +19,7 @@ struct Status {
   Standing standing = Standing::blank;
   Term term = 0;
   std::optional<NodeId> leader;
+  Membership membership;   // The newest in this node's log.
   bool in_quorum = false;  // Lately in two-way contact with a leader that had a quorum.
   bool write_failed = false;
   Index base = 0;
@@ -61,6 +62,14 @@ class Core {
   // Nothing if this node does not lead, lacks the bodies, or has too much uncommitted.
   // The entry may still be lost if the leader changes.
   std::optional<Point> propose(Bytes command);
+  // The nodes that have been admitted since the founding and not removed, as far as the host knows.
+  // They get the log and may rejoin before they vote. Messages from a node that is neither among
+  // them nor named in the log are ignored.
+  void set_learners(NodeIds learners);
+  // On a leader: starts to change the voters to `next`, and the leader of the moment finishes it.
+  // It does nothing and returns false while another change is under way, or until every joiner and
+  // a majority of `next` are trusted and answer. Nothing is asked of a voter that leaves.
+  bool change_voters(const NodeIds& next, Instant now);
   // On a leader: `voter` has clients waiting on this entry, so it hears of the commit at once
   // rather than with the next broadcast.
   void hurry(NodeId voter, Index index);
@@ -89,7 +98,8 @@ class Core {
   void compact(Index index);
   // The host's durable seals now reach `point`, so entries up to it will not be handed out.
   // Nothing is handed out until they reach the log's base, though the node votes and may lead.
-  void restore(Point point);
+  // `membership` is as of that point, and none stands for the founders.
+  void restore(Point point, const std::optional<Membership>& membership = {});
 
   // The operator's promise that at most `count` disks are old or empty. If it is false, commits
   // may be lost. Give it to every running node; it lapses once a trusted majority is back.
@@ -97,6 +107,7 @@ class Core {
 
   std::optional<NodeId> leader() const;
   Term term() const;
+  const Membership& membership() const;  // The newest in this node's log.
   // The latest Unix time that a majority of all the voters' clocks have reached, so a minority can
   // delay it but not advance it. A follower gives its leader's word. 0 if it is not known.
   uint64_t majority_time_ms(Instant now) const;

@@ -24,13 +24,24 @@ Duration loyalty(const Config& config) { return config.election_timeout * 2 / 3;
 }  // namespace
 
 Election::Election(Local& local, Instant now)
-    : local_(local), last_leader_(local.config.voters - 1), loyal_until_(now) {
+    : local_(local), last_leader_(local.log.all_voters().back()), loyal_until_(now) {
   wait({}, now);
 }
 
+// A voter that is leaving may be the only one with the entry that removes it. Those who lack that
+// entry need its vote and cannot get it, so it campaigns until it knows that the entry has
+// committed.
+bool Election::may_campaign() const {
+  const Index changed_at = local_.log.membership_index();
+  return local_.is_voter() || (local_.commit < changed_at &&
+                               local_.log.membership_at(changed_at - 1).has(local_.config.self));
+}
+
 NodeId Election::turn() const {
-  const Config& config = local_.config;
-  return (config.self + config.voters - 1 - last_leader_) % config.voters;
+  const NodeIds& voters = local_.log.all_voters();
+  const auto first = std::ranges::upper_bound(voters, last_leader_);
+  const auto own = std::ranges::lower_bound(voters, local_.config.self);
+  return (own - first + std::ssize(voters)) % std::ssize(voters);
 }
 
 // Grows while elections fail, in case disks are too slow to save a vote in time.
@@ -80,7 +91,7 @@ void Election::other_disconnected(NodeId peer, Instant now) {
 void Election::appoint(Instant now) {
   leader_disconnected(now);
   is_appointed_ = true;
-  begin(Stage::pre_vote, now);
+  if (may_campaign()) begin(Stage::pre_vote, now);
 }
 
 void Election::term_raised(Instant now) {
@@ -138,8 +149,8 @@ void Election::on_vote_reply(const Sender& from, const VoteReply& reply) {
   if (reply.stage != stage_ || !reply.granted) return;
   if (stage_ == Stage::vote && from.standing != Standing::trusted) {
     // A node that restarted during the election may have forgotten a commit made during it.
-    const auto& earlier = pre_voters_[from.id];
-    if (!earlier || earlier->voter.nonce != from.nonce) return;
+    const auto earlier = pre_voters_.find(from.id);
+    if (earlier == pre_voters_.end() || earlier->second.voter.nonce != from.nonce) return;
   }
   supporters_[from.id] = {from, reply.last};
 }
@@ -154,7 +165,7 @@ void Election::begin(Stage stage, Instant now) {
     withdraw(now);
   }
   stage_ = stage;
-  supporters_.assign(config.voters, std::nullopt);
+  supporters_.clear();
   local_.send_to_all(RequestVote{stage, local_.log.last(), turn(), is_appointed_});
 }
 
@@ -163,11 +174,10 @@ bool Election::has_quorum() {
   if (stage_ == Stage::vote && !local_.log.hard_state_synced()) return false;
   const Sender self{local_.config.self, local_.recovery.nonce(), local_.recovery.standing()};
   supporters_[self.id] = {self, local_.log.last()};
-  Tally tally;
-  for (const auto& supporter : supporters_) {
-    if (supporter) tally.add(supporter->voter.standing);
-  }
-  return local_.quorum().is_met_by(tally);
+  return local_.quorum().is_met_by([&](NodeId id) {
+    const auto found = supporters_.find(id);
+    return found == supporters_.end() ? std::nullopt : std::optional(found->second.voter.standing);
+  });
 }
 
 std::optional<Victory> Election::advance(Instant now) {
@@ -177,7 +187,7 @@ std::optional<Victory> Election::advance(Instant now) {
   }
   if (now >= campaign_at_ && !(stage_ && has_quorum())) {
     is_appointed_ = false;
-    begin(opening_, now);
+    may_campaign() ? begin(opening_, now) : withdraw(now);
   }
   while (stage_ && has_quorum()) {
     if (stage_ == Stage::vote) {

@@ -15,7 +15,7 @@ struct Supporter {
   Sender voter;
   Point last;
 };
-using Supporters = std::vector<std::optional<Supporter>>;  // By id.
+using Supporters = std::map<NodeId, Supporter>;
 
 struct Victory {
   Supporters supporters;
@@ -48,6 +48,7 @@ class Election {
     Instant at;
   };
 
+  bool may_campaign() const;
   NodeId turn() const;
   Duration patience() const;
   void wait(Duration span, Instant now);

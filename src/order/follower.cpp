@@ -57,8 +57,7 @@ void Follower::on_append(Append append, bool is_for_this_start, Instant now) {
   }
   note_contact(append, now);
   local_.majority_time_ms = append.majority_time_ms;
-  local_.trusted_voters = append.trusted_voters;
-  local_.recovery.note_trusted_voters(append.trusted_voters);
+  local_.note_margin(append.may_fail);
 }
 
 void Follower::note_contact(const Append& append, Instant now) {

@@ -12,7 +12,7 @@ LatencyProbe::LatencyProbe(Local& local, uint64_t trial, Instant now)
 void LatencyProbe::on_pong(const Sender& from, const Pong& pong, Instant now) {
   if (result_ || pong.trial != trial_ || from.standing != Standing::trusted) return;
   answered_.insert(from.id);
-  if (answered_.size() < local_.quorum().majority()) return;
+  if (!local_.quorum().margin([&](NodeId id) { return answered_.contains(id); })) return;
   result_ = std::max(now - started_, local_.log.sync_time(now));
 }
 

@@ -6,20 +6,58 @@ namespace pledger::order {
 
 Leader::Leader(Local& local, const Victory& victory, Instant now)
     : local_(local),
-      voters_(local.config.voters, Progress(local.log.last().index, now)),
       first_index_(append(Noop{}).index),
       succession_(local, victory.was_appointed, now),
       heartbeat_at_(now),
       paced_until_(now) {
   local_.current_at = local_.quorum_contact_at = now;
-  for (const auto& supporter : victory.supporters) {
-    if (!supporter) continue;
-    // Starting from the end of its log saves a round trip when that is a little short.
-    if (local_.log.matches(supporter->last)) {
-      voters_[supporter->voter.id] = Progress(supporter->last.index, now);
-    }
-    meet(supporter->voter);
+  // Starting from the end of its log saves a round trip when that is a little short.
+  for (const auto& [id, supporter] : victory.supporters) {
+    if (local_.log.matches(supporter.last)) peers_.try_emplace(id, supporter.last.index, now);
   }
+  track_peers(now);
+  for (const auto& [id, supporter] : victory.supporters) {
+    if (peers_.contains(id)) meet(supporter.voter);
+  }
+}
+
+// A voter that has left is kept until it has been told so, or is silent.
+void Leader::track_peers(Instant now) {
+  const Index before_term = first_index_ - 1;
+  peers_.try_emplace(local_.config.self, before_term, now);
+  for (const NodeId id : local_.log.all_voters()) peers_.try_emplace(id, before_term, now);
+  for (const NodeId id : local_.learners) peers_.try_emplace(id, before_term, now);
+  std::erase_if(peers_, [&](const auto& one) {
+    const auto& [id, peer] = one;
+    const bool is_needed = id == local_.config.self || local_.log.membership().has(id) ||
+                           std::ranges::binary_search(local_.learners, id);
+    const bool is_told = std::min(peer.matched, peer.commit_sent) >= local_.log.membership_index();
+    return !is_needed && (is_told || !peer.is_responsive(local_.config, now));
+  });
+}
+
+bool Leader::is_trusted_and_heard(NodeId id, Instant now) const {
+  const auto found = peers_.find(id);
+  return found != peers_.end() && found->second.standing == Standing::trusted &&
+         found->second.is_responsive(local_.config, now);
+}
+
+// Until its own first entry commits, a rival's change that this leader lacks could still commit.
+bool Leader::has_committed_membership() const {
+  return local_.commit >= std::max(first_index_, local_.log.membership_index());
+}
+
+bool Leader::change_voters(const NodeIds& next, Instant now) {
+  const Membership& present = local_.log.membership();
+  if (present.is_joint() || !has_committed_membership() || has_left() || next == present.voters)
+    return false;
+  const auto is_ready = [&](NodeId id) { return is_trusted_and_heard(id, now); };
+  const bool joiners_are_ready =
+      std::ranges::all_of(next, [&](NodeId id) { return present.has(id) || is_ready(id); });
+  const Membership after{next};
+  if (!joiners_are_ready || !JointQuorum(after, {}).margin(is_ready)) return false;
+  append(Membership{present.voters, next});
+  return true;
 }
 
 Point Leader::append(Payload payload) {
@@ -28,16 +66,18 @@ Point Leader::append(Payload payload) {
 }
 
 std::optional<Point> Leader::propose(Command command) {
+  if (has_left()) return std::nullopt;
   if (local_.log.last().index - local_.commit >= local_.config.max_uncommitted) return std::nullopt;
   return append(std::move(command));
 }
 
 void Leader::hurry(NodeId voter, Index index) {
-  if (voter != local_.config.self) voters_.at(voter).awaited.push_back(index);
+  const auto found = peers_.find(voter);
+  if (voter != local_.config.self && found != peers_.end()) found->second.awaited.push_back(index);
 }
 
 void Leader::meet(const Sender& sender) {
-  Progress& voter = voters_[sender.id];
+  Progress& voter = peers_.at(sender.id);
   voter.nonce = sender.nonce;
   if (voter.standing != Standing::trusted) voter.standing = sender.standing;
   if (voter.standing == Standing::trusted || voter.rejoin != 0) return;
@@ -48,7 +88,8 @@ void Leader::meet(const Sender& sender) {
 
 void Leader::on_ack(const Sender& from, const Ack& ack, Instant now) {
   if (ack.matched > local_.log.last().index || ack.serial >= next_serial_) return;
-  Progress& voter = voters_[from.id];
+  if (!peers_.contains(from.id)) return;
+  Progress& voter = peers_.at(from.id);
   if (voter.standing && voter.nonce != from.nonce) {
     if (ack.serial < voter.acked_serial) return;  // A straggler from the start before.
     voter = Progress(voter.sent, now);            // Its disk may have lost what it matched.
@@ -74,23 +115,26 @@ bool Leader::advance(Instant now) {
   if (local_.last_read > local_.confirmed_read.through) ask_read(own, local_.last_read);
 
   advance_commit();
+  if (local_.log.membership().is_joint() && has_committed_membership()) {
+    append(Membership{local_.log.membership().next});
+  }
   confirm_reads();
   // Before counting contact again: after a pause, acknowledgements that waited would look fresh.
   if (now - *local_.quorum_contact_at >= local_.config.step_down_timeout) return false;
   if (now < heartbeat_at_) return true;
+  track_peers(now);
   check_contact(now);
   local_.majority_time_ms = majority_time_ms(now);
-  succession_.advance(is_slow(now), voters_, now);
+  succession_.advance(is_slow(now), peers_, now);
   return !hand_over(now);
 }
 
 template <class SupportOf>
 uint64_t Leader::highest_supported(SupportOf support_of) {
-  supports_.clear();
-  for (const Progress& voter : voters_) {
-    if (voter.standing) supports_.push_back(support_of(voter));
-  }
-  return local_.quorum().highest_supported(supports_);
+  return local_.quorum().highest_supported([&](NodeId id) {
+    const Progress& voter = peers_.at(id);
+    return voter.standing ? std::optional(support_of(voter)) : std::nullopt;
+  });
 }
 
 void Leader::advance_commit() {
@@ -110,7 +154,7 @@ void Leader::confirm_reads() {
     const bool counts = voter.matched >= voter.counts_from();
     return Support{*voter.standing, 0, counts ? voter.acked_serial : 0};
   });
-  for (Progress& voter : voters_) {
+  for (auto& [id, voter] : peers_) {
     voter.has_notice |= voter.reads.confirm(confirmed_serial_, local_.commit);
   }
   local_.confirm(self().reads.confirmed());
@@ -131,10 +175,8 @@ void Leader::check_contact(Instant now) {
     return Support{*voter.standing, 0, uint64_t(voter.heard_at.time_since_epoch().count())};
   })));
   local_.current_at = local_.quorum_contact_at = std::max(*local_.quorum_contact_at, contact_at);
-  local_.trusted_voters = std::ranges::count_if(voters_, [&](const Progress& voter) {
-    return voter.standing == Standing::trusted && voter.is_responsive(local_.config, now);
-  });
-  local_.recovery.note_trusted_voters(local_.trusted_voters);
+  local_.note_margin(
+      local_.quorum().margin([&](NodeId id) { return is_trusted_and_heard(id, now); }));
 }
 
 // Whether its disk, or a quorum's answer to its broadcasts, takes longer than a heartbeat. A voter
@@ -145,11 +187,19 @@ bool Leader::is_slow(Instant now) {
   return answered < answer_due_for_ || local_.log.sync_time(now) > local_.config.heartbeat;
 }
 
+std::optional<NodeId> Leader::successor(Instant now) const {
+  if (!has_left()) return succession_.successor();
+  const NodeIds& voters = local_.log.all_voters();
+  const auto fit =
+      std::ranges::find_if(voters, [&](NodeId id) { return peers_.at(id).is_fit(local_, now); });
+  return fit == voters.end() ? std::nullopt : std::optional(*fit);
+}
+
 // The successor needs the whole log, or a voter that has more could refuse it.
 bool Leader::hand_over(Instant now) {
-  const std::optional<NodeId> successor = succession_.successor();
-  if (!successor) return false;
-  Progress& voter = voters_[*successor];
+  const std::optional<NodeId> successor = this->successor(now);
+  if (!successor) return has_left();
+  Progress& voter = peers_.at(*successor);
   Append last = next_append(voter, false, now);
   const bool is_whole = last.hands_over = voter.sent == local_.log.last().index;
   local_.send(*successor, voter.nonce, std::move(last));
@@ -180,9 +230,8 @@ Instant Leader::broadcast(Instant now) {
 
   size_t sent = 0;
   bool has_more = false;
-  for (NodeId id = 0; id < config.voters; ++id) {
+  for (auto& [id, voter] : peers_) {
     if (id == config.self) continue;
-    Progress& voter = voters_[id];
     const bool is_urgent = std::erase_if(voter.awaited, is_committed) > 0;
     if (is_heartbeat || ((may_send || is_urgent) && has_news(voter, now))) {
       local_.send(id, voter.nonce, next_append(voter, is_heartbeat, now));
@@ -213,7 +262,7 @@ Append Leader::next_append(Progress& voter, bool is_heartbeat, Instant now) {
   const Duration age = now - std::min(*local_.quorum_contact_at, voter.heard_at);
   const int64_t age_ms = voter.standing ? age / std::chrono::milliseconds(1) : INT64_MAX;
   message.contact_age_ms = std::min<int64_t>(age_ms, UINT32_MAX);
-  message.trusted_voters = local_.trusted_voters;
+  message.may_fail = local_.may_fail;
   message.majority_time_ms = local_.majority_time_ms;
   message.rejoined_at = committed_rejoin(voter);
   message.read = voter.reads.confirmed();

@@ -14,6 +14,7 @@ class Leader {
   Leader(Local& local, const Victory& victory, Instant now);
 
   std::optional<Point> propose(Command command);
+  bool change_voters(const NodeIds& next, Instant now);
   void hurry(NodeId voter, Index index);
   Instant next_broadcast() const { return std::min(heartbeat_at_, paced_until_); }
   void on_ack(const Sender& from, const Ack& ack, Instant now);
@@ -26,17 +27,23 @@ class Leader {
   Instant broadcast(Instant now);
 
  private:
-  Progress& self() { return voters_[local_.config.self]; }
+  Progress& self() { return peers_.at(local_.config.self); }
   Point append(Payload payload);
   void meet(const Sender& voter);
   void ask_read(Progress& voter, ReadId read);
   template <class SupportOf>
   uint64_t highest_supported(SupportOf support_of);
 
+  void track_peers(Instant now);
+  bool is_trusted_and_heard(NodeId id, Instant now) const;
+  bool has_committed_membership() const;
+  bool has_left() const { return !local_.is_voter() && has_committed_membership(); }
+
   void advance_commit();
   void confirm_reads();
   void check_contact(Instant now);
   bool is_slow(Instant now);
+  std::optional<NodeId> successor(Instant now) const;
   bool hand_over(Instant now);
 
   bool has_news(const Progress& voter, Instant now) const;
@@ -44,8 +51,7 @@ class Leader {
   Append next_append(Progress& voter, bool is_heartbeat, Instant now);
 
   Local& local_;
-  std::vector<Progress> voters_;  // By id, this node included.
-  std::vector<Support> supports_;
+  Peers peers_;        // The voters, the learners and this node.
   Index first_index_;  // Of this term. Earlier entries never commit by being counted.
   uint64_t next_serial_ = 1;
   uint64_t read_serial_ = 0;  // The broadcast that the newest read needs acknowledged.

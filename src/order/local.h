@@ -4,6 +4,7 @@
 #include "order/config.h"
 #include "order/log.h"
 #include "order/message.h"
+#include "order/quorum.h"
 #include "order/recovery.h"
 
 namespace pledger::order {
@@ -11,13 +12,21 @@ namespace pledger::order {
 struct Local {
   Local(const Config& given, Saved saved, Nonce nonce)
       : config(given),
-        log(std::move(saved)),
-        recovery(config, nonce, log.hard_state().blank),
+        log(std::move(saved), config.voters),
+        recovery(nonce, log.hard_state().blank),
         commit(log.base().index),
         pace_per_voter(config.pace_per_voter) {}
 
   Term term() const { return log.hard_state().term; }
-  const Quorum& quorum() const { return recovery.quorum(); }
+  JointQuorum quorum() const {
+    return {log.membership(), config.max_old_disks, promised_old_disks};
+  }
+  bool is_voter() const { return log.membership().has(config.self); }
+  // The operator's promise about old disks lapses once a trusted majority is back.
+  void note_margin(std::optional<NodeId> trusted_margin) {
+    may_fail = trusted_margin;
+    if (may_fail) promised_old_disks.reset();
+  }
 
   void save(Term term, std::optional<Vote> vote) {
     log.set_hard_state({term, vote, log.hard_state().blank});
@@ -27,7 +36,7 @@ struct Local {
         {to, {term(), recovery.nonce(), recovery.standing(), to_nonce, std::move(body)}});
   }
   void send_to_all(const Body& body) {
-    for (NodeId id = 0; id < config.voters; ++id) {
+    for (const NodeId id : log.all_voters()) {
       if (id != config.self) send(id, 0, body);
     }
   }
@@ -45,7 +54,9 @@ struct Local {
   std::optional<Instant> quorum_contact_at;
   // The last such contact at which everything then committed is now committed here too.
   std::optional<Instant> current_at;
-  NodeId trusted_voters = 0;      // By the leader's last count.
+  std::optional<NodeId> may_fail;  // As in Append, by the leader's last count.
+  std::optional<NodeId> promised_old_disks;
+  NodeIds learners;
   uint64_t unix_time_ms = 0;      // This node's own clock.
   uint64_t majority_time_ms = 0;  // As the leader last worked it out.
   std::vector<Outgoing> outbox;

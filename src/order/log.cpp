@@ -7,15 +7,20 @@
 
 namespace pledger::order {
 
-Log::Log(Saved saved)
+Log::Log(Saved saved, NodeId founders)
     : hard_state_(saved.hard_state),
       base_(saved.base),
       entries_(std::make_move_iterator(saved.entries.begin()),
                std::make_move_iterator(saved.entries.end())),
+      founders_(Membership::of_founders(founders)),
+      memberships_{{base_.index, saved.base_membership.value_or(founders_)}},
+      all_voters_(membership().all()),
       // The mark must reach the disk before anything that would make it pass for a whole one.
       hard_state_changed_(hard_state_.blank),
       written_index_(last().index),
       synced_index_(last().index) {
+  for (Index index = base_.index + 1; index <= last().index; ++index)
+    note_membership(index, at(index));
   if (hard_state_.term < last().term) {
     set_hard_state({.term = last().term, .blank = hard_state_.blank});
   }
@@ -50,7 +55,24 @@ Index Log::find(const Rejoin& rejoin) const {
   return found == entries_.end() ? 0 : base_.index + 1 + (found - entries_.begin());
 }
 
+const Membership& Log::membership_at(Index index) const {
+  PLEDGER_CHECK(index >= base_.index);
+  return std::prev(memberships_.upper_bound(index))->second;
+}
+
+bool Log::has_named(NodeId id) const {
+  return std::ranges::any_of(memberships_, [&](const auto& one) { return one.second.has(id); });
+}
+
+void Log::note_membership(Index index, const Entry& entry) {
+  const auto* membership = std::get_if<Membership>(&entry.payload);
+  if (membership == nullptr) return;
+  memberships_[index] = *membership;
+  all_voters_ = membership->all();
+}
+
 void Log::append(Entry entry) {
+  note_membership(last().index + 1, entry);
   entries_.push_back(std::move(entry));
   entries_changed_ = true;
 }
@@ -58,6 +80,8 @@ void Log::append(Entry entry) {
 void Log::truncate_from(Index index) {
   PLEDGER_CHECK(index > base_.index && index <= last().index);
   entries_.resize(index - base_.index - 1);
+  memberships_.erase(memberships_.lower_bound(index), memberships_.end());
+  all_voters_ = membership().all();
   rewrite_from(index);
 }
 
@@ -65,14 +89,21 @@ void Log::compact(Index index) {
   if (index <= base_.index) return;
   const Point base = point_at(index);
   entries_.erase(entries_.begin(), entries_.begin() + (index - base_.index));
+  set_base(base, membership_at(index));
+}
+
+void Log::set_base(Point base, Membership membership) {
+  memberships_.erase(memberships_.begin(), memberships_.upper_bound(base.index));
+  memberships_[base.index] = std::move(membership);
   base_ = base;
   base_changed_ = true;
 }
 
-void Log::reset(Point base) {
+void Log::reset(Point base, const std::optional<Membership>& membership) {
   entries_.clear();
-  base_ = base;
-  base_changed_ = true;
+  memberships_.clear();
+  set_base(base, membership.value_or(founders_));
+  all_voters_ = this->membership().all();
   rewrite_from(base.index + 1);
   synced_index_ = base.index;
 }
@@ -92,7 +123,10 @@ std::optional<Write> Log::take_write(Instant now) {
     write.hard_state = hard_state_;
     hard_state_sequence_ = sequence_;
   }
-  if (std::exchange(base_changed_, false)) write.base = base_;
+  if (std::exchange(base_changed_, false)) {
+    write.base = base_;
+    if (membership_at(base_.index) != founders_) write.base_membership = membership_at(base_.index);
+  }
   write.entries.assign(entries_.begin() + (write.first - base_.index - 1), entries_.end());
   entries_changed_ = false;
   written_index_ = last().index;

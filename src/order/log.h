@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/loop.h"
 #include "order/types.h"
@@ -10,7 +11,7 @@ namespace pledger::order {
 
 class Log {
  public:
-  explicit Log(Saved saved);
+  Log(Saved saved, NodeId founders);
 
   const HardState& hard_state() const { return hard_state_; }
   void set_hard_state(const HardState& hard_state);
@@ -31,11 +32,18 @@ class Log {
   // Zero if the log lacks it.
   Index find(const Rejoin& rejoin) const;
 
+  // The newest in the log, committed or not, and the index of its entry or else of the base.
+  const Membership& membership() const { return memberships_.rbegin()->second; }
+  Index membership_index() const { return memberships_.rbegin()->first; }
+  const Membership& membership_at(Index index) const;  // From the base on.
+  bool has_named(NodeId id) const;                     // In any membership from the base on.
+  const NodeIds& all_voters() const { return all_voters_; }
+
   void append(Entry entry);
   void truncate_from(Index index);
   void compact(Index index);
   // Drops every entry. The host's seals must hold everything up to `base`.
-  void reset(Point base);
+  void reset(Point base, const std::optional<Membership>& membership);
 
   // Everything that has changed since the last call.
   std::optional<Write> take_write(Instant now);
@@ -51,10 +59,15 @@ class Log {
   };
 
   void rewrite_from(Index index);
+  void set_base(Point base, Membership membership);
+  void note_membership(Index index, const Entry& entry);
 
   HardState hard_state_;
   Point base_;
   std::deque<Entry> entries_;
+  Membership founders_;
+  std::map<Index, Membership> memberships_;  // At the base, and at each entry that changes it.
+  NodeIds all_voters_;
 
   bool hard_state_changed_;
   bool base_changed_ = false;

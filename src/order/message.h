@@ -38,10 +38,11 @@ struct Append {
   Point previous;
   std::vector<Entry> entries;
   Point commit;
-  Point base;                     // The leader has dropped its log up to here.
-  bool wants_ack = false;         // Even if there is nothing new to acknowledge.
-  uint32_t contact_age_ms = 0;    // Since the leader heard from both a quorum and the receiver.
-  NodeId trusted_voters = 0;      // Those that the leader hears, itself included.
+  Point base;                   // The leader has dropped its log up to here.
+  bool wants_ack = false;       // Even if there is nothing new to acknowledge.
+  uint32_t contact_age_ms = 0;  // Since the leader heard from both a quorum and the receiver.
+  // How many of the trusted voters that the leader hears could fail. None if they are no majority.
+  std::optional<NodeId> may_fail;
   uint64_t majority_time_ms = 0;  // See Core::majority_time_ms.
   bool hands_over = false;        // The leader has resigned, and the receiver should campaign.
   // These two hold only for the start of the receiver that `Message::to_nonce` names.

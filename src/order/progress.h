@@ -1,4 +1,4 @@
-// What a leader knows of one start of one voter, and which entries to send it next.
+// What a leader knows of one start of one node, and which entries to send it next.
 #pragma once
 
 #include "order/local.h"
@@ -13,6 +13,11 @@ struct Progress {
   void acknowledge(const Ack& ack, const Log& log, uint64_t next_serial);
   bool is_responsive(const Config& config, Instant now) const {
     return now - heard_at < config.step_down_timeout;
+  }
+  // Whether it could take over as leader.
+  bool is_fit(const Local& local, Instant now) const {
+    return standing == Standing::trusted && matched >= local.commit &&
+           is_responsive(local.config, now);
   }
   bool can_take_entries(const Log& log, const Config& config) const;
   std::vector<Entry> take_entries(const Log& log, const Config& config);
@@ -40,5 +45,7 @@ struct Progress {
   bool has_notice = false;  // A probe or a confirmed read, which should not wait for a heartbeat.
   Reads reads;
 };
+
+using Peers = std::map<NodeId, Progress>;
 
 }  // namespace pledger::order

@@ -1,6 +1,10 @@
 #include "order/quorum.h"
 
 #include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/check.h"
 
 namespace pledger::order {
 
@@ -28,6 +32,55 @@ uint64_t Quorum::highest_supported(std::span<Support> supports) const {
     if (is_met_by(tally)) return value;
   }
   return 0;
+}
+
+JointQuorum::JointQuorum(const Membership& membership, std::optional<NodeId> usual_old_disks,
+                         std::optional<NodeId> promised_old_disks) {
+  for (const NodeIds* voters : {&membership.voters, &membership.next}) {
+    if (voters->empty()) continue;
+    const NodeId usual = usual_old_disks.value_or((voters->size() - 1) / 2);
+    sets_.push_back(
+        {voters, {voters->size(), std::min(usual, promised_old_disks.value_or(usual))}});
+  }
+  PLEDGER_CHECK(!sets_.empty());
+}
+
+bool JointQuorum::is_met_by(StandingOf standing_of) const {
+  return std::ranges::all_of(sets_, [&](const Set& set) {
+    Tally tally;
+    for (const NodeId id : *set.voters) {
+      if (const auto standing = standing_of(id)) tally.add(*standing);
+    }
+    return set.quorum.is_met_by(tally);
+  });
+}
+
+// One set may not support the other's highest value, so they lower it in turn until they agree.
+uint64_t JointQuorum::highest_supported(SupportOf support_of) const {
+  uint64_t value = UINT64_MAX;
+  absl::InlinedVector<Support, 64> supports;
+  for (size_t turn = 0, agreeing = 0; agreeing < sets_.size(); ++turn) {
+    const Set& set = sets_[turn % sets_.size()];
+    supports.clear();
+    for (const NodeId id : *set.voters) {
+      if (const auto one = support_of(id)) {
+        supports.push_back({one->standing, one->from, std::min(one->to, value)});
+      }
+    }
+    const uint64_t highest = set.quorum.highest_supported(supports);
+    agreeing = std::exchange(value, highest) == highest ? agreeing + 1 : 1;
+  }
+  return value;
+}
+
+std::optional<NodeId> JointQuorum::margin(absl::FunctionRef<bool(NodeId)> counts) const {
+  NodeId least = std::numeric_limits<NodeId>::max();
+  for (const Set& set : sets_) {
+    const size_t counted = std::ranges::count_if(*set.voters, counts);
+    if (counted < set.quorum.majority()) return std::nullopt;
+    least = std::min<NodeId>(least, counted - set.quorum.majority());
+  }
+  return least;
 }
 
 }  // namespace pledger::order

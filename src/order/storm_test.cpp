@@ -19,6 +19,16 @@ TEST(Storm, SmallClustersKeepEveryPromise) {
   for (NodeId voters = 1; voters <= 6; ++voters) expect_promises_kept(voters, 40);
 }
 
+TEST(Storm, ChangesOfVotersKeepEveryPromise) {
+  size_t changes = 0;
+  for (uint64_t seed = 1; seed <= 120; ++seed) {
+    const StormReport report = run_storm(3 + seed % 4, seed, 4);
+    EXPECT_THAT(report.broken, ::testing::IsEmpty()) << "seed " << seed;
+    changes += report.changes;
+  }
+  EXPECT_GT(changes, 120);
+}
+
 TEST(Storm, SixtyVotersKeepEveryPromise) { expect_promises_kept(60, 2); }
 
 TEST(Storm, ASeedReplays) {

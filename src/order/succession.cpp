@@ -24,19 +24,20 @@ Succession::Succession(Local& local, bool was_appointed, Instant now)
       lost_at_(now),
       probation_until_(was_appointed ? now + kLongestProbation : now) {}
 
-void Succession::advance(bool is_slow, std::span<const Progress> voters, Instant now) {
+void Succession::advance(bool is_slow, const Peers& peers, Instant now) {
+  if (!local_.log.membership().has(rival_)) {
+    losses_ = 0;
+    rivals_.reset();
+  }
   if (now - lost_at_ >= kGoodSpell) probation_until_ = std::min(probation_until_, now);
   if (own_ && ((own_->result() && rivals_) || now - began_at_ >= kLongestTrial)) end_trial(now);
-  if (!own_ && now >= next_trial_at_ && (is_slow || losses_ > 0)) begin_trial(voters, now);
+  if (!own_ && now >= next_trial_at_ && (is_slow || losses_ > 0)) begin_trial(peers, now);
 }
 
-void Succession::begin_trial(std::span<const Progress> voters, Instant now) {
+void Succession::begin_trial(const Peers& peers, Instant now) {
   std::vector<NodeId> fit;
-  for (NodeId id = 0; id < local_.config.voters; ++id) {
-    const Progress& voter = voters[id];
-    const bool is_fit = voter.standing == Standing::trusted && voter.matched >= local_.commit &&
-                        voter.is_responsive(local_.config, now);
-    if (is_fit && id != local_.config.self) fit.push_back(id);
+  for (const NodeId id : local_.log.all_voters()) {
+    if (id != local_.config.self && peers.at(id).is_fit(local_, now)) fit.push_back(id);
   }
   if (fit.empty()) return;
   // A prime stride, since neighbours often share a site or a fault.
@@ -45,7 +46,7 @@ void Succession::begin_trial(std::span<const Progress> voters, Instant now) {
   if (losses_ == 0) rival_ = fit[trials_ * kStride % fit.size()];
   began_at_ = now;
   rivals_.reset();
-  local_.send(rival_, voters[rival_].nonce, Trial{trials_});
+  local_.send(rival_, peers.at(rival_).nonce, Trial{trials_});
   own_.emplace(local_, trials_, now);
 }
 

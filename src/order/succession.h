@@ -15,14 +15,14 @@ class Succession {
   Succession(Local& local, bool was_appointed, Instant now);
 
   // Call it at each heartbeat. `is_slow` is only a hint that a trial is worth its messages.
-  void advance(bool is_slow, std::span<const Progress> voters, Instant now);
+  void advance(bool is_slow, const Peers& peers, Instant now);
   void on_pong(const Sender& from, const Pong& pong, Instant now);
   void on_score(const Sender& from, const Score& score);
 
   std::optional<NodeId> successor() const;
 
  private:
-  void begin_trial(std::span<const Progress> voters, Instant now);
+  void begin_trial(const Peers& peers, Instant now);
   void end_trial(Instant now);
 
   Local& local_;

@@ -1,10 +1,27 @@
 #include "order/types.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.h"
 
 namespace pledger::order {
+
+Membership Membership::of_founders(NodeId count) {
+  NodeIds voters(count);
+  std::iota(voters.begin(), voters.end(), 0);
+  return {std::move(voters)};
+}
+
+bool Membership::has(NodeId id) const {
+  return std::ranges::binary_search(voters, id) || std::ranges::binary_search(next, id);
+}
+
+NodeIds Membership::all() const {
+  NodeIds both;
+  std::ranges::set_union(voters, next, std::back_inserter(both));
+  return both;
+}
 
 void apply(const Write& write, Saved& saved) {
   if (write.hard_state) saved.hard_state = *write.hard_state;
@@ -13,6 +30,7 @@ void apply(const Write& write, Saved& saved) {
     const size_t dropped = std::min<size_t>(write.base->index - saved.base.index, entries.size());
     entries.erase(entries.begin(), entries.begin() + dropped);
     saved.base = *write.base;
+    saved.base_membership = write.base_membership;
   }
   PLEDGER_CHECK(write.first > saved.base.index);
   const size_t kept = write.first - saved.base.index - 1;

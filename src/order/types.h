@@ -11,11 +11,13 @@
 
 namespace pledger::order {
 
-using NodeId = uint16_t;  // From 0 to the number of voters, less one.
+using NodeId = uint16_t;  // The founders count from 0, and no id is ever used again.
 using Index = uint64_t;   // The first entry has index 1.
 using Term = uint64_t;
 using Nonce = uint64_t;  // Names one start of one node.
 using ReadId = uint64_t;
+
+using NodeIds = std::vector<NodeId>;  // Sorted and distinct.
 
 struct Point {
   Index index = 0;
@@ -41,7 +43,20 @@ struct Command {
   bool operator==(const Command&) const = default;
 };
 
-using Payload = std::variant<Noop, Rejoin, Command>;
+// Who votes. As an entry it takes effect when it is appended, committed or not. A change is two
+// entries: the old voters together with the new, and then the new alone.
+struct Membership {
+  NodeIds voters;
+  NodeIds next;  // Empty unless a change is under way. Every quorum must then be one of both sets.
+  bool operator==(const Membership&) const = default;
+
+  static Membership of_founders(NodeId count);
+  bool is_joint() const { return !next.empty(); }
+  bool has(NodeId id) const;
+  NodeIds all() const;
+};
+
+using Payload = std::variant<Noop, Rejoin, Command, Membership>;
 
 struct Entry {
   Term term = 0;
@@ -70,6 +85,7 @@ struct Write {
   std::optional<Point> base;  // Drop every entry up to and including this one.
   Index first = 0;            // Drop every entry from here on (often none), then add `entries`.
   std::vector<Entry> entries;
+  std::optional<Membership> base_membership;  // With `base`, as in Saved.
   bool operator==(const Write&) const = default;
 };
 
@@ -79,7 +95,8 @@ struct Write {
 struct Saved {
   HardState hard_state;
   Point base;
-  std::vector<Entry> entries;  // From base.index + 1.
+  std::vector<Entry> entries;                 // From base.index + 1.
+  std::optional<Membership> base_membership;  // As of `base`. None stands for the founders.
   bool operator==(const Saved&) const = default;
 };
 

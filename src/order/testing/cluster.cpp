@@ -14,12 +14,14 @@ Nodes range(NodeId first, NodeId end) {
   return nodes;
 }
 
-Cluster::Cluster(const Config& config, uint64_t seed, const Conditions& given)
+Cluster::Cluster(const Config& config, uint64_t seed, const Conditions& given, NodeId spares)
     : conditions(given),
       config_(config),
       random_(seed),
       promises_(config.voters),
-      nodes_(config.voters) {
+      nodes_(config.voters + spares) {
+  for (const NodeId id : range(config.voters, nodes_.size()))
+    nodes_[id].disk.log.hard_state.blank = true;
   for (const NodeId id : all()) start(id);
 }
 
@@ -38,7 +40,8 @@ void Cluster::start(NodeId id) {
   const auto holds = [&node](ByteView body) { return node.disk.bodies.contains(to_bytes(body)); };
   node.core = std::make_unique<Core>(config, node.disk.log, node.nonce, holds, now());
   node.applied = node.disk.sealed;
-  touch(id).restore(promises_.point_at(node.applied));
+  touch(id).set_learners(range(config_.voters, nodes_.size()));
+  restore(id);
 }
 
 void Cluster::crash(NodeId id) {
@@ -88,7 +91,7 @@ void Cluster::compact(NodeId id, Index kept) {
 
 std::optional<NodeId> Cluster::leader() const {
   std::optional<NodeId> newest;
-  for (NodeId id = 0; id < config_.voters; ++id) {
+  for (const NodeId id : all()) {
     const auto& core = nodes_[id].core;
     if (!core || core->leader() != id || nodes_[id].paused_until > now()) continue;
     if (!newest || core->term() > nodes_[*newest].core->term()) newest = id;

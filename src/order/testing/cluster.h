@@ -53,8 +53,10 @@ class Cluster {
     size_t reads_answered = 0;
   };
 
-  // Starts every node on a fresh disk. `config.self` is ignored.
-  explicit Cluster(const Config& config, uint64_t seed = 1, const Conditions& given = {});
+  // Starts every node on a fresh disk. `config.self` is ignored. The `spares` that follow the
+  // founders start as learners on blank disks.
+  explicit Cluster(const Config& config, uint64_t seed = 1, const Conditions& given = {},
+                   NodeId spares = 0);
 
   Conditions conditions;
   // Added to what a node sends, and to its syncs.
@@ -88,7 +90,7 @@ class Cluster {
   bool commits_on(const Nodes& nodes, Duration limit = 5s);
 
   Instant now() const { return loop_.now(); }
-  Nodes all() const { return range(0, config_.voters); }
+  Nodes all() const { return range(0, nodes_.size()); }
   Nodes all_but(const Nodes& nodes) const;
   Node& node(NodeId id) { return nodes_[id]; }
   Status status(NodeId id) const { return nodes_[id].core->status(now()); }
@@ -106,6 +108,7 @@ class Cluster {
   void save_oldest_write(NodeId id);
   void fetch_bodies(NodeId id);
   void fetch_seals(NodeId id);
+  void restore(NodeId id);
   void answer_reads(NodeId id, ConfirmedRead read);
   Nodes sources(NodeId id) const;
 

@@ -10,8 +10,9 @@ namespace pledger::order::testing {
 struct Running : Cluster {
   explicit Running(NodeId voters, uint64_t seed = 1, const Conditions& given = {})
       : Running(Config{.voters = voters}, seed, given) {}
-  explicit Running(const Config& config, uint64_t seed = 1, const Conditions& given = {})
-      : Cluster(config, seed, given) {
+  explicit Running(const Config& config, uint64_t seed = 1, const Conditions& given = {},
+                   NodeId spares = 0)
+      : Cluster(config, seed, given, spares) {
     EXPECT_TRUE(commits_on(all(), 20s));
     run_for(200ms);
   }

@@ -116,8 +116,13 @@ void Cluster::fetch_seals(NodeId id) {
   for (const NodeId peer : sources(id)) {
     if (nodes_[peer].disk.sealed <= node.applied) continue;
     node.applied = node.disk.sealed = nodes_[peer].disk.sealed;
-    touch(id).restore(promises_.point_at(node.applied));
+    restore(id);
   }
+}
+
+void Cluster::restore(NodeId id) {
+  const Index sealed = nodes_[id].applied;
+  touch(id).restore(promises_.point_at(sealed), promises_.membership_at(sealed));
 }
 
 void Cluster::answer_reads(NodeId id, ConfirmedRead read) {

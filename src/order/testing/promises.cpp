@@ -1,5 +1,7 @@
 #include "order/testing/promises.h"
 
+#include <algorithm>
+
 namespace pledger::order::testing {
 
 void Promises::require(bool holds, const char* promise) {
@@ -19,6 +21,13 @@ void Promises::on_leading(NodeId node, Nonce nonce, Term term) {
   require(leaders_.try_emplace(term, leader).first->second == leader, "one leader a term");
 }
 
+bool Promises::is_on_a_majority(Point point, const NodeIds& voters) {
+  const std::set<NodeId>& holders = ever_durable_[{point.index, point.term}];
+  const size_t count =
+      std::ranges::count_if(voters, [&](NodeId id) { return holders.contains(id); });
+  return count > voters.size() / 2;
+}
+
 void Promises::on_committed(const Committed& committed, Index applied_before) {
   const auto [index, term] = committed.point;
   const Entry entry{term, committed.payload};
@@ -26,7 +35,19 @@ void Promises::on_committed(const Committed& committed, Index applied_before) {
   if (index <= committed_.size()) {
     return require(committed_[index - 1] == entry, "a commit is never reversed");
   }
-  require(ever_durable_[{index, term}].size() >= majority_, "a commit was synced by a majority");
+  const Membership before = membership();
+  const auto* after = std::get_if<Membership>(&entry.payload);
+  // Once both sets have committed the first entry of a change, the new set decides alone.
+  require(is_on_a_majority(committed.point, before.is_joint() ? before.next : before.voters) &&
+              (after == nullptr || !after->is_joint() ||
+               is_on_a_majority(committed.point, after->next)),
+          "a commit was synced by a majority");
+  if (after != nullptr) {
+    require(before.is_joint() ? *after == Membership{before.next}
+                              : after->is_joint() && after->voters == before.voters,
+            "a change is two entries");
+    memberships_[index] = *after;
+  }
   ever_durable_.erase({index, term});
   committed_.push_back(entry);
 }

@@ -11,7 +11,7 @@ namespace pledger::order::testing {
 
 class Promises {
  public:
-  explicit Promises(NodeId voters) : majority_(voters / 2 + 1) {}
+  explicit Promises(NodeId voters) : memberships_{{0, Membership::of_founders(voters)}} {}
 
   void on_durable(NodeId node, const Write& write);
   void on_leading(NodeId node, Nonce nonce, Term term);
@@ -20,10 +20,17 @@ class Promises {
 
   const std::vector<Entry>& committed() const { return committed_; }
   Point point_at(Index index) const { return {index, index ? committed_[index - 1].term : 0}; }
+  const Membership& membership_at(Index index) const {
+    return std::prev(memberships_.upper_bound(index))->second;
+  }
+  const Membership& membership() const { return memberships_.rbegin()->second; }
+  size_t changes() const { return memberships_.size() / 2; }
   const std::set<std::string>& broken() const { return broken_; }
 
  private:
-  size_t majority_;
+  bool is_on_a_majority(Point point, const NodeIds& voters);
+
+  std::map<Index, Membership> memberships_;  // Those that have committed.
   std::vector<Entry> committed_;
   std::map<std::pair<Index, Term>, std::set<NodeId>> ever_durable_;
   std::map<Term, Vote> leaders_;

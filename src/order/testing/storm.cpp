@@ -18,8 +18,13 @@ Config config_for(NodeId voters, uint64_t seed) {
 
 class Storm {
  public:
-  Storm(NodeId voters, uint64_t seed)
-      : voters_(voters), cluster_(config_for(voters, seed), seed), backups_(voters) {
+  Storm(NodeId voters, uint64_t seed, NodeId spares)
+      : voters_(voters + spares),
+        next_spare_(voters),
+        changes_voters_(spares > 0),
+        cluster_(config_for(voters, seed), seed, {}, spares),
+        sets_{{0, range(0, voters)}} {
+    for (const NodeId id : cluster_.all()) backups_.push_back({cluster_.node(id).disk});
     // A few kinds of fault, met often, go deeper than all kinds met now and then.
     for (size_t count = 2 + random(8); count > 0; --count) favourites_.push_back(random(kKinds));
     change_conditions();
@@ -33,11 +38,23 @@ class Storm {
     calm();
     StormReport report{cluster_.promises().broken(), cluster_.promises().committed().size()};
     for (const NodeId id : cluster_.all()) report.reads += cluster_.node(id).reads_answered;
-    report.terms = cluster_.status(0).term;
+    report.changes = cluster_.promises().changes();
+    report.terms = cluster_.status(cluster_.promises().membership().voters.front()).term;
     return report;
   }
 
  private:
+  struct Backup {
+    Disk disk;
+    Index commit = 0;  // The disk is sure to have the changes of voters up to here.
+  };
+  // For each spoiled disk, the index from which it may name any set.
+  using Spoiled = std::map<NodeId, Index>;
+
+  Nodes kept() const { return cluster_.all_but(destroyed_); }
+  void restart(NodeId id) {
+    if (std::ranges::count(destroyed_, id) == 0) cluster_.restart(id);
+  }
   uint64_t random(uint64_t below) { return cluster_.random(below); }
   NodeId anyone() { return random(voters_); }
   NodeId victim() { return random(2) == 0 ? cluster_.leader().value_or(anyone()) : anyone(); }
@@ -57,7 +74,8 @@ class Storm {
         if (random(3) == 0) cluster_.read(id);
         if (random(20) == 0) cluster_.compact(id, random(10));
       }
-      if (random(10) == 0) backups_[id] = cluster_.node(id).disk;
+      if (random(10) == 0) back_up(id);
+      if (changes_voters_ && random(12) == 0) change_voters();
       cluster_.run_for(std::min(Duration(random(30'000) + 1), span));
     }
   }
@@ -68,7 +86,7 @@ class Storm {
       case 0:
         return kill(victim());
       case 1:
-        return cluster_.restart(victim());
+        return restart(victim());
       case 2:
         return cluster_.pause(victim(), Duration(random(1'500'000)));
       case 3:
@@ -104,7 +122,7 @@ class Storm {
   }
 
   void restart_everyone() {
-    for (const NodeId id : cluster_.all()) cluster_.restart(id);
+    for (const NodeId id : kept()) cluster_.restart(id);
   }
 
   void change_conditions() {
@@ -120,24 +138,93 @@ class Storm {
                            .straggler_percent = percent(15)};
   }
 
-  // A disk stays spoiled until its node is trusted again, and only a minority may be at once.
-  void spoil_disks() {
-    std::erase_if(spoiled_, [&](NodeId id) {
+  void back_up(NodeId id) {
+    const Disk& disk = cluster_.node(id).disk;
+    const Promises& promises = cluster_.promises();
+    Index commit = disk.log.base.index;
+    for (const Entry& entry : disk.log.entries) {
+      if (commit == promises.committed().size() || promises.committed()[commit] != entry) break;
+      ++commit;
+    }
+    backups_[id] = {disk, commit};
+  }
+
+  // Spoiled disks must be a minority of every set that any of them names, and of all later ones.
+  bool is_allowed(const Spoiled& spoiled, const NodeIds& proposed = {}) {
+    const auto is_minority_of = [&](const NodeIds& set) {
+      const size_t count =
+          std::ranges::count_if(set, [&](NodeId id) { return spoiled.contains(id); });
+      return set.empty() || count <= (set.size() - 1) / 2;
+    };
+    Index oldest = cluster_.promises().committed().size();
+    for (const auto& [id, index] : spoiled) oldest = std::min(oldest, index);
+    const Membership& named = cluster_.promises().membership_at(oldest);
+    return is_minority_of(named.voters) && is_minority_of(named.next) && is_minority_of(proposed) &&
+           std::all_of(sets_.upper_bound(oldest), sets_.end(),
+                       [&](const auto& set) { return is_minority_of(set.second); });
+  }
+
+  // A disk stays spoiled until its node is trusted again, or destroyed.
+  void forget_mended_disks() {
+    std::erase_if(spoiled_, [&](const auto& one) {
+      const NodeId id = one.first;
       return is_up(id) && cluster_.status(id).standing == Standing::trusted &&
              !cluster_.node(id).disk.log.hard_state.blank;
     });
+  }
+
+  void spoil_disks() {
+    forget_mended_disks();
     for (const NodeId id : some()) {
-      if (!spoiled_.contains(id) && spoiled_.size() == (voters_ - 1U) / 2) continue;
-      spoiled_.insert(id);
-      random(3) == 0 ? cluster_.wipe(id) : roll_back(id);
+      Spoiled with = spoiled_;
+      Index& named_from =
+          with.try_emplace(id, cluster_.promises().committed().size()).first->second;
+      if (std::ranges::count(destroyed_, id) > 0 || !is_allowed(with)) continue;
+      spoiled_ = with;
+      named_from = std::min(named_from, backups_[id].commit);
+      if (random(3) == 0 || !is_allowed(with)) {
+        cluster_.wipe(id);
+      } else {
+        spoiled_ = with;
+        cluster_.restart(id, backups_[id].disk);
+      }
     }
   }
 
-  void roll_back(NodeId id) { cluster_.restart(id, backups_[id]); }
+  // Removes some voters, the leader often among them, and adds some spares.
+  void change_voters() {
+    destroy_some_leaver();
+    const std::optional<NodeId> leader = cluster_.leader();
+    if (!leader) return;
+    NodeIds next = cluster_.status(*leader).membership.voters;
+    const NodeId joiners = random(std::min(3, voters_ - next_spare_ + 1));
+    for (const NodeId id : range(next_spare_, next_spare_ + joiners)) next.push_back(id);
+    for (size_t leavers = random(3); leavers > 0 && next.size() > 2; --leavers)
+      std::erase(next, victim());
+    forget_mended_disks();
+    if (!is_allowed(spoiled_, next) || !cluster_.touch(*leader).change_voters(next, cluster_.now()))
+      return;
+    sets_.emplace(cluster_.status(*leader).last, next);
+    next_spare_ += joiners;
+  }
+
+  // The others stay up, and go on acting on whatever they know.
+  void destroy_some_leaver() {
+    const NodeId id = anyone();
+    const Index commit = cluster_.promises().committed().size();
+    const bool may_join = id >= next_spare_ ||
+                          std::any_of(sets_.upper_bound(commit), sets_.end(), [&](const auto& set) {
+                            return std::ranges::binary_search(set.second, id);
+                          });
+    if (may_join || cluster_.promises().membership().has(id) || random(4) > 0) return;
+    kill(id);
+    destroyed_.push_back(id);
+    spoiled_.erase(id);
+  }
 
   void mend() {
     cluster_.heal();
-    for (const NodeId id : cluster_.all()) {
+    for (const NodeId id : kept()) {
       cluster_.node(id).is_disk_full = false;
       cluster_.start(id);
     }
@@ -147,23 +234,33 @@ class Storm {
     mend();
     cluster_.conditions = {};
     Promises& promises = cluster_.promises();
-    promises.require(cluster_.commits_on(cluster_.all(), 10s), "everyone recovers in a calm");
+    // A change that was left half done ends first.
+    if (changes_voters_) cluster_.run_for(5s);
+    const Nodes voters = promises.membership().voters;
+    promises.require(cluster_.commits_on(voters, 10s), "everyone recovers in a calm");
+    promises.require(!promises.membership().is_joint(), "a change of voters ends in a calm");
     const auto reads_are_done = [&] {
-      return std::ranges::all_of(cluster_.all(),
+      return std::ranges::all_of(voters,
                                  [&](NodeId id) { return cluster_.node(id).reads.empty(); });
     };
     promises.require(cluster_.run_until(reads_are_done), "every read is confirmed in a calm");
   }
 
-  NodeId voters_;
+  NodeId voters_;  // With the spares.
+  NodeId next_spare_;
+  bool changes_voters_;
   Cluster cluster_;
-  std::vector<Disk> backups_;
-  std::set<NodeId> spoiled_;
+  std::multimap<Index, NodeIds> sets_;  // Each that was ever proposed, with its place in the log.
+  std::vector<Backup> backups_;
+  Spoiled spoiled_;
+  Nodes destroyed_;
   std::vector<size_t> favourites_{kKinds - 1};
 };
 
 }  // namespace
 
-StormReport run_storm(NodeId voters, uint64_t seed) { return Storm(voters, seed).run(); }
+StormReport run_storm(NodeId voters, uint64_t seed, NodeId spares) {
+  return Storm(voters, seed, spares).run();
+}
 
 }  // namespace pledger::order::testing

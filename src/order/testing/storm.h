@@ -12,9 +12,11 @@ struct StormReport {
   size_t commits = 0;
   size_t reads = 0;
   Term terms = 0;
+  size_t changes = 0;  // Of the voters.
 };
 
 // Puts a cluster through the faults that `seed` draws, and then a calm in which it must recover.
-StormReport run_storm(NodeId voters, uint64_t seed);
+// With `spares`, the voters are changed among the faults.
+StormReport run_storm(NodeId voters, uint64_t seed, NodeId spares = 0);
 
 }  // namespace pledger::order::testing

@@ -1,4 +1,4 @@
-// order_sim VOTERS FIRST_SEED LAST_SEED: long runs of the consensus core's own simulator.
+// order_sim VOTERS FIRST_SEED LAST_SEED [SPARES]: long runs of the consensus core's own simulator.
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -8,22 +8,25 @@ int main(int argc, char** argv) {
   uint32_t voters = 0;
   uint64_t first = 0;
   uint64_t last = 0;
-  if (argc != 4 || !absl::SimpleAtoi(argv[1], &voters) || voters < 1 || voters > 1000 ||
+  uint32_t spares = 0;
+  if (argc < 4 || argc > 5 || (argc == 5 && !absl::SimpleAtoi(argv[4], &spares)) || spares > 1000 ||
+      !absl::SimpleAtoi(argv[1], &voters) || voters < 1 || voters > 1000 ||
       !absl::SimpleAtoi(argv[2], &first) || !absl::SimpleAtoi(argv[3], &last)) {
-    fmt::print(stderr, "usage: order_sim VOTERS FIRST_SEED LAST_SEED\n");
+    fmt::print(stderr, "usage: order_sim VOTERS FIRST_SEED LAST_SEED [SPARES]\n");
     return 2;
   }
   pledger::order::testing::StormReport total;
   size_t failed = 0;
   for (uint64_t seed = first; seed <= last; ++seed) {
-    const auto report = pledger::order::testing::run_storm(voters, seed);
+    const auto report = pledger::order::testing::run_storm(voters, seed, spares);
     for (const auto& promise : report.broken) fmt::print("seed {} broke: {}\n", seed, promise);
     failed += !report.broken.empty();
     total.commits += report.commits;
     total.reads += report.reads;
+    total.changes += report.changes;
     total.terms += report.terms;
   }
-  fmt::print("{} seeds failed; {} commits, {} reads, {} terms\n", failed, total.commits,
-             total.reads, total.terms);
+  fmt::print("{} seeds failed; {} commits, {} reads, {} terms, {} changes\n", failed, total.commits,
+             total.reads, total.terms, total.changes);
   return failed == 0 ? 0 : 1;
 }

@@ -8,7 +8,16 @@
 namespace pledger::validator {
 namespace {
 
-constexpr uint8_t kRecordVersion = 1;
+constexpr uint8_t kRecordVersion = 2;
+
+// A record of version 1 lacks only the last field, an optional membership.
+Result<LogChange> decode_change(ByteView record) {
+  if (record.empty() || record.front() != 1)
+    return decode_versioned<LogChange>(kRecordVersion, record);
+  Bytes completed = to_bytes(record.subspan(1));
+  append_encoded(completed, std::optional<order::Membership>{});
+  return decode<LogChange>(completed);
+}
 
 }  // namespace
 
@@ -17,7 +26,7 @@ constexpr uint8_t kRecordVersion = 1;
 class OrderLog::Reader {
  public:
   void read(store::SegmentNumber segment, ByteView record) {
-    auto change = decode_versioned<LogChange>(kRecordVersion, record);
+    auto change = decode_change(record);
     if (!change) {
       error_ = change.error();
       return;
@@ -32,7 +41,7 @@ class OrderLog::Reader {
 
   Result<Summary> finish(LogContents& contents) {
     if (error_) return fail(*error_);
-    order::Saved saved{summary_.hard_state, summary_.base};
+    order::Saved saved{summary_.hard_state, summary_.base, {}, summary_.base_membership};
     for (auto& [index, entry] : entries_) {
       if (index <= saved.base.index) continue;
       if (index != saved.base.index + saved.entries.size() + 1) {
@@ -53,7 +62,7 @@ class OrderLog::Reader {
 
 void OrderLog::Summary::add(store::SegmentNumber segment, const order::Write& write) {
   hard_state = write.hard_state.value_or(hard_state);
-  base = write.base.value_or(base);
+  if (write.base) std::tie(base, base_membership) = std::tie(*write.base, write.base_membership);
   order::Index& last = last_entries[segment];
   if (!write.entries.empty()) last = std::max(last, write.first + write.entries.size() - 1);
 }
@@ -102,7 +111,9 @@ Result<> OrderLog::append(std::span<const LogChange> changes) {
   const bool new_segment = log_.segment() == 0 || log_.segment_bytes() >= segment_bytes_;
   std::vector<Bytes> records;
   if (new_segment) {
-    const order::Write opening{.hard_state = summary_.hard_state, .base = summary_.base};
+    const order::Write opening{.hard_state = summary_.hard_state,
+                               .base = summary_.base,
+                               .base_membership = summary_.base_membership};
     records.push_back(encode_versioned(kRecordVersion, LogChange{.write = opening}));
   }
   for (const LogChange& change : changes) {

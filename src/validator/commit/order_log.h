@@ -41,6 +41,7 @@ class OrderLog {
   struct Summary {
     order::HardState hard_state;
     order::Point base;
+    std::optional<order::Membership> base_membership;
     std::map<store::SegmentNumber, order::Index> last_entries;  // The highest in each segment.
 
     void add(store::SegmentNumber segment, const order::Write& write);
