@@ -6,12 +6,14 @@ RUNBOOK_VALIDATORS sets the size, a multiple of 3 from 6 up.
 import itertools
 import json
 import os
+import ssl
 import subprocess
 import sys
 import unittest
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
+from http.client import HTTPSConnection
 from threading import Event
 
 from deployment import Deployment
@@ -36,7 +38,8 @@ class RunbookTest(unittest.TestCase):
         self.site.set_up()
         with self.clerks_at_work():
             for procedure in (self.restart_in_turn, self.lose_a_site, self.replace_a_machine,
-                              self.renew_certificates, self.restart_without_a_site):
+                              self.bar_a_flooder, self.renew_certificates,
+                              self.restart_without_a_site):
                 procedure()
                 self.await_commits()
         self.restore_the_wallet()
@@ -123,6 +126,29 @@ class RunbookTest(unittest.TestCase):
         new.follow("Replacing a machine")
         self.site.configure(new)
         new.follow("Replacing a machine", 1)
+
+    def bar_a_flooder(self) -> None:
+        site, heading = self.site, "A member that floods the ledger"
+        relay = site.relays[0]
+        flooder = site.add_machine("flooder")
+        site.issue("member", flooder)
+        tls = ssl.create_default_context(cafile=flooder.home / "office.crt")
+        tls.load_cert_chain(flooder.home / "member.pem")
+
+        def send_nonsense() -> int:
+            with closing(HTTPSConnection(relay.variables["LISTEN"], context=tls)) as connection:
+                try:
+                    connection.request("POST", "/v1/call/0", b"nonsense")
+                    return connection.getresponse().status
+                except OSError:
+                    return 0
+
+        eventually(lambda: send_nonsense() == 429, "the limit")
+        report = relay.follow(heading)
+        self.assertIn("member flooder sent an invalid call", report)
+        self.assertNotIn("alder", report)
+        relay.follow(heading, 1, BARRED='"flooder"')
+        eventually(lambda: send_nonsense() == 403, "the bar")
 
     def renew_certificates(self) -> None:
         validator = self.site.validators[2]

@@ -42,6 +42,8 @@ systemctl() {
   esac
 }
 
+journalctl() { cat "$ROOT/$2.log"; }
+
 power_off() {
   local file
   shopt -s nullglob
