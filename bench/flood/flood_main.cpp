@@ -49,7 +49,7 @@ class Caller {
     loop_.stop();
     for (size_t kind = 0; kind < kinds_.size(); ++kind) {
       fmt::print("  {:26}", kinds_[kind].name);
-      for (const auto [status, count] : statuses_[kind]) fmt::print("  {}: {}", status, count);
+      for (const auto& [status, count] : statuses_[kind]) fmt::print("  {}: {}", status, count);
       fmt::print("\n");
     }
   }
