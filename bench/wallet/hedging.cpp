@@ -18,11 +18,12 @@ struct Trouble {
   size_t validators;
   FakeNetwork::Validator state;
   bool silent_relay = false;
+  bool loses_leader = false;  // Now and then nothing is taken for 600 ms.
 };
 
 // The 99th percentile of the wait, and how many times each call is sent.
-std::string measure(const Trouble& trouble, Duration gap, bool confirms) {
-  constexpr size_t kAttempts = 2000;
+std::string measure(const Trouble& trouble, Duration gap) {
+  constexpr size_t kAttempts = 600;
   const testing::SeededRandom random(7);
   testing::VirtualLoop loop;
   consortium::TestLedger ledger;
@@ -34,11 +35,21 @@ std::string measure(const Trouble& trouble, Duration gap, bool confirms) {
 
   std::vector<Duration> waits;
   for (size_t attempt = 0; attempt < kAttempts; ++attempt) {
-    if (confirms) loop.after(attempt * gap, [&] { client.confirm([](const auto&) {}); });
+    // A wallet sends at most two a second.
+    if (attempt * gap % 500ms == 0s) {
+      loop.after(attempt * gap, [&] { client.confirm([](const auto&) {}); });
+    }
     loop.after(attempt * gap + 1s, [&] {
       client.submit(merge,
                     [&, sent = loop.now()](const auto&) { waits.push_back(loop.now() - sent); });
     });
+  }
+  for (Duration at = 1s; trouble.loses_leader && at < kAttempts * gap;
+       at += std::max<Duration>(5s, 10 * gap)) {
+    loop.after(at - 100ms,
+               [&] { std::ranges::fill(network.validators, FakeNetwork::Validator{unavailable}); });
+    loop.after(at + 500ms,
+               [&] { std::ranges::fill(network.validators, FakeNetwork::Validator{}); });
   }
   loop.run_until([&] { return waits.size() == kAttempts; }, kAttempts * gap + 10min);
   std::ranges::sort(waits);
@@ -49,9 +60,8 @@ std::string measure(const Trouble& trouble, Duration gap, bool confirms) {
 }  // namespace
 
 void compare_troubles() {
-  fmt::print(
-      "p99 from submission to commit, and envelopes for each call\n{:28}{:>16}{:>16}{:>16}\n", "",
-      "one a minute", "no Confirm", "20 a second");
+  fmt::print("p99 from submission to commit, and envelopes for each call\n{:28}{:>16}{:>16}\n", "",
+             "one a minute", "8 a second");
   for (const Trouble& trouble : {Trouble{"healthy", 0, {}},
                                  {"one paused", 1, {silent}},
                                  {"29 refusing", 29, {refusing}},
@@ -59,9 +69,10 @@ void compare_troubles() {
                                  {"a site and its relay silent", 20, {silent}, true},
                                  {"10 slow by 100 ms", 10, {up, 100ms}},
                                  {"10 slow by 500 ms", 10, {up, 500ms}},
-                                 {"all slow by 300 ms", 60, {up, 300ms}}}) {
-    fmt::print("{:28}{:>16}{:>16}{:>16}\n", trouble.name, measure(trouble, 1min, true),
-               measure(trouble, 1min, false), measure(trouble, 50ms, true));
+                                 {"all slow by 300 ms", 60, {up, 300ms}},
+                                 {"elections", 0, {}, false, true}}) {
+    fmt::print("{:28}{:>16}{:>16}\n", trouble.name, measure(trouble, 1min),
+               measure(trouble, 125ms));
   }
 }
 
