@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "cluster/layout.h"
+#include "consortium/act_check.h"
 #include "consortium/governance.h"
 #include "contracts/auction/rules/relation.h"
 #include "contracts/pool/wallet/state_of.h"
@@ -36,8 +37,9 @@ class Meddler {
         client_(loop_, *transport_, validators_) {
     const notes::ViewingKey nobody = notes::viewing_key(notes::spending_key(notes::random_seed()));
     loop_.call([&] {
-      follower_ = wallet::Follower::open({loop_, workers_, *transport_, client_, store_},
-                                         validators_->ledger, nobody, {})
+      follower_ = wallet::Follower::open(
+                      {loop_, workers_, *transport_, client_, store_, consortium::check_acts},
+                      validators_->ledger, nobody, {})
                       .value();
     });
   }

@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "cases.h"
+#include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
 #include "net/worker_pool.h"
 #include "wallet/link/https_transport.h"
@@ -65,7 +66,15 @@ class Rig {
       opened =
           wallet::Wallet::open(notes::import_seed(party.seed).value(),
                                wallet::Client::Validators::of(ticket.charter), pool::pool_alone(),
-                               {loop_, disk_, scanning_, proving_, *transport_, *storage})
+                               {loop_,
+                                disk_,
+                                scanning_,
+                                proving_,
+                                *transport_,
+                                *storage,
+                                nullptr,
+                                {},
+                                consortium::check_acts})
               .map([&](auto wallet) { wallet_ = std::move(wallet); });
     });
     return opened;

@@ -4,6 +4,7 @@
 
 #include "bench/shared_feed.h"
 #include "cluster/hoard.h"
+#include "consortium/act_check.h"
 #include "contracts/pool/wallet/test_party.h"
 #include "store/ageing.h"
 #include "store/memory_file_system.h"
@@ -50,9 +51,15 @@ class OwnedHistory : public ::testing::Test {
     auto& loop = world_.loop;
     const auto wallet =
         wallet::Wallet::open(genesis_.seeds[member], world_.network.directory(), pool::pool_alone(),
-                             {loop, loop, loop, *world_.proving, world_.network,
+                             {loop,
+                              loop,
+                              loop,
+                              *world_.proving,
+                              world_.network,
                               std::make_shared<wallet::MemoryStorage>(),
-                              feed != nullptr ? feed->subscribe(loop) : nullptr})
+                              feed != nullptr ? feed->subscribe(loop) : nullptr,
+                              {},
+                              consortium::check_acts})
             .value();
     if (feed != nullptr) feed->start();
     EXPECT_TRUE(loop.run_until([&] { return wallet->ready(); }, 60s));

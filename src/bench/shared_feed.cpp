@@ -1,5 +1,7 @@
 #include "bench/shared_feed.h"
 
+#include "consortium/act_check.h"
+
 namespace pledger::bench {
 namespace {
 
@@ -44,7 +46,8 @@ std::unique_ptr<wallet::SealSource> SharedFeed::subscribe(Loop& loop) {
 void SharedFeed::start() {
   is_running_ = true;
   if (filler_.last == 1) return follow_after(nullptr);
-  source_ = std::make_unique<wallet::Feed>(loop_, workers_, transport_, client_);
+  source_ =
+      std::make_unique<wallet::Feed>(loop_, workers_, transport_, client_, consortium::check_acts);
   source_->start(nullptr, [this](const Result<SharedSeal>& genesis) { on_genesis(genesis); });
 }
 
@@ -61,7 +64,8 @@ void SharedFeed::on_genesis(const Result<SharedSeal>& genesis) {
 
 void SharedFeed::follow_after(const SharedSeal& seal) {
   unacknowledged_.clear();
-  source_ = std::make_unique<wallet::Feed>(loop_, workers_, transport_, client_);
+  source_ =
+      std::make_unique<wallet::Feed>(loop_, workers_, transport_, client_, consortium::check_acts);
   source_->start(seal, [this](const Result<SharedSeal>& next) { publish(next); });
 }
 

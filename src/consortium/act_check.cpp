@@ -45,6 +45,9 @@ Result<> check_acts(const ledger::LedgerId& ledger, const ledger::Fields& before
         "an act has changed the key of the pool's total, its openers or its interval, so single "
         "amounts could be read");
   }
+  const auto capacity = decode<notes::Amount>(after.value(pool::contract(), pool::kCapacityField));
+  if (!capacity || !in_range(*capacity))
+    return bad_act("an act has left the pool with no capacity");
   if (acts.empty()) return {};
   const Result<pool::State::Ptr> state = pool::State::read(ledger, before);
   PLEDGER_TRY(state);

@@ -1,5 +1,6 @@
 #include "disclosure/ledger_reader.h"
 
+#include "consortium/act_check.h"
 #include "wallet/store/memory_storage.h"
 #include "wallet/sync/chain.h"
 
@@ -29,8 +30,9 @@ Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSe
   Result<> going;
   loop_.call([&] {
     on_seal_ = std::move(on_seal);
-    going = wallet::Follower::open({loop_, workers_, *transport_, client_, store_}, ledger_, key,
-                                   {this})
+    going = wallet::Follower::open(
+                {loop_, workers_, *transport_, client_, store_, consortium::check_acts}, ledger_,
+                key, {this})
                 .map([&](std::unique_ptr<wallet::Follower>&& follower) {
                   follower_ = std::move(follower);
                   follower_->catch_up([this] { on_seal_ = nullptr; });

@@ -43,9 +43,10 @@ class RunningWallet final : public Wallet, Host {
     PLEDGER_TRY(unanswered);
     std::vector<Listener*> listeners = ports_.listeners;
     listeners.push_back(&reader_);
-    auto follower = Follower::open(
-        {ports_.loop, ports_.scanning, ports_.transport, client_, store_, ports_.source},
-        client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
+    auto follower =
+        Follower::open({ports_.loop, ports_.scanning, ports_.transport, client_, store_,
+                        ports_.check_acts, ports_.source},
+                       client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
     outbox_.emplace(Outbox::Parts{ports_, contracts_, store_, client_, *follower_, book_, counters_,

@@ -19,6 +19,7 @@ struct Ports {
   std::shared_ptr<Storage> storage;              // An empty one restores from the seed.
   std::shared_ptr<SealSource> source = nullptr;  // Without one, it opens a Feed.
   std::vector<Listener*> listeners = {};         // Others who want to see each seal.
+  ledger::ActCheck check_acts = {};              // A Feed needs it.
 };
 
 struct Options {

@@ -1,5 +1,7 @@
 #include "sim/office.h"
 
+#include "consortium/act_check.h"
+
 namespace pledger::sim {
 namespace {
 
@@ -34,7 +36,10 @@ void Office::start() {
                             process.add_pool(&slowest_scan_),
                             *proving_,
                             *transport_,
-                            storage_};
+                            storage_,
+                            nullptr,
+                            {},
+                            consortium::check_acts};
   auto opened =
       wallet::Wallet::open(world_.founding.seeds[member_],
                            wallet::Client::Validators::of(world_.founding.genesis->charter),

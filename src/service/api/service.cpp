@@ -1,5 +1,6 @@
 #include "service/api/service.h"
 
+#include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
 #include "service/api/routes.h"
 
@@ -11,6 +12,7 @@ Result<std::unique_ptr<Service>> Service::open(Setup setup, wallet::Ports ports)
   Loop& loop = ports.loop;
   wallet::Proving& proving = ports.proving;
   Listeners& listeners = service->listeners_;
+  ports.check_acts = consortium::check_acts;
   ports.listeners = {&listeners.auctions, &listeners.period_ends};
   auto wallet = wallet::Wallet::open(
       setup.seed, setup.validators, pool::pool_alone(), std::move(ports), {},

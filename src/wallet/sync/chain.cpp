@@ -1,5 +1,7 @@
 #include "wallet/sync/chain.h"
 
+#include "base/check.h"
+
 namespace pledger::wallet {
 namespace {
 
@@ -19,17 +21,35 @@ Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t row
   return detail;
 }
 
-Chain::Chain(const ledger::LedgerId& ledger, const SharedSeal& from)
-    : ledger_(ledger), last_(from) {
+Chain::Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts)
+    : ledger_(ledger),
+      check_acts_(std::move(check_acts)),
+      last_(from),
+      needs_genesis_(from && ledger::format_of(from->fields) == ledger::Format::v1) {
+  PLEDGER_CHECK(check_acts_ != nullptr);
   hashes_.push_back(from ? ledger::hash_of(from->header) : ledger::SealHash{ledger.bytes});
 }
 
+Result<> Chain::compare_with_genesis(const FetchedSeal& genesis) {
+  if (genesis.header.number != 1 || genesis.header.previous != ledger::SealHash{ledger_.bytes}) {
+    return fail("bad_seal", "it is not this ledger's genesis");
+  }
+  ledger::Fields founded;
+  for (const ledger::FieldChange& change : genesis.scan.changes) founded.apply(change);
+  PLEDGER_TRY(check_acts_(ledger_, founded, last_->fields, {}));
+  needs_genesis_ = false;
+  return {};
+}
+
 Result<SharedSeal> Chain::extend(FetchedSeal seal) {
+  PLEDGER_CHECK(!needs_genesis_);
   TreeStep tree(last_ ? last_->tree.frontier() : ledger::Frontier());
   for (const ledger::ScanRow& row : seal.scan.rows) tree.append(row.leaf);
   PLEDGER_TRY(check(seal.header, tree.frontier()));
+  const std::vector<ledger::ActNotice> acts = seal.scan.acts;
   auto view = view_after(ledger_, last_, std::move(seal), std::move(tree));
   PLEDGER_TRY(view);
+  if (last_) PLEDGER_TRY(check_acts_(ledger_, last_->fields, view->fields, acts));
   last_ = std::make_shared<const SealView>(std::move(*view));
   hashes_.push_back(ledger::hash_of(last_->header));
   if (hashes_.size() > kHashesKept) hashes_.pop_front();

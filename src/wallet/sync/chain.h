@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "ledger/act_check.h"
 #include "wallet/sync/seal_view.h"
 
 namespace pledger::wallet {
@@ -16,9 +17,14 @@ Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t row
 class Chain {
  public:
   // Goes on after `from`, or starts before the genesis if it is null.
-  Chain(const ledger::LedgerId& ledger, const SharedSeal& from);
+  Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts);
 
   ledger::SealNumber next() const { return number() + 1; }
+
+  // The release that wrote format 1 checked no act. So a chain that goes on from such a seal must
+  // first be given the genesis, to compare the fields with. It fails as `extend` does.
+  bool needs_genesis() const { return needs_genesis_; }
+  Result<> compare_with_genesis(const FetchedSeal& genesis);
 
   // Fails with `bad_seal`, changing nothing, if the seal does not follow
   // the last or its leaves do not give its root. Any other error is for good.
@@ -38,7 +44,9 @@ class Chain {
   Result<> check(const ledger::SealHeader& header, const ledger::Frontier& grown);
 
   ledger::LedgerId ledger_;
+  ledger::ActCheck check_acts_;
   SharedSeal last_;
+  bool needs_genesis_ = false;
   std::deque<ledger::SealHash> hashes_;  // Of the last seals, newest last.
   std::optional<Claim> awaited_;
 };

@@ -24,10 +24,12 @@ Result<FetchedSeal> read_files(const FeedFile& scan_file,
 
 }  // namespace
 
-Feed::Feed(Loop& loop, Workers& workers, Transport& transport, Client& client)
+Feed::Feed(Loop& loop, Workers& workers, Transport& transport, Client& client,
+           ledger::ActCheck check_acts)
     : loop_(loop),
       workers_(workers),
       client_(client),
+      check_acts_(std::move(check_acts)),
       scans_(
           loop, transport, ledger::Part::scan, FileStream::AtEnd::poll, [this] { pump(); },
           client.validators().signers),
@@ -36,8 +38,8 @@ Feed::Feed(Loop& loop, Workers& workers, Transport& transport, Client& client)
 
 void Feed::start(const SharedSeal& from, Receiver receiver) {
   receiver_ = std::move(receiver);
-  chain_.emplace(client_.validators().ledger, from);
-  scans_.seek(chain_->next());
+  chain_.emplace(client_.validators().ledger, from, check_acts_);
+  scans_.seek(chain_->needs_genesis() ? 1 : chain_->next());
   if (!from) {
     genesis_details_.seek(1);
     genesis_details_.know(1);
@@ -65,7 +67,18 @@ void Feed::on_reply(const protocol::Reply& reply) {
   scans_.know(reply.seal);
 }
 
+void Feed::compare_with_genesis() {
+  const std::optional<FeedFile> file = scans_.take();
+  if (!file) return;
+  const Result<FetchedSeal> genesis = read_files(*file, std::nullopt);
+  const Result<> compared = genesis ? chain_->compare_with_genesis(*genesis) : Result<>{};
+  if (!compared && compared.error().code != "bad_seal") return stop(compared.error());
+  if (chain_->needs_genesis()) scans_.reject(1);
+}
+
 void Feed::pump() {
+  if (chain_ && chain_->needs_genesis()) compare_with_genesis();
+  if (chain_ && chain_->needs_genesis()) return;
   while (chain_ && !readings_.empty() && *readings_.front() && !backlog_.is_full()) link_next();
   while (chain_ && readings_.size() < kReadingsAtOnce && read_next()) {
   }

@@ -11,7 +11,8 @@ namespace pledger::wallet {
 class Feed final : public SealSource {
  public:
   // The feed becomes the client's observer.
-  Feed(Loop& loop, Workers& workers, Transport& transport, Client& client);
+  Feed(Loop& loop, Workers& workers, Transport& transport, Client& client,
+       ledger::ActCheck check_acts);
 
   void start(const SharedSeal& from, Receiver receiver) override;
   void acknowledge(const SealView& seal) override;
@@ -20,6 +21,7 @@ class Feed final : public SealSource {
   using Reading = std::shared_ptr<std::optional<Result<FetchedSeal>>>;
 
   void pump();
+  void compare_with_genesis();
   bool read_next();
   void link_next();
   void give(Result<SharedSeal> seal);
@@ -31,6 +33,7 @@ class Feed final : public SealSource {
   Loop& loop_;
   Workers& workers_;
   Client& client_;
+  ledger::ActCheck check_acts_;
   Lifetime lifetime_;
   Receiver receiver_;
   Backlog backlog_;

@@ -36,7 +36,7 @@ class FeedFollower final : public Follower {
         listeners_(std::move(listeners)),
         source_(ports.source ? ports.source
                              : std::make_shared<Feed>(ports.loop, ports.workers, ports.transport,
-                                                      ports.client)),
+                                                      ports.client, ports.check_acts)),
         bookmark_(ports.store),
         tree_(ports.store),
         scanner_(ports.loop, ports.workers, ports.transport, key, [this] { read_ready_seals(); }) {}

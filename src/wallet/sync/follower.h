@@ -1,6 +1,7 @@
 // Follows the ledger for one member: finds its rows, and keeps the paths of its notes.
 #pragma once
 
+#include "ledger/act_check.h"
 #include "notes/keys.h"
 #include "wallet/link/client.h"
 #include "wallet/store/store.h"
@@ -37,6 +38,7 @@ struct FollowerPorts {
   Transport& transport;
   Client& client;
   Store& store;
+  ledger::ActCheck check_acts;                   // For the Feed.
   std::shared_ptr<SealSource> source = nullptr;  // Without one, it opens a Feed.
 };
 
@@ -78,7 +80,8 @@ class Follower {
   virtual void catch_up(Task task) = 0;
 
   virtual Progress progress() const = 0;
-  // Why it has stopped for good: the feed contradicts a validator, or a seal is not understood.
+  // Why it has stopped for good: the feed contradicts a validator, a seal is not understood, or an
+  // act fails its check.
   virtual const std::optional<Error>& failure() const = 0;
 };
 

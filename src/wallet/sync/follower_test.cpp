@@ -1,4 +1,6 @@
+#include "contracts/pool/rules/key_control.h"
 #include "contracts/pool/wallet/test_viewer.h"
+#include "wallet/sync/feed.h"
 
 namespace pledger::wallet {
 namespace {
@@ -152,6 +154,62 @@ TEST_F(FollowerTest, RestoresOverASlowLinkWithoutChokingIt) {
   const Duration once = 400 * 20 * row_bytes * network.time_for_each_feed_byte;
   const auto viewer = open(kMill);
   EXPECT_TRUE(catches_up(*viewer, once * 3 / 2));
+}
+
+ledger::Script assign_own_sum_key(const consortium::TestLedger& ledger) {
+  pool::Terms terms = ledger.state()->terms();
+  terms.sum_key = crypto::Point::generator_times(crypto::Scalar::of(7)).encode();
+  return {pool::contract(), {ledger::Assign{pool::kTermsField, encode_terms(terms)}}};
+}
+
+TEST_F(FollowerTest, StopsBeforeAnActThatItsProposalDoesNotGive) {
+  ledger.enact(consortium::SetFrozen{});
+  const auto running = open(kMill);
+  expect_complete(*running, kMill);
+  const ledger::Anchor before = ledger.anchor();
+  ledger.force({.title = "Reopen the pool", .steps = {assign_own_sum_key(ledger)}});
+
+  const auto restored = open(kPress);
+  for (Viewer* viewer : {running.get(), restored.get()}) {
+    EXPECT_FALSE(catches_up(*viewer));
+    EXPECT_EQ(viewer->follower->failure().value().code, "bad_act");
+    EXPECT_LE(viewer->follower->head()->header.number, before.seal);
+  }
+}
+
+// The released wallet applied any act, so its store may already hold a majority's own key.
+TEST_F(FollowerTest, AStoreFromBeforeTheSwitchIsHeldToTheGenesis) {
+  const auto first_after_resuming = [&] {
+    ledger::Fields fields = ledger.fields();
+    fields.apply({{ledger::kSystem, ledger::kFormatField}, std::nullopt});
+    ledger::Frontier frontier;
+    for (const ledger::Seal& seal : ledger.seals()) {
+      for (const ledger::ScanRow& row : seal.scan.rows) frontier.append(row.leaf);
+    }
+    const auto from = resume_view(ledger.id(), ledger.seals().back().header, frontier, fields);
+    add_strangers(1, 1);
+
+    Client client(loop, network, network.directory());
+    Feed feed(loop, loop, network, client, consortium::check_acts);
+    std::string first;
+    feed.start(from.value(), [&](const Result<SharedSeal>& seal) {
+      first = seal ? "a seal" : seal.error().code;
+    });
+    loop.run_until([&] { return !first.empty(); }, 10s);
+    return first;
+  };
+  trade(1);
+  EXPECT_EQ(first_after_resuming(), "a seal");
+  ledger.force({.steps = {assign_own_sum_key(ledger)}});
+  EXPECT_EQ(first_after_resuming(), "bad_act");
+}
+
+TEST_F(FollowerTest, FollowsAMemberThatLocksItself) {
+  const auto viewer = open(kMill);
+  const auto lock = pool::build_lock(ledger.state(), ledger.key(kMill), ledger.anchor());
+  commit(pool::prove(ledger.prover(), *ledger.state(), lock.value()).value());
+  expect_complete(*viewer, kMill);
+  EXPECT_TRUE(viewer->follower->self()->locked);
 }
 
 TEST_F(FollowerTest, DamagedFilesAreFetchedAgain) {

@@ -8,7 +8,8 @@
 
 namespace pledger::wallet {
 
-// Thread-safe. The key exchanges with new members happen here too, so they stay off the loop.
+// Thread-safe. The key exchanges with new members and keys happen here too, so they stay off the
+// loop.
 class SealScanner::TagSearch {
  public:
   explicit TagSearch(const notes::ViewingKey& key) : key_(key), address_(notes::address_of(key)) {}
@@ -21,7 +22,7 @@ class SealScanner::TagSearch {
   std::optional<std::vector<notes::Match>> find_if_quick(const SealView& seal) {
     constexpr size_t kQuickPairs = 50'000;
     const std::shared_lock lock(mutex_, std::try_to_lock);
-    if (!lock || members_met_ < seal.registry().members().size() ||
+    if (!lock || keys_met_ < seal.registry().key_count() ||
         scanner_->work_for(seal.tags) > kQuickPairs) {
       return std::nullopt;
     }
@@ -40,22 +41,22 @@ class SealScanner::TagSearch {
  private:
   bool has_met(const notes::Registry& registry) {
     const std::shared_lock lock(mutex_);
-    return members_met_ >= registry.members().size();
+    return keys_met_ >= registry.key_count();
   }
 
   void meet(const notes::Registry& registry, notes::MemberId self) {
     const std::unique_lock lock(mutex_);
-    if (members_met_ >= registry.members().size()) return;
+    if (keys_met_ >= registry.key_count()) return;
     if (!scanner_) scanner_.emplace(key_, self);
     scanner_->meet(registry);
-    members_met_ = registry.members().size();
+    keys_met_ = registry.key_count();
   }
 
   const notes::ViewingKey key_;
   const notes::Address address_;
   std::shared_mutex mutex_;
   std::optional<notes::Scanner> scanner_;
-  size_t members_met_ = 0;
+  size_t keys_met_ = 0;
 };
 
 SealScanner::SealScanner(Loop& loop, Workers& workers, Transport& transport,

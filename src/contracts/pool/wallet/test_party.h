@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
 #include "wallet/store/memory_storage.h"
 #include "wallet/testing/fake_network.h"
@@ -144,7 +145,15 @@ class TestParty {
     auto& loop = world_.loop;
     wallet_ = Wallet::open(world_.ledger.genesis().seeds.at(member_), world_.network.directory(),
                            pool_alone(options_.share_transactions),
-                           {loop, loop, loop, *world_.proving, world_.network, storage},
+                           {loop,
+                            loop,
+                            loop,
+                            *world_.proving,
+                            world_.network,
+                            storage,
+                            nullptr,
+                            {},
+                            consortium::check_acts},
                            {options_.max_pending})
                   .value();
   }

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "consortium/act_check.h"
 #include "contracts/pool/rules/builder.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "ledger/sample.h"
@@ -25,8 +26,9 @@ class Viewer final : public Listener {
         store(loop, loop, storage),
         key_(key),
         client_(loop, network, network.directory()) {
-    follower = Follower::open({loop, loop, network, client_, store, std::move(source)},
-                              network.directory()->ledger, key, {this})
+    follower = Follower::open(
+                   {loop, loop, network, client_, store, consortium::check_acts, std::move(source)},
+                   network.directory()->ledger, key, {this})
                    .value();
     follower->catch_up([] {});
   }
