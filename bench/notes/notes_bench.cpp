@@ -1,39 +1,74 @@
 // What a wallet pays to make a transaction and to find its own, without the prover's second.
 #include <benchmark/benchmark.h>
+#include <fmt/format.h>
+#include <openssl/sha.h>
 
 #include "consortium/discrete_log.h"
 #include "consortium/testing/test_ledger.h"
 #include "crypto/random.h"
 #include "notes/tag.h"
 
+namespace {
+thread_local uint64_t sha256_blocks = 0;
+}
+
+// The linker sends every hash's last step here. Padding adds nine bytes at least.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" int __real_SHA256_Final(unsigned char* digest, SHA256_CTX* context);
+extern "C" int __wrap_SHA256_Final(unsigned char* digest, SHA256_CTX* context) {
+  sha256_blocks += (context->Nl / 8 + 9 + SHA256_CBLOCK - 1) / SHA256_CBLOCK;
+  return __real_SHA256_Final(digest, context);
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
 namespace pledger {
 namespace {
 
 using namespace consortium;
 
-void build_and_check(benchmark::State& state, const pool::Request& request, size_t inputs) {
-  const TestLedger ledger(sample_consortium(inputs));
-  const pool::Plan plan = ledger.plan(kAlder, {{request}});
-  for ([[maybe_unused]] auto _ : state)
-    benchmark::DoNotOptimize(ledger.prove(kAlder, plan).value());
+// As many of these requests as fit, with references of this length.
+pool::Plan full_plan(const TestLedger& ledger, pool::Request request, size_t ref_length) {
+  pool::Batch batch(ledger.state()->registry());
+  std::vector<pool::Decision> decisions;
+  for (;;) {
+    request.ref = fmt::format("{:X>{}}", decisions.size(), ref_length);
+    if (!batch.add({request})) return ledger.plan(kAlder, decisions);
+    decisions.push_back({request});
+  }
 }
-BENCHMARK_CAPTURE(build_and_check, draw_1_input, {pool::Operation::draw, "A", {1}}, 1);
-BENCHMARK_CAPTURE(build_and_check, draw_5_inputs, {pool::Operation::draw, "A", {1}}, 5);
-BENCHMARK_CAPTURE(build_and_check, grant_1_input, {pool::Operation::grant, "A", {1}, kMill}, 1);
+
+// With six inputs. `sha256_blocks` is what one check of the relation hashes, and so about what a
+// circuit would have to, since it must have room for the fullest transaction.
+void build_and_check(benchmark::State& state, const pool::Request& request, size_t ref_length) {
+  const TestLedger ledger(sample_consortium(ledger::kNullifiersPerTx));
+  const pool::Plan plan = request.ref.empty() ? full_plan(ledger, request, ref_length)
+                                              : ledger.plan(kAlder, {{request}});
+  for ([[maybe_unused]] auto _ : state) {
+    benchmark::DoNotOptimize(ledger.prove(kAlder, plan).value());
+  }
+  const pool::Built built = build(ledger.state(), ledger.key(kAlder), plan).value();
+  sha256_blocks = 0;
+  if (!built.witness->satisfies(ledger.id(), built.statement)) state.SkipWithError("unprovable");
+  state.counters["sha256_blocks"] = static_cast<double>(sha256_blocks);
+  state.counters["requests"] = static_cast<double>(plan.decisions.size());
+}
+BENCHMARK_CAPTURE(build_and_check, one_draw, {pool::Operation::draw, "A", {1}}, 0);
+BENCHMARK_CAPTURE(build_and_check, draws_12, {pool::Operation::draw, "", {1}}, 12);
+BENCHMARK_CAPTURE(build_and_check, grants_12, {pool::Operation::grant, "", {1}, kBirch}, 12);
+BENCHMARK_CAPTURE(build_and_check, grants_36, {pool::Operation::grant, "", {1}, kBirch}, 36);
 
 // Items are pairs of a counterparty and a row.
-template <auto kFind>
 void find_by_tag(benchmark::State& state) {
   std::vector<notes::TagKey> keys(state.range(0));
   for (auto& key : keys) key = notes::TagKey(crypto::random<Blob<16, notes::TagKeyTag>>());
   std::vector<ledger::Salt> salts(state.range(1));
   std::ranges::generate(salts, crypto::random<ledger::Salt>);
   const std::vector<ledger::Tag> tags(salts.size());
-  for ([[maybe_unused]] auto _ : state) benchmark::DoNotOptimize(kFind(keys, salts, tags));
+  for ([[maybe_unused]] auto _ : state)
+    benchmark::DoNotOptimize(notes::find_tags(keys, salts, tags));
   state.SetItemsProcessed(state.iterations() * state.range(0) * state.range(1));
 }
-BENCHMARK(find_by_tag<notes::find_tags>)->ArgsProduct({{40, 3040}, {1, 500, 5000}});
-BENCHMARK(find_by_tag<notes::find_tags_portably>)->ArgsProduct({{40, 3040}, {500}});
+BENCHMARK(find_by_tag)->ArgsProduct({{40, 3040}, {1, 500, 5000}});
 
 // What each row would cost with a one-time key in place of the tags.
 void find_by_trial_decryption(benchmark::State& state) {

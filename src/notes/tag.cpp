@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "base/check.h"
-#include "notes/wide_tags.h"
 
 namespace pledger::notes {
 namespace {
@@ -56,13 +55,6 @@ ledger::Tag tag_of(const TagKey& key, const ledger::Salt& salt) {
 std::vector<TagHit> find_tags(std::span<const TagKey> keys, std::span<const ledger::Salt> salts,
                               std::span<const ledger::Tag> tags) {
   PLEDGER_CHECK(salts.size() == tags.size());
-  auto hits = find_tags_wide(keys, salts, tags);
-  return hits ? std::move(*hits) : find_tags_portably(keys, salts, tags);
-}
-
-std::vector<TagHit> find_tags_portably(std::span<const TagKey> keys,
-                                       std::span<const ledger::Salt> salts,
-                                       std::span<const ledger::Tag> tags) {
   constexpr size_t kChunk = 768;  // Salts, blocks and tags then stay in the first-level cache.
   std::vector<TagHit> hits;
   std::vector<Block> blocks(std::min(kChunk, salts.size()));

@@ -19,9 +19,5 @@ struct TagHit {
 // Every pair for which tag_of(keys[key], salts[salt]) is tags[salt], in no set order.
 std::vector<TagHit> find_tags(std::span<const TagKey> keys, std::span<const ledger::Salt> salts,
                               std::span<const ledger::Tag> tags);
-// The same, by the slower way that every processor has.
-std::vector<TagHit> find_tags_portably(std::span<const TagKey> keys,
-                                       std::span<const ledger::Salt> salts,
-                                       std::span<const ledger::Tag> tags);
 
 }  // namespace pledger::notes
