@@ -31,6 +31,10 @@ class SearchTest(unittest.TestCase):
                 for text in (value, value.hex().encode(), value.hex().upper().encode(),
                              base64.b64encode(value), base64.urlsafe_b64encode(value)):
                     self.assertEqual(planted.found_in(text), {name}, text)
+        # The pool's pinned vectors have these bytes for this reference.
+        planted.text("packed", "Inv-20270001")
+        self.assertEqual(planted.found_in(bytes.fromhex("8ca96b3712245d100445")), {"packed"})
+        self.assertEqual(planted.found_in(bytes.fromhex("9ddbd4d4fed401")), {"amount"})
         self.assertEqual(planted.found_in(b"73182649501.74 INV-2027-0332"), set())
 
 
