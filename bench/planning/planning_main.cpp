@@ -13,12 +13,11 @@
 namespace pledger::bench {
 namespace {
 
-using wallet::plan::Job;
-using wallet::plan::Policy;
-using wallet::plan::Rehearsal;
+using pool::plan::Job;
+using pool::plan::Rehearsal;
 
 // Waits of up to one, two and three rounds of proving end about here.
-constexpr std::array kRoundEndsS{1.15, 2.8, 4.1};
+constexpr std::array kRoundEndsS{1.3, 2.8, 4.1};
 
 struct Options {
   std::string workload;
@@ -26,18 +25,25 @@ struct Options {
   std::string traced;
   size_t hoard = 0;  // Notes for each party, or 0 for the cut of a test genesis.
   double spread = cluster::kUsualSpread;
-  Policy policy{.slots = 1 << 20};
-  Rehearsal::Timing timing;
+  size_t bank_cores = 0;  // Four times an exporter's, unless it is given.
+  Rehearsal::Settings settings;
 };
 
-std::vector<pool::Output> cut(Amount total, pool::Balances (*side)(Amount), size_t notes,
-                              const Options& options, uint64_t seed) {
-  if (notes == 0) return pool::cut(total, pool::kOpeningPieces, side);
-  std::vector<pool::Output> outputs;
-  for (const Amount value : cluster::hoard_values(total, notes, seed, options.spread)) {
-    outputs.push_back({side(value)});
+std::vector<pool::Balances> cut(Amount total, pool::Balances (*side)(Amount), size_t notes,
+                                const Options& options, uint64_t seed) {
+  std::vector<pool::Balances> all;
+  if (notes == 0) {
+    for (const pool::Output& note : pool::cut(total, pool::kOpeningPieces, side)) {
+      for (uint16_t piece = 0; piece < note.count; ++piece) {
+        all.push_back(pool::balances_of(note, piece));
+      }
+    }
+    return all;
   }
-  return outputs;
+  for (const Amount value : cluster::hoard_values(total, notes, seed, options.spread)) {
+    all.push_back(side(value));
+  }
+  return all;
 }
 
 // They never reach the planner.
@@ -48,39 +54,40 @@ void drop_repeats(Workload& workload) {
   });
 }
 
-std::string describe(const pool::Balances& balances) {
-  const auto side = wallet::plan::side_of(balances).value();
-  return fmt::format("{}{}", "rpdc"[static_cast<size_t>(side)],
-                     wallet::plan::most_on(side, balances).cents);
+// Room and debt, in cents.
+std::string describe(const pool::Balances& note) {
+  return fmt::format(" {}/{}", note.room.cents, note.drawn.cents);
 }
 
 class Play {
  public:
   Play(const Workload& workload, const Options& options) : workload_(workload), results_(workload) {
-    Rehearsal::Timing timing = options.timing;
-    timing.members = workload.opening.members.size();
     for (const pool::Balances& opening : opening_balances(workload)) {
-      timing.seed = parties_.size() + 1;
-      Rehearsal& party = parties_.emplace_back(loop_, options.policy, timing);
+      Rehearsal::Settings settings = options.settings;
+      settings.seed = parties_.size() + 1;
+      if (workload.is_bank(parties_.size())) {
+        settings.cores = options.bank_cores != 0 ? options.bank_cores : 4 * settings.cores;
+      }
+      Rehearsal& party = parties_.emplace_back(loop_, settings);
       const size_t notes = options.hoard / (opening.drawn > Amount{} ? 2 : 1);
       for (const auto& [total, side] :
            {std::pair{opening.room, &pool::as_room}, {opening.drawn, &pool::as_debt}}) {
-        for (const auto& note : cut(total, side, notes, options, timing.seed)) party.open(note);
+        for (const auto& note : cut(total, side, notes, options, settings.seed)) party.open(note);
       }
-      party.start();
     }
   }
 
-  // Prints each of the party's jobs: its requests, counted from 1, its inputs and its outputs.
+  // Prints each of the party's jobs: its requests, counted from 1 and with ! for a refusal, its
+  // inputs and its outputs.
   void trace(MemberId party) {
     parties_[party].on_start = [this](const Job& job) {
-      std::string line = fmt::format("{:.3f} {} [{}]", now_s(), job.refuses ? "refuse" : "serve",
-                                     fmt::join(job.tickets, " "));
-      for (const auto& input : job.inputs) line += " " + describe(input.balances);
-      line += " ->";
-      for (const auto& [balances, count] : job.outputs) {
-        line += fmt::format(" {}/{}", describe(balances), count);
+      std::string line = fmt::format("{:.3f}", now_s());
+      for (const auto& [ticket, outcome] : job.items) {
+        line += fmt::format(" {}{}", outcome == pool::Outcome::committed ? '#' : '!', ticket);
       }
+      for (const auto& input : job.inputs) line += describe(input.balances);
+      line += " ->";
+      for (const auto& output : job.outputs) line += describe(output.balances);
       fmt::print("{}\n", line);
     };
   }
@@ -112,10 +119,12 @@ class Play {
     Rehearsal::Counts all;
     for (const Rehearsal& party : parties_) {
       all.proofs += party.counts().proofs;
+      all.transactions += party.counts().transactions;
       all.housekeeping_proofs += party.counts().housekeeping_proofs;
     }
-    fmt::print("{:.3f} proofs a request, {} for housekeeping\n",
-               double(all.proofs) / workload_.requests.size(), all.housekeeping_proofs);
+    const double requests = workload_.requests.size();
+    fmt::print("{:.3f} transactions and {:.3f} proofs a request; {} only merged\n",
+               all.transactions / requests, all.proofs / requests, all.housekeeping_proofs);
   }
 
  private:
@@ -125,16 +134,20 @@ class Play {
 
   void enter(size_t index) {
     const Request& request = workload_.requests[index];
-    const wallet::plan::Want want{.operation = request.operation,
-                                  .amount = request.amount,
-                                  .to = request.to,
-                                  .lane = std::hash<std::string>{}(request.clerk)};
-    parties_[request.party].enter(want, [this, &request, index, at_s = now_s()](bool committed) {
+    const pool::plan::Want want{
+        .request = {request.operation, request.ref, request.amount, request.to},
+        .lane = std::hash<std::string>{}(request.clerk),
+        .in_file = request.ref.starts_with("FILE") || request.ref.starts_with("GRANTS")};
+    parties_[request.party].enter(want, [this, &request, index,
+                                         at_s = now_s()](pool::Outcome outcome) {
+      const bool committed = outcome == pool::Outcome::committed;
       ++answered_;
       results_.answers[index] = {committed ? Outcome::committed : Outcome::refused, at_s, now_s()};
-      waits_[request.ref.substr(0, request.ref.find('-'))].push_back(now_s() - at_s);
+      const std::string kind = request.ref.substr(0, request.ref.find('-'));
+      waits_[committed ? kind : kind + " refused"].push_back(now_s() - at_s);
+      waits_["all"].push_back(now_s() - at_s);
       if (!committed || !request.to) return;
-      parties_[*request.to].receive({pool::change_for_receiver(request.operation, request.amount)});
+      parties_[*request.to].receive(pool::change_for_receiver(request.operation, request.amount));
     });
   }
 
@@ -171,7 +184,7 @@ Result<> play(const Options& options) {
 int main(int argc, char** argv) {
   using namespace pledger;
   bench::Options options;
-  auto& policy = options.policy;
+  auto& settings = options.settings;
   CLI::App app("Plays a workload through the note planner on virtual time");
   app.add_option("workload", options.workload)->required();
   app.add_option("--results", options.results, "Where to write the answers, without repeats");
@@ -179,12 +192,13 @@ int main(int argc, char** argv) {
   app.add_option("--hoard", options.hoard, "Opens each party with so many heavy-tailed notes");
   app.add_option("--spread", options.spread, "The sigma of their values; 0 makes them equal")
       ->check(CLI::Range(0.0, cluster::kMaxSpread));
-  app.add_option("--slots", policy.slots, "Proofs at once for each party");
-  app.add_option("--spare-slots", policy.spare_slots, "More, for single requests beside a file");
-  app.add_option("--pieces", policy.max_pieces_in_note, "The most in one note; 1 is plain notes");
-  app.add_flag("!--no-sharing", policy.share_transactions, "One request for each transaction");
-  app.add_option("--commit-us", options.timing.commit, "From a proof to its receipt");
-  app.add_option("--seal-us", options.timing.seal_interval, "From one seal to the next");
+  app.add_option("--wallet-cores", settings.cores, "Of an exporter; default 8")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--bank-cores", options.bank_cores, "Default: four times an exporter's");
+  app.add_option("--requests", settings.most_requests, "The most in one transaction")
+      ->check(CLI::Range(size_t{1}, pool::kMaxRequestsPerTx));
+  app.add_option("--commit-us", settings.commit, "From a proof to its receipt");
+  app.add_option("--seal-us", settings.seal_interval, "From one seal to the next");
   CLI11_PARSE(app, argc, argv);
 
   const auto played = bench::play(options);

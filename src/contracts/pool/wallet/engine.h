@@ -1,8 +1,7 @@
 // The pool's part of a wallet: it judges requests, chooses their notes, and keeps the balances.
 #pragma once
 
-#include <deque>
-#include <set>
+#include <map>
 
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/holdings.h"
@@ -30,7 +29,7 @@ wallet::Contracts pool_alone(bool share_transactions = true);
 class Engine final : public wallet::Contract {
  public:
   explicit Engine(bool share_transactions = true)
-      : planner_({.slots = 64, .spare_slots = 16, .share_transactions = share_transactions}) {}
+      : planner_(share_transactions ? kMaxRequestsPerTx : 1) {}
 
   Standing standing() const;
 
@@ -43,44 +42,23 @@ class Engine final : public wallet::Contract {
   std::optional<wallet::Draft> next(const wallet::SealView& head) override;
   Review review(wallet::Draft::Id draft) override;
   void on_dropped(wallet::Draft::Id draft) override;
-  void on_seal(const wallet::SealView& seal) override;
   std::optional<std::vector<wallet::Line>> read(const wallet::SealView& seal,
                                                 const wallet::Finding& finding,
                                                 std::optional<wallet::Draft::Id> draft) override;
 
  private:
-  struct Judged {
-    wallet::RecordView record;
-    Request request;
-    std::optional<Outcome> reason;  // Why it was last judged not to be covered.
-    bool has_job = false;
-  };
-  struct Started {
-    wallet::plan::Job job;
-    bool has_synced = false;  // To a position that a quorum confirmed since it began.
-  };
-
-  std::optional<Outcome> obstacle(const Judged& judged, const Balances& balances) const;
-  void set_covered(const Judged& judged, bool is_covered);
-  void admit(Judged& judged);
-  void readmit_if_needed();
-  void plan();
-  void drop_planned();
-  void take(std::vector<wallet::plan::Job> jobs);
-  void release(const wallet::plan::Job& job);
+  plan::Planner& planner() const;
+  void save_rulings();
+  wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head) const;
   void tidy_later();
 
   wallet::Host* host_ = nullptr;
   notes::ViewingKey viewing_key_;
-  std::optional<wallet::Holdings> holdings_;
-  wallet::plan::Planner planner_;
-  std::map<wallet::Ticket, Judged> requests_;
-  std::set<wallet::Ticket> covered_;
-  Standing in_flight_;
-  std::deque<wallet::plan::Job> planned_;
-  std::map<wallet::Draft::Id, Started> started_;
-  State::Ptr judged_under_;  // Null when the waiting requests must be judged again.
-  bool will_tidy_ = false;
+  std::optional<Holdings> holdings_;
+  std::map<wallet::Ticket, wallet::RecordView> records_;
+  // The planner judges lazily, so even a look at it may change it.
+  mutable plan::Planner planner_;
+  mutable State::Ptr judged_under_;
   bool is_time_to_tidy_ = false;
   Lifetime lifetime_;
 };

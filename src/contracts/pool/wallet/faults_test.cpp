@@ -104,7 +104,7 @@ TEST(WalletFaults, AFreezeRefusesDrawsInFlightAndLetsRepaymentsThrough) {
   mill.settle();
   EXPECT_EQ(drawing->outcome(), Outcome::frozen);
   EXPECT_EQ(repaying->outcome(), Outcome::committed);
-  EXPECT_EQ(mill->counters().proofs_again, 2U);
+  EXPECT_EQ(mill->counters().proofs_again, 1U);
 
   const SharedTold late = mill.enter(draw("C", 400));
   world.loop.run_for(100ms);

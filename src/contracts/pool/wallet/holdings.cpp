@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace pledger::wallet {
+namespace pledger::pool {
 namespace {
 
 constexpr std::string_view kNotesTable = "notes";
@@ -20,7 +20,7 @@ bool is_clear(const Bytes& bits) {
 Bytes pieces_with_value(const notes::Note& note) {
   Bytes bits((note.content.count + 7) / 8);
   for (uint16_t index = 0; index < note.content.count; ++index) {
-    if (pool::balances_of(note, index) != pool::Balances{}) bits[index / 8] |= bit_of(index);
+    if (balances_of(note, index) != Balances{}) bits[index / 8] |= bit_of(index);
   }
   return bits;
 }
@@ -36,7 +36,8 @@ Result<std::vector<plan::Piece>> Holdings::load() {
 }
 
 std::vector<plan::Piece> Holdings::add(ledger::Position position,
-                                       std::span<const notes::HeldNote> notes, Follower& follower) {
+                                       std::span<const notes::HeldNote> notes,
+                                       wallet::Follower& follower) {
   std::vector<plan::Piece> pieces;
   for (const notes::HeldNote& held : notes) {
     Kept kept{position, held, pieces_with_value(held.note)};
@@ -48,7 +49,7 @@ std::vector<plan::Piece> Holdings::add(ledger::Position position,
   return pieces;
 }
 
-std::optional<plan::Piece> Holdings::spend(const notes::PieceId& id, Follower& follower) {
+std::optional<plan::Piece> Holdings::spend(const notes::PieceId& id, wallet::Follower& follower) {
   const auto found = notes_.find({id.position, id.slot});
   if (found == notes_.end() || !is_set(found->second.unspent, id.index)) return std::nullopt;
   const plan::Piece spent = piece(id);
@@ -56,7 +57,7 @@ std::optional<plan::Piece> Holdings::spend(const notes::PieceId& id, Follower& f
   Kept& kept = found->second;
   kept.unspent[id.index / 8] ^= bit_of(id.index);
   if (is_clear(kept.unspent)) {
-    store_.erase(kNotesTable, ordered_key(id.position, id.slot));
+    store_.erase(kNotesTable, wallet::ordered_key(id.position, id.slot));
     notes_.erase(found);
     if (!has_note_at(id.position)) follower.forget(id.position);
   } else {
@@ -66,10 +67,10 @@ std::optional<plan::Piece> Holdings::spend(const notes::PieceId& id, Follower& f
 }
 
 plan::Piece Holdings::piece(const notes::PieceId& id) const {
-  return {id, pool::balances_of(notes_.at({id.position, id.slot}).held.note, id.index)};
+  return {id, balances_of(notes_.at({id.position, id.slot}).held.note, id.index)};
 }
 
-notes::Input Holdings::input(const notes::PieceId& id, const Follower& follower) const {
+notes::Input Holdings::input(const notes::PieceId& id, const wallet::Follower& follower) const {
   return {.held = notes_.at({id.position, id.slot}).held,
           .position = id.position,
           .index = id.index,
@@ -77,14 +78,14 @@ notes::Input Holdings::input(const notes::PieceId& id, const Follower& follower)
 }
 
 void Holdings::save(const Kept& kept) {
-  store_.put(kNotesTable, ordered_key(kept.position, kept.held.slot), encode(kept));
+  store_.put(kNotesTable, wallet::ordered_key(kept.position, kept.held.slot), encode(kept));
 }
 
 void Holdings::take_in(Kept kept, std::vector<plan::Piece>& pieces) {
   const notes::Note& note = kept.held.note;
   for (uint16_t index = 0; index < note.content.count; ++index) {
     if (!is_set(kept.unspent, index)) continue;
-    pieces.push_back({{kept.position, kept.held.slot, index}, pool::balances_of(note, index)});
+    pieces.push_back({{kept.position, kept.held.slot, index}, balances_of(note, index)});
     total_ += pieces.back().balances;
   }
   const NoteId id{kept.position, kept.held.slot};
@@ -96,4 +97,4 @@ bool Holdings::has_note_at(ledger::Position position) const {
   return next != notes_.end() && next->first.first == position;
 }
 
-}  // namespace pledger::wallet
+}  // namespace pledger::pool

@@ -6,25 +6,25 @@
 #include "contracts/pool/wallet/plan/job.h"
 #include "wallet/sync/follower.h"
 
-namespace pledger::wallet {
+namespace pledger::pool {
 
 class Holdings {
  public:
-  explicit Holdings(Store& store) : store_(store) {}
+  explicit Holdings(wallet::Store& store) : store_(store) {}
 
   // Returns the unspent pieces.
   Result<std::vector<plan::Piece>> load();
-  const pool::Balances& total() const { return total_; }
+  const Balances& total() const { return total_; }
 
   // Takes the notes of a transaction in the seal at hand, and returns their pieces.
   std::vector<plan::Piece> add(ledger::Position position, std::span<const notes::HeldNote> notes,
-                               Follower& follower);
+                               wallet::Follower& follower);
   // Returns nothing for a piece that is worth nothing, since those are not kept.
-  std::optional<plan::Piece> spend(const notes::PieceId& id, Follower& follower);
+  std::optional<plan::Piece> spend(const notes::PieceId& id, wallet::Follower& follower);
 
   // Both need an unspent piece.
   plan::Piece piece(const notes::PieceId& id) const;
-  notes::Input input(const notes::PieceId& id, const Follower& follower) const;
+  notes::Input input(const notes::PieceId& id, const wallet::Follower& follower) const;
 
  private:
   using NoteId = std::pair<ledger::Position, uint8_t>;
@@ -38,9 +38,9 @@ class Holdings {
   void take_in(Kept kept, std::vector<plan::Piece>& pieces);
   bool has_note_at(ledger::Position position) const;
 
-  Store& store_;
+  wallet::Store& store_;
   std::map<NoteId, Kept> notes_;
-  pool::Balances total_;
+  Balances total_;
 };
 
-}  // namespace pledger::wallet
+}  // namespace pledger::pool

@@ -42,14 +42,6 @@ class RelayView : public TestWorld {
     return seen;
   }
 
-  std::vector<int64_t> times_of_transactions(Duration span) {
-    std::vector<int64_t> times_ms;
-    for (const Seen& seen : watch(span)) {
-      if (seen.root_age) times_ms.push_back(seen.after_ms);
-    }
-    return times_ms;
-  }
-
   // In one transaction.
   void deliver(const std::vector<std::pair<Operation, int64_t>>& transfers) {
     std::vector<pool::Decision> decisions;
@@ -115,12 +107,13 @@ TEST(RelayView, HousekeepingComesAtARandomTime) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     const testing::SeededRandom random(seed);
     RelayView world;
-    world.ledger.commit(kAlder, {Operation::draw, "CASH", {1000}});
-    const TestParty party(world, kMill);
-    world.deliver({{Operation::grant, 500}, {Operation::pay, 5}});
-    const std::vector<int64_t> times_ms = world.times_of_transactions(35s);
-    ASSERT_EQ(times_ms.size(), 1U);
-    seconds.insert(times_ms[0] / 1000);
+    TestParty party(world, kMill);
+    while (world.ledger.restore(kMill).unspent.size() < plan::kNotesKept + plan::kInputs) {
+      world.deliver({{Operation::grant, 500}});
+    }
+    const Instant paid = world.loop.now();
+    ASSERT_TRUE(world.loop.run_until([&] { return party->counters().proofs > 0; }, 10min));
+    seconds.insert((world.loop.now() - paid) / 1s);
   }
   EXPECT_GE(seconds.size(), 5U);
 }

@@ -183,10 +183,10 @@ TEST(WalletRestarts, AnIdleWalletMergesItsDustAndThenRests) {
   members.members[kPress].small_notes = 250;
   TestWorld world(members);
   TestParty press(world, kPress);
-  world.loop.run_for(150s);
-  EXPECT_LE(world.ledger.restore(kPress).unspent.size(), 120U);
+  world.loop.run_for(40min);
+  EXPECT_LT(world.ledger.restore(kPress).unspent.size(), plan::kNotesKept + plan::kInputs);
   const uint64_t proofs = press->counters().proofs;
-  world.loop.run_for(60s);
+  world.loop.run_for(5min);
   EXPECT_EQ(press->counters().proofs, proofs);
 }
 

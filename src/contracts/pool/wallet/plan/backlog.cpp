@@ -1,103 +1,150 @@
 #include "contracts/pool/wallet/plan/backlog.h"
 
-#include <algorithm>
-#include <utility>
+#include <absl/container/flat_hash_map.h>
 
-namespace pledger::wallet::plan {
+#include "base/check.h"
+
+namespace pledger::pool::plan {
 namespace {
 
-constexpr size_t kFlood = 128;       // Arrivals at once, among which there may be a file.
-constexpr size_t kRowsOfAFile = 16;  // Of those, from one clerk.
+// The reason for lacking each part, in the order of pool::shortfall.
+constexpr std::array<Outcome, Sums::kParts> kReasons{Outcome::no_room, Outcome::no_debt,
+                                                     Outcome::no_cash};
+
+Outcome outcome_against(const Sums& balance, const Entry& entry) {
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    if (entry.change[part] < 0 && balance[part] + entry.change[part] < 0) return kReasons[part];
+  }
+  return Outcome::committed;
+}
+
+// What a file's earlier rows leave open for its later ones.
+class OpenRows {
+ public:
+  // Whether the row gets one outcome however the rows with none turn out, and leaves theirs alone.
+  bool can_decide(const Entry& row, const Sums& balance) const {
+    const Outcome at_worst = outcome_against(balance - may_lose_, row);
+    return at_worst == outcome_against(balance + may_gain_, row) &&
+           (at_worst != Outcome::committed || !row.change.overlaps(may_lack_));
+  }
+  // Whether committing the row now could undo an earlier refusal, or change its reason.
+  bool must_wait(const Entry& row) const {
+    return row.change.overlaps(lacked_) || row.change.losses().overlaps(not_lacked_);
+  }
+
+  void add_undecided(const Entry& row, const Sums& balance) {
+    if (outcome_against(balance - may_lose_, row) != Outcome::committed) {
+      may_lack_ += row.change.losses();
+    }
+    may_gain_ += row.change.gains();
+    may_lose_ += row.change.losses();
+  }
+  void add_doubtful_refusal(const Entry& row, const Sums& balance) {
+    for (size_t part = 0; part < Sums::kParts; ++part) {
+      const Sums::Cents needed = row.change.losses()[part];
+      (balance[part] < needed ? lacked_ : not_lacked_).parts[part] += needed;
+    }
+  }
+
+ private:
+  // Of rows with no outcome: the most that they could add and take, and what they might lack.
+  Sums may_gain_;
+  Sums may_lose_;
+  Sums may_lack_;
+  // Of refusals that are not certain yet: what they need and lack, and what they need and have.
+  Sums lacked_;
+  Sums not_lacked_;
+};
 
 }  // namespace
 
-Amount sum_of(const Wave& wave) {
-  Amount sum;
-  for (const Want& want : wave) sum += want.amount;
-  return sum;
+void Backlog::enter(Want want) {
+  Entry& entry = entries_[want.ticket];
+  PLEDGER_CHECK(!entry.job);
+  entry.change = Sums::of(change_for_sender(want.request.operation, want.request.amount));
+  entry.mark = ++entered_;
+  entry.want = std::move(want);
 }
 
-void Queue::push(const Want& want) {
-  if (want.in_file) {
-    push_to_file(want);
-  } else {
-    arrivals_.push_back(want);
+void Backlog::erase(Ticket ticket) {
+  const auto found = entries_.find(ticket);
+  if (found == entries_.end()) return;
+  PLEDGER_CHECK(!found->second.job);
+  entries_.erase(found);
+}
+
+void Backlog::assign(const Job& job) {
+  for (const auto& [ticket, outcome] : job.items) {
+    Entry& entry = entries_.at(ticket);
+    entry.job = job.id;
+    set_in_flight(entry, outcome == Outcome::committed);
   }
 }
 
-void Queue::push_to_file(Want want) {
-  want.in_file = true;
-  files_[want.lane].push_back(want);
-  ++file_rows_;
-}
-
-Wave Queue::sort_arrivals(bool is_streaming) {
-  Wave arrivals = std::exchange(arrivals_, {});
-  if (!is_streaming && arrivals.size() >= kFlood) {
-    std::map<uint64_t, size_t> rows;
-    for (const Want& want : arrivals) ++rows[want.lane];
-    const auto in_file = [&](const Want& want) { return rows[want.lane] >= kRowsOfAFile; };
-    for (const Want& want : arrivals) {
-      if (in_file(want)) push_to_file(want);
-    }
-    std::erase_if(arrivals, in_file);
+void Backlog::release(const Job& job) {
+  for (const Job::Item& item : job.items) {
+    Entry& entry = entries_.at(item.ticket);
+    entry.job.reset();
+    set_in_flight(entry, false);
   }
-  singles_.insert(singles_.end(), arrivals.begin(), arrivals.end());
-  return arrivals;
 }
 
-Wave Queue::take(bool of_files, size_t most) {
-  Wave wave;
-  for (most = std::min(most, size(of_files)); wave.size() < most;) {
-    if (!of_files) {
-      wave.push_back(singles_.front());
-      singles_.pop_front();
+void Backlog::set_in_flight(Entry& entry, bool is_in_flight) {
+  if (std::exchange(entry.is_in_flight, is_in_flight) == is_in_flight) return;
+  const auto count = [&](Sums& sum, const Sums& part) { is_in_flight ? sum += part : sum -= part; };
+  count(in_flight_.change, entry.change);
+  count(in_flight_.gains, entry.change.gains());
+  count(in_flight_.losses, entry.change.losses());
+}
+
+void Backlog::judge(const Sums& sealed, const Bar& bar, std::vector<Job::Item>& rulings) {
+  Sums balance = sealed + in_flight_.change;
+  Sums needed;
+  absl::flat_hash_map<uint64_t, OpenRows> files;
+  totals_ = {};
+  for (auto& [ticket, entry] : entries_) {
+    const Want& want = entry.want;
+    const std::optional<Outcome> fixed = want.ruling ? want.ruling : bar(want.request.operation);
+    entry.is_ready = true;
+    entry.is_certain = want.ruling || (fixed && entry.mark <= confirmed_);
+    entry.needed_before = needed;
+    if (entry.is_in_flight) {
+      entry.outcome = fixed.value_or(Outcome::committed);
+      totals_.amounts += want.request.amount.cents;
       continue;
     }
-    auto file = files_.upper_bound(last_lane_);
-    if (file == files_.end()) file = files_.begin();
-    last_lane_ = file->first;
-    wave.push_back(file->second.front());
-    file->second.pop_front();
-    --file_rows_;
-    if (file->second.empty()) files_.erase(file);
+    OpenRows single;
+    OpenRows& earlier = want.in_file ? files[want.lane] : single;
+    if (want.is_held || (!fixed && want.in_file && !earlier.can_decide(entry, balance))) {
+      entry.outcome.reset();
+      earlier.add_undecided(entry, balance);
+      continue;
+    }
+    entry.outcome = fixed.value_or(outcome_against(balance, entry));
+    if (entry.commits()) {
+      entry.is_ready = !earlier.must_wait(entry);
+      balance += entry.change;
+      needed += entry.change.losses();
+      totals_.amounts += want.request.amount.cents;
+    } else if (!fixed) {
+      judge_refusal(entry, sealed, rulings);
+      if (!entry.is_certain) earlier.add_doubtful_refusal(entry, balance);
+    }
   }
-  return wave;
+  totals_.change = balance - sealed;
 }
 
-void Queue::put_back(const Wave& wave) {
-  Wave newest_first = wave;
-  std::ranges::sort(newest_first, std::greater{}, &Want::ticket);
-  for (const Want& want : newest_first) {
-    (want.in_file ? files_[want.lane] : singles_).push_front(want);
-    file_rows_ += want.in_file ? 1 : 0;
-  }
+// A refusal that turns out false takes its whole job with it. So before it is certain, it joins
+// other requests only if nothing but another member's payment can make it so.
+void Backlog::judge_refusal(Entry& entry, const Sums& sealed,
+                            std::vector<Job::Item>& rulings) const {
+  const size_t part = std::ranges::find(kReasons, *entry.outcome) - kReasons.begin();
+  const auto is_true_of = [&](const Sums& balance) { return (balance + entry.change)[part] < 0; };
+  entry.is_certain = entry.mark <= confirmed_ && is_true_of(sealed);
+  entry.is_ready = entry.is_certain || is_true_of(sealed + in_flight_.gains);
+  if (!entry.is_certain) return;
+  entry.want.ruling = entry.outcome;
+  rulings.push_back({entry.want.ticket, *entry.outcome});
 }
 
-void Backlog::admit(const Want& want, const Balances& stock) {
-  change_ += want.change();
-  const Side source = source_of(want.operation);
-  if (most_on(source, spare(stock)) >= want.amount) return enqueue(want);
-  deferred_.push_back(want);
-  deferred_needs_ += want.needs();
-}
-
-void Backlog::promote_deferred(const Balances& stock) {
-  while (!deferred_.empty() && covers(stock - queued_needs_, deferred_.front().needs())) {
-    deferred_needs_ -= deferred_.front().needs();
-    enqueue(deferred_.front());
-    deferred_.pop_front();
-  }
-}
-
-void Backlog::on_started(const Want& want) {
-  change_ -= want.change();
-  queued_needs_ -= want.needs();
-}
-
-void Backlog::enqueue(const Want& want) {
-  queued_needs_ += want.needs();
-  covered.push(want);
-}
-
-}  // namespace pledger::wallet::plan
+}  // namespace pledger::pool::plan

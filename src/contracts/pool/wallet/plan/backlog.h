@@ -1,69 +1,89 @@
-// Requests that have no job yet, and whose turn it is.
+// The requests whose outcomes are not sealed yet, and the outcome that each is to get.
 #pragma once
 
-#include <deque>
-#include <map>
+#include <absl/container/btree_map.h>
+
+#include <functional>
 
 #include "contracts/pool/wallet/plan/job.h"
+#include "contracts/pool/wallet/plan/sums.h"
 
-namespace pledger::wallet::plan {
+namespace pledger::pool::plan {
 
-using Wave = std::vector<Want>;  // Requests that are planned together, in any order.
+// Which of the pool's terms stops an operation, if any.
+using Bar = std::function<std::optional<Outcome>(Operation)>;
 
-Amount sum_of(const Wave& wave);
+// A count of entries so far. Tickets do not serve, since an approval enters an old one again.
+using Mark = uint64_t;
 
-// Single requests in order of entry, and files that take turns.
-class Queue {
- public:
-  void push(const Want& want);
-  // Finds the files among what was pushed as single requests since the last call: a flood from one
-  // clerk is one, unless the party `is_streaming`. Returns those that stay single.
-  Wave sort_arrivals(bool is_streaming);
+struct Entry {
+  Want want;
+  Mark mark = 0;
+  Sums change;                // If it commits.
+  std::optional<JobId> job;   // The one that carries it.
+  bool is_in_flight = false;  // Its job commits it.
 
-  // Neither counts arrivals that are not sorted yet.
-  bool empty() const { return singles_.empty() && file_rows_ == 0; }
-  size_t size(bool of_files) const { return of_files ? file_rows_ : singles_.size(); }
-  Wave take(bool of_files, size_t most);
-  // Returns what was taken and not served to the front.
-  void put_back(const Wave& wave);
+  // The rest is set by Backlog::judge.
+  std::optional<Outcome> outcome;  // None while that depends on an approval.
+  bool is_ready = false;           // It may join any job.
+  bool is_certain = false;         // Of a refusal: it may be sent.
+  Sums needed_before;              // By the earlier requests that are to commit and have no job.
 
- private:
-  void push_to_file(Want want);
-
-  Wave arrivals_;
-  std::deque<Want> singles_;
-  std::map<uint64_t, std::deque<Want>> files_;  // By lane.
-  uint64_t last_lane_ = 0;
-  size_t file_rows_ = 0;
+  bool is_waiting() const { return outcome && !job; }
+  bool commits() const { return outcome == Outcome::committed; }
+  bool is_refused() const { return outcome && !commits(); }
 };
 
-// Requests are covered or not in order of entry, but served in any order. That is safe only for
-// those that need nothing from another waiting request: a draw that overtook could take the room
-// of an earlier one, whose debt a repayment in between is waiting for. So a request that counts on
-// what a waiting one will yield is deferred until that one has its job.
+// Requests are judged in order of entry, against the balance that the transactions in flight will
+// leave. They are served in almost any order: see Basket.
 //
-// `stock` is what the member will have once the running jobs commit.
+// A refusal for want of money must have been true at some place in the ledger's order. So it is
+// certain only once the sealed balance lacks the amount, and the wallet has read all that had
+// committed when the request came. Receipts do not count: they could show a draw but miss the
+// grant before it.
+//
+// A file's rows get exactly the outcomes of running them in order. So a row that would add to what
+// an earlier row lacks waits until that refusal is certain, and a row whose outcome depends on one
+// that awaits approval waits for it.
 class Backlog {
  public:
-  Balances projected(const Balances& stock) const { return stock + change_; }
-  // What no waiting request counts on.
-  Balances spare(const Balances& stock) const { return stock - queued_needs_ - deferred_needs_; }
+  // What the requests that are to commit add up to.
+  struct Totals {
+    Sums change;
+    Sums::Cents amounts = 0;
+  };
+  // The same for those in flight.
+  struct InFlight {
+    Sums change;
+    Sums gains;
+    Sums losses;
+  };
+  using Entries = absl::btree_map<Ticket, Entry>;
 
-  // `want` must be covered by projected().
-  void admit(const Want& want, const Balances& stock);
-  void promote_deferred(const Balances& stock);
-  void on_started(const Want& want);
+  // Replaces a request with the same ticket, which must have no job.
+  void enter(Want want);
+  void erase(Ticket ticket);
+  void assign(const Job& job);
+  void release(const Job& job);
+  Mark mark() const { return entered_; }
+  void on_confirmed(Mark mark) { confirmed_ = std::max(confirmed_, mark); }
 
-  Queue covered;
-  Queue refused;
+  // Appends the refusals for want of money that have just become certain to `rulings`.
+  void judge(const Sums& sealed, const Bar& bar, std::vector<Job::Item>& rulings);
+
+  const Entries& entries() const { return entries_; }
+  const Totals& totals() const { return totals_; }  // As of `judge`.
+  const InFlight& in_flight() const { return in_flight_; }
 
  private:
-  void enqueue(const Want& want);
+  void set_in_flight(Entry& entry, bool is_in_flight);
+  void judge_refusal(Entry& entry, const Sums& sealed, std::vector<Job::Item>& rulings) const;
 
-  std::deque<Want> deferred_;
-  Balances change_;
-  Balances queued_needs_;
-  Balances deferred_needs_;
+  Entries entries_;
+  Totals totals_;
+  InFlight in_flight_;
+  Mark entered_ = 0;
+  Mark confirmed_ = 0;
 };
 
-}  // namespace pledger::wallet::plan
+}  // namespace pledger::pool::plan

@@ -1,52 +1,43 @@
 // What the planner is asked for, and what it answers.
 #pragma once
 
+#include "contracts/pool/rules/batch.h"
 #include "contracts/pool/rules/builder.h"
-#include "contracts/pool/wallet/plan/side.h"
 
-namespace pledger::wallet::plan {
+namespace pledger::pool::plan {
 
-using Ticket = uint64_t;  // The caller's name for a request.
+using Ticket = uint64_t;  // The caller's name for a request. It rises in order of entry.
 using JobId = uint64_t;
 
-inline constexpr size_t kPositions = ledger::kNullifiersPerTx;  // For pieces and markers together.
-inline constexpr size_t kMaxInputs = kPositions - 1;            // Beside one marker.
-
+// A request that needs an outcome.
 struct Want {
   Ticket ticket = 0;
-  Operation operation{};
-  Amount amount;
-  std::optional<notes::MemberId> to;
-  uint64_t lane = 0;  // Its file, or else its clerk. Files take turns.
+  Request request;
+  uint64_t lane = 0;  // Its file, or else its clerk.
   bool in_file = false;
-
-  Balances needs() const { return needs_of(operation, amount); }
-  Balances change() const { return pool::change_for_sender(operation, amount); }
+  bool is_held = false;           // It awaits approval, and may or may not go ahead.
+  std::optional<Outcome> ruling;  // An outcome that is already fixed. Never `committed`.
 };
 
+// What a transaction can spend: a note, or one piece of a counted note from format 1.
 struct Piece {
   notes::PieceId id;
   Balances balances;
   bool operator==(const Piece&) const = default;
 };
 
-// One transaction. With no tickets it only merges or cuts notes.
+// One transaction. With no requests it only merges notes.
 struct Job {
+  struct Item {
+    Ticket ticket = 0;
+    Outcome outcome{};
+    bool operator==(const Item&) const = default;
+  };
+
   JobId id = 0;
-  std::vector<Ticket> tickets;  // Each is covered in its turn.
-  std::vector<Piece> inputs;    // All sealed.
-  std::vector<pool::Output> outputs;
-  bool refuses = false;   // Its requests are refused, and it moves nothing.
-  bool can_wait = false;  // It serves a file or tidies up, so single requests go first.
+  std::vector<Item> items;    // The inputs cover each committed one in its turn.
+  std::vector<Piece> inputs;  // All sealed.
+  std::vector<Output> outputs;
 };
 
-struct Policy {
-  size_t slots = 1;  // Proofs at once.
-  size_t spare_slots = 0;
-  bool share_transactions = true;
-  uint16_t max_pieces_in_note = notes::kMaxPieces;
-
-  size_t max_requests() const { return share_transactions ? ledger::kNullifiersPerTx - 1 : 1; }
-};
-
-}  // namespace pledger::wallet::plan
+}  // namespace pledger::pool::plan

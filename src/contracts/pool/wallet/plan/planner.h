@@ -1,82 +1,77 @@
-// Chooses the notes and the transactions for one member's requests. It has no clock and no I/O.
+// Chooses the transactions for one member's requests. It has no clock and no I/O.
 //
-// Pieces are chosen only when a proof can start, and only among sealed ones, so no job depends on
-// another and a failure cancels nothing else. A request that must wait holds the pieces that it
-// will need, and all that wait are planned afresh whenever pieces are sealed.
+// The caller asks for a job whenever a proof can start. A job spends only sealed notes, so none
+// depends on another, and a failure cancels nothing else.
 #pragma once
 
-#include "contracts/pool/wallet/plan/gathering.h"
-#include "contracts/pool/wallet/plan/round.h"
+#include <deque>
+#include <map>
 
-namespace pledger::wallet::plan {
+#include "base/loop.h"
+#include "contracts/pool/wallet/plan/choice.h"
+
+namespace pledger::pool::plan {
+
+// The mean pause between calls of Planner::tidy. Draw each at random, whatever else happens, so
+// that a merge does not show when its notes came.
+inline constexpr Duration kTidyPause = std::chrono::seconds(2);
 
 class Planner {
  public:
-  explicit Planner(const Policy& policy) : policy_(policy), gathering_(policy.share_transactions) {}
+  enum class Review : uint8_t { send, wait, drop };
 
-  // A piece that was sealed, and one that another copy of the wallet spent.
+  explicit Planner(size_t most_requests = kMaxRequestsPerTx) : most_requests_(most_requests) {}
+
+  // What a seal holds. A job whose transaction it is must be finished first. Any other job that
+  // spends the note, or carries the request, is forgotten.
+  void finish(JobId id);
   void add(const Piece& piece);
   void remove(const Piece& piece);
+  void settle(Ticket ticket);
+  void set_bar(Bar bar);
 
-  // What the member will have once every covered request has committed.
-  Balances projected() const { return backlog_.projected(total_); }
-  // A request that projected() covers. It gets a job however the notes are cut.
-  void admit(const Want& want);
-  void refuse(const Want& want);
-  // Forgets the requests that have no job. After `remove` or `abandon`, call it before `plan`, and
-  // admit them again: some may no longer be covered.
-  void withdraw_waiting();
+  // A request that awaited approval is entered again once that is decided.
+  void enter(Want want);
+  // Take a mark, ask a quorum how far the ledger has committed, read that far, and give it back.
+  // No refusal is sent before that has been done for it.
+  Mark mark() const { return backlog_.mark(); }
+  void on_confirmed(Mark mark);
 
-  // Ask before each `plan`. Unless it is zero, let requests gather for so long and ask again.
-  Duration time_to_gather(Instant now);
-  // The jobs to start now. Call it after any other call that changes the planner.
-  std::vector<Job> plan(Instant now);
-  // If there are too many pieces, about how long to wait before `tidy`, which merges some. The
-  // consortium's `members` share the ledger for this.
-  std::optional<Duration> time_to_tidy(size_t members) const;
-  std::vector<Job> tidy(Instant now);
+  // The job to prove now, if any.
+  std::optional<Job> next();
+  // A job that only merges notes, if no request is waiting and there are too many. Unless they are
+  // so scattered that large requests would be slow, most calls pass, as the random `dice` decide.
+  std::optional<Job> tidy(uint64_t dice);
+  // Whether a job that has been proved may be sent. One with a refusal may have to wait for a seal.
+  // After `drop` the job is forgotten.
+  Review review(JobId id);
+  // The job's transaction cannot commit. If it can, `next` gives the same job again, since
+  // request keys link a failed transaction to every one that carries any of its requests.
+  void fail(JobId id) { failed_.push_back(id); }
 
-  // Carries on with a job from before a restart, under a new id and in no slot. Its inputs must
-  // have been added.
-  Job resume(Job job);
-  // Frees a job's slot. Call it once for each job, when its proof ends. Returns whether
-  // anything may have been waiting for it.
-  bool on_proved(bool can_wait);
-  // The job committed, and its outputs are about to be added.
-  void finish(const Job& job);
-  // The job cannot commit, so its inputs are free again.
-  void abandon(const Job& job);
+  // Refusals that became certain since the last call. For a file's order to survive a restart,
+  // save those of its rows before a later job is sent, and enter them as rulings.
+  std::vector<Job::Item> take_rulings() { return std::exchange(rulings_, {}); }
+  // Of the requests that are to commit, and are not sealed yet.
+  const Backlog::Totals& totals();
 
  private:
-  size_t free_slots(bool can_wait) const;
-  bool has_idle_slots() const { return 2 * free_slots(true) > policy_.slots; }
-  size_t most_pieces_on_a_side() const;
-  void unsettle();
-  bool has_blocked() const;
-  void cut_mixtures();
-  void merge_before_drained(Side side);
-  void merge_in_hoard();
-  void merge_surplus();
-  void plan_class(bool of_files, bool afresh);
-  void plan_refusals(bool of_files);
-  void start(Draft draft, bool can_wait);
-  void launch(Job job);
+  void judge();
+  bool is_void(const Job& job) const;
+  bool is_certain(const Job& job) const;
+  std::optional<Job> compose() const;
+  Job start(Job job);
 
-  Policy policy_;
-  Stock stock_;
-  Balances total_;  // Of the stock, held pieces included.
+  size_t most_requests_;
+  Bar bar_ = [](Operation) { return std::nullopt; };
   Backlog backlog_;
-  Demand demand_;
-  Gathering gathering_;
-  std::array<Blocked, 2> blocked_;  // Singles, then files.
-  bool holds_are_stale_ = false;
-  // A file may leave thousands of pieces, so each of its rows earns a merge ahead of a hoard's
-  // pace.
-  size_t earned_merges_ = 0;
-  size_t proving_ = 0;
-  size_t proving_that_can_wait_ = 0;
+  Stock free_;
+  Sums sealed_;                // Of all notes, free or not.
+  std::map<JobId, Job> jobs_;  // From their start to their seal.
+  std::deque<JobId> failed_;
+  std::vector<Job::Item> rulings_;
   JobId next_job_ = 1;
-  std::vector<Job> started_;  // During `plan` and `tidy`.
+  bool is_judged_ = false;
 };
 
-}  // namespace pledger::wallet::plan
+}  // namespace pledger::pool::plan

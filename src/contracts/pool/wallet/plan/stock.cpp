@@ -2,96 +2,75 @@
 
 #include "base/check.h"
 
-namespace pledger::wallet::plan {
+namespace pledger::pool::plan {
 namespace {
 
-// A coming piece has no position yet, so its job's id stands in.
-template <class Visit>
-void for_each_output_piece(const Job& job, Visit visit) {
-  for (size_t slot = 0; slot < job.outputs.size(); ++slot) {
-    const pool::Output& output = job.outputs[slot];
-    const Side side = side_of(output.balances).value();
-    for (uint16_t index = 0; index < output.count; ++index) {
-      const Amount value = most_on(side, pool::balances_of(output, index));
-      visit(side, Shelf::Item{value, {job.id, static_cast<uint8_t>(slot), index}});
-    }
-  }
+bool is_among(const Piece& piece, std::span<const Piece> pieces) {
+  return std::ranges::find(pieces, piece.id, &Piece::id) != pieces.end();
+}
+
+std::optional<Piece> first_not_taken(auto begin, auto end, std::span<const Piece> taken) {
+  while (begin != end && is_among(begin->piece, taken)) ++begin;
+  return begin != end ? std::optional(begin->piece) : std::nullopt;
 }
 
 }  // namespace
 
-void Stock::add(const Piece& piece) {
-  if (const auto side = side_of(piece.balances)) {
-    sealed_[*side].put({most_on(*side, piece.balances), piece.id});
-  } else {
-    mixtures_.push_back(piece);
+void Stock::for_each_order(const Piece& piece, auto change) {
+  const auto& [room, drawn, cash] = piece.balances;
+  change(by_size_, Ranked{room + std::max(drawn, cash), piece});
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    const Amount amount = piece.balances.values()[part];
+    if (amount > Amount{}) change(by_part_[part], Ranked{amount, piece});
   }
+}
+
+void Stock::add(const Piece& piece) {
+  total_ += Sums::of(piece.balances);
+  for_each_order(piece, [](Order& order, const Ranked& ranked) {
+    PLEDGER_CHECK(order.insert(ranked).second);
+  });
 }
 
 void Stock::remove(const Piece& piece) {
-  if (const auto side = side_of(piece.balances)) {
-    sealed_[*side].take({most_on(*side, piece.balances), piece.id});
-  } else {
-    PLEDGER_CHECK(std::erase(mixtures_, piece) == 1);
+  total_ -= Sums::of(piece.balances);
+  for_each_order(
+      piece, [](Order& order, const Ranked& ranked) { PLEDGER_CHECK(order.erase(ranked) == 1); });
+}
+
+std::optional<Piece> Stock::largest(size_t part, std::span<const Piece> taken) const {
+  return first_not_taken(by_part_[part].rbegin(), by_part_[part].rend(), taken);
+}
+
+std::optional<Piece> Stock::smallest_with(size_t part, Sums::Cents least,
+                                          std::span<const Piece> taken) const {
+  if (least > notes::kMaxAmount.cents) return std::nullopt;
+  const Order& order = by_part_[part];
+  return first_not_taken(order.lower_bound({.rank = {int64_t(least)}}), order.end(), taken);
+}
+
+std::vector<Piece> Stock::beyond(std::optional<size_t> part, size_t kept, size_t most,
+                                 std::span<const Piece> taken) const {
+  const Order& order = part ? by_part_[*part] : by_size_;
+  std::vector<Piece> pieces;
+  size_t seen = 0;
+  for (auto next = order.rbegin(); next != order.rend() && pieces.size() < most; ++next) {
+    if (!is_among(next->piece, taken) && ++seen > kept) pieces.push_back(next->piece);
   }
+  return pieces;
 }
 
-void Stock::expect(const Job& job) {
-  for_each_output_piece(job, [&](Side side, const Shelf::Item& item) { coming_[side].put(item); });
-}
-
-void Stock::stop_expecting(const Job& job) {
-  for_each_output_piece(job, [&](Side side, const Shelf::Item& item) { coming_[side].take(item); });
-}
-
-Claims Stock::gather(const Balances& need) {
-  Balances within_reach;
-  for (const Side side : kSides) within_reach += balances_on(side, value(side));
-  Claims claims;
-  if (!covers(within_reach, need)) return claims;
-  for (Balances have; !covers(have, need); have += claims.back().piece().balances) {
-    const Claim claim = largest_helper(have, need).value();
-    shelf(claim.side, claim.sealed).take(claim.item);
-    claims.push_back(claim);
+std::optional<size_t> Stock::most_scattered(size_t count) const {
+  std::optional<size_t> worst;
+  double least_share = 0.5;
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    if (total_[part] == 0) continue;
+    Sums largest;
+    for (const Piece& piece : beyond(part, 0, count, {})) largest += Sums::of(piece.balances);
+    const double share = double(largest[part]) / double(total_[part]);
+    if (share < least_share) std::tie(worst, least_share) = std::pair(part, share);
   }
-  return claims;
+  return worst;
 }
 
-std::optional<Claim> Stock::largest_helper(const Balances& have, const Balances& need) {
-  std::optional<Claim> best;
-  for (const bool sealed : {true, false}) {
-    for (const Side side : kSides) {
-      const Shelf& from = shelf(side, sealed);
-      if (from.empty() || !helps(side, have, need)) continue;
-      if (!best || from.largest().value > best->item.value) best = {side, sealed, from.largest()};
-    }
-  }
-  return best;
-}
-
-std::optional<Claim> Stock::take_worth(Side side, Amount value) {
-  for (const bool sealed : {true, false}) {
-    Shelf& from = shelf(side, sealed);
-    const auto item = from.largest_up_to(value);
-    if (item && item->value == value) return Claim{side, sealed, from.take(*item)};
-  }
-  return std::nullopt;
-}
-
-void Stock::put_back(const Claims& claims) {
-  for (const Claim& claim : claims) shelf(claim.side, claim.sealed).put(claim.item);
-}
-
-void Stock::release_holds() {
-  put_back(held_);
-  held_ = {};
-}
-
-std::vector<Piece> Stock::take_mixtures(size_t most) {
-  const auto first = mixtures_.end() - std::min(most, mixtures_.size());
-  std::vector<Piece> taken(first, mixtures_.end());
-  mixtures_.erase(first, mixtures_.end());
-  return taken;
-}
-
-}  // namespace pledger::wallet::plan
+}  // namespace pledger::pool::plan

@@ -1,60 +1,49 @@
-// The pieces that no job is spending: those in sealed notes, and those that running jobs will make.
+// The member's notes that no job is spending, in order of size.
 #pragma once
 
-#include "contracts/pool/wallet/plan/shelf.h"
+#include <absl/container/btree_set.h>
 
-namespace pledger::wallet::plan {
+#include <span>
 
-inline constexpr int64_t kDustShare = 100;  // Dust is under a hundredth of its side.
+#include "contracts/pool/wallet/plan/job.h"
+#include "contracts/pool/wallet/plan/sums.h"
 
-// A piece that is off its shelf for the moment.
-struct Claim {
-  Side side{};
-  bool sealed = true;
-  Shelf::Item item;
+namespace pledger::pool::plan {
 
-  Piece piece() const { return {item.id, balances_on(side, item.value)}; }
-};
-using Claims = std::vector<Claim>;
-
+// A note holds room, debt and cash together. So there is one order for each of those parts, and
+// one by room plus the larger of debt and cash.
 class Stock {
  public:
   void add(const Piece& piece);
-  // The piece must be there, and not held.
-  void remove(const Piece& piece);
-  // The same for the pieces of a job's outputs.
-  void expect(const Job& job);
-  void stop_expecting(const Job& job);
+  void remove(const Piece& piece);  // It must be here.
+  size_t size() const { return by_size_.size(); }
 
-  Shelf& sealed(Side side) { return sealed_[side]; }
-  Shelf& coming(Side side) { return coming_[side]; }
-  // Sealed and coming together, apart from those that are held.
-  Amount value(Side side) const { return sealed_[side].total() + coming_[side].total(); }
-  size_t count(Side side) const { return sealed_[side].size() + coming_[side].size(); }
-
-  // Takes the largest pieces that help, sealed or coming and of any side, until they cover `need`.
-  // Takes nothing if all of them would not.
-  Claims gather(const Balances& need);
-  // A piece of exactly this value, sealed by choice.
-  std::optional<Claim> take_worth(Side side, Amount value);
-  void put_back(const Claims& claims);
-
-  // Keeps pieces for a request that must wait, so that later ones cannot starve it.
-  void hold(const Claim& claim) { held_.push_back(claim); }
-  void release_holds();
-
-  // Pieces on several sides, which only other software makes. They must be cut before use.
-  bool has_mixtures() const { return !mixtures_.empty(); }
-  std::vector<Piece> take_mixtures(size_t most);
+  // Neither returns one of `taken`, nor a note with nothing in this part.
+  std::optional<Piece> largest(size_t part, std::span<const Piece> taken) const;
+  std::optional<Piece> smallest_with(size_t part, Sums::Cents least,
+                                     std::span<const Piece> taken) const;
+  // Up to `most` notes, the largest first, from beyond the `kept` largest that are not `taken`.
+  // They are ranked by one part, or else by size.
+  std::vector<Piece> beyond(std::optional<size_t> part, size_t kept, size_t most,
+                            std::span<const Piece> taken) const;
+  // The part of which the `count` largest notes hold the smallest share, if that is under half.
+  std::optional<size_t> most_scattered(size_t count) const;
 
  private:
-  Shelf& shelf(Side side, bool sealed) { return sealed ? sealed_[side] : coming_[side]; }
-  std::optional<Claim> largest_helper(const Balances& have, const Balances& need);
+  struct Ranked {
+    Amount rank;
+    Piece piece;
+    bool operator<(const Ranked& other) const {
+      return std::tie(rank, piece.id) < std::tie(other.rank, other.piece.id);
+    }
+  };
+  using Order = absl::btree_set<Ranked>;
 
-  BySide<Shelf> sealed_;
-  BySide<Shelf> coming_;
-  Claims held_;
-  std::vector<Piece> mixtures_;
+  void for_each_order(const Piece& piece, auto change);
+
+  std::array<Order, Sums::kParts> by_part_;
+  Order by_size_;
+  Sums total_;
 };
 
-}  // namespace pledger::wallet::plan
+}  // namespace pledger::pool::plan

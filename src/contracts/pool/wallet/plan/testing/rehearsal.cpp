@@ -2,154 +2,211 @@
 
 #include "base/check.h"
 
-namespace pledger::wallet::plan {
+namespace pledger::pool::plan {
 
-void Rehearsal::open(const pool::Output& note) {
-  const ledger::Position position = next_position_++;
-  for (uint16_t index = 0; index < note.count; ++index) {
-    const Piece piece{{position, 0, index}, pool::balances_of(note, index)};
-    PLEDGER_CHECK(piece.balances != Balances{});
-    unspent_.emplace(piece.id, piece.balances);
-    planner_.add(piece);
-  }
-  balances_ += note.balances;
+Rehearsal::Rehearsal(testing::VirtualLoop& loop, const Settings& settings)
+    : loop_(loop), settings_(settings), random_(settings.seed), planner_(settings.most_requests) {
+  tidy_later();
 }
 
-void Rehearsal::receive(const pool::Output& note) {
+void Rehearsal::add_note(const Balances& note) {
+  const Piece piece{{next_position_++}, note};
+  sealed_.emplace(piece.id, note);
+  balances_ += note;
+  planner_.add(piece);
+}
+
+void Rehearsal::open(const Balances& note) {
+  history_.back() += note;
+  add_note(note);
+}
+
+void Rehearsal::receive(const Balances& note) {
+  history_.push_back(history_.back() + note);
   at_next_seal([this, note] {
-    open(note);
-    ++received_;
-    plan_soon();
+    add_note(note);
+    wake();
   });
 }
 
-void Rehearsal::enter(Want want, Done done) {
+Ticket Rehearsal::enter(Want want, Done done) {
   want.ticket = next_ticket_++;
-  pending_.emplace(want.ticket, Pending{want, std::move(done)});
-  admit(want);
-  plan_soon();
+  planner_.enter(want);
+  pending_.emplace(want.ticket, Pending{want, std::move(done), history_.size() - 1});
+  wake();
+  return want.ticket;
 }
 
-void Rehearsal::admit(const Want& want) {
-  covered_.erase(want.ticket);
-  pending_.at(want.ticket).received = received_;
-  if (!covers(planner_.projected(), want.needs())) return planner_.refuse(want);
-  covered_.insert(want.ticket);
-  planner_.admit(want);
+void Rehearsal::decide(Ticket ticket, std::optional<Outcome> ruling) {
+  Want& want = pending_.at(ticket).want;
+  want.is_held = false;
+  want.ruling = ruling;
+  planner_.enter(want);
+  wake();
 }
 
-void Rehearsal::plan_soon(Duration delay) {
-  if (std::exchange(will_plan_, true)) return;
-  loop_.after(delay, [this] {
-    will_plan_ = false;
-    for (const Job& refusal : std::exchange(waiting_refusals_, {})) send(refusal);
-    const Duration gathering = planner_.time_to_gather(loop_.now());
-    if (gathering > Duration{}) return plan_soon(gathering);
-    run(planner_.plan(loop_.now()));
-    tidy_later();
+void Rehearsal::restart() {
+  ++life_;
+  planner_ = Planner(settings_.most_requests);
+  for (const auto& [id, note] : sealed_) planner_.add({id, note});
+  for (const auto& [ticket, pending] : pending_) planner_.enter(pending.want);
+  in_review_.clear();
+  proving_ = 0;
+  wake();
+}
+
+Task Rehearsal::in_this_life(Task task) {
+  return [this, life = life_, task = std::move(task)]() mutable {
+    if (life == life_) task();
+  };
+}
+
+void Rehearsal::wake() {
+  if (std::exchange(will_dispatch_, true)) return;
+  loop_.post([this] {
+    will_dispatch_ = false;
+    dispatch();
   });
+}
+
+void Rehearsal::dispatch() {
+  for (const Job& job : std::exchange(in_review_, {})) review(job);
+  if (proving_ >= settings_.cores) return;
+  if (loop_.now() < next_start_) {
+    if (std::exchange(has_alarm_, true)) return;
+    return loop_.after(next_start_ - loop_.now(), [this] {
+      has_alarm_ = false;
+      dispatch();
+    });
+  }
+  std::optional<Job> job = planner_.next();
+  if (!job && std::exchange(may_tidy_, false)) job = planner_.tidy(random_());
+  for (const auto& [ticket, outcome] : planner_.take_rulings()) {
+    pending_.at(ticket).want.ruling = outcome;
+  }
+  if (job) start(std::move(*job));
 }
 
 void Rehearsal::tidy_later() {
-  const auto delay = planner_.time_to_tidy(timing_.members);
-  if (!delay || std::exchange(will_tidy_, true)) return;
-  loop_.after(*delay / 2 + Duration(random_() % delay->count()), [this] {
-    will_tidy_ = false;
-    run(planner_.plan(loop_.now()));
-    run(planner_.tidy(loop_.now()));
+  loop_.after(Duration(random_() % (2 * kTidyPause.count())), [this] {
+    may_tidy_ = true;
+    wake();
     tidy_later();
   });
 }
 
-void Rehearsal::run(std::vector<Job> jobs) {
-  for (Job& job : jobs) {
-    check(job);
-    on_start(job);
-    ++counts_.proofs;
-    counts_.housekeeping_proofs += job.tickets.empty() ? 1 : 0;
-    counts_.most_proofs_at_once = std::max(counts_.most_proofs_at_once, ++proving_);
-    PLEDGER_CHECK(proving_ <= policy_.slots + policy_.spare_slots);
-    loop_.after(timing_.proof, [this, job = std::move(job)] {
-      --proving_;
-      if (planner_.on_proved(job.can_wait)) plan_soon();
-      send(job);
-    });
-  }
+void Rehearsal::start(Job job) {
+  on_start(job);
+  ++counts_.proofs;
+  counts_.housekeeping_proofs += job.items.empty() ? 1 : 0;
+  ++proving_;
+  next_start_ = loop_.now() + settings_.proof / int64_t(settings_.cores);
+  Task confirm = in_this_life([this, mark = planner_.mark()] {
+    planner_.on_confirmed(mark);
+    wake();
+  });
+  loop_.after(Duration(random_() % (2 * settings_.confirm.count())),
+              [this, confirm = std::move(confirm)]() mutable { at_next_seal(std::move(confirm)); });
+  loop_.after(settings_.proof, in_this_life([this, job = std::move(job)] {
+                --proving_;
+                review(job);
+                wake();
+              }));
+  wake();
 }
 
-void Rehearsal::check(const Job& job) {
-  PLEDGER_CHECK(job.tickets.size() <= policy_.max_requests());
-  PLEDGER_CHECK(job.inputs.size() + job.tickets.size() <= kPositions);
-  Balances left;
-  for (const Piece& input : job.inputs) {
-    PLEDGER_CHECK(unspent_.at(input.id) == input.balances && busy_.insert(input.id).second);
-    left += input.balances;
+void Rehearsal::review(const Job& job) {
+  const Planner::Review review = planner_.review(job.id);
+  if (review == Planner::Review::wait) in_review_.push_back(job);
+  if (review != Planner::Review::send) return;
+  loop_.after(settings_.commit, [this, job, life = life_] { judge(job, life); });
+}
+
+void Rehearsal::judge(const Job& job, uint32_t life) {
+  const auto is_spent = [&](const Piece& input) {
+    return spent_.contains(input.id) || !sealed_.contains(input.id);
+  };
+  const auto is_decided = [&](const Job::Item& item) {
+    return !pending_.contains(item.ticket) || !pending_.at(item.ticket).done;
+  };
+  const bool has_lost =
+      std::ranges::any_of(job.inputs, is_spent) || std::ranges::any_of(job.items, is_decided);
+  // Only a job from before a restart can have a rival.
+  PLEDGER_CHECK(!has_lost || life_ > 0);
+  if (has_lost || fails()) {
+    if (life != life_) return;
+    return at_next_seal(in_this_life([this, id = job.id] {
+      planner_.fail(id);
+      wake();
+    }));
   }
-  std::set<std::optional<notes::MemberId>> counterparties;
-  for (const Ticket ticket : job.tickets) {
-    Pending& pending = pending_.at(ticket);
-    PLEDGER_CHECK(!std::exchange(pending.has_job, true));
-    if (pending.want.to) counterparties.insert(pending.want.to);
-    if (!job.refuses) left += pending.want.change();
-    PLEDGER_CHECK(covers(left, {}));
+  ++counts_.transactions;
+  history_.push_back(history_.back() + check(job));
+  for (const Piece& input : job.inputs) spent_.insert(input.id);
+  for (const auto& [ticket, outcome] : job.items) {
+    std::exchange(pending_.at(ticket).done, nullptr)(outcome);
+  }
+  at_next_seal([this, job, life] { seal(job, life); });
+}
+
+// Returns what the job adds to the member's balances.
+Balances Rehearsal::check(const Job& job) const {
+  PLEDGER_CHECK(job.items.size() <= settings_.most_requests);
+  PLEDGER_CHECK(job.inputs.size() + job.items.size() <= ledger::kNullifiersPerTx);
+  Balances held;
+  for (const Piece& input : job.inputs) {
+    PLEDGER_CHECK(sealed_.at(input.id) == input.balances);
+    PLEDGER_CHECK(std::ranges::count(job.inputs, input) == 1);
+    held += input.balances;
+  }
+  Balances change;
+  std::set<MemberId> counterparties;
+  bool sends = false;
+  for (const auto& [ticket, outcome] : job.items) {
+    const auto& [want, done, entered_at] = pending_.at(ticket);
+    const Request& request = want.request;
+    const auto lacks = [&](const Balances& balances) {
+      return shortfall(balances, request.operation, request.amount).has_value();
+    };
+    PLEDGER_CHECK(!want.is_held);
+    if (request.to) counterparties.insert(*request.to);
+    if (outcome == Outcome::committed) {
+      PLEDGER_CHECK(!lacks(held + change));
+      change += change_for_sender(request.operation, request.amount);
+      sends |= request.to.has_value();
+    } else if (outcome <= Outcome::no_cash) {
+      PLEDGER_CHECK(std::ranges::any_of(std::span(history_).subspan(entered_at), lacks));
+    }
   }
   PLEDGER_CHECK(counterparties.size() <= 1);
-  PLEDGER_CHECK(job.outputs.size() + counterparties.size() <= ledger::kNotesPerTx);
-  for (const pool::Output& output : job.outputs) {
-    PLEDGER_CHECK(output.count >= 1 && output.count <= policy_.max_pieces_in_note);
-    left -= output.balances;
+  PLEDGER_CHECK(job.outputs.size() + (sends ? 1 : 0) <= ledger::kNotesPerTx);
+  for (const Output& output : job.outputs) {
+    PLEDGER_CHECK(!Sums::of(output.balances).is_short());
+    held -= output.balances;
   }
-  PLEDGER_CHECK(left == Balances{});
+  PLEDGER_CHECK(held + change == Balances{});
+  return change;
 }
 
-// A refusal waits until the sealed balances lack its amounts, or all earlier requests are sealed.
-// It is given up if another member has sent enough meanwhile.
-void Rehearsal::send(const Job& job) {
-  const auto is_void = [&](Ticket ticket) {
-    const Pending& pending = pending_.at(ticket);
-    return pending.received < received_ && covers(planner_.projected(), pending.want.needs());
-  };
-  if (job.refuses && std::ranges::any_of(job.tickets, is_void)) return give_up(job);
-  const auto is_undecided = [&](Ticket ticket) {
-    return covers(balances_, pending_.at(ticket).want.needs()) && !covered_.empty() &&
-           *covered_.begin() < ticket;
-  };
-  if (job.refuses && std::ranges::any_of(job.tickets, is_undecided)) {
-    return waiting_refusals_.push_back(job);
+void Rehearsal::seal(const Job& job, uint32_t life) {
+  if (life == life_) planner_.finish(job.id);
+  for (const Piece& input : job.inputs) {
+    planner_.remove(input);
+    balances_ -= input.balances;
+    sealed_.erase(input.id);
+    spent_.erase(input.id);
   }
-  loop_.after(timing_.commit, [this, job] { judge(job); });
-}
-
-void Rehearsal::give_up(const Job& job) {
-  planner_.abandon(job);
-  for (const Piece& input : job.inputs) busy_.erase(input.id);
-  for (const Ticket ticket : job.tickets) pending_.at(ticket).has_job = false;
-  planner_.withdraw_waiting();
-  for (const auto& [ticket, pending] : pending_) {
-    if (!pending.has_job) admit(pending.want);
+  for (const Job::Item& item : job.items) {
+    planner_.settle(item.ticket);
+    pending_.erase(item.ticket);
   }
-  plan_soon();
-}
-
-void Rehearsal::judge(const Job& job) {
-  if (fails()) return give_up(job);
-  for (const Ticket ticket : job.tickets) pending_.extract(ticket).mapped().done(!job.refuses);
-  at_next_seal([this, job] {
-    planner_.finish(job);
-    for (const Ticket ticket : job.tickets) covered_.erase(ticket);
-    for (const Piece& input : job.inputs) {
-      balances_ -= input.balances;
-      unspent_.erase(input.id);
-      busy_.erase(input.id);
-    }
-    for (const pool::Output& output : job.outputs) open(output);
-    plan_soon();
-  });
+  for (const Output& output : job.outputs) add_note(output.balances);
+  wake();
 }
 
 void Rehearsal::at_next_seal(Task task) {
-  const Duration since_seal = loop_.now().time_since_epoch() % timing_.seal_interval;
-  loop_.after(timing_.seal_interval - since_seal + timing_.feed, std::move(task));
+  const Duration since_seal = loop_.now().time_since_epoch() % settings_.seal_interval;
+  loop_.after(settings_.seal_interval - since_seal + settings_.feed, std::move(task));
 }
 
-}  // namespace pledger::wallet::plan
+}  // namespace pledger::pool::plan

@@ -1,92 +1,104 @@
-// For tests and benchmarks: one member's planner, with a model of the prover and the ledger.
+// For tests and benchmarks: one member's planner, with a model of the wallet around it, its
+// provers and the ledger.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
-#include <functional>
-#include <map>
 #include <random>
 #include <set>
 
 #include "contracts/pool/wallet/plan/planner.h"
 #include "testing/virtual_loop.h"
 
-namespace pledger::wallet::plan {
+namespace pledger::pool::plan {
 
-// It stops the process on a job that the pool's relation, or the ledger, would not accept.
+// It stops the process on a job that the pool's relation or the ledger would not accept, and on a
+// refusal that was not true at any place in the ledger's order.
 class Rehearsal {
  public:
-  struct Timing {
+  struct Settings {
+    size_t cores = 8;
+    size_t most_requests = kMaxRequestsPerTx;
     Duration proof = std::chrono::seconds(1);
     Duration commit = std::chrono::milliseconds(20);
     Duration seal_interval = std::chrono::milliseconds(255);
     Duration feed = std::chrono::milliseconds(20);
-    size_t members = 1;  // Of the consortium, who share the ledger for their merges.
+    // The mean time to a confirmed position. Wallets leave half a second between such calls.
+    Duration confirm = std::chrono::milliseconds(270);
     uint32_t seed = 1;
   };
   struct Counts {
     size_t proofs = 0;
     size_t housekeeping_proofs = 0;
-    size_t most_proofs_at_once = 0;
+    size_t transactions = 0;
   };
-  using Done = Callback<bool>;  // Whether the request committed.
+  using Done = Callback<Outcome>;
 
-  Rehearsal(testing::VirtualLoop& loop, const Policy& policy, const Timing& timing)
-      : loop_(loop), timing_(timing), policy_(policy), planner_(policy), random_(timing.seed) {}
+  Rehearsal(testing::VirtualLoop& loop, const Settings& settings);
 
   // A note that is already sealed, and one that has just committed.
-  void open(const pool::Output& note);
-  void receive(const pool::Output& note);
-  // As a wallet does once it is open, so that it tidies before any request comes.
-  void start() { plan_soon(); }
+  void open(const Balances& note);
+  void receive(const Balances& note);
   // The ticket is chosen here.
-  void enter(Want want, Done done);
+  Ticket enter(Want want, Done done);
+  // Lets a held request go ahead, or gives it a ruling.
+  void decide(Ticket ticket, std::optional<Outcome> ruling);
+  // The wallet forgets its jobs. Those that it has sent still commit.
+  void restart();
 
-  // Of sealed pieces.
+  // Of sealed notes.
   const Balances& balances() const { return balances_; }
-  size_t pieces() const { return unspent_.size(); }
+  size_t notes() const { return sealed_.size(); }
   const Counts& counts() const { return counts_; }
 
-  // Asked once for each job: whether the ledger turns it down.
+  // Asked once for each job that is sent: whether the ledger turns it down.
   std::function<bool()> fails = [] { return false; };
   std::function<void(const Job&)> on_start = [](const Job&) {};
 
  private:
   struct Pending {
     Want want;
-    Done done;
-    bool has_job = false;
-    size_t received = 0;  // Notes from others, when it was last judged.
+    Done done;              // Empty once the ledger has decided.
+    size_t entered_at = 0;  // In `history_`.
   };
 
-  void admit(const Want& want);
-  void plan_soon(Duration delay = {});
+  void wake();
+  void dispatch();
+  void start(Job job);
+  void review(const Job& job);
+  void judge(const Job& job, uint32_t life);
+  Balances check(const Job& job) const;
+  void seal(const Job& job, uint32_t life);
+  void add_note(const Balances& note);
   void tidy_later();
-  void run(std::vector<Job> jobs);
-  void check(const Job& job);
-  void send(const Job& job);
-  void give_up(const Job& job);
-  void judge(const Job& job);
   void at_next_seal(Task task);
+  Task in_this_life(Task task);
 
   testing::VirtualLoop& loop_;
-  Timing timing_;
-  Policy policy_;
-  Planner planner_;
+  Settings settings_;
   std::mt19937 random_;
-  std::map<Ticket, Pending> pending_;
-  std::set<Ticket> covered_;  // Until their seal.
-  std::vector<Job> waiting_refusals_;
-  absl::btree_map<notes::PieceId, Balances> unspent_;
-  Balances balances_;
-  std::set<notes::PieceId> busy_;
   Counts counts_;
-  size_t received_ = 0;
-  size_t proving_ = 0;
+
+  // The ledger, as of its newest commit.
+  std::vector<Balances> history_{{}};
+  std::set<notes::PieceId> spent_;  // And not sealed yet.
+
+  // What the wallet has on disk.
+  std::map<Ticket, Pending> pending_;
+  absl::btree_map<notes::PieceId, Balances> sealed_;
+  Balances balances_;
   Ticket next_ticket_ = 1;
   ledger::Position next_position_ = 0;
-  bool will_plan_ = false;
-  bool will_tidy_ = false;
+
+  // What it has in memory.
+  uint32_t life_ = 0;
+  Planner planner_;
+  std::vector<Job> in_review_;
+  size_t proving_ = 0;
+  Instant next_start_{};
+  bool will_dispatch_ = false;
+  bool has_alarm_ = false;
+  bool may_tidy_ = false;
 };
 
-}  // namespace pledger::wallet::plan
+}  // namespace pledger::pool::plan

@@ -1,0 +1,47 @@
+// Which of the waiting requests go into the next transaction.
+#pragma once
+
+#include "contracts/pool/wallet/plan/backlog.h"
+
+namespace pledger::pool::plan {
+
+using Entries = std::vector<const Entry*>;
+
+// Requests that go ahead together, in the order in which they will run.
+//
+// One may overtake others only if the balance covers it and all of them, without counting what
+// they yield. So the first in line is always covered, and nothing waits for ever. A file's row must
+// also not count on what transactions in flight will yield, since a restart may lose those, and
+// its earlier rows would then be judged against less than they had.
+class Basket {
+ public:
+  Basket(const Backlog& backlog, const Sums& sealed)
+      : expected_(sealed + backlog.in_flight().change),
+        least_(sealed - backlog.in_flight().losses) {}
+
+  bool has(const Entry& entry) const;
+  bool allows(const Entry& entry) const;
+  void add(const Entry& entry);
+
+  const Entries& entries() const { return entries_; }
+  const Sums& change() const { return change_; }
+
+ private:
+  Sums expected_;  // The balance once the transactions in flight commit.
+  Sums least_;     // The balance if they only take, and the same for `entries_`.
+  Sums change_;
+  Entries entries_;
+};
+
+// What limits the requests of one transaction.
+struct Capacity {
+  size_t most_requests = kMaxRequestsPerTx;
+};
+
+// As many ready requests as fit, in order of entry. Clerks with the fewest waiting go first, and a
+// file counts as a clerk of its own.
+Entries fill(const Backlog& backlog, Basket basket, const Capacity& capacity);
+// As many refusals as fit, of those that are not ready.
+Entries fill_with_doubtful_refusals(const Backlog& backlog, const Capacity& capacity);
+
+}  // namespace pledger::pool::plan
