@@ -62,8 +62,12 @@ std::string describe(const pool::Balances& note) {
 class Play {
  public:
   Play(const Workload& workload, const Options& options) : workload_(workload), results_(workload) {
+    std::vector<notes::Role> roles;
+    for (const auto& member : workload.opening.members) roles.push_back(member.role);
+    const auto registry = pool::plan::registry_of(roles);
     for (const pool::Balances& opening : opening_balances(workload)) {
       Rehearsal::Settings settings = options.settings;
+      settings.registry = registry;
       settings.seed = parties_.size() + 1;
       if (workload.is_bank(parties_.size())) {
         settings.cores = options.bank_cores != 0 ? options.bank_cores : 4 * settings.cores;

@@ -74,7 +74,7 @@ void Engine::on_settled(const wallet::Record& record) {
 }
 
 std::optional<wallet::Draft> Engine::next(const wallet::SealView& head) {
-  std::optional<Job> job = planner().next();
+  std::optional<Job> job = planner().next(head.registry());
   if (!job && std::exchange(is_time_to_tidy_, false) && !host_->is_ledger_busy()) {
     job = planner_.tidy(crypto::random<uint64_t>());
   }

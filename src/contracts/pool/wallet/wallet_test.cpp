@@ -143,7 +143,7 @@ TEST(Wallet, OfClerksRacingForTheLimitExactlyWhatFitsCommits) {
   EXPECT_EQ(press.on_ledger().room, Amount{});
 }
 
-TEST(Wallet, AHundredClerksOnOneNoteAllCommit) {
+TEST(Wallet, AHundredClerksOnOneNoteAllCommitInTwoRounds) {
   TestWorld world;
   TestParty press(world, kPress);
   std::vector<SharedTold> all;
@@ -154,6 +154,7 @@ TEST(Wallet, AHundredClerksOnOneNoteAllCommit) {
   press.settle();
   for (const SharedTold& told : all) {
     EXPECT_EQ(told->outcome(), Outcome::committed);
+    EXPECT_LT(told->wait, 2500ms);
   }
   EXPECT_EQ(press.balances(), press.on_ledger());
 }
@@ -162,8 +163,8 @@ TEST(Wallet, AFileIsCoveredInOrderAndGivesWayToAColleague) {
   TestWorld world(consortium::sample_consortium(64), 2);
   TestParty mill(world, kMill);
   std::vector<Order> rows;
-  while (rows.size() < 100) rows.push_back(draw(std::to_string(rows.size()), 500));
-  rows.push_back(draw("7", 500));
+  while (rows.size() < 1000) rows.push_back(draw(std::to_string(rows.size()), 50));
+  rows.push_back(draw("7", 50));
   rows.push_back(draw("8", 1));
   rows.push_back(draw("TOO MUCH", 10'000'000));
   rows.push_back(repay("NEEDS THE DRAWS", 80'000));
@@ -174,14 +175,14 @@ TEST(Wallet, AFileIsCoveredInOrderAndGivesWayToAColleague) {
       [&](size_t row, const Answer& answer) { answers.emplace(row, answer); }));
   world.loop.run_for(2300ms);
   EXPECT_LT(mill.ask(draw("URGENT", 300)).wait, 1550ms) << "two cores start a proof every 0.5 s";
-  EXPECT_LT(answers.size(), 50U);
+  EXPECT_LT(answers.size(), 500U);
 
   mill.settle();
   ASSERT_EQ(answers.size(), rows.size());
-  EXPECT_EQ(novelties.at(100), Novelty::repeat);
-  EXPECT_TRUE(answers[101].is_conflict());
-  EXPECT_EQ(outcome_of(answers[102].state), Outcome::no_room);
-  EXPECT_TRUE(answers[103].is_committed());
+  EXPECT_EQ(novelties.at(1000), Novelty::repeat);
+  EXPECT_TRUE(answers[1001].is_conflict());
+  EXPECT_EQ(outcome_of(answers[1002].state), Outcome::no_room);
+  EXPECT_TRUE(answers[1003].is_committed());
   EXPECT_EQ(mill.on_ledger().drawn, Amount{300});
   EXPECT_LE(mill->counters().most_proofs_at_once, 3U);
 }

@@ -12,21 +12,16 @@ Ticket ticket_of(const Entry* entry) { return entry->want.ticket; }
 
 class Space {
  public:
-  explicit Space(const Capacity& capacity) : left_(capacity.most_requests) {}
+  explicit Space(const Capacity& capacity)
+      : batch_(capacity.registry), most_(capacity.most_requests) {}
 
-  bool is_full() const { return left_ == 0; }
-  bool fits(const Entry& entry) const {
-    const auto& to = entry.want.request.to;
-    return !is_full() && (!to || !to_ || to == to_);
-  }
-  void add(const Entry& entry) {
-    --left_;
-    if (entry.want.request.to) to_ = entry.want.request.to;
-  }
+  bool is_full() const { return batch_.size() == most_; }
+  // Returns whether it fitted.
+  bool add(const Entry& entry) { return batch_.add({entry.want.request, *entry.outcome}); }
 
  private:
-  size_t left_;
-  std::optional<MemberId> to_;
+  Batch batch_;
+  size_t most_;
 };
 
 }  // namespace
@@ -73,9 +68,8 @@ Entries fill(const Backlog& backlog, Basket basket, const Capacity& capacity) {
 
   Space space(capacity);
   const auto offer = [&](const Entry& entry) {
-    if (!space.fits(entry) || basket.has(entry) || !basket.allows(entry)) return;
-    space.add(entry);
-    basket.add(entry);
+    if (space.is_full() || basket.has(entry) || !basket.allows(entry)) return;
+    if (space.add(entry)) basket.add(entry);
   };
   for (const auto& [count, entry] : by_turn) offer(*entry);
   // Those that could not overtake may now follow the ones that they waited for.
@@ -89,9 +83,8 @@ Entries fill_with_doubtful_refusals(const Backlog& backlog, const Capacity& capa
   Entries entries;
   Space space(capacity);
   for (const auto& [ticket, entry] : backlog.entries()) {
-    if (!entry.is_waiting() || !entry.is_refused() || !space.fits(entry)) continue;
-    space.add(entry);
-    entries.push_back(&entry);
+    if (space.is_full()) break;
+    if (entry.is_waiting() && entry.is_refused() && space.add(entry)) entries.push_back(&entry);
   }
   return entries;
 }

@@ -35,6 +35,7 @@ class Basket {
 
 // What limits the requests of one transaction.
 struct Capacity {
+  const notes::Registry& registry;
   size_t most_requests = kMaxRequestsPerTx;
 };
 

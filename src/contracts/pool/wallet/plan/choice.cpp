@@ -37,12 +37,16 @@ Trial try_out(const Entries& batch, Basket basket, const Sums& held) {
   for (const Entry* entry : batch) {
     if (entry->commits()) lack = lack.max((left += entry->change).losses());
   }
+  // That order may be one that overtakes too much, so each that could go next counts too.
+  for (const Entry* entry : rest) {
+    if (basket.allows(*entry)) lack = lack.max((held + basket.change() + entry->change).losses());
+  }
   return {std::move(basket), lack};
 }
 
-// Adds notes to `inputs` until they cover the batch, there are `most`, or `pick` finds none. The
+// Adds notes to `inputs` until they cover the batch, there are six, or `pick` finds none. The
 // parts that are lacking take turns, so that one of them cannot use up the inputs.
-Trial cover(const Entries& batch, const Basket& basket, Pieces& inputs, size_t most, auto pick) {
+Trial cover(const Entries& batch, const Basket& basket, Pieces& inputs, auto pick) {
   std::array<size_t, Sums::kParts> turns{};
   while (true) {
     Trial trial = try_out(batch, basket, sum_of(inputs));
@@ -51,7 +55,7 @@ Trial cover(const Entries& batch, const Basket& basket, Pieces& inputs, size_t m
         parts, {}, [&](size_t part) { return std::pair(turns[part] > 0, -trial.lack[part]); });
     std::optional<Piece> piece;
     for (const size_t part : parts) {
-      if (piece || trial.lack[part] == 0 || inputs.size() >= most) continue;
+      if (piece || trial.lack[part] == 0 || inputs.size() == kInputs) continue;
       piece = pick(part, trial.lack[part]);
       ++turns[part];
     }
@@ -74,7 +78,7 @@ Choice choose(const Entries& batch, const Basket& basket, const Supply& supply, 
     if (piece) reserved.push_back(*piece);
     return piece;
   };
-  Trial trial = cover(batch, basket, inputs, supply.most_inputs, pick);
+  Trial trial = cover(batch, basket, inputs, pick);
   return {std::move(inputs), std::move(trial.carried)};
 }
 
@@ -93,7 +97,7 @@ std::optional<Pieces> reserve(const Entries& batch, const Basket& basket, const 
     return free;
   };
   Pieces inputs;
-  const Trial trial = cover(batch, basket, inputs, supply.most_inputs, pick);
+  const Trial trial = cover(batch, basket, inputs, pick);
   const bool will_do = trial.lack == Sums{} && inputs.size() > reserved.size();
   return will_do ? std::optional(std::move(reserved)) : std::nullopt;
 }
@@ -123,7 +127,7 @@ Pieces surplus_of(const Stock& free, size_t most, const Pieces& taken) {
 }
 
 void sweep(Pieces& inputs, const Supply& supply) {
-  const Pieces surplus = surplus_of(supply.free, supply.most_inputs - inputs.size(), inputs);
+  const Pieces surplus = surplus_of(supply.free, kInputs - inputs.size(), inputs);
   inputs.insert(inputs.end(), surplus.begin(), surplus.end());
 }
 
@@ -149,9 +153,8 @@ std::optional<Job> choose_notes(const Entries& batch, const Basket& basket, cons
     return job_of(std::move(fewer), 1);
   }
   // Merging a few notes as they arrive would only keep them all in flight.
-  const bool is_worth_merging =
-      choice.inputs.size() == supply.most_inputs ||
-      (choice.inputs.size() > 1 && supply.coming.size() < supply.most_inputs);
+  const bool is_worth_merging = choice.inputs.size() == kInputs ||
+                                (choice.inputs.size() > 1 && supply.coming.size() < kInputs);
   if (choice.carried.entries().empty() && !is_worth_merging) return std::nullopt;
   return job_of(std::move(choice), 1);
 }

@@ -14,7 +14,6 @@ inline constexpr size_t kNotesKept = 24;
 struct Supply {
   const Stock& free;
   std::vector<Balances> coming;  // The change of the jobs in flight.
-  size_t most_inputs = kInputs;
 };
 
 // A job for as many of `batch` as can go now, or one that merges notes for them. Nothing if they

@@ -77,36 +77,30 @@ bool Planner::is_certain(const Job& job) const {
   });
 }
 
-std::optional<Job> Planner::next() {
+std::optional<Job> Planner::next(const notes::Registry& registry) {
   while (!failed_.empty()) {
     const JobId id = failed_.front();
     failed_.pop_front();
     if (review(id) != Review::drop) return jobs_.at(id);
   }
   judge();
-  auto job = compose();
+  auto job = compose(registry);
   return job ? std::optional(start(std::move(*job))) : std::nullopt;
 }
 
-std::optional<Job> Planner::compose() const {
+std::optional<Job> Planner::compose(const notes::Registry& registry) const {
   const Basket basket(backlog_, sealed_);
   Supply supply{free_};
   for (const auto& [id, job] : jobs_) {
     for (const Output& output : job.outputs) supply.coming.push_back(output.balances);
   }
-  // Requests and inputs share a transaction's nullifiers, so fewer requests may do better.
-  for (size_t most = std::min(most_requests_, kInputs - 1); most > 0; --most) {
-    const Entries batch = fill(backlog_, basket, {most});
-    if (batch.empty()) break;
-    most = batch.size();
-    supply.most_inputs = ledger::kNullifiersPerTx - most;
-    auto job = choose_notes(batch, basket, supply);
-    if (job && (most == 1 || job->items.size() == most)) return job;
+  const Capacity capacity{registry, most_requests_};
+  if (const Entries batch = fill(backlog_, basket, capacity); !batch.empty()) {
+    if (auto job = choose_notes(batch, basket, supply)) return job;
   }
   // With a start to spare, refusals are proved early, to be sent as soon as they are certain.
   Job job;
-  for (const Entry* entry :
-       fill_with_doubtful_refusals(backlog_, {std::min(most_requests_, kInputs - 1)})) {
+  for (const Entry* entry : fill_with_doubtful_refusals(backlog_, capacity)) {
     job.items.push_back({entry->want.ticket, *entry->outcome});
   }
   return job.items.empty() ? std::nullopt : std::optional(std::move(job));

@@ -38,7 +38,7 @@ class Planner {
   void on_confirmed(Mark mark);
 
   // The job to prove now, if any.
-  std::optional<Job> next();
+  std::optional<Job> next(const notes::Registry& registry);
   // A job that only merges notes, if no request is waiting and there are too many. Unless they are
   // so scattered that large requests would be slow, most calls pass, as the random `dice` decide.
   std::optional<Job> tidy(uint64_t dice);
@@ -59,7 +59,7 @@ class Planner {
   void judge();
   bool is_void(const Job& job) const;
   bool is_certain(const Job& job) const;
-  std::optional<Job> compose() const;
+  std::optional<Job> compose(const notes::Registry& registry) const;
   Job start(Job job);
 
   size_t most_requests_;

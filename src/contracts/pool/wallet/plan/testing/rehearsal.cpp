@@ -4,6 +4,18 @@
 
 namespace pledger::pool::plan {
 
+notes::Registry::Ptr registry_of(const std::vector<notes::Role>& roles) {
+  std::vector<notes::Member> members;
+  for (const notes::Role role : roles) {
+    notes::Member& member = members.emplace_back();
+    member.id = members.size() - 1;
+    member.name = "member-" + std::to_string(member.id);
+    member.role = role;
+    member.keys = notes::public_keys(notes::viewing_key(notes::spending_key(notes::random_seed())));
+  }
+  return std::make_shared<const notes::Registry>(notes::Registry::of(std::move(members)).value());
+}
+
 Rehearsal::Rehearsal(testing::VirtualLoop& loop, const Settings& settings)
     : loop_(loop), settings_(settings), random_(settings.seed), planner_(settings.most_requests) {
   tidy_later();
@@ -79,7 +91,7 @@ void Rehearsal::dispatch() {
       dispatch();
     });
   }
-  std::optional<Job> job = planner_.next();
+  std::optional<Job> job = planner_.next(*settings_.registry);
   if (!job && std::exchange(may_tidy_, false)) job = planner_.tidy(random_());
   for (const auto& [ticket, outcome] : planner_.take_rulings()) {
     pending_.at(ticket).want.ruling = outcome;
@@ -152,7 +164,7 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
 // Returns what the job adds to the member's balances.
 Balances Rehearsal::check(const Job& job) const {
   PLEDGER_CHECK(job.items.size() <= settings_.most_requests);
-  PLEDGER_CHECK(job.inputs.size() + job.items.size() <= ledger::kNullifiersPerTx);
+  PLEDGER_CHECK(job.inputs.size() <= ledger::kNullifiersPerTx);
   Balances held;
   for (const Piece& input : job.inputs) {
     PLEDGER_CHECK(sealed_.at(input.id) == input.balances);
@@ -160,8 +172,7 @@ Balances Rehearsal::check(const Job& job) const {
     held += input.balances;
   }
   Balances change;
-  std::set<MemberId> counterparties;
-  bool sends = false;
+  Batch batch(*settings_.registry);
   for (const auto& [ticket, outcome] : job.items) {
     const auto& [want, done, entered_at] = pending_.at(ticket);
     const Request& request = want.request;
@@ -169,17 +180,15 @@ Balances Rehearsal::check(const Job& job) const {
       return shortfall(balances, request.operation, request.amount).has_value();
     };
     PLEDGER_CHECK(!want.is_held);
-    if (request.to) counterparties.insert(*request.to);
+    PLEDGER_CHECK(batch.add({request, outcome}));
     if (outcome == Outcome::committed) {
       PLEDGER_CHECK(!lacks(held + change));
       change += change_for_sender(request.operation, request.amount);
-      sends |= request.to.has_value();
     } else if (outcome <= Outcome::no_cash) {
       PLEDGER_CHECK(std::ranges::any_of(std::span(history_).subspan(entered_at), lacks));
     }
   }
-  PLEDGER_CHECK(counterparties.size() <= 1);
-  PLEDGER_CHECK(job.outputs.size() + (sends ? 1 : 0) <= ledger::kNotesPerTx);
+  PLEDGER_CHECK(job.outputs.size() + (batch.sends() ? 1 : 0) <= ledger::kNotesPerTx);
   for (const Output& output : job.outputs) {
     PLEDGER_CHECK(!Sums::of(output.balances).is_short());
     held -= output.balances;

@@ -12,11 +12,15 @@
 
 namespace pledger::pool::plan {
 
+// Members with these roles, and keys that nobody holds.
+notes::Registry::Ptr registry_of(const std::vector<notes::Role>& roles);
+
 // It stops the process on a job that the pool's relation or the ledger would not accept, and on a
 // refusal that was not true at any place in the ledger's order.
 class Rehearsal {
  public:
   struct Settings {
+    notes::Registry::Ptr registry = registry_of({notes::Role::bank, notes::Role::exporter});
     size_t cores = 8;
     size_t most_requests = kMaxRequestsPerTx;
     Duration proof = std::chrono::seconds(1);
