@@ -28,7 +28,7 @@ paths:
               properties:
                 try_again:
                   type: boolean
-                  description: After a refusal, asks afresh under the same `ref`, with any amount.
+                  description: After a refusal or a rejection, asks afresh under the same `ref`, with any amount.
       responses:
         "200":
           description: The request is final.
@@ -113,7 +113,14 @@ paths:
       summary: Reject requests, all or none. Without the role `approve`, only one's own.
       requestBody: {$ref: "#/components/requestBodies/Restated"}
       responses:
-        "200": *done
+        "200":
+          description: The ledger holds the rejections, so they are final.
+          content: &rejected
+            application/json:
+              schema: {required: [final], properties: {final: {type: boolean}}}
+        "202":
+          description: They are saved, and pending until the ledger has answered.
+          content: *rejected
         default: *error
   /v1/consents:
     get:
@@ -229,7 +236,7 @@ paths:
           description: Part of a reference, a clerk's name or a counterparty's name.
           schema: {type: string}
         - {name: operation, in: query, schema: {$ref: "#/components/schemas/Operation"}}
-        - {name: status, in: query, schema: {enum: [committed, refused]}}
+        - {name: status, in: query, schema: {enum: [committed, refused, rejected]}}
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/limit"
@@ -1148,6 +1155,9 @@ components:
         ref: {type: string, description: At most 64 bytes of UTF-8.}
         amount: {$ref: "#/components/schemas/Amount"}
         counterparty: {type: [string, "null"], description: "The member's name: grant, release, pay."}
+        details: &details
+          type: object
+          description: What else a request of another contract says. An approver restates it too.
     Row:
       allOf: [{$ref: "#/components/schemas/Content"}]
       required: [row, status, reason, receipt]
@@ -1196,6 +1206,7 @@ components:
         ref: *text-or-null
         amount: {$ref: "#/components/schemas/Amount"}
         counterparty: *text-or-null
+        details: *details
         status: {enum: [committed, refused, rejected]}
         entered_by: *text-or-null
         approved_by: *text-or-null

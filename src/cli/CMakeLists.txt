@@ -5,6 +5,8 @@ pledger_part(cli DEPS
   pledger_audit
   pledger_bench
   pledger_config
+  pledger_contract_verbs
+  pledger_contracts
   pledger_demo
   pledger_net
   pledger_service

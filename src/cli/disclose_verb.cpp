@@ -2,9 +2,10 @@
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
-#include "cli/document_files.h"
-#include "cli/wallet_calls.h"
+#include "cli/verbs.h"
 #include "disclosure/full_statement.h"
+#include "service/cli/document_files.h"
+#include "service/cli/wallet_calls.h"
 
 namespace pledger::cli {
 namespace {

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include "base/clocks.h"
-#include "cli/document_files.h"
 #include "cli/member_files.h"
 #include "cli/verbs.h"
 #include "consortium/ceremony.h"
@@ -10,6 +9,7 @@
 #include "consortium/times.h"
 #include "crypto/random.h"
 #include "proof/mock.h"
+#include "service/cli/document_files.h"
 #include "validator/server/keys.h"
 
 namespace pledger::cli {

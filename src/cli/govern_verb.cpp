@@ -1,9 +1,10 @@
 // `pledger govern`: the banks' decisions, each through the caller's own wallet.
 #include <fmt/format.h>
 
-#include "cli/document_files.h"
-#include "cli/wallet_calls.h"
+#include "cli/verbs.h"
 #include "consortium/documents.h"
+#include "service/cli/document_files.h"
+#include "service/cli/wallet_calls.h"
 
 namespace pledger::cli {
 namespace {

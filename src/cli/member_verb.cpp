@@ -1,10 +1,10 @@
 // `pledger member keys`: what a party makes before it founds or joins a consortium.
 #include <fmt/format.h>
 
-#include "cli/document_files.h"
 #include "cli/member_files.h"
 #include "cli/verbs.h"
 #include "consortium/documents.h"
+#include "service/cli/document_files.h"
 
 namespace pledger::cli {
 namespace {

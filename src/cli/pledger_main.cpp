@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "cli/verbs.h"
+#include "contracts/list.h"
 
 namespace pledger::cli {
 namespace {
@@ -30,7 +31,6 @@ void add_logging(CLI::App& app) {
 void add_verbs(CLI::App& app) {
   // Keep these in order of name, one a line.
   add_age_verb(app);
-  add_auction_verb(app);
   add_audit_verb(app);
   add_bench_verb(app);
   add_certificate_verb(app);
@@ -40,13 +40,12 @@ void add_verbs(CLI::App& app) {
   add_disclose_verb(app);
   add_genesis_verb(app);
   add_govern_verb(app);
-  add_import_verb(app);
   add_member_verb(app);
   add_relay_verb(app);
   add_status_verb(app);
-  add_total_verb(app);
   add_validator_verb(app);
   add_wallet_verb(app);
+  contracts::add_verbs(app);
 }
 
 }  // namespace

@@ -8,19 +8,12 @@
 //   }
 #pragma once
 
-#include <CLI/CLI.hpp>
-#include <functional>
-
-#include "base/result.h"
+#include "service/cli/on_run.h"
 
 namespace pledger::cli {
 
-// Runs `action` if `verb` is chosen. Its error goes to standard error, and the program exits 1.
-void on_run(CLI::App& verb, std::function<Result<>()> action);
-
 // Keep these in order of name, one a line.
 void add_age_verb(CLI::App& app);
-void add_auction_verb(CLI::App& app);
 void add_audit_verb(CLI::App& app);
 void add_bench_verb(CLI::App& app);
 void add_certificate_verb(CLI::App& app);
@@ -30,12 +23,15 @@ void add_demo_verb(CLI::App& app);
 void add_disclose_verb(CLI::App& app);
 void add_genesis_verb(CLI::App& app);
 void add_govern_verb(CLI::App& app);
-void add_import_verb(CLI::App& app);
 void add_member_verb(CLI::App& app);
 void add_relay_verb(CLI::App& app);
 void add_status_verb(CLI::App& app);
-void add_total_verb(CLI::App& app);
 void add_validator_verb(CLI::App& app);
 void add_wallet_verb(CLI::App& app);
+
+// The parts of `pledger wallet`.
+void add_approval_verbs(CLI::App& wallet);
+void add_clerk_verbs(CLI::App& wallet);
+void add_history_verb(CLI::App& wallet);
 
 }  // namespace pledger::cli

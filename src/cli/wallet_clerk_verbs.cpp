@@ -4,7 +4,8 @@
 #include <fmt/ranges.h>
 
 #include "base/files.h"
-#include "cli/wallet_calls.h"
+#include "cli/verbs.h"
+#include "service/cli/wallet_calls.h"
 
 namespace pledger::cli {
 namespace {

@@ -4,8 +4,9 @@
 #include "cli/member_files.h"
 #include "cli/options.h"
 #include "cli/stop_signal.h"
-#include "cli/wallet_calls.h"
+#include "contracts/list.h"
 #include "service/check.h"
+#include "service/cli/wallet_calls.h"
 #include "service/desk/approvals.h"
 #include "service/folder/folder.h"
 #include "service/folder/vault.h"
@@ -81,7 +82,9 @@ Result<> check(const fs::path& file) {
 
 Result<> run(const fs::path& file) {
   const StopSignal stop;
-  const auto server = config::load<Config>(file).and_then(service::Server::start);
+  const auto server = config::load<Config>(file).and_then([](const Config& config) {
+    return service::Server::start(config, contracts::make_plugins());
+  });
   PLEDGER_TRY(server);
   stop.wait();
   return {};
@@ -135,8 +138,8 @@ void add_wallet_verb(CLI::App& app) {
                  service::renew_certificate);
   on_call(*wallet.add_subcommand("backup", "Copy the running wallet's data, and print where to"),
           back_up);
-  add_request_verbs(wallet);
-  add_report_verbs(wallet);
+  add_approval_verbs(wallet);
+  add_history_verb(wallet);
   add_clerk_verbs(wallet);
 }
 

@@ -1,2 +1,2 @@
-pledger_part(consortium DEPS pledger_pool absl::time nlohmann_json::nlohmann_json
+pledger_part(consortium DEPS pledger_pool pledger_document
              TEST_DEPS pledger_consortium_testing)

@@ -1,7 +1,5 @@
 #include "consortium/json.h"
 
-#include <set>
-
 namespace pledger::consortium {
 namespace {
 
@@ -16,26 +14,6 @@ const Json& field_in(const Json& object, const std::string& key, bool (Json::*is
 }
 
 }  // namespace
-
-Json parse_untrusted(std::string_view text, const Json::parser_callback_t& keep) {
-  constexpr int kMaxDepth = 16;
-  std::vector<std::set<std::string>> names;  // Of each open object or list.
-  bool is_plain = true;
-  const auto watch = [&](int depth, Json::parse_event_t event, const Json& parsed) {
-    using enum Json::parse_event_t;
-    is_plain = is_plain && depth <= kMaxDepth;
-    if (is_plain && (event == object_start || event == array_start)) {
-      names.resize(depth);
-      names.emplace_back();
-    } else if (is_plain && event == key) {
-      is_plain = names[depth - 1].insert(parsed.get<std::string>()).second;
-    }
-    return false;  // Keeping values while watching would take time quadratic in a list's length.
-  };
-  std::ignore = Json::parse(text, watch, false);
-  Json value = is_plain ? Json::parse(text, keep, false) : Json();
-  return value.is_discarded() ? Json() : std::move(value);
-}
 
 void reject_field(const std::string& key, const std::string& problem) {
   throw std::invalid_argument("\"" + key + "\": " + problem);

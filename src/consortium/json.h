@@ -4,16 +4,14 @@
 #include <nlohmann/json.hpp>
 
 #include "base/codec.h"
+#include "document/reader.h"
 #include "notes/amount.h"
 
 namespace pledger::consortium {
 
 using Json = nlohmann::json;
 
-// Null unless `text` is JSON that is safe to use: no name twice in an object, since a proxy or a
-// log might read the other value, and not deep, since copying and printing recurse.
-// With `keep`, only the values that it accepts are kept.
-Json parse_untrusted(std::string_view text, const Json::parser_callback_t& keep = nullptr);
+using document::parse_untrusted;
 
 template <class T>
 std::string hex_of(const T& value) {

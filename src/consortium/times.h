@@ -1,14 +1,10 @@
 #pragma once
 
-#include <string>
-#include <string_view>
-
-#include "base/result.h"
+#include "document/times.h"
 
 namespace pledger::consortium {
 
-// RFC 3339, such as 2027-03-31T23:59:59.5Z. Reading takes any offset, from 1970 to 9999.
-std::string format_time(uint64_t unix_time_ms);
-Result<uint64_t> parse_time(const std::string& text);
+using document::format_time;
+using document::parse_time;
 
 }  // namespace pledger::consortium

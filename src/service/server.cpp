@@ -6,7 +6,6 @@
 #include "net/http_server.h"
 #include "net/worker_pool.h"
 #include "proof/mock.h"
-#include "service/api/routes.h"
 #include "service/api/service.h"
 #include "service/check.h"
 #include "service/folder/vault.h"
@@ -54,7 +53,7 @@ class Process final : public Server {
       pool->stop();
   }
 
-  Result<> open(const Config& config, const Materials& materials) {
+  Result<> open(const Config& config, const Materials& materials, Plugins plugins) {
     const auto storage = open_storage(config.data, materials.seed);
     const auto has_clerks =
         storage.and_then([](const auto& opened) { return Staff::has_any(*opened); });
@@ -64,11 +63,12 @@ class Process final : public Server {
     transport_ = wallet::open_https_transport(loop_, endpoints);
     Result<> opened;
     loop_.call([&] {
-      opened = Service::open({materials.seed, materials.charter,
-                              wallet::Client::Validators::of(materials.charter), config.data,
-                              hashing_, workers_, endpoints},
-                             {loop_, disk_, scanning_, proving_, *transport_, *storage})
-                   .map([&](std::unique_ptr<Service> service) { service_ = std::move(service); });
+      opened =
+          Service::open(
+              {materials.seed, materials.charter, wallet::Client::Validators::of(materials.charter),
+               config.data, hashing_, workers_, endpoints},
+              std::move(plugins), {loop_, disk_, scanning_, proving_, *transport_, *storage})
+              .map([&](std::unique_ptr<Service> service) { service_ = std::move(service); });
     });
     PLEDGER_TRY(opened);
     return listen(config.listen, materials.server_tls);
@@ -80,8 +80,12 @@ class Process final : public Server {
         {.listen = address,
          .tls = tls,
          .threads = 2,
-         .max_body_bytes = sheets::kMaxFileBytes,
-         .body_limit = body_limit_of,
+         .max_body_bytes = std::ranges::max(service_->router().routes(), {}, &Route::max_body_bytes)
+                               .max_body_bytes,
+         .body_limit =
+             [this](const net::HttpRequest& head) {
+               return service_->router().body_limit_of(head);
+             },
          .screen = [this](const net::HttpRequest& head) { return service_->screen(head); },
          .max_connections = kMaxConnections,
          .idle_limit = std::chrono::seconds(90)},
@@ -112,7 +116,7 @@ class Process final : public Server {
 
 }  // namespace
 
-Result<std::unique_ptr<Server>> Server::start(const Config& config) {
+Result<std::unique_ptr<Server>> Server::start(const Config& config, Plugins plugins) {
   const auto materials = read_materials(config);
   PLEDGER_TRY(materials);
   for (const std::string& warning : warnings_about(config, *materials)) spdlog::warn("{}", warning);
@@ -121,7 +125,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
     spdlog::error("{}", current.error().message);
   }
   auto process = std::make_unique<Process>(config, provers_for(config));
-  PLEDGER_TRY(process->open(config, *materials));
+  PLEDGER_TRY(process->open(config, *materials, std::move(plugins)));
   return process;
 }
 

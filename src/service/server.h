@@ -1,6 +1,7 @@
 // A wallet as a process: its folder, threads and sockets.
 #pragma once
 
+#include "service/api/plugin.h"
 #include "service/folder/config.h"
 
 namespace pledger::service {
@@ -8,7 +9,7 @@ namespace pledger::service {
 class Server {
  public:
   // Serves until it is destroyed.
-  static Result<std::unique_ptr<Server>> start(const Config& config);
+  static Result<std::unique_ptr<Server>> start(const Config& config, Plugins plugins);
   virtual ~Server() = default;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "contracts/auction/rules/relation.h"
 #include "service/api/error_statuses.h"
 #include "service/testing/test_service.h"
 #include "testing/seeded_random.h"

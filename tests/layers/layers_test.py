@@ -17,12 +17,15 @@ def layer_of(path: Path) -> str:
     """A contract's folders lie at several layers, and the list of contracts at another."""
     if path.parts[0] == "contracts" and len(path.parts) > 3:
         return f"contracts/*/{path.parts[2]}"
+    if path.parts[0] in ("consortium", "disclosure") and path.parts[1] == "api":
+        return f"{path.parts[0]}/api"
     return path.parts[0]
 
 
 def product_files() -> list[Path]:
     files = [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cpp")]
-    return [file.relative_to(SOURCE) for file in files if not file.stem.endswith("_test")]
+    return [file.relative_to(SOURCE) for file in files
+            if not file.stem.endswith("_test") and file.parent != SOURCE / "service/testing"]
 
 
 class Layers(unittest.TestCase):

@@ -1,6 +1,5 @@
-pledger_part(service_api DEPS pledger_service_desk pledger_service_folder absl::time
-             pledger_disclosure pledger_wallet_auction pledger_wallet_total PkgConfig::prometheus
-             TEST_DEPS pledger_service_testing)
+pledger_part(service_api DEPS pledger_document pledger_service_desk pledger_service_folder
+             PkgConfig::prometheus TEST_DEPS pledger_service_testing)
 if(PLEDGER_TESTS)
   target_compile_definitions(service_api_test PRIVATE
                              PLEDGER_OPENAPI="${PROJECT_SOURCE_DIR}/docs/openapi.yaml")

@@ -1,5 +1,5 @@
 #include "service/api/routes.h"
-#include "service/api/story_test.h"
+#include "service/testing/story.h"
 
 namespace pledger::service {
 namespace {
@@ -34,7 +34,7 @@ TEST_F(Access, EveryRouteRefusesStrangersAndClerksWithoutItsRole) {
       {Role::approve, {"nobody", "administrator", "viewer", "enterer"}},
       {Role::administer, {"nobody", "viewer", "both"}}};
   std::vector<std::string> open;
-  for (const Route& route : all_routes()) {
+  for (const Route& route : routes()) {
     const std::string line = route.method + " " + route.path;
     if (std::holds_alternative<Anyone>(route.need)) {
       open.push_back(line);

@@ -15,7 +15,7 @@ Result<> list(Context& context, const Call::Ptr& call) {
 }
 
 Result<std::vector<wallet::Request>> read_restated(Context& context, const Call::Ptr& call) {
-  Input body = Input::of_body(*call);
+  Input body = body_of(*call);
   std::vector<Input> restated = body.objects("requests", kMaxAtOnce);
   PLEDGER_TRY(body.check());
   std::vector<wallet::Request> requests;
@@ -35,20 +35,42 @@ Result<> approve(Context& context, const Call::Ptr& call) {
   return {};
 }
 
+// What the ledger has made of the rejections of one call so far.
+struct Rejections {
+  size_t left = 0;
+  bool is_any_pending = false;
+  std::optional<Ticket> overtaken;  // One that got another outcome.
+};
+
+void answer_rejections(Context& context, const Call::Ptr& call, const Rejections& rejections) {
+  if (!rejections.overtaken) {
+    return context.reply_when_durable(call, {{"final", !rejections.is_any_pending}},
+                                      rejections.is_any_pending ? 202 : 200);
+  }
+  call->refuse({"not_awaiting_approval",
+                "an earlier approval reached the ledger first, so this request was not rejected"},
+               {{"request", context.views().ticket(*rejections.overtaken)}});
+}
+
 // A rejection is final only on the ledger, so the reply waits a while for that.
 Result<> reject(Context& context, const Call::Ptr& call) {
   const auto requests = read_restated(context, call);
   PLEDGER_TRY(requests);
   PLEDGER_TRY(context.desk.reject(*requests, call->clerk));
-  const auto left = std::make_shared<size_t>(requests->size() + 1);
-  const auto count_one = [&context, call, left](auto&&...) {
-    if (--*left == 0) context.reply_when_durable(call, json::object());
+  const auto rejections = std::make_shared<Rejections>(Rejections{requests->size()});
+  const auto count = [&context, call, rejections](const wallet::Answer& answer) {
+    if (!answer.state.outcome) {
+      rejections->is_any_pending = true;
+    } else if (status_of(answer.state) != Status::rejected) {
+      rejections->overtaken = answer.state;
+    }
+    if (--rejections->left == 0) answer_rejections(context, call, *rejections);
   };
   for (const wallet::Request& request : *requests) {
-    const auto ticket = context.desk.find(key_of(request)).value().value();
-    if (!context.wallet.when_final(ticket.request, kPatienceForRejection, count_one)) count_one();
+    const Ticket ticket = context.desk.find(key_of(request)).value().value();
+    if (!context.wallet.when_final(ticket.request, kPatienceForRejection, count))
+      count({.state = ticket});
   }
-  count_one();
   return {};
 }
 
@@ -63,7 +85,7 @@ Result<> show_policy(Context& context, const Call::Ptr& call) {
 }
 
 Result<> set_policy(Context& context, const Call::Ptr& call) {
-  Input body = Input::of_body(*call);
+  Input body = body_of(*call);
   const auto stated = read_threshold(body);
   PLEDGER_TRY(stated);
   const std::optional<notes::Amount> threshold = *stated;
@@ -89,7 +111,7 @@ Result<> list_changes(Context& context, const Call::Ptr& call) {
 }
 
 Result<> consent(Context& context, const Call::Ptr& call) {
-  Input body = Input::of_body(*call);
+  Input body = body_of(*call);
   const std::string administrator = body.text("administrator");
   const std::string change = body.text("change");
   PLEDGER_TRY(body.check());

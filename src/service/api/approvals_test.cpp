@@ -1,4 +1,4 @@
-#include "service/api/story_test.h"
+#include "service/testing/story.h"
 
 namespace pledger::service {
 namespace {
@@ -74,6 +74,62 @@ TEST_F(Approval, ARejectionReachesWhoeverWaitsAndNeedsTheRoleOrOwnership) {
   EXPECT_EQ(waiting->json()["reason"]["message"], "Rejected by approver.");
   EXPECT_EQ(decide("approver", "approve", draw("a", "200")).code(), "not_awaiting_approval");
   EXPECT_EQ(status_of_draw("a"), "rejected");
+}
+
+TEST_F(Approval, ARepeatOfARejectedRequestIsRejectedAndOnlyTryingAgainEntersIt) {
+  enter(draw("a", "200"));
+  ASSERT_EQ(decide("approver", "reject", draw("a", "200")).status, 200);
+  EXPECT_EQ(enter(draw("a", "200")).json()["status"], "rejected");
+  upload("a,draw,200\n");
+  EXPECT_EQ(drawn(), "300.00");
+  EXPECT_EQ(get("/v1/approvals")["count"], 0);
+  json again = draw("a", "200");
+  again["try_again"] = true;
+  EXPECT_EQ(enter(again).json()["status"], "awaiting_approval");
+  decide("approver", "approve", draw("a", "200"));
+  EXPECT_EQ(drawn(), "500.00");
+}
+
+TEST_F(Approval, RejectionsAndWithdrawalsAreInHistoryAndEventsAndOutlastARestore) {
+  const auto stream = begin(request_by("viewer", "GET /v1/events"));
+  const auto backup = storage->after_power_cut();
+  for (const char* clerk : {"approver", "enterer"}) {
+    enter(draw(clerk, "200"));
+    decide(clerk, "reject", draw(clerk, "200"));
+  }
+  EXPECT_EQ(get("/v1/history?status=rejected")["entries"].size(), 2);
+  loop.run_for(1s);
+  EXPECT_THAT(stream->text, ::testing::HasSubstr("Withdrawn by enterer"));
+
+  put_back(backup);
+  wait_until_ready();
+  EXPECT_EQ(enter(draw("approver", "200"), "admin").json()["reason"]["code"], "rejected");
+  EXPECT_EQ(enter(draw("enterer", "200"), "admin").json()["reason"]["code"], "withdrawn");
+}
+
+TEST_F(Approval, ARejectionIsNotCalledFinalWhileTheLedgerIsOutOfReach) {
+  enter(draw("a", "200"));
+  set_validators(Validator::silent);
+  EXPECT_EQ(decide("approver", "reject", draw("a", "200")).status, 202);
+  EXPECT_EQ(get("/v1/requests?operation=draw&ref=a")["status"], "pending");
+  set_validators(Validator::up);
+  EXPECT_EQ(status_of_draw("a"), "rejected");
+}
+
+TEST_F(Approval, ARejectionAfterARestoreSaysSoIfTheEarlierApprovalWins) {
+  enter(draw("a", "200"));
+  const auto backup = storage->after_power_cut();
+  for (auto& validator : network.validators) validator.extra_delay = 2s;
+  decide("approver", "approve", draw("a", "200"));
+  loop.run_for(1500ms);  // It has been proved and sent.
+  for (auto& validator : network.validators) validator.extra_delay = {};
+  put_back(backup);
+  wait_until_ready();
+  for (auto& validator : network.validators) validator.extra_delay = 2s;
+  const Response rejection = decide("admin", "reject", draw("a", "200"));
+  EXPECT_EQ(rejection.code(), "not_awaiting_approval");
+  EXPECT_EQ(rejection.json()["error"]["request"]["status"], "committed");
+  EXPECT_EQ(drawn(), "500.00");
 }
 
 TEST_F(Approval, SeveralAreApprovedAllOrNone) {

@@ -77,7 +77,7 @@ Result<> list(Context& context, const Call::Ptr& call) {
 }
 
 Result<> add(Context& context, const Call::Ptr& call) {
-  Input body = Input::of_body(*call);
+  Input body = body_of(*call);
   const auto name = normalise_clerk_name(body.text("name"));
   const auto change = read_change(body);
   PLEDGER_TRY(change);
@@ -92,7 +92,7 @@ Result<> add(Context& context, const Call::Ptr& call) {
 }
 
 Result<> update(Context& context, const Call::Ptr& call) {
-  Input body = Input::of_body(*call);
+  Input body = body_of(*call);
   const auto change = read_change(body);
   PLEDGER_TRY(change);
   return prepare(context, call, *change, [&context, call](auto apply) -> Result<> {
@@ -152,7 +152,7 @@ Result<std::map<std::string, std::vector<Role>>> read_clerks(std::vector<Input> 
 // The administrator restates the clerks and the policy, so that the confirmation holds for what
 // they looked at and nothing else.
 Result<> confirm_restore(Context& context, const Call::Ptr& call) {
-  Input body = Input::of_body(*call);
+  Input body = body_of(*call);
   const auto clerks = read_clerks(body.objects("clerks", Staff::kMaxClerks));
   const auto threshold = read_threshold(body);
   PLEDGER_TRY(threshold);

@@ -3,13 +3,12 @@
 namespace pledger::service {
 
 Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Proving& proving,
-                 Listeners& listeners)
+                 const Plugins& plugins)
     : setup(std::move(setup)),
       loop(loop),
       wallet(wallet),
       proving(proving),
-      listeners(listeners),
-      auctioneer(notes::spending_key(this->setup.seed), wallet, proving, listeners.auctions),
+      plugins(plugins),
       staff(wallet.store()),
       consents(loop, staff),
       sessions(loop),
@@ -19,14 +18,11 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       health(loop, wallet, restore),
       fresh_seal(loop, wallet.client(), wallet.follower()),
       desk(loop, wallet),
-      imports(loop, desk, wallet),
-      events(loop, wallet, gate) {}
+      events(loop, wallet, plugins, gate) {}
 
 void Context::close_period(uint64_t until_ms, Callback<Result<uint64_t>> done) {
   constexpr std::chrono::seconds kPatience{5};
-  if (!wallet.ready())
-    return done(
-        fail("catching_up", "the wallet is catching up with the ledger: try again in a moment"));
+  if (const auto head = current_seal(*this); !head) return done(fail(head.error()));
   // Each seal is dated later than the one before.
   if (until_ms <= wallet.follower().head()->header.unix_time_ms + 1) return done(until_ms);
   fresh_seal.await(
@@ -43,6 +39,11 @@ void Context::reply_when_durable(Call::Ptr call, nlohmann::json body, unsigned s
 void Context::reply_to_change_of_access(Call::Ptr call, nlohmann::json body, unsigned status) {
   restore.advance_generation();
   reply_when_durable(std::move(call), std::move(body), status);
+}
+
+Result<wallet::SharedSeal> current_seal(const Context& context) {
+  if (context.wallet.ready()) return context.wallet.follower().head();
+  return fail("catching_up", "the wallet is catching up with the ledger: try again in a moment");
 }
 
 }  // namespace pledger::service

@@ -1,7 +1,5 @@
 #pragma once
 
-#include "contracts/auction/wallet/auctioneer.h"
-#include "contracts/pool/wallet/total/period_ends.h"
 #include "service/api/errand.h"
 #include "service/api/events.h"
 #include "service/api/health.h"
@@ -9,7 +7,7 @@
 #include "service/api/views.h"
 #include "service/clerks/consents.h"
 #include "service/clerks/throttle.h"
-#include "service/desk/imports.h"
+#include "service/desk/desk.h"
 #include "wallet/link/https_transport.h"
 #include "wallet/sync/fresh_seal.h"
 
@@ -27,18 +25,12 @@ struct Setup {
   std::shared_ptr<const wallet::Endpoints> endpoints;
 };
 
-// What follows the ledger beside the pool's wallet.
-struct Listeners {
-  wallet::AuctionBook auctions;
-  wallet::PeriodEnds period_ends;
-};
-
 // All that routes work with. Used from `loop`.
 struct Context {
   Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Proving& proving,
-          Listeners& listeners);
+          const Plugins& plugins);
 
-  Views views() const { return Views(wallet); }
+  Views views() const { return Views(wallet, plugins); }
   // Gives the latest time, no later than `until_ms`, before which the history is whole and will
   // never change. This machine's clock has no part in it. Fails with `catching_up`.
   void close_period(uint64_t until_ms, Callback<Result<uint64_t>> done);
@@ -66,8 +58,7 @@ struct Context {
   Loop& loop;
   wallet::Wallet& wallet;
   wallet::Proving& proving;
-  Listeners& listeners;
-  wallet::Auctioneer auctioneer;
+  const Plugins& plugins;
   Staff staff;
   Consents consents;
   Sessions sessions;
@@ -77,19 +68,32 @@ struct Context {
   Health health;
   wallet::FreshSeal fresh_seal;
   Desk desk;
-  Imports imports;
   Events events;
   const Slots password_slots{64};
   const Slots stranger_password_slots{64};  // Apart, so that guessing cannot use up the clerks'.
-  const Slots upload_slots{4};
-  const Slots import_walk_slots{4};  // For calls that look up each row of a file.
   // The wallet's disk workers must outnumber these, or its writes could wait behind them.
   const Slots search_slots{4};
-  const Slots statement_slots{2};
   const Slots backup_slots{1};
   const Slots ledger_slots{64};  // For calls that wait on the validators, apart from requests.
   Errand errand;
   Lifetime lifetime;
 };
+
+// The newest seal. Fails with `catching_up` until the wallet is ready.
+Result<wallet::SharedSeal> current_seal(const Context& context);
+
+// Runs `answer(seal)` once the wallet shows all that had committed before now. It answers the
+// call, or returns the error that refuses it.
+template <class Answer>
+Result<> with_fresh_seal(Context& context, const Call::Ptr& call, Answer answer) {
+  const auto slot = context.ledger_slots.take();
+  PLEDGER_TRY(slot);
+  context.wallet.catch_up(
+      context.lifetime.guard([&context, call, slot, answer = std::move(answer)]() mutable {
+        const Result<> handled = answer(*context.wallet.follower().head());
+        if (!handled) call->refuse(handled.error());
+      }));
+  return {};
+}
 
 }  // namespace pledger::service

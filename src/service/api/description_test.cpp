@@ -9,7 +9,7 @@
 #include "service/api/error_statuses.h"
 #include "service/api/page_files.h"
 #include "service/api/routes.h"
-#include "service/api/story_test.h"
+#include "service/testing/story.h"
 
 namespace pledger::service {
 namespace {
@@ -40,7 +40,8 @@ TEST(Description, HasEveryRouteWithItsRoleAndNoOther) {
     }
   }
   std::set<std::string> served;
-  for (const Route& route : all_routes()) {
+  const TestService service;
+  for (const Route& route : service.routes()) {
     served.insert(fmt::format("{} {} {}", route.method, route.path, name_of(route.need)));
   }
   for (const Route& route : page_routes()) served.erase("GET " + route.path + " anyone");

@@ -46,7 +46,7 @@ void Events::on_read(uint64_t id, const Result<std::vector<wallet::HistoryEntry>
   if (!streams_.contains(id)) return;
   Stream& stream = streams_.at(id);
   if (entries && !entries->empty()) {
-    const Views views(wallet_);
+    const Views views(wallet_, plugins_);
     std::string chunk;
     for (const wallet::HistoryEntry& entry : *entries) {
       chunk += fmt::format("id: {}\ndata: {}\n\n", entry.sequence, to_text(views.entry(entry)));

@@ -1,4 +1,4 @@
-#include "service/api/story_test.h"
+#include "service/testing/story.h"
 
 namespace pledger::service {
 namespace {

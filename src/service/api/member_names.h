@@ -1,6 +1,8 @@
 // Members' names as people type them: in any case or width, and with spaces around them.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "notes/registry.h"
 
 namespace pledger::service {

@@ -1,45 +1,61 @@
 #include "service/api/orders.h"
 
-#include "contracts/pool/wallet/codes.h"
-#include "contracts/pool/wallet/state_of.h"
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "notes/ref.h"
 #include "service/api/member_names.h"
 
 namespace pledger::service {
 
-Result<RequestKey> read_key(Input& input) {
-  const auto operation = pool::parse_operation(input.text("operation"));
+Result<wallet::Operation> operation_named(const Context& context, std::string_view name) {
+  if (const auto operation = context.wallet.catalogue().find(name)) return *operation;
+  std::vector<std::string_view> names;
+  for (const auto& contract : context.wallet.contracts()) {
+    for (const auto& known : contract->vocabulary().operations) names.push_back(known.name);
+  }
+  return fail("bad_operation", fmt::format("an operation is one of {}", fmt::join(names, ", ")));
+}
+
+Result<RequestKey> read_key(const Context& context, Input& input) {
+  const auto operation = operation_named(context, input.text("operation"));
   const auto ref = notes::normalise_ref(input.text("ref"));
   PLEDGER_TRY(input.check());
   PLEDGER_TRY(operation);
   PLEDGER_TRY(ref);
-  return RequestKey(to_wallet(*operation), *ref);
+  return RequestKey(*operation, *ref);
 }
 
 Result<wallet::Request> read_request(const Context& context, Input& input) {
   const auto amount = notes::parse_amount(input.text("amount"));
   const std::optional<std::string> counterparty = input.optional_text("counterparty");
-  const auto key = read_key(input);
+  Input details(input.object("details"));
+  const auto key = read_key(context, input);
   PLEDGER_TRY(key);
   PLEDGER_TRY(amount);
+  const auto head = current_seal(context);
+  PLEDGER_TRY(head);
   wallet::Request request{key->first, key->second, *amount};
-  if (!counterparty) return request;
-  const auto state = pool_state(context);
-  PLEDGER_TRY(state);
-  return MemberNames((*state)->registry()).find(*counterparty).map([&](notes::MemberId receiver) {
-    request.to = receiver;
-    return request;
-  });
+  if (counterparty) {
+    const auto member = MemberNames((*head)->registry()).find(*counterparty);
+    PLEDGER_TRY(member);
+    request.to = *member;
+  }
+  const Plugin& owner = context.plugins.owner_of(request.operation, context.wallet.catalogue());
+  PLEDGER_TRY(owner.complete(context, details, request));
+  PLEDGER_TRY(details.check());
+  return request;
 }
 
 Result<> list_open(Context& context, Call& call,
                    const std::map<wallet::Ticket, wallet::SharedRecord>& requests, size_t most) {
-  Input query = Input::of_query(call);
+  Input query = query_of(call);
   const size_t limit = query.number("limit", 1, most).value_or(50);
   const std::string order = query.optional_text("order").value_or("oldest");
   PLEDGER_TRY(query.check());
   if (order != "oldest" && order != "newest")
     return fail("bad_request", "`order` is oldest or newest");
-  PLEDGER_TRY(pool_state(context));
+  PLEDGER_TRY(current_seal(context));
   nlohmann::json listed = nlohmann::json::array();
   const auto list_from = [&](auto entry) {
     for (; listed.size() < std::min(limit, requests.size()); ++entry) {
@@ -51,9 +67,35 @@ Result<> list_open(Context& context, Call& call,
   return {};
 }
 
-Result<pool::State::Ptr> pool_state(const Context& context) {
-  if (context.wallet.ready()) return pool::state_of(*context.wallet.follower().head());
-  return fail("catching_up", "the wallet is catching up with the ledger: try again in a moment");
+Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
+                        bool try_again, Duration patience, Callback<const wallet::Answer&> done) {
+  if (context.restore.is_unconfirmed()) {
+    const auto known = context.desk.find(key_of(request));
+    PLEDGER_TRY(known);
+    if (!*known || try_again) return context.restore.check_confirmed();
+  }
+  const auto reply = std::make_shared<decltype(done)>(std::move(done));
+  return context.desk.enter(
+      request, call.clerk.name, try_again,
+      [&context, patience, reply](const wallet::Answer& saved) {
+        const auto on_final = [reply, novelty = saved.novelty](const wallet::Answer& answer) {
+          (*reply)({answer.is_conflict() ? answer.novelty : novelty, answer.state});
+        };
+        const bool can_wait = !saved.is_conflict() && !saved.state.is_held && !saved.state.outcome;
+        if (!can_wait || !context.wallet.when_final(saved.state.request, patience, on_final))
+          (*reply)(saved);
+      });
+}
+
+void reply_with_answer(const Context& context, Call& call, const wallet::Answer& answer) {
+  nlohmann::json view = context.views().ticket(answer.state);
+  if (answer.is_conflict()) {
+    return call.refuse(
+        {"conflict", "this reference was already used for another amount or counterparty"},
+        {{"request", std::move(view)}});
+  }
+  view["repeat"] = answer.novelty == wallet::Novelty::repeat;
+  call.reply(view, answer.state.outcome ? 200 : 202);
 }
 
 }  // namespace pledger::service

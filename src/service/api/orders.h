@@ -1,21 +1,28 @@
+// Reading a request from a call, and answering the call that entered it.
 #pragma once
 
 #include "service/api/context.h"
-#include "service/api/input.h"
 
 namespace pledger::service {
 
-// Reads `operation` and `ref`, and checks `input`: read its other values first.
-Result<RequestKey> read_key(Input& input);
+// Fails with `bad_operation`.
+Result<wallet::Operation> operation_named(const Context& context, std::string_view name);
 
-// The same, with `amount` and `counterparty`.
+// Reads `operation` and `ref`, and checks `input`: read its other values first.
+Result<RequestKey> read_key(const Context& context, Input& input);
+// The same, with `amount`, `counterparty` and `details`.
 Result<wallet::Request> read_request(const Context& context, Input& input);
 
 // Answers with the oldest or newest of `requests`, which have no outcome, and with their count.
 Result<> list_open(Context& context, Call& call,
                    const std::map<wallet::Ticket, wallet::SharedRecord>& requests, size_t most);
 
-// Fails with `catching_up` until the wallet knows the members.
-Result<pool::State::Ptr> pool_state(const Context& context);
+// Enters a request in the name of the call's clerk. `done` gets it once it is final or awaits
+// approval, or else as it stands after `patience`. It is saved by then.
+Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
+                        bool try_again, Duration patience, Callback<const wallet::Answer&> done);
+
+// 200 for a final request, 202 for any other, or the error `conflict`.
+void reply_with_answer(const Context& context, Call& call, const wallet::Answer& answer);
 
 }  // namespace pledger::service

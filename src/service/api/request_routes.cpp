@@ -14,59 +14,32 @@ Duration read_wait(Input& query) {
   return std::chrono::seconds(query.number("wait", 0, kMaxWaitSeconds).value_or(0));
 }
 
-// Running out of time is no error: the call then gets the request as it stands.
-Result<> wait_for_final(Context& context, const Ticket& known, Duration limit,
-                        Callback<const wallet::Answer&> done) {
-  return context.wallet.when_final(known.request, limit, std::move(done));
-}
-
-void answer_entry(const Context& context, Call& call, const wallet::Answer& answer,
-                  bool is_repeat) {
-  json view = context.views().ticket(answer.state);
-  if (answer.is_conflict()) {
-    return call.refuse(
-        {"conflict", "this reference was already used for another amount or counterparty"},
-        {{"request", std::move(view)}});
-  }
-  view["repeat"] = is_repeat;
-  call.reply(view, answer.state.outcome ? 200 : 202);
-}
-
 Result<> enter(Context& context, const Call::Ptr& call) {
-  Input query = Input::of_query(*call);
+  Input query = query_of(*call);
   const Duration wait = read_wait(query);
   PLEDGER_TRY(query.check());
-  Input body = Input::of_body(*call);
+  Input body = body_of(*call);
   const bool try_again = body.flag("try_again");
   const auto request = read_request(context, body);
   PLEDGER_TRY(request);
-  if (context.restore.is_unconfirmed()) {
-    const auto known = context.desk.find(key_of(*request));
-    PLEDGER_TRY(known);
-    if (!*known || try_again) return context.restore.check_confirmed();
-  }
-  return context.desk.enter(
-      *request, call->clerk.name, try_again, [&context, call, wait](const wallet::Answer& saved) {
-        const auto reply = [&context, call, is_repeat = saved.novelty == wallet::Novelty::repeat](
-                               const wallet::Answer& answer) {
-          answer_entry(context, *call, answer, is_repeat);
-        };
-        const bool can_wait = !saved.is_conflict() && !saved.state.is_held && !saved.state.outcome;
-        if (!can_wait || !wait_for_final(context, saved.state, wait, reply)) reply(saved);
-      });
+  return enter_and_wait(context, *call, *request, try_again, wait,
+                        [&context, call](const wallet::Answer& answer) {
+                          reply_with_answer(context, *call, answer);
+                        });
 }
 
 Result<> show(Context& context, const Call::Ptr& call) {
-  Input query = Input::of_query(*call);
+  Input query = query_of(*call);
   const Duration wait = read_wait(query);
-  const auto key = read_key(query);
+  const auto key = read_key(context, query);
   PLEDGER_TRY(key);
   const auto found = context.desk.find(*key);
   PLEDGER_TRY(found);
   if (!*found) return fail("not_found", "no request has this operation and reference");
-  return wait_for_final(context, **found, wait, [&context, call](const wallet::Answer& answer) {
-    call->reply(context.views().ticket(answer.state));
-  });
+  return context.wallet.when_final((*found)->request, wait,
+                                   [&context, call](const wallet::Answer& answer) {
+                                     call->reply(context.views().ticket(answer.state));
+                                   });
 }
 
 Result<> list_pending(Context& context, const Call::Ptr& call) {
@@ -74,10 +47,10 @@ Result<> list_pending(Context& context, const Call::Ptr& call) {
 }
 
 Result<> list_members(Context& context, const Call::Ptr& call) {
-  const auto state = pool_state(context);
-  PLEDGER_TRY(state);
+  const auto head = current_seal(context);
+  PLEDGER_TRY(head);
   json members = json::array();
-  for (const notes::Member& member : (*state)->registry().members()) {
+  for (const notes::Member& member : (*head)->registry().members()) {
     members.push_back(
         {{"name", member.name}, {"role", to_string(member.role)}, {"suspended", member.suspended}});
   }

@@ -1,5 +1,5 @@
 #include "service/api/routes.h"
-#include "service/api/story_test.h"
+#include "service/testing/story.h"
 
 namespace pledger::service {
 namespace {

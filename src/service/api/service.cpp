@@ -1,47 +1,43 @@
 #include "service/api/service.h"
 
-#include "consortium/act_check.h"
-#include "contracts/pool/wallet/engine.h"
-#include "service/api/routes.h"
-
 namespace pledger::service {
 
-Result<std::unique_ptr<Service>> Service::open(Setup setup, wallet::Ports ports) {
-  std::unique_ptr<Service> service(new Service(setup.seed));
-  std::unique_ptr<Context>& context = service->context_;
-  Loop& loop = ports.loop;
-  wallet::Proving& proving = ports.proving;
-  Listeners& listeners = service->listeners_;
-  ports.check_acts = consortium::check_acts;
-  ports.listeners = {&listeners.auctions, &listeners.period_ends};
-  auto wallet = wallet::Wallet::open(
-      setup.seed, setup.validators, pool::pool_alone(), std::move(ports), {},
-      {.on_outcome =
-           [&context](const wallet::RequestState& state) {
-             if (state.clerk.empty()) context->restore.on_unknown_request();
-             context->imports.on_final(state);
-           },
-       .on_history = [&context](const wallet::HistoryEntry&) { context->events.on_history(); }});
-  PLEDGER_TRY(wallet);
-  service->wallet_ = std::move(*wallet);
-  context =
-      std::make_unique<Context>(std::move(setup), loop, *service->wallet_, proving, listeners);
-  PLEDGER_TRY(listeners.auctions.attach(context->wallet.follower(), context->wallet.store()));
-  PLEDGER_TRY(listeners.period_ends.attach(context->wallet.store()));
-  PLEDGER_TRY(context->staff.load());
-  PLEDGER_TRY(context->restore.load());
-  context->wallet.when_ready([&context] { context->restore.on_caught_up(); });
-  PLEDGER_TRY(context->desk.load());
-  PLEDGER_TRY(context->imports.load());
+Result<std::unique_ptr<Service>> Service::open(Setup setup, Plugins plugins, wallet::Ports ports) {
+  std::unique_ptr<Service> service(new Service(std::move(plugins)));
+  PLEDGER_TRY(service->start(std::move(setup), std::move(ports)));
   return service;
 }
 
+Result<> Service::start(Setup setup, wallet::Ports ports) {
+  Loop& loop = ports.loop;
+  wallet::Proving& proving = ports.proving;
+  for (const auto& plugin : plugins_.all()) plugin->add_to(ports);
+  auto wallet = wallet::Wallet::open(
+      setup.seed, setup.validators, plugins_.make_contracts(), std::move(ports), {},
+      {.on_outcome = [this](const wallet::RequestState& state) { on_outcome(state); },
+       .on_history = [this](const wallet::HistoryEntry&) { context_->events.on_history(); }});
+  PLEDGER_TRY(wallet);
+  wallet_ = std::move(*wallet);
+  context_ = std::make_unique<Context>(std::move(setup), loop, *wallet_, proving, plugins_);
+  PLEDGER_TRY(context_->staff.load());
+  PLEDGER_TRY(context_->restore.load());
+  wallet_->when_ready([this] { context_->restore.on_caught_up(); });
+  PLEDGER_TRY(context_->desk.load());
+  for (const auto& plugin : plugins_.all()) PLEDGER_TRY(plugin->open(*context_));
+  return {};
+}
+
+void Service::on_outcome(const wallet::RequestState& state) {
+  if (state.clerk.empty()) context_->restore.on_unknown_request();
+  for (const auto& plugin : plugins_.all()) plugin->on_outcome(state);
+}
+
 std::optional<net::HttpReply> Service::screen(const net::HttpRequest& head) const {
-  return service::screen(context_->gate, head);
+  return router_.screen(context_->gate, head);
 }
 
 void Service::handle(net::HttpRequest request, std::unique_ptr<Channel> channel) {
-  dispatch(*context_, std::make_shared<Call>(std::move(request), std::move(channel)));
+  router_.dispatch(*context_, std::make_shared<Call>(std::move(request), std::move(channel)));
 }
 
 }  // namespace pledger::service

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "service/api/context.h"
+#include "service/api/router.h"
 
 namespace pledger::service {
 
@@ -8,19 +9,23 @@ namespace pledger::service {
 // as the server does. Used from the loop of `ports`.
 class Service {
  public:
-  static Result<std::unique_ptr<Service>> open(Setup setup, wallet::Ports ports);
+  static Result<std::unique_ptr<Service>> open(Setup setup, Plugins plugins, wallet::Ports ports);
 
   // Refuses a call by its header alone, if its clerk may not make it. Thread-safe.
   std::optional<net::HttpReply> screen(const net::HttpRequest& head) const;
   void handle(net::HttpRequest request, std::unique_ptr<Channel> channel);
 
+  const Router& router() const { return router_; }
   wallet::Wallet& wallet() { return *wallet_; }
 
  private:
-  explicit Service(const notes::Seed& seed)
-      : listeners_{wallet::AuctionBook(notes::viewing_key(notes::spending_key(seed)))} {}
+  explicit Service(Plugins plugins) : plugins_(std::move(plugins)), router_(plugins_) {}
 
-  Listeners listeners_;
+  Result<> start(Setup setup, wallet::Ports ports);
+  void on_outcome(const wallet::RequestState& state);
+
+  Plugins plugins_;
+  Router router_;
   std::unique_ptr<wallet::Wallet> wallet_;
   std::unique_ptr<Context> context_;
 };

@@ -71,7 +71,7 @@ Result<> sign_in(Context& context, const Call::Ptr& call) {
   if (!type || !type->starts_with("application/json")) {
     return fail("bad_request", "send `Content-Type: application/json`");
   }
-  Input body = Input::of_body(*call);
+  Input body = body_of(*call);
   const auto name = normalise_clerk_name(body.text("name"));
   const std::string password = body.text("password");
   PLEDGER_TRY(body.check());
@@ -98,7 +98,7 @@ Result<> sign_out(Context& context, const Call::Ptr& call) {
 }
 
 Result<> change_password(Context& context, const Call::Ptr& call) {
-  Input body = Input::of_body(*call);
+  Input body = body_of(*call);
   const std::string password = body.text("password");
   const std::string new_password = body.text("new_password");
   PLEDGER_TRY(body.check());

@@ -2,8 +2,6 @@
 
 #include <absl/time/time.h>
 
-#include "base/overloaded.h"
-
 namespace pledger::service {
 namespace {
 
@@ -20,10 +18,12 @@ std::string time_text(uint64_t unix_ms) {
 }
 
 json Views::request(const wallet::Request& request) const {
-  return {{"operation", catalogue_.name_of(request.operation)},
-          {"ref", request.ref},
-          {"amount", to_string(request.amount)},
-          {"counterparty", name_of(request.to)}};
+  json view{{"operation", catalogue_.name_of(request.operation)},
+            {"ref", request.ref},
+            {"amount", to_string(request.amount)},
+            {"counterparty", name_of(request.to)}};
+  add_details(view, request.operation, request.details);
+  return view;
 }
 
 json Views::ticket(const Ticket& ticket) const {
@@ -37,28 +37,18 @@ json Views::ticket(const Ticket& ticket) const {
 }
 
 json Views::entry(const wallet::HistoryEntry& entry) const {
-  const auto change = pool::Balances::of(entry.change);
   Outcome outcome = Outcome::committed;
   wallet::Operation operation{};
-  json view =
-      std::visit(Overloaded{[&](const wallet::Decision& decision) {
-                              outcome = decision.outcome;
-                              operation = decision.request.operation;
-                              return request(decision.request);
-                            },
-                            [&](const wallet::Transfer& transfer) {
-                              return json{{"operation", catalogue_.name_of(transfer.operation)},
-                                          {"ref", text_or_null(transfer.ref)},
-                                          {"amount", to_string(transfer.amount)},
-                                          {"counterparty", name_of(transfer.from)}};
-                            },
-                            [&](const wallet::Opening&) {
-                              return json{{"operation", "opening"},
-                                          {"ref", nullptr},
-                                          {"amount", to_string(change.limit())},
-                                          {"counterparty", nullptr}};
-                            }},
-                 entry.what);
+  json view{{"operation", "opening"}, {"ref", nullptr}, {"counterparty", nullptr}};
+  if (const auto* decision = std::get_if<wallet::Decision>(&entry.what)) {
+    outcome = decision->outcome;
+    operation = decision->request.operation;
+    view = request(decision->request);
+  } else if (const auto* transfer = std::get_if<wallet::Transfer>(&entry.what)) {
+    view = request({transfer->operation, transfer->ref, transfer->amount, transfer->from, 0,
+                    transfer->details});
+    view["ref"] = text_or_null(transfer->ref);
+  }
   view["sequence"] = entry.sequence;
   view["time"] = time_text(entry.unix_time_ms);
   view["received"] = std::holds_alternative<wallet::Transfer>(entry.what);
@@ -66,9 +56,13 @@ json Views::entry(const wallet::HistoryEntry& entry) const {
   view["entered_by"] = text_or_null(entry.clerk);
   view["approved_by"] = text_or_null(entry.approver);
   add_outcome(view, operation, outcome, entry.position, entry.declined_by);
-  view["change"] = balances_json(change);
-  view["balances"] = balances_json(pool::Balances::of(entry.after));
+  for (const auto& plugin : plugins_.all()) plugin->add_to_view(entry, view);
   return view;
+}
+
+void Views::add_details(json& view, wallet::Operation operation, ByteView details) const {
+  if (details.empty()) return;
+  view["details"] = plugins_.owner_of(operation, catalogue_).show_details(operation, details);
 }
 
 void Views::add_outcome(json& view, wallet::Operation operation, std::optional<Outcome> outcome,

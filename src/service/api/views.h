@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "disclosure/entries.h"
+#include "service/api/plugin.h"
 #include "service/desk/ticket.h"
 #include "wallet/wallet.h"
 
@@ -12,13 +12,11 @@ namespace pledger::service {
 // RFC 3339, in UTC.
 std::string time_text(uint64_t unix_ms);
 
-using disclosure::balances_json;
-
 // Names members as the wallet knew them when it was made. Any thread may use it.
 class Views {
  public:
-  explicit Views(wallet::Wallet& wallet)
-      : catalogue_(wallet.catalogue()), head_(wallet.follower().head()) {}
+  Views(wallet::Wallet& wallet, const Plugins& plugins)
+      : plugins_(plugins), catalogue_(wallet.catalogue()), head_(wallet.follower().head()) {}
 
   nlohmann::json request(const wallet::Request& request) const;
   nlohmann::json ticket(const Ticket& ticket) const;
@@ -26,10 +24,12 @@ class Views {
 
  private:
   nlohmann::json name_of(std::optional<notes::MemberId> id) const;
+  void add_details(nlohmann::json& view, wallet::Operation operation, ByteView details) const;
   void add_outcome(nlohmann::json& view, wallet::Operation operation,
                    std::optional<wallet::Outcome> outcome, ledger::Position position,
                    const std::string& declined_by) const;
 
+  const Plugins& plugins_;
   const wallet::Catalogue& catalogue_;
   wallet::SharedSeal head_;
 };

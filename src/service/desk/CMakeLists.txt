@@ -1,1 +1,1 @@
-pledger_part(service_desk DEPS pledger_service_clerks pledger_sheets pledger_pool_wallet)
+pledger_part(service_desk DEPS pledger_service_clerks pledger_wallet)

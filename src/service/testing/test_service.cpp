@@ -1,5 +1,7 @@
 #include "service/testing/test_service.h"
 
+#include "contracts/list.h"
+
 namespace pledger::service {
 namespace {
 
@@ -90,19 +92,33 @@ void TestService::cut_power_and_restart() {
   open();
 }
 
+void TestService::put_back(std::shared_ptr<wallet::MemoryStorage> backup) {
+  service_.reset();
+  storage = std::move(backup);
+  const Clerk admin{kFirstAdministrator,
+                    {kAllRoles.begin(), kAllRoles.end()},
+                    "",
+                    hash_token(kFirstAdministrator)};
+  PLEDGER_CHECK(Staff::install(*storage, admin).has_value());
+  const Provenance provenance{.stage = Provenance::Stage::put_back, .has_new_administrator = true};
+  PLEDGER_CHECK(provenance.save(*storage).has_value());
+  open();
+}
+
 void TestService::wait_until_ready() {
   PLEDGER_CHECK(loop.run_until([&] { return service_->wallet().ready(); }, 60s));
 }
 
 void TestService::open() {
-  service_ = Service::open({.seed = ledger.genesis().seeds.at(member_),
-                            .charter = ledger.genesis().genesis.charter,
-                            .validators = network.directory(),
-                            .data = data_.path(),
-                            .hashing = loop,
-                            .workers = loop},
-                           {loop, loop, loop, proving_, network, storage})
-                 .value();
+  service_ =
+      Service::open({.seed = ledger.genesis().seeds.at(member_),
+                     .charter = ledger.genesis().genesis.charter,
+                     .validators = network.directory(),
+                     .data = data_.path(),
+                     .hashing = loop,
+                     .workers = loop},
+                    contracts::make_plugins(), {loop, loop, loop, proving_, network, storage})
+          .value();
 }
 
 }  // namespace pledger::service

@@ -36,9 +36,12 @@ class TestService {
   static net::HttpRequest request_by(const std::string& clerk, std::string_view line,
                                      std::string_view body = "");
 
+  const Routes& routes() const { return service_->router().routes(); }
   void set_validators(wallet::FakeNetwork::Health health);
   // It is not ready yet when this returns.
   void cut_power_and_restart();
+  // The same on an older store, after `reset-admin --restored`. The token of `admin` is its name.
+  void put_back(std::shared_ptr<wallet::MemoryStorage> backup);
   void wait_until_ready();
   pool::Balances on_ledger() const { return ledger.restore(member_).balances; }
 

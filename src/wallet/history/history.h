@@ -75,8 +75,7 @@ uint32_t label_of(Operation operation);
 inline constexpr uint32_t kCommittedLabel = 1U << 8;  // Transfers and openings have it too.
 inline constexpr uint32_t kRefusedLabel = 1U << 9;
 inline constexpr uint32_t kReceivedLabel = 1U << 10;
-inline constexpr uint32_t kRejectedLabel = 1U << 11;
-inline constexpr uint32_t kWithdrawnLabel = 1U << 12;
+inline constexpr uint32_t kRejectedLabel = 1U << 11;  // Withdrawals have it too.
 
 HistoryRow to_row(const HistoryEntry& entry, const notes::Registry& registry);
 Result<std::vector<HistoryEntry>> from_rows(std::span<const HistoryRow> rows);

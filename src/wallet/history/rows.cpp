@@ -48,8 +48,8 @@ struct Version1Entry {
 
 uint32_t label_of(Outcome outcome) {
   if (outcome == Outcome::committed) return kCommittedLabel;
-  if (outcome == Outcome::rejected) return kRejectedLabel;
-  return outcome == Outcome::withdrawn ? kWithdrawnLabel : kRefusedLabel;
+  return outcome == Outcome::rejected || outcome == Outcome::withdrawn ? kRejectedLabel
+                                                                       : kRefusedLabel;
 }
 
 std::string name_of(const notes::Registry& registry, std::optional<MemberId> id) {

@@ -1,0 +1,188 @@
+// Proposing, signing and enacting the banks' decisions.
+#include "consortium/act_check.h"
+#include "consortium/api/public_view.h"
+#include "contracts/list.h"
+
+namespace pledger::service {
+namespace {
+
+using namespace consortium;
+
+// Room for a proposal that admits kMaxAdmissions banks.
+constexpr size_t kMaxProposalBytes = 1 << 20;
+
+Result<Proposal> proposal_in(const Json& body) {
+  return read_object(
+      [&] { return value_in("proposal", read_proposal(object_in(body, "proposal"))); });
+}
+
+Json summary_of(const Proposal& proposal) {
+  return {{"act", proposal.sequence}, {"description", describe(proposal.measure)}};
+}
+
+Json with(Json object, const char* key, Json value) {
+  object[key] = std::move(value);
+  return object;
+}
+
+Json governance_json(const PublicView& view) {
+  Json answer{{"next_act", next_sequence(view.fields)},
+              {"capacity", to_string(view.pool->capacity())},
+              {"frozen", view.pool->terms().frozen},
+              {"members", view.pool->registry().members().size()}};
+  Json& banks = answer["banks"] = Json::array();
+  for (const Governor& governor : governors_of(view.fields)) banks.push_back(governor.name);
+  Json& suspended = answer["suspended"] = Json::array();
+  for (const notes::Member& member : view.pool->registry().members()) {
+    if (member.suspended) suspended.push_back(member.name);
+  }
+  Json& contracts = answer["contracts"] = Json::array();
+  for (const auto& [key, relation] :
+       view.fields.entries(ledger::kSystem, ledger::kContractsField)) {
+    contracts.push_back(as_text(*relation));
+  }
+  return answer;
+}
+
+Result<> show(Context& context, const Call::Ptr& call) {
+  return with_fresh_view(context, call, [call](const PublicView& view) -> Result<> {
+    call->reply(governance_json(view));
+    return {};
+  });
+}
+
+Result<> draft(Context& context, const Call::Ptr& call) {
+  const Result<Measure> measure = read_measure(json_in(*call));
+  PLEDGER_TRY(measure);
+  return with_fresh_view(context, call, [call, measure](const PublicView& view) {
+    return propose(view, *measure).map([&](const Proposal& proposal) {
+      call->reply(with(summary_of(proposal), "proposal", to_document(proposal)));
+    });
+  });
+}
+
+Result<> review(Context& context, const Call::Ptr& call) {
+  const Result<Proposal> proposal = proposal_in(json_in(*call));
+  PLEDGER_TRY(proposal);
+  return with_fresh_view(context, call, [call, proposal](const PublicView& view) {
+    return motion_of(view, *proposal).map([&](const ledger::Motion&) {
+      call->reply(summary_of(*proposal));
+    });
+  });
+}
+
+// Two openings for one proposal share a blinding, so they would show the difference of their
+// shares.
+Result<> hold_to_one_share(wallet::Store& store, const Proposal& proposal, notes::Amount share) {
+  constexpr std::string_view kTable = "raise_shares.1";
+  const Bytes key = encode(std::get<Raise>(proposal.measure).nonce);
+  const auto earlier = store.get_as<notes::Amount>(kTable, key);
+  PLEDGER_TRY(earlier);
+  if (earlier->value_or(share) != share) {
+    return fail(
+        "conflict",
+        "this bank took another share in this proposal; to change it, propose the raise again");
+  }
+  store.put(kTable, key, encode(share));
+  return {};
+}
+
+Result<> make_opening(Context& context, const Call::Ptr& call) {
+  const Json body = json_in(*call);
+  const Result<Proposal> proposal = proposal_in(body);
+  const auto share = read_object([&] { return amount_in(body, "share"); });
+  PLEDGER_TRY(proposal);
+  PLEDGER_TRY(share);
+  const auto slot = context.ledger_slots.take();
+  PLEDGER_TRY(slot);
+  auto on_proved = context.lifetime.guard([&context, call, slot, summary = summary_of(*proposal)](
+                                              const Result<ledger::Transaction>& opening) {
+    if (!opening) return call->refuse(opening.error());
+    context.reply_when_durable(call, with(summary, "opening", to_document(OpeningFile{*opening})));
+  });
+  return with_fresh_view(
+      context, call, [&context, proposal, share, on_proved](const PublicView& view) -> Result<> {
+        const Result<pool::Built> built =
+            take_up(view, *proposal, notes::spending_key(context.setup.seed), *share);
+        PLEDGER_TRY(built);
+        PLEDGER_TRY(hold_to_one_share(context.wallet.store(), *proposal, *share));
+        context.proving.prove(view.pool->scope().ledger, {built->statement, built->witness},
+                              on_proved);
+        return {};
+      });
+}
+
+Result<> sign(Context& context, const Call::Ptr& call) {
+  const Result<Proposal> proposal = proposal_in(json_in(*call));
+  PLEDGER_TRY(proposal);
+  return with_fresh_view(context, call, [&context, call, proposal](const PublicView& view) {
+    return endorse(view, *proposal, notes::spending_key(context.setup.seed))
+        .map([&](const ledger::Endorsement& endorsement) {
+          const Signature signature{context.wallet.follower().self()->name, endorsement};
+          call->reply(with(summary_of(*proposal), "signature", to_document(signature)));
+        });
+  });
+}
+
+Error refusal_of(const protocol::Reply& reply) {
+  if (reply.answer == protocol::Answer::judged &&
+      reply.receipt.verdict == ledger::Verdict::out_of_turn) {
+    return {"out_of_turn", "another act took this number first: propose the measure again"};
+  }
+  return {"act_refused",
+          "the validators refused the act. For a raise, each bank's opening must be there once, "
+          "and the shares must add up to the amount; to change a share, propose it again"};
+}
+
+// A copy that was sent twice is `out_of_turn` though it committed, so the ledger has the last word.
+void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, Json summary,
+            Slots::Slot slot) {
+  auto conclude = [&context, call, motion = act.motion, summary = std::move(summary),
+                   slot](const protocol::Reply& reply) {
+    context.wallet.follower().catch_up(
+        context.lifetime.guard([&context, call, motion, summary, reply, slot] {
+          is_enacted(public_view(context), motion) ? call->reply(summary, 201)
+                                                   : call->refuse(refusal_of(reply));
+        }));
+  };
+  context.wallet.client().submit(act, context.lifetime.guard(std::move(conclude)));
+}
+
+Result<> enact(Context& context, const Call::Ptr& call) {
+  const Json body = json_in(*call);
+  const Result<Proposal> proposal = proposal_in(body);
+  const auto endorsements = read_object([&] {
+    return items_in(body, "signatures", [](const Json& item) {
+      return read_signature(item).map([](const Signature& one) { return one.endorsement; });
+    });
+  });
+  PLEDGER_TRY(proposal);
+  PLEDGER_TRY(endorsements);
+  const auto slot = context.ledger_slots.take();
+  PLEDGER_TRY(slot);
+  return with_fresh_view(context, call, [=, &context](const PublicView& view) {
+    return act_of(view, *proposal, *endorsements).map([&](const ledger::Act& act) {
+      submit(context, call, act, summary_of(*proposal), *slot);
+    });
+  });
+}
+
+class Governance final : public Plugin {
+ public:
+  void add_to(wallet::Ports& ports) override { ports.check_acts = check_acts; }
+  Routes routes() const override {
+    return {{"GET", "/v1/governance", Role::view, show},
+            {"POST", "/v1/governance/proposals", Role::view, draft, kMaxProposalBytes},
+            {"POST", "/v1/governance/reviews", Role::view, review, kMaxProposalBytes},
+            {"POST", "/v1/governance/openings", Role::approve, make_opening, kMaxProposalBytes},
+            {"POST", "/v1/governance/signatures", Role::approve, sign, kMaxProposalBytes},
+            {"POST", "/v1/governance/acts", Role::enter, enact, kMaxProposalBytes}};
+  }
+};
+
+}  // namespace
+}  // namespace pledger::service
+
+std::unique_ptr<pledger::service::Plugin> pledger::consortium::make_plugin() {
+  return std::make_unique<service::Governance>();
+}

@@ -1,0 +1,1 @@
+pledger_part(auction_cli DEPS pledger_auction_api pledger_service_cli)

@@ -1,0 +1,46 @@
+// What the program takes from each contract in list.inc.
+#pragma once
+
+#include "service/api/plugin.h"
+
+namespace CLI {
+class App;
+}
+
+// A contract's api/ defines the first, and its cli/ the second.
+#define PLEDGER_CONTRACT(name)                    \
+  namespace pledger::name {                       \
+  std::unique_ptr<service::Plugin> make_plugin(); \
+  void add_verbs(CLI::App& app);                  \
+  }
+#include "contracts/list.inc"
+#undef PLEDGER_CONTRACT
+
+// Governance and disclosure build on the pool, so the service cannot include them either.
+namespace pledger::consortium {
+std::unique_ptr<service::Plugin> make_plugin();
+}
+namespace pledger::disclosure {
+std::unique_ptr<service::Plugin> make_plugin();
+}
+
+namespace pledger::contracts {
+
+inline service::Plugins make_plugins() {
+  service::Plugins plugins;
+#define PLEDGER_CONTRACT(name) plugins.add(name::make_plugin());
+#include "contracts/list.inc"
+#undef PLEDGER_CONTRACT
+  plugins.add(consortium::make_plugin());
+  plugins.add(disclosure::make_plugin());
+  return plugins;
+}
+
+// Call it last, since a contract may add to the verb `wallet`.
+inline void add_verbs(CLI::App& app) {
+#define PLEDGER_CONTRACT(name) name::add_verbs(app);
+#include "contracts/list.inc"
+#undef PLEDGER_CONTRACT
+}
+
+}  // namespace pledger::contracts

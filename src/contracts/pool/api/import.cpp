@@ -1,0 +1,32 @@
+#include "contracts/pool/api/import.h"
+
+#include "contracts/pool/wallet/codes.h"
+#include "crypto/hash.h"
+
+namespace pledger::service {
+
+std::optional<Ending> ending_of(const pool::Request& request, const Ticket& ticket) {
+  if (!same_content(to_wallet(request), ticket.request)) return Ending::conflict;
+  const Status status = status_of(ticket);
+  if (!is_final(status)) return std::nullopt;
+  if (status == Status::committed) return Ending::committed;
+  return status == Status::refused ? Ending::refused : Ending::rejected;
+}
+
+uint32_t& Tally::operator[](Ending ending) {
+  return *std::array{&committed, &refused, &rejected, &conflicts}.at(static_cast<size_t>(ending));
+}
+
+size_t Import::rows() const {
+  size_t rows = 0;
+  for (const sheets::Sum& sum : sums) rows += sum.count;
+  return rows;
+}
+
+ImportId id_of(std::span<const sheets::Row> rows) {
+  crypto::Hasher hasher("pledger.import");
+  for (const sheets::Row& row : rows) encode_to(hasher, row.request);
+  return {hasher.finish()};
+}
+
+}  // namespace pledger::service

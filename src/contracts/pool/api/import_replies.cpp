@@ -1,0 +1,63 @@
+#include "contracts/pool/api/import_replies.h"
+
+#include "contracts/pool/wallet/codes.h"
+
+namespace pledger::service {
+
+using nlohmann::json;
+
+json import_json(const Context& context, const Import& import) {
+  const size_t awaiting = imports_of(context).awaiting_approval(import.id);
+  json view = sheets::totals_json(import.sums);
+  view.update({{"id", to_hex(import.id)},
+               {"name", import.name},
+               {"retry", import.is_retry},
+               {"entered_by", import.clerk},
+               {"entered_at", time_text(import.entered_ms)},
+               {"rows", import.rows()},
+               {"awaiting_approval", awaiting},
+               {"pending", import.rows() - import.tally.final() - awaiting},
+               {"committed", import.tally.committed},
+               {"refused", import.tally.refused},
+               {"rejected", import.tally.rejected},
+               {"conflicts", import.tally.conflicts}});
+  return view;
+}
+
+json row_json(const Views& views, const sheets::Row& row, const std::optional<Ticket>& ticket,
+              std::string_view unentered) {
+  json view = views.request(to_wallet(row.request));
+  view.update({{"row", row.number},
+               {"ref", ticket ? ticket->request.ref : notes::plain_ref(row.request.ref)},
+               {"status", unentered},
+               {"reason", nullptr},
+               {"receipt", nullptr}});
+  if (!ticket) return view;
+  if (ending_of(row.request, *ticket) == Ending::conflict) {
+    view["status"] = "conflict";
+    view["reason"] = {{"code", "conflict"},
+                      {"message", "The reference was used for another amount or counterparty."}};
+    return view;
+  }
+  json answer = views.ticket(*ticket);
+  for (const char* name : {"status", "reason", "receipt"}) view[name] = std::move(answer[name]);
+  return view;
+}
+
+Result<> begin_once(Context& context, const Call::Ptr& call, const Import& import,
+                    std::span<const sheets::Row> rows) {
+  const auto earlier = imports_of(context).find(import.id);
+  PLEDGER_TRY(earlier);
+  if (!*earlier) {
+    if (context.wallet.follower().self() == nullptr) {
+      return fail("not_a_member", "the consortium has not admitted this party");
+    }
+    PLEDGER_TRY(imports_of(context).begin(import, rows));
+  }
+  json view = import_json(context, earlier->value_or(import));
+  view["repeat"] = earlier->has_value();
+  context.reply_when_durable(call, std::move(view), *earlier ? 200 : 202);
+  return {};
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,166 @@
+// The progress and result of uploads, and trying their refused rows again.
+#include "contracts/pool/api/import_replies.h"
+#include "crypto/hash.h"
+#include "service/api/input.h"
+#include "sheets/csv.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+using MaybeTicket = std::optional<Ticket>;
+
+constexpr size_t kMaxListedImports = 1'000;
+
+Result<Import> named(const Context& context, const Call& call) {
+  const auto found = id_in_path<ImportId>(call, "import").and_then([&](const ImportId& id) {
+    return imports_of(context).find(id);
+  });
+  PLEDGER_TRY(found);
+  if (!*found) return fail("not_found", "no import has this id");
+  return **found;
+}
+
+// Passes each row of the import in the call's path to `reader.visit`, while that returns true.
+// Then `reader.finish(call, import)` answers the call, or returns the error that refuses it.
+template <class Reader>
+Result<> answer_from_rows(Context& context, const Call::Ptr& call, Reader reader) {
+  const auto import = named(context, *call);
+  const auto slot = pool_of(context).import_walk_slots.take();
+  PLEDGER_TRY(import);
+  PLEDGER_TRY(slot);
+  const auto shared = std::make_shared<Reader>(std::move(reader));
+  imports_of(context).walk(imports_of(context).rows_of(import->id),
+                           std::bind_front(&Reader::visit, shared),
+                           [call, shared, import = *import, held = *slot](Result<> done) {
+                             if (done) done = shared->finish(call, import);
+                             if (!done) call->refuse(done.error());
+                           });
+  return {};
+}
+
+Result<> list(Context& context, const Call::Ptr& call) {
+  Input query = query_of(*call);
+  const size_t limit = query.number("limit", 1, kMaxListedImports).value_or(20);
+  const std::optional<std::string> last_seen = query.optional_text("before");
+  PLEDGER_TRY(query.check());
+  std::optional<ImportId> before;
+  if (last_seen)
+    before = decode<ImportId>(from_hex(*last_seen).value_or(Bytes{})).value_or(ImportId{});
+  const auto newest = imports_of(context).newest(limit, before);
+  PLEDGER_TRY(newest);
+  json imports = json::array();
+  for (const Import& import : *newest) imports.push_back(import_json(context, import));
+  call->reply({{"imports", std::move(imports)}});
+  return {};
+}
+
+Result<> show(Context& context, const Call::Ptr& call) {
+  return named(context, *call).map([&](const Import& import) {
+    call->reply(import_json(context, import));
+  });
+}
+
+struct SetbackList {
+  Views views;
+  uint64_t after = 0;
+  uint64_t limit = 0;
+  uint64_t listed = 0;
+  std::string text = R"({"rows":[)";  // A JSON tree of every row would be ten times as large.
+
+  bool visit(const sheets::Row& row, const MaybeTicket& ticket) {
+    const auto ending = ticket ? ending_of(row.request, *ticket) : std::nullopt;
+    if (row.number <= after || !ending || ending == Ending::committed) return true;
+    text += (listed++ == 0 ? "" : ",\n") + to_text(row_json(views, row, ticket, "pending"));
+    return listed < limit;
+  }
+
+  Result<> finish(const Call::Ptr& call, const Import& /*import*/) {
+    text += "]}\n";
+    call->send({.headers = {{"Content-Type", "application/json"}}, .body = {net::share(text)}});
+    return {};
+  }
+};
+
+Result<> list_setbacks(Context& context, const Call::Ptr& call) {
+  Input query = query_of(*call);
+  SetbackList list{context.views(), query.number("after", 0, UINT32_MAX).value_or(0),
+                   query.number("limit", 1, sheets::kMaxRows).value_or(sheets::kMaxRows)};
+  PLEDGER_TRY(query.check());
+  return answer_from_rows(context, call, std::move(list));
+}
+
+struct ResultFile {
+  Views views;
+  // Without the byte order mark, Excel reads the file in a local code page.
+  std::string text = "\uFEFFrow,operation,reference,counterparty,amount,status,reason,receipt\r\n";
+
+  bool visit(const sheets::Row& row, const MaybeTicket& ticket) {
+    json view = row_json(views, row, ticket, "pending");
+    std::vector<std::string> cells;
+    for (const json* value :
+         {&view["row"], &view["operation"], &view["ref"], &view["counterparty"], &view["amount"],
+          &view["status"], &view["reason"]["message"], &view["receipt"]["position"]}) {
+      const std::string cell = value->is_string() ? value->get<std::string>() : value->dump();
+      cells.push_back(value->is_null() ? "" : sheets::as_text_cell(cell));
+    }
+    sheets::append_record(text, cells);
+    return true;
+  }
+
+  Result<> finish(const Call::Ptr& call, const Import& import) const {
+    const std::string stem = import.name.substr(0, import.name.rfind('.'));
+    const std::string name = net::percent_encode((stem.empty() ? "upload" : stem) + "-result.csv");
+    call->send({.headers = {{"Content-Type", "text/csv; charset=utf-8"},
+                            {"Content-Disposition", "attachment; filename*=UTF-8''" + name}},
+                .body = {net::share(text)}});
+    return {};
+  }
+};
+
+Result<> download(Context& context, const Call::Ptr& call) {
+  return answer_from_rows(context, call, ResultFile{context.views()});
+}
+
+// The refused rows become an import of their own, which keeps their order across a restart. Its id
+// comes from the refusals, so two clerks who ask at once make one retry.
+struct Retry {
+  Context& context;
+  std::vector<sheets::Row> rows;
+  std::vector<uint16_t> rounds;
+
+  bool visit(const sheets::Row& row, const MaybeTicket& ticket) {
+    if (ticket && ending_of(row.request, *ticket) == Ending::refused) {
+      rows.push_back(row);
+      rounds.push_back(ticket->request.round);
+    }
+    return true;
+  }
+
+  Result<> finish(const Call::Ptr& call, const Import& import) const {
+    if (rows.empty()) return fail("no_change", "no row of this file stands refused");
+    crypto::Hasher hasher("pledger.import.retry");
+    encode_to(hasher, id_of(rows));
+    encode_to(hasher, rounds);
+    Import retry{{hasher.finish()}, import.name, call->clerk.name, context.loop.unix_time_ms()};
+    retry.is_retry = true;
+    for (const sheets::Row& row : rows) add_to(retry.sums, row.request);
+    return begin_once(context, call, retry, rows);
+  }
+};
+
+Result<> retry(Context& context, const Call::Ptr& call) {
+  return answer_from_rows(context, call, Retry{context});
+}
+
+}  // namespace
+
+Routes import_result_routes() {
+  return {{"GET", "/v1/imports", Role::view, list},
+          {"GET", "/v1/imports/{id}", Role::view, show},
+          {"GET", "/v1/imports/{id}/setbacks", Role::view, list_setbacks},
+          {"GET", "/v1/imports/{id}/result", Role::view, download},
+          {"POST", "/v1/imports/{id}/retry", Role::enter, retry}};
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,164 @@
+#include "contracts/pool/api/import_tables.h"
+
+#include <algorithm>
+
+#include "service/desk/version1.h"
+
+namespace pledger::service {
+namespace {
+
+using Rows = std::vector<sheets::Row>;
+
+constexpr const char* kImportsTable = "imports.2";
+constexpr const char* kRowsTable = "import_rows.2";  // By import and chunk.
+constexpr const char* kEnteredTable = "import_entered.1";
+constexpr const char* kSetbacksTable = "import_setbacks.2";  // By operation and reference.
+constexpr const char* kLayoutsTable = "import_layouts.1";    // By position, the newest first.
+
+// SQLite reads a whole value whenever it compares another key with that value's key. So one large
+// value would slow down every read and write near it, whatever its table.
+constexpr size_t kChunkRows = 32;
+constexpr size_t kMaxLayouts = 50;
+constexpr size_t kMaxLayoutBytes = 8 << 10;
+
+constexpr const char* kOldImportsTable = "imports.1";
+constexpr const char* kOldRowsTable = "import_rows.1";
+constexpr const char* kOldSetbacksTable = "import_setbacks.1";
+
+struct OldSum {
+  size_t count = 0;
+  notes::Amount total;
+};
+struct OldImport {
+  ImportId id;
+  std::string name;
+  std::string clerk;
+  uint64_t entered_ms = 0;
+  OldSum draws;
+  OldSum repayments;
+  Tally tally;
+};
+struct OldSetback {
+  sheets::Row row;
+  version1::Ticket ticket;
+};
+
+}  // namespace
+
+Result<> ImportTables::upgrade() {
+  const auto olds = store_.list_as<OldImport>(kOldImportsTable);
+  PLEDGER_TRY(olds);
+  for (const OldImport& old : *olds) {
+    const Import import{old.id,
+                        old.name,
+                        old.clerk,
+                        old.entered_ms,
+                        {{pool::Operation::draw, old.draws.count, old.draws.total},
+                         {pool::Operation::repay, old.repayments.count, old.repayments.total}},
+                        old.tally};
+    put(import);
+    const auto rows = store_.get_as<Rows>(kOldRowsTable, encode(old.id));
+    PLEDGER_TRY(rows);
+    if (*rows) {
+      put_rows(old.id, **rows);
+    } else {
+      PLEDGER_TRY(upgrade_finished(old.id));
+    }
+    const auto setbacks = store_.list(kOldSetbacksTable, encode(old.id));
+    PLEDGER_TRY(setbacks);
+    for (const auto& [key, value] : *setbacks) store_.erase(kOldSetbacksTable, key);
+    store_.erase(kOldRowsTable, encode(old.id));
+    store_.erase(kOldImportsTable, encode(old.id));
+  }
+  return {};
+}
+
+Result<> ImportTables::upgrade_finished(const ImportId& id) {
+  auto olds = store_.list_as<OldSetback>(kOldSetbacksTable, encode(id));
+  PLEDGER_TRY(olds);
+  std::ranges::sort(*olds, {}, [](const OldSetback& old) { return old.row.number; });
+  Rows rows;
+  for (const OldSetback& old : *olds) {
+    const Ticket ticket = version1::upgraded(old.ticket);
+    auto filed = setbacks(key_of(ticket.request));
+    PLEDGER_TRY(filed);
+    filed->push_back({id, rows.size(), old.row.request,
+                      ending_of(old.row.request, ticket).value_or(Ending::rejected)});
+    set_setbacks(key_of(ticket.request), *filed);
+    rows.push_back(old.row);
+  }
+  put_rows(id, rows);
+  return {};
+}
+
+void ImportTables::put(const Import& import) {
+  store_.put(kImportsTable, encode(import.id), encode(import));
+}
+
+Result<std::optional<Import>> ImportTables::find(const ImportId& id) const {
+  return store_.get_as<Import>(kImportsTable, encode(id));
+}
+
+Result<std::vector<Import>> ImportTables::all() const {
+  return store_.list_as<Import>(kImportsTable);
+}
+
+void ImportTables::put_rows(const ImportId& id, std::span<const sheets::Row> rows) {
+  for (size_t first = 0; first < rows.size(); first += kChunkRows) {
+    const auto chunk = rows.subspan(first, std::min(kChunkRows, rows.size() - first));
+    store_.put(kRowsTable, encode(id, wallet::ordered_key(first / kChunkRows)),
+               encode(Rows(chunk.begin(), chunk.end())));
+  }
+}
+
+Result<Rows> ImportTables::slice(const ImportId& id, size_t first) const {
+  Rows rows;
+  for (size_t at = first; rows.size() < kSliceRows; at = first + rows.size()) {
+    const auto chunk =
+        store_.get_as<Rows>(kRowsTable, encode(id, wallet::ordered_key(at / kChunkRows)));
+    PLEDGER_TRY(chunk);
+    if (!*chunk || at % kChunkRows >= (*chunk)->size()) break;
+    rows.insert(rows.end(), (*chunk)->begin() + (at % kChunkRows), (*chunk)->end());
+  }
+  rows.resize(std::min(rows.size(), kSliceRows));
+  return rows;
+}
+
+Result<uint64_t> ImportTables::entered(const ImportId& id) const {
+  return store_.get_as<uint64_t>(kEnteredTable, encode(id)).map([](auto rows) {
+    return rows.value_or(0);
+  });
+}
+
+void ImportTables::set_entered(const ImportId& id, std::optional<uint64_t> rows) {
+  if (!rows) return store_.erase(kEnteredTable, encode(id));
+  store_.put(kEnteredTable, encode(id), encode(*rows));
+}
+
+Result<std::vector<Setback>> ImportTables::setbacks(const RequestKey& key) const {
+  return store_.get_as<std::vector<Setback>>(kSetbacksTable, encode(key.first, key.second))
+      .map([](auto filed) { return std::move(filed).value_or(std::vector<Setback>()); });
+}
+
+void ImportTables::set_setbacks(const RequestKey& key, const std::vector<Setback>& setbacks) {
+  if (setbacks.empty()) return store_.erase(kSetbacksTable, encode(key.first, key.second));
+  store_.put(kSetbacksTable, encode(key.first, key.second), encode(setbacks));
+}
+
+Result<std::vector<sheets::KnownLayout>> ImportTables::layouts() const {
+  return store_.list_as<sheets::KnownLayout>(kLayoutsTable);
+}
+
+Result<> ImportTables::remember(sheets::KnownLayout layout) {
+  if (layout.mapping == sheets::Mapping{} || encode(layout).size() > kMaxLayoutBytes) return {};
+  auto known = layouts();
+  PLEDGER_TRY(known);
+  std::erase_if(*known, [&](const auto& old) { return old.heading_keys == layout.heading_keys; });
+  known->insert(known->begin(), std::move(layout));
+  for (size_t index = 0; index < std::min(known->size(), kMaxLayouts); ++index) {
+    store_.put(kLayoutsTable, wallet::ordered_key(index), encode((*known)[index]));
+  }
+  return {};
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,52 @@
+// What the wallet's store keeps of uploaded files.
+#pragma once
+
+#include "contracts/pool/api/import.h"
+#include "wallet/store/store.h"
+
+namespace pledger::service {
+
+// A row that did not commit. It is filed under its request, which may yet be tried again.
+struct Setback {
+  ImportId import;
+  uint64_t index = 0;  // Among the import's rows.
+  pool::Request request;
+  Ending ending{};
+};
+
+class ImportTables {
+ public:
+  static constexpr size_t kSliceRows = 512;
+
+  explicit ImportTables(wallet::Store& store) : store_(store) {}
+
+  // Moves the imports of version 1 to today's tables. That version dropped the rows of a finished
+  // import, apart from those that did not commit.
+  Result<> upgrade();
+
+  void put(const Import& import);
+  Result<std::optional<Import>> find(const ImportId& id) const;
+  Result<std::vector<Import>> all() const;
+
+  void put_rows(const ImportId& id, std::span<const sheets::Row> rows);
+  // kSliceRows rows from `first`, or fewer at the end.
+  Result<std::vector<sheets::Row>> slice(const ImportId& id, size_t first) const;
+
+  // How many of an unfinished import's rows the desk has taken.
+  Result<uint64_t> entered(const ImportId& id) const;
+  void set_entered(const ImportId& id, std::optional<uint64_t> rows);
+
+  Result<std::vector<Setback>> setbacks(const RequestKey& key) const;
+  void set_setbacks(const RequestKey& key, const std::vector<Setback>& setbacks);
+
+  Result<std::vector<sheets::KnownLayout>> layouts() const;
+  // It replaces the one with the same headings. The oldest is forgotten if there are too many.
+  Result<> remember(sheets::KnownLayout layout);
+
+ private:
+  Result<> upgrade_finished(const ImportId& id);
+
+  wallet::Store& store_;
+};
+
+}  // namespace pledger::service

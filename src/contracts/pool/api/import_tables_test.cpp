@@ -1,0 +1,66 @@
+#include "contracts/pool/api/import_tables.h"
+
+#include <gmock/gmock.h>
+
+#include "service/desk/version1.h"
+#include "testing/virtual_loop.h"
+#include "wallet/store/memory_storage.h"
+
+namespace pledger::service {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::Field;
+
+class ImportTablesTest : public ::testing::Test {
+ protected:
+  void put_released_import(size_t draws, Tally tally) {
+    store.put("imports.1", encode(id),
+              encode(id, std::string("march.csv"), std::string("ann"), uint64_t{7}, draws,
+                     notes::Amount{500}, size_t{0}, notes::Amount{}, tally));
+  }
+
+  const ImportId id{};
+  testing::VirtualLoop loop;
+  wallet::Store store{loop, loop, std::make_shared<wallet::MemoryStorage>()};
+  ImportTables tables{store};
+};
+
+// One large value makes SQLite slow for every key near it.
+TEST_F(ImportTablesTest, AReleasedImportKeepsItsRowsAndNoStoredValueGrowsWithThem) {
+  std::vector<sheets::Row> rows;
+  for (uint32_t row = 0; row < 2'000; ++row) {
+    rows.push_back({row + 2, {pool::Operation::draw, "INV-" + std::to_string(row), {25}}});
+  }
+  put_released_import(rows.size(), {});
+  store.put("import_rows.1", encode(id), encode(rows));
+  ASSERT_TRUE(tables.upgrade());
+
+  EXPECT_EQ(tables.find(id).value().value().rows(), rows.size());
+  std::vector<sheets::Row> kept;
+  for (auto slice = tables.slice(id, 0).value(); !slice.empty();
+       slice = tables.slice(id, kept.size()).value()) {
+    kept.insert(kept.end(), slice.begin(), slice.end());
+  }
+  EXPECT_EQ(encode(kept), encode(rows));
+  EXPECT_TRUE(store.list("import_rows.1")->empty());
+  const std::vector<wallet::Row> chunks = store.list("import_rows.2").value();
+  for (const wallet::Row& chunk : chunks) EXPECT_LT(chunk.value.size(), 4'096);
+}
+
+TEST_F(ImportTablesTest, AFinishedReleasedImportKeepsItsCountsAndItsRefusedRows) {
+  put_released_import(3, {.committed = 2, .refused = 1});
+  const sheets::Row row{4, {pool::Operation::draw, "C", {300}}};
+  const version1::Ticket ticket = wallet::version1::RequestState{
+      .request = {.ref = "C", .amount = {300}}, .outcome = wallet::Outcome{1}};
+  store.put("import_setbacks.1", encode(id, row.number), encode(row, ticket));
+  ASSERT_TRUE(tables.upgrade());
+
+  EXPECT_EQ(tables.find(id).value().value().tally.committed, 2);
+  EXPECT_THAT(tables.slice(id, 0).value(), ElementsAre(Field(&sheets::Row::number, 4)));
+  EXPECT_THAT(tables.setbacks({{}, "C"}).value(),
+              ElementsAre(Field(&Setback::ending, Ending::refused)));
+}
+
+}  // namespace
+}  // namespace pledger::service

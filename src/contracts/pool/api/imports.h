@@ -1,0 +1,72 @@
+// Entering the rows of uploaded files, and keeping count of their answers.
+#pragma once
+
+#include "contracts/pool/api/import_tables.h"
+#include "service/desk/desk.h"
+
+namespace pledger::service {
+
+// A file is saved whole before any row is entered, and its rows go to the desk a slice at a time,
+// so a restart carries on and colleagues' calls are served in between.
+class Imports {
+ public:
+  static constexpr size_t kMaxOpenRows = 2 * sheets::kMaxRows;
+
+  // Gives the rows from an index on, up to a slice of them. None means the end.
+  using Rows = std::function<Result<std::vector<sheets::Row>>(size_t)>;
+  // Gets a row and whatever holds its reference now. Returning false ends the walk.
+  using Visit = absl::AnyInvocable<bool(const sheets::Row&, const std::optional<Ticket>&)>;
+
+  Imports(Loop& loop, Desk& desk, wallet::Wallet& wallet)
+      : loop_(loop), desk_(desk), wallet_(wallet), tables_(wallet.store()) {}
+  Result<> load();
+
+  // For an `id` that `find` does not know.
+  Result<> begin(const Import& import, std::span<const sheets::Row> rows);
+
+  // After a restart these two fail with `catching_up` until an open import's rows are counted
+  // again.
+  Result<std::optional<Import>> find(const ImportId& id) const;
+  Result<std::vector<Import>> newest(size_t limit, const std::optional<ImportId>& before) const;
+  size_t awaiting_approval(const ImportId& id) const;
+
+  Rows rows_of(const ImportId& id) const;
+  // Looks up each row, in order, and pauses between slices so that other calls are served.
+  void walk(Rows rows, Visit visit, Callback<Result<>> done, size_t first = 0);
+
+  ImportTables& tables() { return tables_; }
+
+  void on_final(const Ticket& ticket);
+
+ private:
+  // An open import's tally is not saved: after a restart its rows are looked up again.
+  struct Open {
+    Import import;
+    uint64_t entered = 0;  // Rows that the desk has taken, in this run or an earlier one.
+    size_t followed = 0;   // Rows that are in `import.tally` or in `unsettled_`.
+
+    Result<Import> counted() const;
+  };
+  struct Place {
+    ImportId import;
+    size_t index = 0;
+    pool::Request request;
+  };
+
+  Result<std::vector<std::optional<Ticket>>> look_up(std::span<const sheets::Row> rows) const;
+  void feed_later(const ImportId& id, Duration delay);
+  Result<> feed(Open& open);
+  void follow(const Place& place, const Ticket& ticket);
+  void revise_setbacks(const Ticket& ticket);
+  void recount(const Setback& setback, Ending ending);
+
+  Loop& loop_;
+  Desk& desk_;
+  wallet::Wallet& wallet_;
+  ImportTables tables_;
+  std::map<ImportId, Open> open_;
+  std::multimap<RequestKey, Place> unsettled_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::service

@@ -1,0 +1,175 @@
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "service/testing/story.h"
+
+namespace pledger::service {
+namespace {
+
+using Import = Story;
+
+TEST_F(Import, AFileWithABadRowEntersNothing) {
+  const json error = upload("a,draw,1\nb,draw,#N/A\nc,lend,1\n").json()["error"];
+  EXPECT_EQ(error["code"], "bad_rows");
+  EXPECT_EQ(error["rows"].size(), 2);
+  EXPECT_EQ(drawn(), "300.00");
+}
+
+TEST_F(Import, AReferenceThatRestsOnAGuessedEncodingWaitsForTheClerksWord) {
+  const std::string file = "reference,operation,amount\n\xC8-1,draw,5\n";
+  EXPECT_EQ(send(request_by("enterer", "POST /v1/imports", file)).code(), "encoding_unclear");
+  EXPECT_EQ(drawn(), "300.00");
+  send(request_by("enterer", "POST /v1/imports?encoding=windows-1250", file));
+  EXPECT_EQ(drawn(), "305.00");
+  EXPECT_EQ(get("/v1/history")["entries"][0]["ref"], "Č-1");
+}
+
+TEST_F(Import, ARefusedRowThatLaterCommittedIsNoSetbackAfterARestart) {
+  require_approval_above("800");
+  const std::string id = upload("a,draw,750\nkeeps it open,draw,900\n").json()["id"];
+  ASSERT_EQ(drawn(), "300.00");
+  ASSERT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"].size(), 1);
+  enter({{"operation", "repay"}, {"ref", "r"}, {"amount", "100"}});
+  json again = draw("a", "750");
+  again["try_again"] = true;
+  ASSERT_EQ(enter(again).json()["status"], "committed");
+  cut_power_and_restart();
+  loop.run_for(20s);
+  EXPECT_EQ(get("/v1/imports/" + id)["committed"], 1);
+  EXPECT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"], json::array());
+}
+
+TEST_F(Import, TheSameRowsCountOnceHoweverTheyComeAgain) {
+  const std::string id = upload("a,draw,1\nb,draw,2\n").json()["id"];
+  EXPECT_EQ(upload("A,Draw,1.00\nB,DRAW,$2\n", "both").json()["id"], id);
+  const std::string longer = upload("c,draw,4\nb,draw,2\na,draw,8\n").json()["id"];
+  EXPECT_EQ(drawn(), "307.00");
+  EXPECT_EQ(get("/v1/imports/" + id)["committed"], 2);
+  EXPECT_EQ(get("/v1/imports/" + longer)["committed"], 2);
+  EXPECT_EQ(get("/v1/imports/" + longer + "/setbacks")["rows"][0]["reason"]["code"], "conflict");
+}
+
+TEST_F(Import, ItCarriesOnAfterPowerCutsAndCountsEachRowOnce) {
+  std::string rows;
+  for (int row = 0; row < 1'200; ++row) rows += fmt::format("r{},draw,0.01\n", row);
+  const std::string id = upload(rows + "too much,draw,699\n").json()["id"];
+  for (const Duration life : {1ms, 30ms, 1500ms}) {
+    cut_power_and_restart();
+    wait_until_ready();
+    loop.run_for(life);
+  }
+  for (int look = 0; look < 100 && get("/v1/imports/" + id)["pending"] != 0; ++look) {
+    loop.run_for(1s);
+  }
+  EXPECT_EQ(drawn(), "312.00");
+  cut_power_and_restart();
+  wait_until_ready();
+  const json import = get("/v1/imports/" + id);
+  EXPECT_EQ(import["committed"], 1'200);
+  EXPECT_EQ(import["refused"], 1);
+  EXPECT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"][0]["row"], 1'202);
+}
+
+TEST_F(Import, ARestartNeverShowsAnAnsweredRowAsPending) {
+  require_approval_above("10");
+  std::string rows = "keeps it open,draw,20\n";
+  for (int row = 0; row < 600; ++row) rows += fmt::format("r{},draw,0.01\n", row);
+  const std::string path = "/v1/imports/" + upload(rows).json()["id"].get<std::string>();
+  ASSERT_EQ(drawn(), "306.00");
+  const json before = get(path);
+
+  cut_power_and_restart();
+  for (const std::string& target : {path, path + "/setbacks", std::string("/v1/imports")}) {
+    EXPECT_EQ(call("viewer", "GET " + target).code(), "catching_up");
+  }
+  wait_until_ready();
+  for (int look = 0; look < 20 && get(path).contains("error"); ++look) loop.run_for(5ms);
+  EXPECT_EQ(get(path), before);
+}
+
+TEST_F(Import, ARejectedRowIsNotPutForwardAgainByARestartOrAnUpload) {
+  require_approval_above("10");
+  const std::string rows = "a,draw,20\nb,draw,30\n";
+  upload(rows);
+  loop.run_for(1s);
+  decide("approver", "reject", draw("a", "20"));
+  cut_power_and_restart();
+  loop.run_for(5s);
+  EXPECT_EQ(upload(rows).json()["rejected"], 1);
+  EXPECT_EQ(get("/v1/approvals")["count"], 1);
+}
+
+TEST_F(Import, ARowWhoseReferenceAnotherWaitingRequestHoldsIsAConflictAtOnce) {
+  require_approval_above("10");
+  enter(draw("a", "20"));
+  const std::string id = upload("a,draw,5\n").json()["id"];
+  loop.run_for(1s);
+  EXPECT_EQ(get("/v1/imports/" + id)["conflicts"], 1);
+}
+
+TEST_F(Import, AGuardOrAnOddDashNeverMakesASecondDraw) {
+  enter(draw("004417", "1"));
+  enter(draw("A\u20111", "2"));
+  for (const json& again : {draw("'004417", "1"), draw("=\"004417\"", "1"), draw("A-1", "2")}) {
+    EXPECT_EQ(enter(again).json()["repeat"], true) << again;
+  }
+  EXPECT_EQ(enter(draw("A\u20131", "3")).code(), "conflict");
+  const std::string id = upload("=\"004417\",draw,1\n'A-1,draw,2\n").json()["id"];
+  EXPECT_EQ(drawn(), "303.00");
+  EXPECT_EQ(get("/v1/imports/" + id)["committed"], 2);
+}
+
+TEST_F(Import, TheWalletsOwnStatementDrawsNothingAgain) {
+  enter(draw("-7", "5"));
+  std::string rows;
+  const Response statement = call("viewer", "GET /v1/statement?format=csv");
+  for (const absl::string_view line : absl::StrSplit(statement.text, '\n')) {
+    if (!absl::StrContains(line, "opening") && !absl::StrContains(line, "closing")) {
+      rows += std::string(line) + "\n";
+    }
+  }
+  ASSERT_THAT(rows, ::testing::HasSubstr("'-7"));
+  EXPECT_EQ(send(request_by("enterer", "POST /v1/imports?operation_column=entry", rows)).status,
+            202);
+  EXPECT_EQ(drawn(), "305.00");
+}
+
+TEST_F(Import, TheAnswerToAFileOfBadRowsIsShort) {
+  std::string rows;
+  for (int row = 0; row < 5'000; ++row) rows += "x,y,z\n";
+  const json error = upload(rows).json()["error"];
+  EXPECT_EQ(error["rows"].size(), 1'000);
+  EXPECT_EQ(error["bad_rows"], 5'000);
+}
+
+TEST_F(Import, ThePreviewTellsRowsEnteredBeforeFromNewOnes) {
+  upload("a,draw,1\nb,draw,2\n");
+  ASSERT_EQ(drawn(), "303.00");
+  const json preview = send(request_by("enterer", "POST /v1/import-previews",
+                                       "ref,type,amount\na,draw,1\nb,draw,9\nc,draw,4\n"))
+                           .json();
+  EXPECT_EQ(preview["entered_before"], 1);
+  EXPECT_EQ(preview["conflicts"], 1);
+  EXPECT_EQ(preview["new_totals"]["draws"], json({{"count", 1}, {"total", "4.00"}}));
+}
+
+TEST_F(Import, RefusedRowsAreRetriedOnceAndInOrderAndTheFilesCountFollows) {
+  const std::string path =
+      "/v1/imports/" +
+      upload("a,repay,400\nb,draw,1000\nc,draw,100\n").json()["id"].get<std::string>();
+  ASSERT_EQ(drawn(), "400.00");
+  ASSERT_EQ(get(path)["refused"], 2);
+  EXPECT_EQ(get(path + "/setbacks?after=2&limit=1")["rows"][0]["ref"], "B");
+  EXPECT_EQ(call("enterer", "POST " + path + "/retry").status, 202);
+  cut_power_and_restart();
+  EXPECT_EQ(drawn(), "1000.00");
+  EXPECT_EQ(get(path)["committed"], 3);
+  EXPECT_EQ(get(path)["refused"], 0);
+  EXPECT_EQ(call("enterer", "POST " + path + "/retry").code(), "no_change");
+  const std::string newest = get("/v1/imports?limit=1")["imports"][0]["id"];
+  EXPECT_EQ(get("/v1/imports?before=" + newest)["imports"][0]["rows"], 3);
+}
+
+}  // namespace
+}  // namespace pledger::service

@@ -1,0 +1,77 @@
+// Opening the sum of all that is drawn, at a period's end.
+#include <absl/strings/numbers.h>
+
+#include "consortium/api/public_view.h"
+#include "consortium/discrete_log.h"
+#include "contracts/pool/api/plugin.h"
+
+namespace pledger::service {
+namespace {
+
+using namespace consortium;
+
+Json period_json(const PeriodEnd& end) {
+  return {{"seal", end.seal},
+          {"act", end.act},
+          {"time", time_text(end.unix_time_ms)},
+          {"too_soon", end.too_soon}};
+}
+
+Result<PeriodEnd> period_of(const Context& context, const Call& call) {
+  ledger::SealNumber seal = 0;
+  if (!absl::SimpleAtoi(call.parameter, &seal))
+    return fail("not_found", "a seal is named by its number");
+  return pool_of(context).period_ends.find(seal);
+}
+
+Result<> list(Context& context, const Call::Ptr& call) {
+  return with_fresh_view(context, call, [&context, call](const PublicView&) -> Result<> {
+    Json periods = Json::array();
+    for (const PeriodEnd& end : pool_of(context).period_ends.all())
+      periods.push_back(period_json(end));
+    call->reply({{"periods", periods}});
+    return {};
+  });
+}
+
+Result<> share(Context& context, const Call::Ptr& call) {
+  return with_fresh_view(context, call, [&context, call](const PublicView& view) {
+    return period_of(context, *call)
+        .and_then([&](const PeriodEnd& end) {
+          return give_share(view, end, notes::spending_key(context.setup.seed),
+                            context.loop.unix_time_ms());
+        })
+        .map([&](const Share& given) { call->reply({{"share", to_document(given)}}); });
+  });
+}
+
+Result<> open(Context& context, const Call::Ptr& call) {
+  const auto shares = read_object([&] { return items_in(json_in(*call), "shares", read_share); });
+  PLEDGER_TRY(shares);
+  return with_fresh_view(
+      context, call, [&context, call, shares](const PublicView& view) -> Result<> {
+        const Result<PeriodEnd> end = period_of(context, *call);
+        PLEDGER_TRY(end);
+        const Result<crypto::Point> point = combine_shares(view, *end, *shares);
+        PLEDGER_TRY(point);
+        return context.errand.run(
+            call, [point, end, most = view.pool->capacity()](const std::stop_token& stop) {
+              return find_amount(*point, most, 0, stop).map([&](notes::Amount total) {
+                Json answer = period_json(*end);
+                answer["outstanding"] = to_string(total);
+                return json_reply(answer);
+              });
+            });
+      });
+}
+
+}  // namespace
+
+Routes total_routes() {
+  // Giving a share is the officer's consent, so it takes the role that approves.
+  return {{"GET", "/v1/totals", Role::view, list},
+          {"POST", "/v1/totals/{seal}/share", Role::approve, share},
+          {"POST", "/v1/totals/{seal}/open", Role::view, open}};
+}
+
+}  // namespace pledger::service

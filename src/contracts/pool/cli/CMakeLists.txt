@@ -1,0 +1,1 @@
+pledger_part(pool_cli DEPS pledger_pool_api pledger_service_cli)

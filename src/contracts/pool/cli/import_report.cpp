@@ -1,0 +1,86 @@
+#include "contracts/pool/cli/import_report.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "service/cli/wallet_calls.h"
+
+namespace pledger::cli {
+
+using nlohmann::json;
+
+void print_bad_rows(const json& refusal) {
+  const json rows = refusal.value("rows", json::array());
+  std::string listing;
+  for (const json& row : rows) {
+    listing += fmt::format("row {}: {}\n", text_of(row, "row"), text_of(row, "problem"));
+  }
+  if (const size_t all = refusal.value("bad_rows", size_t{0}); all > rows.size()) {
+    listing += fmt::format("and {} more\n", all - rows.size());
+  }
+  fmt::print(stderr, "{}", listing);
+}
+
+Error with_hint(Error error) {
+  static const std::map<std::string, std::string> kHints = {
+      {"columns_unclear",
+       " (--reference-column, --operation-column, --amount-column, --draw-column, --repay-column)"},
+      {"encoding_unclear", " (--encoding)"},
+      {"number_format_unclear", " (--decimal point or --decimal comma)"},
+      {"sheet_unclear", " (--sheet)"},
+      {"unreadable_text", " (--encoding)"}};
+  if (kHints.contains(error.code)) error.message += kHints.at(error.code);
+  return error;
+}
+
+void print_reading(std::FILE* out, const json& preview) {
+  if (preview["sheet"].is_null()) {
+    fmt::print(out, "Read as {}, with a decimal {}.\n", text_of(preview, "encoding"),
+               text_of(preview, "decimal"));
+  } else {
+    fmt::print(out, "Read from the sheet {:?}.\n", text_of(preview, "sheet"));
+  }
+  for (const auto& [name, value] : preview["remembered"].items()) {
+    fmt::print(out, "Remembered for these headings: --{} {:?}\n",
+               absl::StrReplaceAll(name, {{"_", "-"}}), value.get<std::string>());
+  }
+  if (const std::vector<std::string> ignored = preview["ignored_columns"]; !ignored.empty()) {
+    fmt::print(out, "Ignored columns: {:?}.\n", fmt::join(ignored, ", "));
+  }
+  if (!preview["ref_to_check"].is_null()) {
+    fmt::print(out, "To enter it, check the reference {:?} and state the --encoding.\n",
+               text_of(preview, "ref_to_check"));
+  }
+}
+
+json totals_in(const json& preview) {
+  json totals;
+  for (const auto& [name, value] : preview.items()) {
+    if (value.is_object() && value.contains("total")) totals[name] = value;
+  }
+  return totals;
+}
+
+void print_totals(const json& preview) {
+  const json totals = totals_in(preview);
+  for (const auto& [name, sum] : totals.items()) {
+    fmt::print("{:<11}{:>7}{:>22}\n", name, text_of(sum, "count"), text_of(sum, "total"));
+  }
+  if (preview.contains("new") && preview["new"] != preview["rows"]) {
+    const std::string conflicts = ", " + text_of(preview, "conflicts") + " in conflict";
+    fmt::print("{} entered before, {} new{}\n", text_of(preview, "entered_before"),
+               text_of(preview, "new"), preview["conflicts"] == 0 ? "" : conflicts);
+  }
+  std::fflush(stdout);
+}
+
+std::string progress_line(const json& import) {
+  std::string line = text_of(import, "committed") + " of " + text_of(import, "rows") + " committed";
+  for (const char* kind : {"pending", "awaiting_approval", "refused", "rejected", "conflicts"}) {
+    if (import[kind] != 0) line += fmt::format(", {} {}", text_of(import, kind), kind);
+  }
+  return absl::StrReplaceAll(line, {{"_", " "}});
+}
+
+}  // namespace pledger::cli

@@ -1,0 +1,198 @@
+// `pledger import`: a spreadsheet of requests.
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/files.h"
+#include "contracts/pool/cli/import_report.h"
+#include "contracts/pool/cli/verbs.h"
+#include "service/cli/wallet_calls.h"
+#include "sheets/sheet.h"
+
+namespace pledger::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::chrono::milliseconds kBetweenLooks{500};
+// Rows that depend on one awaiting approval stay pending until a person decides.
+constexpr int kLooksWithoutProgress = 20;
+
+struct ImportOptions {
+  std::string file;
+  bool only_preview = false;
+  bool try_again = false;
+  std::string result_file;
+  std::string decimal;
+  sheets::ReadOptions read;
+  CallerOptions caller;
+};
+
+Result<Bytes> read_within_limit(const std::string& file) {
+  std::error_code unknown;
+  const size_t size = std::filesystem::file_size(file, unknown);
+  if (!unknown) PLEDGER_TRY(sheets::check_size(size));
+  return read_file(file);
+}
+
+Result<net::HttpResponse> send_file(const Caller& caller, std::string path,
+                                    const ImportOptions& options, const Bytes& content) {
+  std::vector<std::pair<std::string, std::string>> query = {
+      {"name", std::filesystem::path(options.file).filename()},
+      {"decimal", options.decimal},
+      {"encoding", options.read.encoding},
+      {"sheet", options.read.sheet}};
+  for (const auto& option : sheets::kMappingOptions) {
+    query.emplace_back(option.name, options.read.mapping.*option.value);
+  }
+  return caller.api.send({.method = "POST",
+                          .target = service::with_query(std::move(path), query),
+                          .headers = {{"Content-Type", "application/octet-stream"}},
+                          .body = content});
+}
+
+Result<json> answer_to_file(const net::HttpResponse& response) {
+  return service::read_response(response).map_error([&](Error error) {
+    const json body = json::parse(response.body, nullptr, false);
+    if (body.contains("error")) print_bad_rows(body["error"]);
+    return with_hint(std::move(error));
+  });
+}
+
+Result<json> preview_here(const ImportOptions& options, const Bytes& content) {
+  const auto sheet = sheets::read_sheet(content, options.read);
+  if (sheet) return sheets::preview_json(*sheet);
+  print_bad_rows(sheets::refusal_json(sheet.error(), SIZE_MAX));
+  return fail(with_hint(sheet.error().error));
+}
+
+// A wallet also knows the members, the layouts used before, and which rows it has. But a file can
+// be checked with none, so a wallet that does not get as far as reading it is no error yet.
+Result<json> preview(const Result<Caller>& caller, const ImportOptions& options,
+                     const Bytes& content) {
+  const auto response = caller.and_then([&](const Caller& wallet) {
+    return send_file(wallet, "/v1/import-previews", options, content);
+  });
+  const bool was_read = response && (response->status == 200 || response->status == 422);
+  return was_read ? answer_to_file(*response) : preview_here(options, content);
+}
+
+Result<json> upload(const Caller& caller, const ImportOptions& options, const Bytes& content) {
+  return send_file(caller, "/v1/imports", options, content)
+      .and_then(answer_to_file)
+      .map_error([](Error error) {
+        if (service::is_passing(error)) error.message += ". Importing again does nothing twice";
+        return error;
+      });
+}
+
+std::string path_of(const json& import) { return "/v1/imports/" + text_of(import, "id"); }
+
+// The wallet has the whole file, so its being away only delays this.
+Result<json> watch(const Caller& caller, json import) {
+  std::string shown;
+  for (int idle_looks = 0; import["pending"] != 0; ++idle_looks) {
+    const std::string line = progress_line(import);
+    if (std::exchange(shown, line) != line) {
+      fmt::print(stderr, "{}\n", line);
+      idle_looks = 0;
+    }
+    if (import["awaiting_approval"] != 0 && idle_looks >= kLooksWithoutProgress) break;
+    std::this_thread::sleep_for(kBetweenLooks);
+    const auto newer = caller.api.get(path_of(import));
+    if (!newer && !service::is_passing(newer.error())) return newer;
+    if (newer) import.update(*newer);
+  }
+  return import;
+}
+
+Result<json> try_refused_again(const Caller& caller, json import) {
+  if (import["refused"] == 0) return import;
+  const auto retry = caller.api.call("POST", path_of(import) + "/retry", json::object());
+  if (!retry && retry.error().code == "no_change") return import;
+  PLEDGER_TRY(retry);
+  const auto watched = watch(caller, *retry);
+  const auto newer = watched.and_then([&](const json&) { return caller.api.get(path_of(import)); });
+  PLEDGER_TRY(newer);
+  import.update(*newer);
+  // The file's own count has these as refused until they have a new answer.
+  if ((*watched)["awaiting_approval"] != 0) {
+    fmt::print(stderr, "tried again: {}\n", progress_line(*watched));
+  }
+  return import;
+}
+
+Result<> save_result(const Caller& caller, const json& import, const std::string& file) {
+  const auto response = caller.api.send({.method = "GET", .target = path_of(import) + "/result"});
+  PLEDGER_TRY(response);
+  if (response->status != 200) PLEDGER_TRY(service::read_response(*response));
+  return write_file(file, response->body, Access::owner_only);
+}
+
+Result<> report(const Caller& caller, const json& import) {
+  if (import["committed"] != import["rows"]) {
+    const auto setbacks = caller.api.get(path_of(import) + "/setbacks");
+    PLEDGER_TRY(setbacks);
+    for (const json& row : (*setbacks)["rows"]) {
+      fmt::print(stderr, "row {}: {}\n", text_of(row, "row"), describe(row));
+    }
+  }
+  PLEDGER_TRY(caller.print(import, [](const json& shown) {
+    if (shown["repeat"] == true) {
+      fmt::print("These rows were imported before: none is entered twice.\n");
+    }
+    fmt::print("{}\n", progress_line(shown));
+  }));
+  if (import["committed"] == import["rows"]) return {};
+  throw CLI::RuntimeError(import["awaiting_approval"] == 0 ? kExitRefused : kExitNotFinal);
+}
+
+Result<> run_import(ImportOptions options) {
+  options.read.number_format = sheets::number_format_named(options.decimal);
+  const auto content = read_within_limit(options.file);
+  PLEDGER_TRY(content);
+  const Result<Caller> caller = options.caller.connect();
+  const Result<json> found = preview(caller, options, *content);
+  PLEDGER_TRY(found);
+  // With --json, standard output has nothing but the JSON.
+  print_reading(options.caller.wants_json ? stderr : stdout, *found);
+  if (!options.caller.wants_json) {
+    print_totals(*found);
+  } else if (options.only_preview) {
+    fmt::print("{}\n", totals_in(*found).dump());
+  }
+  if (options.only_preview) return {};
+  PLEDGER_TRY(caller);
+  auto import = upload(*caller, options, *content).and_then(std::bind_front(watch, *caller));
+  if (options.try_again) import = import.and_then(std::bind_front(try_refused_again, *caller));
+  PLEDGER_TRY(import);
+  if (!options.result_file.empty()) PLEDGER_TRY(save_result(*caller, *import, options.result_file));
+  return report(*caller, *import);
+}
+
+}  // namespace
+
+void add_import_verb(CLI::App& app) {
+  auto options = std::make_shared<ImportOptions>();
+  CLI::App& verb = *app.add_subcommand("import", "Enter a CSV or .xlsx file of requests");
+  verb.add_option("file", options->file, "At most 16 MiB and 200,000 rows")->required();
+  verb.add_flag("--preview", options->only_preview, "Only show its totals. This needs no wallet");
+  verb.add_flag("--try-again", options->try_again, "Ask afresh for the rows that stand refused");
+  verb.add_option("--result", options->result_file, "Save each row's status and receipt as CSV");
+  verb.add_option("--decimal", options->decimal, "The number format: 1,250.50 or 1.250,50")
+      ->check(CLI::IsMember({"point", "comma"}));
+  verb.add_option("--encoding", options->read.encoding, "A CSV file's, such as windows-1252");
+  verb.add_option("--sheet", options->read.sheet, "Which of a workbook's sheets to read");
+  for (const auto& option : sheets::kMappingOptions) {
+    verb.add_option("--" + absl::StrReplaceAll(option.name, {{"_", "-"}}),
+                    options->read.mapping.*option.value, option.help);
+  }
+  options->caller.add_to(verb);
+  verb.footer(
+      "Exits 1 if the file cannot be read, 2 if a row did not commit, and 3 if rows await "
+      "approval.");
+  on_run(verb, [options] { return run_import(*options); });
+}
+
+}  // namespace pledger::cli

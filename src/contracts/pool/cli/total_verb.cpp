@@ -1,0 +1,72 @@
+// `pledger total`: opening the sum of all that is drawn.
+#include <fmt/format.h>
+
+#include "contracts/pool/cli/verbs.h"
+#include "service/cli/document_files.h"
+#include "service/cli/wallet_calls.h"
+
+namespace pledger::cli {
+namespace {
+
+using nlohmann::json;
+
+struct Options {
+  uint64_t seal = 0;
+  Paths shares;
+  std::filesystem::path out;
+};
+
+void print_periods(const json& answer) {
+  if (answer["periods"].empty()) fmt::print("No period has ended yet.\n");
+  for (const json& period : answer["periods"]) {
+    fmt::print("seal {}  {}  named by act {}{}\n", text_of(period, "seal"), text_of(period, "time"),
+               text_of(period, "act"),
+               period["too_soon"] == true ? ", too soon after the last to be opened" : "");
+  }
+}
+
+Result<> share(const Caller& caller, const Options& options) {
+  const auto answer = caller.api.call("POST", fmt::format("/v1/totals/{}/share", options.seal), {});
+  PLEDGER_TRY(answer);
+  PLEDGER_TRY(write_json(options.out, answer->at("share")));
+  return caller.print(answer, [&](const json&) {
+    fmt::print("Publish {} to consent to opening the total at seal {}.\n", options.out.string(),
+               options.seal);
+  });
+}
+
+Result<> open(const Caller& caller, const Options& options) {
+  const auto shares = read_json_list(options.shares);
+  PLEDGER_TRY(shares);
+  return caller.print(caller.api.call("POST", fmt::format("/v1/totals/{}/open", options.seal),
+                                      {{"shares", *shares}}),
+                      [](const json& total) {
+                        fmt::print("Outstanding at seal {}, {}: {}\n", text_of(total, "seal"),
+                                   text_of(total, "time"), text_of(total, "outstanding"));
+                      });
+}
+
+}  // namespace
+
+void add_total_verb(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& total = *app.add_subcommand("total", "Open the pool's total at a period's end")
+                         ->require_subcommand(1);
+  on_call(*total.add_subcommand("list", "List the seals that governance has named"),
+          [](const Caller& caller) {
+            return caller.print(caller.api.get("/v1/totals"), print_periods);
+          });
+
+  CLI::App& giving = *total.add_subcommand("share", "As a founding bank's officer, give its share");
+  giving.add_option("seal", options->seal, "The seal's number")->required();
+  giving.add_option("--out", options->out, "The share to write")->required();
+  on_call(giving, [options](const Caller& caller) { return share(caller, *options); });
+
+  CLI::App& opening =
+      *total.add_subcommand("open", "Check every bank's share, and print the total");
+  opening.add_option("seal", options->seal, "The seal's number")->required();
+  opening.add_option("shares", options->shares, "Every founding bank's share")->required();
+  on_call(opening, [options](const Caller& caller) { return open(caller, *options); });
+}
+
+}  // namespace pledger::cli

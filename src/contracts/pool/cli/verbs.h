@@ -1,0 +1,11 @@
+// The pool's verbs that have a file of their own.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace pledger::cli {
+
+void add_import_verb(CLI::App& app);
+void add_total_verb(CLI::App& app);
+
+}  // namespace pledger::cli

@@ -1,0 +1,1 @@
+pledger_part(disclosure_api DEPS pledger_disclosure pledger_service_api)

@@ -1,0 +1,133 @@
+#include "document/reader.h"
+
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include <set>
+
+#include "document/times.h"
+
+namespace pledger::document {
+
+Json parse_untrusted(std::string_view text, const Json::parser_callback_t& keep) {
+  constexpr int kMaxDepth = 16;
+  std::vector<std::set<std::string>> names;  // Of each open object or list.
+  bool is_plain = true;
+  const auto watch = [&](int depth, Json::parse_event_t event, const Json& parsed) {
+    using enum Json::parse_event_t;
+    is_plain = is_plain && depth <= kMaxDepth;
+    if (is_plain && (event == object_start || event == array_start)) {
+      names.resize(depth);
+      names.emplace_back();
+    } else if (is_plain && event == key) {
+      is_plain = names[depth - 1].insert(parsed.get<std::string>()).second;
+    }
+    return false;  // Keeping values while watching would take time quadratic in a list's length.
+  };
+  std::ignore = Json::parse(text, watch, false);
+  Json value = is_plain ? Json::parse(text, keep, false) : Json();
+  return value.is_discarded() ? Json() : std::move(value);
+}
+
+Reader::Reader(Json object, std::string code) : unread_(std::move(object)), code_(std::move(code)) {
+  if (unread_.is_object()) return;
+  unread_ = Json::object();
+  complaint_ = "a JSON object in UTF-8 was expected, with no name twice";
+}
+
+std::optional<std::string> Reader::optional_text(const std::string& name) {
+  const Json value = take(name);
+  if (value.is_string()) return value.get<std::string>();
+  if (!value.is_null()) complain(name, " must be a string");
+  return std::nullopt;
+}
+
+std::string Reader::text(const std::string& name) {
+  std::optional<std::string> value = optional_text(name);
+  if (!value) complain(name, " is missing");
+  return std::move(value).value_or("");
+}
+
+bool Reader::flag(const std::string& name) {
+  const Json value = take(name);
+  if (!value.is_null() && !value.is_boolean()) {
+    complain(name, " must be true or false");
+  }
+  return value == true;
+}
+
+std::optional<std::vector<std::string>> Reader::optional_texts(const std::string& name) {
+  const Json value = take(name);
+  const auto is_string = [](const Json& item) { return item.is_string(); };
+  if (value.is_array() && std::all_of(value.begin(), value.end(), is_string)) {
+    return value.get<std::vector<std::string>>();
+  }
+  if (!value.is_null()) complain(name, " must be a list of strings");
+  return std::nullopt;
+}
+
+std::vector<Reader> Reader::objects(const std::string& name, size_t most) {
+  Json value = take(name);
+  std::vector<Reader> objects;
+  if (!value.is_array() || value.empty() || value.size() > most) {
+    complain(name, fmt::format(" must be a list of 1 to {} objects", most));
+    return objects;
+  }
+  for (Json& item : value) objects.emplace_back(std::move(item), code_);
+  return objects;
+}
+
+std::optional<uint64_t> Reader::number(const std::string& name, uint64_t least, uint64_t most) {
+  const std::optional<std::string> text = optional_text(name);
+  uint64_t value = 0;
+  if (!text) return std::nullopt;
+  if (absl::SimpleAtoi(*text, &value) && value >= least && value <= most) return value;
+  complain(name, fmt::format(" must be a whole number from {} to {}", least, most));
+  return std::nullopt;
+}
+
+std::optional<uint64_t> Reader::time_ms(const std::string& name) {
+  const std::optional<std::string> text = optional_text(name);
+  if (!text) return std::nullopt;
+  for (const char* midnight : {"", "T00:00:00Z"}) {
+    if (const auto time = parse_time(*text + midnight)) return *time;
+  }
+  complain(name, " must be like 2027-03-31 or 2027-03-31T17:00:00Z");
+  return std::nullopt;
+}
+
+uint64_t Reader::integer(const std::string& name, uint64_t most) {
+  const Json value = take(name);
+  if (value.is_number_integer() && value >= 0 && value.get<uint64_t>() <= most) return value;
+  complain(name, fmt::format(" must be a whole number from 0 to {}", most));
+  return 0;
+}
+
+Json Reader::object(const std::string& name) {
+  Json value = take(name);
+  if (value.is_object()) return value;
+  if (!value.is_null()) complain(name, " must be an object");
+  return Json::object();
+}
+
+Result<> Reader::check() const {
+  constexpr size_t kMaxQuotedBytes = 64;
+  if (complaint_) return fail(code_, *complaint_);
+  if (unread_.empty()) return {};
+  return fail(code_, fmt::format("{:?} is not known here",
+                                 unread_.begin().key().substr(0, kMaxQuotedBytes)));
+}
+
+Json Reader::take(const std::string& name) {
+  const auto found = unread_.find(name);
+  if (found == unread_.end()) return nullptr;
+  Json value = std::move(*found);  // Never copied: that would recurse as deep as the sender chose.
+  unread_.erase(found);
+  return value;
+}
+
+void Reader::complain(const std::string& name, const std::string& problem) {
+  if (!complaint_) complaint_ = "`" + name + "`" + problem;
+}
+
+}  // namespace pledger::document

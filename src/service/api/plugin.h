@@ -1,0 +1,75 @@
+// The port between the service and a contract. The service signs clerks in, takes requests, applies
+// the rule on approvals, and shows history and events, for any contract. A plugin adds the rest.
+#pragma once
+
+#include "service/api/input.h"
+#include "service/api/route.h"
+#include "wallet/wallet.h"
+
+namespace pledger::service {
+
+// Every function is optional. Used from the wallet's loop, but the two that show things may run on
+// any thread.
+class Plugin {
+ public:
+  virtual ~Plugin() = default;
+
+  // The contract's part of the wallet. Governance and disclosure have none.
+  virtual std::unique_ptr<wallet::Contract> make_contract() { return nullptr; }
+  // Anything else that the wallet must be opened with, such as a listener.
+  virtual void add_to(wallet::Ports& /*ports*/) {}
+  // The wallet is open, and has read nothing yet.
+  virtual Result<> open(Context& /*context*/) { return {}; }
+  virtual Routes routes() const { return {}; }
+
+  // A call has named a request of this contract. This reads the call's `details` into it.
+  virtual Result<> complete(const Context& /*context*/, Input& /*details*/,
+                            wallet::Request& /*request*/) const {
+    return {};
+  }
+  // The reverse, for details that are not empty. An approver restates what this shows.
+  virtual nlohmann::json show_details(wallet::Operation /*operation*/, ByteView /*details*/) const {
+    return nlohmann::json::object();
+  }
+
+  // These two are called for every contract's entries and requests.
+  virtual void add_to_view(const wallet::HistoryEntry& /*entry*/, nlohmann::json& /*view*/) const {}
+  virtual void on_outcome(const wallet::RequestState& /*state*/) {}
+};
+
+class Plugins {
+ public:
+  void add(std::unique_ptr<Plugin> plugin) { all_.push_back(std::move(plugin)); }
+  const std::vector<std::unique_ptr<Plugin>>& all() const { return all_; }
+
+  // Call it once, for the wallet that is being opened.
+  wallet::Contracts make_contracts() {
+    wallet::Contracts contracts;
+    for (const auto& plugin : all_) {
+      auto contract = plugin->make_contract();
+      if (!contract) continue;
+      contracts.push_back(std::move(contract));
+      by_contract_.push_back(plugin.get());
+    }
+    return contracts;
+  }
+
+  const Plugin& owner_of(wallet::Operation operation, const wallet::Catalogue& catalogue) const {
+    return *by_contract_.at(catalogue.index_of_contract(operation));
+  }
+
+  // The plugin of this class, which must be among them.
+  template <class T>
+  T& get() const {
+    for (const auto& plugin : all_) {
+      if (auto* found = dynamic_cast<T*>(plugin.get())) return *found;
+    }
+    halt("the service has this plugin", __FILE__, __LINE__);
+  }
+
+ private:
+  std::vector<std::unique_ptr<Plugin>> all_;
+  std::vector<const Plugin*> by_contract_;  // In the order of the wallet's contracts.
+};
+
+}  // namespace pledger::service

@@ -1,0 +1,32 @@
+// One operation of the API. docs/openapi.yaml describes each.
+#pragma once
+
+#include <variant>
+
+#include "service/api/call.h"
+
+namespace pledger::service {
+
+struct Context;
+
+struct Anyone {};
+struct AnyClerk {};
+using Need = std::variant<Anyone, AnyClerk, Role>;
+
+inline constexpr size_t kMaxJsonBytes = 512 << 10;
+// For a call that has no use for a body, or that needs no credentials.
+inline constexpr size_t kMaxSmallBodyBytes = 4 << 10;
+
+struct Route {
+  std::string method;
+  std::string path;  // One segment may be a {placeholder}.
+  Need need;
+  // Answers the call, now or later, or else returns the error that refuses it.
+  Result<> (*handle)(Context&, const Call::Ptr&);
+  size_t max_body_bytes = kMaxJsonBytes;
+  // It is open while a restore is unconfirmed, and itself refuses whatever would be new.
+  bool answers_repeats = false;
+};
+using Routes = std::vector<Route>;
+
+}  // namespace pledger::service

@@ -1,0 +1,109 @@
+#include "service/api/router.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "service/api/routes.h"
+
+namespace pledger::service {
+namespace {
+
+// What stands in `path` for the pattern's placeholder, or "" without one. None if it does not fit.
+std::optional<std::string> match(std::string_view pattern, std::string_view path) {
+  const size_t open = pattern.find('{');
+  if (open == std::string_view::npos) return pattern == path ? std::optional("") : std::nullopt;
+  const std::string_view after = pattern.substr(pattern.find('}') + 1);
+  if (!path.starts_with(pattern.substr(0, open))) return std::nullopt;
+  path.remove_prefix(open);
+  const std::string_view segment = path.substr(0, path.find('/'));
+  if (segment.empty() || path.substr(segment.size()) != after) return std::nullopt;
+  return net::percent_decode(segment);
+}
+
+size_t body_limit(const Route& route) {
+  const bool is_small = route.method == "GET" || std::holds_alternative<Anyone>(route.need);
+  return is_small ? kMaxSmallBodyBytes : route.max_body_bytes;
+}
+
+// The clerk is nameless on a route that is open to anyone.
+Result<Clerk> authorise(Gate& gate, const Route& route, const net::HttpRequest& request) {
+  if (std::holds_alternative<Anyone>(route.need)) return Clerk();
+  Result<Clerk> clerk = gate.identify(request);
+  if (const Role* role = std::get_if<Role>(&route.need); clerk && role && !clerk->may(*role)) {
+    return fail("forbidden", fmt::format("this needs the role `{}`: ask an administrator for it",
+                                         to_string(*role)));
+  }
+  return clerk;
+}
+
+// A call that changes something would hang on a full disk, and must not act for the party while a
+// restore is unconfirmed.
+Result<> check_can_change(Context& context, const Route& route) {
+  const Role* role = std::get_if<Role>(&route.need);
+  if (route.method == "GET" || role == nullptr || *role == Role::view) return {};
+  if (const auto& failure = context.wallet.store().failure()) return fail(*failure);
+  if (*role == Role::administer || route.answers_repeats) return {};
+  return context.restore.check_confirmed();
+}
+
+Result<> admit(Context& context, const Route& route, Call& call) {
+  auto clerk = authorise(context.gate, route, call.request);
+  PLEDGER_TRY(clerk);
+  call.clerk = std::move(*clerk);
+  if (call.request.body.size() > body_limit(route)) {
+    return fail("body_too_large", fmt::format("the body is over {} KiB", body_limit(route) >> 10));
+  }
+  return check_can_change(context, route);
+}
+
+}  // namespace
+
+Router::Router(const Plugins& plugins) {
+  const auto add = [this](Routes more) { std::ranges::move(more, std::back_inserter(routes_)); };
+  for (const auto group : {request_routes, approval_routes, clerk_routes, history_routes,
+                           operator_routes, page_routes, session_routes}) {
+    add(group());
+  }
+  for (const auto& plugin : plugins.all()) add(plugin->routes());
+}
+
+const Route* Router::route_of(const net::HttpRequest& request) const {
+  const auto found = std::ranges::find_if(routes_, [&](const Route& route) {
+    return route.method == request.method && match(route.path, request.path());
+  });
+  return found == routes_.end() ? nullptr : &*found;
+}
+
+net::HttpReply Router::refuse_unknown(const net::HttpRequest& request) const {
+  std::vector<std::string_view> methods;
+  for (const Route& route : routes_) {
+    if (match(route.path, request.path())) methods.push_back(route.method);
+  }
+  if (methods.empty()) return refusal({"not_found", "the API has no such path"});
+  const std::string allowed = fmt::format("{}", fmt::join(methods, ", "));
+  return refusal({"method_not_allowed", "this path takes " + allowed}, {}, {{"Allow", allowed}});
+}
+
+size_t Router::body_limit_of(const net::HttpRequest& head) const {
+  const Route* route = route_of(head);
+  return route != nullptr ? body_limit(*route) : kMaxSmallBodyBytes;
+}
+
+std::optional<net::HttpReply> Router::screen(Gate& gate, const net::HttpRequest& head) const {
+  if (head.method == "GET") return std::nullopt;
+  const Route* route = route_of(head);
+  if (route == nullptr) return guarded(refuse_unknown(head));
+  const Result<Clerk> clerk = authorise(gate, *route, head);
+  return clerk ? std::nullopt : std::optional(guarded(refusal(clerk.error())));
+}
+
+void Router::dispatch(Context& context, const Call::Ptr& call) const {
+  const Route* route = route_of(call->request);
+  if (route == nullptr) return call->send(refuse_unknown(call->request));
+  call->parameter = *match(route->path, call->request.path());
+  const Result<> handled =
+      admit(context, *route, *call).and_then([&] { return route->handle(context, call); });
+  if (!handled) call->refuse(handled.error());
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,29 @@
+// Finds a call's route, and lets it through if its clerk may use that route.
+#pragma once
+
+#include "service/api/gate.h"
+#include "service/api/plugin.h"
+
+namespace pledger::service {
+
+class Router {
+ public:
+  explicit Router(const Plugins& plugins);
+
+  const Routes& routes() const { return routes_; }
+
+  // These two judge a request of which only the header has come, so that nobody without the right
+  // to make a call can make the wallet wait for its body. Thread-safe.
+  size_t body_limit_of(const net::HttpRequest& head) const;
+  std::optional<net::HttpReply> screen(Gate& gate, const net::HttpRequest& head) const;
+
+  void dispatch(Context& context, const Call::Ptr& call) const;
+
+ private:
+  const Route* route_of(const net::HttpRequest& request) const;
+  net::HttpReply refuse_unknown(const net::HttpRequest& request) const;
+
+  Routes routes_;
+};
+
+}  // namespace pledger::service

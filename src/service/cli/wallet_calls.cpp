@@ -1,0 +1,79 @@
+#include "service/cli/wallet_calls.h"
+
+#include <fmt/format.h>
+
+namespace pledger::cli {
+
+using nlohmann::json;
+
+Result<> Caller::print(const Result<json>& value,
+                       const std::function<void(const json&)>& for_people) const {
+  PLEDGER_TRY(value);
+  if (wants_json) {
+    fmt::print("{}\n", value->dump());
+  } else {
+    for_people(*value);
+  }
+  return {};
+}
+
+void CallerOptions::add_to(CLI::App& verb) {
+  verb.add_option("--login", login_file, "The file with the wallet's address and your token")
+      ->envname("PLEDGER_LOGIN");
+  verb.add_flag("--json", wants_json, "Print JSON");
+}
+
+Result<Caller> CallerOptions::connect() const {
+  if (login_file.empty()) {
+    return fail("no_login", "name a login file, such as admin.toml, with --login or PLEDGER_LOGIN");
+  }
+  return service::ApiClient::open(login_file).map([&](service::ApiClient api) {
+    return Caller{std::move(api), wants_json};
+  });
+}
+
+void on_call(CLI::App& verb, std::function<Result<>(const Caller&)> action) {
+  auto options = std::make_shared<CallerOptions>();
+  options->add_to(verb);
+  on_run(verb,
+         [options, action = std::move(action)] { return options->connect().and_then(action); });
+}
+
+std::string text_of(const json& object, const char* name) {
+  const json value = object.value(name, json());
+  if (value.is_null()) return "";
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string describe(const json& request) {
+  const auto has = [&](const char* name) { return !request.value(name, json()).is_null(); };
+  std::string line = text_of(request, "operation");
+  if (has("ref")) line += " " + text_of(request, "ref");
+  line += " " + text_of(request, "amount");
+  if (has("counterparty")) {
+    line += request.value("received", false) ? " from " : " to ";
+    line += text_of(request, "counterparty");
+  }
+  if (has("details")) line += " " + text_of(request, "details");
+  if (has("status")) line += ": " + text_of(request, "status");
+  if (has("receipt")) line += ", receipt " + text_of(request["receipt"], "position");
+  if (request.value("repeat", false)) line += " (entered before)";
+  if (has("reason")) line += ". " + text_of(request["reason"], "message");
+  return line;
+}
+
+void add_parameter(CLI::App& verb, Query& query, const std::string& name, const char* help) {
+  verb.add_option("--" + name, query[name], help);
+}
+
+void add_period(CLI::App& verb, Query& query) {
+  add_parameter(verb, query, "from",
+                "The start: 2027-01-01 (in UTC), or 2027-01-01T09:00:00+01:00");
+  add_parameter(verb, query, "until", "The end, which is not included");
+}
+
+std::string target(const char* path, const Query& query) {
+  return service::with_query(path, {query.begin(), query.end()});
+}
+
+}  // namespace pledger::cli
