@@ -122,7 +122,7 @@ retryHooks.enter = (order) => {
 hooks.onTrouble = (message) =>
   session && show(trouble, message && `What is shown may be out of date. ${message}`);
 addEventListener("hashchange", showScreen);
-get("/v1/session").then(enter, ({ code, message }) => {
-  const hadSession = code === "not_signed_in" && message.startsWith("your session");
-  leave(hadSession && sentence(message));
-});
+// A browser that never had a session needs no reason.
+get("/v1/session").then(enter, ({ message }) =>
+  leave(message.startsWith("your session ended") && sentence(message)),
+);

@@ -8,6 +8,12 @@ export function describe(request) {
   return `${name} ${request.received ? "from" : "to"} ${request.counterparty}`;
 }
 
+// What another contract than the pool adds to a request.
+function particulars({ details }) {
+  const each = ([name, value]) => `${capitalise(name)}: ${value}`;
+  return details && h("div", { class: "detail" }, Object.entries(details).map(each).join(", "));
+}
+
 export function status(request) {
   const receipt = request.receipt && `Receipt ${request.receipt.position}`;
   return [
@@ -29,7 +35,11 @@ export function moneyColumn(title, amountOf) {
 export const column = {
   row: { title: "Row", class: "narrow", cell: (row) => String(row.row) },
   time: { title: "Time", class: "time", cell: (row) => when(row.time ?? row.entered_at) },
-  operation: { title: "Request", class: "words", cell: describe },
+  operation: {
+    title: "Request",
+    class: "words",
+    cell: (row) => [describe(row), particulars(row)],
+  },
   ref: { title: "Reference", class: "ref", cell: (row) => h("bdi", {}, row.ref) },
   amount: moneyColumn("Amount", (row) => row.amount),
   status: { title: "Status", cell: status },
@@ -37,6 +47,6 @@ export const column = {
 };
 
 // What identifies a request's content to the API.
-export function contentOf({ operation, ref, amount, counterparty }) {
-  return { operation, ref, amount, counterparty };
+export function contentOf({ operation, ref, amount, counterparty, details }) {
+  return { operation, ref, amount, counterparty, details: details ?? undefined };
 }

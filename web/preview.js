@@ -63,7 +63,7 @@ function drawChoice(preview, enter, confirmEncoding) {
     return h("p", { class: "done" }, `${upload}. They are not entered twice.`);
   }
   if (preview.ref_to_check) return drawDoubt(preview, confirmEncoding);
-  const label = preview.new > 0 ? `Enter ${count(preview.new, "request")}` : "Add it to the uploads";
+  const label = preview.new > 0 ? `Enter ${count(preview.new, "request")}` : "Add to uploads";
   return button(label, enter, { class: "primary" });
 }
 

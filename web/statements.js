@@ -2,7 +2,7 @@
 import { download, get, withQuery } from "./api.js";
 import { column, moneyColumn } from "./columns.js";
 import { button, field, form, h, hint, input, problemBox, show, submitButton, table } from "./dom.js";
-import { periodOf } from "./format.js";
+import { periodOf, when } from "./format.js";
 
 const maxShown = 200;
 
@@ -20,16 +20,25 @@ function span(months, back) {
   ].map(dayOf);
 }
 
+// Where the wallet's statement of the period stops. Only its tail is asked for, which is short.
+async function readEnd({ from, until }) {
+  const [last] = (await get("/v1/history", { from, until, limit: 1 })).entries;
+  return get("/v1/statement", { from: last?.time ?? from, until });
+}
+
 // From the history, since a whole statement may have a million entries.
-async function readExcerpt({ from, until }) {
+async function readExcerpt(period) {
+  const { from } = period;
+  const { until, complete } = await readEnd(period);
   const before = from && (await get("/v1/history", { until: from, limit: 1 })).entries[0];
   const page = await get("/v1/history", { from, until, status: "committed", limit: maxShown });
   const opening = before?.balances ?? { limit: "0.00", drawn: "0.00", cash: "0.00" };
   const closing = page.entries[0]?.balances ?? opening;
-  return { opening, entries: page.entries.reverse(), closing, isWhole: page.next_before === null };
+  const isWhole = page.next_before === null;
+  return { opening, entries: page.entries.reverse(), closing, isWhole, stop: !complete && until };
 }
 
-function drawStatement({ opening, entries, closing, isWhole }) {
+function drawStatement({ opening, entries, closing, isWhole, stop }) {
   const balance = (name) => moneyColumn(name, (line) => line.balances[name.toLowerCase()]);
   const orLabel = (shared, label) => ({
     ...shared,
@@ -42,6 +51,7 @@ function drawStatement({ opening, entries, closing, isWhole }) {
     { label: "Closing balance", balances: closing },
   ];
   return [
+    stop && h("p", { class: "notice" }, `The period has not ended. This stops at ${when(stop)}.`),
     table(
       [
         orLabel(column.time),

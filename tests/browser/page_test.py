@@ -10,7 +10,7 @@ from local_cluster import eventually, pledger
 
 
 class PageTest(ClerkCase):
-    exporters = 7
+    exporters = 9
 
     def test_a_clerk_signs_in_draws_and_repays(self) -> None:
         page = self.page
@@ -75,7 +75,7 @@ class PageTest(ClerkCase):
 
         page.click("Sign out")
         self.sign_in("second", PASSWORD)
-        page.expect(r"Approve these 2 for \$130,000.00")
+        page.expect("Choose all")
         self.assertNotRegex(page.text("nav"), "Upload|Clerks")
         page.look("approvals")
         page.expect("raise the approval amount to 20000.00", "#consents")
@@ -148,6 +148,7 @@ class PageTest(ClerkCase):
         page.fill("main", first="01012020", last="12312099")
         page.click("Show")
         page.expect(r"Closing balance \$1,000,000.00 \$2.00", "#statement")
+        page.expect("The period has not ended. This stops at", "#statement")
         self.assertIn(markup, page.text("#statement"))
         self.assertEqual(page.driver.find_elements("css selector", "main script, main img"), [])
         page.look("statement")
@@ -170,6 +171,50 @@ class PageTest(ClerkCase):
         login = self.cluster.login_file("exporter-0005")
         eventually(lambda: "1000500.00" in pledger("wallet", "balances", "--login", login).stdout,
                    "the grant")
+
+    def test_an_approver_chooses_rows_and_sees_what_the_ledger_answered(self) -> None:
+        page = self.page
+        self.start_as("exporter-0008")
+        page.go("Clerks")
+        page.fill("#policy", above="10\n")
+        page.expect(r"above \$10.00 needs")
+        page.click("Approve", "#add-clerk")
+        page.fill("#add-clerk", name="second", password=PASSWORD, again=PASSWORD + "\n")
+        page.expect("second", "#staff")
+        for request in ("draw A 20", "repay B 500", "draw C 40", "draw D 50"):
+            self.command("wallet", *request.split(), exits=3)
+        page.click("Sign out")
+        self.sign_in("second", PASSWORD)
+        page.go("Approvals")
+        page.expect("Choose all")
+        for ref in "AB":
+            page.find(f"[aria-label='Choose {ref}']").click()
+        page.click("Approve the 2 chosen")
+        self.assertEqual(page.confirm(), "Approve: 1 × draw for $20.00, 1 × repay for $500.00?")
+        page.expect("(?s)Refused.*more than what is drawn.*Committed", "#outcomes")
+        page.click("Choose all")
+        page.look("approvals-chosen")
+        page.click("Reject the 2 chosen")
+        page.confirm()
+        page.expect("Nothing awaits approval")
+        self.assertEqual(self.balances()["drawn"], "20.00")
+
+    def test_an_administrator_confirms_a_restored_wallet(self) -> None:
+        page = self.page
+        folder = self.cluster.login_file("exporter-0009").parent
+        self.cluster.run("stop", "--only=wallets/exporter-0009")
+        pledger("wallet", "reset-admin", "--restored", "--config", folder / "wallet.toml")
+        self.cluster.run("start")
+        self.start_as("exporter-0009")
+        page.expect("This wallet was restored")
+        self.enter("early", "5")
+        self.expect_answer("Not entered.*restored")
+        page.go("Clerks")
+        page.expect("(?s)admin: .*No request needs approval.*These are right")
+        page.look("restored")
+        page.click("These are right")
+        page.persist(lambda: "restored" not in page.text(), "the banner to go")
+        self.command("wallet", "draw", "later", "5")
 
     def kill(self, part: dict[str, int]) -> None:
         os.kill(part["pid"], signal.SIGKILL)
