@@ -10,7 +10,9 @@ from promises import wire
 from promises.wire import Reader, digest, number
 
 PARTS = ["scan", "detail", "evidence"]
-HEADER_BYTES = 200
+# By the first byte of a seal's files. Only the filler of an aged ledger is in format 1.
+HEADER_BYTES = {1: 200, wire.FORMAT: 248}
+DETAIL_ROW_BYTES = 32 * wire.NULLIFIERS + wire.OWN_BOX_BYTES + 32
 SCAN_ROW_BYTES = 32 + wire.DELIVERY_BYTES
 WINDOW = 64
 
@@ -31,12 +33,13 @@ class Header:
 
     @staticmethod
     def read(scan: bytes) -> "Header":
-        reader = Reader(scan).version()
+        header = scan[1:1 + HEADER_BYTES[scan[0]]]
+        reader = Reader(header.removeprefix(wire.MARK))
         seal, previous = reader.number(), reader.take(32).hex()
         reader.take(16)
         return Header(seal, previous, reader.number(), reader.number(), reader.take(32).hex(),
                       [reader.take(32).hex() for _ in PARTS],
-                      digest("pledger.seal", reader.since(1)).hex())
+                      digest("pledger.seal", header).hex())
 
 
 @dataclass(slots=True)
@@ -70,7 +73,7 @@ def samples_of(notes: bytes, delivery: bytes, own_box: bytes) -> bytes:
 
 
 def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator[Row]:
-    details, records = Reader(detail).version(), Reader(evidence).version()
+    details, records = Reader(detail).version(scan[0]), Reader(evidence).version(scan[0])
     position = first = end - details.number(4)
     for _ in records.each():
         if records.number(1):
@@ -78,33 +81,37 @@ def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator
                 if step.nullifiers:
                     yield Row(position, step.contract, step.nullifiers)
                     position += 1
-                    details.take(32 * wire.NULLIFIERS + wire.OWN_BOX_BYTES)
+                    details.take(DETAIL_ROW_BYTES)
             records.take(96 * records.number(4))
-            details.take(32 * wire.NULLIFIERS + wire.OWN_BOX_BYTES)
+            details.take(DETAIL_ROW_BYTES)
         else:
             start = records.at
+            records.mark()
             contract, anchor, root = records.take(32), records.number(), records.take(32)
             records.transcript()
             nullifiers = details.take(32 * wire.NULLIFIERS)
-            delivery_at = 1 + HEADER_BYTES + 4 + (position - first) * SCAN_ROW_BYTES + 32
+            delivery_at = (1 + HEADER_BYTES[wire.FORMAT] + 4
+                           + (position - first) * SCAN_ROW_BYTES + 32)
             statement = (records.since(start), nullifiers, records.take(wire.NOTES_BYTES),
                          scan[delivery_at:delivery_at + wire.DELIVERY_BYTES],
                          details.take(wire.OWN_BOX_BYTES))
+            details.take(32)
             records.take(wire.PROOF_BYTES)
+            keys = records.take(wire.REQUEST_KEYS * wire.KEY_BYTES)
             yield Row(position, contract, nullifiers,
-                      digest("pledger.transaction", *statement).hex(), anchor, root.hex(),
-                      sum(map(len, statement)), samples_of(*statement[2:]))
+                      digest("pledger.transaction", *statement, keys).hex(), anchor, root.hex(),
+                      sum(map(len, statement)) + len(keys), samples_of(*statement[2:]))
         position += 1
 
 
 def read_seal(files: list[bytes]) -> Seal:
     scan, detail, evidence = files
     header = Header.read(scan)
-    contents = [scan[1 + HEADER_BYTES:], detail[1:], evidence[1:]]
+    contents = [scan[1 + HEADER_BYTES[scan[0]]:], detail[1:], evidence[1:]]
     return Seal(header,
                 [digest("pledger.part", number(part, 1), content[4:], content[:4]).hex()
                  for part, content in enumerate(contents)],
-                [fingerprint(file) for file in files], Reader(detail).version().number(4),
+                [fingerprint(file) for file in files], Reader(detail[1:]).number(4),
                 list(read_rows(scan, detail, evidence, header.end)))
 
 

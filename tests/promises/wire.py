@@ -7,8 +7,12 @@ from pathlib import Path
 NULLIFIERS = 6
 NOTES_BYTES = 3 * 32
 DELIVERY_BYTES = 208
-OWN_BOX_BYTES = 528
+OWN_BOX_BYTES = 1600
+REQUEST_KEYS = 64
+KEY_BYTES = 10
 PROOF_BYTES = 192
+FORMAT = 2
+MARK = b"\xff" * 7 + bytes([FORMAT])  # Before each statement, motion and header.
 
 # What follows the field's name in each kind of query: a size, a list, or an optional contract.
 QUERY_LAYOUTS: list[list[int | str]] = [
@@ -50,10 +54,14 @@ class Reader:
     def since(self, start: int) -> bytes:
         return self.data[start:self.at]
 
-    def version(self) -> "Reader":
-        if self.number(1) != 1:
-            raise ValueError("the check knows only version 1 of each format")
+    def version(self, known: int = 1) -> "Reader":
+        if self.number(1) != known:
+            raise ValueError(f"the check knows only version {known} of this format")
         return self
+
+    def mark(self) -> None:
+        if self.take(len(MARK)) != MARK:
+            raise ValueError(f"the check knows only ledgers of format {FORMAT}")
 
     def lists(self) -> list[bytes]:
         """Everything that is left, as lists one after another."""
@@ -86,16 +94,21 @@ class Step:
 
 
 def read_motion(reader: Reader) -> list[Step]:
+    reader.mark()
     reader.number()
     reader.counted()
     steps = []
     for _ in reader.each():
         is_transaction = reader.number(1)
+        if is_transaction:
+            reader.mark()
         contract = reader.take(32)
         reader.take(40 * is_transaction)
         fields = reader.transcript()
         steps.append(Step(contract, fields, reader.take(32 * NULLIFIERS * is_transaction)))
-        reader.take((NOTES_BYTES + DELIVERY_BYTES + OWN_BOX_BYTES + PROOF_BYTES) * is_transaction)
+        reader.take(is_transaction * (NOTES_BYTES + DELIVERY_BYTES + OWN_BOX_BYTES
+                                      + REQUEST_KEYS * KEY_BYTES + PROOF_BYTES))
+    reader.counted()
     return steps
 
 
