@@ -60,7 +60,10 @@ void CallCheck::on_receipt(const ledger::RecordId& id, const ledger::Receipt& re
   receipts.push_back(receipt);
   world_.trace("{} has verdict {} at {}", to_hex(id).substr(0, 8), int(receipt.verdict),
                receipt.position);
-  if (receipt.verdict == Verdict::committed) told_end_ = std::max(told_end_, receipt.position + 1);
+  if (receipt.verdict == Verdict::committed) {
+    told_end_ = std::max(told_end_, receipt.position + 1);
+    on_commit(sent_.at(id).statement);
+  }
   report_[Count::spent] += receipt.verdict == Verdict::spent;
   report_[Count::failed_transcripts] += receipt.verdict == Verdict::transcript_failed;
   report_[Count::stale_roots] += receipt.verdict == Verdict::stale_root;
@@ -101,8 +104,8 @@ void CallCheck::check_against(const std::vector<ledger::Seal>& seals, const Fina
 void CallCheck::check_receipt(const FinalLedger& final, const Sent& sent,
                               const ledger::Receipt& receipt) {
   if (receipt.verdict == Verdict::stale_root) {
-    return report_.require(!final.is_recent(sent.statement.anchor, receipt.position),
-                           Promise::root_window, "a root in the window was called stale");
+    return report_.require(!final.is_recent(sent.statement, receipt.position), Promise::root_window,
+                           "a root in the window was called stale");
   }
   if (receipt.verdict == Verdict::transcript_failed) {
     return report_.require(final.has_act_between(sent.statement.anchor, receipt.position),
@@ -112,9 +115,11 @@ void CallCheck::check_receipt(const FinalLedger& final, const Sent& sent,
     const auto found = final.spent_at.find(nullifier);
     return found != final.spent_at.end() && found->second < receipt.position;
   };
-  report_.require(receipt.verdict == Verdict::spent &&
-                      std::ranges::any_of(sent.statement.nullifiers, was_spent),
-                  Promise::verdict_is_right, "a transaction was refused for no reason");
+  const bool spends_twice = std::ranges::any_of(sent.statement.nullifiers, was_spent);
+  const bool repeats_a_key = final.has_recent_key(sent.statement, receipt.position);
+  report_.require(receipt.verdict == Verdict::spent && (spends_twice || repeats_a_key),
+                  Promise::verdict_is_right, "a transaction was aborted for no reason");
+  report_[Count::repeated_keys] += repeats_a_key && !spends_twice;
 }
 
 }  // namespace pledger::sim

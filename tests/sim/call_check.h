@@ -19,6 +19,9 @@ class CallCheck {
 
   explicit CallCheck(World& world) : world_(world), report_(world.report) {}
 
+  // Hears of each transaction when some caller is first told that it committed.
+  std::function<void(const ledger::Statement&)> on_commit;
+
   // Every position below this has been told to some caller as committed.
   ledger::Position told_end() const { return told_end_; }
 

@@ -9,6 +9,7 @@ using pool::Operation;
 using wallet::Order;
 
 constexpr size_t kLeastOrders = 100;
+constexpr Duration kLull = 22s;
 constexpr Duration kLongestMeanGap = 200ms;
 
 class Clerks {
@@ -30,6 +31,18 @@ class Clerks {
     world_.report[Count::requests] += count;
     office.enter(orders);
     if (dice_.one_in(8)) office.look_at_history();
+  }
+
+  // The clerk of the old wallet never got an answer, and enters the order again.
+  void enter_again(Office& office, const pool::Request& request) {
+    const Order order{.operation = to_wallet(request.operation),
+                      .ref = request.ref,
+                      .amount = request.amount,
+                      .clerk = "clerk"};
+    world_.trace("{} enters {} of {}", office.name(), order.ref, order.amount.cents);
+    earlier_[office.member()].push_back(order);
+    ++world_.report[Count::requests];
+    office.enter({order});
   }
 
  private:
@@ -81,10 +94,22 @@ void schedule_orders(World& world, std::deque<Office>& offices, Duration span) {
   const auto clerks = std::make_shared<Clerks>(world);
   const size_t longest_burst = dice.any_of({1, 8, 30});
   const size_t wanted = std::max<size_t>(kLeastOrders, span / kLongestMeanGap);
+  for (const OldRequest& old : world.founding.old_requests) {
+    world.scheduler.after(dice.up_to(dice.one_in(2) ? 500ms : span), [clerks, &offices, &old] {
+      clerks->enter_again(offices[old.member], old.request);
+    });
+  }
+  // With a lull the ledger makes no seal for longer than a root lasts when it is busy.
+  const bool has_lull = span >= kLull + 4s && dice.one_in(3);
+  const auto any_time = [&] {
+    if (!has_lull) return dice.up_to(span);
+    const Duration at = dice.up_to(span - kLull);
+    return at < (span - kLull) / 2 ? at : at + kLull;
+  };
   for (size_t total = 0; total < wanted;) {
     const size_t count = dice.one_in(4) ? 1 + dice.below(longest_burst) : 1;
     total += count;
-    world.scheduler.after(dice.up_to(span), [clerks, &office = dice.pick(offices), count] {
+    world.scheduler.after(any_time(), [clerks, &office = dice.pick(offices), count] {
       clerks->enter(office, count);
     });
   }

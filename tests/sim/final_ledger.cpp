@@ -26,6 +26,7 @@ class Reader {
 
   std::pair<MemberId, pool::Effects> read(const ledger::Seal& seal, size_t row) const {
     const ledger::ScanRow& scan = seal.scan.rows[row];
+    if (scan.delivery.own_tag == ledger::Tag{}) return {};  // A straggler's copy.
     MemberId sender = 0;
     while (scanners_.at(sender).find(notes::tags_of({&scan, 1})).empty()) ++sender;
     return {sender, read_own(state_, keys_[sender], sender, scan, seal.detail.rows[row]).value()};
@@ -69,6 +70,9 @@ FinalLedger::FinalLedger(World& world, const std::vector<ledger::Seal>& seals)
     accounts[member].balances_before[0] = founding_.opening[member];
   }
   check_times(seals, world);
+  for (const ledger::Seal& seal : seals) {
+    if (seal.header.format == ledger::Format::v1) switch_ = seal.header.number;
+  }
   const Reader reader(founding_);
   for (const ledger::Seal& seal : std::span(seals).subspan(1)) {
     const std::vector<ledger::Record> records = ledger::records_of(seal).value();
@@ -87,9 +91,28 @@ FinalLedger::FinalLedger(World& world, const std::vector<ledger::Seal>& seals)
   report_[Count::acts] = acts_.size();
 }
 
-bool FinalLedger::is_recent(const ledger::Anchor& anchor, ledger::Position position) const {
-  const size_t newest = std::ranges::upper_bound(seal_ends_, position) - seal_ends_.begin();
-  return anchor.seal <= newest && anchor.seal + kPromisedRoots > newest;
+ledger::SealNumber FinalLedger::newest_seal_at(ledger::Position position) const {
+  return std::ranges::upper_bound(seal_ends_, position) - seal_ends_.begin();
+}
+
+bool FinalLedger::is_recent(const ledger::Statement& statement, ledger::Position position) const {
+  const ledger::SealNumber newest = newest_seal_at(position);
+  const ledger::SealNumber anchor = statement.anchor.seal;
+  const bool is_in_format =
+      statement.format == ledger::Format::v1 ? newest < switch_ : anchor >= switch_;
+  return is_in_format && anchor <= newest && anchor + kPromisedRoots > newest;
+}
+
+bool FinalLedger::has_recent_key(const ledger::Statement& statement,
+                                 ledger::Position position) const {
+  // Empty seals share an end, so this is the oldest that can have been the newest.
+  const size_t newest = std::ranges::lower_bound(seal_ends_, position) - seal_ends_.begin();
+  return std::ranges::any_of(statement.keys, [&](const ledger::RequestKey& key) {
+    const auto [first, last] = key_uses_.equal_range(key);
+    return std::any_of(first, last, [&](const auto& use) {
+      return use.second < position && newest_seal_at(use.second) + kPromisedRoots > newest;
+    });
+  });
 }
 
 bool FinalLedger::has_act_between(const ledger::Anchor& anchor, ledger::Position position) const {
@@ -103,7 +126,17 @@ void FinalLedger::add(const ledger::Statement& statement, ledger::Position posit
     report_.require(spent_at.try_emplace(nullifier, position).second, Promise::nullifier_once,
                     "the ledger holds a nullifier twice");
   }
-  report_.require(is_recent(statement.anchor, position), Promise::root_window,
+  for (const ledger::RequestKey& key : statement.keys) {
+    const auto [first, last] = key_uses_.equal_range(key);
+    const auto is_covered = [&](const auto& use) {
+      return newest_seal_at(use.second) < statement.anchor.seal;
+    };
+    report_.require(std::all_of(first, last, is_covered), Promise::key_once,
+                    "a request key was accepted again under a root older than its first use");
+    key_uses_.emplace(key, position);
+  }
+  report_[Count::old_commits] += statement.format == ledger::Format::v1;
+  report_.require(is_recent(statement, position), Promise::root_window,
                   "a transaction committed on a root outside the window");
 }
 

@@ -27,7 +27,9 @@ class FinalLedger {
   FinalLedger(World& world, const std::vector<ledger::Seal>& seals);
 
   // As of the newest seal that can have closed before `position` was filled.
-  bool is_recent(const ledger::Anchor& anchor, ledger::Position position) const;
+  bool is_recent(const ledger::Statement& statement, ledger::Position position) const;
+  // Whether one of its keys was used before `position`, in a seal that may still have counted.
+  bool has_recent_key(const ledger::Statement& statement, ledger::Position position) const;
   bool has_act_between(const ledger::Anchor& anchor, ledger::Position position) const;
 
   std::map<ledger::RecordId, ledger::Position> positions;
@@ -35,6 +37,7 @@ class FinalLedger {
   std::array<Account, kMembers> accounts;
 
  private:
+  ledger::SealNumber newest_seal_at(ledger::Position position) const;
   void add(const ledger::Statement& statement, ledger::Position position);
   void decide(MemberId member, const pool::Decision& decision, ledger::Position position);
   void take_effect(MemberId member, const pool::Request& request, ledger::Position position);
@@ -43,6 +46,8 @@ class FinalLedger {
   Report& report_;
   std::vector<ledger::Position> seal_ends_;
   std::vector<ledger::Position> acts_;
+  std::multimap<ledger::RequestKey, ledger::Position> key_uses_;
+  ledger::SealNumber switch_ = 0;  // The last seal in format 1, or 0.
 };
 
 }  // namespace pledger::sim

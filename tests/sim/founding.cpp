@@ -3,6 +3,7 @@
 #include <map>
 
 #include "consortium/testing/test_ledger.h"
+#include "sim/old_format.h"
 #include "testing/seeded_random.h"
 #include "validator/testing/machines.h"
 
@@ -30,7 +31,7 @@ std::vector<PlannedAct> plan_acts(consortium::TestLedger& rehearsal) {
   return acts;
 }
 
-Founding found(size_t validators, bool everyone_verifies, uint16_t pieces) {
+Founding found(size_t validators, bool everyone_verifies, uint16_t pieces, ledger::Format format) {
   const testing::SeededRandom seeded(0);
   Founding founding;
   const uint32_t verifiers = everyone_verifies ? ledger::kEveryValidatorVerifies : 2;
@@ -52,15 +53,17 @@ Founding found(size_t validators, bool everyone_verifies, uint16_t pieces) {
   founding.seeds = rehearsal.genesis().seeds;
   founding.pool = rehearsal.state();
   founding.acts = plan_acts(rehearsal);
+  if (format == ledger::Format::v1) turn_back_to_format1(founding);
   return founding;
 }
 
 }  // namespace
 
-const Founding& founding_for(size_t validators, bool everyone_verifies, uint16_t pieces) {
-  static std::map<std::tuple<size_t, bool, uint16_t>, Founding> made;
-  const auto [at, is_new] = made.try_emplace({validators, everyone_verifies, pieces});
-  if (is_new) at->second = found(validators, everyone_verifies, pieces);
+const Founding& founding_for(size_t validators, bool everyone_verifies, uint16_t pieces,
+                             ledger::Format format) {
+  static std::map<std::tuple<size_t, bool, uint16_t, ledger::Format>, Founding> made;
+  const auto [at, is_new] = made.try_emplace({validators, everyone_verifies, pieces, format});
+  if (is_new) at->second = found(validators, everyone_verifies, pieces, format);
   return at->second;
 }
 

@@ -24,6 +24,13 @@ struct PlannedAct {
   Bars bars;  // Once it has committed.
 };
 
+// A request that a wallet of the first release had proved when it was stopped.
+struct OldRequest {
+  notes::MemberId member = 0;
+  pool::Request request;
+  ledger::Transaction transaction;
+};
+
 struct Founding {
   std::shared_ptr<const ledger::Genesis> genesis;
   ledger::LedgerId id;
@@ -31,10 +38,12 @@ struct Founding {
   std::vector<notes::Seed> seeds;
   std::array<pool::Balances, kMembers> opening;
   pool::State::Ptr pool;
-  std::vector<PlannedAct> acts;  // Signed, and in the order in which they may commit.
+  std::vector<PlannedAct> acts;          // Signed, and in the order in which they may commit.
+  std::vector<OldRequest> old_requests;  // Only if it was founded in format 1.
 };
 
 // Made once for each shape, and the same in every process. It reseeds crypto/random.h.
-const Founding& founding_for(size_t validators, bool everyone_verifies, uint16_t pieces);
+const Founding& founding_for(size_t validators, bool everyone_verifies, uint16_t pieces,
+                             ledger::Format format);
 
 }  // namespace pledger::sim

@@ -25,10 +25,14 @@ class Governors {
 
  private:
   // A copy of an act that has committed is out of turn, so either answer means that it is done.
+  // One that came before the switch of formats is sent again.
   void submit() {
     const ledger::Act& act = world_.founding.acts[enacted_].act;
     world_.trace("{}", act.motion.title);
-    client_.submit(act, [this](const protocol::Reply&) {
+    client_.submit(act, [this](const protocol::Reply& reply) {
+      if (reply.receipt.verdict == ledger::Verdict::stale_root) {
+        return process_.after(100ms, [this] { submit(); });
+      }
       if (++enacted_ < wanted_) submit();
     });
   }

@@ -12,6 +12,7 @@ enum class Promise : uint8_t {
   commit_survives,    // What a client was told is committed stays so, at that position.
   one_history,        // Every copy of a seal is the same.
   nullifier_once,     // No nullifier is accepted twice.
+  key_once,           // A request key is accepted again only under a root that covers its last use.
   verdict_is_right,   // A transaction is refused only for its stated reason, and for good.
   root_window,        // The last 64 roots are accepted, and no older one.
   reads_are_fresh,    // A confirmed position covers every commit told before the call.
@@ -28,10 +29,11 @@ enum class Promise : uint8_t {
 };
 
 inline constexpr std::array kPromiseNames{
-    "commit_survives",   "one_history",     "nullifier_once",   "verdict_is_right",
-    "root_window",       "reads_are_fresh", "minority_refuses", "exactly_once",
-    "refusal_is_true",   "saved_is_kept",   "reads_own_writes", "books_balance",
-    "acts_bind_at_once", "time_is_true",    "nothing_leaks",    "all_are_answered"};
+    "commit_survives",  "one_history",       "nullifier_once",  "key_once",
+    "verdict_is_right", "root_window",       "reads_are_fresh", "minority_refuses",
+    "exactly_once",     "refusal_is_true",   "saved_is_kept",   "reads_own_writes",
+    "books_balance",    "acts_bind_at_once", "time_is_true",    "nothing_leaks",
+    "all_are_answered"};
 
 // Counts that show what the seeds reached.
 enum class Count : uint8_t {
@@ -42,6 +44,8 @@ enum class Count : uint8_t {
   transactions,
   seals,
   spent,
+  repeated_keys,
+  old_commits,
   stale_roots,
   failed_transcripts,
   acts,
@@ -59,6 +63,8 @@ inline constexpr std::array kCountNames{"requests",
                                         "transactions",
                                         "seals",
                                         "spent",
+                                        "repeated_keys",
+                                        "old_commits",
                                         "stale_roots",
                                         "failed_transcripts",
                                         "acts",

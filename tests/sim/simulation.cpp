@@ -6,6 +6,7 @@
 #include "sim/faults.h"
 #include "sim/governors.h"
 #include "sim/read_ledger.h"
+#include "sim/stragglers.h"
 #include "testing/seeded_random.h"
 
 namespace pledger::sim {
@@ -26,11 +27,10 @@ class Simulation {
   }
 
   Report run() {
-    const Duration storm = world_.dice.any_of<Duration>({2s, 3s, 4s, 6s, 6s, 8s, 12s, 30s});
-    schedule_orders(world_, offices_, storm);
-    faults_.schedule(storm);
-    schedule_acts(storm);
-    pass(storm);
+    schedule_orders(world_, offices_, storm_);
+    faults_.schedule(storm_);
+    schedule_acts(storm_);
+    pass(storm_);
     faults_.calm();
     if (settle()) check_ledger();
     report_[Count::virtual_seconds] = world_.now() / 1s;
@@ -76,6 +76,7 @@ class Simulation {
     const bool is_quiet =
         wait_until(all_are_ready, "validators do not recover", kLongestRecovery) &&
         wait_until([&] { return governors_.is_idle(); }, "an act waits") &&
+        wait_until([&] { return stragglers_.is_idle(); }, "a late transaction waits") &&
         wait_until(all_offices(&Office::has_answered_all), "requests wait") &&
         wait_until([&] { return validators_agree(); }, "validators differ");
     if (!is_quiet) return false;
@@ -124,10 +125,12 @@ class Simulation {
 
   World world_;
   Report& report_ = world_.report;
+  const Duration storm_ = world_.dice.any_of<Duration>({2s, 3s, 4s, 6s, 6s, 8s, 12s, 30s, 30s});
   Validators validators_{world_};
   CallCheck calls_{world_};
   Relays relays_{world_, validators_, calls_};
   Governors governors_{world_, relays_};
+  Stragglers stragglers_{world_, relays_, calls_, storm_};
   Books books_{world_};
   std::deque<Office> offices_;
   Faults faults_{world_, validators_, relays_, calls_, offices_};
@@ -139,7 +142,9 @@ class Simulation {
 Report simulate(size_t validators, uint64_t seed, bool is_traced) {
   Dice dice(~seed);
   const bool everyone_verifies = dice.one_in(4) || validators < 2;
-  const Founding& founding = founding_for(validators, everyone_verifies, dice.any_of({1, 8}));
+  const ledger::Format format = dice.one_in(3) ? ledger::Format::v1 : ledger::Format::v2;
+  const Founding& founding =
+      founding_for(validators, everyone_verifies, dice.any_of({1, 8}), format);
   const testing::SeededRandom seeded(dice.next());
   return Simulation(founding, seed, is_traced).run();
 }
