@@ -33,8 +33,17 @@ class Governors {
       if (reply.receipt.verdict == ledger::Verdict::stale_root) {
         return process_.after(100ms, [this] { submit(); });
       }
-      if (++enacted_ < wanted_) submit();
+      client_.confirm([this](const protocol::Reply& fresh) { await_seal(fresh.seal + 1); });
     });
+  }
+
+  // Banks sign an act only once the one before it is in a seal, and wallets rely on that.
+  void await_seal(ledger::SealNumber number) {
+    const auto on_reply = [this, number](const protocol::Reply& reply) {
+      if (reply.seal < number) return process_.after(100ms, [=, this] { await_seal(number); });
+      if (++enacted_ < wanted_) submit();
+    };
+    client_.confirm(on_reply, {number});
   }
 
   World& world_;
