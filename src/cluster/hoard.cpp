@@ -34,7 +34,10 @@ std::span<const T> group_of(const std::vector<T>& items, size_t index, size_t co
 class Owner {
  public:
   Owner(const notes::Member& member, const notes::ViewingKey& key)
-      : id_(member.id), owner_(owner_of(member)), channel_(notes::Channel::own(key)), tag_key_(channel_.tag_key()) {}
+      : id_(member.id),
+        owner_(owner_of(member)),
+        channel_(notes::Channel::own(key)),
+        tag_key_(channel_.tag_key()) {}
 
   void read_genesis(const pool::State& state, const notes::ViewingKey& key,
                     const ledger::Seal& genesis, const notes::TagColumns& tags) {
@@ -46,9 +49,8 @@ class Owner {
         for (uint16_t index = 0; index < note.content.count; ++index) {
           const notes::PieceId id{match.row, slot, index};
           const auto nullifier = notes::piece_nullifier(state.scope(), key, note, id);
-          pieces_.push_back({id,
-                             ledger::scoped(pool::contract(), nullifier),
-                             pool::balances_of(note, index)});
+          pieces_.push_back(
+              {id, ledger::scoped(pool::contract(), nullifier), pool::balances_of(note, index)});
         }
       }
     }
@@ -77,8 +79,8 @@ class Owner {
       record.spent.push_back(piece.id);
     }
     const ledger::Salt& salt = scan.delivery.salt;
-    const notes::MadeNotes made =
-        notes::make_notes({scope, salt, channel_, channel_}, owner_, record, detail.nullifiers.data());
+    const notes::MadeNotes made = notes::make_notes_of_format1(
+        {scope, salt, channel_, channel_}, owner_, record, detail.nullifiers[0]);
     scan.leaf = ledger::leaf_of(scope.contract, made.commitments);
     scan.delivery.own_tag = notes::tag_of(tag_key_, salt);
     detail.own_box = notes::format1::encrypt_own_record(channel_.box_key(scope, salt), record);

@@ -24,8 +24,9 @@ Result<Located> locate(LedgerReader& reader, const notes::ViewingKey& key,
                    found->header.unix_time_ms,
                    pool::state_of(*found)};
   };
-  // Only a stranger asks for that one file, which would show which seal is the member's.
+  // Asking for one file shows which seal it is about, so only an old receipt's reader does.
   if (own_detail) return with(*own_detail);
+  if (!pool::needs_detail(found->rows.at(row))) return with({});
   return reader.details_of(*found).map(
       [&](const ledger::Detail& detail) { return with(detail.rows.at(row)); });
 }

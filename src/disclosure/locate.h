@@ -13,7 +13,8 @@ struct Located {
   pool::State::Ptr pool;
 };
 
-// `key` need not be the sender's. Fails with `false_receipt` if the ledger ends before `position`.
+// `key` need not be the sender's, but otherwise the detail row is there only if a receipt's reader
+// needs it. Fails with `false_receipt` if the ledger ends before `position`.
 Result<Located> locate(LedgerReader& reader, const notes::ViewingKey& key,
                        ledger::Position position);
 

@@ -53,9 +53,8 @@ std::optional<Delivered> decrypt_delivery(const crypto::Key& key, const ledger::
   if (row.format == ledger::Format::v1) {
     auto old = format1::decrypt_peer_record(key, row.delivery.peer_box);
     if (!old) return std::nullopt;
-    return Delivered{{old->other_notes, old->content, 0, std::move(old->memo)},
-                     {},
-                     old->first_nullifier};
+    return Delivered{
+        {old->other_notes, old->content, 0, std::move(old->memo)}, {}, old->first_nullifier};
   }
   const auto plain = crypto::decrypt(key, kRecordNonce, row.delivery.peer_box);
   auto record = plain ? unpack_peer_record(*plain) : std::nullopt;
@@ -109,23 +108,45 @@ std::optional<ReceivedNote> open_received_on(const Channel& channel, const Scope
       held, {std::move(record.memo), std::move(attachment)}, record.attachment_bytes > 0};
 }
 
+using Notes = std::array<Note, ledger::kNotesPerTx>;
+
+Notes notes_of(const Secrets& secrets, Owner sender, const OwnRecord& record,
+               const ledger::Nullifier* first_nullifier) {
+  Notes notes;
+  for (uint8_t slot = 0; slot < notes.size(); ++slot) {
+    notes[slot] =
+        record.sent && slot == kReceiverSlot
+            ? make_note(record.sent->receiver, record.sent->content, secrets.peer, secrets.salt,
+                        slot, first_nullifier)
+            : make_note(sender, slot < record.kept.size() ? record.kept[slot] : kDummyContent,
+                        secrets.own, secrets.salt, slot, first_nullifier);
+  }
+  return notes;
+}
+
+MadeNotes commit_to(const Notes& notes, const Scope& scope, const OwnRecord& record) {
+  MadeNotes made;
+  std::ranges::transform(notes, made.commitments.begin(),
+                         [&](const Note& note) { return commitment_of(scope, note); });
+  const size_t kept = std::min(record.kept.size(), notes.size() - (record.sent ? 1 : 0));
+  for (uint8_t slot = 0; slot < kept; ++slot)
+    made.kept.push_back({notes[slot], slot, made.commitments});
+  return made;
+}
+
 }  // namespace
 
 MadeNotes make_notes(const Secrets& secrets, Owner sender, const OwnRecord& record,
-                     const ledger::Nullifier* first_nullifier) {
-  MadeNotes made;
-  for (uint8_t slot = 0; slot < ledger::kNotesPerTx; ++slot) {
-    const bool is_sent = record.sent && slot == kReceiverSlot;
-    const bool is_kept = !is_sent && slot < record.kept.size();
-    const Note note = is_sent ? make_note(record.sent->receiver, record.sent->content, secrets.peer,
-                                          secrets.salt, slot, first_nullifier)
-                              : make_note(sender, is_kept ? record.kept[slot] : kDummyContent,
-                                          secrets.own, secrets.salt, slot, first_nullifier);
-    made.commitments[slot] = commitment_of(secrets.scope, note);
-    if (is_kept) made.kept.push_back({note, slot});
-  }
-  for (HeldNote& held : made.kept) held.commitments = made.commitments;
-  return made;
+                     const Message& message) {
+  Notes notes = notes_of(secrets, sender, record, nullptr);
+  notes[0].blinding =
+      crypto::hash<Blinding>("blinding with memos", notes[0].blinding, record.memo, message);
+  return commit_to(notes, secrets.scope, record);
+}
+
+MadeNotes make_notes_of_format1(const Secrets& secrets, Owner sender, const OwnRecord& record,
+                                const ledger::Nullifier& first_nullifier) {
+  return commit_to(notes_of(secrets, sender, record, &first_nullifier), secrets.scope, record);
 }
 
 Result<Boxes> encrypt_boxes(const Secrets& secrets, const OwnRecord& record,
@@ -169,16 +190,16 @@ std::optional<OwnTransaction> open_own(const Scope& scope, const Registry& regis
                                           ? channel_to(registry, key, self, record->sent->receiver)
                                           : Channel::unheard(key);
   if (!peer) return std::nullopt;
-  MadeNotes made = make_notes({scope, salt, own, *peer}, *sender, *record,
-                              is_old ? detail.nullifiers.data() : nullptr);
-  if (ledger::leaf_of(scope.contract, made.commitments) != row.leaf) return std::nullopt;
-
   Message message;
   if (record->sent && !is_old) {
     auto delivered = decrypt_delivery(peer->box_key(scope, salt), row, &detail);
     if (!delivered) return std::nullopt;
     message = {std::move(delivered->record.memo), std::move(delivered->attachment)};
   }
+  const Secrets secrets{scope, salt, own, *peer};
+  MadeNotes made = is_old ? make_notes_of_format1(secrets, *sender, *record, detail.nullifiers[0])
+                          : make_notes(secrets, *sender, *record, message);
+  if (ledger::leaf_of(scope.contract, made.commitments) != row.leaf) return std::nullopt;
   return OwnTransaction{std::move(*record), std::move(made.kept), std::move(message)};
 }
 

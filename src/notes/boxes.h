@@ -40,9 +40,13 @@ struct MadeNotes {
   ledger::Commitments commitments;
   std::vector<HeldNote> kept;
 };
-// Only a row of format 1 has a `first_nullifier`, from which its notes' unique inputs come.
+// The blinding of the first note, which is always the sender's, covers the memo and the message.
+// So the leaf commits to them, and a receipt can be checked without fetching the detail row.
 MadeNotes make_notes(const Secrets& secrets, Owner sender, const OwnRecord& record,
-                     const ledger::Nullifier* first_nullifier = nullptr);
+                     const Message& message);
+// In format 1 it did not, and the notes' unique inputs came from the first nullifier.
+MadeNotes make_notes_of_format1(const Secrets& secrets, Owner sender, const OwnRecord& record,
+                                const ledger::Nullifier& first_nullifier);
 
 struct Boxes {
   ledger::OwnBox own;

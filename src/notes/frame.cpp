@@ -122,10 +122,10 @@ Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::An
 
   const Secrets secrets{scope, frame.salt, Channel::own(key), *peer};
   const OwnRecord record = own_record(frame);
-  MadeNotes made = make_notes(secrets, owner_of(sender), record);
+  const Message message = frame.parcel ? frame.parcel->message : Message{};
+  MadeNotes made = make_notes(secrets, owner_of(sender), record, message);
   const Result<ledger::Nullifiers> nullifiers = nullifiers_of(scope, key, frame);
-  Result<Boxes> boxes = encrypt_boxes(secrets, record, made.commitments,
-                                      frame.parcel ? frame.parcel->message : Message{});
+  Result<Boxes> boxes = encrypt_boxes(secrets, record, made.commitments, message);
   PLEDGER_TRY(nullifiers);
   PLEDGER_TRY(boxes);
   return Framed{{.contract = scope.contract,
@@ -136,7 +136,7 @@ Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::An
                  .delivery = {frame.salt, tag_of(secrets.own.tag_key(), frame.salt),
                               tag_of(peer->tag_key(), frame.salt), std::move(boxes->peer)},
                  .own_box = std::move(boxes->own),
-                 .keys = request_keys(scope, key, frame.salt, frame.requests)},
+                 .keys = request_keys(scope, key, nullifiers->front(), frame.requests)},
                 std::move(made.kept)};
 }
 

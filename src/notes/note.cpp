@@ -45,7 +45,7 @@ ledger::Nullifier dummy_nullifier(const Scope& scope, const ViewingKey& key,
 }
 
 ledger::RequestKeys request_keys(const Scope& scope, const ViewingKey& key,
-                                 const ledger::Salt& salt, std::span<const Bytes> labels) {
+                                 const ledger::Nullifier& first, std::span<const Bytes> labels) {
   PLEDGER_CHECK(labels.size() <= ledger::kRequestKeysPerTx);
   const crypto::Key secret(
       crypto::hash<crypto::KeyBytes>("request secret", key.nullifier.reveal(), scope));
@@ -59,7 +59,8 @@ ledger::RequestKeys request_keys(const Scope& scope, const ViewingKey& key,
     if (place == keys.end() || *place != next) keys.insert(place, next);
   };
   for (const Bytes& label : labels) add("request", label);
-  for (uint8_t i = 0; keys.size() < ledger::kRequestKeysPerTx; ++i) add("dummy request", salt, i);
+  const auto seed = labels.empty() ? first : crypto::hash<ledger::Nullifier>("requests", keys);
+  for (uint8_t i = 0; keys.size() < ledger::kRequestKeysPerTx; ++i) add("dummy request", seed, i);
   return keys;
 }
 

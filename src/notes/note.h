@@ -92,7 +92,11 @@ ledger::Nullifier dummy_nullifier(const Scope& scope, const ViewingKey& key,
 
 // A key for each label and dummies for the rest, sorted, so that the order does not tell them
 // apart. Two labels whose keys match by chance share one.
+//
+// The dummies come from the real keys, or from `first` if there are none. So a transaction that is
+// made again has all the same keys. With fresh dummies, the keys that it shared with the failed one
+// would count its requests.
 ledger::RequestKeys request_keys(const Scope& scope, const ViewingKey& key,
-                                 const ledger::Salt& salt, std::span<const Bytes> labels);
+                                 const ledger::Nullifier& first, std::span<const Bytes> labels);
 
 }  // namespace pledger::notes

@@ -59,6 +59,8 @@ TEST(Pool, DozensOfRequestsFitATransaction) {
   EXPECT_EQ(fill(ledger, 12, {draw, "", usual}).size(), kMaxRequestsPerTx);
   EXPECT_EQ(fill(ledger, 12, {pay, "", usual, kAlder}).size(), kMaxRequestsPerTx);
   EXPECT_EQ(fill(ledger, 36, {draw, "", usual}).size(), 42U);
+  EXPECT_EQ(fill(ledger, 36, {pay, "", usual, kAlder}).size(), 41U);
+  EXPECT_EQ(fill(ledger, 36, {grant, "", usual, kMill}).size(), 2U);
   EXPECT_EQ(fill(ledger, 12, {grant, "", usual, kMill}).size(), 5U);
 }
 
@@ -260,6 +262,17 @@ TEST(Pool, NothingRepeatsBetweenOnePartysCommits) {
     for (auto at = hidden.begin(); at + 8 <= hidden.end(); ++at) {
       ASSERT_TRUE(seen.emplace(at, at + 8).second);
     }
+  }
+}
+
+// A validator may have both a transaction that failed and the one that took its place.
+TEST(Pool, ATransactionThatIsMadeAgainDoesNotShowHowManyRequestsItHas) {
+  const TestLedger ledger;
+  for (auto decisions : {std::vector<Decision>{}, std::vector<Decision>{{{draw, "A", {1}}}},
+                         fill(ledger, 36, {draw, "", {7}})}) {
+    const auto failed = ledger.prove(kMill, ledger.plan(kMill, decisions)).value().statement;
+    std::ranges::reverse(decisions);
+    EXPECT_EQ(ledger.prove(kMill, ledger.plan(kMill, decisions))->statement.keys, failed.keys);
   }
 }
 

@@ -10,13 +10,18 @@ namespace {
 // A relation of its own, which is never deployed: these statements do not go on the ledger.
 ledger::ContractId receipt_relation() { return proof::contract_id("pool-receipt/1"); }
 
-ledger::Statement statement_of(const notes::PublicKeys& keys, const Rows& rows, const Claim& claim) {
-  return {.contract = receipt_relation(),
-          .transcript = {ledger::Equals{"claim", encode(claim, keys, rows.scan.leaf)}},
-          .nullifiers = rows.detail.nullifiers,
-          .delivery = rows.scan.delivery,
-          .own_box = rows.detail.own_box,
-          .format = rows.scan.format};
+ledger::Statement statement_of(const notes::PublicKeys& keys, const Rows& rows,
+                               const Claim& claim) {
+  ledger::Statement statement{
+      .contract = receipt_relation(),
+      .transcript = {ledger::Equals{"claim", encode(claim, keys, rows.scan.leaf)}},
+      .delivery = rows.scan.delivery,
+      .format = rows.scan.format};
+  if (needs_detail(rows.scan)) {
+    statement.nullifiers = rows.detail.nullifiers;
+    statement.own_box = rows.detail.own_box;
+  }
+  return statement;
 }
 
 class ReceiptWitness final : public proof::Witness {
@@ -32,9 +37,9 @@ class ReceiptWitness final : public proof::Witness {
     const notes::Member* member = state_.registry().find(address_of(key_));
     PLEDGER_TRY(notes::require(member != nullptr && member->id == claim_.member,
                                "the viewing key is the member's"));
-    PLEDGER_TRY(notes::require(
-        ledger == state_.scope().ledger && statement == statement_of(public_keys(key_), rows_, claim_),
-        "the statement is that of the claim and the rows"));
+    PLEDGER_TRY(notes::require(ledger == state_.scope().ledger &&
+                                   statement == statement_of(public_keys(key_), rows_, claim_),
+                               "the statement is that of the claim and the rows"));
     const auto effects = read_own(state_, key_, member->id, rows_.scan, rows_.detail);
     return notes::require(effects && std::ranges::count(effects->decisions, claim_.decision) > 0,
                           "the own box records the request with this outcome");

@@ -18,6 +18,10 @@ struct Rows {
   ledger::DetailRow detail;
 };
 
+// Whether verifying reads the detail row. A later format's leaf commits to the requests, so the
+// reader of a receipt need not fetch a file that would show a relay which seal it is about.
+inline bool needs_detail(const ledger::ScanRow& row) { return row.format == ledger::Format::v1; }
+
 // Needs only the viewing key. Fails unless the rows hold the claim.
 Result<ledger::Proof> prove_receipt(const proof::Prover& prover, const State& state,
                                     const notes::ViewingKey& key, const Rows& rows,

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "consortium/testing/test_ledger.h"
+#include "contracts/pool/rules/memo.h"
 
 namespace pledger::pool {
 namespace {
@@ -20,7 +21,7 @@ TEST(Receipts, HoldOnlyForTheRequestAsItWasDecided) {
   };
   const proof::MockVerifier verifier(proof::CpuCost::zero());
   const ledger::Proof proof = prove_as(kMill, claim).value();
-  EXPECT_TRUE(verify_receipt(verifier, *ledger.state(), rows, claim, proof));
+  EXPECT_TRUE(verify_receipt(verifier, *ledger.state(), {rows.scan}, claim, proof));
 
   std::vector<Claim> lies(5, claim);
   lies[0].member = kPress;
@@ -35,6 +36,27 @@ TEST(Receipts, HoldOnlyForTheRequestAsItWasDecided) {
   EXPECT_FALSE(prove_as(kAlder, claim));
   const Rows other{ledger.seals().front().scan.rows[0], ledger.seals().front().detail.rows[0]};
   EXPECT_FALSE(verify_receipt(verifier, *ledger.state(), other, claim, proof));
+}
+
+// The reader never sees the detail row, so the member must not be able to write another.
+TEST(Receipts, CannotBeProvedFromABoxThatTheMemberMadeUpLater) {
+  TestLedger ledger;
+  ledger.commit(kMill, {Operation::draw, "D", {250}});
+  Rows rows{ledger.seals().back().scan.rows[0], ledger.seals().back().detail.rows[0]};
+  const notes::ViewingKey key = viewing_key(ledger.key(kMill));
+  const notes::Scope& scope = ledger.state()->scope();
+  auto own =
+      open_own(scope, ledger.state()->registry(), key, kMill, rows.scan, rows.detail).value();
+  const notes::Secrets secrets{scope, rows.scan.delivery.salt, notes::Channel::own(key),
+                               notes::Channel::unheard(key)};
+  const auto can_prove = [&](const Decision& decision) {
+    own.record.memo = pack_own_memo({.decisions = {decision}});
+    rows.detail.own_box = encrypt_boxes(secrets, own.record, {}, {}).value().own;
+    return prove_receipt(ledger.prover(), *ledger.state(), key, rows, {kMill, decision})
+        .has_value();
+  };
+  EXPECT_TRUE(can_prove({{Operation::draw, "D", {250}}}));
+  EXPECT_FALSE(can_prove({{Operation::repay, "D", {250}}}));
 }
 
 }  // namespace

@@ -58,13 +58,13 @@ TEST(Vectors, AGrant) {
   // This is the nullifier that the piece had in format 1.
   EXPECT_EQ(to_hex(statement.nullifiers[0]),
             "6e137c277c94d57763f55aaff8fe2164b5a8be4400242458b639a0a4d9ba66e0");
-  EXPECT_EQ(to_hex(statement.keys.front()), "029a9ed1de79cd51327c");
+  EXPECT_EQ(to_hex(statement.keys.front()), "0510f103411b1b02defb");
   EXPECT_EQ(to_hex(statement.notes[notes::kReceiverSlot]),
             "1ba641844951ce22722ffa449ed75d3fea4495f61c762ecb37401f122cbcb0b6");
   EXPECT_EQ(to_hex(encode(statement.delivery.own_tag, statement.delivery.peer_tag)),
             "53b079b2dafc3aab691e2f8ec2dbc1a4");
   EXPECT_EQ(to_hex(ledger::id_of(statement)),
-            "158bf30b02387f72e8cb11aa889e51a8a32487bb5ec3f588af1a0cc9d8e42bff");
+            "4e68a173efa82aea5c8db635be748b884796b413254bf5aa1221895ffd5c5dc0");
   EXPECT_EQ(encoded_size(ledger::Transaction{statement}), 3200U);
 }
 
@@ -75,12 +75,11 @@ TEST(Vectors, ANewNotesNullifierAndARequestsKey) {
   EXPECT_EQ(to_hex(piece_nullifier(scope, key, {}, {5, 1})),
             "9f1c2cb90d035add00c95d2e9e9429493074244af6b5b507edb251057dbb6795");
 
-  // Only the request's key is the same under two salts.
-  const std::array labels{key_label(witness.plan.decisions[0].request)};
+  // Only a request's key is the same beside another request.
+  const std::array labels{key_label(witness.plan.decisions[0].request), Bytes{1}};
   ledger::RequestKeys shared;
-  std::ranges::set_intersection(request_keys(scope, key, {{1}}, labels),
-                                request_keys(scope, key, {{2}}, labels),
-                                std::back_inserter(shared));
+  std::ranges::set_intersection(request_keys(scope, key, {}, std::span(labels).first(1)),
+                                request_keys(scope, key, {}, labels), std::back_inserter(shared));
   EXPECT_EQ(to_hex(encode(shared)), "01000000cf281cff9e6bfad21590");
 }
 
