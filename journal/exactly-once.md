@@ -8,7 +8,8 @@ answers from its own view can be wrong: it may lag the feed, or not be the only 
 
 ## The choice: only the ledger gives outcomes
 
-Each request spends a marker, and so does its refusal. The wallet's store is then a cache of the
+Each request spends a marker, and so does its refusal. ([Request keys](request-keys.md) have since
+taken the markers' place.) The wallet's store is then a cache of the
 ledger plus the requests that are pending. Notes, answers and history are written only when a seal is
 read, by one piece of code, whether the transaction was this wallet's, another copy's, or found in a
 restore. The clerk is answered on the receipt with nothing written, because a restart catches up with

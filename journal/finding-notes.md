@@ -35,8 +35,18 @@ over 50 million notes. Tags cost in proportion to counterparties, so without VAE
 it for a bank with more than about 13,000.
 
 OpenSSL's tags met every target for one wallet. The VAES path came from the benchmark, where 3,040
-wallets share a machine and test 490 million pairs a second at the peak. It is hand-written AES
-rounds, which we otherwise avoid: it handles only tags, and a test holds it to OpenSSL's answers.
+wallets share a machine and test 490 million pairs a second at the peak. It was 125 lines of
+hand-written AES rounds, and has been removed; 808e195 still has it. Timed again side by side, on a
+loaded machine, a pair took 0.6 to 0.7 ns with it and 2.9 ns without. By multiplying, removing it costs:
+
+| | With VAES | Without |
+| --- | --- | --- |
+| A bank that follows 2,000 transactions a second | 0.4% of a core | 1.8% |
+| A bank's restore over 16.7 million rows | 35 s of CPU | 150 s, over its 32 cores |
+| All the benchmark's wallets together, at 2,000 transactions a second | 0.3 core | 1.4 |
+| The same at 20,000 | 3 cores | 14, over nine drivers |
+
+No party would notice, and the benchmark can have more drivers.
 
 ## Whole restores
 
