@@ -33,10 +33,8 @@ std::vector<pool::Balances> cut(Amount total, pool::Balances (*side)(Amount), si
                                 const Options& options, uint64_t seed) {
   std::vector<pool::Balances> all;
   if (notes == 0) {
-    for (const pool::Output& note : pool::cut(total, pool::kOpeningPieces, side)) {
-      for (uint16_t piece = 0; piece < note.count; ++piece) {
-        all.push_back(pool::balances_of(note, piece));
-      }
+    for (const pool::Output& note : pool::cut(total, pool::kOpeningNotes, side)) {
+      all.push_back(note.balances);
     }
     return all;
   }

@@ -23,7 +23,7 @@ constexpr uint64_t kNotesEach = 360;
 constexpr uint64_t kNotes = kMembers * kNotesEach;  // In three seals.
 
 consortium::TestConsortium many_members() {
-  consortium::TestConsortium members = consortium::sample_consortium(64);
+  consortium::TestConsortium members = consortium::sample_consortium(pool::kOpeningNotes);
   while (members.members.size() < kMembers) {
     const std::string name = "exporter-" + std::to_string(members.members.size());
     members.members.push_back({name, notes::Role::exporter});

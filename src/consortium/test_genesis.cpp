@@ -48,16 +48,6 @@ Result<std::vector<Balances>> opening_balances(const TestConsortium& consortium,
   return balances;
 }
 
-std::vector<pool::Output> small_notes(Amount room, size_t wanted) {
-  const int64_t count = std::min(static_cast<int64_t>(wanted), room.cents);
-  std::vector<pool::Output> outputs;
-  outputs.reserve(count);
-  for (int64_t i = 0; i < count; ++i) {
-    outputs.push_back({pool::as_room({room.cents / count + (i < room.cents % count ? 1 : 0)})});
-  }
-  return outputs;
-}
-
 struct Job {
   size_t member = 0;
   pool::Opening opening;
@@ -69,11 +59,10 @@ std::vector<Job> plan_openings(const TestConsortium& consortium,
   for (size_t member = 0; member < balances.size(); ++member) {
     const size_t small = consortium.members[member].small_notes;
     std::vector<pool::Output> outputs =
-        small > 0 ? small_notes(balances[member].room, small)
-                  : pool::cut(balances[member].room, consortium.pieces, pool::as_room);
+        pool::cut(balances[member].room, small > 0 ? small : consortium.pieces, pool::as_room);
     std::ranges::copy(pool::cut(balances[member].drawn, consortium.pieces, pool::as_debt),
                       std::back_inserter(outputs));
-    for (uint32_t i = 0; i < outputs.size(); ++i) {
+    for (size_t i = 0; i < outputs.size(); ++i) {
       if (i % ledger::kNotesPerTx == 0) jobs.push_back({member, {intake}});
       jobs.back().opening.outputs.push_back(outputs[i]);
     }

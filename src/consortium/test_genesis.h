@@ -2,6 +2,7 @@
 #pragma once
 
 #include "consortium/founding.h"
+#include "contracts/pool/rules/cut.h"
 
 namespace pledger::consortium {
 
@@ -9,7 +10,7 @@ struct TestMember {
   std::string name;
   notes::Role role{};
   notes::Amount share;  // Of a bank. It includes the limits that the bank opens.
-  // If not 0, the member's room is cut into this many equal notes of one piece each.
+  // If not 0, the member's room is cut into this many equal notes.
   size_t small_notes = 0;
 };
 
@@ -26,9 +27,9 @@ struct TestConsortium {
   std::vector<TestLimit> limits;
   // The least time between two openings of `outstanding`.
   uint64_t opening_interval_ms = kDefaultOpeningIntervalMs;
-  // Pieces that a member's room is cut into, and its debt with its cash: 1 to 64, the k-th
-  // about 1/k² of the first. With 1, a member takes one transaction; with 64, four.
-  uint16_t pieces = 64;
+  // The equal notes that a member's room is cut into, and likewise its debt with its cash. Every
+  // three take a transaction.
+  uint16_t pieces = pool::kOpeningNotes;
 };
 
 struct TestGenesis {

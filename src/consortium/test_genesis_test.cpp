@@ -8,22 +8,22 @@ namespace {
 using notes::Amount;
 using pool::Balances;
 
-TEST(TestGenesis, IsFoundByAnOrdinaryScanInSixtyFourPiecesASide) {
-  const TestLedger ledger(sample_consortium(64));
+TEST(TestGenesis, IsFoundByAnOrdinaryScanInEightNotesASide) {
+  const TestLedger ledger(sample_consortium(pool::kOpeningNotes));
   const Restored mill = ledger.restore(kMill);
   EXPECT_EQ(mill.balances, (Balances{{70'000}, {30'000}, {30'000}}));
-  EXPECT_EQ(mill.history.size(), 4U);
-  EXPECT_EQ(mill.unspent.size(), 128U);
+  EXPECT_EQ(mill.history.size(), 6U);
+  EXPECT_EQ(mill.unspent.size(), 16U);
   Balances sum;
   for (const auto& [id, piece] : mill.unspent) sum += piece.balances;
   EXPECT_EQ(sum, mill.balances);
-  EXPECT_EQ(mill.unspent.begin()->second.balances.room, Amount{42'959});  // 1 / (1 + 1/4 + ...)
+  EXPECT_EQ(mill.unspent.begin()->second.balances.room, Amount{70'000 / 8});
   EXPECT_EQ(ledger.restore(kAlder).balances, (Balances{{900'000}}));
   EXPECT_EQ(ledger.state()->capacity(), Amount{1'750'000});
 }
 
 TEST(TestGenesis, OpensTinyEmptyAndScatteredBalances) {
-  TestConsortium consortium = sample_consortium(64);
+  TestConsortium consortium = sample_consortium(pool::kOpeningNotes);
   consortium.limits = {{"mill", "alder", {3}, {1}}, {"mill", "birch", {1}}};
   consortium.members[kCedar].small_notes = 101;
   const TestLedger ledger(make_test_genesis(sample_charter(), consortium, 4).value());

@@ -44,6 +44,10 @@ OwnRecord own_record(const Frame& frame) {
   return record;
 }
 
+Result<> check_values(const Content& content) {
+  return require(std::ranges::all_of(content.values, in_range), "a note's values are in range");
+}
+
 Result<> check_keys(const Frame& frame, const ViewingKey& key) {
   const Member& sender = frame.sender.member;
   PLEDGER_TRY(require(address_of(key) == sender.keys.address, "the spending key is the sender's"));
@@ -58,7 +62,7 @@ Result<> check_input(const Scope& scope, MemberId sender, const Input& input,
                      const ledger::Root& root) {
   const auto& [note, slot, commitments] = input.held;
   PLEDGER_TRY(require(note.owner.member == sender, "each input is the sender's"));
-  PLEDGER_TRY(check_content(note.content));
+  PLEDGER_TRY(check_values(note.content));
   PLEDGER_TRY(require(input.index < note.content.count, "each piece is within its note's count"));
   PLEDGER_TRY(require(slot < commitments.size() && commitments[slot] == commitment_of(scope, note),
                       "each input opens its commitment"));
@@ -100,9 +104,8 @@ Result<> require(bool holds, const char* rule) {
 }
 
 Result<> check_content(const Content& content) {
-  PLEDGER_TRY(
-      require(content.count >= 1 && content.count <= kMaxPieces, "a note has 1 to 4,096 pieces"));
-  return require(std::ranges::all_of(content.values, in_range), "a note's values are in range");
+  PLEDGER_TRY(require(content.count == 1, "a new note is one piece"));
+  return check_values(content);
 }
 
 Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::Anchor& anchor,

@@ -27,8 +27,8 @@ struct Frame {
   ledger::Salt salt;  // Fresh for each attempt.
   std::vector<Input> inputs;
   // Labels of things that the sender does only once. The ledger keeps a marker for ever, in the
-  // place of an input. It keeps a request's key only for the window of roots, so the sender's wallet
-  // must know that the request has no outcome under the anchor.
+  // place of an input. It keeps a request's key only for the window of roots, so the sender's
+  // wallet must know that the request has no outcome under the anchor.
   std::vector<Bytes> markers;
   std::vector<Bytes> requests;
   std::vector<Content> kept;
@@ -53,7 +53,7 @@ Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::An
 Result<> check_frame(const Scope& scope, const Frame& frame, const ledger::Transcript& transcript,
                      const ledger::Statement& statement);
 
-// Checks the ranges of the values and the count, as check_frame does for every note.
+// Checks that the values are in range and the count is 1, as check_frame does for every new note.
 Result<> check_content(const Content& content);
 
 // The error of a relation that does not hold. `rule` must be free of private values.

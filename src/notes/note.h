@@ -25,7 +25,7 @@ using Blinding = Digest<struct BlindingTag>;
 // The part of a note that its contract chooses.
 struct Content {
   Values values{};
-  uint16_t count = 1;
+  uint16_t count = 1;  // More only in format 1, and 0 in a dummy.
   std::optional<Spare> spare;
   bool operator==(const Content&) const = default;
 };

@@ -7,7 +7,6 @@ namespace {
 
 // A content starts with a byte of flags. Its lowest three say which values are not zero.
 constexpr uint8_t kHasSpare = 1 << 3;
-constexpr uint8_t kHasCount = 1 << 4;
 
 // An own record starts with a byte that counts its parts.
 constexpr size_t kKeptShift = 3;
@@ -16,7 +15,7 @@ constexpr size_t kSentShift = 5;
 constexpr uint64_t kLastPosition = (uint64_t{1} << ledger::kTreeDepth) - 1;
 
 void pack_content(Packer& out, const Content& content) {
-  uint8_t flags = (content.spare ? kHasSpare : 0) | (content.count != 1 ? kHasCount : 0);
+  uint8_t flags = content.spare ? kHasSpare : 0;
   for (size_t i = 0; i < content.values.size(); ++i) {
     if (content.values[i] != Amount{}) flags |= 1 << i;
   }
@@ -24,7 +23,6 @@ void pack_content(Packer& out, const Content& content) {
   for (const Amount value : content.values) {
     if (value != Amount{}) out.number(static_cast<uint64_t>(value.cents));
   }
-  if (content.count != 1) out.number(content.count);
   if (!content.spare) return;
   ByteView spare = *content.spare;
   while (!spare.empty() && spare.back() == 0) spare = spare.first(spare.size() - 1);
@@ -39,7 +37,6 @@ Content unpack_content(Unpacker& in) {
       content.values[i].cents = static_cast<int64_t>(in.number(kMaxAmount.cents));
     }
   }
-  if ((flags & kHasCount) != 0) content.count = static_cast<uint16_t>(in.number(kMaxPieces));
   if ((flags & kHasSpare) != 0) {
     in.raw(std::span(content.spare.emplace().bytes).first(in.number(Spare::kSize)));
   }

@@ -33,7 +33,7 @@ struct PeerRecord {
 };
 
 // The most that an own record takes beside its memo and its notes' spare fields.
-inline constexpr size_t kMaxOwnRecordOverhead = 151;
+inline constexpr size_t kMaxOwnRecordOverhead = 145;
 // What a peer record with no attachment takes beside its content and its memo.
 inline constexpr size_t kPeerRecordOverhead = 66;
 

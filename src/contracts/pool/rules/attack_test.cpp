@@ -108,6 +108,15 @@ TEST_F(Attack, SpendingAPieceBeyondTheCount) {
   EXPECT_THAT(broken_rule(), HasSubstr("within its note's count"));
 }
 
+TEST_F(Attack, SendingDustAsManyPieces) {
+  const notes::Scope& scope = ledger.state()->scope();
+  notes::Frame frame{witness.key, witness.sender, witness.salt};
+  frame.parcel = {*witness.counterparty, {.count = 4'000}};
+  const auto framed = notes::assemble(scope, frame, ledger.anchor(), {}).value();
+  EXPECT_THAT(check_frame(scope, frame, {}, framed.statement).error().message,
+              HasSubstr("a new note is one piece"));
+}
+
 TEST_F(Attack, SpendingWithAnotherKey) {
   witness.key = ledger.key(kBirch);
   EXPECT_THAT(broken_rule(), HasSubstr("spending key is the sender's"));

@@ -8,19 +8,13 @@
 
 namespace pledger::pool {
 
-// A note that the sender keeps. `count` is from 1 to notes::kMaxPieces.
+// A note that the sender keeps.
 struct Output {
   Balances balances;
-  uint16_t count = 1;
   bool operator==(const Output&) const = default;
 };
 
-inline notes::Content content_of(const Output& output) {
-  return {output.balances.values(), output.count};
-}
-inline Balances balances_of(const Output& output, uint16_t piece) {
-  return Balances::of(notes::piece_values(content_of(output), piece));
-}
+inline notes::Content content_of(const Output& output) { return {output.balances.values()}; }
 
 // The relation holds when:
 // - there are at most 6 inputs, and a Batch accepts the decisions. Either may be empty;
@@ -35,7 +29,6 @@ struct Plan {
   std::vector<notes::Input> inputs;
   std::vector<Decision> decisions;
   std::vector<Output> outputs;
-  uint16_t counterparty_pieces = 1;
   notes::EarlierKeys earlier_keys;  // For inputs that were made for one of them.
 };
 

@@ -1,15 +1,16 @@
+// Cuts an opening balance into notes, so that several transactions can be in flight from the start.
 #pragma once
 
 #include "contracts/pool/rules/builder.h"
 
 namespace pledger::pool {
 
-inline constexpr uint16_t kOpeningPieces = 64;
+// For each of a member's room and its debt, in a test genesis. A wallet keeps about twice as many.
+inline constexpr uint16_t kOpeningNotes = 8;
 
-// Cuts an amount into `pieces` pieces (1 to kOpeningPieces), of which the k-th is about 1/k² of
-// the first, so that requests of any size find one that fits. Neighbours share a counted note:
-// there are at most six. `side` gives the balances that hold a part of the amount.
-std::vector<Output> cut(Amount amount, uint16_t pieces, Balances (*side)(Amount));
+// Into `count` notes that differ by a cent at most, or into single cents if there are fewer.
+// `side` gives the balances that hold a part of the amount.
+std::vector<Output> cut(Amount amount, size_t count, Balances (*side)(Amount));
 
 inline Balances as_room(Amount amount) { return {.room = amount}; }
 inline Balances as_debt(Amount amount) { return {.drawn = amount, .cash = amount}; }

@@ -115,10 +115,9 @@ Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key,
 
 Result<Built> build_share(const State::Ptr& state, const notes::SpendingKey& key,
                           const Intake& intake, std::span<const MemberId> takers, Amount share) {
-  constexpr uint16_t kPiecesInThreeNotes = 4;
   if (share > intake.amount) return fail("bad_amount", "the share is more than the whole");
   return pairwise_blinding(*state, key, intake, takers).and_then([&](const Scalar& blinding) {
-    return build(state, key, Opening{intake, cut(share, kPiecesInThreeNotes, as_room), blinding});
+    return build(state, key, Opening{intake, cut(share, ledger::kNotesPerTx, as_room), blinding});
   });
 }
 

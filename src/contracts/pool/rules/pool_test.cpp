@@ -185,17 +185,19 @@ TEST(Pool, ARefusalIsFinalUntilTheRoundIsRaised) {
   EXPECT_EQ(verdict_of(ledger, kMill, ledger.plan(kMill, {{request}})), Verdict::committed);
 }
 
-TEST(Pool, PiecesOfOneNoteAreSpentApart) {
+TEST(Pool, PiecesOfANoteOfFormat1AreSpentApart) {
   TestLedger ledger;
-  Plan recut = ledger.plan(kPress, {});
-  recut.outputs[0].count = 3;
-  ASSERT_EQ(verdict_of(ledger, kPress, recut), Verdict::committed);
+  notes::HeldNote old{{{kPress}, {{Amount{50'000}}, 3}, {{1}}, {{2}}}};
+  old.commitments[0] = commitment_of(ledger.state()->scope(), old.note);
+  ledger::Transaction maker = ledger.prove(kPress, ledger.plan(kPress, {})).value();
+  maker.statement.notes = old.commitments;
+  const ledger::Position position = ledger.apply(maker).value().position;
   ledger.seal();
 
-  const Plan all = ledger.plan(kPress, {});
-  const auto spend = [&](size_t piece, int64_t room) {
-    return verdict_of(ledger, kPress,
-                      {all.anchor, {all.inputs.at(piece)}, {}, {{cents(room, 0, 0)}}});
+  const auto spend = [&](uint16_t piece, int64_t room) {
+    return verdict_of(
+        ledger, kPress,
+        {ledger.anchor(), {ledger.input(old, position, piece)}, {}, {{cents(room, 0, 0)}}});
   };
   EXPECT_EQ(spend(2, 16'668), Verdict::committed);
   EXPECT_EQ(spend(0, 16'666), Verdict::committed);

@@ -33,7 +33,8 @@ Result<Totals> totals_of(const Plan& plan) {
     totals.sent += change_for_receiver(request.operation, request.amount);
     totals.has_addressed |= is_addressed(decision);
     totals.has_release |= request.operation == Operation::release;
-    PLEDGER_TRY(require(is_in_range(totals.sent) && notes::in_range(std::max(totals.drawn_change, -totals.drawn_change)),
+    PLEDGER_TRY(require(is_in_range(totals.sent) &&
+                            notes::in_range(std::max(totals.drawn_change, -totals.drawn_change)),
                         "the requests' sums are in range"));
   }
   return totals;
@@ -60,7 +61,7 @@ notes::Frame frame_of(const RequestWitness& witness, const Totals& totals) {
   for (const Output& output : plan.outputs) frame.kept.push_back(content_of(output));
   // A notice moves nothing, but its empty note is how the receiver checks it against the leaf.
   if (witness.counterparty && totals.has_addressed) {
-    frame.parcel = {*witness.counterparty, content_of({totals.sent, plan.counterparty_pieces}),
+    frame.parcel = {*witness.counterparty, content_of({totals.sent}),
                     pack_message(plan.decisions, witness.counterparty->member.role)};
     if (totals.has_release) frame.parcel->content.spare = released_by(witness.sender.member.id);
   }
@@ -122,8 +123,10 @@ Result<> check_returns(const RequestWitness& witness) {
       return one.position == parse_place(request.ref).value().position &&
              one.held.note.content.spare == released_by(request.to.value());
     });
-    PLEDGER_TRY(require(input != inputs.end() && (returned[input - inputs.begin()] += request.amount) <= balances_of(input->held.note, input->index).room,
-                        "a bank that may not grant returns only room of the released note that it spends"));
+    PLEDGER_TRY(
+        require(input != inputs.end() && (returned[input - inputs.begin()] += request.amount) <=
+                                             balances_of(input->held.note, input->index).room,
+                "a bank that may not grant returns only room of the released note that it spends"));
   }
   return {};
 }

@@ -160,24 +160,6 @@ TEST(WalletRestarts, SmallNotesAreDrawnInStepsThatSurviveRestarts) {
   EXPECT_EQ(press.on_ledger().room, Amount{});
 }
 
-TEST(WalletRestarts, SixteenThousandSmallPiecesAreAllDrawnAcrossARestart) {
-  TestWorld world;
-  for (int note = 0; note < 4; ++note) {
-    pool::Plan plan = world.ledger.plan(
-        kAlder, {{{Operation::grant, std::to_string(note), {4'000}, kPress}, Outcome::committed}});
-    plan.counterparty_pieces = 4'000;
-    ASSERT_TRUE(world.ledger.submit(world.ledger.prove(kAlder, plan).value()));
-    world.ledger.seal();
-  }
-  TestParty press(world, kPress);
-  press.enter(draw("ALL", 66'000));
-  world.loop.run_for(1800ms);
-  press.cut_power_and_restart();
-  press.settle();
-  EXPECT_EQ(outcome_of(press.state_of(Operation::draw, "ALL")), Outcome::committed);
-  EXPECT_EQ(press.balances().room, Amount{});
-}
-
 TEST(WalletRestarts, AnIdleWalletMergesItsDustAndThenRests) {
   auto members = consortium::sample_consortium();
   members.members[kPress].small_notes = 250;
