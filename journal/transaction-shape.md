@@ -71,6 +71,6 @@ The first note's blinding now covers the memos, and the reader needs only the sc
 
 ## Cost
 
-One check of the relation hashes BLOCKS blocks of SHA-256 at its fullest, against about 746 before.
-Building and checking a transaction takes 0.23 to 0.35 ms of CPU, and no longer for 64 requests than
+One check of the relation hashes 1,009 blocks of SHA-256 at its fullest, against about 746 before.
+Building and checking a transaction takes 0.2 to 0.35 ms of CPU, and hardly longer for 64 requests than
 for one, since dummy keys cost the same as real ones.
