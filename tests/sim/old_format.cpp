@@ -113,9 +113,9 @@ class OldWriter {
                                     const notes::OwnRecord& record) const {
     const notes::Channel own = notes::Channel::own(key_of(member));
     const auto salt = crypto::random<ledger::Salt>();
-    const notes::MadeNotes made =
-        make_notes({scope_, salt, own, own}, owner_of(*founding_.pool->registry().find(member)),
-                   record, statement.nullifiers.data());
+    const notes::MadeNotes made = make_notes_of_format1(
+        {scope_, salt, own, own}, owner_of(*founding_.pool->registry().find(member)), record,
+        statement.nullifiers[0]);
     statement.format = ledger::Format::v1;
     statement.contract = scope_.contract;
     statement.notes = made.commitments;
