@@ -6,7 +6,6 @@
 #include "cli/verbs.h"
 #include "consortium/ceremony.h"
 #include "consortium/documents.h"
-#include "consortium/times.h"
 #include "crypto/random.h"
 #include "proof/mock.h"
 #include "service/cli/document_files.h"

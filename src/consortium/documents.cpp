@@ -1,7 +1,6 @@
 #include "consortium/documents.h"
 
 #include "base/overloaded.h"
-#include "consortium/times.h"
 
 namespace pledger::consortium {
 namespace {
@@ -25,10 +24,11 @@ Json validator_json(const ledger::ValidatorInfo& validator) {
 }
 
 Result<ledger::ValidatorInfo> read_validator(const Json& object) {
-  return ledger::ValidatorInfo{text_in(object, "name"), text_in(object, "operator"),
-                               hex_in<crypto::SignerKey>(object, "signer"),
-                               hex_in<crypto::ExchangeKey>(object, "envelope"),
-                               text_in(object, "authority")};
+  return read_object(object, [](Reader& in) {
+    return ledger::ValidatorInfo{in.text("name"), in.text("operator"),
+                                 in.hex<crypto::SignerKey>("signer"),
+                                 in.hex<crypto::ExchangeKey>("envelope"), in.text("authority")};
+  });
 }
 
 Result<std::string> read_name(const Json& item) {
@@ -65,31 +65,32 @@ Json measure_json(const Measure& measure) {
   return std::visit(fields, measure);
 }
 
-Raise raise_in(const Json& object) {
-  Raise raise{amount_in(object, "amount")};
-  if (object.contains("nonce")) raise.nonce = hex_in<decltype(raise.nonce)>(object, "nonce");
-  if (object.contains("banks")) raise.takers = items_in(object, "banks", read_name);
-  if (!object.contains("openings")) return raise;
-  for (OpeningFile& file : items_in(object, "openings", read_opening)) {
+Raise raise_in(Reader& in) {
+  Raise raise{in.parsed("amount", notes::parse_amount)};
+  if (in.has("nonce")) raise.nonce = in.hex<decltype(raise.nonce)>("nonce");
+  if (in.has("banks")) raise.takers = in.items("banks", read_name);
+  if (!in.has("openings")) return raise;
+  for (OpeningFile& file : in.items("openings", read_opening)) {
     raise.openings.push_back(std::move(file.transaction));
   }
   return raise;
 }
 
-Measure measure_in(const Json& object) {
-  const std::string action = text_in(object, "action");
-  if (action == "admit") return Admit{items_in(object, "members", read_enrolment)};
+Measure measure_in(Reader& in) {
+  const std::string action = in.text("action");
+  if (action == "admit") return Admit{in.items("members", read_enrolment)};
   if (action == "suspend" || action == "reinstate")
-    return SetSuspended{text_in(object, "member"), action == "suspend"};
+    return SetSuspended{in.text("member"), action == "suspend"};
   if (action == "freeze" || action == "reopen") return SetFrozen{action == "freeze"};
-  if (action == "raise") return raise_in(object);
-  if (action == "deploy") return Deploy{text_in(object, "contract")};
+  if (action == "raise") return raise_in(in);
+  if (action == "deploy") return Deploy{in.text("contract")};
   if (action == "end-period") {
-    return EndPeriod{object.contains("time") ? value_in("time", parse_time(text_in(object, "time")))
-                                             : 0};
+    return EndPeriod{in.has("time") ? in.parsed("time", parse_time) : 0};
   }
-  reject_field("action",
-               "it is admit, suspend, reinstate, freeze, reopen, raise, deploy or end-period");
+  return in.value_of<Measure>(
+      "action",
+      fail("bad_document",
+           "it is admit, suspend, reinstate, freeze, reopen, raise, deploy or end-period"));
 }
 
 }  // namespace
@@ -108,14 +109,13 @@ Json to_document(const Enrolment& enrolment) {
 }
 
 Result<Enrolment> read_enrolment(const Json& document) {
-  return read_document(document, "member", [&] {
-    Enrolment enrolment{text_in(document, "name"),
-                        {hex_in<notes::Address>(document, "address"),
-                         hex_in<crypto::ExchangeKey>(document, "exchange")}};
-    if (value_in("role", notes::parse_role(text_in(document, "role"))) == notes::Role::bank) {
-      enrolment.bank = {hex_in<crypto::SignerKey>(document, "governor"),
-                        hex_in<crypto::PointBytes>(document, "opener"),
-                        hex_in<EqualLogs>(document, "possession")};
+  return read_document(document, "member", [](Reader& in) {
+    Enrolment enrolment{
+        in.text("name"),
+        {in.hex<notes::Address>("address"), in.hex<crypto::ExchangeKey>("exchange")}};
+    if (in.parsed("role", notes::parse_role) == notes::Role::bank) {
+      enrolment.bank = {in.hex<crypto::SignerKey>("governor"), in.hex<crypto::PointBytes>("opener"),
+                        in.hex<EqualLogs>("possession")};
     }
     return enrolment;
   });
@@ -134,16 +134,15 @@ Json to_document(const Founding& founding) {
 }
 
 Result<Founding> read_founding(const Json& document) {
-  return read_document(document, "founding", [&] {
-    return Founding{
-        {.name = text_in(document, "name"),
-         .nonce = hex_in<decltype(ledger::Charter::nonce)>(document, "nonce"),
-         .validators = items_in(document, "validators", read_validator),
-         .verifiers = static_cast<uint32_t>(number_in(document, "verifiers", UINT32_MAX)),
-         .founded_unix_ms = value_in("drafted", parse_time(text_in(document, "drafted")))},
-        amount_in(document, "capacity"),
-        number_in(document, "opening_interval_ms"),
-        items_in(document, "members", read_enrolment)};
+  return read_document(document, "founding", [](Reader& in) {
+    return Founding{{.name = in.text("name"),
+                     .nonce = in.hex<decltype(ledger::Charter::nonce)>("nonce"),
+                     .validators = in.items("validators", read_validator),
+                     .verifiers = static_cast<uint32_t>(in.integer("verifiers", UINT32_MAX)),
+                     .founded_unix_ms = in.parsed("drafted", parse_time)},
+                    in.parsed("capacity", notes::parse_amount),
+                    in.integer("opening_interval_ms"),
+                    in.items("members", read_enrolment)};
   });
 }
 
@@ -152,8 +151,8 @@ Json to_document(const OpeningFile& opening) {
 }
 
 Result<OpeningFile> read_opening(const Json& document) {
-  return read_document(document, "opening", [&] {
-    return OpeningFile{hex_in<ledger::Transaction>(document, "transaction")};
+  return read_document(document, "opening", [](Reader& in) {
+    return OpeningFile{in.hex<ledger::Transaction>("transaction")};
   });
 }
 
@@ -164,14 +163,13 @@ Json to_document(const Proposal& proposal) {
 }
 
 Result<Proposal> read_proposal(const Json& document) {
-  return read_document(document, "proposal", [&] {
-    return Proposal{hex_in<ledger::LedgerId>(document, "ledger"), number_in(document, "act"),
-                    measure_in(document)};
+  return read_document(document, "proposal", [](Reader& in) {
+    return Proposal{in.hex<ledger::LedgerId>("ledger"), in.integer("act"), measure_in(in)};
   });
 }
 
 Result<Measure> read_measure(const Json& object) {
-  return read_object([&] { return measure_in(object); });
+  return read_object(object, [](Reader& in) { return measure_in(in); });
 }
 
 Json to_document(const Signature& signature) {
@@ -181,10 +179,10 @@ Json to_document(const Signature& signature) {
 }
 
 Result<Signature> read_signature(const Json& document) {
-  return read_document(document, "signature", [&] {
-    return Signature{text_in(document, "bank"),
-                     {hex_in<crypto::SignerKey>(document, "governor"),
-                      hex_in<crypto::Signature>(document, "signature")}};
+  return read_document(document, "signature", [](Reader& in) {
+    return Signature{
+        in.text("bank"),
+        {in.hex<crypto::SignerKey>("governor"), in.hex<crypto::Signature>("signature")}};
   });
 }
 
@@ -196,10 +194,9 @@ Json to_document(const Share& share) {
 }
 
 Result<Share> read_share(const Json& document) {
-  return read_document(document, "share", [&] {
-    return Share{number_in(document, "seal"), text_in(document, "bank"),
-                 hex_in<crypto::PointBytes>(document, "share"),
-                 hex_in<EqualLogs>(document, "proof")};
+  return read_document(document, "share", [](Reader& in) {
+    return Share{in.integer("seal"), in.text("bank"), in.hex<crypto::PointBytes>("share"),
+                 in.hex<EqualLogs>("proof")};
   });
 }
 

@@ -226,10 +226,10 @@ TEST_F(Governance, EveryProposalSurvivesItsFileAndNoDamagedFileIsRead) {
 
 TEST(UntrustedJson, HasNoNameTwiceInOneObjectAndIsNotDeep) {
   const char* plain = R"({"a":[{"a":1},{"a":{"b":2}}],"b":{"a":3}})";
-  EXPECT_EQ(parse_untrusted(plain), Json::parse(plain));
+  EXPECT_EQ(document::parse_untrusted(plain), Json::parse(plain));
   for (const std::string& text : {R"({"a":1,"b":{},"a":2})"s, R"({"a":[{"b":1,"b":1}]})"s, "{"s,
                                   std::string(20, '[') + std::string(20, ']')}) {
-    EXPECT_TRUE(parse_untrusted(text).is_null()) << text;
+    EXPECT_TRUE(document::parse_untrusted(text).is_null()) << text;
   }
 }
 

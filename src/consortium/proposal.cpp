@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/overloaded.h"
-#include "consortium/times.h"
+#include "consortium/json.h"
 
 namespace pledger::consortium {
 namespace {

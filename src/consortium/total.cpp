@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "consortium/times.h"
+#include "consortium/json.h"
 
 namespace pledger::consortium {
 namespace {

@@ -7,12 +7,11 @@ namespace {
 
 using namespace consortium;
 
-pool::Outcome outcome_in(const Json& object) {
-  const std::string text = text_in(object, "outcome");
+Result<pool::Outcome> parse_outcome(const std::string& text) {
   for (uint8_t value = 0; value <= static_cast<uint8_t>(last_value(pool::Outcome{})); ++value) {
     if (text == to_string(pool::Outcome{value})) return pool::Outcome{value};
   }
-  reject_field("outcome", "no request has this outcome");
+  return fail("bad_document", "no request has this outcome");
 }
 
 }  // namespace
@@ -43,21 +42,20 @@ Json decision_json(const pool::Decision& decision, const notes::Registry& regist
   return fields;
 }
 
-pool::Decision decision_in(const Json& object, const notes::Registry& registry) {
-  pool::Request request{
-      .operation = value_in("operation", pool::parse_operation(text_in(object, "operation"))),
-      .ref = text_in(object, "ref"),
-      .amount = amount_in(object, "amount"),
-      .round = static_cast<uint16_t>(number_in(object, "round", UINT16_MAX))};
-  if (object.contains("to")) request.to = member_in(object, "to", registry);
-  return {std::move(request), outcome_in(object)};
+pool::Decision decision_in(Reader& in, const notes::Registry& registry) {
+  pool::Request request{.operation = in.parsed("operation", pool::parse_operation),
+                        .ref = in.text("ref"),
+                        .amount = in.parsed("amount", notes::parse_amount),
+                        .round = static_cast<uint16_t>(in.integer("round", UINT16_MAX))};
+  if (in.has("to")) request.to = member_in(in, "to", registry);
+  return {std::move(request), in.parsed("outcome", parse_outcome)};
 }
 
-notes::MemberId member_in(const Json& object, const std::string& key,
-                          const notes::Registry& registry) {
-  const notes::Member* member = registry.find(text_in(object, key));
-  if (member == nullptr) reject_field(key, "no member has this name");
-  return member->id;
+notes::MemberId member_in(Reader& in, const std::string& key, const notes::Registry& registry) {
+  return in.parsed(key, [&](const std::string& name) -> Result<notes::MemberId> {
+    if (const notes::Member* member = registry.find(name)) return member->id;
+    return fail("bad_document", "no member has this name");
+  });
 }
 
 }  // namespace pledger::disclosure

@@ -16,9 +16,8 @@ consortium::Json balances_json(const pool::Balances& balances);
 
 consortium::Json decision_json(const pool::Decision& decision, const notes::Registry& registry);
 
-// Both throw as the readers of consortium/json.h do.
-pool::Decision decision_in(const consortium::Json& object, const notes::Registry& registry);
-notes::MemberId member_in(const consortium::Json& object, const std::string& key,
+pool::Decision decision_in(document::Reader& in, const notes::Registry& registry);
+notes::MemberId member_in(document::Reader& in, const std::string& key,
                           const notes::Registry& registry);
 
 }  // namespace pledger::disclosure

@@ -5,7 +5,6 @@
 #include <fmt/format.h>
 
 #include "base/overloaded.h"
-#include "consortium/times.h"
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "disclosure/entries.h"
@@ -128,7 +127,7 @@ Result<> compare_entries(const FullStatement& given_statement,
 // Moves the objects in `entries`, which are at this depth, out of the tree and into `statement`.
 Json parse_moving_entries(std::string_view text, int entry_depth, FullStatement& statement) {
   bool is_in_entries = false;
-  return consortium::parse_untrusted(
+  return document::parse_untrusted(
       text, [&](int depth, Json::parse_event_t event, const Json& parsed) {
         using enum Json::parse_event_t;
         if (event == key && depth < entry_depth) is_in_entries = parsed == "entries";
@@ -139,7 +138,7 @@ Json parse_moving_entries(std::string_view text, int entry_depth, FullStatement&
 }
 
 Result<FullStatement> with_head(FullStatement statement, Json head) {
-  PLEDGER_TRY(consortium::check_kind(head, kKind));
+  PLEDGER_TRY(document::check_kind(head, kKind));
   if (head["entries"] != Json::array() || !head["seal"].is_number_unsigned()) {
     return fail("bad_document", "a statement has a list of entries and the number of a seal");
   }

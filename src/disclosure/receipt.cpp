@@ -1,6 +1,5 @@
 #include "disclosure/receipt.h"
 
-#include "consortium/times.h"
 #include "disclosure/entries.h"
 
 namespace pledger::disclosure {
@@ -34,22 +33,23 @@ Result<Json> make_receipt(const Located& found, const proof::Prover& prover,
 
 Result<> check_receipt(const Locate& locate, const proof::Verifier& verifier,
                        const Json& document) {
-  const Result<Located> found = read_document(document, kKind, [&] {
-                                  return number_in(document, "position");
+  const Result<Located> found = read_document(document, kKind, [](Reader& in) {
+                                  return in.integer("position");
                                 }).and_then(locate);
   PLEDGER_TRY(found);
   const pool::State& pool = *found->pool;
-  const auto holds = read_object([&] {
-    const pool::Claim claim{member_in(document, "member", pool.registry()),
-                            decision_in(document, pool.registry())};
-    const auto proof = hex_in<ledger::Proof>(document, "proof");
-    // The comparison covers what the proof does not: the ledger, the time, and anything added.
-    return verify_receipt(verifier, pool, found->rows, claim, proof) &&
-           document == document_of(*found, claim, proof);
+  const auto stated = read_object(document, [&](Reader& in) {
+    return std::pair{
+        pool::Claim{member_in(in, "member", pool.registry()), decision_in(in, pool.registry())},
+        in.hex<ledger::Proof>("proof")};
   });
-  PLEDGER_TRY(holds);
-  if (!*holds) return fail("false_receipt", "the ledger does not hold what this receipt says");
-  return {};
+  PLEDGER_TRY(stated);
+  const auto& [claim, proof] = *stated;
+  // The comparison covers what the proof does not: the ledger, the time, and anything added.
+  if (verify_receipt(verifier, pool, found->rows, claim, proof) &&
+      document == document_of(*found, claim, proof))
+    return {};
+  return fail("false_receipt", "the ledger does not hold what this receipt says");
 }
 
 }  // namespace pledger::disclosure

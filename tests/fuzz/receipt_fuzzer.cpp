@@ -39,7 +39,7 @@ struct Books {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static const Books kBooks;
   Json document = kBooks.receipt;
-  document.merge_patch(consortium::parse_untrusted(as_text(ByteView(data, size))));
+  document.merge_patch(pledger::document::parse_untrusted(as_text(ByteView(data, size))));
   const Result<> checked =
       disclosure::check_receipt(std::bind_front(&Books::locate, &kBooks),
                                 proof::MockVerifier(proof::CpuCost::zero()), document);

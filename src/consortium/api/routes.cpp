@@ -12,8 +12,9 @@ using namespace consortium;
 constexpr size_t kMaxProposalBytes = 1 << 20;
 
 Result<Proposal> proposal_in(const Json& body) {
-  return read_object(
-      [&] { return value_in("proposal", read_proposal(object_in(body, "proposal"))); });
+  return read_object(body, [](Reader& in) {
+    return in.value_of("proposal", read_proposal(in.object("proposal")));
+  });
 }
 
 Json summary_of(const Proposal& proposal) {
@@ -90,7 +91,8 @@ Result<> hold_to_one_share(wallet::Store& store, const Proposal& proposal, notes
 Result<> make_opening(Context& context, const Call::Ptr& call) {
   const Json body = json_in(*call);
   const Result<Proposal> proposal = proposal_in(body);
-  const auto share = read_object([&] { return amount_in(body, "share"); });
+  const auto share =
+      read_object(body, [](Reader& in) { return in.parsed("share", notes::parse_amount); });
   PLEDGER_TRY(proposal);
   PLEDGER_TRY(share);
   const auto slot = context.ledger_slots.take();
@@ -151,8 +153,8 @@ void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, Jso
 Result<> enact(Context& context, const Call::Ptr& call) {
   const Json body = json_in(*call);
   const Result<Proposal> proposal = proposal_in(body);
-  const auto endorsements = read_object([&] {
-    return items_in(body, "signatures", [](const Json& item) {
+  const auto endorsements = read_object(body, [](Reader& in) {
+    return in.items("signatures", [](const Json& item) {
       return read_signature(item).map([](const Signature& one) { return one.endorsement; });
     });
   });

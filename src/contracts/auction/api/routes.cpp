@@ -97,11 +97,11 @@ Result<> show_one(Context& context, const Call::Ptr& call) {
 
 Result<> list(Context& context, const Call::Ptr& call) {
   const Json body = json_in(*call);
-  const auto lot = consortium::read_object([&] {
-    return auction::Lot{.invoice = consortium::text_in(body, "invoice"),
-                        .face_value = consortium::amount_in(body, "face_value"),
-                        .max_bids = static_cast<uint32_t>(
-                            consortium::number_in(body, "max_bids", auction::kMaxBids))};
+  const auto lot = document::read_object(body, [](Input& in) {
+    return auction::Lot{
+        .invoice = in.text("invoice"),
+        .face_value = in.parsed("face_value", notes::parse_amount),
+        .max_bids = static_cast<uint32_t>(in.integer("max_bids", auction::kMaxBids))};
   });
   PLEDGER_TRY(lot);
   return play(context, call, [&](auto done) {

@@ -46,7 +46,8 @@ Result<> share(Context& context, const Call::Ptr& call) {
 }
 
 Result<> open(Context& context, const Call::Ptr& call) {
-  const auto shares = read_object([&] { return items_in(json_in(*call), "shares", read_share); });
+  const auto shares =
+      read_object(json_in(*call), [](Reader& in) { return in.items("shares", read_share); });
   PLEDGER_TRY(shares);
   return with_fresh_view(
       context, call, [&context, call, shares](const PublicView& view) -> Result<> {
