@@ -3,11 +3,13 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 #include <set>
 
 #include "sheets/text.h"
+#include "sheets/units.h"
 
 namespace pledger::sheets {
 namespace {
@@ -22,12 +24,6 @@ struct Column {
   std::vector<std::string> known_as;  // Best first: "Reference" wins over "Invoice No".
 };
 
-const std::vector<std::string>& amount_headings() {
-  static const std::vector<std::string> kHeadings = {"amount",   "amountusd", "amountinusd",
-                                                     "amountus", "usdamount", "usd"};
-  return kHeadings;
-}
-
 // "Debit" and "Credit" are not known: which is a draw depends on whose books the file is from.
 const std::vector<Column>& columns() {
   static const std::vector<Column> kColumns = {
@@ -40,7 +36,10 @@ const std::vector<Column>& columns() {
        &Mapping::operation_column,
        &Layout::operation,
        {"operation", "operationtype", "transactiontype", "requesttype", "action", "type"}},
-      {"amount", &Mapping::amount_column, &Layout::amount, amount_headings()},
+      {"amount",
+       &Mapping::amount_column,
+       &Layout::amount,
+       {"amount", "amountusd", "amountinusd", "amountus", "usdamount", "usd"}},
       {"counterparty",
        &Mapping::counterparty_column,
        &Layout::counterparty,
@@ -135,6 +134,15 @@ Result<> check_none_is_missing(const Layout& layout) {
       fmt::join(missing, " or "), list_headings(layout)));
 }
 
+bool is_rival(const Layout& layout, size_t column) {
+  static const RE2 kAmounts("amount.*|(?:net|gross)amount|usd|.*usd.*amount.*|.*amount.*usd.*");
+  const std::string& key = layout.keys[column];
+  // Dollars beside another currency leave no doubt.
+  const bool is_dollars = layout.keys[*layout.amount] != "amount";
+  return RE2::FullMatch(key, kAmounts) && !key.ends_with("words") &&
+         !(is_dollars && unit_in_heading(layout.headings[column]));
+}
+
 }  // namespace
 
 // Columns found count first. Then cells without a digit, which tell headings from titles and data.
@@ -185,11 +193,7 @@ Result<> check(const Layout& layout) {
 Result<> check_amount_has_no_rival(const Layout& layout) {
   if (!layout.amount || !layout.mapping.amount_column.empty()) return {};
   for (size_t column = 0; column < layout.keys.size(); ++column) {
-    const std::string& key = layout.keys[column];
-    const bool is_rival = std::ranges::count(amount_headings(), key) > 0 ||
-                          (key.find("amount") != key.npos && key.find("usd") != key.npos) ||
-                          key == "netamount" || key == "grossamount";
-    if (is_rival && layout.ignores(column)) {
+    if (layout.ignores(column) && is_rival(layout, column)) {
       return unclear(fmt::format("both {} and {} could be the amounts: state which column is",
                                  quoted(layout.headings[*layout.amount]),
                                  quoted(layout.headings[column])));

@@ -24,6 +24,8 @@ constexpr std::string_view kSplit =
     "the amount seems to be split at a comma: put it in quotes, or give it two decimals";
 constexpr std::string_view kHidden = "the row is hidden: show it, or delete it";
 constexpr std::string_view kStruckOut = "the row is struck out: delete it, or clear the format";
+constexpr std::string_view kHeadsCancelled =
+    "says that the rows under it do not stand: delete them, or clear that cell if they do";
 constexpr std::string_view kTwoAmounts =
     "it has both a draw and a repayment: give each a row of its own";
 
@@ -69,7 +71,9 @@ class LineReader {
   LineReader(const Layout& layout, char separator)
       : layout_(layout), separator_(separator), qualifiers_(layout) {
     for (const std::optional<size_t> column : {layout.amount, layout.draws, layout.repayments}) {
-      if (column && separator == ',') splits_.emplace_back(layout, *column);
+      // An amount that spills into the other column of amounts gives its row two of them.
+      if (column && separator == ',' && !layout.holds_amounts(*column + 1))
+        splits_.emplace_back(layout, *column);
     }
   }
 
@@ -96,16 +100,21 @@ class LineReader {
   }
 
  private:
-  void object_to_unit(const Record& record, std::string_view cell, std::string_view unit) {
+  void object_to(const Record& record, std::string_view cell, std::string_view why) {
     lines_.push_back({.number = static_cast<uint32_t>(record.row),
-                      .flaw = fmt::format("{} says that the amounts are {}: the pool takes only "
-                                          "plain dollars",
-                                          quoted(cell), unit)});
+                      .flaw = fmt::format("{} {}", quoted(cell), why)});
+  }
+
+  void object_to_unit(const Record& record, std::string_view cell, std::string_view unit) {
+    object_to(record, cell,
+              fmt::format("says that the amounts are {}: the pool takes only plain dollars", unit));
   }
 
   void read_note(const Record& record) {
     for (const std::string& cell : record.cells) {
+      if (cell.empty()) continue;
       if (const auto unit = unit_in_note(cell)) return object_to_unit(record, cell, *unit);
+      if (heads_cancelled_rows(cell)) return object_to(record, cell, kHeadsCancelled);
     }
   }
 

@@ -40,6 +40,21 @@ TEST(Meaning, TwoColumnsOfAmountsAreNeverChosenBetweenInSilence) {
               ElementsAre("draw A-1 80.00", "draw A-2 422.00"));
 }
 
+TEST(Meaning, OnlyAColumnThatCouldBeTheDollarsIsARival) {
+  for (const char* rival : {"Amount (EUR)", "Amount due", "Net amount"}) {
+    EXPECT_EQ(refusal(with_column(rival, "9.00")).error.code, "columns_unclear") << rival;
+  }
+  EXPECT_EQ(read(with_column("Fee amount", "9.00")).size(), 2);
+  EXPECT_THAT(read("ref,type,Amount (EUR),Amount (USD)\nA,draw,9.00,10.00"),
+              ElementsAre("draw A 10.00"));
+}
+
+TEST(Meaning, ALabelThatCancelsTheRowsUnderItIsNamed) {
+  EXPECT_THAT(
+      refusal("group,ref,type,amount\n,A,draw,1\nReversed drawdowns:,,,\n,B,draw,2").bad_rows,
+      ElementsAre(is_bad(3, "do not stand")));
+}
+
 TEST(Meaning, ThePreviewListsTheColumnsThatItIgnores) {
   const auto sheet = read_sheet(as_bytes("Date,Ref,Type,Amount,,Buyer\n,A,draw,1,,"), {});
   EXPECT_EQ(preview_json(*sheet)["ignored_columns"], nlohmann::json({"Date", "Buyer"}));
@@ -136,6 +151,7 @@ TEST(Shapes, DrawsAndRepaymentsMayHaveAColumnEach) {
   const std::string rows = "A,7400.00,\nB,0.00,12.25\nC,-,3.00\n,,\n";
   const auto expected = ElementsAre("draw A 7400.00", "repay B 12.25", "repay C 3.00");
   EXPECT_THAT(read("Reference,Drawdown,Repayment\n" + rows), expected);
+  EXPECT_THAT(read("Ref,Draw,Repay\nA,0,500"), ElementsAre("repay A 500.00"));
   EXPECT_EQ(refusal("Reference,Debit,Credit\n" + rows).error.code, "columns_unclear");
   EXPECT_THAT(read("Reference,Debit,Credit\n" + rows,
                    {.mapping = {.draw_column = "debit", .repay_column = "credit"}}),

@@ -123,4 +123,9 @@ std::optional<size_t> Qualifiers::opposite_row(const Record& record, size_t colu
   return first.is_debit == side.is_debit ? std::nullopt : std::optional(first.row);
 }
 
+bool heads_cancelled_rows(std::string_view note) {
+  static const RE2 kLabel(fmt::format(R"(\PL*{}s?(?: \pL+){{0,2}}[^\pL\d]*)", kCancelled));
+  return RE2::FullMatch(fold(note), kLabel);
+}
+
 }  // namespace pledger::sheets

@@ -36,4 +36,7 @@ class Qualifiers {
   std::map<std::pair<size_t, std::string>, Side> first_sides_;
 };
 
+// Whether a title, or a label between rows, is such as "Cancelled drawdowns".
+bool heads_cancelled_rows(std::string_view note);
+
 }  // namespace pledger::sheets
