@@ -10,7 +10,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   for (const sheets::Sum& sum : sheet->sums) counted += sum.count;
   PLEDGER_CHECK(sheet->rows.size() == counted);
   for (const auto& [number, request] : sheet->rows) {
-    PLEDGER_CHECK(pool::check_request({}, nullptr, request).has_value());
+    // With no wallet there are no members, so a counterparty cannot be checked.
+    PLEDGER_CHECK(pool::has_counterparty(request.operation) ||
+                  pool::check_request({}, nullptr, request).has_value());
     PLEDGER_CHECK(notes::normalise_ref(request.ref) == request.ref);
   }
   return 0;

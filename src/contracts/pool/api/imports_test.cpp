@@ -171,5 +171,34 @@ TEST_F(Import, RefusedRowsAreRetriedOnceAndInOrderAndTheFilesCountFollows) {
   EXPECT_EQ(get("/v1/imports?before=" + newest)["imports"][0]["rows"], 3);
 }
 
+TEST_F(Import, ARowWaitsForAnEarlierOneThatItDependsOnAndThatAwaitsApproval) {
+  require_approval_above("450");
+  const std::string path =
+      "/v1/imports/" + upload("a,draw,500\nb,repay,400\n").json()["id"].get<std::string>();
+  ASSERT_EQ(drawn(), "300.00");
+  cut_power_and_restart();
+  ASSERT_EQ(drawn(), "300.00");
+  decide("approver", "approve", draw("a", "500"));
+  EXPECT_EQ(drawn(), "400.00");
+  EXPECT_EQ(get(path)["committed"], 2);
+}
+
+TEST_F(Import, RowsKeepTheirOrderAcrossSlicesAndRestarts) {
+  std::string rows;
+  for (int pair = 0; pair < 300; ++pair) {
+    rows += fmt::format("r{0},draw,700\nr{0},repay,700\n", pair);
+  }
+  const std::string path =
+      "/v1/imports/" + upload("first,repay,301\n" + rows).json()["id"].get<std::string>();
+  for (const Duration life : {10ms, 1500ms, 2500ms}) {
+    loop.run_for(life);
+    cut_power_and_restart();
+    wait_until_ready();
+  }
+  for (int look = 0; look < 300 && get(path)["pending"] != 0; ++look) loop.run_for(1s);
+  EXPECT_EQ(get(path)["committed"], 600);
+  EXPECT_EQ(get(path + "/setbacks")["rows"][0]["ref"], "FIRST");
+}
+
 }  // namespace
 }  // namespace pledger::service
