@@ -35,10 +35,10 @@ class Parser {
     cells.clear();
     cells_ = &cells;
     for (has_ended_ = false; !has_ended_;) {
-      const char* start = text.data();
+      const std::string_view start = text;
       if (text.empty()) return false;
       take_line(text);
-      if (!parse({start, text.data()})) return false;
+      if (!parse(start.substr(0, start.size() - text.size()))) return false;
       if (text.empty() && !has_ended_ && !parse("\n")) return false;
     }
     return true;

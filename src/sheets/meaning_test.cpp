@@ -72,16 +72,19 @@ TEST(Meaning, AHeadingTitleOrFootnoteThatChangesTheUnitRefusesTheFile) {
   for (const std::string note : {"All amounts in thousands", "(USD millions)", "$'000",
                                  "Currency: EUR", "Drawdowns in euros", "JPY", "EUR drawdowns"}) {
     const std::string table = "ref,type,amount,remark\nA,draw,5,\n";
-    EXPECT_THAT(refusal(note + "\n" + table).bad_rows, ElementsAre(is_bad(1, "plain dollars")))
+    EXPECT_THAT(refusal(fmt::format("{}\n{}", note, table)).bad_rows,
+                ElementsAre(is_bad(1, "plain dollars")))
         << note;
-    EXPECT_THAT(refusal(table + ",,," + note).bad_rows, ElementsAre(is_bad(3, "plain dollars")))
+    EXPECT_THAT(refusal(fmt::format("{},,,{}", table, note)).bad_rows,
+                ElementsAre(is_bad(3, "plain dollars")))
         << note;
   }
   EXPECT_THAT(refusal(with_column("Unit", "thousands")).bad_rows,
               ElementsAre(is_bad(3, "multiple")));
   for (const std::string title : {"USD 50 million facility", "Euro Mills Ltd", "Amounts in USD",
                                   "Limit $1,000,000", "Miles & Sons", "Exports to Europe"}) {
-    EXPECT_THAT(read("\"" + title + "\"\n" + kHeadings + "A,draw,5"), ElementsAre("draw A 5.00"))
+    EXPECT_THAT(read(fmt::format("\"{}\"\n{}A,draw,5", title, kHeadings)),
+                ElementsAre("draw A 5.00"))
         << title;
   }
 }

@@ -33,7 +33,7 @@ ShownAs::ShownAs(size_t id, std::string_view code) {
     if (is_built_in_percentage(id)) suffix_ = "%";
     return;
   }
-  re2::StringPiece rest(code.data(), std::min(code.size(), kMaxCodeBytes));
+  re2::StringPiece rest(code.substr(0, kMaxCodeBytes));
   std::string text, currency, escaped, digits, date, other;  // NOLINT(*-isolate-declaration)
   // It stops at a semicolon, after which come the formats of negative numbers and of zero.
   while (RE2::Consume(&rest, kToken, &text, &currency, &escaped, &digits, &date, &other)) {

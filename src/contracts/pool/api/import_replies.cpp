@@ -48,7 +48,9 @@ Result<> begin_once(Context& context, const Call::Ptr& call, const Import& impor
                     std::span<const sheets::Row> rows) {
   const auto earlier = imports_of(context).find(import.id);
   PLEDGER_TRY(earlier);
-  if (!*earlier) {
+  if (*earlier) {
+    PLEDGER_TRY(imports_of(context).tables().complete_rows(import.id, rows));
+  } else {
     if (context.wallet.follower().self() == nullptr) {
       return fail("not_a_member", "the consortium has not admitted this party");
     }

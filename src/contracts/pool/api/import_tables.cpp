@@ -111,6 +111,12 @@ void ImportTables::put_rows(const ImportId& id, std::span<const sheets::Row> row
   }
 }
 
+Result<> ImportTables::complete_rows(const ImportId& id, std::span<const sheets::Row> rows) {
+  return slice(id, rows.size() - 1).map([&](const Rows& last) {
+    if (last.empty()) put_rows(id, rows);
+  });
+}
+
 Result<Rows> ImportTables::slice(const ImportId& id, size_t first) const {
   Rows rows;
   for (size_t at = first; rows.size() < kSliceRows; at = first + rows.size()) {

@@ -29,6 +29,8 @@ class ImportTables {
   Result<std::vector<Import>> all() const;
 
   void put_rows(const ImportId& id, std::span<const sheets::Row> rows);
+  // Puts back the rows that version 1 dropped, when the same file comes again.
+  Result<> complete_rows(const ImportId& id, std::span<const sheets::Row> rows);
   // kSliceRows rows from `first`, or fewer at the end.
   Result<std::vector<sheets::Row>> slice(const ImportId& id, size_t first) const;
 

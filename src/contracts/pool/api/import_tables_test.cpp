@@ -60,6 +60,9 @@ TEST_F(ImportTablesTest, AFinishedReleasedImportKeepsItsCountsAndItsRefusedRows)
   EXPECT_THAT(tables.slice(id, 0).value(), ElementsAre(Field(&sheets::Row::number, 4)));
   EXPECT_THAT(tables.setbacks({{}, "C"}).value(),
               ElementsAre(Field(&Setback::ending, Ending::refused)));
+
+  ASSERT_TRUE(tables.complete_rows(id, std::vector{row, row, row}));
+  EXPECT_EQ(tables.slice(id, 0)->size(), 3);
 }
 
 }  // namespace
