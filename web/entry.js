@@ -64,6 +64,7 @@ export function entryCard(session, notice, onAnswer) {
   entered.onCorrect = (typed) => {
     load(typed);
     entry.elements.ref.focus();
+    entry.elements.ref.select();
   };
   const entry = form(
     { class: "stack", id: "entry", oninput: adjust },

@@ -79,7 +79,8 @@ class Browser:
 
     def type(self, keys: str) -> None:
         """Types without looking, wherever the focus is."""
-        webdriver.ActionChains(self.driver).send_keys(keys).perform()
+        actions: Any = webdriver.ActionChains
+        actions(self.driver).send_keys(keys).perform()
 
     def confirm(self) -> str:
         """Accepts the open dialog, and returns what it asked."""
