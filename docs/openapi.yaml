@@ -1270,6 +1270,18 @@ components:
       properties:
         act: {type: integer, description: Its number.}
         description: {type: string}
+        own_share:
+          type: string
+          description: When a raise is reviewed or signed, what this bank's opening in it takes up.
+        newcomers:
+          type: array
+          description: When an admission is reviewed or signed, each new member with its keys' fingerprint.
+          items:
+            type: object
+            required: [name, fingerprint]
+            properties:
+              name: {type: string}
+              fingerprint: {type: string}
     Period:
       required: [seal, act, time, too_soon]
       properties:

@@ -22,6 +22,10 @@ Result<> post(const Caller& caller, const std::string& route, const Result<json>
   if (document != nullptr) PLEDGER_TRY(write_json(out, answer->at(document)));
   return caller.print(answer, [&](const json& act) {
     fmt::print("{} act {}: {}\n", lead, text_of(act, "act"), text_of(act, "description"));
+    for (const json& member : act.value("newcomers", json::array())) {
+      fmt::print("  {}  {}\n", text_of(member, "fingerprint"), text_of(member, "name"));
+    }
+    if (act.contains("own_share")) fmt::print("Your share is {}.\n", text_of(act, "own_share"));
   });
 }
 

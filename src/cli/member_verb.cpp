@@ -20,7 +20,7 @@ struct KeysOptions {
 Result<> make_keys(const KeysOptions& options) {
   const Result<notes::Role> role = notes::parse_role(options.role);
   PLEDGER_TRY(role);
-  PLEDGER_TRY(notes::check_name(options.name));
+  PLEDGER_TRY(notes::check_new_names({&options.name, 1}));
   const fs::path seed_file = options.folder / kSeedFile;
   if (std::error_code ignored; fs::exists(seed_file, ignored)) {
     return fail("exists",
@@ -28,11 +28,12 @@ Result<> make_keys(const KeysOptions& options) {
   }
   const notes::Seed seed = notes::random_seed();
   PLEDGER_TRY(write_file(seed_file, as_bytes(notes::export_seed(seed) + "\n"), Access::owner_only));
-  PLEDGER_TRY(write_json(
-      options.folder / kMemberFile,
-      to_document(consortium::enrolment_of(options.name, *role, notes::spending_key(seed)))));
+  const auto enrolment = consortium::enrolment_of(options.name, *role, notes::spending_key(seed));
+  PLEDGER_TRY(write_json(options.folder / kMemberFile, to_document(enrolment)));
   fmt::print("Publish {}. Keep {} secret and safe: it spends and restores everything.\n",
              (options.folder / kMemberFile).string(), seed_file.string());
+  fmt::print("Its fingerprint is {}. Tell the banks that by another channel.\n",
+             fingerprint_of(enrolment));
   return {};
 }
 

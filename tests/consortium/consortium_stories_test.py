@@ -61,6 +61,28 @@ class ConsortiumTest(unittest.TestCase):
         world.ask("press", "wallet", "repay", "INV-1", "0.25")
         self.assertEqual(self.balance("press", "drawn"), Decimal("699.75"))
 
+    def test_1b_a_review_shows_whose_keys_it_admits_and_refuses_a_look_alike(self) -> None:
+        world = self.world
+
+        def make_keys(name: str) -> tuple[Path, str]:
+            said = pledger("member", "keys", "--dir", world.folder / f"new-{name}", "--name", name,
+                           "--role=exporter").stdout
+            return world.folder / f"new-{name}/member.json", said
+
+        member, said = make_keys("loom")
+        proposal = world.propose("admit", member)
+        [newcomer] = world.ask("birch", "govern", "review", proposal)["newcomers"]
+        self.assertIn(f"Its fingerprint is {newcomer['fingerprint']}.", said)
+        self.assertIn(f"{newcomer['fingerprint']}  loom", pledger(
+            "govern", "review", proposal, "--login", world.login("birch")).stdout)
+
+        twin, _ = make_keys("Mill")
+        self.assertIn('looks like "mill"', world.refusal(
+            "alder", "govern", "propose", "admit", twin, "--out", world.public / "x"))
+        self.assertIn('looks like "mill"', world.refusal(
+            "birch", "govern", "sign", altered(proposal, members=[json.loads(twin.read_text())]),
+            "--out", world.public / "x"))
+
     def test_2_forged_replayed_and_under_signed_acts_are_refused(self) -> None:
         world = self.world
         proposal = world.propose("deploy", "other/1")
@@ -114,6 +136,12 @@ class ConsortiumTest(unittest.TestCase):
         greedy = self.take_up({"alder": "0", "birch": "200", "cedar": "300.01"})
         self.assertIn("took another share", world.refusal(
             "cedar", "govern", "take-up", greedy, "--share=300", "--out", world.public / "x"))
+        self.assertIn("Your share is 200.00.", pledger(
+            "govern", "review", greedy, "--login", world.login("birch")).stdout)
+        alders = world.public / "alder.raise"
+        swapped = altered(greedy, openings=[json.loads(alders.read_text())] * 3)
+        self.assertIn("3 of those given are by alder", world.refusal(
+            "birch", "govern", "sign", swapped, "--out", world.public / "x"))
         signatures = [world.sign(bank, greedy) for bank in BANKS]
         self.assertIn("must add up", world.refusal("mill", "govern", "enact", greedy, *signatures))
         world.carry(self.take_up({"alder": "0", "birch": "200", "cedar": "300"}))

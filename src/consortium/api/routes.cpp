@@ -26,6 +26,22 @@ Json with(Json object, const char* key, Json value) {
   return object;
 }
 
+// What the description leaves out, and a bank should see before it signs.
+Result<Json> review_of(const Context& context, const PublicView& view, const Proposal& proposal) {
+  const auto reviewed = consortium::review(
+      view, proposal, notes::viewing_key(notes::spending_key(context.setup.seed)));
+  PLEDGER_TRY(reviewed);
+  Json answer = summary_of(proposal);
+  if (reviewed->own_share) answer["own_share"] = to_string(*reviewed->own_share);
+  if (const Admit* admit = std::get_if<Admit>(&proposal.measure)) {
+    for (const Enrolment& member : admit->members) {
+      answer["newcomers"].push_back(
+          {{"name", member.name}, {"fingerprint", fingerprint_of(member)}});
+    }
+  }
+  return answer;
+}
+
 Json governance_json(const PublicView& view) {
   Json answer{{"next_act", next_sequence(view.fields)},
               {"capacity", to_string(view.pool->capacity())},
@@ -65,9 +81,9 @@ Result<> draft(Context& context, const Call::Ptr& call) {
 Result<> review(Context& context, const Call::Ptr& call) {
   const Result<Proposal> proposal = proposal_in(json_in(*call));
   PLEDGER_TRY(proposal);
-  return with_fresh_view(context, call, [call, proposal](const PublicView& view) {
-    return motion_of(view, *proposal).map([&](const ledger::Motion&) {
-      call->reply(summary_of(*proposal));
+  return with_fresh_view(context, call, [&context, call, proposal](const PublicView& view) {
+    return review_of(context, view, *proposal).map([&](const Json& answer) {
+      call->reply(answer);
     });
   });
 }
@@ -118,11 +134,12 @@ Result<> sign(Context& context, const Call::Ptr& call) {
   const Result<Proposal> proposal = proposal_in(json_in(*call));
   PLEDGER_TRY(proposal);
   return with_fresh_view(context, call, [&context, call, proposal](const PublicView& view) {
-    return endorse(view, *proposal, notes::spending_key(context.setup.seed))
-        .map([&](const ledger::Endorsement& endorsement) {
-          const Signature signature{context.wallet.follower().self()->name, endorsement};
-          call->reply(with(summary_of(*proposal), "signature", to_document(signature)));
-        });
+    const auto endorsement = endorse(view, *proposal, notes::spending_key(context.setup.seed));
+    if (!endorsement) return Result<>(fail(endorsement.error()));
+    return review_of(context, view, *proposal).map([&](const Json& answer) {
+      const Signature signature{context.wallet.follower().self()->name, *endorsement};
+      call->reply(with(answer, "signature", to_document(signature)));
+    });
   });
 }
 
