@@ -26,13 +26,14 @@ LedgerReader::~LedgerReader() {
   workers_.stop();
 }
 
-Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSeal on_seal) {
+Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSeal on_seal,
+                                              bool hides_member) {
   Result<> going;
   loop_.call([&] {
     on_seal_ = std::move(on_seal);
-    going = wallet::Follower::open(
-                {loop_, workers_, *transport_, client_, store_, consortium::check_acts}, ledger_,
-                key, {this})
+    going = wallet::Follower::open({loop_, workers_, *transport_, client_, store_,
+                                    consortium::check_acts, nullptr, hides_member},
+                                   ledger_, key, {this})
                 .map([&](std::unique_ptr<wallet::Follower>&& follower) {
                   follower_ = std::move(follower);
                   follower_->catch_up([this] { on_seal_ = nullptr; });

@@ -27,8 +27,10 @@ class LedgerReader final : private wallet::Listener {
   LedgerReader(const Source& source, std::stop_token stop);
   ~LedgerReader() override;
 
-  // Reads as far as a quorum confirms after the call, and returns the last seal.
-  Result<wallet::SharedSeal> read(const notes::ViewingKey& key, OnSeal on_seal);
+  // Reads as far as a quorum confirms after the call, and returns the last seal. It may leave
+  // `hides_member` out only for the caller's own key, or for nobody's.
+  Result<wallet::SharedSeal> read(const notes::ViewingKey& key, OnSeal on_seal,
+                                  bool hides_member = true);
   Result<ledger::Detail> details_of(const wallet::SealView& seal);
 
  private:

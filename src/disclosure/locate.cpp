@@ -9,13 +9,15 @@ Result<Located> locate(LedgerReader& reader, const notes::ViewingKey& key,
   wallet::SharedSeal found;
   std::optional<ledger::DetailRow> own_detail;
   PLEDGER_TRY(reader.read(
-      key, [&](const wallet::SharedSeal& seal, std::span<const wallet::Finding> findings) {
+      key,
+      [&](const wallet::SharedSeal& seal, std::span<const wallet::Finding> findings) {
         if (position < seal->tree.first() || position >= seal->header.end) return;
         found = seal;
         for (const wallet::Finding& finding : findings) {
           if (finding.position == position && finding.detail) own_detail = *finding.detail;
         }
-      }));
+      },
+      /*hides_member=*/false));
   if (!found) return fail("false_receipt", "the ledger has no record at this position");
   const size_t row = position - found->tree.first();
   const auto with = [&](const ledger::DetailRow& detail) {

@@ -39,7 +39,8 @@ class FeedFollower final : public Follower {
                                                       ports.client, ports.check_acts)),
         bookmark_(ports.store),
         tree_(ports.store),
-        scanner_(ports.loop, ports.workers, ports.transport, key, [this] { read_ready_seals(); }) {}
+        scanner_(ports.loop, ports.workers, ports.transport, key, ports.hides_member,
+                 [this] { read_ready_seals(); }) {}
 
   Result<> start(const ledger::LedgerId& ledger) {
     const auto head = bookmark_.load(ledger);

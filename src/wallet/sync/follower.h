@@ -40,6 +40,9 @@ struct FollowerPorts {
   Store& store;
   ledger::ActCheck check_acts;                   // For the Feed.
   std::shared_ptr<SealSource> source = nullptr;  // Without one, it opens a Feed.
+  // For a reader of someone else's key. It reads detail files from the genesis on, since beginning
+  // at the member's admission would show a relay whose key it is.
+  bool hides_member = false;
 };
 
 struct Progress {

@@ -149,5 +149,22 @@ TEST(FollowerPrivacy, AKeyThatIsNotYetAdmittedReadsNoDetailsButTheGenesis) {
   EXPECT_EQ(world.details_fetched(), Seals{1});
 }
 
+TEST(FollowerPrivacy, AReaderOfAnothersKeyDoesNotShowWhenItsMemberWasAdmitted) {
+  FollowedWorld world;
+  world.trade(2);
+  const notes::SpendingKey late = notes::spending_key(notes::random_seed());
+  world.ledger.enact(
+      consortium::Admit{{consortium::enrolment_of("loom", notes::Role::exporter, late)}});
+  world.trade(2);
+  const auto fetched_for = [&](const notes::SpendingKey& key) {
+    world.network.fetched.clear();
+    Viewer reader(world.loop, world.network, notes::viewing_key(key),
+                  std::make_shared<MemoryStorage>(), nullptr, true);
+    EXPECT_TRUE(world.catches_up(reader));
+    return world.details_fetched();
+  };
+  EXPECT_EQ(fetched_for(late), fetched_for(world.ledger.key(consortium::kMill)));
+}
+
 }  // namespace
 }  // namespace pledger::wallet

@@ -60,10 +60,11 @@ class SealScanner::TagSearch {
 };
 
 SealScanner::SealScanner(Loop& loop, Workers& workers, Transport& transport,
-                         const notes::ViewingKey& key, Task on_ready)
+                         const notes::ViewingKey& key, bool hides_member, Task on_ready)
     : loop_(loop),
       workers_(workers),
       transport_(transport),
+      hides_member_(hides_member),
       on_ready_(std::move(on_ready)),
       search_(std::make_shared<TagSearch>(key)) {}
 
@@ -101,7 +102,7 @@ void SealScanner::read_details_to(ledger::SealNumber last) {
 bool SealScanner::lacks_detail(const Sifted& sifted) const {
   return sifted.seal->header.number <= last_detail_ && !sifted.detail &&
          sifted.seal->details.size() != sifted.seal->rows.size() &&
-         search_->self_in(*sifted.seal) != nullptr;
+         (hides_member_ || search_->self_in(*sifted.seal) != nullptr);
 }
 
 void SealScanner::fetch_details() {

@@ -18,9 +18,9 @@ class SealScanner {
     std::optional<ledger::Detail> detail;
   };
 
-  // `on_ready` runs when `front` may have become ready.
+  // `on_ready` runs when `front` may have become ready. See FollowerPorts for `hides_member`.
   SealScanner(Loop& loop, Workers& workers, Transport& transport, const notes::ViewingKey& key,
-              Task on_ready);
+              bool hides_member, Task on_ready);
 
   void push(SharedSeal seal);
   // The oldest seal, once it has been searched and has its detail file if those are being read.
@@ -28,7 +28,8 @@ class SealScanner {
   void pop();
 
   // From the oldest seal up to `last`, reads every detail file, whether or not it has anything of
-  // interest, except those from before the member's admission. A later call moves that end.
+  // interest, except those from before the member's admission, unless it hides the member. A later
+  // call moves that end.
   void read_details_to(ledger::SealNumber last);
 
  private:
@@ -41,6 +42,7 @@ class SealScanner {
   Loop& loop_;
   Workers& workers_;
   Transport& transport_;
+  bool hides_member_;
   Task on_ready_;
   std::shared_ptr<TagSearch> search_;
   std::deque<std::shared_ptr<Sifted>> queue_;

@@ -87,6 +87,20 @@ TEST(RelayView, TimesSizesAndRootAgesShowNoPartyOperationAmountOrOutcome) {
   EXPECT_EQ(traffic_of(kPress, repay("A", 1), no_debt), usual);
 }
 
+TEST(RelayView, AFullTransactionLooksLikeASingleRequest) {
+  const auto traffic_of = [](size_t draws) {
+    RelayView world;
+    TestParty party(world, kMill);
+    world.loop.run_for(Instant(2s) - world.loop.now());
+    std::vector<SharedTold> told;
+    while (told.size() < draws) told.push_back(party.enter(draw(std::to_string(told.size()), 5)));
+    const std::vector<Seen> seen = world.watch(5s);
+    for (const SharedTold& one : told) EXPECT_EQ(one->outcome(), Outcome::committed);
+    return seen;
+  };
+  EXPECT_EQ(traffic_of(kMaxRequestsPerTx), traffic_of(1));
+}
+
 TEST(RelayView, AWalletSendsNothingWhenItIsPaid) {
   const auto traffic_after = [](const std::vector<std::pair<Operation, int64_t>>& transfers) {
     RelayView world;

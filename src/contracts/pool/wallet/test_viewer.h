@@ -21,14 +21,15 @@ namespace pledger::wallet {
 class Viewer final : public Listener {
  public:
   Viewer(testing::VirtualLoop& loop, FakeNetwork& network, const notes::ViewingKey& key,
-         std::shared_ptr<MemoryStorage> disk, std::shared_ptr<SealSource> source)
+         std::shared_ptr<MemoryStorage> disk, std::shared_ptr<SealSource> source,
+         bool hides_member = false)
       : storage(std::move(disk)),
         store(loop, loop, storage),
         key_(key),
         client_(loop, network, network.directory()) {
-    follower = Follower::open(
-                   {loop, loop, network, client_, store, consortium::check_acts, std::move(source)},
-                   network.directory()->ledger, key, {this})
+    follower = Follower::open({loop, loop, network, client_, store, consortium::check_acts,
+                               std::move(source), hides_member},
+                              network.directory()->ledger, key, {this})
                    .value();
     follower->catch_up([] {});
   }
