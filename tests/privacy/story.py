@@ -89,6 +89,17 @@ class Story:
         self.enter(self.exporter, "pay", "27510983642.89", "bank-02")
         self.enter(self.exporter, "release", "46029183757.31", "bank-01")
         self.enter(self.exporter, "draw", "829461037582.43", status="refused")
+        self.fill_transactions()
+
+    def fill_transactions(self) -> None:
+        """A file of more rows than two transactions hold."""
+        refs = [f"Osprey-bulk-{row:03}" for row in range(150)]
+        for ref in refs[::30]:
+            self.planted.text("ref in a full transaction", ref)
+        sheet = "ref,type,amount\n" + "".join(f"{ref},draw,1.00\n" for ref in refs)
+        begun = self.exporter("beginImport", sheet.encode())
+        eventually(lambda: self.exporter("showImport", id=begun["id"])["committed"] == len(refs),
+                   "the file")
 
     def work_as_clerks(self) -> None:
         plant, exporter = self.planted, self.exporter
