@@ -69,9 +69,10 @@ class Sources {
 class Auditor {
  public:
   Auditor(const ledger::Genesis& genesis, const proof::Verifier& verifier,
-          store::NullifierStore& nullifiers)
+          const ledger::ActCheck& check_acts, store::NullifierStore& nullifiers)
       : genesis_(genesis),
         id_(id_of(genesis.charter)),
+        check_acts_(check_acts),
         nullifiers_(nullifiers),
         ledger_(id_, nullifiers),
         proofs_(id_, verifier) {}
@@ -83,11 +84,16 @@ class Auditor {
     auto records = ledger::records_of(*seal);
     PLEDGER_TRY(records);
     for (const ledger::Record& record : *records) PLEDGER_TRY(count_and_verify(number, record));
+    const ledger::Fields before = ledger_.sealed_fields();
     const bool is_filler = records->empty() && !seal->scan.rows.empty();
     PLEDGER_TRY(number == 1 ? found(*seal)
                 : is_filler ? absorb_filler(*seal)
                             : replay(*seal, std::move(*records)));
     if (ledger_.head() != seal->header) return invalid(number, "is not what its records give");
+    if (number > 1) {
+      const Result<> allowed = check_acts_(id_, before, ledger_.sealed_fields(), seal->scan.acts);
+      if (!allowed) return invalid(number, "has a forbidden act: " + allowed.error().message);
+    }
     return spill_nullifiers();
   }
 
@@ -158,6 +164,7 @@ class Auditor {
 
   const ledger::Genesis& genesis_;
   const ledger::LedgerId id_;
+  const ledger::ActCheck& check_acts_;
   store::NullifierStore& nullifiers_;
   ledger::Ledger ledger_;
   ProofChecks proofs_;
@@ -168,15 +175,15 @@ class Auditor {
 }  // namespace
 
 Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copies,
-                     const proof::Verifier& verifier, store::FileSystem& scratch,
-                     const Progress& progress) try {
+                     const proof::Verifier& verifier, const ledger::ActCheck& check_acts,
+                     store::FileSystem& scratch, const Progress& progress) try {
   if (copies.empty()) return fail(store::kNotFound, "name at least one validator's data folder");
   Sources sources;
   for (const Copy& copy : copies) PLEDGER_TRY(sources.open(copy));
   const auto nullifiers = store::NullifierStore::open(scratch);
   PLEDGER_TRY(nullifiers);
 
-  Auditor auditor(genesis, verifier, **nullifiers);
+  Auditor auditor(genesis, verifier, check_acts, **nullifiers);
   const SealNumber total = std::ranges::max(sources.lengths());
   for (SealNumber number = 1; number <= total; ++number) {
     PLEDGER_TRY(

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "ledger/act_check.h"
 #include "ledger/genesis.h"
 #include "proof/proof.h"
 #include "store/file_system.h"
@@ -27,11 +28,11 @@ struct Report {
 
 using Progress = std::function<void(ledger::SealNumber done, ledger::SealNumber total)>;
 
-// Judges every record again in a fresh ledger, verifies every proof on all cores, and requires
-// each seal to come out the same, byte for byte, in every copy that reaches it. The first fault is
-// the error. `scratch` is an empty disk for the nullifiers.
+// Judges every record again in a fresh ledger, verifies every proof on all cores, checks the acts,
+// and requires each seal to come out the same, byte for byte, in every copy that reaches it. The
+// first fault is the error. `scratch` is an empty disk for the nullifiers.
 Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copies,
-                     const proof::Verifier& verifier, store::FileSystem& scratch,
-                     const Progress& progress = {});
+                     const proof::Verifier& verifier, const ledger::ActCheck& check_acts,
+                     store::FileSystem& scratch, const Progress& progress = {});
 
 }  // namespace pledger::audit

@@ -62,12 +62,13 @@ class AuditTest : public ::testing::Test {
   Result<Report> run(std::vector<Copy> copies = {}) {
     copies.push_back({"first", &disk_});
     MemoryFileSystem scratch;
-    return audit(genesis_, copies, ZeroVerifier(), scratch);
+    return audit(genesis_, copies, ZeroVerifier(), check_acts_, scratch);
   }
 
   ledger::Genesis genesis_{{.test = true}, ledger::sample::founding()};
   const ledger::LedgerId id_ = id_of(genesis_.charter);
   MemoryFileSystem disk_;
+  ledger::ActCheck check_acts_ = [](const auto&...) { return Result<>{}; };
 };
 
 TEST_F(AuditTest, ASoundLedgerPassesWithItsFillerAndAbortsCounted) {
@@ -110,6 +111,26 @@ TEST_F(AuditTest, FindsARepeatedRequestKey) {
   commit({transaction(1)});
   commit({ledger::sample::sharing_a_key(transaction(2), transaction(1))});
   EXPECT_EQ(run().error().message, "seal 4 holds a record that breaks the rules, at position 12");
+}
+
+TEST_F(AuditTest, FindsAnActThatTheReadersRulesForbid) {
+  const ledger::Script script{ledger::sample::kContract, {ledger::Assign{"key", Bytes{7}}}};
+  ledger::Act act{{1, "harmless", {script}, Bytes{1}}};
+  for (const uint32_t governor : {0, 1}) {
+    act.endorsements.push_back(endorse(id_, act.motion, ledger::sample::governor(governor)));
+  }
+  commit({act});
+  ASSERT_TRUE(run());
+  check_acts_ = [&](const ledger::LedgerId&, const ledger::Fields& before,
+                    const ledger::Fields& after,
+                    std::span<const ledger::ActNotice> acts) -> Result<> {
+    if (acts.empty()) return {};
+    EXPECT_EQ(acts[0].proposal, act.motion.proposal);
+    EXPECT_TRUE(before.value(script.contract, "key").empty());
+    EXPECT_FALSE(after.value(script.contract, "key").empty());
+    return fail("bad_act", "no");
+  };
+  EXPECT_EQ(run().error().message, "seal 3 has a forbidden act: no");
 }
 
 TEST_F(AuditTest, FindsAChangeThatNoRecordMade) {

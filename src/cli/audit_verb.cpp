@@ -5,6 +5,7 @@
 #include "audit/audit.h"
 #include "base/files.h"
 #include "cli/verbs.h"
+#include "consortium/act_check.h"
 #include "proof/mock.h"
 
 namespace pledger::cli {
@@ -60,7 +61,7 @@ Result<> run_audit(const AuditOptions& options) {
   const absl::Cleanup remove_scratch = [&] { fs::remove_all(scratch_folder); };
   const auto scratch = store::open_folder(scratch_folder);
   PLEDGER_TRY(scratch);
-  return audit::audit(*genesis, copies, proof::MockVerifier(), **scratch,
+  return audit::audit(*genesis, copies, proof::MockVerifier(), consortium::check_acts, **scratch,
                       progress_each_few_seconds())
       .map([&](const audit::Report& report) { print_report(report, options); });
 }
