@@ -59,7 +59,8 @@ class Contract {
   // Loads what the contract keeps in the store. It comes before all the calls below.
   virtual Result<> open(Host& host) = 0;
 
-  // Fails if `self` could never prove this request, not even as a refusal. Nothing is then saved.
+  // Fails if the request may not be entered, and nothing is then saved. Whatever passes must
+  // always be provable, at least as a refusal.
   virtual Result<> check(const SealView& head, const notes::Member& self,
                          const Request& request) const = 0;
   // A request was entered, or was loaded at a start. One that is held comes again once it has been

@@ -44,7 +44,7 @@ std::vector<Line> Reader::read(const SealView& seal, Finding finding) {
   if (made) {
     finding.detail = &made->detail;
   } else if (is_own) {
-    if (finding.detail == nullptr) return {};  // Another listener made it.
+    PLEDGER_CHECK(finding.detail != nullptr);
     outbox_->drop_rivals(finding.detail->nullifiers);
   }
   for (const auto& contract : parts_.contracts) {

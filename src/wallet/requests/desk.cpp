@@ -126,7 +126,11 @@ Result<Desk::Checked> Desk::check(Order order) const {
   PLEDGER_TRY(earlier);
   order.ref = order.entered_ms ? std::move(*ref) : notes::plain_ref(std::move(*ref));
   if (*earlier) order.ref = (*earlier)->request().ref;
-  PLEDGER_TRY(parts_.check(order.request()));
+  // A repeat gets its answer even if the contract would not take the request today.
+  const Request asked = order.request();
+  if (starts_a_round(order, *earlier) || !same_content(asked, (*earlier)->request())) {
+    PLEDGER_TRY(parts_.check(asked));
+  }
   if (order.clerk.size() > kMaxClerkBytes) return fail("bad_clerk", "the clerk's name is too long");
   return Checked{std::move(order), std::move(*earlier)};
 }

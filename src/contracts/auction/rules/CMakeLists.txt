@@ -1,1 +1,1 @@
-pledger_part(auction DEPS pledger_pool TEST_DEPS pledger_consortium_testing)
+pledger_part(auction DEPS pledger_notes TEST_DEPS pledger_consortium_testing)

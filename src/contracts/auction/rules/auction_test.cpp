@@ -35,8 +35,14 @@ class Auction : public testing::Test {
     const notes::ViewingKey key = viewing_key(ledger.key(member));
     std::vector<std::pair<ledger::Position, Event>> events;
     for (const Sighting& seen : ledger.scan(member)) {
-      if (auto event = read(*ledger.state(), key, member, seen.sender, *seen.row, seen.detail)) {
-        events.emplace_back(seen.position, *event);
+      const notes::Scope scope{ledger.id(), contract()};
+      const notes::Registry& registry = ledger.state()->registry();
+      if (const auto note = open_received(scope, registry, key, member, seen.sender, *seen.row)) {
+        events.emplace_back(seen.position, event_of(note->held.note.content, seen.sender));
+        events.back().second.received = note->held;
+      } else if (const auto own = open_own(scope, registry, key, member, *seen.row, *seen.detail);
+                 own && own->record.sent) {
+        events.emplace_back(seen.position, event_of(own->record.sent->content, member));
       }
     }
     return events;

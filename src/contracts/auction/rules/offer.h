@@ -3,8 +3,6 @@
 #pragma once
 
 #include "contracts/auction/rules/lot.h"
-#include "contracts/pool/rules/state.h"
-#include "ledger/seal.h"
 
 namespace pledger::auction {
 
@@ -28,10 +26,6 @@ struct Event {
   std::optional<notes::HeldNote> received;
 };
 
-// For a row that a notes::Scanner matched. `detail` is needed if `sender` is `self`. Nothing for a
-// listing, a closing with no winner, or another contract's row.
-std::optional<Event> read(const pool::State& pool, const notes::ViewingKey& key,
-                          notes::MemberId self, notes::MemberId sender, const ledger::ScanRow& row,
-                          const ledger::DetailRow* detail);
+Event event_of(const notes::Content& content, notes::MemberId sender);
 
 }  // namespace pledger::auction

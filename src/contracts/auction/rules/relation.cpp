@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "crypto/random.h"
+#include "notes/decline.h"
 
 namespace pledger::auction {
 namespace {
@@ -34,18 +35,14 @@ Result<> check_rules(const MoveWitness& witness) {
   // The other moves require the lot to be listed, and what is on the ledger is not judged again.
   if (std::holds_alternative<List>(witness.move)) PLEDGER_TRY(check(witness.lot));
   PLEDGER_TRY(allow(!sender.suspended && !sender.retired, "a suspended member takes no part in auctions"));
-  if (std::holds_alternative<Bid>(witness.move)) {
-    PLEDGER_TRY(allow(sender.role == notes::Role::bank && !is_seller,
-                      "only a bank can bid, and not for its own invoice"));
+  if (const Bid* bid = std::get_if<Bid>(&witness.move)) {
+    PLEDGER_TRY(check_bid(sender, witness.lot, bid->rate));
   } else {
     PLEDGER_TRY(allow(is_seller, "only the seller can list an invoice or close its auction"));
   }
 
   const std::optional<Sending> sending = sending_of(witness);
   if (!sending) return {};
-  if (!in_range(sending->offer.rate) || sending->offer.rate > kMaxRate) {
-    return fail("bad_amount", "a rate is from 0.00 to 100.00 percent");
-  }
   PLEDGER_TRY(
       allow(sending->offer.lot == id_of(witness.lot), "the winning bid must be for this invoice"));
   return allow(witness.receiver && witness.receiver->member.id == sending->receiver,
@@ -53,7 +50,7 @@ Result<> check_rules(const MoveWitness& witness) {
 }
 
 notes::Frame frame_of(const MoveWitness& witness) {
-  notes::Frame frame{.key = witness.key, .sender = witness.sender, .salt = witness.salt, .earlier_keys = witness.earlier_keys};
+  notes::Frame frame{.key = witness.key, .sender = witness.sender, .salt = witness.salt, .requests = witness.requests, .memo = witness.memo, .earlier_keys = witness.earlier_keys};
   const auto kind = static_cast<uint8_t>(witness.move.index());
   frame.markers = {std::holds_alternative<List>(witness.move) ? encode(kind, witness.lot.invoice)
                                                               : encode(kind, id_of(witness.lot))};
@@ -70,8 +67,7 @@ ledger::Transcript transcript_of(const MoveWitness& witness) {
   using namespace ledger;
   const LotId lot = id_of(witness.lot);
   const Bytes id = encode(lot);
-  const Query is_member =
-      Contains{notes::kRegistriesField, encode(root_of(witness.sender)), true, notes::registry_contract()};
+  const Query is_member = notes::is_member(witness.sender);
   const Query is_listed = Contains{kLotsField, id};
   const Query is_open = Contains{kClosedField, id, false};
   const Overloaded queries{
@@ -101,6 +97,13 @@ Result<ledger::Statement> MoveWitness::statement(const ledger::LedgerId& ledger,
                                                  const ledger::Anchor& anchor) const {
   return notes::assemble({ledger, contract()}, frame_of(*this), anchor, transcript_of(*this))
       .map([](notes::Framed&& framed) { return std::move(framed.statement); });
+}
+
+Result<> check_bid(const notes::Member& bidder, const Lot& lot, Rate rate) {
+  PLEDGER_TRY(allow(bidder.role == notes::Role::bank && bidder.id != lot.seller,
+                    "only a bank can bid, and not for its own invoice"));
+  if (in_range(rate) && rate <= kMaxRate) return {};
+  return fail("bad_amount", "a rate is from 0.00 to 100.00 percent");
 }
 
 Result<MoveWitness> make_witness(const notes::Registry& registry, const notes::SpendingKey& key,

@@ -29,6 +29,9 @@ struct MoveWitness final : proof::Witness {
   Lot lot;
   Move move;
   notes::EarlierKeys earlier_keys;  // After a change of keys, markers need key 0.
+  // As in notes::Frame. They tie the move to a clerk's request, and the rules leave them free.
+  std::vector<Bytes> requests;
+  Bytes memo;
 
   ledger::ContractId contract() const override { return auction::contract(); }
   Result<> satisfies(const ledger::LedgerId& ledger,
@@ -38,6 +41,9 @@ struct MoveWitness final : proof::Witness {
   Result<ledger::Statement> statement(const ledger::LedgerId& ledger,
                                       const ledger::Anchor& anchor) const;
 };
+
+// Whether this member may ever bid this rate for the lot. Fails with `not_allowed` or `bad_amount`.
+Result<> check_bid(const notes::Member& bidder, const Lot& lot, Rate rate);
 
 // Draws a fresh salt. Fails with `not_allowed`, among others, on a move that could not be proved.
 Result<MoveWitness> make_witness(const notes::Registry& registry, const notes::SpendingKey& key,

@@ -1,119 +1,92 @@
 #include "contracts/auction/wallet/auctioneer.h"
 
-#include "consortium/governance.h"
+#include "contracts/auction/rules/relation.h"
 
-namespace pledger::wallet {
+namespace pledger::auction {
 
-using auction::Listing;
+using notes::MemberId;
+using wallet::Request;
+using wallet::SealView;
 
-void Auctioneer::list(const std::string& invoice, Amount face_value, uint32_t max_bids, Done done) {
-  const auto decide = [=](const ledger::Fields& fields, MemberId self) -> Result<Next> {
-    const Result<std::string> ref = notes::normalise_ref(invoice);
-    PLEDGER_TRY(ref);
-    const auction::Lot lot{self, *ref, face_value, max_bids};
-    for (const Listing& listing : auction::all_listings(fields)) {
-      if (listing.lot == lot) return Next{listing};
-      if (listing.lot.seller == self && listing.lot.invoice == lot.invoice) {
-        return fail("conflict", "this invoice was listed before, on other terms");
-      }
-    }
-    return Next{{lot}, auction::List{}};
-  };
-  start(decide, std::move(done));
-}
-
-void Auctioneer::bid(const auction::LotId& lot, auction::Rate rate, Done done) {
-  const auto decide = [=, this](const ledger::Fields& fields, MemberId self) -> Result<Next> {
-    const Result<Listing> listing = auction::find_listing(fields, lot);
-    PLEDGER_TRY(listing);
-    if (const auto earlier = book_.bid_of(lot, self)) {
-      if (earlier->event.offer.rate == rate) return Next{*listing};
-      return fail("conflict", "this bank has already bid another rate for this invoice");
-    }
-    if (listing->closed) return fail("auction_closed", "the seller has closed this auction");
-    if (listing->bids >= listing->lot.max_bids) {
-      return fail("auction_full", "this auction has all the bids that it takes");
-    }
-    return Next{*listing, auction::Bid{rate}};
-  };
-  start(decide, std::move(done));
-}
-
-void Auctioneer::close(const auction::LotId& lot, std::optional<MemberId> winner, Done done) {
-  const auto decide = [=, this](const ledger::Fields& fields, MemberId self) -> Result<Next> {
-    const Result<Listing> listing = auction::find_listing(fields, lot);
-    PLEDGER_TRY(listing);
-    if (listing->lot.seller != self)
-      return fail("not_allowed", "only the seller can close an auction");
-    if (listing->closed) {
-      const auto award = book_.award_of(lot);
-      if (award ? award->event.offer.bidder == winner : !winner) return Next{*listing};
-      return fail("conflict", "this auction was closed before, with another result");
-    }
-    if (!winner) return Next{*listing, auction::Close{}};
-    const auto won = book_.bid_of(lot, *winner);
-    if (!won) return fail("not_found", "this bank has made no bid for this invoice");
-    const ledger::TreePath path = wallet_.follower().path(won->position);
-    return Next{*listing,
-                auction::Close{notes::Input{*won->event.received, won->position, 0, path}}};
-  };
-  start(decide, std::move(done));
-}
-
-void Auctioneer::start(decltype(Errand::decide) decide, Done done) {
-  wallet_.follower().catch_up(
-      next_step(std::make_shared<Errand>(Errand{std::move(decide), std::move(done)})));
-}
-
-Task Auctioneer::next_step(const ErrandPtr& errand) {
-  return lifetime_.guard([this, errand] {
-    if (const Result<> going = attempt(errand); !going) errand->done(fail(going.error()));
-  });
-}
-
-Result<> Auctioneer::attempt(const ErrandPtr& errand) {
-  const SealView& head = *wallet_.follower().head();
-  const notes::Member* self = wallet_.follower().self();
-  if (self == nullptr) return fail("not_a_member", "this party has not been admitted yet");
-  if (!consortium::is_deployed(head.fields, auction::contract())) {
-    return fail("not_deployed",
-                std::string("the banks have not yet deployed ") + auction::kRelation);
+Result<> Auctioneer::check_request(const SealView& head, const notes::Member& self,
+                                   const Request& request) const {
+  const Result<Lot> lot = lot_of(head.fields, self.id, request);
+  PLEDGER_TRY(lot);
+  if (request.operation == kBid) return check_bid(self, *lot, rate_of(request));
+  if (lot->seller != self.id) return fail("not_allowed", "only the seller can close an auction");
+  if (request.to && !book_.bid_of(id_of(*lot), *request.to)) {
+    return fail("not_found", "this bank has made no bid for this invoice");
   }
-  const Result<Next> next = errand->decide(head.fields, self->id);
-  PLEDGER_TRY(next);
-  if (!next->move) {
-    errand->done(next->listing);
-    return {};
-  }
-
-  const auto witness = auction::make_witness(head.registry(), key_, next->listing.lot, *next->move);
-  PLEDGER_TRY(witness);
-  const auto statement = witness->statement(head.ledger, head.anchor());
-  PLEDGER_TRY(statement);
-  proving_.prove(head.ledger, {*statement, std::make_shared<auction::MoveWitness>(*witness)},
-                 lifetime_.guard([this, errand](const Result<ledger::Transaction>& proved) {
-                   proved ? send(errand, *proved) : errand->done(fail(proved.error()));
-                 }));
   return {};
 }
 
-// Whatever the verdict, the next look at the ledger says whether to stop or to prove again.
-void Auctioneer::send(const ErrandPtr& errand, const ledger::Transaction& transaction) {
-  book_.expect(transaction.statement);
-  auto on_reply = lifetime_.guard([this, errand, statement = transaction.statement](
-                                      const protocol::Reply& reply) {
-    const bool is_invalid = reply.answer == protocol::Answer::invalid;
-    const bool has_committed = !is_invalid && reply.receipt.verdict == ledger::Verdict::committed;
-    if (!has_committed) book_.abandon(statement);
-    if (is_invalid) return errand->done(fail("internal", "a validator called the proof invalid"));
-    // A Confirm here would show a relay that this was no request of the pool.
-    wallet_.follower().when_reached(reply.receipt.position + (has_committed ? 1 : 0),
-                                    next_step(errand));
-  });
-  wallet_.store().when_durable(
-      lifetime_.guard([this, transaction, on_reply = std::move(on_reply)]() mutable {
-        wallet_.client().submit(transaction, std::move(on_reply));
-      }));
+std::optional<wallet::Outcome> Auctioneer::refusal(const SealView& head, const notes::Member& self,
+                                                   const Request& request) const {
+  const Lot lot = lot_of(head.fields, self.id, request).value();
+  if (const auto earlier = made_before(head.fields, lot, self.id, request.operation)) {
+    return same_content(*earlier, request) ? kMadeBefore : kOtherMadeBefore;
+  }
+  if (self.suspended || self.retired) return kSuspended;
+  if (request.operation != kBid) return std::nullopt;
+  const Listing listing = find_listing(head.fields, id_of(lot)).value();
+  if (listing.closed) return kClosed;
+  return listing.bids >= lot.max_bids ? std::optional(kFull) : std::nullopt;
 }
 
-}  // namespace pledger::wallet
+std::optional<Request> Auctioneer::made_before(const ledger::Fields& fields, const Lot& lot,
+                                               MemberId self, wallet::Operation operation) const {
+  if (operation == kList) {
+    for (const Listing& other : all_listings(fields)) {
+      if (other.lot.seller == self && other.lot.invoice == lot.invoice) return list_request(other.lot);
+    }
+  } else if (operation == kBid) {
+    if (const auto bid = book_.bid_of(id_of(lot), self)) return bid_request(lot, bid->event.offer.rate);
+  } else if (find_listing(fields, id_of(lot)).value().closed) {
+    const auto award = book_.award_of(id_of(lot));
+    return close_request(lot, award ? std::optional(award->event.offer.bidder) : std::nullopt);
+  }
+  return std::nullopt;
+}
+
+Result<wallet::Built> Auctioneer::build(const SealView& head, const Request& request,
+                                        notes::Frame frame) const {
+  const Lot lot = lot_of(head.fields, frame.sender.member.id, request).value();
+  Move move = List{};
+  if (request.operation == kBid) move = Bid{rate_of(request)};
+  if (request.operation == kClose) move = Close{};
+  if (request.to) {
+    const auto [event, position] = book_.bid_of(id_of(lot), *request.to).value();
+    move = Close{notes::Input{*event.received, position, 0, host().follower().path(position)}};
+  }
+  Result<MoveWitness> witness = make_witness(head.registry(), frame.key, lot, move);
+  PLEDGER_TRY(witness);
+  witness->requests = std::move(frame.requests);
+  witness->memo = std::move(frame.memo);
+  return witness->statement(head.ledger, head.anchor()).map([&](ledger::Statement&& statement) {
+    return wallet::Built{std::move(statement), std::make_shared<MoveWitness>(std::move(*witness))};
+  });
+}
+
+void Auctioneer::on_sent(const SealView&, ledger::Position position,
+                         const notes::OwnTransaction& transaction) {
+  if (const auto& sent = transaction.record.sent) {
+    book_.add({event_of(sent->content, host().follower().self()->id), position});
+  }
+}
+
+std::optional<wallet::Transfer> Auctioneer::on_received(const SealView& seal,
+                                                        const wallet::Finding& finding,
+                                                        const notes::ReceivedNote& note) {
+  Event event = event_of(note.held.note.content, finding.sender);
+  event.received = note.held;
+  book_.add({event, finding.position});
+  if (!event.is_award) host().follower().keep(finding.position);  // To award it.
+  // History had no lines for the auction before format 2, and a restore must give the same lines.
+  if (seal.header.format == ledger::Format::v1) return std::nullopt;
+  const Lot lot = find_listing(seal.fields, event.offer.lot).value().lot;
+  const Request bid = bid_request(lot, event.offer.rate);
+  return wallet::Transfer{finding.sender, event.is_award ? kClose : kBid, bid.amount, bid.ref,
+                          event.is_award ? Bytes() : bid.details};
+}
+
+}  // namespace pledger::auction

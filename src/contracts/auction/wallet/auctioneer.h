@@ -1,51 +1,37 @@
+// The auction's part of a wallet: it makes the member's moves, and keeps the bids that it can read.
 #pragma once
 
-#include "contracts/auction/rules/relation.h"
 #include "contracts/auction/wallet/book.h"
-#include "wallet/wallet.h"
+#include "contracts/auction/wallet/requests.h"
+#include "wallet/simple_contract.h"
 
-namespace pledger::wallet {
+namespace pledger::auction {
 
-// Makes a member's moves in auctions. Each is safe to repeat: the same move succeeds again with no
-// second effect, and another in its place is a `conflict`. So nothing is resumed after a crash;
-// the caller asks again. Used from the wallet's loop, and the caller bounds how many are open.
-class Auctioneer {
+class Auctioneer final : public wallet::SimpleContract {
  public:
-  // Runs once the wallet shows the move, or with `not_deployed`, `not_found`, `auction_closed`,
-  // `auction_full`, `conflict`, or an error of auction::make_witness.
-  using Done = Callback<Result<auction::Listing>>;
-
-  Auctioneer(const notes::SpendingKey& key, Wallet& wallet, Proving& proving, AuctionBook& book)
-      : key_(key), wallet_(wallet), proving_(proving), book_(book) {}
-
-  // The seller is this member, and `invoice` is as it was typed.
-  void list(const std::string& invoice, Amount face_value, uint32_t max_bids, Done done);
-  void bid(const auction::LotId& lot, auction::Rate rate, Done done);
-  void close(const auction::LotId& lot, std::optional<MemberId> winner, Done done);
+  const wallet::Vocabulary& vocabulary() const override { return auction::vocabulary(); }
+  const Book& book() const { return book_; }
 
  private:
-  // With no move, there is nothing left to do.
-  struct Next {
-    auction::Listing listing;
-    std::optional<auction::Move> move;
-  };
-  struct Errand {
-    // Looks at the newest seal, before each attempt and after the last.
-    std::function<Result<Next>(const ledger::Fields&, MemberId self)> decide;
-    Done done;
-  };
-  using ErrandPtr = std::shared_ptr<Errand>;
+  Result<> load() override { return book_.load(host().store()); }
+  Result<> check_request(const wallet::SealView& head, const notes::Member& self,
+                         const wallet::Request& request) const override;
+  std::optional<wallet::Outcome> refusal(const wallet::SealView& head, const notes::Member& self,
+                                         const wallet::Request& request) const override;
+  Result<wallet::Built> build(const wallet::SealView& head, const wallet::Request& request,
+                              notes::Frame frame) const override;
+  void on_sent(const wallet::SealView& seal, ledger::Position position,
+               const notes::OwnTransaction& transaction) override;
+  std::optional<wallet::Transfer> on_received(const wallet::SealView& seal,
+                                              const wallet::Finding& finding,
+                                              const notes::ReceivedNote& note) override;
 
-  void start(decltype(Errand::decide) decide, Done done);
-  Task next_step(const ErrandPtr& errand);
-  Result<> attempt(const ErrandPtr& errand);
-  void send(const ErrandPtr& errand, const ledger::Transaction& transaction);
+  // The move that the ledger holds of `self` under this request's reference, if any.
+  std::optional<wallet::Request> made_before(const ledger::Fields& fields, const Lot& lot,
+                                             notes::MemberId self,
+                                             wallet::Operation operation) const;
 
-  notes::SpendingKey key_;
-  Wallet& wallet_;
-  Proving& proving_;
-  AuctionBook& book_;
-  Lifetime lifetime_;
+  Book book_;
 };
 
-}  // namespace pledger::wallet
+}  // namespace pledger::auction

@@ -1,51 +1,29 @@
+// The bids and awards that a member has sent or received. The ledger alone restores them.
 #pragma once
 
 #include "contracts/auction/rules/offer.h"
-#include "wallet/sync/follower.h"
+#include "wallet/store/store.h"
 
-namespace pledger::wallet {
+namespace pledger::auction {
 
-// The bids and awards that a member has sent or received. The ledger alone restores it.
-// Used from the wallet's loop.
-class AuctionBook final : public Listener {
+class Book {
  public:
   struct Entry {
-    auction::Event event;
+    Event event;
     ledger::Position position = 0;
   };
 
-  explicit AuctionBook(const notes::ViewingKey& key) : key_(key) {}
-
-  // Call it in the task that opens the wallet.
-  Result<> attach(Follower& follower, Store& store);
+  Result<> load(wallet::Store& store);
+  void add(const Entry& entry);
 
   // A lot's entries, in the ledger's order.
-  std::vector<Entry> entries(const auction::LotId& lot) const;
-  std::optional<Entry> bid_of(const auction::LotId& lot, notes::MemberId bidder) const;
-  std::optional<Entry> award_of(const auction::LotId& lot) const;
-
-  // Tell it of each attempt before sending it, so that reading it back needs no detail file, and
-  // again if it cannot commit.
-  void expect(const ledger::Statement& statement);
-  void abandon(const ledger::Statement& statement);
-
-  bool made(const ledger::ScanRow& row) const override { return attempts_.contains(row.leaf); }
-  void on_seal(const SealView& seal, std::span<const Finding> findings) override;
+  std::vector<Entry> entries(const LotId& lot) const;
+  std::optional<Entry> bid_of(const LotId& lot, notes::MemberId bidder) const;
+  std::optional<Entry> award_of(const LotId& lot) const;
 
  private:
-  struct Attempt {
-    ledger::TreeHash leaf;
-    ledger::DetailRow detail;
-  };
-
-  void read(const SealView& seal, const Finding& finding);
-  void drop_attempt(const ledger::TreeHash& leaf);
-
-  notes::ViewingKey key_;
-  Follower* follower_ = nullptr;
-  Store* store_ = nullptr;
-  std::map<ledger::TreeHash, ledger::DetailRow> attempts_;
-  std::map<auction::LotId, std::vector<Entry>> entries_;
+  wallet::Store* store_ = nullptr;
+  std::map<LotId, std::vector<Entry>> entries_;
 };
 
-}  // namespace pledger::wallet
+}  // namespace pledger::auction

@@ -1,0 +1,118 @@
+#include "wallet/simple_contract.h"
+
+#include <algorithm>
+
+#include "crypto/random.h"
+#include "notes/decline.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr uint8_t kMemoVersion = 1;
+
+}  // namespace
+
+Result<> SimpleContract::open(Host& host) {
+  host_ = &host;
+  viewing_key_ = notes::viewing_key(host.key());
+  return load();
+}
+
+Result<> SimpleContract::check(const SealView& head, const notes::Member& self,
+                               const Request& request) const {
+  if (!head.fields.contains(ledger::kSystem, ledger::kContractsField, vocabulary().id)) {
+    return fail("not_deployed",
+                "the banks have not yet deployed the " + std::string(vocabulary().name));
+  }
+  PLEDGER_TRY(check_request(head, self, request));
+  const auto outcome = refusal(head, self, request);
+  if (!outcome) return {};
+  const auto& reason = *std::ranges::find(vocabulary().refusals, outcome, &Vocabulary::Reason::code);
+  return fail(std::string(reason.name), std::string(reason.message));
+}
+
+void SimpleContract::on_entered(const RecordView& record) {
+  if (!record->state().is_held) waiting_.emplace(record->ticket(), record);
+}
+
+Outcome SimpleContract::judge(const SealView& head, const Record& record) const {
+  if (record.saved.ruling) return *record.saved.ruling;
+  return refusal(head, *host_->follower().self(), record.request()).value_or(Outcome::committed);
+}
+
+std::optional<Draft> SimpleContract::next(const SealView& head) {
+  if (waiting_.empty()) return std::nullopt;
+  const RecordView record = waiting_.extract(waiting_.begin()).mapped();
+  const Outcome outcome = judge(head, *record);
+  const Draft::Id id = next_draft_++;
+  started_[id] = {record, outcome};
+  host_->confirm(lifetime_.guard([this, id] {
+    if (started_.contains(id)) started_.at(id).is_confirmed = true;
+    host_->wake();
+  }));
+  return Draft{id,
+               {{record, outcome}},
+               [built = build_with_outcome(head, {record->request(), outcome})] { return built; }};
+}
+
+Result<Built> SimpleContract::build_with_outcome(const SealView& head,
+                                                 const Decision& decision) const {
+  const Request& request = decision.request;
+  const auto sender = head.registry().membership(host_->key());
+  PLEDGER_TRY(sender);
+  notes::Frame frame{.key = host_->key(),
+                     .sender = *sender,
+                     .salt = crypto::random<ledger::Salt>(),
+                     .requests = {encode(request.operation, request.ref, request.round)},
+                     .memo = encode_versioned(kMemoVersion, decision)};
+  if (decision.outcome == Outcome::committed) return build(head, request, std::move(frame));
+  auto witness = std::make_shared<notes::DeclineWitness>(vocabulary().id, std::move(frame));
+  return notes::assemble({head.ledger, witness->id}, witness->frame, head.anchor(),
+                         witness->transcript())
+      .map([&](notes::Framed&& framed) { return Built{std::move(framed.statement), witness}; });
+}
+
+// A refusal's transcript says nothing of its reason, so the ledger cannot check it. The wallet
+// does, on a seal that is no older than the request.
+Contract::Review SimpleContract::review(Draft::Id draft) {
+  const auto& [record, outcome, is_confirmed] = started_.at(draft);
+  if (outcome == Outcome::committed) return Review::send;
+  if (!is_confirmed) return Review::wait;
+  return judge(*host_->follower().head(), *record) == outcome ? Review::send : Review::drop;
+}
+
+void SimpleContract::on_dropped(Draft::Id draft) {
+  on_entered(started_.extract(draft).mapped().record);
+}
+
+std::optional<std::vector<Line>> SimpleContract::read(const SealView& seal, const Finding& finding,
+                                                      std::optional<Draft::Id> draft) {
+  if (draft) started_.erase(*draft);
+  const notes::Scope scope{seal.ledger, vocabulary().id};
+  const MemberId self = host_->follower().self()->id;
+  std::vector<Line> lines;
+  if (finding.sender != self) {
+    // Without the detail row, since a restore has it where a running wallet does not.
+    const auto note =
+        open_received(scope, seal.registry(), viewing_key_, self, finding.sender, *finding.scan);
+    if (!note) return std::nullopt;
+    if (auto transfer = on_received(seal, finding, *note)) lines.push_back({std::move(*transfer)});
+    return lines;
+  }
+  const auto own =
+      open_own(scope, seal.registry(), viewing_key_, self, *finding.scan, *finding.detail);
+  if (!own) return std::nullopt;
+  // A transaction with no memo answers no request.
+  if (!own->record.memo.empty()) {
+    auto decision = decode_versioned<Decision>(kMemoVersion, own->record.memo);
+    if (!decision || std::ranges::count(vocabulary().operations, decision->request.operation,
+                                        &Vocabulary::OperationName::code) == 0) {
+      return std::nullopt;
+    }
+    lines.push_back({std::move(*decision)});
+  }
+  on_sent(seal, finding.position, *own);
+  return lines;
+}
+
+}  // namespace pledger::wallet
