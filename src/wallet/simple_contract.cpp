@@ -27,7 +27,8 @@ Result<> SimpleContract::check(const SealView& head, const notes::Member& self,
   PLEDGER_TRY(check_request(head, self, request));
   const auto outcome = refusal(head, self, request);
   if (!outcome) return {};
-  const auto& reason = *std::ranges::find(vocabulary().refusals, outcome, &Vocabulary::Reason::code);
+  const auto& reason =
+      *std::ranges::find(vocabulary().refusals, outcome, &Vocabulary::Reason::code);
   return fail(std::string(reason.name), std::string(reason.message));
 }
 

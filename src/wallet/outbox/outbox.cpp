@@ -202,8 +202,12 @@ void Outbox::on_unexplained_spend(Attempt& attempt) {
     if (!record->blocked_since) record->blocked_since = now;
     may_be_chance |= now <= *record->blocked_since + 2 * ledger::kWindowSeals;
   }
-  if (may_be_chance) return drop(attempt.id);
-  on_fault(attempt, {"spent", "the ledger holds a spend that this wallet cannot find"});
+  if (!may_be_chance) {
+    return on_fault(attempt, {"spent", "the ledger holds a spend that this wallet cannot find"});
+  }
+  // Keys expire by seal, and an idle ledger makes none unless it is asked to.
+  parts_.client.confirm([](const protocol::Reply&) {}, {.wanted_seal = now + 1});
+  drop(attempt.id);
 }
 
 void Outbox::on_fault(Attempt& attempt, Error error) {

@@ -34,7 +34,8 @@ Result<> check_rules(const MoveWitness& witness) {
   const bool is_seller = sender.id == witness.lot.seller;
   // The other moves require the lot to be listed, and what is on the ledger is not judged again.
   if (std::holds_alternative<List>(witness.move)) PLEDGER_TRY(check(witness.lot));
-  PLEDGER_TRY(allow(!sender.suspended && !sender.retired, "a suspended member takes no part in auctions"));
+  PLEDGER_TRY(
+      allow(!sender.suspended && !sender.retired, "a suspended member takes no part in auctions"));
   if (const Bid* bid = std::get_if<Bid>(&witness.move)) {
     PLEDGER_TRY(check_bid(sender, witness.lot, bid->rate));
   } else {
@@ -50,7 +51,12 @@ Result<> check_rules(const MoveWitness& witness) {
 }
 
 notes::Frame frame_of(const MoveWitness& witness) {
-  notes::Frame frame{.key = witness.key, .sender = witness.sender, .salt = witness.salt, .requests = witness.requests, .memo = witness.memo, .earlier_keys = witness.earlier_keys};
+  notes::Frame frame{.key = witness.key,
+                     .sender = witness.sender,
+                     .salt = witness.salt,
+                     .requests = witness.requests,
+                     .memo = witness.memo,
+                     .earlier_keys = witness.earlier_keys};
   const auto kind = static_cast<uint8_t>(witness.move.index());
   frame.markers = {std::holds_alternative<List>(witness.move) ? encode(kind, witness.lot.invoice)
                                                               : encode(kind, id_of(witness.lot))};

@@ -37,10 +37,12 @@ std::optional<Request> Auctioneer::made_before(const ledger::Fields& fields, con
                                                MemberId self, wallet::Operation operation) const {
   if (operation == kList) {
     for (const Listing& other : all_listings(fields)) {
-      if (other.lot.seller == self && other.lot.invoice == lot.invoice) return list_request(other.lot);
+      if (other.lot.seller == self && other.lot.invoice == lot.invoice)
+        return list_request(other.lot);
     }
   } else if (operation == kBid) {
-    if (const auto bid = book_.bid_of(id_of(lot), self)) return bid_request(lot, bid->event.offer.rate);
+    if (const auto bid = book_.bid_of(id_of(lot), self))
+      return bid_request(lot, bid->event.offer.rate);
   } else if (find_listing(fields, id_of(lot)).value().closed) {
     const auto award = book_.award_of(id_of(lot));
     return close_request(lot, award ? std::optional(award->event.offer.bidder) : std::nullopt);

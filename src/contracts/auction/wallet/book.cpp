@@ -28,8 +28,7 @@ std::vector<Book::Entry> Book::entries(const LotId& lot) const {
   return found == entries_.end() ? std::vector<Entry>{} : found->second;
 }
 
-std::optional<Book::Entry> Book::bid_of(const LotId& lot,
-                                                      notes::MemberId bidder) const {
+std::optional<Book::Entry> Book::bid_of(const LotId& lot, notes::MemberId bidder) const {
   for (const Entry& entry : entries(lot)) {
     if (!entry.event.is_award && entry.event.offer.bidder == bidder) return entry;
   }

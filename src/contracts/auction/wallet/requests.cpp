@@ -8,7 +8,7 @@ namespace {
 std::string ref_of(const Lot& lot) { return absl::AsciiStrToUpper(to_hex(id_of(lot))); }
 
 Result<Lot> listed_lot(const ledger::Fields& fields, const std::string& ref) {
-  const auto id = from_hex(absl::AsciiStrToLower(ref)).and_then(decode<LotId>);
+  const auto id = decode<LotId>(from_hex(absl::AsciiStrToLower(ref)).value_or(Bytes()));
   if (!id) return fail("bad_ref", "the reference of a bid or a closing is the auction's id");
   return find_listing(fields, *id).map([](Listing&& listing) { return std::move(listing.lot); });
 }
@@ -42,16 +42,14 @@ wallet::Request close_request(const Lot& lot, std::optional<notes::MemberId> win
 
 Result<Lot> lot_of(const ledger::Fields& fields, notes::MemberId self,
                    const wallet::Request& request) {
-  Result<Lot> lot = request.operation == kList
-                        ? Lot{self, request.ref, request.amount,
-                              decode<uint32_t>(request.details).value_or(0)}
-                        : listed_lot(fields, request.ref);
+  Result<Lot> lot = request.operation == kList ? Lot{self, request.ref, request.amount,
+                                                     decode<uint32_t>(request.details).value_or(0)}
+                                               : listed_lot(fields, request.ref);
   PLEDGER_TRY(lot);
   if (request.operation == kList) PLEDGER_TRY(check(*lot));
-  const wallet::Request expected =
-      request.operation == kList  ? list_request(*lot)
-      : request.operation == kBid ? bid_request(*lot, rate_of(request))
-                                  : close_request(*lot, request.to);
+  const wallet::Request expected = request.operation == kList  ? list_request(*lot)
+                                   : request.operation == kBid ? bid_request(*lot, rate_of(request))
+                                                               : close_request(*lot, request.to);
   if (same_content(request, expected)) return lot;
   return fail("bad_request", "the amount, counterparty or details do not fit this auction");
 }

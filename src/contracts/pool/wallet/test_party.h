@@ -42,6 +42,7 @@ inline std::optional<Outcome> outcome_of(const wallet::RequestState& state) {
 struct PartyOptions {
   bool share_transactions = true;
   size_t max_pending = wallet::Options{}.max_pending;
+  std::function<std::unique_ptr<wallet::Contract>()> make_second_contract = nullptr;
 };
 
 // What a clerk has been told of one order.
@@ -74,7 +75,7 @@ class TestParty {
  public:
   TestParty(TestWorld& world, MemberId member, PartyOptions options = {},
             std::shared_ptr<MemoryStorage> from = std::make_shared<MemoryStorage>())
-      : storage(std::move(from)), world_(world), member_(member), options_(options) {
+      : storage(std::move(from)), world_(world), member_(member), options_(std::move(options)) {
     open();
     wait_until_ready();
   }
@@ -143,8 +144,10 @@ class TestParty {
  private:
   void open() {
     auto& loop = world_.loop;
+    wallet::Contracts contracts = pool_alone(options_.share_transactions);
+    if (options_.make_second_contract) contracts.push_back(options_.make_second_contract());
     wallet_ = Wallet::open(world_.ledger.genesis().seeds.at(member_), world_.network.directory(),
-                           pool_alone(options_.share_transactions),
+                           std::move(contracts),
                            {loop,
                             loop,
                             loop,

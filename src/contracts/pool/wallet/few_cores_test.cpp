@@ -1,0 +1,59 @@
+// A wallet whose machine gives it fewer cores than it was told of.
+#include <list>
+
+#include "contracts/pool/wallet/test_party.h"
+
+namespace pledger::pool {
+namespace {
+
+// Each piece of work needs a second of one core, and all that are running share the cores evenly.
+class SharedCores final : public Workers {
+ public:
+  SharedCores(Loop& loop, size_t cores) : cores(cores), loop_(loop) { tick(); }
+
+  void run(Task work) override { running_.emplace_back(1s, std::move(work)); }
+
+  size_t cores;
+
+ private:
+  static constexpr Duration kTick = 10ms;
+
+  void tick() {
+    const auto count = static_cast<int64_t>(std::max(running_.size(), cores));
+    for (auto& [left, work] : running_) {
+      if ((left -= kTick * static_cast<int64_t>(cores) / count) <= 0s) work();
+    }
+    running_.remove_if([](const auto& entry) { return entry.first <= 0s; });
+    loop_.after(kTick, [this] { tick(); });
+  }
+
+  Loop& loop_;
+  std::list<std::pair<Duration, Task>> running_;
+};
+
+TEST(FewCores, AWalletWhoseProofsRunLongMakesFewerAtOnceAndRecovers) {
+  constexpr size_t kClaimed = 40;
+  constexpr int kRequests = 200;
+  TestWorld world(consortium::sample_consortium(64));
+  SharedCores machine(world.loop, 1);
+  world.proving.emplace(world.loop, machine, world.ledger.prover(), kClaimed, 1s);
+  // Refusals need no notes, so that nothing but the provers limits how many are proved at once.
+  TestParty mill(world, consortium::kMill, {.share_transactions = false});
+  for (int request = 0; request < kRequests; ++request) {
+    mill.enter(draw(std::to_string(request), 10'000'000));
+  }
+  for (int seal = 0; seal < 4 * 100; ++seal) {
+    add_seals(world, 1);
+    world.loop.run_for(250ms);
+  }
+  EXPECT_LE(world.proving->slots(), 3U);
+  EXPECT_LE(mill->counters().proofs_again, kClaimed) << "only the first proofs may go stale";
+  EXPECT_GE(mill->counters().refused, 50U);
+
+  machine.cores = kClaimed;
+  mill.settle();
+  EXPECT_EQ(world.proving->slots(), kClaimed);
+}
+
+}  // namespace
+}  // namespace pledger::pool
