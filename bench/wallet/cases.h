@@ -36,6 +36,8 @@ Result<> serve(const std::filesystem::path& folder, uint64_t notes, uint64_t req
 Result<> run_wallet(const std::filesystem::path& folder, bool is_bank, unsigned follow_seconds);
 
 Result<> time_history(const std::filesystem::path& folder, uint64_t entries);
+// How long the wallet's loop waits to learn that references are new, while answers are written.
+Result<> time_new_references(const std::filesystem::path& folder, uint64_t answers);
 Result<> time_many_stores(const std::filesystem::path& folder, size_t stores);
 void compare_troubles();
 void compare_loads();

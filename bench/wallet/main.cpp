@@ -29,6 +29,8 @@ int main(int argc, char** argv) {
   app.add_subcommand("history", "Query a million entries")->callback([&] {
     result = time_history(folder, 1'000'000);
   });
+  app.add_subcommand("references", "Look up new references beside a million answers")
+      ->callback([&] { result = time_new_references(folder, 1'000'000); });
   app.add_subcommand("stores", "Make and write 3,040 stores")->callback([&] {
     result = time_many_stores(folder, 3040);
   });

@@ -1,8 +1,11 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/percentile.h"
 #include "cases.h"
 #include "consortium/parallel.h"
 #include "contracts/pool/wallet/codes.h"
@@ -76,6 +79,47 @@ Result<> time_history(const std::filesystem::path& folder, uint64_t entries) {
     fmt::print("{}: {} rows in {:.2f} ms\n", what, rows->size(), 1e3 * watch.seconds());
   }
   fmt::print("{} entries take {:.0f} MB\n", entries, 1e-6 * std::filesystem::file_size(file));
+  return {};
+}
+
+Result<> time_new_references(const std::filesystem::path& folder, uint64_t answers) {
+  using namespace std::chrono_literals;
+  const auto opened = wallet::open_database(folder / "answers", crypto::Key());
+  PLEDGER_TRY(opened);
+  wallet::Storage& storage = **opened;
+  const auto key_of = [](uint64_t index) { return encode(uint8_t{0}, reference(index)); };
+  uint64_t written = 0;
+  const auto write = [&](size_t count) {
+    wallet::Batch batch;
+    for (; count > 0; --count, ++written) {
+      batch.tables["answers"][key_of(written)] = Bytes(80);
+      batch.history.push_back(line(written));
+    }
+    PLEDGER_CHECK(storage.apply(batch) && storage.sync());
+  };
+  uint64_t unknown = 5 * answers;
+  const auto look_up_ms = [&](size_t count) {
+    const Stopwatch watch;
+    while (count-- > 0) PLEDGER_CHECK(!storage.get("answers", key_of(unknown++)).value());
+    return 1e3 * watch.seconds();
+  };
+  look_up_ms(1);
+  while (written < answers) write(5'000);
+
+  // A seal's answers at 200 requests a second.
+  const std::jthread disk([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(250ms)) write(50);
+  });
+  for (const auto& [count, gap] : {std::pair(1, 5ms), std::pair(500, 100ms)}) {
+    std::vector<double> waits;
+    for (auto left = 10'000ms; left > 0ms; left -= gap) {
+      waits.push_back(look_up_ms(count));
+      std::this_thread::sleep_for(gap);
+    }
+    std::ranges::sort(waits);
+    fmt::print("{} at a time: p50 {:.3f} ms, p99 {:.3f} ms, most {:.3f} ms\n", count,
+               percentile(waits, 0.5), percentile(waits, 0.99), waits.back());
+  }
   return {};
 }
 

@@ -123,6 +123,7 @@ TEST_F(Auctions, AMoveThatAnswersNoRequestIsNotMadeTwice) {
   const auto witness = make_witness(ledger.state()->registry(), ledger.key(kMill), lot, List{});
   ASSERT_TRUE(
       ledger.apply(ledger::Transaction{witness->statement(ledger.id(), ledger.anchor()).value()}));
+  ledger.seal();
   TestParty mill = open(kMill);
   EXPECT_EQ(error_of(mill, list_request(lot)), "made_before");
   lot.max_bids = 3;
