@@ -6,7 +6,6 @@
 
 #include "base/files.h"
 #include "wallet/store/history_table.h"
-#include "wallet/store/table_filters.h"
 
 namespace pledger::wallet {
 namespace {
@@ -46,7 +45,6 @@ class Database final : public Storage {
     const auto lock = take_turn();
     Result<> written = write(batch);
     if (!written) (void)connection_.script("ROLLBACK");  // Some errors have already done so.
-    if (written) filters_.update(batch, std::bind_front(&Database::keys_from, this));
     return written;
   }
 
@@ -58,7 +56,6 @@ class Database final : public Storage {
 
   Result<std::optional<Bytes>> get(std::string_view table, ByteView key) override {
     std::optional<Bytes> value;
-    if (filters_.lacks(table, key)) return value;
     const auto take = [&](sql::Columns row) {
       value = to_bytes(row.bytes(0));
       return false;
@@ -84,7 +81,15 @@ class Database final : public Storage {
   }
 
   Result<std::vector<Bytes>> keys(std::string_view table, ByteView first, size_t most) override {
-    return in_turn([&] { return keys_from(table, first, most); });
+    std::vector<Bytes> keys;
+    const auto take = [&](sql::Columns row) {
+      keys.push_back(to_bytes(row.bytes(0)));
+      return keys.size() < most;
+    };
+    const auto lock = take_turn();
+    PLEDGER_TRY(connection_.query("SELECT key FROM rows WHERE name = ? AND key >= ? ORDER BY key",
+                                  take, as_bytes(table), first));
+    return keys;
   }
 
   Result<std::vector<HistoryRow>> history(const HistoryQuery& query) override {
@@ -143,17 +148,6 @@ class Database final : public Storage {
     return connection_.run("COMMIT");
   }
 
-  Result<std::vector<Bytes>> keys_from(std::string_view table, ByteView first, size_t most) {
-    std::vector<Bytes> keys;
-    const auto take = [&](sql::Columns row) {
-      keys.push_back(to_bytes(row.bytes(0)));
-      return keys.size() < most;
-    };
-    PLEDGER_TRY(connection_.query("SELECT key FROM rows WHERE name = ? AND key >= ? ORDER BY key",
-                                  take, as_bytes(table), first));
-    return keys;
-  }
-
   Result<Bytes> read_main_file() {
     constexpr int64_t kChunkBytes = 64 << 10;
     auto lock = take_turn();
@@ -173,7 +167,6 @@ class Database final : public Storage {
   std::mutex turnstile_;
   std::mutex mutex_;
   std::mutex backup_mutex_;
-  TableFilters filters_;
   sql::Connection connection_;
   sqlite3_file* log_;
 };
