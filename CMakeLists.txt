@@ -16,3 +16,10 @@ add_subdirectory(packaging)
 
 # A contract is deployed with no change to a validator, and a validator can read no note.
 pledger_must_not_link(pledger_validator_server "notes|pool|auction|consortium|wallet")
+
+# A contract is added with no change to the wallet or the service. The last three build on the pool.
+foreach(part wallet service)
+  pledger_must_not_include(pledger_${part} ${PROJECT_SOURCE_DIR}/src/${part}
+                           "contracts|consortium|disclosure|sheets")
+  pledger_must_not_link(pledger_${part} "pool|auction|contracts|consortium|disclosure|sheets")
+endforeach()

@@ -46,3 +46,15 @@ function(pledger_must_not_link target pattern)
     endif()
   endwhile()
 endfunction()
+
+# Stops the build of `target` if the product code under `folder` includes from a matching folder.
+function(pledger_must_not_include target folder pattern)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${folder}/*.cpp ${folder}/*.h)
+  set(stamp ${CMAKE_BINARY_DIR}/${target}.includes_checked)
+  add_custom_command(OUTPUT ${stamp} DEPENDS ${sources} VERBATIM
+                     COMMAND ${CMAKE_COMMAND} -DFOLDER=${folder} -DPATTERN=${pattern}
+                             -P ${PROJECT_SOURCE_DIR}/cmake/check_includes.cmake
+                     COMMAND ${CMAKE_COMMAND} -E touch ${stamp})
+  add_custom_target(${target}_includes DEPENDS ${stamp})
+  add_dependencies(${target} ${target}_includes)
+endfunction()

@@ -944,6 +944,7 @@ paths:
                 invoice: {type: string}
                 face_value: {$ref: "#/components/schemas/Amount"}
                 max_bids: {type: integer, minimum: 1, maximum: 1000}
+                try_again: {type: boolean, description: Ask afresh after a refusal or a rejection.}
       responses:
         "200":
           description: It is listed.
@@ -951,6 +952,9 @@ paths:
             application/json:
               schema:
                 $ref: "#/components/schemas/Auction"
+        "202": &move_waits
+          description: The move is saved, and awaits approval. Send it again to learn its outcome.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Request"}}}
         default: *error
   /v1/auctions/{id}:
     parameters:
@@ -984,6 +988,7 @@ paths:
               required: [rate]
               properties:
                 rate: {type: string, description: "In percent, such as 4.25."}
+                try_again: {type: boolean, description: Ask afresh after a refusal or a rejection.}
       responses:
         "200":
           description: The bid has committed.
@@ -991,6 +996,7 @@ paths:
             application/json:
               schema:
                 $ref: "#/components/schemas/Auction"
+        "202": *move_waits
         default: *error
   /v1/auctions/{id}/close:
     parameters:
@@ -1008,6 +1014,7 @@ paths:
               required: [winner]
               properties:
                 winner: {type: [string, "null"]}
+                try_again: {type: boolean, description: Ask afresh after a refusal or a rejection.}
       responses:
         "200":
           description: It is closed.
@@ -1015,6 +1022,7 @@ paths:
             application/json:
               schema:
                 $ref: "#/components/schemas/Auction"
+        "202": *move_waits
         default: *error
   /livez:
     get:
@@ -1145,7 +1153,7 @@ components:
       description: Dollars, exactly. Answers always have two decimals, and only changes a sign.
       type: string
       pattern: '^-?\d+(\.\d\d?)?$'
-    Operation: {enum: [draw, repay, grant, release, pay]}
+    Operation: {enum: [draw, repay, grant, release, pay, list, bid, close]}
     Roles: {type: array, items: {enum: [view, enter, approve, administer]}}
     Content:
       description: A request is known by its operation and `ref`, in any case and width.
@@ -1187,7 +1195,9 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, withdrawn, conflict]}
+        code:
+          enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, withdrawn, conflict,
+                 auction_closed, auction_full, not_allowed, no_change]
         message: {type: string}
     Balances:
       required: [limit, drawn, cash]
@@ -1342,6 +1352,7 @@ components:
         - not_awaiting_approval # 409
         - not_deployed # 409
         - out_of_turn # 409
+        - rejected # 409
         - restored # 409
         - too_soon # 409
         - wrong_ledger # 409

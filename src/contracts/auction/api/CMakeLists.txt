@@ -1,2 +1,2 @@
-pledger_part(auction_api DEPS pledger_consortium_api pledger_wallet_auction
+pledger_part(auction_api DEPS pledger_service_api pledger_wallet_auction
              TEST_DEPS pledger_service_testing)

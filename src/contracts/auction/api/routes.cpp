@@ -1,30 +1,24 @@
 // Sealed-bid auctions of invoices.
-#include "consortium/api/public_view.h"
 #include "contracts/auction/wallet/auctioneer.h"
 #include "contracts/list.h"
+#include "notes/ref.h"
+#include "service/api/member_names.h"
+#include "service/api/orders.h"
 
 namespace pledger::service {
 namespace {
 
 using auction::Listing;
-using consortium::Json;
-using consortium::PublicView;
+using auction::Lot;
+using Json = nlohmann::json;
+using wallet::SealView;
 
-struct AuctionState : Plugin, wallet::Listener {
-  Result<> open(Context& context) override {
-    const notes::SpendingKey key = notes::spending_key(context.setup.seed);
-    book.emplace(notes::viewing_key(key));
-    auctioneer.emplace(key, context.wallet, context.proving, *book);
-    return book->attach(context.wallet.follower(), context.wallet.store());
-  }
-  bool made(const ledger::ScanRow& row) const override { return book->made(row); }
-  void on_seal(const wallet::SealView& seal, std::span<const wallet::Finding> findings) override {
-    book->on_seal(seal, findings);
-  }
+// A move's call waits for its outcome, for far longer than any client does.
+constexpr std::chrono::minutes kPatience{10};
 
-  std::optional<wallet::AuctionBook> book;
-  std::optional<wallet::Auctioneer> auctioneer;
-};
+const auction::Book& book_of(const Context& context) {
+  return context.wallet.contract<auction::Auctioneer>().book();
+}
 
 // The public listing, with the bids and the award that this member can read.
 Json listing_json(const Context& context, const Listing& listing) {
@@ -40,7 +34,7 @@ Json listing_json(const Context& context, const Listing& listing) {
               {"closed", listing.closed},
               {"bids", Json::array()},
               {"award", nullptr}};
-  for (const auto& [event, position] : (*context.plugins.get<AuctionState>().book).entries(id)) {
+  for (const auto& [event, position] : book_of(context).entries(id)) {
     const Json offer{{"bank", members.at(event.offer.bidder).name},
                      {"rate", to_string(event.offer.rate)},
                      {"position", position}};
@@ -56,28 +50,61 @@ Json listing_json(const Context& context, const Listing& listing) {
 bool took_part(const Context& context, const Listing& listing) {
   const notes::Member* self = context.wallet.follower().self();
   return self != nullptr &&
-         (listing.lot.seller == self->id ||
-          (*context.plugins.get<AuctionState>().book).bid_of(id_of(listing.lot), self->id));
+         (listing.lot.seller == self->id || book_of(context).bid_of(id_of(listing.lot), self->id));
 }
 
-Result<auction::LotId> lot_of(const Call& call) {
-  return id_in_path<auction::LotId>(call, "auction");
+Result<Listing> named_listing(const Call& call, const SealView& head) {
+  return id_in_path<auction::LotId>(call, "auction").and_then([&](const auction::LotId& lot) {
+    return auction::find_listing(head.fields, lot);
+  });
 }
 
-// Gives `move` what answers the call.
-template <class Move>
-Result<> play(Context& context, const Call::Ptr& call, Move move) {
-  return context.ledger_slots.take().map([&](const Slots::Slot& slot) {
-    move([&context, call, slot](const Result<Listing>& listing) {
-      listing ? call->reply(listing_json(context, *listing)) : call->refuse(listing.error());
-    });
+// For a move that the newest seal holds.
+void reply_with_listing(const Context& context, Call& call, const wallet::Request& move) {
+  const wallet::Follower& follower = context.wallet.follower();
+  const ledger::Fields& fields = follower.head()->fields;
+  const Lot lot = move.operation == auction::kList
+                      ? auction::listed_as(fields, follower.self()->id, move.ref).value()
+                      : auction::lot_of(fields, follower.self()->id, move).value();
+  call.reply(listing_json(context, auction::find_listing(fields, id_of(lot)).value()));
+}
+
+void answer_move(Context& context, const Call::Ptr& call, const wallet::Answer& answer) {
+  const wallet::RequestState& state = answer.state;
+  if (answer.is_conflict() || !state.outcome) return reply_with_answer(context, *call, answer);
+  if (answer.is_committed() || state.outcome == auction::kMadeBefore) {
+    return context.wallet.follower().when_reached(
+        state.position + 1, context.lifetime.guard([&context, call, move = state.request] {
+          reply_with_listing(context, *call, move);
+        }));
+  }
+  Json ticket = context.views().ticket(state);
+  const Json reason = ticket["reason"];
+  const bool was_declined = status_of(state) == Status::rejected;
+  call->refuse({was_declined ? "rejected" : reason["code"].get<std::string>(), reason["message"]},
+               {{"request", std::move(ticket)}});
+}
+
+// Enters the request that `make_move(head)` gives, and answers the call. `body` is read by then.
+template <class MakeMove>
+Result<> play(Context& context, const Call::Ptr& call, Input& body, MakeMove make_move) {
+  const bool try_again = body.flag("try_again");
+  PLEDGER_TRY(body.check());
+  return with_fresh_seal(context, call, [=, &context](const SealView& head) -> Result<> {
+    const Result<wallet::Request> move = make_move(head);
+    PLEDGER_TRY(move);
+    Result<> entered = enter_and_wait(context, *call, *move, try_again, kPatience,
+                                      std::bind_front(answer_move, std::ref(context), call));
+    if (entered || entered.error().code != "no_change") return entered;
+    reply_with_listing(context, *call, *move);
+    return {};
   });
 }
 
 Result<> show_all(Context& context, const Call::Ptr& call) {
-  return with_fresh_view(context, call, [&context, call](const PublicView& view) -> Result<> {
+  return with_fresh_seal(context, call, [&context, call](const SealView& head) -> Result<> {
     Json auctions = Json::array();
-    for (const Listing& listing : auction::all_listings(view.fields)) {
+    for (const Listing& listing : auction::all_listings(head.fields)) {
       if (!listing.closed || took_part(context, listing))
         auctions.push_back(listing_json(context, listing));
     }
@@ -87,70 +114,85 @@ Result<> show_all(Context& context, const Call::Ptr& call) {
 }
 
 Result<> show_one(Context& context, const Call::Ptr& call) {
-  return with_fresh_view(context, call, [&context, call](const PublicView& view) {
-    return lot_of(*call)
-        .and_then(
-            [&](const auction::LotId& lot) { return auction::find_listing(view.fields, lot); })
-        .map([&](const Listing& listing) { call->reply(listing_json(context, listing)); });
-  });
-}
-
-Result<> list(Context& context, const Call::Ptr& call) {
-  const Json body = json_in(*call);
-  const auto lot = document::read_object(body, [](Input& in) {
-    return auction::Lot{
-        .invoice = in.text("invoice"),
-        .face_value = in.parsed("face_value", notes::parse_amount),
-        .max_bids = static_cast<uint32_t>(in.integer("max_bids", auction::kMaxBids))};
-  });
-  PLEDGER_TRY(lot);
-  return play(context, call, [&](auto done) {
-    context.plugins.get<AuctionState>().auctioneer->list(lot->invoice, lot->face_value,
-                                                         lot->max_bids, done);
-  });
-}
-
-Result<> bid(Context& context, const Call::Ptr& call) {
-  Input input = body_of(*call);
-  const Result<auction::Rate> rate = notes::parse_amount(input.text("rate"));
-  const Result<auction::LotId> lot = lot_of(*call);
-  PLEDGER_TRY(input.check());
-  if (!rate)
-    return fail("bad_amount", "write a rate in percent with at most two decimals, such as 4.25");
-  PLEDGER_TRY(lot);
-  return play(context, call, [&](auto done) {
-    context.plugins.get<AuctionState>().auctioneer->bid(*lot, *rate, done);
-  });
-}
-
-Result<> close(Context& context, const Call::Ptr& call) {
-  Input input = body_of(*call);
-  // It cannot be undone, so closing with no winner takes an explicit null.
-  if (!input.has("winner"))
-    return fail("bad_request", "`winner` is a bank's name, or null for none");
-  const std::optional<std::string> name = input.optional_text("winner");
-  const Result<auction::LotId> lot = lot_of(*call);
-  PLEDGER_TRY(input.check());
-  PLEDGER_TRY(lot);
-  return with_fresh_view(context, call, [=, &context](const PublicView& view) -> Result<> {
-    const notes::Member* bank = name ? view.pool->registry().find(*name) : nullptr;
-    if (name && bank == nullptr) return fail("bad_counterparty", "no member has the winner's name");
-    const auto winner = bank ? std::optional(bank->id) : std::nullopt;
-    return play(context, call, [&](auto done) {
-      context.plugins.get<AuctionState>().auctioneer->close(*lot, winner, done);
+  return with_fresh_seal(context, call, [&context, call](const SealView& head) {
+    return named_listing(*call, head).map([&](const Listing& listing) {
+      call->reply(listing_json(context, listing));
     });
   });
 }
 
-class AuctionPlugin final : public AuctionState {
+uint32_t read_max_bids(Input& input) {
+  return static_cast<uint32_t>(input.integer("max_bids", auction::kMaxBids));
+}
+
+Result<auction::Rate> read_rate(Input& input) {
+  return notes::parse_amount(input.text("rate")).map_error([](const Error&) {
+    return Error{"bad_amount", "write a rate in percent with at most two decimals, such as 4.25"};
+  });
+}
+
+Result<> list(Context& context, const Call::Ptr& call) {
+  Input body = body_of(*call);
+  const auto invoice = notes::normalise_ref(body.text("invoice"));
+  const auto face_value = notes::parse_amount(body.text("face_value"));
+  const uint32_t max_bids = read_max_bids(body);
+  return play(context, call, body, [=](const SealView&) -> Result<wallet::Request> {
+    PLEDGER_TRY(invoice);
+    PLEDGER_TRY(face_value);
+    return auction::list_request({0, *invoice, *face_value, max_bids});
+  });
+}
+
+Result<> bid(Context& context, const Call::Ptr& call) {
+  Input body = body_of(*call);
+  const Result<auction::Rate> rate = read_rate(body);
+  return play(context, call, body, [=](const SealView& head) -> Result<wallet::Request> {
+    PLEDGER_TRY(rate);
+    return named_listing(*call, head).map([&](const Listing& listing) {
+      return auction::bid_request(listing.lot, *rate);
+    });
+  });
+}
+
+Result<> close(Context& context, const Call::Ptr& call) {
+  Input body = body_of(*call);
+  // It cannot be undone, so closing with no winner takes an explicit null.
+  if (!body.has("winner"))
+    return fail("bad_request", "`winner` is a bank's name, or null for none");
+  const std::optional<std::string> name = body.optional_text("winner");
+  return play(context, call, body, [=](const SealView& head) -> Result<wallet::Request> {
+    const Result<Listing> listing = named_listing(*call, head);
+    PLEDGER_TRY(listing);
+    if (!name) return auction::close_request(listing->lot, std::nullopt);
+    return MemberNames(head.registry()).find(*name).map([&](notes::MemberId winner) {
+      return auction::close_request(listing->lot, winner);
+    });
+  });
+}
+
+class AuctionPlugin final : public Plugin {
  public:
-  void add_to(wallet::Ports& ports) override { ports.listeners.push_back(this); }
+  std::unique_ptr<wallet::Contract> make_contract() override {
+    return std::make_unique<auction::Auctioneer>();
+  }
+
   Routes routes() const override {
     return {{"GET", "/v1/auctions", Role::view, show_all},
             {"POST", "/v1/auctions", Role::enter, list},
             {"GET", "/v1/auctions/{id}", Role::view, show_one},
             {"POST", "/v1/auctions/{id}/bids", Role::enter, bid},
             {"POST", "/v1/auctions/{id}/close", Role::enter, close}};
+  }
+
+  Result<> complete(const Context&, Input& details, wallet::Request& request) const override {
+    if (request.operation == auction::kList) request.details = encode(read_max_bids(details));
+    if (request.operation != auction::kBid) return {};
+    return read_rate(details).map([&](auction::Rate rate) { request.details = encode(rate); });
+  }
+
+  Json show_details(wallet::Operation operation, ByteView details) const override {
+    if (operation == auction::kList) return {{"max_bids", decode<uint32_t>(details).value_or(0)}};
+    return {{"rate", to_string(decode<auction::Rate>(details).value_or(auction::Rate{}))}};
   }
 };
 

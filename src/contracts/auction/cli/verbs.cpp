@@ -16,13 +16,22 @@ struct Options {
   std::string amount;
   uint32_t max_bids = 0;
   std::string winner;
+  bool try_again = false;
 
   std::string path(const char* rest = "") const {
     return "/v1/auctions/" + net::percent_encode(id) + rest;
   }
+  Result<json> move(const service::ApiClient& api, const std::string& target, json body) const {
+    if (try_again) body["try_again"] = true;
+    return api.call("POST", target, body);
+  }
 };
 
 void print_auction(const json& auction) {
+  if (auction.contains("status")) {
+    return fmt::print("The move is saved, and is {}.\n",
+                      auction["status"] == "pending" ? "pending" : "awaiting approval");
+  }
   const std::string state = auction["closed"] == true ? "closed"
                                                       : fmt::format("open, with {} of {} bids",
                                                                     text_of(auction, "bid_count"),
@@ -59,7 +68,7 @@ void add_auction_verb(CLI::App& app) {
     const json lot{{"invoice", options->invoice},
                    {"face_value", options->amount},
                    {"max_bids", options->max_bids}};
-    return caller.print(caller.api.call("POST", "/v1/auctions", lot), print_auction);
+    return caller.print(options->move(caller.api, "/v1/auctions", lot), print_auction);
   });
 
   const auto add = [&](const char* name, const char* help, auto call) -> CLI::App& {
@@ -75,20 +84,24 @@ void add_auction_verb(CLI::App& app) {
       [](Api api, const Options& given) { return api.get(given.path()); });
   add("bid", "As a bank, bid a rate that only the seller reads",
       [](Api api, const Options& given) {
-        return api.call("POST", given.path("/bids"), {{"rate", given.amount}});
+        return given.move(api, given.path("/bids"), {{"rate", given.amount}});
       })
       .add_option("rate", options->amount, "In percent, such as 4.25")
       ->required();
   add("award", "As the seller, award the invoice and close the auction",
       [](Api api, const Options& given) {
-        return api.call("POST", given.path("/close"), {{"winner", given.winner}});
+        return given.move(api, given.path("/close"), {{"winner", given.winner}});
       })
       .add_option("bank", options->winner, "The winner")
       ->required();
   add("withdraw", "As the seller, close the auction with no winner",
       [](Api api, const Options& given) {
-        return api.call("POST", given.path("/close"), {{"winner", nullptr}});
+        return given.move(api, given.path("/close"), {{"winner", nullptr}});
       });
+  for (const char* move : {"sell", "bid", "award", "withdraw"}) {
+    auction.get_subcommand(move)->add_flag("--try-again", options->try_again,
+                                           "Ask afresh after a refusal or a rejection");
+  }
 }
 
 }  // namespace

@@ -36,10 +36,7 @@ std::optional<wallet::Outcome> Auctioneer::refusal(const SealView& head, const n
 std::optional<Request> Auctioneer::made_before(const ledger::Fields& fields, const Lot& lot,
                                                MemberId self, wallet::Operation operation) const {
   if (operation == kList) {
-    for (const Listing& other : all_listings(fields)) {
-      if (other.lot.seller == self && other.lot.invoice == lot.invoice)
-        return list_request(other.lot);
-    }
+    if (const auto listed = listed_as(fields, self, lot.invoice)) return list_request(*listed);
   } else if (operation == kBid) {
     if (const auto bid = book_.bid_of(id_of(lot), self))
       return bid_request(lot, bid->event.offer.rate);

@@ -125,7 +125,7 @@ TEST_F(Auctions, AMoveThatAnswersNoRequestIsNotMadeTwice) {
       ledger.apply(ledger::Transaction{witness->statement(ledger.id(), ledger.anchor()).value()}));
   ledger.seal();
   TestParty mill = open(kMill);
-  EXPECT_EQ(error_of(mill, list_request(lot)), "made_before");
+  EXPECT_EQ(error_of(mill, list_request(lot)), "no_change");
   lot.max_bids = 3;
   EXPECT_EQ(error_of(mill, list_request(lot)), "conflict");
 }

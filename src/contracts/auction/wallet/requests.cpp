@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include "notes/ref.h"
+
 namespace pledger::auction {
 namespace {
 
@@ -23,8 +25,10 @@ const wallet::Vocabulary& vocabulary() {
       {{kClosed, "auction_closed", "The seller has closed this auction."},
        {kFull, "auction_full", "This auction has all the bids that it takes."},
        {kSuspended, "not_allowed", "A suspended member takes no part in auctions."},
-       {kMadeBefore, "made_before", "This party has made this move before."},
-       {kOtherMadeBefore, "conflict", "This party has made this move before, on other terms."}}};
+       {kMadeBefore, "no_change", "This party has made this move before."},
+       {kOtherMadeBefore, "conflict",
+        "This party has made this move before, with other terms, another rate or another "
+        "result."}}};
   return words;
 }
 
@@ -52,6 +56,16 @@ Result<Lot> lot_of(const ledger::Fields& fields, notes::MemberId self,
                                                                : close_request(*lot, request.to);
   if (same_content(request, expected)) return lot;
   return fail("bad_request", "the amount, counterparty or details do not fit this auction");
+}
+
+std::optional<Lot> listed_as(const ledger::Fields& fields, notes::MemberId seller,
+                             const std::string& invoice) {
+  const std::string plain = notes::plain_ref(invoice);
+  for (Listing& listing : all_listings(fields)) {
+    Lot& lot = listing.lot;
+    if (lot.seller == seller && notes::plain_ref(lot.invoice) == plain) return std::move(lot);
+  }
+  return std::nullopt;
 }
 
 Rate rate_of(const wallet::Request& bid) { return decode<Rate>(bid.details).value_or(Rate{}); }

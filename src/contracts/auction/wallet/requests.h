@@ -29,6 +29,9 @@ wallet::Request close_request(const Lot& lot, std::optional<notes::MemberId> win
 // if the request is not one that the three functions above give.
 Result<Lot> lot_of(const ledger::Fields& fields, notes::MemberId self,
                    const wallet::Request& request);
+// The lot under which the seller has listed this invoice, on any terms and in any spelling.
+std::optional<Lot> listed_as(const ledger::Fields& fields, notes::MemberId seller,
+                             const std::string& invoice);
 // Of a bid that `lot_of` accepts.
 Rate rate_of(const wallet::Request& bid);
 

@@ -1,0 +1,61 @@
+// Auctions over the API, under the rule on approvals.
+#include "contracts/auction/rules/lot.h"
+#include "service/testing/story.h"
+
+namespace pledger::service {
+namespace {
+
+class AuctionApi : public Story {
+ protected:
+  AuctionApi() {
+    ledger.enact(consortium::Deploy{auction::kRelation});
+    require_approval_above("100");
+  }
+
+  Response sell(const std::string& face_value, bool try_again = false) {
+    return call("enterer", "POST /v1/auctions",
+                {{"invoice", "inv-9"},
+                 {"face_value", face_value},
+                 {"max_bids", 3},
+                 {"try_again", try_again}});
+  }
+  // As the approver's screen restates it.
+  json awaiting() {
+    json request = get("/v1/approvals")["requests"].at(0);
+    return {{"operation", request["operation"]},
+            {"ref", request["ref"]},
+            {"amount", request["amount"]},
+            {"details", request["details"]}};
+  }
+};
+
+TEST_F(AuctionApi, ALargeSaleWaitsForASecondClerkAcrossARestartAndIsThenAnEvent) {
+  EXPECT_EQ(sell("800").json()["status"], "awaiting_approval");
+  loop.run_for(5s);
+  EXPECT_TRUE(auction::all_listings(ledger.fields()).empty());
+  cut_power_and_restart();
+  wait_until_ready();
+
+  json other_cap = awaiting();
+  other_cap["details"]["max_bids"] = 4;
+  EXPECT_EQ(decide("approver", "approve", other_cap).code(), "not_awaiting_approval");
+  EXPECT_EQ(decide("approver", "approve", awaiting()).status, 200);
+  EXPECT_EQ(sell("800").json()["max_bids"], 3);
+  const json entry = get("/v1/history?operation=list")["entries"].at(0);
+  EXPECT_EQ(entry["approved_by"], "approver");
+  const auto later = begin(request_by("viewer", "GET /v1/events"));
+  loop.run_for(1s);
+  EXPECT_THAT(later->text, ::testing::HasSubstr(R"("operation":"list")"));
+}
+
+TEST_F(AuctionApi, ARejectedSaleStaysRejectedUntilItIsTriedAgain) {
+  sell("800");
+  decide("approver", "reject", awaiting());
+  EXPECT_EQ(sell("800").code(), "rejected");
+  EXPECT_EQ(get("/v1/approvals")["count"], 0);
+  EXPECT_EQ(sell("80", true).json()["face_value"], "80.00");
+  EXPECT_EQ(sell("81").code(), "conflict");
+}
+
+}  // namespace
+}  // namespace pledger::service
