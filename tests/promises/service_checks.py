@@ -15,7 +15,7 @@ def approvals_come_first(seen: Evidence) -> Cases:
     thresholds = {party.name: party.approval_above or math.inf for party in PARTIES}
     for key, entries in seen.entries_of.items():
         for entry in entries:
-            if entry.amount > thresholds[key[0]]:
+            if entry.amount > thresholds[key[0]] and entry.status != "rejected":
                 yield any(call.verb == "approve" and call.amount == entry.amount
                           and seen.taken.before(call.sent) <= entry.position
                           for call in seen.requests_of[key]), (key, entry)
@@ -73,6 +73,8 @@ def entries_never_change(seen: Evidence) -> Cases:
     first: dict[tuple[str, int], dict[str, Any]] = {}
     for party, view in views_shown(seen):
         lasting = view | {"entered_by": None, "approved_by": None}
+        if view["status"] == "rejected":  # Its message names whoever rejected it.
+            lasting["reason"] = view["reason"]["code"]
         earlier = first.setdefault((party, view["sequence"]), lasting)
         yield lasting == earlier, (party, view, earlier)
 

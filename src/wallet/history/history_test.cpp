@@ -22,8 +22,7 @@ TEST(History, SequencesFromBeforeTheSwitchStayAndLaterOnesAreAllHigher) {
 }
 
 TEST(History, ASearchForOneOperationFindsNoOther) {
-  constexpr uint32_t kOthers =
-      kCommittedLabel | kRefusedLabel | kReceivedLabel | kRejectedLabel;
+  constexpr uint32_t kOthers = kCommittedLabel | kRefusedLabel | kReceivedLabel | kRejectedLabel;
   for (int wanted = 0; wanted < 256; ++wanted) {
     const HistoryQuery query{.with_labels = label_of(static_cast<Operation>(wanted))};
     for (int stored = 0; stored < 256; ++stored) {
