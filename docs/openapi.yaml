@@ -1211,7 +1211,7 @@ components:
       properties:
         sequence: {type: integer, description: "Rises, with gaps."}
         time: *time
-        operation: {enum: [draw, repay, grant, release, pay, opening]}
+        operation: {enum: [draw, repay, grant, release, pay, opening, list, bid, close]}
         received: {type: boolean, description: The counterparty sent it.}
         ref: *text-or-null
         amount: {$ref: "#/components/schemas/Amount"}

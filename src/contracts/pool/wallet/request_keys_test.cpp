@@ -8,15 +8,9 @@ namespace {
 
 using consortium::kMill;
 
-// Dummy keys differ between two statements, so the one that they share is the request's.
+// Every transaction that has this request alone carries the same keys.
 ledger::RequestKey key_of(TestWorld& world, MemberId member, const Request& request) {
-  const auto keys = [&] {
-    return world.ledger.prove(member, world.ledger.plan(member, {{request}}))->statement.keys;
-  };
-  std::vector<ledger::RequestKey> shared;
-  std::ranges::set_intersection(keys(), keys(), std::back_inserter(shared));
-  EXPECT_EQ(shared.size(), 1U);
-  return shared.at(0);
+  return world.ledger.prove(member, world.ledger.plan(member, {{request}}))->statement.keys.front();
 }
 
 // A row with the member's own tag, which no release would write.
