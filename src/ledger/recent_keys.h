@@ -38,20 +38,23 @@ class RecentKeys {
     RequestKey key;
     Stamp stamp = 0;
   };
-  // An open-addressing table. Nothing is erased from it: an expired key is passed over, and left
-  // out when the table is next rebuilt.
-  struct Shard {
-    std::vector<Slot> slots;
-    size_t used = 0;
+  // One cache line. A key goes to the first bucket, from its own on, that has an empty or expired
+  // slot. So nothing is ever erased, and a steady load needs no rebuilding.
+  struct alignas(64) Bucket {
+    std::array<Slot, 5> slots;
+    Stamp overflow = 0;  // Of the youngest key that found no room here.
   };
+  using Shard = std::vector<Bucket>;
   // At full load there are twenty million keys, and rebuilding them at once would stall replay.
   static constexpr size_t kShards = 1024;
   using Shards = std::array<Shard, kShards>;
 
   // Seals since the stamped one. It is 0 for the open seal.
   size_t age_of(Stamp stamp) const;
-  bool is_live(const Slot& slot) const;
-  static size_t place_of(const Shard& shard, const RequestKey& key, uint64_t hash);
+  bool is_live(Stamp stamp) const;
+  bool contains(const Shard& shard, const RequestKey& key, uint64_t hash) const;
+  // Fails if it finds no room in so many buckets.
+  bool insert(Shard& shard, const Slot& slot, uint64_t hash, size_t most_buckets) const;
   // Keeps the live keys that are at least `least_age` old.
   void rebuild(Shards& shards, size_t index, size_t least_age = 0) const;
 
