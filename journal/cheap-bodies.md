@@ -120,3 +120,14 @@ We had hoped that cheaper bodies would allow smaller batches there. In single ru
 voting thread rested, a gap of 234 ms gave 1,953 tx/s, 117 ms gave 954 to 1,367 and 58 ms gave 536.
 The host held back the CPUs in all but the first, and also in a second run at 234 ms, with jemalloc,
 which gave 1,568. So that is thin evidence, but the voting threads' CPU rose as the gap fell, and we kept 234.
+
+## The hints were removed
+
+They were a second decoder of consensus data, and wrote libdecaf's private limbs: a release with
+another layout would have stopped every validator. They saved about 10 µs a transaction, which is 0.02
+core at peak and 0.2 at 20,000 a second. Unpacking a body of 30 records in format 2, which are also
+twice as large, now takes 431 µs. Tags stay.
+
+Of what else a library decides for consensus, only the edge cases of Ed25519 were not pinned by a test,
+and now are. An origin still encodes its body once for each peer, because the tags differ. Sending
+all tags to everyone would add 960 bytes to each copy to save copying it, so that was left.

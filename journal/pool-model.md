@@ -83,3 +83,7 @@ square of x·y is the same for the four curve points behind a group element, and
 share its one division. That brought one thread to 15.6 s (one run, at a load average near 100). The
 price is reading libdecaf's limbs, which it calls internal: each batch checks X·Y = Z·T, and every
 candidate is confirmed by libdecaf itself, so a change of layout cannot give a wrong total.
+
+The fingerprints were later removed with our own field arithmetic, since that check would have stopped
+a bank's wallet under a libdecaf with another layout. The search uses encodings again, and is about
+four times slower. It runs once a period, on all of a bank's cores.

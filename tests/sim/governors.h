@@ -33,17 +33,20 @@ class Governors {
       if (reply.receipt.verdict == ledger::Verdict::stale_root) {
         return process_.after(100ms, [this] { submit(); });
       }
-      client_.confirm([this](const protocol::Reply& fresh) { await_seal(fresh.seal + 1); });
+      // The act is in the seal after the validator's newest, which its reply may not yet name.
+      await_seal(reply.seal + 2, reply.seal);
     });
   }
 
   // Banks sign an act only once the one before it is in a seal, and wallets rely on that.
-  void await_seal(ledger::SealNumber number) {
+  void await_seal(ledger::SealNumber number, ledger::SealNumber newest) {
     const auto on_reply = [this, number](const protocol::Reply& reply) {
-      if (reply.seal < number) return process_.after(100ms, [=, this] { await_seal(number); });
+      if (reply.seal < number) {
+        return process_.after(100ms, [=, this] { await_seal(number, reply.seal); });
+      }
       if (++enacted_ < wanted_) submit();
     };
-    client_.confirm(on_reply, {number});
+    client_.confirm(on_reply, {.wanted_seal = newest + 1});
   }
 
   World& world_;

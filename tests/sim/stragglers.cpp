@@ -1,9 +1,20 @@
 #include "sim/stragglers.h"
 
 #include "crypto/random.h"
+#include "ledger/sample.h"
 #include "sim/old_format.h"
 
 namespace pledger::sim {
+namespace {
+
+// A transaction of format 2 under the same root, from before the switch. It is nobody's.
+ledger::Statement in_new_format(const ledger::Statement& old) {
+  ledger::Statement statement = ledger::sample::transaction(0, old.anchor).statement;
+  statement.contract = old.contract;
+  return statement;
+}
+
+}  // namespace
 
 Stragglers::Stragglers(World& world, Relays& relays, CallCheck& calls, Duration span)
     : world_(world),
@@ -18,6 +29,10 @@ Stragglers::Stragglers(World& world, Relays& relays, CallCheck& calls, Duration 
   for (const OldRequest& old : world.founding.old_requests) {
     send_after(world.dice.up_to(world.dice.any_of<Duration>({100ms, 600ms})), old.transaction);
     send_after(world.dice.up_to(span), old.transaction);
+  }
+  if (!world.founding.old_requests.empty()) {
+    const ledger::Statement& old = world.founding.old_requests.front().transaction.statement;
+    send_after(world.dice.up_to(span), with_proof(world.founding.id, in_new_format(old)));
   }
 }
 
