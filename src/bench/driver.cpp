@@ -22,10 +22,23 @@ using namespace std::chrono_literals;
 constexpr unsigned kDiskThreads = 64;
 constexpr auto kPatienceForReady = 15min;
 
-std::vector<MemberId> share_of(const std::vector<size_t>& traffic, const PlayOptions& options) {
-  std::vector<MemberId> everyone(traffic.size());
-  std::iota(everyone.begin(), everyone.end(), 0);
-  return split(everyone, traffic, options.drivers).at(options.driver);
+bool is_served(const cluster::Layout& layout, const std::string& party) {
+  return std::ranges::count(layout.addresses().wallet_names, party) > 0;
+}
+
+// Wallets that are processes of their own listen on one machine, so the last driver plays those.
+// If there are other drivers, it plays nobody else, and leaves that machine's cores to them.
+std::vector<MemberId> share_of(const cluster::Layout& layout, const Workload& workload,
+                               const PlayOptions& options) {
+  std::vector<MemberId> served;
+  std::vector<MemberId> others;
+  for (MemberId party = 0; party < workload.opening.members.size(); ++party) {
+    const bool is_apart = options.drivers > 1 && is_served(layout, workload.name_of(party));
+    (is_apart ? served : others).push_back(party);
+  }
+  auto shares = split(others, traffic_of(workload), options.drivers - (served.empty() ? 0 : 1));
+  shares.push_back(served);
+  return shares.at(options.driver);
 }
 
 class Driver {
@@ -61,8 +74,9 @@ class Driver {
     const std::chrono::duration<double> span(span_s());
     std::this_thread::sleep_for(start + span - feed_loop_.now());
     if (!finish_steps(patience)) return;
-    // Other drivers' last grants may still be on their way.
-    if (options_.drivers > 1) std::this_thread::sleep_for(5s);
+    // Other drivers' last grants may still be on their way, and a served wallet may lag a seal.
+    if (options_.drivers > 1 || !layout_.addresses().wallets.empty())
+      std::this_thread::sleep_for(5s);
     stage_->steps_left = parties_.size();
     for (auto& lane : lanes_) lane->loop().post([&lane] { lane->read_closings(); });
     finish_steps(patience);
@@ -115,7 +129,10 @@ class Driver {
       for (const MemberId party : group) {
         Result<> opened;
         const bool cpu_prover = !options_.delay_prover || on_cpu.contains(party);
-        lane.loop().call([&] { opened = lane.open(party, cpu_prover); });
+        lane.loop().call([&] {
+          opened = is_served(layout_, workload_.name_of(party)) ? lane.open_served(party)
+                                                                : lane.open(party, cpu_prover);
+        });
         PLEDGER_TRY(opened);
       }
       return {};
@@ -158,7 +175,7 @@ class Driver {
   const Workload& workload_;
   const PlayOptions& options_;
   const std::vector<size_t> traffic_ = traffic_of(workload_);
-  const std::vector<MemberId> parties_ = share_of(traffic_, options_);
+  const std::vector<MemberId> parties_ = share_of(layout_, workload_, options_);
   const unsigned prover_cores_ =
       options_.prover_cores == 0 ? usable_cores() : options_.prover_cores;
   const std::shared_ptr<const wallet::Client::Validators> validators_ =

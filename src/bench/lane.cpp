@@ -5,6 +5,7 @@
 #include "contracts/pool/wallet/engine.h"
 #include "crypto/hash.h"
 #include "proof/mock.h"
+#include "service/folder/folder.h"
 #include "wallet/link/https_transport.h"
 #include "wallet/store/database.h"
 
@@ -82,12 +83,26 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
   return {};
 }
 
+Result<> Lane::open_served(MemberId party) {
+  const auto folder = stage_.layout.wallet_folder(stage_.workload.name_of(party));
+  auto wallet = ServedWallet::open(loop_, folder / service::kAdminLoginFile);
+  PLEDGER_TRY(wallet);
+  (*wallet)->read_closing([this](const Result<Closing>& closing) {
+    if (!closing) return spdlog::error("a wallet did not open: {}", closing.error().message);
+    --stage_.steps_left;
+  });
+  served_[party] = std::move(*wallet);
+  ++measures_.cpu_prover_wallets;
+  return {};
+}
+
 void Lane::play(Instant start) {
   start_ = start;
   measures_.commits.clear();
   for (auto& [id, party] : parties_) party.calls_before_start = party.wallet->client().counts();
   for (size_t index = 0; index < stage_.workload.requests.size(); ++index) {
-    if (parties_.contains(stage_.workload.requests[index].party)) requests_.push_back(index);
+    const MemberId party = stage_.workload.requests[index].party;
+    if (parties_.contains(party) || served_.contains(party)) requests_.push_back(index);
   }
   enter_due();
 }
@@ -110,23 +125,39 @@ void Lane::enter_due() {
 
 void Lane::enter(size_t index) {
   const Request& request = stage_.workload.requests[index];
-  const auto on_answer = [this, index, entered_s = elapsed_s()](const wallet::Answer& answer) {
-    stage_.results.answers[index] = Answered{outcome_of(answer), entered_s, elapsed_s()};
-    --stage_.steps_left;
-  };
+  const auto done = std::bind_front(&Lane::on_answer, this, index, elapsed_s());
+  if (const auto served = served_.find(request.party); served != served_.end()) {
+    const std::string counterparty = request.to ? stage_.workload.name_of(*request.to) : "";
+    return served->second->enter(request, counterparty, done);
+  }
+  const auto final = [done](const wallet::Answer& answer) { done(outcome_of(answer)); };
   const auto entered = parties_.at(request.party)
                            .wallet->enter({to_wallet(request.operation), request.ref,
                                            request.amount, request.to, request.clerk},
-                                          {.final = on_answer});
+                                          {.final = final});
   if (entered) return;
   if (entered.error().code == "too_many_pending") {  // As a clerk would, it asks again.
     return loop_.after(std::chrono::seconds(1), [this, index] { enter(index); });
   }
-  spdlog::error("request {} was not entered: {}", index + 1, entered.error().code);
+  done(fail(entered.error()));
+}
+
+void Lane::on_answer(size_t index, double entered_s, const Result<Outcome>& outcome) {
+  if (outcome) {
+    stage_.results.answers[index] = Answered{*outcome, entered_s, elapsed_s()};
+  } else {
+    spdlog::error("request {} was not entered: {}", index + 1, outcome.error().code);
+  }
   --stage_.steps_left;
 }
 
 void Lane::read_closings() {
+  for (const auto& [id, wallet] : served_) {
+    wallet->read_closing([this, id](const Result<Closing>& closing) {
+      if (closing && !stage_.workload.is_bank(id)) stage_.results.closings[id] = *closing;
+      --stage_.steps_left;
+    });
+  }
   for (const auto& [id, party] : parties_) {
     party.wallet->catch_up([this, id, &wallet = *party.wallet] {
       const auto standing = pool::standing_of(wallet);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "bench/driver.h"
+#include "bench/served_wallet.h"
 #include "bench/shared_feed.h"
 #include "net/event_loop.h"
 #include "wallet/wallet.h"
@@ -35,6 +36,7 @@ class Lane {
 
   // Each of these takes one step for each wallet or request.
   Result<> open(MemberId party, bool cpu_prover);
+  Result<> open_served(MemberId party);
   void play(Instant start);
   void read_closings();
 
@@ -52,10 +54,12 @@ class Lane {
   double elapsed_s() const;
   void enter_due();
   void enter(size_t index);
+  void on_answer(size_t index, double entered_s, const Result<Outcome>& outcome);
 
   Stage& stage_;
   net::EventLoop loop_{"lane"};
   std::map<MemberId, Party> parties_;
+  std::map<MemberId, std::unique_ptr<ServedWallet>> served_;
   Instant start_;
   std::vector<size_t> requests_;
   size_t entered_ = 0;

@@ -2,6 +2,7 @@
 
 #include "bench/local_run.h"
 #include "bench/report.h"
+#include "bench/shares.h"
 #include "bench/subscribers.h"
 #include "cli/bench_generate.h"
 #include "cli/options.h"
@@ -20,6 +21,7 @@ struct Options {
   std::string prover = "cpu";
   bench::PlayOptions play;
   bench::LocalOptions local;
+  bool serves_busiest = false;
   double step_s = 0;
   uint32_t subscribers = 1;
   uint32_t seconds = 60;
@@ -29,7 +31,12 @@ path measures_beside(const path& results) { return results.string() + ".measures
 
 Result<bench::Workload> prepare(Options& options) {
   auto workload = bench::read_workload(options.workload);
-  if (workload) options.plan.consortium = workload->opening;
+  PLEDGER_TRY(workload);
+  options.plan.consortium = workload->opening;
+  if (const auto traffic = bench::traffic_of(*workload);
+      options.serves_busiest && !traffic.empty()) {
+    options.plan.wallets = {workload->name_of(std::ranges::max_element(traffic) - traffic.begin())};
+  }
   options.plan.history = options.play.history;
   // A relay's default limit on calls suits wallets of up to about this many cores.
   constexpr uint32_t kMostUsualCores = 150;
@@ -120,6 +127,8 @@ void add_plan_options(CLI::App& verb, Options& options) {
   verb.add_option("--validators", options.plan.validators, "How many; default 5")
       ->check(CLI::Range(1, 200));
   verb.add_option("--relays", options.plan.relays, "How many; default 2");
+  verb.add_flag("--real-wallet", options.serves_busiest,
+                "The busiest party is a pledger wallet process, called over HTTPS");
   verb.add_flag("--fast-senders", options.plan.has_fast_senders,
                 "Raise the relays' limit on calls");
   verb.add_option("--verifiers", options.plan.verifiers, "Of each proof; 0 means every validator");

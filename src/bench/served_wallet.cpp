@@ -1,0 +1,79 @@
+#include "bench/served_wallet.h"
+
+#include "base/files.h"
+#include "service/client/api_client.h"
+
+namespace pledger::bench {
+namespace {
+
+using nlohmann::json;
+using namespace std::chrono_literals;
+
+constexpr Duration kTimeout = 40s;  // Longer than the wait that a call asks for.
+constexpr Duration kPause = 100ms;
+constexpr int kStillPending = 202;
+
+Result<Outcome> outcome_of(const Result<json>& answer) {
+  if (answer) return answer->at("status") == "committed" ? Outcome::committed : Outcome::refused;
+  if (answer.error().code == "conflict") return Outcome::conflict;
+  return fail(answer.error());
+}
+
+Result<Closing> closing_of(const json& balances) {
+  const auto limit = notes::parse_amount(balances.at("limit").get<std::string>());
+  PLEDGER_TRY(limit);
+  const auto drawn = notes::parse_amount(balances.at("drawn").get<std::string>());
+  PLEDGER_TRY(drawn);
+  return Closing{*limit, *drawn};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ServedWallet>> ServedWallet::open(net::EventLoop& loop,
+                                                         const std::filesystem::path& login_file) {
+  const auto login = config::load<service::Login>(login_file);
+  PLEDGER_TRY(login);
+  const auto authority = read_text_file(login->authority);
+  PLEDGER_TRY(authority);
+  const auto tls = net::Tls::make({.roots_pem = {*authority}});
+  PLEDGER_TRY(tls);
+  auto client = net::HttpClient::open(loop, {.server = login->wallet, .tls = *tls, .http2 = true});
+  return std::make_unique<ServedWallet>(loop, std::move(client), login->token);
+}
+
+void ServedWallet::enter(const Request& request, const std::string& counterparty,
+                         Callback<Result<Outcome>> done) {
+  json order{{"operation", pool::to_string(request.operation)},
+             {"ref", request.ref},
+             {"amount", to_string(request.amount)}};
+  if (!counterparty.empty()) order["counterparty"] = counterparty;
+  call({.method = "POST",
+        .target = "/v1/requests?wait=30",
+        .headers = {{"Content-Type", "application/json"}},
+        .body = to_bytes(as_bytes(order.dump()))},
+       [done = std::move(done)](const Result<json>& answer) mutable { done(outcome_of(answer)); });
+}
+
+void ServedWallet::read_closing(Callback<Result<Closing>> done) {
+  call({.target = "/v1/balances"}, [done = std::move(done)](const Result<json>& answer) mutable {
+    done(answer.and_then(closing_of));
+  });
+}
+
+void ServedWallet::call(net::HttpRequest request, Callback<Result<json>> done) {
+  net::HttpRequest signed_in = request;
+  signed_in.headers.emplace_back("Authorization", "Bearer " + token_);
+  auto on_response = [this, request = std::move(request),
+                      done = std::move(done)](const Result<net::HttpResponse>& response) mutable {
+    Result<json> answer = response.and_then(service::read_response);
+    if (answer ? response->status != kStillPending : !service::is_passing(answer.error())) {
+      return done(std::move(answer));
+    }
+    loop_.after(kPause, [this, request = std::move(request), done = std::move(done)]() mutable {
+      call(std::move(request), std::move(done));
+    });
+  };
+  client_->request(signed_in, kTimeout, std::move(on_response));
+}
+
+}  // namespace pledger::bench

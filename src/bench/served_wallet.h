@@ -1,0 +1,33 @@
+// A party whose wallet is a process of its own, called over HTTPS as its clerks' programs would.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "bench/results.h"
+#include "net/http_client.h"
+
+namespace pledger::bench {
+
+// Used from one loop. Each call is made again until the wallet answers it.
+class ServedWallet {
+ public:
+  static Result<std::unique_ptr<ServedWallet>> open(net::EventLoop& loop,
+                                                    const std::filesystem::path& login_file);
+  ServedWallet(net::EventLoop& loop, std::unique_ptr<net::HttpClient> client, std::string token)
+      : loop_(loop), client_(std::move(client)), token_(std::move(token)) {}
+
+  // `counterparty` is empty for a draw or a repayment.
+  void enter(const Request& request, const std::string& counterparty,
+             Callback<Result<Outcome>> done);
+  // It is answered only once the wallet is ready.
+  void read_closing(Callback<Result<Closing>> done);
+
+ private:
+  void call(net::HttpRequest request, Callback<Result<nlohmann::json>> done);
+
+  net::EventLoop& loop_;
+  std::unique_ptr<net::HttpClient> client_;
+  std::string token_;
+};
+
+}  // namespace pledger::bench
