@@ -23,6 +23,8 @@ struct Draft {
   std::vector<Item> items;  // The requests that it answers. There may be none.
   // Runs once, on another thread. The statement names the root of the seal that `next` was given.
   absl::AnyInvocable<Result<Built>()> build;
+  // Whether letting more requests gather for it would have gained nothing.
+  bool is_full = true;
 };
 
 // What the wallet lends to its contracts. It outlives them.

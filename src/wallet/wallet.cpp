@@ -145,7 +145,7 @@ class RunningWallet final : public Wallet, Host {
  private:
   const notes::SpendingKey& key() const override { return key_; }
   Loop& loop() override { return ports_.loop; }
-  bool is_ledger_busy() const override { return client_.limit() < ports_.proving.slots(); }
+  bool is_ledger_busy() const override { return outbox_->is_ledger_busy(); }
   void wake() override { outbox_->wake(); }
   void confirm(Task task) override { outbox_->confirm(std::move(task)); }
   void rule(const Record& record, Outcome outcome) override {

@@ -89,8 +89,8 @@ void Outbox::begin(Contract& contract, Draft draft, const SealView& head) {
   Counters& counters = parts_.counters;
   ++counters.proofs;
   counters.housekeeping_proofs += draft.items.empty() ? 1 : 0;
-  counters.most_proofs_at_once =
-      std::max<uint64_t>(counters.most_proofs_at_once, pacer_.on_start(parts_.ports.loop.now()));
+  counters.most_proofs_at_once = std::max<uint64_t>(
+      counters.most_proofs_at_once, pacer_.on_start(parts_.ports.loop.now(), draft.is_full));
   confirmer_.ask({});
 
   auto on_built = [this, id, anchor = head.anchor()](Result<Built> built) {
@@ -187,8 +187,10 @@ void Outbox::on_commit(Attempt& attempt, ledger::Position position) {
   for (const auto& [record, outcome] : attempt.items) {
     parts_.book.decide({record->request(), outcome}, position);
   }
-  if (attempt.stage == Stage::sent && parts_.observers.on_commit) {
-    parts_.observers.on_commit(parts_.ports.loop.now() - attempt.sent_at);
+  if (attempt.stage == Stage::sent) {
+    const Instant now = parts_.ports.loop.now();
+    pacer_.on_commit(now, now - attempt.sent_at);
+    if (parts_.observers.on_commit) parts_.observers.on_commit(now - attempt.sent_at);
   }
   attempt.stage = Stage::committed;
 }

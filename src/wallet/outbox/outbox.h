@@ -40,6 +40,7 @@ class Outbox {
   void stop() { is_stopped_ = true; }
   // Asks the contracts for drafts and reviews, in a later task.
   void wake();
+  bool is_ledger_busy() const { return pacer_.is_ledger_busy(parts_.ports.loop.now()); }
   void confirm(Task task) { confirmer_.ask(std::move(task)); }
 
   bool has_made(const ledger::TreeHash& leaf) const { return by_leaf_.contains(leaf); }

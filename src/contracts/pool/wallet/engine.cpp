@@ -96,7 +96,7 @@ void Engine::save_rulings() {
 }
 
 wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) const {
-  wallet::Draft draft{job.id};
+  wallet::Draft draft{.id = job.id, .is_full = job.is_full};
   Plan plan{.anchor = head.anchor(), .outputs = job.outputs};
   for (const auto& [ticket, outcome] : job.items) {
     const wallet::RecordView& record = records_.at(ticket);

@@ -53,7 +53,7 @@ void Basket::add(const Entry& entry) {
   least_ -= entry.change.losses();
 }
 
-Entries fill(const Backlog& backlog, Basket basket, const Capacity& capacity) {
+Filled fill(const Backlog& backlog, Basket basket, const Capacity& capacity) {
   Entries in_order;
   absl::flat_hash_map<uint64_t, size_t> waiting;  // By lane.
   for (const auto& [ticket, entry] : backlog.entries()) {
@@ -67,16 +67,19 @@ Entries fill(const Backlog& backlog, Basket basket, const Capacity& capacity) {
   std::ranges::stable_sort(by_turn, {}, [](const auto& turn) { return turn.first; });
 
   Space space(capacity);
+  bool is_full = false;
   const auto offer = [&](const Entry& entry) {
     if (space.is_full() || basket.has(entry) || !basket.allows(entry)) return;
-    if (space.add(entry)) basket.add(entry);
+    const bool fits = space.add(entry);
+    if (fits) basket.add(entry);
+    is_full |= !fits;
   };
   for (const auto& [count, entry] : by_turn) offer(*entry);
   // Those that could not overtake may now follow the ones that they waited for.
   for (const Entry* entry : in_order) offer(*entry);
   Entries entries = basket.entries();
   std::ranges::sort(entries, {}, ticket_of);
-  return entries;
+  return {std::move(entries), is_full || space.is_full()};
 }
 
 Entries fill_with_doubtful_refusals(const Backlog& backlog, const Capacity& capacity) {

@@ -39,9 +39,14 @@ struct Capacity {
   size_t most_requests = kMaxRequestsPerTx;
 };
 
+struct Filled {
+  Entries entries;
+  bool is_full = false;
+};
+
 // As many ready requests as fit, in order of entry. Clerks with the fewest waiting go first, and a
 // file counts as a clerk of its own.
-Entries fill(const Backlog& backlog, Basket basket, const Capacity& capacity);
+Filled fill(const Backlog& backlog, Basket basket, const Capacity& capacity);
 // As many refusals as fit, of those that are not ready.
 Entries fill_with_doubtful_refusals(const Backlog& backlog, const Capacity& capacity);
 

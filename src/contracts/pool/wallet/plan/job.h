@@ -38,6 +38,7 @@ struct Job {
   std::vector<Item> items;    // The inputs cover each committed one in its turn.
   std::vector<Piece> inputs;  // All sealed.
   std::vector<Output> outputs;
+  bool is_full = false;  // It had no space for another request, or a note that one needs.
 };
 
 }  // namespace pledger::pool::plan

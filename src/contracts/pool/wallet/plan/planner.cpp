@@ -95,8 +95,11 @@ std::optional<Job> Planner::compose(const notes::Registry& registry) const {
     for (const Output& output : job.outputs) supply.coming.push_back(output.balances);
   }
   const Capacity capacity{registry, most_requests_};
-  if (const Entries batch = fill(backlog_, basket, capacity); !batch.empty()) {
-    if (auto job = choose_notes(batch, basket, supply)) return job;
+  if (const auto [batch, is_full] = fill(backlog_, basket, capacity); !batch.empty()) {
+    if (auto job = choose_notes(batch, basket, supply)) {
+      job->is_full = is_full || (job->items.size() < batch.size() && job->inputs.size() == kInputs);
+      return job;
+    }
   }
   // With a start to spare, refusals are proved early, to be sent as soon as they are certain.
   Job job;

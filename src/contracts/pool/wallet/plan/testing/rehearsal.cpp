@@ -1,6 +1,7 @@
 #include "contracts/pool/wallet/plan/testing/rehearsal.h"
 
 #include "base/check.h"
+#include "wallet/outbox/gathering.h"
 
 namespace pledger::pool::plan {
 
@@ -112,7 +113,9 @@ void Rehearsal::start(Job job) {
   ++counts_.proofs;
   counts_.housekeeping_proofs += job.items.empty() ? 1 : 0;
   ++proving_;
-  next_start_ = loop_.now() + settings_.proof / int64_t(settings_.cores);
+  const Duration for_cores = settings_.proof / int64_t(settings_.cores);
+  const Duration gathering = wallet::Gathering().time(loop_.now(), settings_.proof);
+  next_start_ = loop_.now() + (job.is_full ? for_cores : std::max(for_cores, gathering));
   Task confirm = in_this_life([this, mark = planner_.mark()] {
     planner_.on_confirmed(mark);
     wake();

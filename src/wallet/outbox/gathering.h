@@ -1,0 +1,48 @@
+// How long requests gather for a transaction, however many cores there are.
+#pragma once
+
+#include <algorithm>
+
+#include "base/fading.h"
+
+namespace pledger::wallet {
+
+// A ledger with a queue does best with fewer, fuller transactions. So the time follows how much
+// longer commits have lately taken than the quickest did. It follows slowly, since a change shows
+// only a proof later, and since one stall is no queue.
+class Gathering {
+ public:
+  Duration time(Instant now, Duration proof_time) const {
+    return std::max(proof_time / kMostStartsInProof, for_queue(now));
+  }
+  bool is_ledger_busy(Instant now) const { return for_queue(now) > kUsualDelay; }
+
+  void on_commit(Instant now, Duration wait) {
+    quickest_ = std::min(quickest_, wait);
+    const Duration queue = std::max(wait - quickest_ - kUsualDelay, Duration{});
+    const double weight = 1 - fading(std::min(now - as_of_, kMostWeight), kMemory);
+    const auto rise = std::chrono::duration_cast<Duration>(kGain * weight * queue);
+    for_queue_ = std::min(for_queue(now) + rise, kLongest);
+    as_of_ = now;
+  }
+
+  // More would shorten no wait by much, and would use up notes and the ledger's capacity.
+  static constexpr int64_t kMostStartsInProof = 32;
+
+ private:
+  static constexpr Duration kUsualDelay = std::chrono::milliseconds(50);
+  static constexpr Duration kLongest = std::chrono::milliseconds(350);
+  static constexpr Duration kMemory = std::chrono::seconds(4);
+  static constexpr Duration kMostWeight = kLongest;  // The span that one commit can speak for.
+  static constexpr double kGain = 2;
+
+  Duration for_queue(Instant now) const {
+    return std::chrono::duration_cast<Duration>(for_queue_ * fading(now - as_of_, kMemory));
+  }
+
+  Duration quickest_ = Duration::max();
+  Duration for_queue_{};
+  Instant as_of_;
+};
+
+}  // namespace pledger::wallet
