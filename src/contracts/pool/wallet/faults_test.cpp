@@ -95,7 +95,7 @@ TEST(WalletFaults, AProverThatTakesTenSecondsSucceedsWhileEverySealIsUsed) {
 }
 
 TEST(WalletFaults, AFreezeRefusesDrawsInFlightAndLetsRepaymentsThrough) {
-  TestWorld world(consortium::sample_consortium(64));
+  TestWorld world(consortium::sample_consortium(8));
   TestParty mill(world, kMill);
   const SharedTold drawing = mill.enter(draw("A", 400));
   const SharedTold repaying = mill.enter(repay("B", 100));

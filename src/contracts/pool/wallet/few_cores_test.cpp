@@ -34,7 +34,7 @@ class SharedCores final : public Workers {
 TEST(FewCores, AWalletWhoseProofsRunLongMakesFewerAtOnceAndRecovers) {
   constexpr size_t kClaimed = 40;
   constexpr int kRequests = 200;
-  TestWorld world(consortium::sample_consortium(64));
+  TestWorld world(consortium::sample_consortium(8));
   SharedCores machine(world.loop, 1);
   world.proving.emplace(world.loop, machine, world.ledger.prover(), kClaimed, 1s);
   // Refusals need no notes, so that nothing but the provers limits how many are proved at once.

@@ -129,7 +129,7 @@ TEST(Wallet, AGrantThatTheFeedHasNotShownYetCoversADraw) {
 }
 
 TEST(Wallet, OfClerksRacingForTheLimitExactlyWhatFitsCommits) {
-  TestWorld world(consortium::sample_consortium(64));
+  TestWorld world(consortium::sample_consortium(8));
   TestParty press(world, kPress);
   std::vector<SharedTold> all;
   for (int clerk = 0; clerk < 40; ++clerk) {
@@ -160,7 +160,7 @@ TEST(Wallet, AHundredClerksOnOneNoteAllCommitInTwoRounds) {
 }
 
 TEST(Wallet, AFileIsCoveredInOrderAndGivesWayToAColleague) {
-  TestWorld world(consortium::sample_consortium(64), 2);
+  TestWorld world(consortium::sample_consortium(8), 2);
   TestParty mill(world, kMill);
   std::vector<Order> rows;
   while (rows.size() < 1000) rows.push_back(draw(std::to_string(rows.size()), 50));
@@ -203,7 +203,7 @@ TEST(Wallet, BadOrdersEnterNothing) {
 }
 
 TEST(Wallet, WithSharingOffEachRequestIsATransaction) {
-  TestWorld world(consortium::sample_consortium(64));
+  TestWorld world(consortium::sample_consortium(8));
   TestParty mill(world, kMill, {.share_transactions = false});
   for (int row = 0; row < 10; ++row) mill.enter(draw(std::to_string(row), 10));
   mill.settle();
