@@ -56,6 +56,24 @@ TEST_F(Ceremony, SharesMustAddUpToTheCapacity) {
   EXPECT_FALSE(assemble(founding, files, verifier));
 }
 
+TEST_F(Ceremony, TheBankThatGathersTheOpeningsCannotSwapInItsOwn) {
+  std::vector<ledger::Transaction> files;
+  for (const int64_t cents : {500, 300, 200}) {
+    const pool::Opening opening{founding_intake(founding), {{{.room = {cents}}}}};
+    files.push_back(build_and_prove(prover, founding_state(founding).value(),
+                                    notes::spending_key(seeds[kAlder]), opening)
+                        .value());
+  }
+  EXPECT_THAT(assemble(founding, files, verifier).error().message,
+              testing::HasSubstr("3 of those given are by alder"));
+}
+
+TEST_F(Ceremony, FoundersNamesMustNotLookAlike) {
+  founding.members.push_back(
+      enrolment_of("Mill", notes::Role::exporter, notes::spending_key(notes::random_seed())));
+  EXPECT_EQ(check(founding).error().code, "bad_name");
+}
+
 TEST_F(Ceremony, OpeningsHoldOnlyForTheDraftThatTheBanksRead) {
   std::vector<ledger::Transaction> files = openings(500, 300, 200);
   founding.opening_interval_ms = 1;

@@ -113,7 +113,7 @@ using Notes = std::array<Note, ledger::kNotesPerTx>;
 Notes notes_of(const Secrets& secrets, Owner sender, const OwnRecord& record,
                const ledger::Nullifier* first_nullifier) {
   Notes notes;
-  for (uint8_t slot = 0; slot < notes.size(); ++slot) {
+  for (uint8_t slot = 0; slot < ledger::kNotesPerTx; ++slot) {
     notes[slot] =
         record.sent && slot == kReceiverSlot
             ? make_note(record.sent->receiver, record.sent->content, secrets.peer, secrets.salt,
@@ -128,9 +128,10 @@ MadeNotes commit_to(const Notes& notes, const Scope& scope, const OwnRecord& rec
   MadeNotes made;
   std::ranges::transform(notes, made.commitments.begin(),
                          [&](const Note& note) { return commitment_of(scope, note); });
-  const size_t kept = std::min(record.kept.size(), notes.size() - (record.sent ? 1 : 0));
-  for (uint8_t slot = 0; slot < kept; ++slot)
-    made.kept.push_back({notes[slot], slot, made.commitments});
+  for (uint8_t slot = 0; slot < ledger::kNotesPerTx; ++slot) {
+    const bool is_kept = slot < record.kept.size() && !(record.sent && slot == kReceiverSlot);
+    if (is_kept) made.kept.push_back({notes[slot], slot, made.commitments});
+  }
   return made;
 }
 

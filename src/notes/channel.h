@@ -1,4 +1,5 @@
-// A channel is the secret under which one member tags and encrypts things for another, or for itself.
+// A channel is the secret under which one member tags and encrypts things for another, or for
+// itself.
 #pragma once
 
 #include "notes/note.h"

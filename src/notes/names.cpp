@@ -42,7 +42,9 @@ std::array<std::string, 2> appearances_of(const std::string& name) {
   static const icu::LocalUSpoofCheckerPointer checker(uspoof_open(&status));
   const icu::Normalizer2* folding = icu::Normalizer2::getNFKCCasefoldInstance(status);
   PLEDGER_CHECK(U_SUCCESS(status));
-  const auto fold = [&](const icu::UnicodeString& text) { return folding->normalize(text, status); };
+  const auto fold = [&](const icu::UnicodeString& text) {
+    return folding->normalize(text, status);
+  };
   const auto skeleton = [&](const icu::UnicodeString& text) {
     icu::UnicodeString result;
     return uspoof_getSkeletonUnicodeString(checker.getAlias(), 0, text, result, &status);

@@ -126,7 +126,8 @@ Result<Registry> Registry::of(std::vector<Member> members) {
       return fail("bad_registry", "two members are named " + member.name);
     }
     if (member.earlier_keys.size() > kMaxKeyNumber) {
-      return fail("bad_registry", fmt::format("a member can have at most {} new keys", kMaxKeyNumber));
+      return fail("bad_registry",
+                  fmt::format("a member can have at most {} new keys", kMaxKeyNumber));
     }
     for (KeyNumber number = 0; number <= member.key_number(); ++number) {
       const PublicKeys& keys = member.keys_at(number);

@@ -12,7 +12,7 @@
 
 namespace pledger::notes {
 
-using MemberId = uint32_t;  // From 0, in order of admission.
+using MemberId = uint32_t;   // From 0, in order of admission.
 using KeyNumber = uint16_t;  // From 0, in the order in which a member had its keys.
 using RegistryRoot = Digest<struct RegistryRootTag>;
 
@@ -40,8 +40,8 @@ struct Member {
   Role role{};
   bool suspended = false;
   PublicKeys keys;
-  bool locked = false;   // It can prove nothing until an act gives it a new key.
-  bool retired = false;  // A bank that has left, and only settles what is open.
+  bool locked = false;                   // It can prove nothing until an act gives it a new key.
+  bool retired = false;                  // A bank that has left, and only settles what is open.
   std::vector<PublicKeys> earlier_keys;  // By key number.
   bool operator==(const Member&) const = default;
 
@@ -76,7 +76,7 @@ class Registry {
  public:
   using Ptr = std::shared_ptr<const Registry>;
 
-  // Fails on ids that do not count from 0, a name that check_name refuses, or a repeated name or key.
+  // Fails on ids that do not count from 0, an unfit name, or a repeated name or key.
   static Result<Registry> of(std::vector<Member> members);
   // Takes some milliseconds. Fails before the genesis.
   static Result<Ptr> read(const ledger::Fields& fields);
@@ -90,7 +90,7 @@ class Registry {
   const Member* find(MemberId id) const;
   const Member* find(std::string_view name) const;
   const Member* find(const Address& address) const;
-  Membership membership(MemberId id) const;                     // Of a member that exists.
+  Membership membership(MemberId id) const;  // Of a member that exists.
   // Fails with `not_a_member` unless this is a member's present key.
   Result<Membership> membership(const SpendingKey& key) const;
 

@@ -27,8 +27,8 @@ class Scanner {
  public:
   Scanner(const ViewingKey& key, MemberId self);
 
-  // Learns the counterparties' keys that are new in `registry`, at one key exchange (about 50 µs) each.
-  // Call it with the registry as of a seal, or a later one, before scanning that seal.
+  // Learns the counterparties' keys that are new in `registry`, at one key exchange (about 50 µs)
+  // each. Call it with the registry as of a seal, or a later one, before scanning that seal.
   void meet(const Registry& registry);
 
   // The pairs of a key and a tag that `find` would test.

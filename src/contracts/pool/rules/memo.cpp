@@ -87,9 +87,10 @@ std::optional<std::vector<Sum>> sums_in(const notes::ReceivedNote& note) {
   const Result<Amount> granted = decode<Amount>(note.message.memo);
   if (!granted) return std::nullopt;
   const Balances total = balances_of(note.held.note);
-  return sums_of(std::array{Request{.operation = Operation::grant, .amount = *granted},
-                            Request{.operation = Operation::release, .amount = total.room - *granted},
-                            Request{.operation = Operation::pay, .amount = total.cash}});
+  return sums_of(
+      std::array{Request{.operation = Operation::grant, .amount = *granted},
+                 Request{.operation = Operation::release, .amount = total.room - *granted},
+                 Request{.operation = Operation::pay, .amount = total.cash}});
 }
 
 }  // namespace format1
@@ -98,9 +99,10 @@ std::optional<std::vector<Sum>> sums_in(const notes::ReceivedNote& note) {
 PackedSize packed_size(const Decision& decision) {
   const Request& request = decision.request;
   const size_t head = 1 + (request.round != 0 ? notes::packed_size(request.round) : 0);
-  const size_t body =
-      notes::packed_size(request.ref) +
-      (has_amount(request.operation) ? notes::packed_size(static_cast<uint64_t>(request.amount.cents)) : 0);
+  const size_t body = notes::packed_size(request.ref) +
+                      (has_amount(request.operation)
+                           ? notes::packed_size(static_cast<uint64_t>(request.amount.cents))
+                           : 0);
   return is_addressed(decision) ? PackedSize{head, 1 + body} : PackedSize{head + body};
 }
 

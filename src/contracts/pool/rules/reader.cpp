@@ -26,7 +26,8 @@ std::optional<Effects> read_received(const State& state, const notes::ViewingKey
   if (!sums) return std::nullopt;
   Effects effects;
   if (!sums->empty()) effects.notes = {received->held};  // That of a notice holds nothing.
-  for (const auto& [operation, amount] : *sums) effects.received.push_back({sender, operation, amount});
+  for (const auto& [operation, amount] : *sums)
+    effects.received.push_back({sender, operation, amount});
   return effects;
 }
 

@@ -25,8 +25,9 @@ struct Effects {
   bool operator==(const Effects&) const = default;
 };
 
-// All are thread-safe, read rows of any format, check the notes against the row's leaf, and return nothing for a row that
-// is not the pool's or not this member's. `state` may be from any seal that knows the members.
+// All are thread-safe, read rows of any format, check the notes against the row's leaf, and return
+// nothing for a row that is not the pool's or not this member's. `state` may be from any seal that
+// knows the members.
 
 // For a match whose sender is the member itself.
 std::optional<Effects> read_own(const State& state, const notes::ViewingKey& key, MemberId self,

@@ -115,6 +115,8 @@ Result<> check_conservation(const Plan& plan) {
 // Returning room is a grant in all but name. So a bank that may not grant can only undo a release.
 Result<> check_returns(const RequestWitness& witness) {
   if (!bar(witness.state->terms().frozen, witness.sender.member, Operation::grant)) return {};
+  constexpr const char* kRule =
+      "a bank that may not grant returns only room of the released note that it spends";
   const std::vector<notes::Input>& inputs = witness.plan.inputs;
   std::vector<Amount> returned(inputs.size());
   for (const auto& [request, outcome] : witness.plan.decisions) {
@@ -123,10 +125,10 @@ Result<> check_returns(const RequestWitness& witness) {
       return one.position == parse_place(request.ref).value().position &&
              one.held.note.content.spare == released_by(request.to.value());
     });
-    PLEDGER_TRY(
-        require(input != inputs.end() && (returned[input - inputs.begin()] += request.amount) <=
-                                             balances_of(input->held.note, input->index).room,
-                "a bank that may not grant returns only room of the released note that it spends"));
+    PLEDGER_TRY(require(input != inputs.end(), kRule));
+    Amount& sum = returned[input - inputs.begin()];
+    sum += request.amount;
+    PLEDGER_TRY(require(sum <= balances_of(input->held.note, input->index).room, kRule));
   }
   return {};
 }

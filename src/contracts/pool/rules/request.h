@@ -71,8 +71,8 @@ constexpr bool is_answer(Operation operation) {
 
 struct Request {
   Operation operation{};
-  std::string ref;  // As notes::normalise_ref gives it.
-  Amount amount;  // Zero unless has_amount.
+  std::string ref;             // As notes::normalise_ref gives it.
+  Amount amount;               // Zero unless has_amount.
   std::optional<MemberId> to;  // If has_counterparty.
   uint16_t round = 0;          // Raised only to try again after one that did not commit.
   bool operator==(const Request&) const = default;

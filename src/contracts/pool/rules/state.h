@@ -24,7 +24,7 @@ inline constexpr const char* kPeriodEndField = "period_end";
 struct Terms {
   uint64_t version = 0;  // Only rises, so a proof made under earlier terms never holds again.
   bool frozen = false;
-  crypto::PointBytes sum_key;  // The sum of the founding banks' keys.
+  crypto::PointBytes sum_key;                       // The sum of the founding banks' keys.
   ledger::FieldName sum_field = kOutstandingField;  // The sum under that key.
   bool operator==(const Terms&) const = default;
 };
