@@ -51,7 +51,22 @@ to 1, and this needs one. Starting slowly would avoid even that round, but would
 
 ## What was removed
 
-BLOOM
+**The Bloom filters** in front of the store told the loop that a reference was new, without a read that
+might wait behind a write. `wallet_bench references` looks up new references in a store of a million
+answers, while 200 answers a second are written. Times are in ms, for three runs of each build in turn, on
+a 32-core machine with a load of 65 to 120:
+
+| | With the filters (6ebffaa) | Without |
+| --- | --- | --- |
+| One reference, median | 0.012, 0.006, 0.006 | 0.11, 0.10, 0.08 |
+| One reference, p99 | 0.024, 0.017, 0.019 | 0.22, 0.84, 0.20 |
+| One reference, worst | 0.06, 0.05, 0.06 | 42, 33, 57 |
+| 500 rows of a file, median | 0.23, 0.23, 0.21 | 7.5, 7.9, 20 |
+| 500 rows of a file, worst | 0.3, 0.5, 0.3 | 32, 34, 67 |
+
+So they were over ten times faster at a step that is under a thousandth of the wait at the p99. A proof starts
+every 125 ms on 8 cores, which is longer than the worst stall. They went, with about 200 lines. A new reference
+costs a second lookup, for its other spellings, which this does not count.
 
 **The benchmark's shortcuts.** The feed had a mode that made filler seals and skipped the check of their
 links, and the follower compared only the roots of such seals. Both are now in `src/bench`, behind

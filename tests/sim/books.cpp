@@ -123,7 +123,8 @@ void Books::check_histories(const Party& party, const Account& account) {
   const Balances& closing = account.balances_before.rbegin()->second;
   for (const auto& [history, balances] : party.closings) {
     const size_t shown = std::ranges::count_if(history, [](const wallet::HistoryEntry& line) {
-      return std::holds_alternative<wallet::Decision>(line.what);
+      const auto* decision = std::get_if<wallet::Decision>(&line.what);
+      return decision != nullptr && pool::is_pools(decision->request.operation);
     });
     report_.require(
         balances == closing && shown == decisions && history.back().after == closing.values(),

@@ -108,7 +108,9 @@ void CallCheck::check_receipt(const FinalLedger& final, const Sent& sent,
                            "a root in the window was called stale");
   }
   if (receipt.verdict == Verdict::transcript_failed) {
-    return report_.require(final.has_act_between(sent.statement.anchor, receipt.position),
+    // A move of an auction also fails when others fill or close its lot.
+    return report_.require(sent.statement.contract != pool::contract() ||
+                               final.has_act_between(sent.statement.anchor, receipt.position),
                            Promise::verdict_is_right, "a transcript failed under unchanged terms");
   }
   const auto was_spent = [&](const ledger::Nullifier& nullifier) {

@@ -80,6 +80,7 @@ FinalLedger::FinalLedger(World& world, const std::vector<ledger::Seal>& seals)
       const ledger::Position position = seal_ends_.back() + row;
       if (const auto* transaction = std::get_if<ledger::Transaction>(&records[row])) {
         add(transaction->statement, position);
+        if (transaction->statement.contract != pool::contract()) continue;
         const auto [sender, effects] = reader.read(seal, row);
         for (const pool::Decision& decision : effects.decisions) decide(sender, decision, position);
       } else {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "consortium/testing/test_ledger.h"
+#include "contracts/auction/rules/lot.h"
 #include "sim/old_format.h"
 #include "testing/seeded_random.h"
 #include "validator/testing/machines.h"
@@ -16,7 +17,8 @@ std::vector<PlannedAct> plan_acts(consortium::TestLedger& rehearsal) {
   using namespace consortium;
   const Enrolment newcomer =
       enrolment_of("loom", notes::Role::exporter, notes::spending_key(notes::random_seed()));
-  const std::vector<std::pair<Measure, Bars>> measures{{SetFrozen{true}, {true}},
+  const std::vector<std::pair<Measure, Bars>> measures{{Deploy{auction::kRelation}, {}},
+                                                       {SetFrozen{true}, {true}},
                                                        {SetFrozen{false}, {}},
                                                        {SetSuspended{"mill", true}, {false, 2}},
                                                        {Admit{{newcomer}}, {false, 2}},

@@ -24,6 +24,10 @@ class LateProving final : public wallet::Proving {
   Duration proof_time() const override { return 100ms; }
   void prove(const ledger::LedgerId& ledger, wallet::Built built,
              Callback<Result<ledger::Transaction>> done) override {
+    done = [this, done = std::move(done)](Result<ledger::Transaction> made) mutable {
+      if (made) on_proved(made->statement);
+      done(std::move(made));
+    };
     if (hold_for_ > 0) {
       const ledger::SealNumber until = built.statement.anchor.seal + std::exchange(hold_for_, 0);
       done = [this, until, done = std::move(done)](Result<ledger::Transaction> made) mutable {
@@ -32,6 +36,8 @@ class LateProving final : public wallet::Proving {
     }
     pooled_.prove(ledger, std::move(built), std::move(done));
   }
+
+  std::function<void(const ledger::Statement&)> on_proved;
 
  private:
   void at_seal(ledger::SealNumber number, Task task) {

@@ -1,6 +1,7 @@
 #include "sim/office.h"
 
 #include "consortium/act_check.h"
+#include "contracts/auction/wallet/auctioneer.h"
 
 namespace pledger::sim {
 namespace {
@@ -31,6 +32,9 @@ void Office::start() {
   transport_ = relays_.connect(process);
   proving_ = std::make_unique<LateProving>(process, &slowest_proof, world_.dice.any_of({1, 4, 64}),
                                            world_, calls_);
+  proving_->on_proved = [this](const ledger::Statement& statement) { on_proved(statement); };
+  wallet::Contracts contracts = pool::pool_alone(!world_.dice.one_in(4));
+  contracts.push_back(std::make_unique<auction::Auctioneer>());
   const wallet::Ports ports{process,
                             process.add_thread(&slowest_sync),
                             process.add_pool(&slowest_scan_),
@@ -43,7 +47,7 @@ void Office::start() {
   auto opened =
       wallet::Wallet::open(world_.founding.seeds[member_],
                            wallet::Client::Validators::of(world_.founding.genesis->charter),
-                           pool::pool_alone(!world_.dice.one_in(4)), ports);
+                           std::move(contracts), ports);
   if (!opened) return world_.trace("{} does not open: {}", name_, opened.error().message);
   wallet_ = std::move(*opened);
   wallet_->when_ready([this] { keep_attending(); });
@@ -62,6 +66,7 @@ void Office::replace_storage(Storage storage) {
   stop(false);
   storage_ = std::move(storage);
   for (auto& [id, ticket] : tickets_) ticket.is_saved = false;
+  ++restores_;
   ++world_.report[Count::wallet_restores];
 }
 
@@ -153,6 +158,13 @@ void Office::look_at_history() {
     read_history([this, answered = answered_](const History& history) {
       books_.on_history(member_, history, answered);
     });
+  });
+}
+
+void Office::with_ready_wallet(Callback<wallet::Wallet&> use) {
+  if (!wallet_) return;
+  process_->post([this, use = std::move(use)]() mutable {
+    if (wallet_->ready()) use(*wallet_);
   });
 }
 

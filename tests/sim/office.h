@@ -27,6 +27,9 @@ class Office {
   // As one file, if there are several. Clerks keep trying until the wallet takes them.
   void enter(const std::vector<wallet::Order>& orders);
   void look_at_history();
+  // Runs `use` in the wallet's process, unless the wallet is down or not ready.
+  void with_ready_wallet(Callback<wallet::Wallet&> use);
+  size_t restores() const { return restores_; }
 
   void start();
   void stop(bool cuts_power);
@@ -41,6 +44,7 @@ class Office {
 
   Duration slowest_sync = 3ms;
   Duration slowest_proof;
+  std::function<void(const ledger::Statement&)> on_proved = [](const auto&) {};
 
  private:
   struct Ticket {
@@ -66,6 +70,7 @@ class Office {
   const Duration slowest_scan_ = 500us;
   Storage storage_ = std::make_shared<wallet::MemoryStorage>();
 
+  size_t restores_ = 0;
   uint64_t next_ticket_ = 0;
   std::map<uint64_t, Ticket> tickets_;
   std::vector<wallet::RequestState> answered_;

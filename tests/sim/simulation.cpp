@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/auctions.h"
 #include "sim/clerks.h"
 #include "sim/faults.h"
 #include "sim/governors.h"
@@ -30,6 +31,10 @@ class Simulation {
     schedule_orders(world_, offices_, storm_);
     faults_.schedule(storm_);
     schedule_acts(storm_);
+    if (world_.dice.one_in(3)) {
+      governors_.enact_next();  // The first act deploys the auction.
+      auctions_.schedule(storm_);
+    }
     pass(storm_);
     faults_.calm();
     if (settle()) check_ledger();
@@ -45,7 +50,7 @@ class Simulation {
   }
 
   void schedule_acts(Duration span) {
-    for (size_t count = world_.dice.any_of({0, 0, 2, 7}); count > 0; --count) {
+    for (size_t count = world_.dice.any_of({0, 0, 3, 8}); count > 0; --count) {
       world_.scheduler.after(world_.dice.up_to(span), [this] { governors_.enact_next(); });
     }
   }
@@ -77,6 +82,7 @@ class Simulation {
         wait_until(all_are_ready, "validators do not recover", kLongestRecovery) &&
         wait_until([&] { return governors_.is_idle(); }, "an act waits") &&
         wait_until([&] { return stragglers_.is_idle(); }, "a late transaction waits") &&
+        wait_until([&] { return auctions_.is_idle(); }, "a move of an auction waits") &&
         wait_until(all_offices(&Office::has_answered_all), "requests wait") &&
         wait_until([&] { return validators_agree(); }, "validators differ");
     if (!is_quiet) return false;
@@ -117,6 +123,7 @@ class Simulation {
     const FinalLedger final(world_, seals);
     calls_.check_against(seals, final);
     books_.check_against(final);
+    auctions_.check_against(seals);
     world_.leaks.scan_disk(validators_.disk(world_.dice.below(validators_.size())));
     report_[Count::seals] = seals.size();
     report_[Count::transactions] = seals.back().header.end - seals.front().header.end;
@@ -133,6 +140,7 @@ class Simulation {
   Stragglers stragglers_{world_, relays_, calls_, storm_};
   Books books_{world_};
   std::deque<Office> offices_;
+  Auctions auctions_{world_, offices_};
   Faults faults_{world_, validators_, relays_, calls_, offices_};
   bool is_stuck_ = false;
 };

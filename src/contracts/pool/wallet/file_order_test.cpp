@@ -1,0 +1,47 @@
+// A file's rows get the outcomes of running them in order, whatever interrupts the wallet.
+#include <random>
+
+#include "contracts/pool/wallet/test_party.h"
+
+namespace pledger::pool {
+namespace {
+
+TEST(FileOrder, PowerCutsLostRepliesAndStaleRootsChangeNoOutcome) {
+  for (uint32_t seed = 1; seed <= 12; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    TestWorld world(consortium::sample_consortium(), 1 + seed % 8);
+    TestParty press(world, consortium::kPress);
+    Balances balances = press.balances();
+    std::vector<Order> rows;
+    std::vector<Outcome> expected;
+    for (int row = 0; row < 200; ++row) {
+      const auto cents = static_cast<int64_t>(1 + random() % (seed % 2 == 0 ? 30'000 : 3'000));
+      const bool repays = random() % (row < 100 ? 4 : 2) == 1;
+      rows.push_back(repays ? repay(std::to_string(row), cents) : draw(std::to_string(row), cents));
+      const Operation operation = from_wallet(rows.back().operation);
+      expected.push_back(shortfall(balances, operation, {cents}).value_or(Outcome::committed));
+      if (expected.back() == Outcome::committed) balances += change_for_sender(operation, {cents});
+    }
+    ASSERT_TRUE(press->enter_file(rows, {}, {}));
+
+    for (int fault = 0; fault < 6; ++fault) {
+      world.loop.run_for(std::chrono::milliseconds(100 + random() % 1500));
+      const auto kind = random() % 4;
+      if (kind == 0) add_seals(world, ledger::kWindowSeals);
+      if (kind == 1) world.set_health(FakeNetwork::Health::losing_replies);
+      world.loop.run_for(std::chrono::milliseconds(random() % 300));
+      if (random() % 4 != 0) press.cut_power_and_restart();
+      world.set_health(FakeNetwork::Health::up);
+    }
+    press.wait_until_ready();
+    press.settle(600s);
+    for (size_t row = 0; row < rows.size(); ++row) {
+      const auto state = press.state_of(from_wallet(rows[row].operation), rows[row].ref);
+      ASSERT_EQ(outcome_of(state), expected[row]) << "row " << row;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace pledger::pool
