@@ -30,8 +30,8 @@ def transcript_of(made: Made) -> bytes:
 
 def forge(genesis: Genesis, draft: Made) -> Forged:
     statement = b"".join([
-        wire.MARK, genesis.pool, number(draft.anchor), bytes.fromhex(draft.root), transcript_of(draft),
-        *map(bytes.fromhex, draft.nullifiers),
+        wire.MARK, genesis.pool, number(draft.anchor), bytes.fromhex(draft.root),
+        transcript_of(draft), *map(bytes.fromhex, draft.nullifiers),
         os.urandom(wire.NOTES_BYTES + wire.DELIVERY_BYTES + wire.OWN_BOX_BYTES),
         *sorted(os.urandom(wire.KEY_BYTES) for _ in range(wire.REQUEST_KEYS))])
     identity = digest("pledger.transaction", statement)
