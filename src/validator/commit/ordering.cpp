@@ -115,6 +115,7 @@ void Ordering::hand_to_replay(const std::vector<order::Committed>& committed) {
   for (const auto& [point, payload] : committed) {
     const Overloaded work_of{[&](const OrderBodies& command) -> CommittedEntry::Work {
                                std::vector<CommittedBody> bodies;
+                               bodies.reserve(command.ids.size());
                                for (const BodyId& id : command.ids)
                                  bodies.push_back(bodies_.take(id));
                                return bodies;
