@@ -1,0 +1,1 @@
+pledger_part(pledge_api DEPS pledger_pledge_wallet pledger_service_api)

@@ -1,0 +1,1 @@
+pledger_part(pledge_cli DEPS pledger_pledge_api pledger_service_cli)

@@ -1,0 +1,1 @@
+pledger_part(pledge DEPS pledger_notes TEST_DEPS pledger_consortium_testing)

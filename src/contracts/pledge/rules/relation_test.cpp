@@ -1,0 +1,56 @@
+#include "contracts/pledge/rules/relation.h"
+
+#include <gtest/gtest.h>
+
+#include "consortium/testing/test_ledger.h"
+#include "crypto/random.h"
+#include "notes/ref.h"
+
+namespace pledger::pledge {
+namespace {
+
+using namespace consortium;
+
+class Pledging : public ::testing::Test {
+ protected:
+  void SetUp() override { ledger.enact(Deploy{kRelation}); }
+
+  PledgeWitness pledge(const std::string& invoice, notes::MemberId to) const {
+    const notes::Registry& registry = ledger.state()->registry();
+    return {{.key = ledger.key(kMill), .sender = registry.membership(kMill), .salt = crypto::random<ledger::Salt>()},
+            {invoice, {100}}, registry.membership(to)};
+  }
+  ledger::Statement statement_of(const PledgeWitness& witness) const {
+    return witness.statement(ledger.id(), ledger.anchor()).value();
+  }
+  bool can_prove(const PledgeWitness& witness) const {
+    return witness.satisfies(ledger.id(), statement_of(witness)).has_value();
+  }
+  ledger::Verdict verdict_of(const PledgeWitness& witness) {
+    EXPECT_TRUE(can_prove(witness));
+    return ledger.apply(ledger::Transaction{statement_of(witness)}).value().verdict;
+  }
+
+  TestLedger ledger;
+};
+
+TEST_F(Pledging, TheLedgerTakesOnePledgeOfAnInvoice) {
+  const std::string longest(notes::kMaxRefBytes, 'A');
+  EXPECT_EQ(verdict_of(pledge(longest, kAlder)), ledger::Verdict::committed);
+  EXPECT_EQ(verdict_of(pledge(longest, kBirch)), ledger::Verdict::spent);
+  EXPECT_EQ(verdict_of(pledge("INV-2", kBirch)), ledger::Verdict::committed);
+}
+
+TEST_F(Pledging, AnAlteredWalletCannotGetRoundTheMarker) {
+  PledgeWitness witness = pledge("INV-1", kBirch);
+  witness.frame.markers = pledge("INV-2", kBirch).frame.markers;
+  EXPECT_FALSE(can_prove(witness));
+  witness.frame.markers.clear();
+  EXPECT_FALSE(can_prove(witness));
+  for (const char* spelling : {"inv-1", " INV-1", "'INV-1", "INV\u20111"}) {
+    EXPECT_FALSE(can_prove(pledge(spelling, kBirch))) << spelling;
+  }
+}
+
+}  // namespace
+}  // namespace pledger::pledge

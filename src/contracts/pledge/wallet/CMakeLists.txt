@@ -1,0 +1,1 @@
+pledger_part(pledge_wallet DEPS pledger_pledge pledger_wallet)

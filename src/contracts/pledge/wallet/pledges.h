@@ -1,0 +1,23 @@
+// The pledge's part of a wallet. A request's `ref` is the invoice, and its `to` the bank.
+#pragma once
+
+#include "wallet/simple_contract.h"
+
+namespace pledger::pledge {
+
+class Pledges final : public wallet::SimpleContract {
+ public:
+  const wallet::Vocabulary& vocabulary() const override;
+
+ private:
+  Result<> check_request(const wallet::SealView& head, const notes::Member& self,
+                         const wallet::Request& request) const override;
+  std::optional<wallet::Outcome> refusal(const wallet::SealView& head, const notes::Member& self,
+                                         const wallet::Request& request) const override;
+  Result<wallet::Built> build(const wallet::SealView& head, const wallet::Request& request,
+                              notes::Frame frame) const override;
+  std::optional<wallet::Transfer> on_received(const wallet::SealView& seal, const wallet::Finding& finding,
+                                              const notes::ReceivedNote& note) override;
+};
+
+}  // namespace pledger::pledge
