@@ -73,6 +73,17 @@ Result<std::string> alternative_names(const std::vector<std::string>& hosts) {
   return fmt::format("{}", fmt::join(names, ","));
 }
 
+// A kind of name that is not listed is not constrained, so both kinds always are.
+std::string name_constraints(const std::vector<std::string>& hosts) {
+  std::string text = "critical,permitted;DNS:localhost,permitted;IP:127.0.0.1/255.255.255.255";
+  for (const std::string& host : hosts) {
+    const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> numeric(a2i_IPADDRESS(host.c_str()));
+    const char* mask = host.find(':') == std::string::npos ? "255.255.255.255" : "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff";
+    text += numeric ? fmt::format(",permitted;IP:{}/{}", host, mask) : ",permitted;DNS:" + host;
+  }
+  return text;
+}
+
 Result<ParsedIdentity> draft_leaf(const std::string& name, days lifetime) {
   auto leaf = draft(name, lifetime);
   PLEDGER_TRY(leaf);
@@ -81,16 +92,29 @@ Result<ParsedIdentity> draft_leaf(const std::string& name, days lifetime) {
   return leaf;
 }
 
-}  // namespace
-
-Identity make_authority(const std::string& name) {
+ParsedIdentity draft_authority(const std::string& name) {
   // The suffix keeps a root's name apart from its leaves', which would otherwise look self-signed.
   auto root = draft(name + " authority", kAuthorityLifetime);
   if (!root) root = draft("pledger authority", kAuthorityLifetime);
   extend(root->certificate(), nullptr, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   extend(root->certificate(), nullptr, NID_key_usage, "critical,keyCertSign,cRLSign");
-  sign(*root, *root);
-  return to_identity(*root);
+  return std::move(*root);
+}
+
+}  // namespace
+
+Identity make_authority(const std::string& name) {
+  const ParsedIdentity root = draft_authority(name);
+  sign(root, root);
+  return to_identity(root);
+}
+
+Result<Identity> make_authority_for(const std::string& name, const std::vector<std::string>& hosts) {
+  PLEDGER_TRY(alternative_names(hosts));
+  const ParsedIdentity root = draft_authority(name);
+  extend(root.certificate(), nullptr, NID_name_constraints, name_constraints(hosts));
+  sign(root, root);
+  return to_identity(root);
 }
 
 Result<ParsedIdentity> issue_parsed(const ParsedIdentity& issuer, const Leaf& leaf) {

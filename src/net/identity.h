@@ -17,6 +17,8 @@ struct Identity {
 
 // A self-signed root, good for 30 years. Others pin its `certificate_pem`.
 Identity make_authority(const std::string& name);
+// One that can vouch only for these hosts and for localhost, so that a browser may trust it.
+Result<Identity> make_authority_for(const std::string& name, const std::vector<std::string>& hosts);
 
 enum class Purpose { server_and_client, client_only };
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from described import Client
 from local_cluster import LocalCluster, eventually, pledger, running_cluster
-from promises.program import run
+from promises.program import run, run_exiting
 
 PASSWORD = "a long enough password"
 
@@ -159,6 +159,13 @@ class OperatorTest(unittest.TestCase):
     def test_check_names_an_expired_certificate(self) -> None:
         expire(self.folder / "member.pem", self.cluster.folder / "office.pem")
         self.assertRegex(self.offline("check", exits=1), "member.pem.*expired")
+
+    def test_the_authority_that_browsers_trust_can_vouch_for_no_other_site(self) -> None:
+        for host, exits in (("localhost", 0), ("bank.example", 2), ("192.0.2.1", 2)):
+            issued = self.folder / f"{host}.pem"
+            pledger("certificate", "issue", issued, "--name=site", "--host", host,
+                    "--authority", self.folder / "authority-key.pem")
+            run_exiting(exits, "openssl", "verify", "-CAfile", self.folder / "authority.pem", issued)
 
     def test_credentials_are_checked_before_a_body_is_read(self) -> None:
         viewer = self.admin.hire("viewer", "view")

@@ -47,7 +47,8 @@ class Machine:
             ["bash", "-euo", "pipefail", "-c", f"source '{STAND_INS}'\n{commands}"],
             cwd=self.home, capture_output=True, text=True,
             env=os.environ | self.variables | variables | {
-                "ROOT": str(self.root), "SAFE": str(self.safe), "UNITS": f"{SOURCE}/packaging"})
+                "ROOT": str(self.root), "SAFE": str(self.safe), "BACKUPS": f"{self.safe}-backups",
+                "UNITS": f"{SOURCE}/packaging"})
         if done.returncode != 0:
             logs = "".join(log.read_text()[-2000:] for log in self.root.glob("*.log"))
             raise AssertionError(f"{commands}\n{done.stdout}{done.stderr}{logs}")

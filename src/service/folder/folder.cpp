@@ -29,12 +29,13 @@ net::Address local_address(const net::Address& listen) {
 Result<> make_certificates(const fs::path& folder, const NewWallet& wallet) {
   std::set<std::string> hosts(wallet.hosts.begin(), wallet.hosts.end());
   hosts.insert({"localhost", local_address(wallet.config.listen).host});
-  const net::Identity authority = net::make_authority("pledger wallet");
-  const auto server =
-      net::issue(authority, {.name = "pledger wallet", .hosts = {hosts.begin(), hosts.end()}});
+  const std::vector<std::string> names(hosts.begin(), hosts.end());
+  const auto authority = net::make_authority_for("pledger wallet", names);
+  PLEDGER_TRY(authority);
+  const auto server = net::issue(*authority, {.name = "pledger wallet", .hosts = names});
   PLEDGER_TRY(server);
-  PLEDGER_TRY(write_file(folder / kAuthorityFile, as_bytes(authority.certificate_pem)));
-  PLEDGER_TRY(net::write_identity(folder / kAuthorityKeyFile, authority));
+  PLEDGER_TRY(write_file(folder / kAuthorityFile, as_bytes(authority->certificate_pem)));
+  PLEDGER_TRY(net::write_identity(folder / kAuthorityKeyFile, *authority));
   return net::write_identity(folder / wallet.config.certificate, *server);
 }
 
