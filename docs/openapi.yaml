@@ -1153,7 +1153,7 @@ components:
       description: Dollars, exactly. Answers always have two decimals, and only changes a sign.
       type: string
       pattern: '^-?\d+(\.\d\d?)?$'
-    Operation: {enum: [draw, repay, grant, release, pay, list, bid, close]}
+    Operation: {enum: [draw, repay, grant, release, pay, list, bid, close, pledge]}
     Roles: {type: array, items: {enum: [view, enter, approve, administer]}}
     Content:
       description: A request is known by its operation and `ref`, in any case and width.
@@ -1211,7 +1211,7 @@ components:
       properties:
         sequence: {type: integer, description: "Rises, with gaps."}
         time: *time
-        operation: {enum: [draw, repay, grant, release, pay, opening, list, bid, close]}
+        operation: {enum: [draw, repay, grant, release, pay, list, bid, close, pledge, opening]}
         received: {type: boolean, description: The counterparty sent it.}
         ref: *text-or-null
         amount: {$ref: "#/components/schemas/Amount"}
