@@ -78,7 +78,9 @@ std::string name_constraints(const std::vector<std::string>& hosts) {
   std::string text = "critical,permitted;DNS:localhost,permitted;IP:127.0.0.1/255.255.255.255";
   for (const std::string& host : hosts) {
     const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> numeric(a2i_IPADDRESS(host.c_str()));
-    const char* mask = host.find(':') == std::string::npos ? "255.255.255.255" : "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff";
+    const char* mask = host.find(':') == std::string::npos
+                           ? "255.255.255.255"
+                           : "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff";
     text += numeric ? fmt::format(",permitted;IP:{}/{}", host, mask) : ",permitted;DNS:" + host;
   }
   return text;
@@ -109,7 +111,8 @@ Identity make_authority(const std::string& name) {
   return to_identity(root);
 }
 
-Result<Identity> make_authority_for(const std::string& name, const std::vector<std::string>& hosts) {
+Result<Identity> make_authority_for(const std::string& name,
+                                    const std::vector<std::string>& hosts) {
   PLEDGER_TRY(alternative_names(hosts));
   const ParsedIdentity root = draft_authority(name);
   extend(root.certificate(), nullptr, NID_name_constraints, name_constraints(hosts));

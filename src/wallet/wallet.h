@@ -60,6 +60,9 @@ class Wallet {
     Callback<const Answer&> saved;
     // The request that holds the `ref` has its outcome. This waits for as long as the ledger does.
     Callback<const Answer&> final;
+    // With this, `final` waits no longer, and not at all for a conflict or a held request. It then
+    // gets the request as it stands, which is durable.
+    std::optional<Duration> patience;
   };
   // Gets the order's index in the file.
   using FileReply = std::function<void(size_t, const Answer&)>;

@@ -20,15 +20,15 @@ def draw(ref: str, amount: str = "5") -> dict[str, str]:
 
 class OperatorTest(unittest.TestCase):
     cluster: LocalCluster
-    wallets_used = 0
+    unused: list[Path]
 
     @classmethod
     def setUpClass(cls) -> None:
-        cls.cluster = cls.enterClassContext(running_cluster(exporters=10))
+        cls.cluster = cls.enterClassContext(running_cluster(exporters=9))
+        cls.unused = sorted((cls.cluster.folder / "wallets").iterdir())
 
     def setUp(self) -> None:
-        OperatorTest.wallets_used += 1
-        party = f"exporter-{self.wallets_used:04}"
+        party = self.unused.pop().name
         self.login = self.cluster.login_file(party)
         self.folder = self.login.parent
         self.data = self.folder / "data"

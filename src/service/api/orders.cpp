@@ -74,17 +74,7 @@ Result<> enter_and_wait(Context& context, const Call& call, const wallet::Reques
     PLEDGER_TRY(known);
     if (!*known || try_again) return context.restore.check_confirmed();
   }
-  const auto reply = std::make_shared<decltype(done)>(std::move(done));
-  return context.desk.enter(
-      request, call.clerk.name, try_again,
-      [&context, patience, reply](const wallet::Answer& saved) {
-        const auto on_final = [reply, novelty = saved.novelty](const wallet::Answer& answer) {
-          (*reply)({answer.is_conflict() ? answer.novelty : novelty, answer.state});
-        };
-        const bool can_wait = !saved.is_conflict() && !saved.state.is_held && !saved.state.outcome;
-        if (!can_wait || !context.wallet.when_final(saved.state.request, patience, on_final))
-          (*reply)(saved);
-      });
+  return context.desk.enter(request, call.clerk.name, try_again, patience, std::move(done));
 }
 
 void reply_with_answer(const Context& context, Call& call, const wallet::Answer& answer) {

@@ -30,6 +30,19 @@ TEST_F(Requests, RunningOutOfTimeIsPendingAndNeverAFailure) {
   EXPECT_EQ(status_of_draw("slow"), "committed");
 }
 
+TEST_F(Requests, CallsThatWaitForTheirAnswersShareSyncs) {
+  const size_t before = storage->syncs();
+  std::vector<std::shared_ptr<const Response>> calls;
+  for (int number = 0; number < 100; ++number) {
+    calls.push_back(begin(request_by("enterer", "POST /v1/requests?wait=30",
+                                     draw(std::to_string(number), "1").dump())));
+    loop.run_for(1ms);
+  }
+  loop.run_for(10s);
+  for (const auto& call : calls) EXPECT_EQ(call->json()["status"], "committed");
+  EXPECT_LT(storage->syncs() - before, 50);
+}
+
 TEST_F(Requests, AnAcknowledgedRequestSurvivesAPowerCut) {
   ASSERT_EQ(call("enterer", "POST /v1/requests", draw("kept", "5")).status, 202);
   cut_power_and_restart();

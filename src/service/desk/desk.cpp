@@ -27,8 +27,9 @@ wallet::Order Desk::order_for(const wallet::Request& request, const std::string&
 }
 
 Result<> Desk::enter(const wallet::Request& request, const std::string& clerk, bool try_again,
-                     Callback<const wallet::Answer&> saved) {
-  return wallet_.enter(order_for(request, clerk, try_again), {.saved = std::move(saved)});
+                     Duration patience, Callback<const wallet::Answer&> done) {
+  return wallet_.enter(order_for(request, clerk, try_again),
+                       {.final = std::move(done), .patience = patience});
 }
 
 Result<> Desk::enter_many(std::span<const wallet::Request> requests, const std::string& clerk,

@@ -19,9 +19,9 @@ class Desk {
 
   Approvals& approvals() { return approvals_; }
 
-  // `saved` runs once the request is durable.
+  // `done` gets the request once it is final or held, or else as it stands after `patience`.
   Result<> enter(const wallet::Request& request, const std::string& clerk, bool try_again,
-                 Callback<const wallet::Answer&> saved);
+                 Duration patience, Callback<const wallet::Answer&> done);
   // Rows of a file, in order. `find` tells what each became.
   Result<> enter_many(std::span<const wallet::Request> requests, const std::string& clerk,
                       wallet::FileId file, bool try_again = false);

@@ -38,12 +38,20 @@ Result<> Desk::enter(Order order, Wallet::Replies replies) {
   PLEDGER_TRY(checked);
   PLEDGER_TRY(check_room({&*checked, 1}));
   Entered entered = take(std::move(*checked), 0);
-  // The outbox has a request saved before it sends it, so only `saved` calls for a sync now.
-  const bool can_linger = !replies.saved && entered.is_fresh;
+  if (replies.patience && (entered.answer().is_conflict() || entered.record->state().is_held)) {
+    replies.patience = Duration{};
+  }
+  // The outbox has a request saved before it sends it, so only an earlier reply calls for a sync
+  // now.
+  const bool can_linger = !replies.saved && entered.is_fresh &&
+                          replies.patience.value_or(Store::kLinger) >= Store::kLinger;
   parts_.store.when_durable(
-      [this, entered = std::move(entered), replies = std::move(replies)]() mutable {
+      [this, began = parts_.loop.now(), entered = std::move(entered),
+       replies = std::move(replies)]() mutable {
         if (replies.saved) replies.saved(entered.answer());
-        if (replies.final) wait(std::move(entered), std::nullopt, std::move(replies.final));
+        std::optional<Duration>& patience = replies.patience;
+        if (patience) patience = std::max(Duration{}, *patience - (parts_.loop.now() - began));
+        if (replies.final) wait(std::move(entered), patience, std::move(replies.final));
       },
       can_linger ? Store::kLinger : Duration{});
   return {};

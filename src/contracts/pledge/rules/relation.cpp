@@ -18,9 +18,11 @@ Result<> check(const Pledge& pledge, const notes::Member& sender, const notes::M
   if (bank.role != notes::Role::bank || bank.id == sender.id) {
     return fail("bad_counterparty", "an invoice is pledged to a bank other than oneself");
   }
-  if (pledge.amount <= notes::Amount{}) return fail("bad_amount", "a pledge is worth more than 0.00");
+  if (pledge.amount <= notes::Amount{})
+    return fail("bad_amount", "a pledge is worth more than 0.00");
   // Another spelling of the same invoice would have another marker.
-  if (notes::normalise_ref(pledge.invoice).map(notes::plain_ref).value_or("") != pledge.invoice || pledge.invoice.empty()) {
+  if (notes::normalise_ref(pledge.invoice).map(notes::plain_ref).value_or("") != pledge.invoice ||
+      pledge.invoice.empty()) {
     return fail("bad_ref", "an invoice's reference must be in its plain form");
   }
   return {};
@@ -33,18 +35,20 @@ PledgeWitness::PledgeWitness(notes::Frame base, const Pledge& pledge, notes::Mem
   frame.parcel = {std::move(bank), {.values = {pledge.amount}}, {.memo = invoice}};
 }
 
-Result<> PledgeWitness::satisfies(const ledger::LedgerId& ledger, const ledger::Statement& statement) const {
+Result<> PledgeWitness::satisfies(const ledger::LedgerId& ledger,
+                                  const ledger::Statement& statement) const {
   PLEDGER_TRY(notes::require(frame.parcel && frame.inputs.empty() && frame.kept.empty(),
                              "a pledge sends one note, and spends none"));
   const auto& [bank, content, message] = *frame.parcel;
-  PLEDGER_TRY(notes::require(frame.markers == std::vector{message.memo},
+  PLEDGER_TRY(notes::require(frame.markers == std::vector<Bytes>{message.memo},
                              "a pledge spends the marker of the invoice that the bank reads"));
   PLEDGER_TRY(notes::require(!frame.sender.member.suspended, "a suspended member pledges nothing"));
   PLEDGER_TRY(check(pledge_in(content, message), frame.sender.member, bank.member));
   return notes::check_frame({ledger, contract()}, frame, transcript_of(frame), statement);
 }
 
-Result<ledger::Statement> PledgeWitness::statement(const ledger::LedgerId& ledger, const ledger::Anchor& anchor) const {
+Result<ledger::Statement> PledgeWitness::statement(const ledger::LedgerId& ledger,
+                                                   const ledger::Anchor& anchor) const {
   return notes::assemble({ledger, contract()}, frame, anchor, transcript_of(frame))
       .map([](notes::Framed&& framed) { return std::move(framed.statement); });
 }

@@ -26,8 +26,10 @@ struct PledgeWitness final : proof::Witness {
   PledgeWitness(notes::Frame base, const Pledge& pledge, notes::Membership bank);
 
   ledger::ContractId contract() const override { return pledge::contract(); }
-  Result<> satisfies(const ledger::LedgerId& ledger, const ledger::Statement& statement) const override;
-  Result<ledger::Statement> statement(const ledger::LedgerId& ledger, const ledger::Anchor& anchor) const;
+  Result<> satisfies(const ledger::LedgerId& ledger,
+                     const ledger::Statement& statement) const override;
+  Result<ledger::Statement> statement(const ledger::LedgerId& ledger,
+                                      const ledger::Anchor& anchor) const;
 
   notes::Frame frame;
 };

@@ -17,8 +17,11 @@ class Pledging : public ::testing::Test {
 
   PledgeWitness pledge(const std::string& invoice, notes::MemberId to) const {
     const notes::Registry& registry = ledger.state()->registry();
-    return {{.key = ledger.key(kMill), .sender = registry.membership(kMill), .salt = crypto::random<ledger::Salt>()},
-            {invoice, {100}}, registry.membership(to)};
+    return {{.key = ledger.key(kMill),
+             .sender = registry.membership(kMill),
+             .salt = crypto::random<ledger::Salt>()},
+            {invoice, {100}},
+            registry.membership(to)};
   }
   ledger::Statement statement_of(const PledgeWitness& witness) const {
     return witness.statement(ledger.id(), ledger.anchor()).value();

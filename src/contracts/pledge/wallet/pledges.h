@@ -16,7 +16,8 @@ class Pledges final : public wallet::SimpleContract {
                                          const wallet::Request& request) const override;
   Result<wallet::Built> build(const wallet::SealView& head, const wallet::Request& request,
                               notes::Frame frame) const override;
-  std::optional<wallet::Transfer> on_received(const wallet::SealView& seal, const wallet::Finding& finding,
+  std::optional<wallet::Transfer> on_received(const wallet::SealView& seal,
+                                              const wallet::Finding& finding,
                                               const notes::ReceivedNote& note) override;
 };
 
