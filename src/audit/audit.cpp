@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "audit/proof_checks.h"
 #include "store/filler.h"
 #include "store/stored_ledger.h"
@@ -23,48 +25,6 @@ bool is_the_switch(const Seal& seal) {
                             ledger::FieldChange{{ledger::kSystem, ledger::kFormatField},
                                                 encode(ledger::Format::v2)}) > 0;
 }
-
-// The copies' archives, read as one.
-class Sources {
- public:
-  Result<> open(const Copy& copy) {
-    auto archive = store::Archive::open(*copy.disk);
-    PLEDGER_TRY(archive);
-    if ((*archive)->last() == 0) {
-      return fail(store::kNotFound, copy.name + " has no seals; name a validator's data folder");
-    }
-    archives_.emplace_back(copy.name, std::move(*archive));
-    return {};
-  }
-
-  std::vector<SealNumber> lengths() const {
-    std::vector<SealNumber> lengths;
-    lengths.reserve(archives_.size());
-    for (const auto& [name, archive] : archives_) lengths.push_back(archive->last());
-    return lengths;
-  }
-
-  Result<SealFiles> read(SealNumber number) const {
-    std::optional<SealFiles> agreed;
-    std::string_view first_name;
-    for (const auto& [name, archive] : archives_) {
-      if (archive->last() < number) continue;
-      auto files = archive->read(number);
-      if (!files) return fail(files.error().code, name + ": " + files.error().message);
-      if (!agreed) {
-        agreed = std::move(*files);
-        first_name = name;
-      } else if (*files != *agreed) {
-        return fail("diverged",
-                    fmt::format("{} and {} differ at seal {}", first_name, name, number));
-      }
-    }
-    return std::move(*agreed);
-  }
-
- private:
-  std::vector<std::pair<std::string, std::unique_ptr<store::Archive>>> archives_;
-};
 
 class Auditor {
  public:
@@ -149,10 +109,24 @@ class Auditor {
       }
     }
     if (is_the_switch(seal)) ledger_.raise_format(ledger::Format::v2);
+    if (const auto coded = ledger::coded_history_in(seal.scan.changes)) {
+      if (!has_enough_holders(*coded) || !ledger_.record(*coded)) {
+        return invalid(number, "lets whole copies go that the rules would keep");
+      }
+    }
     ledger_.carry(seal.evidence.aborts);
     report_.carried_aborts += seal.evidence.aborts.size();
     ledger_.seal(seal.header.closed_at, seal.header.unix_time_ms, true);
     return {};
+  }
+
+  bool has_enough_holders(const ledger::CodedHistory& coded) const {
+    const size_t validators = genesis_.charter.validators.size();
+    std::set<ledger::HolderId> holders;
+    for (const ledger::Holding& holding : coded.holdings) {
+      if (holding.holder < validators) holders.insert(holding.holder);
+    }
+    return holders.size() >= ledger::holders_needed(validators, ledger::shards_needed(validators));
   }
 
   Result<> spill_nullifiers() {
@@ -176,22 +150,22 @@ class Auditor {
 
 Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copies,
                      const proof::Verifier& verifier, const ledger::ActCheck& check_acts,
-                     store::FileSystem& scratch, const Progress& progress) try {
-  if (copies.empty()) return fail(store::kNotFound, "name at least one validator's data folder");
-  Sources sources;
-  for (const Copy& copy : copies) PLEDGER_TRY(sources.open(copy));
+                     store::FileSystem& scratch, const Progress& progress,
+                     const FetchSeals& fetch) try {
+  auto sources = Sources::open(copies, fetch);
+  PLEDGER_TRY(sources);
   const auto nullifiers = store::NullifierStore::open(scratch);
   PLEDGER_TRY(nullifiers);
 
   Auditor auditor(genesis, verifier, check_acts, **nullifiers);
-  const SealNumber total = std::ranges::max(sources.lengths());
+  const SealNumber total = std::ranges::max(sources->lengths());
   for (SealNumber number = 1; number <= total; ++number) {
     PLEDGER_TRY(
-        sources.read(number).and_then([&](const auto& files) { return auditor.check(files); }));
+        sources->read(number).and_then([&](const auto& files) { return auditor.check(files); }));
     if (progress) progress(number, total);
   }
   auto report = auditor.finish();
-  if (report) report->seals_in_copy = sources.lengths();
+  if (report) report->seals_in_copy = sources->lengths();
   return report;
 } catch (const store::NullifiersUnreadable& error) {
   return fail(store::kIoError, error.what());

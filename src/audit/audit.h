@@ -3,18 +3,12 @@
 
 #include <functional>
 
+#include "audit/sources.h"
 #include "ledger/act_check.h"
 #include "ledger/genesis.h"
 #include "proof/proof.h"
-#include "store/file_system.h"
 
 namespace pledger::audit {
-
-// One validator's data, which is only read.
-struct Copy {
-  std::string name;
-  store::FileSystem* disk = nullptr;
-};
 
 struct Report {
   ledger::SealNumber seals = 0;
@@ -30,9 +24,10 @@ using Progress = std::function<void(ledger::SealNumber done, ledger::SealNumber 
 
 // Judges every record again in a fresh ledger, verifies every proof on all cores, checks the acts,
 // and requires each seal to come out the same, byte for byte, in every copy that reaches it. The
-// first fault is the error. `scratch` is an empty disk for the nullifiers.
+// first fault is the error. `scratch` is an empty disk for the nullifiers. Sources explains `fetch`.
 Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copies,
                      const proof::Verifier& verifier, const ledger::ActCheck& check_acts,
-                     store::FileSystem& scratch, const Progress& progress = {});
+                     store::FileSystem& scratch, const Progress& progress = {},
+                     const FetchSeals& fetch = {});
 
 }  // namespace pledger::audit

@@ -14,6 +14,8 @@ struct AgeOptions {
   std::filesystem::path genesis;
   std::filesystem::path seeds;
   uint64_t notes = 0;
+  std::optional<uint32_t> validator;
+  uint64_t whole_mib = store::kWholeHistoryMib;
   double spread = cluster::kUsualSpread;
 };
 
@@ -24,6 +26,19 @@ Result<store::FillerOwners> owners_of(const ledger::Genesis& genesis, const AgeO
   });
 }
 
+Result<std::optional<store::AgedShards>> shards_of(const ledger::Charter& charter,
+                                                   const AgeOptions& options,
+                                                   store::FileSystem& disk) {
+  if (!options.validator) return std::nullopt;
+  const size_t validators = charter.validators.size();
+  if (*options.validator >= validators) {
+    return fail("no_validator", fmt::format("the validators' ids are 0 to {}", validators - 1));
+  }
+  if (!ledger::is_coded_among(validators)) return std::nullopt;
+  return store::AgedShards{store::HistorySizes::keeping_whole(options.whole_mib),
+                           {{static_cast<ledger::HolderId>(*options.validator), &disk}}};
+}
+
 Result<> run_age(const AgeOptions& options) {
   const auto genesis = read_file(options.genesis).and_then(ledger::decode_genesis);
   PLEDGER_TRY(genesis);
@@ -31,11 +46,13 @@ Result<> run_age(const AgeOptions& options) {
   PLEDGER_TRY(owners);
   const auto disk = store::open_folder(options.folder);
   PLEDGER_TRY(disk);
-  uint64_t tenths_shown = 0;
-  PLEDGER_TRY(store::age(**disk, *genesis, options.notes, *owners, [&](uint64_t done) {
+  const auto shards = shards_of(genesis->charter, options, **disk);
+  PLEDGER_TRY(shards);
+  const auto show_tenths = [&, shown = uint64_t{0}](uint64_t done) mutable {
     const uint64_t tenths = done * 10 / options.notes;
-    if (std::exchange(tenths_shown, tenths) != tenths) fmt::print(stderr, "{} notes\n", done);
-  }));
+    if (std::exchange(shown, tenths) != tenths) fmt::print(stderr, "{} notes\n", done);
+  };
+  PLEDGER_TRY(store::age(**disk, *genesis, options.notes, *owners, show_tenths, *shards));
   fmt::print("Aged {} with {} notes of filler.\n", options.folder.string(), options.notes);
   return {};
 }
@@ -50,6 +67,12 @@ void add_age_verb(CLI::App& app) {
   verb->add_option("--history-notes", options->notes, "The same number on every validator")
       ->required()
       ->check(CLI::Range(int64_t{0}, int64_t{1'000'000'000'000}));
+  CLI::Option* validator = verb->add_option(
+      "--validator", options->validator,
+      "The folder's validator, by id. Old history is then coded at once. Give it on all or none");
+  verb->add_option("--whole-history-mib", options->whole_mib, "The same number on every validator")
+      ->needs(validator)
+      ->capture_default_str();
   verb->add_option("--owned-by", options->seeds,
                    "A cluster's seeds file. The notes then hold its members' opening balances");
   verb->add_option("--history-spread", options->spread,

@@ -4,9 +4,11 @@
 
 #include "audit/audit.h"
 #include "base/files.h"
+#include "cli/audit_feed.h"
 #include "cli/verbs.h"
 #include "consortium/act_check.h"
 #include "proof/mock.h"
+#include "store/names.h"
 
 namespace pledger::cli {
 namespace {
@@ -17,6 +19,7 @@ struct AuditOptions {
   std::vector<std::string> folders;
   fs::path genesis;
   fs::path scratch;
+  std::string validator;
 };
 
 void print_report(const audit::Report& report, const AuditOptions& options) {
@@ -43,6 +46,14 @@ audit::Progress progress_each_few_seconds() {
   };
 }
 
+// By default, the validator that last ran on the first folder.
+Result<audit::FetchSeals> feed_for(const ledger::Charter& charter, const AuditOptions& options) {
+  if (!options.validator.empty()) return feed_of(charter, options.validator);
+  return read_text_file(fs::path(options.folders.front()) / store::kAddressName)
+      .and_then([&](const std::string& address) { return feed_of(charter, address); })
+      .value_or(nullptr);
+}
+
 Result<> run_audit(const AuditOptions& options) {
   const auto genesis = read_file(options.genesis).and_then(ledger::decode_genesis);
   PLEDGER_TRY(genesis);
@@ -53,6 +64,8 @@ Result<> run_audit(const AuditOptions& options) {
     PLEDGER_TRY(disk);
     copies.push_back({folder, disks.emplace_back(std::move(*disk)).get()});
   }
+  const auto feed = feed_for(genesis->charter, options);
+  PLEDGER_TRY(feed);
 
   std::string scratch_folder = options.scratch / "pledger-audit-XXXXXX";
   if (::mkdtemp(scratch_folder.data()) == nullptr) {
@@ -62,7 +75,7 @@ Result<> run_audit(const AuditOptions& options) {
   const auto scratch = store::open_folder(scratch_folder);
   PLEDGER_TRY(scratch);
   return audit::audit(*genesis, copies, proof::MockVerifier(), consortium::check_acts, **scratch,
-                      progress_each_few_seconds())
+                      progress_each_few_seconds(), *feed)
       .map([&](const audit::Report& report) { print_report(report, options); });
 }
 
@@ -75,6 +88,8 @@ void add_audit_verb(CLI::App& app) {
   verb->add_option("folders", options->folders, "Validators' data folders, which must agree")
       ->required();
   verb->add_option("--genesis", options->genesis, "The ledger's genesis file")->required();
+  verb->add_option("--validator", options->validator,
+                   "HOST:PORT of a validator to ask for coded seals; default the first folder's");
   verb->add_option("--scratch", options->scratch, "Where to keep 290 bytes a transaction meanwhile")
       ->envname("TMPDIR")
       ->default_val("/tmp");

@@ -131,6 +131,10 @@ CLI::App* add_plan_options(CLI::App& verb, ClusterOptions& options) {
   group->add_option("--wallets", options.wallets, "How many members get a wallet, banks first");
   group->add_option("--proving-ms", options.proving_ms, "The CPU time of a proof");
   group->add_option("--history-notes", options.plan.history.notes, "Age the ledger first");
+  group
+      ->add_option("--whole-history-mib", options.plan.history.whole_mib,
+                   "Among 7 or more validators, older history is coded")
+      ->capture_default_str();
   group->add_option("--verifiers", options.plan.verifiers,
                     "Of each proof: 2 by default, 0 for all");
   return group;

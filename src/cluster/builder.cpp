@@ -138,6 +138,7 @@ class Builder {
     config.peers = peers_;
     config.validators_on_machine =
         std::ranges::count(peers_, peers_[part.index].host, &net::Address::host);
+    config.whole_history_mib = plan_.history.whole_mib;
 
     std::error_code error;
     create_hard_link(layout_.folder() / kGenesisFile, layout_.folder_of(part) / kGenesisFile,
@@ -196,22 +197,30 @@ class Builder {
                                   {config, made_.seeds[member - members.begin()]});
   }
 
-  Result<> age(const fs::path& data) const {
+  Result<> age() const {
     const auto owners = plan_.history.owned ? make_hoard(made_.genesis, made_.seeds,
                                                          plan_.history.notes, plan_.history.spread)
                                             : store::FillerOwners();
     PLEDGER_TRY(owners);
-    return store::open_folder(data).and_then([&](const auto& disk) {
-      return store::age(*disk, made_.genesis, plan_.history.notes, *owners);
-    });
+    std::vector<std::unique_ptr<store::FileSystem>> disks;
+    store::AgedShards shards{store::HistorySizes::keeping_whole(plan_.history.whole_mib)};
+    for (const Part part : layout_.parts(Kind::validator)) {
+      auto disk = store::open_folder(layout_.folder_of(part) / validator::Config{}.data);
+      PLEDGER_TRY(disk);
+      shards.disks.push_back({static_cast<ledger::HolderId>(part.index), disk->get()});
+      disks.push_back(std::move(*disk));
+    }
+    return store::age(*disks.front(), made_.genesis, plan_.history.notes, *owners, {},
+                      ledger::is_coded_among(disks.size()) ? std::optional(shards) : std::nullopt);
   }
 
-  // The first validator checks the genesis and makes the history. The others share its files.
+  // The first validator checks the genesis and makes the history. The others share its files,
+  // apart from the shards.
   Result<> make_ledgers() const {
     const auto first = config::load<validator::Config>(layout_.config_of({Kind::validator, 0}));
     PLEDGER_TRY(first);
     PLEDGER_TRY(validator::init(*first));
-    if (plan_.history.notes > 0) PLEDGER_TRY(age(first->data));
+    if (plan_.history.notes > 0) PLEDGER_TRY(age());
     for (uint32_t id = 1; id < peers_.size(); ++id) {
       const auto config = config::load<validator::Config>(layout_.config_of({Kind::validator, id}));
       PLEDGER_TRY(config);

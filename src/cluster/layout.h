@@ -13,6 +13,7 @@
 #include "net/address.h"
 #include "net/ports.h"
 #include "net/tls.h"
+#include "store/coded/history_sizes.h"
 
 namespace pledger::cluster {
 
@@ -26,6 +27,7 @@ struct History {
   uint64_t notes = 0;
   bool owned = false;            // Whether the notes are the members' own: see hoard.h.
   double spread = kUsualSpread;  // Of their values, if so.
+  uint64_t whole_mib = store::kWholeHistoryMib;  // Each validator's budget for whole seals.
 };
 
 struct Plan {

@@ -76,8 +76,12 @@ class Ledger::State {
   void raise_format(Format raised) {
     PLEDGER_CHECK(is_known(raised));
     if (raised <= format_of(fields.current())) return;
+    set_system_field(kFormatField, encode(raised));
+  }
+
+  void set_system_field(const char* field, Bytes value) {
     std::span<const crypto::Ciphertext> no_addends;
-    fields.run(kSystem, {Assign{kFormatField, encode(raised)}}, no_addends);
+    fields.run(kSystem, {Assign{field, std::move(value)}}, no_addends);
     fields.keep();
   }
 
@@ -126,6 +130,7 @@ class Ledger::State {
   SealNumber newest_unrecalled = 0;  // `keys` lacks the seals up to this one.
   Replay fields;
   Draft draft{Format::v1, {}};
+  std::optional<Snapshot> snapshot;
 
  private:
   Receipt judge_transaction(const Prepared& prepared) {
@@ -207,6 +212,16 @@ class Ledger::State {
   }
 };
 
+CheckpointHash hash_of(const Checkpoint& checkpoint) {
+  return crypto::hash<CheckpointHash>("pledger.checkpoint", checkpoint);
+}
+
+bool vouches_for(const Seal& seal, const Snapshot& snapshot) {
+  return seal.header.previous == hash_of(snapshot.checkpoint.header) &&
+         coded_history_in(seal.scan.changes) == snapshot.coded &&
+         snapshot.coded.snapshot == hash_of(snapshot.checkpoint);
+}
+
 Ledger::Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoint>& checkpoint)
     : state_(std::make_unique<State>(id, spent)) {
   if (!checkpoint) return;
@@ -285,6 +300,21 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
 
 void Ledger::raise_format(Format format) { state_->raise_format(format); }
 
+bool Ledger::record(CodedHistory coded) {
+  const CodedHistory last = coded_history_of(sealed_fields());
+  if (coded.segments <= last.segments || coded.through <= last.through ||
+      coded.through > head().number) {
+    return false;
+  }
+  Checkpoint present = checkpoint();
+  coded.snapshot = hash_of(present);
+  state_->set_system_field(kCodedField, encode(coded));
+  state_->snapshot = {std::move(present), std::move(coded)};
+  return true;
+}
+
+std::optional<Snapshot> Ledger::take_snapshot() { return std::exchange(state_->snapshot, {}); }
+
 Result<> Ledger::absorb(const Seal& seal) {
   const SealHeader& header = seal.header;
   const Frontier grown = state_->grown_by(seal.scan);
@@ -300,6 +330,9 @@ Result<> Ledger::absorb(const Seal& seal) {
     return fail("diverged", fmt::format("seal {} follows other nullifiers", header.number));
   }
   state_->unsealed_spent = spent;
+  if (auto coded = coded_history_in(seal.scan.changes)) {
+    state_->snapshot = {checkpoint(), std::move(*coded)};
+  }
   if (end() > head().end) {
     state_->spent.forget_from(head().end);
     state_->keys.forget_unsealed();

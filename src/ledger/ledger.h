@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "ledger/coded_history.h"
 #include "ledger/genesis.h"
 #include "ledger/seal.h"
 #include "ledger/spent_set.h"
@@ -20,6 +21,17 @@ struct Checkpoint {
   std::vector<FieldChange> fields;
   std::vector<Abort> aborts;
 };
+
+CheckpointHash hash_of(const Checkpoint& checkpoint);
+
+// A checkpoint, and what the seal after it recorded, which includes the checkpoint's hash.
+struct Snapshot {
+  Checkpoint checkpoint;
+  CodedHistory coded;
+};
+
+// Whether this is the seal that recorded the snapshot.
+bool vouches_for(const Seal& seal, const Snapshot& snapshot);
 
 struct Sealed {
   SealHeader header;
@@ -64,6 +76,12 @@ class Ledger {
   // The switch: makes the next seal, even an empty one, raise the ledger to `format`. That seal
   // leaves no older root valid. Does nothing if the ledger has reached that format.
   void raise_format(Format format);
+
+  // Makes the next seal record that more history is coded, and the hash of the present checkpoint.
+  // Returns false, and does nothing, unless it goes beyond the last record and not beyond the head.
+  bool record(CodedHistory coded);
+  // Of the newest seal that recorded coded history, made here or absorbed. It is given only once.
+  std::optional<Snapshot> take_snapshot();
 
   // Takes the next seal as another replica made it, in place of any unsealed work, without
   // judging again. Changes nothing if it does not follow the last.

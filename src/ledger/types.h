@@ -22,6 +22,11 @@ using SealNumber = uint64_t;
 
 inline constexpr size_t kWindowSeals = 64;
 
+// The newest seal that is outside the window at `head`, or 0.
+constexpr SealNumber before_window(SealNumber head) {
+  return head > kWindowSeals ? head - kWindowSeals : 0;
+}
+
 enum class Verdict : uint8_t {
   committed,
   stale_root,         // Never commits. Prove again.

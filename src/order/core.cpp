@@ -266,6 +266,12 @@ Term Core::term() const { return parts_->local.term(); }
 
 const Membership& Core::membership() const { return parts_->local.log.membership(); }
 
+Nonce Core::nonce() const { return parts_->local.recovery.nonce(); }
+
+std::optional<Nonce> Core::trusted_nonce(NodeId voter, Instant now) const {
+  return parts_->leader ? parts_->leader->trusted_nonce(voter, now) : std::nullopt;
+}
+
 uint64_t Core::majority_time_ms(Instant now) const {
   if (parts_->leader) return parts_->leader->majority_time_ms(now);
   return leader() ? parts_->local.majority_time_ms : 0;

@@ -108,6 +108,10 @@ class Core {
   std::optional<NodeId> leader() const;
   Term term() const;
   const Membership& membership() const;  // The newest in this node's log.
+  Nonce nonce() const;
+  // On a leader: the nonce of a voter that is trusted and answers. No later start of that voter has
+  // its rejoin in the log.
+  std::optional<Nonce> trusted_nonce(NodeId voter, Instant now) const;
   // The latest Unix time that a majority of all the voters' clocks have reached, so a minority can
   // delay it but not advance it. A follower gives its leader's word. 0 if it is not known.
   uint64_t majority_time_ms(Instant now) const;

@@ -76,6 +76,10 @@ void Leader::hurry(NodeId voter, Index index) {
   if (voter != local_.config.self && found != peers_.end()) found->second.awaited.push_back(index);
 }
 
+std::optional<Nonce> Leader::trusted_nonce(NodeId id, Instant now) const {
+  return is_trusted_and_heard(id, now) ? std::optional(peers_.at(id).nonce) : std::nullopt;
+}
+
 void Leader::meet(const Sender& sender) {
   Progress& voter = peers_.at(sender.id);
   voter.nonce = sender.nonce;

@@ -19,6 +19,7 @@ class Leader {
   Instant next_broadcast() const { return std::min(heartbeat_at_, paced_until_); }
   void on_ack(const Sender& from, const Ack& ack, Instant now);
   uint64_t majority_time_ms(Instant now);
+  std::optional<Nonce> trusted_nonce(NodeId id, Instant now) const;
   Succession& succession() { return succession_; }
 
   // Commits and confirms what it can. Returns false once the quorum is lost or it has handed over.

@@ -8,8 +8,9 @@
 
 namespace pledger::status {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, seal, position,
-                                   may_fail, waiting_for, disk_low, clock_error_ms,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, serving, seal,
+                                   position, coded_through, holds_all_shards, shards_missing,
+                                   coding, may_fail, waiting_for, disk_low, clock_error_ms,
                                    certificate_expiry, problem)
 
 namespace {
@@ -32,6 +33,7 @@ Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t
 
 std::string state_of(const Standing& standing) {
   if (!standing.trusted) return "recovering";
+  if (!standing.holds_all_shards) return "rebuilding";
   return standing.ready ? standing.role : "no leader";
 }
 
@@ -40,6 +42,9 @@ std::string warnings_of(const Standing& standing) {
   const auto soon =
       std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + kNotice);
   std::string warnings;
+  if (standing.shards_missing > 0) {
+    warnings += fmt::format("  it lacks {} shards", standing.shards_missing);
+  }
   if (standing.disk_low) warnings += "  its disk is nearly full";
   if (standing.clock_error_ms != 0) {
     warnings += fmt::format("  its clock is {} s {} the majority's",
@@ -74,15 +79,15 @@ const Standing* Survey::leader() const {
     if (!one || one->role != "leader") continue;
     if (latest == nullptr || one->term > latest->term) latest = &*one;
   }
-  return latest != nullptr && latest->ready ? latest : nullptr;
+  return latest != nullptr && latest->serving ? latest : nullptr;
 }
 
 // The leader takes a moment to miss a validator, so one that did not answer us counts as failed.
 uint32_t Survey::may_fail() const {
   const Standing* leading = leader();
   const size_t majority = validators.size() / 2 + 1;
-  const size_t trusted =
-      std::ranges::count_if(validators, [](auto& one) { return one && one->trusted; });
+  const size_t trusted = std::ranges::count_if(
+      validators, [](auto& one) { return one && one->trusted && one->holds_all_shards; });
   if (leading == nullptr || trusted < majority) return 0;
   return std::min(leading->may_fail, static_cast<uint32_t>(trusted - majority));
 }

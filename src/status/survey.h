@@ -16,8 +16,13 @@ struct Standing {
   uint64_t term = 0;
   bool trusted = false;
   bool ready = false;
+  bool serving = false;  // It takes transactions, though it may lack shards and so not be ready.
   uint64_t seal = 0;
   uint64_t position = 0;
+  uint64_t coded_through = 0;
+  bool holds_all_shards = true;  // Until it does, its disk counts as lost.
+  uint64_t shards_missing = 0;
+  bool coding = false;
   uint32_t may_fail = 0;              // Known only to a leader.
   std::vector<uint32_t> waiting_for;  // The validators without which it has no quorum.
   bool disk_low = false;
@@ -32,7 +37,7 @@ struct Survey {
 
   // The validator that can commit. A deposed one may not know yet, so the latest term counts.
   const Standing* leader() const;
-  // How many more may fail with commits going on.
+  // How many more may fail, or lose their disks, with commits going on and history safe.
   uint32_t may_fail() const;
 };
 

@@ -16,6 +16,7 @@ Survey five_healthy() {
                                             .term = 1,
                                             .trusted = true,
                                             .ready = true,
+                                            .serving = true,
                                             .may_fail = 2});
   }
   return survey;
@@ -32,12 +33,20 @@ TEST(Survey, SilentAndRecoveringValidatorsUseUpTheMargin) {
   EXPECT_EQ(to_json(survey)["can_commit"], true);
 }
 
+TEST(Survey, AValidatorThatLacksShardsCountsAsALostDiskEvenIfItLeads) {
+  Survey survey = five_healthy();
+  survey.validators[0]->ready = survey.validators[0]->holds_all_shards = false;
+  survey.validators[0]->shards_missing = 7;
+  EXPECT_THAT(to_text(survey), HasSubstr("it lacks 7 shards"));
+  EXPECT_THAT(to_text(survey), HasSubstr("can commit. 5 of 5 validators answer, and 1 more may"));
+}
+
 TEST(Survey, ADeposedLeaderDoesNotCount) {
   Survey survey = five_healthy();
   survey.validators[2] = Standing{.id = 2, .role = "leader", .term = 2, .waiting_for = {3, 4}};
   EXPECT_THAT(to_text(survey),
               HasSubstr("cannot commit. 5 of 5 validators answer, and they wait for 3, 4"));
-  survey.validators[2]->ready = true;
+  survey.validators[2]->serving = true;
   EXPECT_EQ(to_json(survey)["leader"], 2);
 }
 

@@ -15,20 +15,23 @@ namespace {
 using ledger::SealNumber;
 
 constexpr size_t kFillersAhead = 8;
-constexpr uint64_t kAgedBytesPerRow = 1250;  // Two rows and six nullifiers.
+constexpr double kSealBytesPerRow = 965;
+constexpr double kSpentBytesPerRow = 150;  // Of six nullifiers.
+constexpr uint64_t kBytesAwaitingCoding = uint64_t{4} << 30;
 constexpr Sizes kBulkSizes{.checkpoint_nullifiers = NullifierStore::kBulkEntries};
-constexpr std::array kHistoryPrefixes{kSealsPrefix, kRepairPrefix, kIndexPrefix, kRunPrefix,
-                                      kCheckpointName};
+constexpr std::array kHistoryPrefixes{kSealsPrefix, kRepairPrefix,   kIndexPrefix,
+                                      kRunPrefix,   kCheckpointName, kSnapshotName};
 
 class Ager {
  public:
   Ager(StoredLedger& stored, const ledger::LedgerId& id, uint64_t founding_rows, uint64_t notes,
-       const FillerOwners& owners)
+       const FillerOwners& owners, std::optional<AgedCoding> coding)
       : stored_(stored),
         id_(id),
         founding_rows_(founding_rows),
         notes_(notes),
         owners_(owners),
+        coding_(std::move(coding)),
         frontier_(stored.ledger().checkpoint().frontier) {}
 
   Result<> run(const AgeingProgress& progress) {
@@ -44,11 +47,15 @@ class Ager {
       }
       PLEDGER_TRY(append(coming.front().get()));
       PLEDGER_TRY(maintain_in_background());
+      if (coding_) PLEDGER_TRY(coding_->advance());
       if (progress) progress(filler_rows_to(notes_, head.number) * ledger::kNotesPerTx);
     }
     if (maintenance_.valid()) PLEDGER_TRY(maintenance_.get());
     if (writing_.valid()) PLEDGER_TRY(writing_.get());
+    if (coding_ && head.number == last) PLEDGER_TRY(coding_->finish());
     PLEDGER_TRY(stored_.save());
+    PLEDGER_TRY(
+        stored_.archive().drop_through(std::min(coded_through(), stored_.unneeded_through())));
     return maintain();  // Now, so that those who share these files do not each merge them.
   }
 
@@ -57,9 +64,15 @@ class Ager {
     return make_filler(id_, number, filler_rows_in(notes_, number), owners_);
   }
 
+  SealNumber coded_through() const {
+    return ledger::coded_history_of(stored_.ledger().sealed_fields()).through;
+  }
+
+  // The seal that records coded history comes after all the filler.
   bool is_on_the_way(const ledger::SealHeader& head) const {
-    return head.closed_at == ledger::LogPoint{} &&
-           head.end == founding_rows_ + filler_rows_to(notes_, head.number) &&
+    if (head.closed_at != ledger::LogPoint{}) return false;
+    if (coded_through() > 0) return head.end == founding_rows_ + filler_rows(notes_);
+    return head.end == founding_rows_ + filler_rows_to(notes_, head.number) &&
            (head.number == 1 || head.parts == make(head.number).seal.header.parts);
   }
 
@@ -102,22 +115,34 @@ class Ager {
   const uint64_t founding_rows_;
   const uint64_t notes_;
   const FillerOwners& owners_;
+  std::optional<AgedCoding> coding_;
   ledger::Frontier frontier_;
   std::future<Result<>> maintenance_;
   std::future<Result<>> writing_;
 };
 
-// Returns the number of rows in the genesis seal.
-Result<uint64_t> found_if_empty(StoredLedger& stored, const ledger::Genesis& genesis) {
-  if (stored.ledger().head().number == 0) {
-    PLEDGER_TRY(stored.ledger()
-                    .found(genesis.founding, genesis.charter.founded_unix_ms)
-                    .and_then([&](const auto& sealed) { return stored.keep(sealed.files); }));
+Result<> found_if_empty(StoredLedger& stored, const ledger::Genesis& genesis) {
+  if (stored.ledger().head().number > 0) return {};
+  return stored.ledger()
+      .found(genesis.founding, genesis.charter.founded_unix_ms)
+      .and_then([&](const auto& sealed) { return stored.keep(sealed.files); });
+}
+
+// One for each transaction, and one for the act.
+uint64_t founding_rows_of(const ledger::Genesis& genesis) {
+  return 1 + std::ranges::count_if(genesis.founding.steps, [](const ledger::Step& step) {
+           return std::holds_alternative<ledger::Transaction>(step);
+         });
+}
+
+double bytes_for(uint64_t rows, size_t validators, const std::optional<AgedShards>& shards) {
+  double seal_bytes = kSealBytesPerRow * rows;
+  if (shards) {
+    const double coded_share = 1.0 * shards->disks.size() / ledger::shards_needed(validators);
+    seal_bytes = seal_bytes * coded_share +
+                 std::min<double>(seal_bytes, shards->sizes.whole_bytes + kBytesAwaitingCoding);
   }
-  return stored.archive()
-      .read(1, ledger::Part::scan)
-      .and_then(ledger::read_header)
-      .map([](const ledger::SealHeader& header) { return header.end; });
+  return seal_bytes + kSpentBytesPerRow * rows;
 }
 
 Result<> link_all(FileSystem& source, std::string_view prefix, const std::filesystem::path& from,
@@ -138,24 +163,34 @@ Result<> link_all(FileSystem& source, std::string_view prefix, const std::filesy
 }  // namespace
 
 Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
-             const FillerOwners& owners, const AgeingProgress& progress) {
+             const FillerOwners& owners, const AgeingProgress& progress,
+             const std::optional<AgedShards>& shards) {
   if (!genesis.charter.test) return fail("not_a_test", "only a test ledger can be aged");
   const ledger::LedgerId id = id_of(genesis.charter);
-  const auto stored = StoredLedger::open(disk, id, kBulkSizes);
+  Sizes sizes = kBulkSizes;
+  if (shards) sizes.segment_bytes = shards->sizes.segment_bytes;
+  const auto stored = StoredLedger::open(disk, id, sizes);
   PLEDGER_TRY(stored);
-  const auto founding_rows = found_if_empty(**stored, genesis);
-  PLEDGER_TRY(founding_rows);
+  PLEDGER_TRY(found_if_empty(**stored, genesis));
 
+  const size_t validators = genesis.charter.validators.size();
+  const uint64_t founding_rows = founding_rows_of(genesis);
   const uint64_t rows = filler_rows(notes);
-  const uint64_t rows_left = rows - std::min(rows, (*stored)->ledger().end() - *founding_rows);
+  const double bytes = bytes_for(rows - std::min(rows, (*stored)->ledger().end() - founding_rows),
+                                 validators, shards);
   const auto free_bytes = disk.free_bytes();
   PLEDGER_TRY(free_bytes);
-  if (rows_left > *free_bytes / kAgedBytesPerRow) {
-    return fail(kDiskFull,
-                fmt::format("{} notes need {:.1f} GB more, and the disk has {:.1f} GB", notes,
-                            1e-9 * rows_left * kAgedBytesPerRow, 1e-9 * *free_bytes));
+  if (bytes > *free_bytes) {
+    return fail(kDiskFull, fmt::format("{} notes need {:.1f} GB more, and the disk has {:.1f} GB",
+                                       notes, 1e-9 * bytes, 1e-9 * *free_bytes));
   }
-  return Ager(**stored, id, *founding_rows, notes, owners).run(progress);
+  std::optional<AgedCoding> coding;
+  if (shards) {
+    auto resumed = AgedCoding::resume(**stored, validators, *shards);
+    PLEDGER_TRY(resumed);
+    coding = std::move(*resumed);
+  }
+  return Ager(**stored, id, founding_rows, notes, owners, std::move(coding)).run(progress);
 }
 
 Result<> share_history(const std::filesystem::path& from, const std::filesystem::path& to) {

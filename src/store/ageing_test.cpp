@@ -4,8 +4,10 @@
 
 #include "base/temp_dir.h"
 #include "ledger/sample.h"
+#include "store/coded/catalogue.h"
 #include "store/filler.h"
 #include "store/memory_file_system.h"
+#include "store/snapshot.h"
 #include "store/stored_ledger.h"
 
 namespace pledger::store {
@@ -47,6 +49,34 @@ TEST_F(AgeingTest, EveryMachineMakesTheSameLedgerEvenIfInterrupted) {
     interrupted.cut_power(changes);
     ASSERT_TRUE(age(interrupted, genesis_, kNotes));
     EXPECT_EQ(open(interrupted)->ledger().head(), head);
+  }
+}
+
+TEST_F(AgeingTest, OldFillerIsCodedAsItIsMadeEvenIfInterrupted) {
+  genesis_.charter.validators.resize(9);
+  const uint64_t notes = 2 * kRows * ledger::kNotesPerTx;
+  const auto age_coded = [&](MemoryFileSystem& disk) {
+    return age(disk, genesis_, notes, {}, {},
+               AgedShards{HistorySizes::keeping_whole(1), {{4, &disk}}});
+  };
+  const auto head_of = [&](MemoryFileSystem& disk) {
+    return StoredLedger::open(disk, id_of(genesis_.charter)).value()->ledger().head();
+  };
+  MemoryFileSystem straight;
+  ASSERT_TRUE(age_coded(straight));
+  EXPECT_EQ(load_snapshot(straight).value().coded.through, 3);
+  const ledger::SealHeader head = head_of(straight);
+  ASSERT_TRUE(age_coded(straight));
+  EXPECT_EQ(head_of(straight), head);
+
+  for (const uint64_t changes : {20, 70, 110}) {
+    MemoryFileSystem interrupted;
+    interrupted.fail_after(changes);
+    ASSERT_FALSE(age_coded(interrupted));
+    interrupted.cut_power(changes);
+    ASSERT_TRUE(age_coded(interrupted));
+    EXPECT_EQ(head_of(interrupted), head);
+    EXPECT_TRUE(has_shard(interrupted, load_segment(straight, 1).value(), 4).value());
   }
 }
 

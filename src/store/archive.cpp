@@ -41,6 +41,11 @@ Result<> Archive::find_last() {
   });
 }
 
+SealNumber Archive::first() const {
+  const std::lock_guard lock(mutex_);
+  return segments_.empty() ? durable_ + 1 : segments_.front();
+}
+
 SealNumber Archive::last() const {
   const std::lock_guard lock(mutex_);
   return durable_ + unsynced_.size() + held_.size();
@@ -110,6 +115,15 @@ Result<SealFiles> Archive::read(SealNumber number) const {
     files[index_of(part)] = std::move(*bytes);
   }
   return files;
+}
+
+Result<uint64_t> Archive::bytes_of(SealNumber number) const {
+  if (number > 0 && number <= last_written()) {
+    if (const auto place = locate(number)) {
+      return std::reduce(place->slot.sizes.begin(), place->slot.sizes.end(), uint64_t{0});
+    }
+  }
+  return read(number).map([](const SealFiles& files) { return ledger::size_of(files); });
 }
 
 Result<> Archive::put(const SealFiles& files) {
@@ -200,6 +214,37 @@ Result<> Archive::sync() {
                                  [&](const Unsynced& seal) { return seal.file != from->file; });
     PLEDGER_TRY(sync_oldest({from, to}));
     from = to;
+  }
+  return {};
+}
+
+Result<> Archive::drop_through(SealNumber number) {
+  std::unique_lock lock(mutex_);
+  const auto after = std::ranges::upper_bound(segments_, number + 1);
+  if (after == segments_.begin()) return {};
+  const SealNumber first = *segments_.erase(segments_.begin(), std::prev(after));
+  lock.unlock();
+  return remove_before(first);
+}
+
+Result<> Archive::restart_after(SealNumber number) {
+  PLEDGER_TRY(sync());
+  PLEDGER_TRY(remove_before(UINT64_MAX));
+  segments_.clear();
+  tail_.reset();
+  durable_ = number;
+  return disk_.sync_names();
+}
+
+// The oldest go first, and indexes before seals, so that a crash leaves a whole, shorter archive.
+// What it leaves beside that goes with the next call.
+Result<> Archive::remove_before(SealNumber number) {
+  for (const char* prefix : {kIndexPrefix, kSealsPrefix, kRepairPrefix}) {
+    const auto existing = list_numbers(disk_, prefix);
+    PLEDGER_TRY(existing);
+    for (const SealNumber first : *existing) {
+      if (first < number) PLEDGER_TRY(disk_.remove(numbered_name(prefix, first)));
+    }
   }
   return {};
 }

@@ -1,4 +1,4 @@
-// Every seal since the genesis, packed into large files.
+// The seals that a validator keeps whole, packed into large files.
 #pragma once
 
 #include <deque>
@@ -17,12 +17,15 @@ class Archive {
   static Result<std::unique_ptr<Archive>> open(FileSystem& disk,
                                                uint64_t segment_bytes = kSegmentBytes);
 
+  ledger::SealNumber first() const;    // The oldest that has not been dropped.
   ledger::SealNumber last() const;     // The newest seal that can be read; 0 if there is none.
   ledger::SealNumber durable() const;  // The newest that survives a crash.
 
-  // kNotFound beyond last(). kDamaged if the checksum fails: `put` a peer's copy.
+  // kNotFound beyond last(). kDamaged if the seal was dropped, or if the checksum fails: `put` a
+  // peer's copy.
   Result<Bytes> read(ledger::SealNumber number, ledger::Part part) const;
   Result<ledger::SealFiles> read(ledger::SealNumber number) const;
+  Result<uint64_t> bytes_of(ledger::SealNumber number) const;  // Of its three files.
 
   // Appends seal last() + 1 without syncing it. An older seal is repaired, durably, if
   // it is damaged. The caller has checked that the files are this ledger's. A failure changes
@@ -37,6 +40,11 @@ class Archive {
 
   // Makes every seal so far durable. After kDiskFull, try again; after others, open again.
   Result<> sync();
+
+  // Removes the files, other than the newest, that have no seal after this one.
+  Result<> drop_through(ledger::SealNumber number);
+  // Removes every seal, and makes the one after this the next. Nothing else may use the archive.
+  Result<> restart_after(ledger::SealNumber number);
 
  private:
   struct Place {
@@ -57,6 +65,7 @@ class Archive {
   Result<Unsynced> append(ledger::SealNumber number, const ledger::SealFiles& files);
   Result<> repair(ledger::SealNumber number, const ledger::SealFiles& files);
   Result<> start_segment(ledger::SealNumber number);
+  Result<> remove_before(ledger::SealNumber number);
   Result<> sync_oldest(std::span<const Unsynced> seals);
 
   FileSystem& disk_;

@@ -5,6 +5,8 @@ namespace pledger::store {
 
 inline constexpr const char* kIdentityName = "identity";
 inline constexpr const char* kCheckpointName = "checkpoint";
+inline constexpr const char* kSnapshotName = "snapshot";
+inline constexpr const char* kAddressName = "address";
 
 // A number follows each of these.
 inline constexpr const char* kLogPrefix = "log-";
@@ -13,5 +15,8 @@ inline constexpr const char* kSealsPrefix = "seals-";
 inline constexpr const char* kIndexPrefix = "index-";
 inline constexpr const char* kRepairPrefix = "repair-";
 inline constexpr const char* kRunPrefix = "spent-";
+inline constexpr const char* kSegmentPrefix = "segment-";
+inline constexpr const char* kShardPrefix = "shard-";
+inline constexpr const char* kShardDraftPrefix = "draft-shard-";
 
 }  // namespace pledger::store

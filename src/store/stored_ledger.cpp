@@ -1,6 +1,7 @@
 #include "store/stored_ledger.h"
 
 #include "base/check.h"
+#include "store/snapshot.h"
 
 namespace pledger::store {
 namespace {
@@ -18,23 +19,23 @@ struct SavedState {
 Result<std::unique_ptr<StoredLedger>> StoredLedger::open(FileSystem& disk,
                                                          const ledger::LedgerId& id,
                                                          const Sizes& sizes) {
-  std::unique_ptr<StoredLedger> stored(new StoredLedger(id, sizes));
+  std::unique_ptr<StoredLedger> stored(new StoredLedger(disk, id, sizes));
   auto archive = Archive::open(disk, sizes.segment_bytes);
   PLEDGER_TRY(archive);
   stored->archive_ = std::move(*archive);
-  auto restored = stored->restore(disk);
+  auto restored = stored->restore();
   if (!restored && restored.error().code == kDamaged) {
     PLEDGER_TRY(NullifierStore::erase(disk));
-    restored = stored->restore(disk);
+    restored = stored->restore();
   }
   PLEDGER_TRY(restored);
   return stored;
 }
 
-Result<> StoredLedger::restore(FileSystem& disk) {
+Result<> StoredLedger::restore() {
   ledger_.reset();
   nullifiers_.reset();
-  auto nullifiers = NullifierStore::open(disk, sizes_.nullifiers);
+  auto nullifiers = NullifierStore::open(disk_, sizes_.nullifiers);
   PLEDGER_TRY(nullifiers);
   nullifiers_ = std::move(*nullifiers);
   std::optional<ledger::Checkpoint> checkpoint;
@@ -45,9 +46,14 @@ Result<> StoredLedger::restore(FileSystem& disk) {
     if (saved->checkpoint.header.number > archive_->last()) return damaged("the archive's end");
     checkpoint = std::move(saved->checkpoint);
   }
-  checkpoint_seal_ = ledger_.emplace(id_, *nullifiers_, checkpoint).head().number;
+  saved_seal_ = ledger_.emplace(id_, *nullifiers_, checkpoint).head().number;
+  cut_ = {saved_seal_};
+  new_snapshot_.reset();
+  snapshot_end_ =
+      snapshot().map([](const auto& one) { return one.checkpoint.header.end; }).value_or(0);
   PLEDGER_TRY(absorb_tail());
-  return recall_request_keys();
+  const Result<> recalled = recall_request_keys();
+  return recalled || recalled.error().code == kDamaged ? Result<>{} : recalled;
 }
 
 Result<> StoredLedger::recall_request_keys() {
@@ -87,8 +93,12 @@ Result<> StoredLedger::hold(std::shared_ptr<const ledger::SealFiles> files) {
 
 void StoredLedger::cut_checkpoint_if_due() {
   const ledger::SealNumber head = ledger_->head().number;
-  const bool due = nullifiers_->added_since_freeze() >= sizes_.checkpoint_nullifiers ||
-                   head - checkpoint_seal_ >= sizes_.checkpoint_seals;
+  if (auto snapshot = ledger_->take_snapshot()) {
+    new_snapshot_ = std::make_shared<const ledger::Snapshot>(std::move(*snapshot));
+  }
+  const bool due = new_snapshot_ ||
+                   nullifiers_->added_since_freeze() >= sizes_.checkpoint_nullifiers ||
+                   head - cut_.seal >= sizes_.checkpoint_seals;
   if (due && !nullifiers_->has_frozen() && is_all_archived()) cut_checkpoint();
 }
 
@@ -98,8 +108,20 @@ bool StoredLedger::is_all_archived() const {
 }
 
 void StoredLedger::cut_checkpoint() {
-  nullifiers_->freeze(encode(SavedState{id_, ledger_->checkpoint()}));
-  checkpoint_seal_ = ledger_->head().number;
+  cut_ = {ledger_->head().number, std::exchange(new_snapshot_, nullptr)};
+  nullifiers_->freeze(state_of(id_, ledger_->checkpoint()));
+}
+
+Bytes StoredLedger::state_of(const ledger::LedgerId& id, const ledger::Checkpoint& checkpoint) {
+  return encode(SavedState{id, checkpoint});
+}
+
+Result<ledger::Snapshot> StoredLedger::snapshot() const {
+  auto snapshot = load_snapshot(disk_);
+  if (snapshot && snapshot->checkpoint.header.number > saved_seal_) {
+    return fail(kNotFound, "the snapshot's nullifiers are not saved yet");
+  }
+  return snapshot;
 }
 
 bool StoredLedger::needs_maintenance() const { return nullifiers_->needs_maintenance(); }
@@ -109,13 +131,22 @@ bool StoredLedger::overloaded() const {
 }
 
 Result<> StoredLedger::maintain() {
-  return nullifiers_->maintain([&] { return archive_->sync(); });
+  std::optional<Cut> saving;
+  PLEDGER_TRY(nullifiers_->maintain([&]() -> Result<> {
+    saving = cut_;
+    PLEDGER_TRY(archive_->sync());
+    return saving->snapshot ? save_snapshot(disk_, *saving->snapshot) : Result<>{};
+  }));
+  if (!saving) return {};
+  saved_seal_ = saving->seal;
+  if (saving->snapshot) snapshot_end_ = saving->snapshot->checkpoint.header.end;
+  return {};
 }
 
 Result<> StoredLedger::save() {
   PLEDGER_CHECK(is_all_archived());
   while (nullifiers_->has_frozen()) PLEDGER_TRY(maintain());
-  if (ledger_->head().number > checkpoint_seal_) cut_checkpoint();
+  if (ledger_->head().number > cut_.seal) cut_checkpoint();
   while (nullifiers_->has_frozen()) PLEDGER_TRY(maintain());
   return {};
 }

@@ -19,10 +19,10 @@ struct Sizes {
 // It keeps no thread. One thread uses `ledger`, `keep` and `hold`; another calls `maintain`.
 class StoredLedger {
  public:
-  // Loads the checkpoint and absorbs the seals after it, from the first if the checkpoint, the
-  // nullifiers or a seal whose request keys still count is damaged. It stops before a damaged seal,
-  // so the head may be below archive().last(): go on from the head. On an empty disk the head is 0:
-  // `found`, then `keep`.
+  // Loads the checkpoint and absorbs the seals after it, from the first if the checkpoint or the
+  // nullifiers are damaged. It stops before a damaged seal, so the head may be below
+  // archive().last(): go on from the head. On an empty disk the head is 0: `found`, then `keep`.
+  // If the ledger still has a `seal_to_recall`, that one is damaged: `put` a copy, and open again.
   static Result<std::unique_ptr<StoredLedger>> open(FileSystem& disk, const ledger::LedgerId& id,
                                                     const Sizes& sizes = {});
 
@@ -46,25 +46,46 @@ class StoredLedger {
   // So many nullifiers or seals await the disk that the ledger should pause, to bound memory.
   bool overloaded() const;
 
+  // These three may be called from any thread.
+  // No restart needs the seals up to this one.
+  ledger::SealNumber unneeded_through() const { return ledger::before_window(saved_seal_); }
+  // The newest whose nullifiers are all saved, so that they can be exported.
+  Result<ledger::Snapshot> snapshot() const;
+  ledger::Position snapshot_end() const { return snapshot_end_; }  // 0 if there is none.
+
+  // What a NullifierImport must finish with, for `open` to start from this checkpoint.
+  static Bytes state_of(const ledger::LedgerId& id, const ledger::Checkpoint& checkpoint);
+
   // Saves a checkpoint at the head, so that the next `open` has nothing to absorb. For the
   // ledger's thread, with nothing unsealed and no `maintain` running.
   Result<> save();
 
  private:
-  StoredLedger(const ledger::LedgerId& id, const Sizes& sizes) : id_(id), sizes_(sizes) {}
-  Result<> restore(FileSystem& disk);
+  // What is saved with a checkpoint.
+  struct Cut {
+    ledger::SealNumber seal = 0;
+    std::shared_ptr<const ledger::Snapshot> snapshot;
+  };
+
+  StoredLedger(FileSystem& disk, const ledger::LedgerId& id, const Sizes& sizes)
+      : disk_(disk), id_(id), sizes_(sizes) {}
+  Result<> restore();
   Result<> absorb_tail();
   Result<> recall_request_keys();
   void cut_checkpoint_if_due();
   bool is_all_archived() const;
   void cut_checkpoint();
 
+  FileSystem& disk_;
   const ledger::LedgerId id_;
   const Sizes sizes_;
   std::unique_ptr<Archive> archive_;
   std::unique_ptr<NullifierStore> nullifiers_;
   std::optional<ledger::Ledger> ledger_;
-  ledger::SealNumber checkpoint_seal_ = 0;
+  std::shared_ptr<const ledger::Snapshot> new_snapshot_;
+  Cut cut_;  // The last. It changes only while the nullifiers have nothing frozen.
+  std::atomic<ledger::SealNumber> saved_seal_ = 0;
+  std::atomic<ledger::Position> snapshot_end_ = 0;
 };
 
 }  // namespace pledger::store

@@ -4,6 +4,7 @@
 #include "ledger/seal.h"
 #include "order/message.h"
 #include "validator/batches/batch.h"
+#include "validator/history/history_messages.h"
 
 namespace pledger::validator {
 
@@ -60,6 +61,8 @@ struct SealCopies {
   std::vector<ledger::SealFiles> seals;
   ledger::SealNumber last = 0;  // The sender's newest.
   bool whole_history = false;   // The sender lacks no seal from before the log began.
+  ledger::SealNumber coded_through = 0;
+  ledger::Position snapshot_end = 0;  // Of the snapshot that the sender offers, if it does.
 };
 
 // The sender's hash of a seal.
@@ -100,9 +103,11 @@ struct Piece {
   Bytes bytes;
 };
 
-using Message = std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted,
-                             Proposal, SealsWanted, SealCopies, SealClaim, Piece, Mark, MarkWanted,
-                             CheckDeclined, Ping, Pong, EmptySealWanted>;
+using Message =
+    std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted, Proposal,
+                 SealsWanted, SealCopies, SealClaim, Piece, Mark, MarkWanted, CheckDeclined, Ping,
+                 Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted, SegmentCopies,
+                 BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted, SpentCopy>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);
@@ -121,7 +126,13 @@ struct SwitchFormat {
   uint64_t unix_time_ms = 0;
 };
 
-using Command = std::variant<OrderBodies, CloseSeal, SwitchFormat>;
+// Closes a seal, even an empty one, that records one more segment as coded.
+struct RecordSegment {
+  uint64_t unix_time_ms = 0;
+  ledger::CodedHistory coded;
+};
+
+using Command = std::variant<OrderBodies, CloseSeal, SwitchFormat, RecordSegment>;
 
 Bytes encode_command(const Command& command);
 // Bytes that are no command order nothing, on every validator alike.

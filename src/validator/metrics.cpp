@@ -25,6 +25,9 @@ Metrics::Metrics()
       checks_declined(counter("checks_declined", "Batches of peers declined for a backlog")),
       bodies_fetched(counter("bodies_fetched", "Bodies asked for because they had not arrived")),
       seals_fetched(counter("seals_fetched", "Seals taken from peers")),
+      segments_coded(counter("segments_coded", "Shards made from whole seals")),
+      shards_rebuilt(counter("shards_rebuilt", "Shards made from other validators' shards")),
+      snapshots_fetched(counter("snapshots_fetched", "Snapshots taken from peers")),
       bad_messages(counter("bad_messages", "Messages from peers that were refused")),
       restarts(counter("restarts", "Times that a storage fault made the validator start again")),
       pending_records(gauge("pending_records", "Records taken and not yet judged")),
@@ -52,11 +55,13 @@ void Metrics::observe(Stage stage, Duration time) {
 void Metrics::count(protocol::Answer answer) { answers_[static_cast<size_t>(answer)]->Increment(); }
 
 void Metrics::show(const Status& status) {
-  gauge("ready", "1 while it takes transactions").Set(status.ready);
+  gauge("ready", "1 while it takes transactions and holds all its shards").Set(status.ready);
   gauge("leading", "1 on the leader").Set(status.order.role == order::Role::leader);
   gauge("term", "The consensus term").Set(status.order.term);
   gauge("may_fail", "How many more validators may fail with commits going on")
-      .Set(status.order.may_fail);
+      .Set(status.may_fail());
+  gauge("coded_through", "The last seal that is coded").Set(status.history.coded_through);
+  gauge("shards_missing", "Shards that it has yet to rebuild").Set(status.history.shards_missing);
   gauge("disk_free_bytes", "Free space in the data folder").Set(status.disk_free_bytes);
   gauge("clock_error_seconds", "How far its clock is ahead of the majority's; 0 if they agree")
       .Set(status.clock_error_ms / 1000.0);

@@ -44,6 +44,9 @@ class Metrics {
   prometheus::Counter& checks_declined;
   prometheus::Counter& bodies_fetched;
   prometheus::Counter& seals_fetched;
+  prometheus::Counter& segments_coded;
+  prometheus::Counter& shards_rebuilt;
+  prometheus::Counter& snapshots_fetched;
   prometheus::Counter& bad_messages;
   prometheus::Counter& restarts;
   prometheus::Gauge& pending_records;

@@ -23,8 +23,10 @@ struct Node::Parts {
   Parts(Setup setup, const Ports& ports)
       : context(std::move(setup), ports),
         feed(context,
-             [this](ledger::SealNumber number) {
-               if (Replica* replica = supervisor.replica()) replica->report_damage(number);
+             [this](const SealRange& range, Callback<std::vector<ledger::SealFiles>> done) {
+               Replica* replica = supervisor.replica();
+               replica != nullptr ? replica->old_seals().reader()(range, std::move(done))
+                                  : done({});
              }),
         supervisor(context, feed) {}
 
@@ -41,7 +43,7 @@ struct Node::Parts {
 
   net::HttpReply readiness() const {
     if (status().ready) return text_reply("ready\n");
-    return net::error_reply(503, "unavailable", "not taking transactions; /v1/status says why");
+    return net::error_reply(503, "unavailable", "not ready; /v1/status says why");
   }
 
   net::HttpReply lower_max_old_disks(ByteView body) {
@@ -119,11 +121,10 @@ void Node::handle(const net::HttpRequest& request, Callback<net::HttpReply> resp
 
 void Node::receive(ValidatorId from, ByteView message) {
   Context& context = parts_->context;
-  Replica* replica = parts_->supervisor.replica();
-  if (replica == nullptr || from >= context.size() || from == context.self()) return;
+  if (from >= context.size() || from == context.self()) return;
   auto decoded = decode_message(message);
   if (!decoded) return context.refuse(from, decoded.error());
-  replica->receive(from, std::move(*decoded));
+  parts_->supervisor.receive(from, std::move(*decoded));
 }
 
 void Node::connection_closed(ValidatorId peer) {

@@ -171,6 +171,24 @@ TEST(Recovery, DamageAnywhereIsRepairedFromPeers) {
   }
 }
 
+TEST(Recovery, ADamagedRecentSealIsFetchedAndTheNullifiersAreKept) {
+  Story story(3);
+  ASSERT_TRUE(story.fill_seals(0, 20));
+  story.cluster.kill(1);
+  store::MemoryFileSystem& disk = story.cluster.disk(1);
+  const std::vector<std::string> runs = disk.list("spent-").value();
+  ASSERT_TRUE(disk.remove(disk.list("seals-").value().at(2)));
+  story.cluster.cut_off({1});
+  story.cluster.start(1);
+  story.loop.run_for(10s);
+  EXPECT_THAT(disk.list("spent-").value(), ::testing::Contains(runs.back()));
+  EXPECT_GT(story.status(1).seal, 15);
+
+  story.cluster.heal();
+  ASSERT_TRUE(story.settle());
+  EXPECT_TRUE(story.fill_seals(1, 2));
+}
+
 // From a blank disk it fetches and syncs the seals, which the others have synced only as entries.
 void leave_the_only_synced_seals_with(Story& story, ValidatorId id) {
   ASSERT_TRUE(story.fill_seals(0, 3));

@@ -17,10 +17,14 @@ CatchUp::History history_of(const Storage& storage) {
 
 }  // namespace
 
-Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> on_fault)
+Replica::Replica(Context& context, Storage storage, Feed& feed, ShardServer& shard_server,
+                 Endings endings)
     : context_(context),
       feed_(feed),
-      on_fault_(std::move(on_fault)),
+      stored_(storage.ledger),
+      awaited_seal_(stored_->ledger().seal_to_recall()),
+      started_at_(context.now()),
+      endings_(std::move(endings)),
       tick_due_(context.now()),
       pace_(context),
       checks_(context),
@@ -29,11 +33,14 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
       replay_(context, storage.ledger, std::bind_front(&Replica::progressed, this)),
       cross_check_(context, head(), known_leader(),
                    std::bind_front(&Replica::release_cross_checked, this)),
-      catch_up_(context, replay_, history_of(storage), known_leader()),
+      catch_up_(context,
+                {head(), std::bind_front(&Replay::overloaded, &replay_),
+                 std::bind_front(&Replay::absorb, &replay_)},
+                history_of(storage), known_leader()),
       ordering_(context, pace_, bodies_, exchange_, replay_, storage.log,
                 std::move(storage.log_contents), ordering_events()),
       proposer_(context, pace_, bodies_, exchange_, ordering_),
-      sealing_(context, ordering_, replay_),
+      sealing_(context, ordering_, replay_, std::bind_front(&OldSeals::due_record, &old_seals_)),
       clock_check_(context),
       signer_choice_(context),
       signing_(context, checks_, signer_choice_, known_leader()),
@@ -58,12 +65,19 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, Callback<Error> 
                 {.confirm = std::bind_front(&Replica::confirm, this, protocol::Confirm{}),
                  .passed = std::bind_front(&Intake::submit, &intake_)}),
       upkeep_(context, storage.ledger, ordering_, std::bind_front(&Replica::fault, this)),
-      seal_server_(context, storage.archive(), std::bind_front(&Replica::report_damage, this)),
-      joiner_(context.size()),
-      repair_(context, storage.archive()),
-      agreement_(context, replay_, storage.archive(), std::bind_front(&Replica::fault, this)),
+      old_seals_(context, storage.ledger, ordering_, head(), shard_server,
+                 {.is_ready = std::bind_front(&Replica::is_ready, this),
+                  .record_due = std::bind_front(&Sealing::record_is_due, &sealing_),
+                  .seal_damaged = std::bind_front(&SealRepair::report, &repair_)}),
+      piece_sender_(context),
+      seal_server_(context, old_seals_.reader(), piece_sender_),
+      snapshot_server_(context, storage.ledger, piece_sender_),
+      joiner_(context),
+      repair_(context, storage.archive(), std::bind_front(&Replica::repaired, this)),
+      agreement_(context, replay_, old_seals_.reader(), std::bind_front(&Replica::fault, this)),
       ticker_(context.threads.loop, [this] { tick(); }) {
   feed_.reset(storage.archive(), head().seal.number);
+  if (awaited_seal_) repair_.report(*awaited_seal_);
   ticker_.ring_soon();
 }
 
@@ -77,6 +91,7 @@ Ordering::Events Replica::ordering_events() {
               [this] {
                 proposer_.leader_changed();
                 sealing_.leader_changed();
+                old_seals_.leader_changed();
                 spreading_.leader_changed();
               },
           .committed = std::bind_front(&Proposer::committed, &proposer_),
@@ -85,46 +100,77 @@ Ordering::Events Replica::ordering_events() {
 }
 
 void Replica::receive(ValidatorId from, Message message) {
-  std::visit(Overloaded{
-                 [&](order::Message& inner) { ordering_.receive(from, std::move(inner)); },
-                 [&](CheckRequest& request) { cosigning_.receive(from, std::move(request)); },
-                 [&](CheckReply& reply) { signing_.receive(from, std::move(reply)); },
-                 [&](const CheckDeclined& declined) { signing_.receive(from, declined); },
-                 [&](const Ping& ping) { context_.send(from, Pong{ping.serial}); },
-                 [&](const Pong& pong) { signer_choice_.receive(from, pong); },
-                 [&](BodyCopy& copy) {
-                   const Bringer bringer{from, ordering_.core().leader() == from};
-                   if (wants_bodies()) exchange_.receive(bringer, std::move(copy));
-                 },
-                 [&](const BodiesWanted& wanted) { exchange_.serve(from, wanted); },
-                 [&](const Proposal& proposal) { proposer_.receive(from, proposal); },
-                 [&](const SealsWanted& wanted) {
-                   seal_server_.serve(from, wanted, head().seal.number,
-                                      catch_up_.has_whole_history());
-                 },
-                 [&](SealCopies& copies) { take_seals(from, std::move(copies)); },
-                 [&](const SealClaim& claim) { agreement_.receive(from, claim); },
-                 [&](const EmptySealWanted& wanted) { sealing_.receive(wanted); },
-                 [&](const Piece& piece) { join(from, piece); },
-                 [&](const Mark& mark) { cross_check_.receive(from, mark); },
-                 [&](const MarkWanted& wanted) { cross_check_.receive(from, wanted); },
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](order::Message& inner) { ordering_.receive(from, std::move(inner)); },
+          [&](CheckRequest& request) { cosigning_.receive(from, std::move(request)); },
+          [&](CheckReply& reply) { signing_.receive(from, std::move(reply)); },
+          [&](const CheckDeclined& declined) { signing_.receive(from, declined); },
+          [&](const Ping& ping) { context_.send(from, Pong{ping.serial}); },
+          [&](const Pong& pong) { signer_choice_.receive(from, pong); },
+          [&](BodyCopy& copy) {
+            const Bringer bringer{from, ordering_.core().leader() == from};
+            if (wants_bodies()) exchange_.receive(bringer, std::move(copy));
+          },
+          [&](const BodiesWanted& wanted) { exchange_.serve(from, wanted); },
+          [&](const Proposal& proposal) { proposer_.receive(from, proposal); },
+          [&](const SealsWanted& wanted) { serve_seals(from, wanted); },
+          [&](SealCopies& copies) { take_seals(from, std::move(copies)); },
+          [&](const SealClaim& claim) { agreement_.receive(from, claim); },
+          [&](const EmptySealWanted& wanted) { sealing_.receive(wanted); },
+          [&](const HoldingWanted& wanted) { old_seals_.receive(from, wanted); },
+          [&](const HoldingReport& report) { old_seals_.receive(from, report); },
+          [&](SegmentCopies& copies) { old_seals_.receive(std::move(copies)); },
+          [&](BlocksCopy& copy) { old_seals_.receive(from, std::move(copy)); },
+          [&](const SnapshotWanted& wanted) { snapshot_server_.serve(from, wanted); },
+          [&](const SpentWanted& wanted) { snapshot_server_.serve(from, wanted); },
+          // The supervisor answers the first two, and the others come too late for its snapshot.
+          [](const BlocksWanted&) {},
+          [](const SegmentsWanted&) {},
+          [](const SnapshotCopy&) {},
+          [](const SpentCopy&) {},
+          [&](const Piece& piece) { join(from, piece); },
+          [&](const Mark& mark) { cross_check_.receive(from, mark); },
+          [&](const MarkWanted& wanted) { cross_check_.receive(from, wanted); },
+      },
+      message);
 }
 
 void Replica::join(ValidatorId from, const Piece& piece) {
   catch_up_.hearing_from(from);
-  const std::optional<Bytes> whole = joiner_.add(from, piece);
-  if (!whole) return;
-  auto message = decode_message(*whole);
-  auto* copies = message ? std::get_if<SealCopies>(&*message) : nullptr;
-  if (copies == nullptr) return context_.refuse(from, {"malformed", "its pieces are not seals"});
-  take_seals(from, std::move(*copies));
+  if (auto whole = joiner_.add(from, piece)) receive(from, std::move(*whole));
+}
+
+// A snapshot would fill the leader's link, which every commit crosses.
+void Replica::serve_seals(ValidatorId from, const SealsWanted& wanted) {
+  seal_server_.serve(from, wanted,
+                     {.last = head().seal.number,
+                      .whole_history = catch_up_.has_whole_history(),
+                      .coded_through = head().coded.through,
+                      .snapshot_end = ordering_.leads() ? 0 : stored_->snapshot_end()});
 }
 
 void Replica::take_seals(ValidatorId from, SealCopies copies) {
+  if (catch_up_.prefers_snapshot(copies)) {
+    if (!std::exchange(has_ended_, true)) endings_.snapshot_wanted(from);
+    return;
+  }
+  if (copies.first == awaited_seal_ && copies.last < copies.first) return give_up_awaited_seal();
   repair_.awaits(copies) ? repair_.receive(std::move(copies))
                          : catch_up_.receive(from, std::move(copies));
+}
+
+void Replica::repaired(ledger::SealNumber number) {
+  if (number == awaited_seal_) fault({store::kDamaged, "a recent seal was damaged, and is mended"});
+}
+
+// Peers may hold it only as entries, which cannot commit again without this validator's vote. With
+// no checkpoint it starts from before that seal, and can then vote as a stranded validator does.
+void Replica::give_up_awaited_seal() {
+  if (context_.now() - started_at_ < kHistoryPatience) return;
+  context_.threads.archive.run(
+      [&disk = context_.disk] { std::ignore = store::NullifierStore::erase(disk); });
+  fault({store::kDamaged, "a recent seal is damaged, and a peer lacks it too"});
 }
 
 void Replica::connection_closed(ValidatorId peer) {
@@ -148,9 +194,12 @@ void Replica::confirm(const protocol::Confirm& call, Respond respond) {
 }
 
 Status Replica::status() const {
+  const HistoryStatus history = old_seals_.status();
   return {.id = context_.self(),
           .order = ordering_.core().status(context_.now()),
-          .ready = is_ready(),
+          .history = history,
+          .serving = is_ready(),
+          .ready = is_ready() && history.holds_all_shards,
           .catching_up = catch_up_.is_behind(),
           .has_disk_space = upkeep_.has_disk_space(),
           .disk_free_bytes = upkeep_.disk_free_bytes(),
@@ -162,7 +211,7 @@ Status Replica::status() const {
 
 // The core trusts this node once its rejoin has committed, which is cross-checked a little later.
 bool Replica::is_trusted() const {
-  return !faulted_ && commit_when_trusted_ && cross_check_.through() >= *commit_when_trusted_;
+  return !has_ended_ && commit_when_trusted_ && cross_check_.through() >= *commit_when_trusted_;
 }
 
 bool Replica::is_ready() const {
@@ -183,11 +232,12 @@ void Replica::body_held(const BodyId& id) {
 
 void Replica::progressed(Result<Progress> progress) {
   if (!progress) return fault(progress.error());
-  if (faulted_) return;
+  if (has_ended_) return;
   if (progress->absorbed) {
     spreading_.give_up();
     confirmations_.forget_ends();
   }
+  old_seals_.progressed();
   sealing_.progressed(*progress);
   upkeep_.progressed(*progress);
   agreement_.progressed(*progress);
@@ -199,7 +249,7 @@ void Replica::progressed(Result<Progress> progress) {
 }
 
 void Replica::release_cross_checked() {
-  if (faulted_) return;
+  if (has_ended_) return;
   held_results_.release_cross_checked();
   confirmations_.answer_due();
   update_state();
@@ -207,7 +257,7 @@ void Replica::release_cross_checked() {
 
 void Replica::update_state() {
   const bool may_vote = catch_up_.has_whole_history() || catch_up_.is_stranded();
-  if (may_vote && !ordering_.has_started()) ordering_.start();
+  if (may_vote && !awaited_seal_ && !ordering_.has_started()) ordering_.start();
   if (!commit_when_trusted_) {
     untrusted_at_ = context_.now();
     const order::Status order = ordering_.core().status(context_.now());
@@ -231,8 +281,8 @@ void Replica::withdraw_if_history_is_late() {
   fault({"stranded", "the seals that the log follows are still missing"});
 }
 
-void Replica::fault(Error error) {
-  if (!std::exchange(faulted_, true)) on_fault_(std::move(error));
+void Replica::fault(const Error& error) {
+  if (!std::exchange(has_ended_, true)) endings_.fault(error);
 }
 
 void Replica::tick() {
@@ -250,6 +300,7 @@ void Replica::tick() {
   spreading_.tick();
   confirmations_.answer_due();
   upkeep_.tick();
+  old_seals_.tick();
   repair_.tick();
   agreement_.tick();
 }

@@ -7,6 +7,8 @@
 #include "validator/commit/sealing.h"
 #include "validator/commit/upkeep.h"
 #include "validator/feed/feed.h"
+#include "validator/history/old_seals.h"
+#include "validator/history/snapshot_server.h"
 #include "validator/intake/confirmations.h"
 #include "validator/intake/intake.h"
 #include "validator/intake/precheck.h"
@@ -23,15 +25,21 @@ namespace pledger::validator {
 // on the node's loop.
 class Replica {
  public:
-  // After `on_fault` it answers nobody, and should be destroyed by a later task.
-  Replica(Context& context, Storage storage, Feed& feed, Callback<Error> on_fault);
+  // After either of these it answers nobody, and should be destroyed by a later task.
+  struct Endings {
+    Callback<const Error&> fault;
+    Callback<ValidatorId> snapshot_wanted;  // From that peer.
+  };
+
+  Replica(Context& context, Storage storage, Feed& feed, ShardServer& shard_server,
+          Endings endings);
 
   void receive(ValidatorId from, Message message);
   void connection_closed(ValidatorId peer);
   void submit(Submission transaction, Respond respond);
   void submit(ledger::Act act, Respond respond);
   void confirm(const protocol::Confirm& call, Respond respond);
-  void report_damage(ledger::SealNumber number) { repair_.report(number); }
+  OldSeals& old_seals() { return old_seals_; }
   void lower_max_old_disks(ValidatorId count) { ordering_.tell().lower_max_old_disks(count); }
 
   const Head& head() const { return replay_.head(); }
@@ -48,19 +56,26 @@ class Replica {
   bool is_ready() const;
   bool wants_bodies() const;
   void join(ValidatorId from, const Piece& piece);
+  void serve_seals(ValidatorId from, const SealsWanted& wanted);
   void take_seals(ValidatorId from, SealCopies copies);
+  void repaired(ledger::SealNumber number);
+  void give_up_awaited_seal();
   void body_held(const BodyId& id);
   void progressed(Result<Progress> progress);
   void release_cross_checked();
   void update_state();
   void withdraw_if_history_is_late();
-  void fault(Error error);
+  void fault(const Error& error);
   void tick();
 
   Context& context_;
   Feed& feed_;
-  Callback<Error> on_fault_;
-  bool faulted_ = false;
+  std::shared_ptr<store::StoredLedger> stored_;
+  // A damaged seal whose request keys still count. Nothing can be judged without it.
+  const std::optional<ledger::SealNumber> awaited_seal_;
+  const Instant started_at_;
+  Endings endings_;
+  bool has_ended_ = false;
   std::optional<order::Index> commit_when_trusted_;
   Instant untrusted_at_;  // When the core was last seen not to trust this node.
   Feed::State feed_state_ = Feed::State::closed;
@@ -86,7 +101,10 @@ class Replica {
   Confirmations confirmations_;
   Precheck precheck_;
   Upkeep upkeep_;
+  OldSeals old_seals_;
+  PieceSender piece_sender_;
   SealServer seal_server_;
+  SnapshotServer snapshot_server_;
   PieceJoiner joiner_;
   SealRepair repair_;
   Agreement agreement_;

@@ -2,6 +2,7 @@
 
 #include "ledger/genesis.h"
 #include "order/config.h"
+#include "store/coded/history_sizes.h"
 #include "store/stored_ledger.h"
 
 namespace pledger::validator {
@@ -11,10 +12,21 @@ struct Secrets {
   crypto::Key envelope;  // The secret half of ValidatorInfo::envelope.
 };
 
+// How much stays whole, and the pace of the work on the rest.
+struct HistoryPolicy {
+  store::HistorySizes sizes = store::HistorySizes::keeping_whole(store::kWholeHistoryMib);
+  double share_of_core = 0.25;              // For coding and rebuilding.
+  uint64_t rebuild_bytes_per_s = 64 << 20;  // Of peers' shards.
+  uint64_t scrub_bytes_per_s = 8 << 20;     // Of shards, and as much again of whole seals.
+  uint64_t spent_bytes_per_s = 128 << 20;   // Of a snapshot's nullifiers.
+  size_t spent_piece_bytes = 256 << 10;
+};
+
 // Local policy. Tests lower the sizes, to reach every path with a few seals.
 struct Policy {
   order::Config order;  // The node fills in `self` and `voters`, and slows the pace under load.
   store::Sizes sizes;
+  HistoryPolicy history;
   uint64_t log_segment_bytes = 16 << 20;
   size_t seals_in_log = 12;       // A follower that lags by more must fetch seals.
   size_t piece_bytes = 48 << 10;  // Of seals on their way to a peer.

@@ -5,10 +5,22 @@
 
 namespace pledger::validator {
 
+struct HistoryStatus {
+  ledger::SealNumber coded_through = 0;
+  ledger::SealNumber whole_from = 1;  // The oldest seal that is whole on this disk.
+  bool holds_all_shards = false;      // Until it does, its disk counts as lost.
+  size_t shards_missing = 0;          // As far as it has looked.
+  bool coding = false;                // It has shards to make, or whole seals to drop.
+  // Counting only validators that hold all their shards. None while nothing is coded.
+  std::optional<order::NodeId> may_fail;
+};
+
 struct Status {
   order::NodeId id = 0;
   order::Status order;
-  bool ready = false;  // It takes transactions, unless it is busy.
+  HistoryStatus history;
+  bool serving = false;  // It takes transactions, unless it is busy.
+  bool ready = false;    // It is serving, and holds all its shards.
   bool catching_up = false;
   bool has_disk_space = true;
   uint64_t disk_free_bytes = 0;
@@ -20,6 +32,10 @@ struct Status {
   uint64_t challenge = 0;              // For the operator's next command to sign.
 
   bool trusted() const { return order.standing == order::Standing::trusted; }
+  // How many more validators may fail, or lose their disks, with commits and history safe.
+  order::NodeId may_fail() const {
+    return std::min(order.may_fail, history.may_fail.value_or(order.may_fail));
+  }
 };
 
 // The body of /v1/status.

@@ -7,6 +7,10 @@
 
 namespace pledger::validator {
 
+inline Duration time_to_move(uint64_t bytes, uint64_t bytes_per_s) {
+  return Duration(std::chrono::seconds(1)) * bytes / bytes_per_s;
+}
+
 // Runs one task at the earliest of the times asked for, unless it is destroyed first.
 class Alarm {
  public:

@@ -10,8 +10,12 @@ namespace {
 constexpr size_t kMaxWaitingBytes = 64 << 20;
 
 Head head_of(const ledger::Ledger& ledger, order::Index applied) {
-  return {std::max(applied, ledger.head().closed_at.index), ledger.end(), ledger.head(),
-          ledger.head_hash(), ledger.format()};
+  return {std::max(applied, ledger.head().closed_at.index),
+          ledger.end(),
+          ledger.head(),
+          ledger.head_hash(),
+          ledger.format(),
+          ledger::coded_history_of(ledger.sealed_fields())};
 }
 
 size_t size_of(const CommittedEntry& entry) {
@@ -63,6 +67,10 @@ class Replay::Runner {
                            [&](const SwitchFormat& command) {
                              ledger_.raise_format(ledger::Format::v2);
                              return close(entry.point, {command.unix_time_ms});
+                           },
+                           [&](const RecordSegment& command) {
+                             return close(entry.point,
+                                          {command.unix_time_ms, ledger_.record(command.coded)});
                            }};
     return std::visit(apply, entry.work);
   }

@@ -8,7 +8,7 @@ namespace pledger::validator {
 using SharedSealed = std::shared_ptr<const ledger::Sealed>;
 
 struct CommittedEntry {
-  using Work = std::variant<std::vector<CommittedBody>, CloseSeal, SwitchFormat>;
+  using Work = std::variant<std::vector<CommittedBody>, CloseSeal, SwitchFormat, RecordSegment>;
   order::Point point;
   Work work;
 };
@@ -25,7 +25,8 @@ struct Head {
   ledger::Position end = 0;  // Unsealed records included.
   ledger::SealHeader seal;
   ledger::SealHash seal_hash;
-  ledger::Format format{};    // Of the records that it takes now.
+  ledger::Format format{};  // Of the records that it takes now.
+  ledger::CodedHistory coded;
   size_t unsealed_bytes = 0;  // Of the bodies replayed since that seal.
 };
 

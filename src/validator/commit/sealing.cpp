@@ -8,10 +8,11 @@ constexpr Duration kRetryDelay = 20ms;
 }  // namespace
 
 // The last seal may have closed just before this start.
-Sealing::Sealing(Context& context, Ordering& ordering, const Replay& replay)
+Sealing::Sealing(Context& context, Ordering& ordering, const Replay& replay, DueRecord due_record)
     : context_(context),
       ordering_(ordering),
       replay_(replay),
+      due_record_(std::move(due_record)),
       next_(context.now() + kSealGap),
       alarm_(context.threads.loop, [this] { propose(); }) {}
 
@@ -38,7 +39,7 @@ void Sealing::receive(const EmptySealWanted& wanted) {
 bool Sealing::has_work() const {
   const Head& head = replay_.head();
   return ordering_.leads() && head.applied >= last_seal_bound_ &&
-         (head.end > head.seal.end || seals_even_if_empty() || awaits_switch());
+         (head.end > head.seal.end || seals_even_if_empty() || awaits_switch() || due_record_());
 }
 
 // Wallets of this release can prove nothing in format 1, so the switch does not wait for an act.
@@ -52,14 +53,18 @@ bool Sealing::seals_even_if_empty() const {
          head.unsealed_bytes > context_.setup.policy.max_unsealed_bytes;
 }
 
+Command Sealing::command_at(uint64_t time_ms) const {
+  if (awaits_switch()) return SwitchFormat{time_ms};
+  if (auto coded = due_record_()) return RecordSegment{time_ms, std::move(*coded)};
+  return CloseSeal{time_ms, seals_even_if_empty()};
+}
+
 void Sealing::propose() {
   if (!has_work()) return;
   if (context_.now() < next_) return alarm_.ring_by(next_);
   const uint64_t time_ms = std::max(ordering_.core().majority_time_ms(context_.now()),
                                     replay_.head().seal.unix_time_ms + 1);
-  const Command command =
-      awaits_switch() ? Command{SwitchFormat{time_ms}} : CloseSeal{time_ms, seals_even_if_empty()};
-  if (const auto point = ordering_.tell().propose(encode_command(command))) {
+  if (const auto point = ordering_.tell().propose(encode_command(command_at(time_ms)))) {
     last_seal_bound_ = point->index;
   } else {
     alarm_.ring_by(context_.now() + kRetryDelay);

@@ -12,10 +12,14 @@ class Sealing {
  public:
   static constexpr Duration kSealGap = 250ms;
 
-  Sealing(Context& context, Ordering& ordering, const Replay& replay);
+  // Gives what the next seal should record of coded history, if anything.
+  using DueRecord = std::function<std::optional<ledger::CodedHistory>()>;
+
+  Sealing(Context& context, Ordering& ordering, const Replay& replay, DueRecord due_record);
 
   void progressed(const Progress& progress);
   void leader_changed();
+  void record_is_due() { alarm_.ring_by(next_); }
   // Has the leader close this seal, if it is the next, even with nothing in it.
   void want(ledger::SealNumber number);
   void receive(const EmptySealWanted& wanted);
@@ -24,11 +28,13 @@ class Sealing {
   bool has_work() const;
   bool seals_even_if_empty() const;
   bool awaits_switch() const;
+  Command command_at(uint64_t time_ms) const;
   void propose();
 
   Context& context_;
   Ordering& ordering_;
   const Replay& replay_;
+  DueRecord due_record_;
   order::Index last_seal_bound_ = 0;  // No seal in the log comes after this entry.
   ledger::SealNumber wanted_ = 0;
   Instant next_;

@@ -34,30 +34,6 @@ net::HttpReply too_many_readers() {
                           "too many are reading old seals; ask another validator");
 }
 
-struct Read {
-  Bytes body;
-  size_t seals = 0;
-  std::optional<ledger::SealHeader> last_header;  // Of scan files.
-  bool next_is_damaged = false;
-};
-
-Read read_range(const store::Archive& archive, const protocol::FeedRange& range,
-                ledger::SealNumber last) {
-  Read read;
-  for (; read.seals < range.count && range.first + read.seals <= last; ++read.seals) {
-    if (read.body.size() > protocol::kMaxFeedBytes) break;
-    const auto file = archive.read(range.first + read.seals, range.part);
-    if (!file) {
-      read.next_is_damaged = file.error().code == store::kDamaged;
-      break;
-    }
-    protocol::append_feed_file(read.body, *file);
-    if (range.part != ledger::Part::scan) continue;
-    if (const auto header = ledger::read_header(*file)) read.last_header = *header;
-  }
-  return read;
-}
-
 // Counts the bytes until the last connection has sent them.
 SharedBytes share_counted(Bytes bytes, const std::shared_ptr<std::atomic<size_t>>& counter) {
   *counter += bytes.size();
@@ -69,10 +45,34 @@ SharedBytes share_counted(Bytes bytes, const std::shared_ptr<std::atomic<size_t>
 
 }  // namespace
 
-Feed::Feed(Context& context, Callback<ledger::SealNumber> on_damage)
+// The making of a reply that is not from memory.
+struct Feed::Read {
+  Bytes body;
+  size_t seals = 0;
+  std::optional<ledger::SealHeader> last_header;  // Of scan files.
+
+  void add(ledger::Part part, ByteView file) {
+    protocol::append_feed_file(body, file);
+    ++seals;
+    if (part != ledger::Part::scan) return;
+    if (const auto header = ledger::read_header(file)) last_header = *header;
+  }
+
+  Result<> add_whole(const store::Archive& archive, const protocol::FeedRange& range,
+                     size_t count) {
+    while (seals < count && body.size() <= protocol::kMaxFeedBytes) {
+      const auto file = archive.read(range.first + seals, range.part);
+      PLEDGER_TRY(file);
+      add(range.part, *file);
+    }
+    return {};
+  }
+};
+
+Feed::Feed(Context& context, ReadSeals read_elsewhere)
     : context_(context),
       loop_(context.threads.feed_loop),
-      on_damage_(std::move(on_damage)),
+      read_elsewhere_(std::move(read_elsewhere)),
       pacer_(loop_),
       pacer_for_laggards_(loop_),
       alarm_(loop_, [this] { serve_held(); }) {}
@@ -182,18 +182,40 @@ void Feed::serve_from_archive(Held request) {
       [this, archive = archive_, last = last_, request = std::move(request)]() mutable {
         *busy_bytes_ -= kBytesOfWaitingRead;
         if (*busy_bytes_ > kMaxBusyBytes) return request.respond(too_many_readers());
-        Read read = read_range(*archive, request.range, last);
-        if (read.next_is_damaged) {
-          context_.threads.loop.post(
-              [this, number = request.range.first + read.seals] { on_damage_(number); });
-        }
-        if (read.seals == 0) {
-          return request.respond(ask_another("unavailable", "that seal cannot be read here"));
-        }
-        request.respond(seals_reply({share_counted(std::move(read.body), busy_bytes_)},
-                                    read.seals == request.range.count,
-                                    read.last_header ? sign(*read.last_header) : ""));
+        const size_t count = std::min<size_t>(request.range.count, last - request.range.first + 1);
+        Read read;
+        read.add_whole(*archive, request.range, count)
+            ? respond(std::move(request), std::move(read))
+            : serve_rest(std::move(request), std::move(read), count);
       });
+}
+
+void Feed::serve_rest(Held request, Read read, size_t count) {
+  const SealRange rest{request.range.first + read.seals, count - read.seals, request.range.part,
+                       protocol::kMaxFeedBytes - read.body.size()};
+  auto finish = [this, request = std::move(request),
+                 read = std::move(read)](const std::vector<ledger::SealFiles>& seals) mutable {
+    const ledger::Part part = request.range.part;
+    size_t bytes = read.body.size();
+    for (const ledger::SealFiles& files : seals) bytes += encoded_size(files[index_of(part)]);
+    read.body.reserve(bytes);
+    for (const ledger::SealFiles& files : seals) read.add(part, files[index_of(part)]);
+    respond(std::move(request), std::move(read));
+  };
+  context_.threads.loop.post([this, rest, finish = std::move(finish)]() mutable {
+    read_elsewhere_(rest, [this, finish = std::move(finish)](auto seals) mutable {
+      context_.threads.readers.run(std::bind_front(std::move(finish), std::move(seals)));
+    });
+  });
+}
+
+void Feed::respond(Held request, Read read) {
+  if (read.seals == 0) {
+    return request.respond(ask_another("unavailable", "that seal cannot be read here"));
+  }
+  request.respond(seals_reply({share_counted(std::move(read.body), busy_bytes_)},
+                              read.seals == request.range.count,
+                              read.last_header ? sign(*read.last_header) : ""));
 }
 
 }  // namespace pledger::validator

@@ -6,6 +6,7 @@
 #include "protocol/routes.h"
 #include "validator/commit/replay.h"
 #include "validator/feed/reply_pacer.h"
+#include "validator/history/seal_reader.h"
 
 namespace pledger::validator {
 
@@ -20,8 +21,8 @@ class Feed {
     leading,  // Live, but every commit crosses its link, so it leaves crowds to the others.
   };
 
-  // `on_damage` runs on the node's loop.
-  Feed(Context& context, Callback<ledger::SealNumber> on_damage);
+  // `read_elsewhere` is for the seals that the archive cannot give, such as coded ones.
+  Feed(Context& context, ReadSeals read_elsewhere);
 
   // Starts afresh, closed. `archive` is null while the node has no storage open.
   void reset(std::shared_ptr<const store::Archive> archive, ledger::SealNumber last);
@@ -37,6 +38,8 @@ class Feed {
     Instant until;
   };
 
+  struct Read;
+
   struct Recent {
     // Ready to send, and indexed by Part. Wallets do not read the evidence, so it is not kept.
     std::array<SharedBytes, 2> files;
@@ -50,10 +53,12 @@ class Feed {
   void serve_held();
   net::HttpReply from_memory(const protocol::FeedRange& range) const;
   void serve_from_archive(Held request);
+  void serve_rest(Held request, Read read, size_t count);
+  void respond(Held request, Read read);
 
   Context& context_;
   Loop& loop_;
-  Callback<ledger::SealNumber> on_damage_;
+  ReadSeals read_elsewhere_;
   std::shared_ptr<const store::Archive> archive_;
   State state_ = State::closed;
   ledger::SealNumber last_ = 0;

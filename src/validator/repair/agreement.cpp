@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "validator/feed/seal_reading.h"
-
 namespace pledger::validator {
 namespace {
 
@@ -13,11 +11,11 @@ constexpr size_t kRecentSeals = 256;
 
 }  // namespace
 
-Agreement::Agreement(Context& context, const Replay& replay,
-                     std::shared_ptr<const store::Archive> archive, Callback<Error> on_diverged)
+Agreement::Agreement(Context& context, const Replay& replay, ReadSeals read,
+                     Callback<Error> on_diverged)
     : context_(context),
       replay_(replay),
-      archive_(std::move(archive)),
+      read_(std::move(read)),
       on_diverged_(std::move(on_diverged)),
       recent_{{replay.head().seal.number, replay.head().seal_hash}},
       last_told_(context.self()) {}
@@ -35,7 +33,7 @@ void Agreement::receive(ValidatorId from, const SealClaim& claim) {
     if (claim.wants_reply) context_.send(from, SealClaim{claim.number, own->second});
     if (claim.hash != own->second) poll(claim.number, own->second);
   } else if (claim.wants_reply && claim.number < recent_.begin()->first) {
-    reply_from_archive(from, claim.number);
+    reply_for_old_seal(from, claim.number);
   }
   count(from, claim);
 }
@@ -65,15 +63,15 @@ void Agreement::count(ValidatorId from, const SealClaim& claim) {
   }
 }
 
-void Agreement::reply_from_archive(ValidatorId to, ledger::SealNumber number) {
+void Agreement::reply_for_old_seal(ValidatorId to, ledger::SealNumber number) {
   if (std::exchange(reading_, true)) return;
-  offload(
-      context_.threads.readers, context_.threads.loop,
-      [archive = archive_, number] { return archived_header(*archive, number); },
-      lifetime_.guard([this, to](const Result<ledger::SealHeader>& header) {
-        reading_ = false;
-        if (header) context_.send(to, SealClaim{header->number, ledger::hash_of(*header)});
-      }));
+  read_({number, 1, ledger::Part::scan},
+        lifetime_.guard([this, to](const std::vector<ledger::SealFiles>& seals) {
+          reading_ = false;
+          if (seals.empty()) return;
+          const auto header = ledger::read_header(seals.front()[index_of(ledger::Part::scan)]);
+          if (header) context_.send(to, SealClaim{header->number, ledger::hash_of(*header)});
+        }));
 }
 
 }  // namespace pledger::validator

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "validator/commit/replay.h"
+#include "validator/history/seal_reader.h"
 
 namespace pledger::validator {
 
@@ -13,8 +14,7 @@ inline constexpr const char* kDiverged = "diverged";
 // this validator up if a majority agree on another hash.
 class Agreement {
  public:
-  Agreement(Context& context, const Replay& replay, std::shared_ptr<const store::Archive> archive,
-            Callback<Error> on_diverged);
+  Agreement(Context& context, const Replay& replay, ReadSeals read, Callback<Error> on_diverged);
 
   void progressed(const Progress& progress);
   void receive(ValidatorId from, const SealClaim& claim);
@@ -29,11 +29,11 @@ class Agreement {
 
   void poll(ledger::SealNumber number, const ledger::SealHash& own);
   void count(ValidatorId from, const SealClaim& claim);
-  void reply_from_archive(ValidatorId to, ledger::SealNumber number);
+  void reply_for_old_seal(ValidatorId to, ledger::SealNumber number);
 
   Context& context_;
   const Replay& replay_;
-  std::shared_ptr<const store::Archive> archive_;
+  ReadSeals read_;
   Callback<Error> on_diverged_;
   std::map<ledger::SealNumber, ledger::SealHash> recent_;
   Poll poll_;

@@ -13,12 +13,13 @@ constexpr Duration kLeastPatience = 500ms;
 constexpr Duration kMostPatience = 8s;
 constexpr Duration kShunAfterNothing = 200ms;
 constexpr Duration kStrandedAfter = 5s;
+constexpr uint64_t kSealBytesForEachOfSnapshot = 20;  // Roughly, for one transaction.
 
 }  // namespace
 
-CatchUp::CatchUp(Context& context, Replay& replay, const History& history, KnownLeader leader)
+CatchUp::CatchUp(Context& context, Sink sink, const History& history, KnownLeader leader)
     : context_(context),
-      replay_(replay),
+      sink_(std::move(sink)),
       history_(history),
       leader_(std::move(leader)),
       patience_(kLeastPatience),
@@ -27,7 +28,7 @@ CatchUp::CatchUp(Context& context, Replay& replay, const History& history, Known
 
 // An aged ledger has seals from before the log began, which no entry would bring.
 bool CatchUp::has_whole_history() const {
-  const ledger::SealHeader& head = replay_.head().seal;
+  const ledger::SealHeader& head = sink_.head.seal;
   if (head.closed_at.index < history_.log_base) return false;
   if (head.closed_at.index > 0) return true;
   return (!history_.blank && head.number >= history_.archived) ||
@@ -35,8 +36,15 @@ bool CatchUp::has_whole_history() const {
 }
 
 bool CatchUp::is_behind() const {
-  const Head& head = replay_.head();
+  const Head& head = sink_.head;
   return !has_whole_history() || head.applied < wanted_index_ || head.seal.number < newest_known_;
+}
+
+// A validator keeps a snapshot only once some history is coded.
+bool CatchUp::prefers_snapshot(const SealCopies& copies) const {
+  const ledger::SealHeader& head = sink_.head.seal;
+  return is_behind() && head.number < copies.coded_through &&
+         copies.snapshot_end > head.end + copies.snapshot_end / kSealBytesForEachOfSnapshot;
 }
 
 void CatchUp::want(order::Index index) {
@@ -46,7 +54,7 @@ void CatchUp::want(order::Index index) {
 
 void CatchUp::receive(ValidatorId from, SealCopies copies) {
   if (!is_behind()) return;
-  const ledger::SealHeader& head = replay_.head().seal;
+  const ledger::SealHeader& head = sink_.head.seal;
   is_stranded_ = head.closed_at.index < history_.log_base && copies.last <= head.number &&
                  context_.now() - absorbed_at_ > kStrandedAfter;
   newest_known_ = std::max(newest_known_, copies.last);
@@ -128,20 +136,20 @@ void CatchUp::advance() {
     patience_ = kLeastPatience;
     return;
   }
-  while (requests_.size() < kMaxRequests && !replay_.overloaded()) {
+  while (requests_.size() < kMaxRequests && !sink_.overloaded()) {
     const std::optional<SealsWanted> gap = next_gap();
     if (!gap || !ask(*gap)) return;
   }
 }
 
 void CatchUp::absorb_arrived() {
-  next_ = std::max(next_, replay_.head().seal.number + 1);
-  while (!arrived_.empty() && arrived_.begin()->first <= next_ && !replay_.overloaded()) {
+  next_ = std::max(next_, sink_.head.seal.number + 1);
+  while (!arrived_.empty() && arrived_.begin()->first <= next_ && !sink_.overloaded()) {
     auto first = arrived_.extract(arrived_.begin());
     arrived_bytes_ -= ledger::size_of(first.mapped().files);
     if (first.key() < next_) continue;
     ++next_;
-    replay_.absorb(std::move(first.mapped()));
+    sink_.absorb(std::move(first.mapped()));
   }
 }
 

@@ -17,7 +17,14 @@ class CatchUp {
     bool blank = false;
   };
 
-  CatchUp(Context& context, Replay& replay, const History& history, KnownLeader leader);
+  // Where the seals go, in order.
+  struct Sink {
+    const Head& head;
+    std::function<bool()> overloaded;
+    Callback<FetchedSeal> absorb;
+  };
+
+  CatchUp(Context& context, Sink sink, const History& history, KnownLeader leader);
 
   bool has_whole_history() const;
   bool is_behind() const;
@@ -25,6 +32,9 @@ class CatchUp {
   // answered last lacks them too. Peers may hold them only as entries, which cannot commit again
   // without this validator's vote, so it must vote before it has them.
   bool is_stranded() const { return is_stranded_; }
+
+  // Whether the sender's snapshot would be much less to fetch than the seals up to it.
+  bool prefers_snapshot(const SealCopies& copies) const;
 
   // The leader's log now starts after this entry.
   void want(order::Index index);
@@ -48,7 +58,7 @@ class CatchUp {
   void accept(ValidatorId from, ledger::SealNumber first, Result<std::vector<FetchedSeal>> seals);
 
   Context& context_;
-  Replay& replay_;
+  Sink sink_;
   History history_;
   KnownLeader leader_;
   order::Index wanted_index_ = 0;

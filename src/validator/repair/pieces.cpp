@@ -15,7 +15,7 @@ constexpr size_t kMostSenders = 6;
 
 Duration time_for(size_t bytes, size_t validators) {
   const size_t senders = std::min(validators - 1, kMostSenders);
-  return Duration(Duration(1s).count() * bytes * senders / kBytesPerSecond);
+  return time_to_move(bytes * senders, kBytesPerSecond);
 }
 
 }  // namespace
@@ -59,7 +59,7 @@ size_t PieceSender::send_piece(Stream& stream) const {
   return size;
 }
 
-std::optional<Bytes> PieceJoiner::add(ValidatorId from, const Piece& piece) {
+std::optional<Message> PieceJoiner::add(ValidatorId from, const Piece& piece) {
   Partial& partial = partial_[from];
   if (piece.offset == 0) partial = {piece.message};
   if (piece.message != partial.id || piece.offset != partial.bytes.size() ||
@@ -68,7 +68,10 @@ std::optional<Bytes> PieceJoiner::add(ValidatorId from, const Piece& piece) {
   }
   partial.bytes.insert(partial.bytes.end(), piece.bytes.begin(), piece.bytes.end());
   if (partial.bytes.size() < piece.total) return std::nullopt;
-  return std::exchange(partial, {}).bytes;
+  auto message = decode_message(std::exchange(partial, {}).bytes);
+  if (message && !std::holds_alternative<Piece>(*message)) return std::move(*message);
+  context_.refuse(from, {"malformed", "its pieces are not a message"});
+  return std::nullopt;
 }
 
 }  // namespace pledger::validator

@@ -38,9 +38,10 @@ class PieceSender {
 // Joins one message at a time from each peer. After a lost piece, the message is lost.
 class PieceJoiner {
  public:
-  explicit PieceJoiner(size_t validators) : partial_(validators) {}
+  explicit PieceJoiner(Context& context) : context_(context), partial_(context.size()) {}
 
-  std::optional<Bytes> add(ValidatorId from, const Piece& piece);
+  // Gives the message that this piece completes. It is never another Piece.
+  std::optional<Message> add(ValidatorId from, const Piece& piece);
 
  private:
   struct Partial {
@@ -48,6 +49,7 @@ class PieceJoiner {
     Bytes bytes;
   };
 
+  Context& context_;
   std::vector<Partial> partial_;
 };
 

@@ -43,6 +43,7 @@ void SealRepair::receive(SealCopies copies) {
           return spdlog::warn("cannot repair seal {}: {}", number, repaired.error().message);
         }
         if (damaged_.erase(number) > 0) spdlog::info("seal {} is repaired", number);
+        on_repaired_(number);
       }));
 }
 

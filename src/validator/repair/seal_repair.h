@@ -9,8 +9,9 @@ namespace pledger::validator {
 // Replaces old seals whose stored bytes turn out to be damaged with a peer's copies.
 class SealRepair {
  public:
-  SealRepair(Context& context, std::shared_ptr<store::Archive> archive)
-      : context_(context), archive_(std::move(archive)) {}
+  SealRepair(Context& context, std::shared_ptr<store::Archive> archive,
+             Callback<ledger::SealNumber> on_repaired)
+      : context_(context), archive_(std::move(archive)), on_repaired_(std::move(on_repaired)) {}
 
   void report(ledger::SealNumber number);
   bool awaits(const SealCopies& copies) const { return damaged_.contains(copies.first); }
@@ -20,6 +21,7 @@ class SealRepair {
  private:
   Context& context_;
   std::shared_ptr<store::Archive> archive_;
+  Callback<ledger::SealNumber> on_repaired_;
   std::set<ledger::SealNumber> damaged_;
   Instant ask_at_;
   Lifetime lifetime_;

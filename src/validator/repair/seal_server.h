@@ -1,5 +1,6 @@
 #pragma once
 
+#include "validator/history/seal_reader.h"
 #include "validator/repair/pieces.h"
 
 namespace pledger::validator {
@@ -8,24 +9,21 @@ namespace pledger::validator {
 inline constexpr size_t kSealRunBytes = 1 << 20;
 inline constexpr size_t kMaxSealsInRun = 256;
 
-// Gives peers seals from the archive, which it reads off the loop.
+// Gives peers seals, whole or rebuilt from shards.
 class SealServer {
  public:
-  SealServer(Context& context, std::shared_ptr<const store::Archive> archive,
-             Callback<ledger::SealNumber> on_damage)
-      : context_(context),
-        archive_(std::move(archive)),
-        on_damage_(std::move(on_damage)),
-        sender_(context) {}
+  SealServer(Context& context, ReadSeals read, PieceSender& sender)
+      : context_(context), read_(std::move(read)), sender_(sender) {}
 
-  void serve(ValidatorId from, const SealsWanted& wanted, ledger::SealNumber last,
-             bool whole_history);
+  // `reply` says what this validator has. The seals are put into it.
+  void serve(ValidatorId from, const SealsWanted& wanted, SealCopies reply);
 
  private:
+  void send(ValidatorId to, SealCopies reply);
+
   Context& context_;
-  std::shared_ptr<const store::Archive> archive_;
-  Callback<ledger::SealNumber> on_damage_;
-  PieceSender sender_;
+  ReadSeals read_;
+  PieceSender& sender_;
   size_t reading_ = 0;
   Lifetime lifetime_;
 };

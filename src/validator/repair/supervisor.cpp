@@ -9,25 +9,50 @@ constexpr Duration kRestartDelay = 500ms;
 
 }  // namespace
 
-Supervisor::Supervisor(Context& context, Feed& feed) : context_(context), feed_(feed) {
+Supervisor::Supervisor(Context& context, Feed& feed)
+    : context_(context),
+      feed_(feed),
+      shard_server_(context, [this](store::SegmentIndex index, const store::Stripes& stripes) {
+        if (replica_) replica_->old_seals().suspect_shard(index, stripes);
+      }) {
   context.threads.loop.post([this] { open(); });
 }
 
-Status Supervisor::status() const {
-  return replica_ ? replica_->status() : Status{.id = context_.self(), .problem = problem_};
+void Supervisor::receive(ValidatorId from, Message message) {
+  if (const auto* blocks = std::get_if<BlocksWanted>(&message)) {
+    shard_server_.serve(from, *blocks);
+  } else if (const auto* segments = std::get_if<SegmentsWanted>(&message)) {
+    shard_server_.serve(from, *segments);
+  } else if (replica_) {
+    replica_->receive(from, std::move(message));
+  } else if (snapshot_) {
+    snapshot_->receive(from, std::move(message));
+  }
 }
 
-// Passing through each thread that writes the disk waits out the last replica's work there.
+Status Supervisor::status() const {
+  if (replica_) return replica_->status();
+  return {.id = context_.self(), .catching_up = snapshot_ != nullptr, .problem = problem_};
+}
+
+// Passing through each thread that writes the disk waits out the work that is left there. The task
+// runs on the replay thread.
+void Supervisor::after_writes(Task task) const {
+  const Threads& threads = context_.threads;
+  threads.log.run([&threads, task = std::move(task)]() mutable {
+    threads.archive.run(
+        [&threads, task = std::move(task)]() mutable { threads.replay.run(std::move(task)); });
+  });
+}
+
 void Supervisor::open() {
   const auto open_disk = [&context = context_, erase = must_erase_]() -> Result<Storage> {
     if (erase) PLEDGER_TRY(erase_storage(context.disk, context.rules.ledger()));
     return open_storage(context.disk, context.setup, context.verifier);
   };
-  const Threads& threads = context_.threads;
-  threads.log.run([this, &threads, open_disk] {
-    threads.archive.run([this, &threads, open_disk] {
-      offload(threads.replay, threads.loop, open_disk, std::bind_front(&Supervisor::opened, this));
-    });
+  after_writes([this, open_disk] {
+    context_.threads.loop.post(
+        [this, storage = open_disk()]() mutable { opened(std::move(storage)); });
   });
 }
 
@@ -35,15 +60,43 @@ void Supervisor::opened(Result<Storage> storage) {
   if (!storage) return restart(storage.error());
   must_erase_ = false;
   problem_.reset();
-  replica_ = std::make_unique<Replica>(context_, std::move(*storage), feed_, [this](Error error) {
-    context_.threads.loop.post([this, error = std::move(error)] { restart(error); });
-  });
+  Loop& loop = context_.threads.loop;
+  Replica::Endings endings{
+      .fault = [this, &loop](const Error& error) { loop.post([this, error] { restart(error); }); },
+      .snapshot_wanted =
+          [this, &loop](ValidatorId peer) { loop.post([this, peer] { fetch_snapshot(peer); }); }};
+  replica_ = std::make_unique<Replica>(context_, std::move(*storage), feed_, shard_server_,
+                                       std::move(endings));
   spdlog::info("recovering from seal {}", replica_->head().seal.number);
 }
 
-void Supervisor::restart(const Error& error) {
+void Supervisor::close() {
   replica_.reset();
+  snapshot_.reset();
   feed_.reset(nullptr, 0);
+}
+
+void Supervisor::fetch_snapshot(ValidatorId peer) {
+  close();
+  Loop& loop = context_.threads.loop;
+  after_writes([this, &loop, peer] {
+    loop.post([this, &loop, peer] {
+      snapshot_ = std::make_unique<SnapshotFetch>(context_, peer, [this, &loop](Result<> fetched) {
+        loop.post([this, fetched = std::move(fetched)] { fetched_snapshot(fetched); });
+      });
+    });
+  });
+}
+
+void Supervisor::fetched_snapshot(const Result<>& fetched) {
+  if (!fetched) return restart(fetched.error());
+  context_.metrics.snapshots_fetched.Increment();
+  close();
+  open();
+}
+
+void Supervisor::restart(const Error& error) {
+  close();
   must_erase_ |= error.code == kDiverged;
   if (std::exchange(problem_, error.message) != error.message) {
     spdlog::error("{}; {}", error.message,

@@ -1,27 +1,36 @@
 #pragma once
 
+#include "validator/history/snapshot_fetch.h"
 #include "validator/replica.h"
 
 namespace pledger::validator {
 
 // Opens the storage and runs a replica on it. After a fault it starts another, which is the same
-// as restarting the process; after divergence it erases the disk first.
+// as restarting the process; after divergence it erases the disk first. In place of a replica that
+// is far behind, it fetches a snapshot.
 class Supervisor {
  public:
   Supervisor(Context& context, Feed& feed);
 
-  // The rest are for the node's loop. Null while the storage is being opened.
+  // The rest are for the node's loop. Null while the storage is not open.
   Replica* replica() const { return replica_.get(); }
+  void receive(ValidatorId from, Message message);
   Status status() const;
 
  private:
+  void after_writes(Task task) const;
   void open();
   void opened(Result<Storage> storage);
+  void close();
   void restart(const Error& error);
+  void fetch_snapshot(ValidatorId peer);
+  void fetched_snapshot(const Result<>& fetched);
 
   Context& context_;
   Feed& feed_;
+  ShardServer shard_server_;
   std::unique_ptr<Replica> replica_;
+  std::unique_ptr<SnapshotFetch> snapshot_;
   std::optional<std::string> problem_;
   bool must_erase_ = false;
 };

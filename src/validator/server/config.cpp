@@ -17,6 +17,11 @@ config::Settings settings_of(Config& config) {
        "Above 1 only in a test cluster. They then share the cores, and batch more slowly."},
       {"disk_reserve_mib", &config.disk_reserve_mib,
        "With less free space, new transactions get `busy`."},
+      {"filter_memory_mib", &config.filter_memory_mib,
+       "Memory for the nullifiers' filters. Beyond it, a lookup reads the disk."},
+      {"whole_history_mib", &config.whole_history_mib,
+       "Among 7 or more validators, seals older than so many MiB are coded. Keep it the same on "
+       "all."},
   };
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "config/settings.h"
+#include "store/coded/history_sizes.h"
+#include "store/nullifier_store.h"
 
 namespace pledger::validator {
 
@@ -15,6 +17,8 @@ struct Config {
   uint32_t cores = 0;
   uint32_t validators_on_machine = 1;
   uint64_t disk_reserve_mib = 1024;
+  uint64_t filter_memory_mib = store::NullifierSizes{}.filter_budget_bytes >> 20;
+  uint64_t whole_history_mib = store::kWholeHistoryMib;
 };
 
 config::Settings settings_of(Config& config);

@@ -43,9 +43,18 @@ void plan_cores(const Config& config, Member& member) {
   Policy& policy = member.setup.policy;
   policy.cores_for_overhead = cores / (member.shares_machine ? 16 : 2);
   policy.least_cores_for_overhead = policy.cores_for_overhead / (member.shares_machine ? 1 : 8);
+  policy.history.share_of_core = std::clamp(cores / 8, 0.125, 0.5);
   // Sending a wallet to another validator on the same cores gains nothing.
   if (member.shares_machine) policy.longest_backlog = std::chrono::milliseconds(500);
   if (member.shares_machine && sharing >= kCrowd && cores < 1) member.rest = kRestInCrowd;
+}
+
+void plan_storage(const Config& config, Member& member) {
+  Policy& policy = member.setup.policy;
+  policy.history.sizes = store::HistorySizes::keeping_whole(config.whole_history_mib);
+  // The archive drops whole files, so they are no larger than a segment.
+  policy.sizes.segment_bytes = policy.history.sizes.segment_bytes;
+  policy.sizes.nullifiers.filter_budget_bytes = config.filter_memory_mib << 20;
 }
 
 }  // namespace
@@ -73,6 +82,7 @@ Result<Member> load_member(const Config& config) {
   if (member.setup.genesis->charter.test) {
     spdlog::warn("this is a test ledger: one tool made all its keys, so nothing on it is private");
   }
+  plan_storage(config, member);
   return member;
 }
 

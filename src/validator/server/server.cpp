@@ -8,6 +8,7 @@
 #include "proof/mock.h"
 #include "protocol/envelope.h"
 #include "store/identity.h"
+#include "store/names.h"
 #include "validator/messages.h"
 #include "validator/node.h"
 #include "validator/server/member.h"
@@ -64,6 +65,12 @@ net::MeshOptions mesh_options(const Config& config, const Member& member) {
     options.peers.push_back({config.peers[id], charter.validators[id].authority_pem});
   }
   return options;
+}
+
+// Where an audit of this folder can ask for coded seals. A full disk does without.
+void note_address(store::FileSystem& disk, net::Address listen) {
+  if (listen.host == "0.0.0.0" || listen.host == "::") listen.host = "localhost";
+  std::ignore = store::replace_whole(disk, store::kAddressName, as_bytes(net::to_string(listen)));
 }
 
 class RunningServer final : public Server, public Transport {
@@ -141,6 +148,7 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   // Another ledger's folder is a mistake to report at once, where a node would keep trying.
   const auto identity = store::load_identity(**disk, ledger::id_of(charter));
   if (!identity && identity.error().code != store::kDiskFull) return fail(identity.error());
+  note_address(**disk, config.client_listen);
 
   auto server = std::make_unique<RunningServer>(std::move(*disk), *member);
   PLEDGER_TRY(server->join(config, *member));

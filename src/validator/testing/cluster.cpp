@@ -97,7 +97,7 @@ void Cluster::heal() { cut_off({}); }
 
 std::optional<ValidatorId> Cluster::leader() const {
   const std::optional<ValidatorId> newest = newest_leader();
-  return newest && status(*newest).ready ? newest : std::nullopt;
+  return newest && status(*newest).serving ? newest : std::nullopt;
 }
 
 bool Cluster::run_until_ready(Duration limit) {

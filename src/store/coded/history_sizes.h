@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+
+#include "store/coded/segment.h"
+
+namespace pledger::store {
+
+inline constexpr uint64_t kWholeHistoryMib = 1024;
+
+// How much history stays whole, and how the rest is cut. Each segment records what was used for
+// it, so validators may differ in these: the leader's count.
+struct HistorySizes {
+  uint64_t whole_bytes = 0;
+  uint64_t segment_bytes = 0;
+  uint32_t block_bytes = kBlockBytes;
+
+  // Segments are a good deal smaller than the budget, so that it is kept to closely.
+  static constexpr HistorySizes keeping_whole(uint64_t mib) {
+    mib = std::min(mib, UINT64_MAX >> 20);
+    return {mib << 20, std::clamp<uint64_t>(mib << 18, 256 << 10, 256 << 20)};
+  }
+};
+
+}  // namespace pledger::store

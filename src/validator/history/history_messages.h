@@ -1,0 +1,68 @@
+// What validators send one another about coded history and snapshots. Any message may be lost.
+#pragma once
+
+#include "ledger/ledger.h"
+#include "order/types.h"
+#include "store/coded/shard_file.h"
+
+namespace pledger::validator {
+
+// From the leader to all, twice a second.
+struct HoldingWanted {
+  order::Term term = 0;
+  std::optional<store::SegmentPlan> plan;  // The segment to code now.
+  order::NodeId may_fail = 0;              // Counting only validators that hold all their shards.
+};
+
+struct CodedSegment {
+  store::SegmentIndex index = 0;
+  ledger::SegmentHash hash;
+};
+
+struct HoldingReport {
+  order::Term term = 0;
+  order::Nonce nonce = 0;
+  bool holds_all = false;               // Its shard of every segment that the ledger records.
+  std::optional<CodedSegment> planned;  // Its shard of the leader's plan is synced.
+};
+
+// Asks for the descriptions of some segments, from this one down.
+struct SegmentsWanted {
+  store::SegmentIndex newest = 0;
+};
+
+struct SegmentCopies {
+  std::vector<store::Segment> segments;
+};
+
+// Asks for one chunk of the receiver's shard.
+struct BlocksWanted {
+  uint64_t request = 0;
+  store::ShardLabel label;
+  store::Stripes stripes;
+};
+
+struct BlocksCopy {
+  uint64_t request = 0;
+  Bytes blocks;  // Empty if the sender cannot give them now.
+};
+
+struct SnapshotWanted {};
+
+struct SnapshotCopy {
+  ledger::Snapshot snapshot;
+};
+
+// Asks for one of `pieces` pieces of the nullifiers that were spent before position `end`.
+struct SpentWanted {
+  ledger::Position end = 0;
+  uint32_t pieces = 0;
+  uint32_t piece = 0;
+};
+
+struct SpentCopy {
+  SpentWanted wanted;
+  Bytes entries;
+};
+
+}  // namespace pledger::validator

@@ -1,0 +1,59 @@
+// Which of the segments that the ledger records this disk has checked, and which shards it lacks.
+#pragma once
+
+#include <map>
+
+#include "store/coded/segment.h"
+
+namespace pledger::validator {
+
+// A walk down the chain of descriptions, from a hash that the ledger records. On the way it looks
+// for this validator's shards. It removes nothing: a disk that was reset keeps those that match.
+struct ChainWalk {
+  struct Absent {
+    store::SegmentIndex index = 0;
+    ledger::SealNumber first = 0;
+  };
+
+  ledger::CodedHistory from;
+  uint64_t unchecked = 0;        // Segments below this are still to come,
+  uint64_t floor = 0;            // down to this one.
+  ledger::SegmentHash expected;  // Of the next.
+  // What the last step found.
+  std::vector<Absent> absent;
+  bool needs_copy = false;  // Neither the disk nor the copies had the next description.
+
+  bool is_done() const { return unchecked == floor; }
+  // Blocks. Saves those of a peer's `copies` that the disk lacks.
+  Result<> step(store::FileSystem& disk, ledger::HolderId self,
+                std::span<const store::Segment> copies);
+};
+
+// It takes one bit of memory for each segment.
+class Inventory {
+ public:
+  const ledger::CodedHistory& checked() const { return checked_; }
+  void note_checked(ledger::CodedHistory checked) { checked_ = std::move(checked); }
+
+  // A missing shard is codable while its seals are whole on this disk, and otherwise lost.
+  void note_codable(const ChainWalk::Absent& absent);
+  void note_lost(store::SegmentIndex index);
+  void note_held(store::SegmentIndex index);
+
+  bool is_missing(store::SegmentIndex index) const;
+  size_t lost() const { return lost_count_; }
+  std::optional<ChainWalk::Absent> oldest_codable() const;
+  // Each in turn, so that one that cannot be rebuilt now holds up no other. Needs lost() > 0.
+  store::SegmentIndex next_lost();
+
+ private:
+  bool is_lost(store::SegmentIndex index) const { return index < lost_.size() && lost_[index]; }
+
+  ledger::CodedHistory checked_;
+  std::map<store::SegmentIndex, ledger::SealNumber> codable_;
+  std::vector<bool> lost_;
+  size_t lost_count_ = 0;
+  store::SegmentIndex turn_ = 0;
+};
+
+}  // namespace pledger::validator

@@ -1,0 +1,76 @@
+#include "validator/history/old_seals.h"
+
+namespace pledger::validator {
+
+OldSeals::OldSeals(Context& context, const std::shared_ptr<store::StoredLedger>& stored,
+                   const Ordering& ordering, const Head& head, ShardServer& server, Events events)
+    : context_(context),
+      stored_(stored),
+      archive_(stored, &stored->archive()),
+      ordering_(ordering),
+      head_(head),
+      events_(std::move(events)),
+      fetch_(context, server, [this] { return ordering_.core().leader(); }),
+      keeper_(context, stored, head.coded, fetch_, {[this] { report(); }, on_damage()}),
+      reader_(context, archive_, keeper_, fetch_, on_damage()),
+      rounds_(
+          context, ordering, head, archive_,
+          {.ask_self = [this](const HoldingWanted& wanted) { receive(context_.self(), wanted); },
+           .record_due = [this] { events_.record_due(); },
+           .seal_damaged = on_damage()}),
+      shard_scrub_(context, keeper_),
+      seal_scrub_(context, archive_, head.seal, on_damage()) {}
+
+// The archive cannot tell a seal that it dropped from one that it lost.
+Callback<ledger::SealNumber> OldSeals::on_damage() {
+  return [this](ledger::SealNumber number) {
+    if (number >= archive_->first() || number > head_.coded.through) events_.seal_damaged(number);
+  };
+}
+
+HistoryStatus OldSeals::status() const {
+  HistoryStatus status{
+      .coded_through = head_.coded.through,
+      .whole_from = archive_->first(),
+      .holds_all_shards = keeper_.holds_all(),
+      .shards_missing = keeper_.inventory().lost(),
+      .coding = keeper_.has_work() || rounds_.has_work() || stored_->checkpoint_awaits()};
+  if (head_.coded.segments == 0) return status;
+  status.may_fail =
+      ordering_.leads() ? rounds_.may_fail() : asked_.value_or(HoldingWanted{}).may_fail;
+  return status;
+}
+
+void OldSeals::receive(ValidatorId from, const HoldingWanted& wanted) {
+  const order::Core& core = ordering_.core();
+  if (core.leader() != from || core.term() != wanted.term || !events_.is_ready()) return;
+  if (wanted.plan && !wanted.plan->is_valid()) {
+    return context_.refuse(from, {"malformed", "its plan for a segment cannot be carried out"});
+  }
+  asked_ = wanted;
+  if (wanted.plan) keeper_.set_plan(wanted.plan);
+  report();
+}
+
+void OldSeals::report() {
+  const order::Core& core = ordering_.core();
+  const std::optional<ValidatorId> leader = core.leader();
+  if (!asked_ || asked_->term != core.term() || !leader) return;
+  const HoldingReport report{asked_->term, core.nonce(), events_.is_ready() && keeper_.holds_all(),
+                             keeper_.coded_plan()};
+  leader == context_.self() ? rounds_.receive(*leader, report) : context_.send(*leader, report);
+}
+
+void OldSeals::leader_changed() {
+  asked_.reset();
+  keeper_.set_plan(std::nullopt);
+  rounds_.leader_changed();
+}
+
+void OldSeals::tick() {
+  fetch_.tick();
+  keeper_.tick();
+  rounds_.tick();
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,256 @@
+#include "validator/history/shard_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "store/coded/catalogue.h"
+
+namespace pledger::validator {
+namespace {
+
+constexpr size_t kMaxSuspects = 16;  // The scrub finds any others.
+constexpr Duration kPause = 500ms;
+constexpr Duration kAskGap = 200ms;
+constexpr Duration kComplaintGap = 10s;
+// A step that seems longer has mostly waited for the thread's other work.
+constexpr Duration kLongestStep = 25ms;
+
+}  // namespace
+
+ShardKeeper::ShardKeeper(Context& context, std::shared_ptr<store::StoredLedger> stored,
+                         const ledger::CodedHistory& recorded, ShardFetch& fetch, Events events)
+    : context_(context),
+      stored_(std::move(stored)),
+      recorded_(recorded),
+      fetch_(fetch),
+      events_(std::move(events)),
+      own_{context.self(), &context.disk},
+      alarm_(context.threads.loop, [this] { work(); }) {}
+
+bool ShardKeeper::holds_all() const {
+  const ledger::CodedHistory& checked = inventory_.checked();
+  return inventory_.lost() == 0 && (checked.segments == recorded_.segments ||
+                                    stored_->archive().first() <= checked.through + 1);
+}
+
+bool ShardKeeper::has_work() const {
+  return working_ || must_check() || coding_ || inventory_.oldest_codable() ||
+         inventory_.lost() > 0 || droppable_through() > dropped_through_;
+}
+
+void ShardKeeper::set_plan(std::optional<store::SegmentPlan> plan) {
+  if (plan == plan_) return;
+  plan_ = std::move(plan);
+  coded_plan_.reset();
+  work();
+}
+
+void ShardKeeper::receive(SegmentCopies copies) {
+  if (!walk_ || !walk_->needs_copy ||
+      !std::ranges::count(copies.segments, walk_->expected, store::hash_of)) {
+    return;
+  }
+  copies_ = std::move(copies.segments);
+  resume_at_ = {};
+  work();
+}
+
+void ShardKeeper::suspect_shard(store::SegmentIndex index,
+                                const std::optional<store::Stripes>& stripes) {
+  if (index >= inventory_.checked().segments || inventory_.is_missing(index)) return;
+  if (!stripes) return note_lost(index);
+  if (suspects_.size() < kMaxSuspects) suspects_.emplace(index, *stripes);
+}
+
+void ShardKeeper::suspect_description(store::SegmentIndex index) {
+  if (index < inventory_.checked().segments) recheck_ = std::min(index, recheck_.value_or(index));
+}
+
+// A job that has begun is finished first, so that a stream of plans cannot starve a rebuild.
+void ShardKeeper::work() {
+  if (working_) return;
+  if (context_.now() < resume_at_) return alarm_.ring_by(resume_at_);
+  if (must_check()) return check_chain();
+  if (!suspects_.empty()) return check_suspect();
+  if (coding_) return code();
+  if (rebuilding_) return fetch_for_rebuild();
+  if (droppable_through() > dropped_through_) return drop_whole_seals();
+  if (const auto codable = inventory_.oldest_codable()) return start_coding(codable->index, {});
+  if (can_code_plan()) return start_coding(plan_->index, plan_);
+  if (inventory_.lost() > 0) start_rebuilding();
+}
+
+template <class Job, class Done>
+void ShardKeeper::run(Job job, Done done) {
+  working_ = true;
+  offload(context_.threads.archive, context_.threads.loop, std::move(job),
+          lifetime_.guard([this, started = context_.now(), done = std::move(done)](auto result) {
+            working_ = false;
+            const Duration took = std::min(context_.now() - started, kLongestStep);
+            const double rest = 1 / context_.setup.policy.history.share_of_core - 1;
+            resume_at_ = context_.now() + std::chrono::duration_cast<Duration>(took * rest);
+            if (!result) pause_after(result.error());
+            done(std::move(result));
+            work();
+          }));
+}
+
+void ShardKeeper::pause_after(const Error& error) {
+  resume_at_ = context_.now() + kPause;
+  if (context_.now() < complain_at_) return;
+  complain_at_ = context_.now() + kComplaintGap;
+  spdlog::warn("cannot keep coded history for now: {}", error.message);
+}
+
+bool ShardKeeper::must_check() const {
+  return walk_ || recheck_ || inventory_.checked().segments < recorded_.segments;
+}
+
+void ShardKeeper::check_chain() {
+  if (!walk_) {
+    const uint64_t floor = std::exchange(recheck_, {}).value_or(inventory_.checked().segments);
+    walk_ = {recorded_, recorded_.segments, floor, recorded_.last};
+  }
+  run(
+      [walk = *walk_, own = own_, copies = std::exchange(copies_, {})]() mutable {
+        return walk.step(*own.disk, own.holder, copies).map([&] { return std::move(walk); });
+      },
+      [this](Result<ChainWalk> walk) {
+        if (walk) walked(std::move(*walk));
+      });
+}
+
+void ShardKeeper::walked(ChainWalk walk) {
+  for (const ChainWalk::Absent& absent : walk.absent) {
+    absent.first >= stored_->archive().first() ? inventory_.note_codable(absent)
+                                               : inventory_.note_lost(absent.index);
+  }
+  if (walk.is_done()) {
+    inventory_.note_checked(std::move(walk.from));
+    walk_.reset();
+    return events_.changed();
+  }
+  walk_ = std::move(walk);
+  if (!walk_->needs_copy) return;
+  resume_at_ = context_.now() + kAskGap;
+  const std::vector<ValidatorId> peers = context_.reachable_peers();
+  if (!peers.empty()) context_.send(any_of(peers), SegmentsWanted{walk_->unchecked - 1});
+}
+
+// A peer's request may have been wrong, or have come just before the shard was made.
+void ShardKeeper::check_suspect() {
+  const auto suspect = suspects_.extract(suspects_.begin());
+  run(
+      [own = own_, index = suspect.key(), stripes = suspect.mapped()]() -> Result<bool> {
+        const auto segment = store::load_segment(*own.disk, index);
+        PLEDGER_TRY(segment);
+        if (!segment->plan.shard_of(own.holder)) return true;
+        if (stripes.first + stripes.count > segment->stripes()) return true;
+        const auto blocks = read_shard(*own.disk, label_of(*segment, own.holder), stripes);
+        return blocks || !store::is_lost(blocks.error());
+      },
+      [this, index = suspect.key()](const Result<bool>& is_sound) {
+        if (!is_sound) return suspect_description(index);
+        if (!*is_sound) suspect_shard(index, std::nullopt);
+      });
+}
+
+void ShardKeeper::note_lost(store::SegmentIndex index) {
+  spdlog::error("the shard of segment {} is damaged or missing; rebuilding it from peers", index);
+  inventory_.note_lost(index);
+  events_.changed();
+}
+
+bool ShardKeeper::can_code_plan() const {
+  const store::Archive& archive = stored_->archive();
+  return plan_ && !coded_plan_ && plan_->shard_of(own_.holder) &&
+         plan_->index == recorded_.segments && plan_->previous == recorded_.last &&
+         plan_->first == recorded_.through + 1 && plan_->last <= archive.last();
+}
+
+void ShardKeeper::start_coding(store::SegmentIndex index, std::optional<store::SegmentPlan> plan) {
+  coding_ = std::make_shared<CodingJob>(
+      std::shared_ptr<const store::Archive>(stored_, &stored_->archive()), own_, index,
+      std::move(plan));
+  code();
+}
+
+// The ledger may record a plan while this validator is still at it. The work then goes on.
+void ShardKeeper::code() {
+  const bool is_recorded = coding_->index() < inventory_.checked().segments;
+  if (!is_recorded && coding_->plan() != plan_) {
+    coding_.reset();
+    return work();
+  }
+  run([job = coding_, is_recorded] { return job->step(is_recorded); },
+      [this](const Result<std::optional<ledger::SegmentHash>>& hash) {
+        if (!hash || *hash) coded(*std::exchange(coding_, nullptr), hash);
+      });
+}
+
+void ShardKeeper::coded(const CodingJob& job,
+                        const Result<std::optional<ledger::SegmentHash>>& hash) {
+  if (!hash) {
+    if (const auto seal = job.damaged_seal()) events_.seal_damaged(*seal);
+    if (!job.plan() && store::is_lost(hash.error())) note_lost(job.index());
+    return;
+  }
+  context_.metrics.segments_coded.Increment();
+  inventory_.note_held(job.index());
+  if (plan_ && job.plan() == plan_) coded_plan_ = {job.index(), hash->value()};
+  events_.changed();
+}
+
+void ShardKeeper::start_rebuilding() {
+  const store::SegmentIndex index = inventory_.next_lost();
+  run([own = own_, index] { return RebuildJob::start(own, index); },
+      [this, index](Result<std::shared_ptr<RebuildJob>> job) {
+        if (job) rebuilding_ = std::move(*job);
+        if (!job && store::is_lost(job.error())) suspect_description(index);
+      });
+}
+
+void ShardKeeper::fetch_for_rebuild() {
+  working_ = true;
+  fetch_.fetch(rebuilding_->segment(), rebuilding_->wanted(),
+               lifetime_.guard([this](Result<std::vector<store::Chunk>> chunks) {
+                 if (chunks) return rebuild(std::move(*chunks));
+                 working_ = false;
+                 rebuilding_.reset();
+                 pause_after(chunks.error());
+               }));
+}
+
+// A rebuild reads k times what it writes, so its pace is set by the network as well.
+void ShardKeeper::rebuild(std::vector<store::Chunk> chunks) {
+  const store::SegmentPlan& plan = rebuilding_->segment().plan;
+  const Instant paced_until =
+      context_.now() + time_to_move(rebuilding_->wanted().count * plan.stripe_bytes(),
+                                    context_.setup.policy.history.rebuild_bytes_per_s);
+  run([job = rebuilding_, chunks = std::move(chunks)] { return job->step(chunks); },
+      [this, index = plan.index, paced_until](const Result<bool>& is_done) {
+        resume_at_ = std::max(resume_at_, paced_until);
+        if (!is_done || *is_done) rebuilding_.reset();
+        if (!is_done.value_or(false)) return;
+        context_.metrics.shards_rebuilt.Increment();
+        inventory_.note_held(index);
+        if (inventory_.lost() == 0) spdlog::info("every shard is rebuilt");
+        events_.changed();
+      });
+}
+
+// Only what a seal records may go, and not what this validator has yet to code.
+ledger::SealNumber ShardKeeper::droppable_through() const {
+  const auto codable = inventory_.oldest_codable();
+  return std::min(codable ? codable->first - 1 : inventory_.checked().through,
+                  stored_->unneeded_through());
+}
+
+void ShardKeeper::drop_whole_seals() {
+  const ledger::SealNumber through = droppable_through();
+  run([stored = stored_, through] { return stored->archive().drop_through(through); },
+      [this, through](const Result<>& dropped) {
+        if (dropped) dropped_through_ = through;
+      });
+}
+
+}  // namespace pledger::validator

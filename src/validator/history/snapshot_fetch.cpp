@@ -1,0 +1,78 @@
+#include "validator/history/snapshot_fetch.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pledger::validator {
+namespace {
+
+constexpr Duration kTickGap = 50ms;
+constexpr Duration kAskGap = 500ms;
+constexpr Duration kLeastPatience = 3s;
+
+}  // namespace
+
+SnapshotFetch::SnapshotFetch(Context& context, ValidatorId peer, Callback<Result<>> done)
+    : context_(context),
+      peer_(peer),
+      done_(std::move(done)),
+      started_at_(context.now()),
+      progressed_at_(started_at_),
+      joiner_(context),
+      ticker_(context.threads.loop, [this] { tick(); }) {
+  ticker_.ring_soon();
+}
+
+void SnapshotFetch::receive(ValidatorId from, Message message) {
+  if (const auto* piece = std::get_if<Piece>(&message)) {
+    progressed_at_ = context_.now();
+    if (seals_) seals_->catch_up().hearing_from(from);
+    if (auto whole = joiner_.add(from, *piece)) receive(from, std::move(*whole));
+  } else if (const auto* copy = std::get_if<SnapshotCopy>(&message)) {
+    if (from == peer_ && !seals_) start(copy->snapshot);
+  } else if (auto* copies = std::get_if<SealCopies>(&message)) {
+    if (seals_) seals_->catch_up().receive(from, std::move(*copies));
+  } else if (auto* spent = std::get_if<SpentCopy>(&message)) {
+    if (spent_) spent_->receive(from, std::move(*spent));
+  }
+}
+
+void SnapshotFetch::start(const ledger::Snapshot& snapshot) {
+  const ledger::Checkpoint& checkpoint = snapshot.checkpoint;
+  if (hash_of(checkpoint) != snapshot.coded.snapshot) {
+    return end(fail("malformed", "the snapshot does not match its hash"));
+  }
+  spdlog::info("fetching the snapshot of seal {}, with {} nullifiers, from validator {}",
+               checkpoint.header.number, checkpoint.spent.count, peer_);
+  progressed_at_ = context_.now();
+  state_ = store::StoredLedger::state_of(context_.rules.ledger(), checkpoint);
+  seals_.emplace(context_, snapshot, std::bind_front(&SnapshotFetch::progressed, this));
+  spent_.emplace(context_, peer_, checkpoint, std::bind_front(&SnapshotFetch::progressed, this));
+}
+
+void SnapshotFetch::progressed(const Result<>& step) {
+  if (!step) return end(step);
+  progressed_at_ = context_.now();
+  if (!done_ || !seals_->has_all() || !spent_->has_all()) return;
+  finishing_ = true;
+  spent_->finish(std::move(state_), std::bind_front(&SnapshotFetch::end, this));
+}
+
+void SnapshotFetch::end(Result<> result) {
+  if (done_) std::exchange(done_, nullptr)(std::move(result));
+}
+
+// Another peer's nullifiers lie in another order, so changing peers means starting again. The more
+// is done, the longer this one is worth waiting for.
+void SnapshotFetch::tick() {
+  const Instant now = context_.now();
+  ticker_.ring_by(now + kTickGap);
+  if (!finishing_ && now - progressed_at_ > kLeastPatience + (progressed_at_ - started_at_) / 4) {
+    return end(fail("no_snapshot", "the snapshot has stopped coming"));
+  }
+  if (seals_) return seals_->catch_up().tick();
+  if (now < ask_at_) return;
+  ask_at_ = now + kAskGap;
+  context_.send(peer_, SnapshotWanted{});
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "validator/history/snapshot_seals.h"
+#include "validator/history/spent_fetch.h"
+#include "validator/repair/pieces.h"
+
+namespace pledger::validator {
+
+// Puts a peer's snapshot on this disk, in place of a ledger that is blank or far behind. No replica
+// runs meanwhile, and the log and the shards are left alone. The checkpoint is written last, so
+// after a crash the disk has a whole ledger or none.
+class SnapshotFetch {
+ public:
+  // `done` runs once, and must not destroy this within the call.
+  SnapshotFetch(Context& context, ValidatorId peer, Callback<Result<>> done);
+
+  void receive(ValidatorId from, Message message);
+
+ private:
+  void start(const ledger::Snapshot& snapshot);
+  void progressed(const Result<>& step);
+  void end(Result<> result);
+  void tick();
+
+  Context& context_;
+  const ValidatorId peer_;
+  Callback<Result<>> done_;
+  const Instant started_at_;
+  Instant progressed_at_;
+  Instant ask_at_;
+  PieceJoiner joiner_;
+  Bytes state_;  // For the checkpoint file.
+  bool finishing_ = false;
+  std::optional<SnapshotSeals> seals_;
+  std::optional<SpentFetch> spent_;
+  Alarm ticker_;
+};
+
+}  // namespace pledger::validator

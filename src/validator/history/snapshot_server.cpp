@@ -1,0 +1,51 @@
+#include "validator/history/snapshot_server.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pledger::validator {
+namespace {
+
+// Past these a request gets no reply, and its sender asks again.
+constexpr size_t kMaxReads = 128;
+constexpr size_t kMaxQueuedBytes = 4 << 20;
+
+}  // namespace
+
+template <class Read>
+void SnapshotServer::reply(ValidatorId to, Read read, Callback<SharedBytes> send) {
+  if (reading_ >= kMaxReads || context_.transport.queued_bytes(to) > kMaxQueuedBytes) return;
+  ++reading_;
+  offload(
+      context_.threads.readers, context_.threads.loop,
+      [read = std::move(read)] { return read().map(encode_message); },
+      lifetime_.guard([this, send = std::move(send)](Result<SharedBytes> message) mutable {
+        --reading_;
+        if (message) return send(std::move(*message));
+        spdlog::warn("cannot give a peer the snapshot: {}", message.error().message);
+      }));
+}
+
+void SnapshotServer::serve(ValidatorId from, const SnapshotWanted&) {
+  if (sender_.waiting_for(from) > 0) return;
+  reply(
+      from,
+      [stored = stored_] {
+        return stored->snapshot().map(
+            [](ledger::Snapshot snapshot) { return SnapshotCopy{std::move(snapshot)}; });
+      },
+      std::bind_front(&PieceSender::send, &sender_, from));
+}
+
+// The receiver paces these, by asking for a few at a time.
+void SnapshotServer::serve(ValidatorId from, const SpentWanted& wanted) {
+  reply(
+      from,
+      [stored = stored_, wanted] {
+        return stored->nullifiers()
+            .export_piece(wanted.piece, wanted.pieces, wanted.end)
+            .map([&](Bytes entries) { return SpentCopy{wanted, std::move(entries)}; });
+      },
+      std::bind_front(&Transport::send, &context_.transport, from));
+}
+
+}  // namespace pledger::validator

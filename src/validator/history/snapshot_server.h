@@ -1,0 +1,27 @@
+#pragma once
+
+#include "validator/repair/pieces.h"
+
+namespace pledger::validator {
+
+// Gives a peer this validator's snapshot, and then its nullifiers piece by piece.
+class SnapshotServer {
+ public:
+  SnapshotServer(Context& context, std::shared_ptr<store::StoredLedger> stored, PieceSender& sender)
+      : context_(context), stored_(std::move(stored)), sender_(sender) {}
+
+  void serve(ValidatorId from, const SnapshotWanted& wanted);
+  void serve(ValidatorId from, const SpentWanted& wanted);
+
+ private:
+  template <class Read>
+  void reply(ValidatorId to, Read read, Callback<SharedBytes> send);
+
+  Context& context_;
+  std::shared_ptr<store::StoredLedger> stored_;
+  PieceSender& sender_;
+  size_t reading_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::validator

@@ -1,0 +1,149 @@
+#include <gmock/gmock.h>
+
+#include "store/ageing.h"
+#include "store/names.h"
+#include "store/snapshot.h"
+#include "validator/testing/coded_story.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(Snapshot, ABlankValidatorGivesEveryVerdictThatTheOthersWould) {
+  CodedStory story;
+  const ledger::Transaction oldest = story.transaction();
+  const protocol::Reply first_receipt = story.call(0, oldest);
+  ASSERT_TRUE(is_committed(first_receipt));
+  ASSERT_TRUE(story.grow_old());
+  const ledger::Transaction recent = story.transaction(story.newest_anchor(0));
+  ASSERT_TRUE(is_committed(story.call(0, recent)));
+  ASSERT_TRUE(story.fill_seals(0, 20));
+
+  const ValidatorId blank = story.follower();
+  story.wipe(blank);
+  ASSERT_TRUE(story.settle_coding());
+  EXPECT_EQ(story.metric(blank, "snapshots_fetched_total"), 1);
+  EXPECT_GT(story.status(blank).history.whole_from, 10);
+
+  EXPECT_EQ(story.call(blank, oldest).receipt, first_receipt.receipt);
+  ledger::Transaction again = story.transaction(story.newest_anchor(blank));
+  again.statement.nullifiers = oldest.statement.nullifiers;
+  EXPECT_EQ(story.call(blank, story.proved(again)).receipt.verdict, ledger::Verdict::spent);
+  again = story.transaction(story.newest_anchor(blank));
+  again.statement.keys = recent.statement.keys;
+  EXPECT_EQ(story.call(blank, story.proved(again)).receipt.verdict, ledger::Verdict::spent);
+  EXPECT_TRUE(story.fill_seals(blank, 10));
+  EXPECT_EQ(story.metric(blank, "restarts_total"), 0);
+}
+
+TEST(Snapshot, OneThatTheSealsDoNotVouchForIsNeverUsed) {
+  CodedStory story;
+  ASSERT_TRUE(story.grow_old());
+  const ValidatorId blank = story.follower();
+  const auto sound = store::load_snapshot(story.cluster.disk(0)).value();
+  ledger::Snapshot wrong = sound;
+  wrong.checkpoint.fields.pop_back();
+  wrong.coded.snapshot = hash_of(wrong.checkpoint);
+  for (ValidatorId id = 0; id < 7; ++id) ASSERT_TRUE(save_snapshot(story.cluster.disk(id), wrong));
+  story.wipe(blank);
+  story.loop.run_for(5s);
+  EXPECT_GT(story.metric(blank, "restarts_total"), 0);
+  EXPECT_EQ(story.metric(blank, "snapshots_fetched_total"), 0);
+
+  for (ValidatorId id = 0; id < 7; ++id) {
+    ASSERT_TRUE(id == blank || save_snapshot(story.cluster.disk(id), sound));
+  }
+  EXPECT_TRUE(story.settle_coding());
+}
+
+TEST(Snapshot, APowerCutAtAnyPointOfFetchingOneCostsOnlyTime) {
+  CodedStory story;
+  const ledger::Transaction oldest = story.transaction();
+  const protocol::Reply first_receipt = story.call(0, oldest);
+  ASSERT_TRUE(story.grow_old());
+  const ValidatorId blank = story.follower();
+  for (uint64_t changes = 0; changes < 400; changes += 1 + changes / 6) {
+    story.wipe(blank);
+    story.cluster.disk(blank).fail_after(changes);
+    story.loop.run_for(400ms);
+    story.cluster.kill(blank);
+    story.cluster.disk(blank).cut_power(changes);
+    story.cluster.start(blank);
+    ASSERT_TRUE(story.settle_coding()) << changes;
+    EXPECT_EQ(story.call(blank, oldest).receipt, first_receipt.receipt) << changes;
+  }
+}
+
+TEST(Snapshot, APeerThatDiesMidwayIsReplaced) {
+  CodedStory story;
+  ASSERT_TRUE(story.grow_old());
+  std::optional<ValidatorId> sender;
+  size_t pieces = 0;
+  story.cluster.set_network([&](ValidatorId from, ValidatorId, ByteView bytes) {
+    if (is_a<SpentCopy>(bytes) && ++pieces == 3) sender = from;
+    return from == sender ? std::nullopt : std::optional(1ms);
+  });
+  const ValidatorId blank = story.follower();
+  story.wipe(blank);
+  ASSERT_TRUE(story.loop.run_until([&] { return story.status(blank).ready; }, 20s));
+  EXPECT_EQ(story.metric(blank, "restarts_total"), 1);
+}
+
+TEST(Snapshot, DamagedNullifiersComeFromAPeerOnceTheOldSealsAreGone) {
+  CodedStory story;
+  const ledger::Transaction oldest = story.transaction();
+  const protocol::Reply first_receipt = story.call(0, oldest);
+  ASSERT_TRUE(story.grow_old());
+  const ValidatorId damaged = story.follower();
+  story.cluster.kill(damaged);
+  ASSERT_TRUE(story.cluster.disk(damaged).damage(1, store::kCheckpointName));
+  story.cluster.start(damaged);
+  ASSERT_TRUE(story.settle_coding());
+  EXPECT_EQ(story.metric(damaged, "snapshots_fetched_total"), 1);
+  EXPECT_EQ(story.metric(damaged, "shards_rebuilt_total"), 0);
+  EXPECT_EQ(story.call(damaged, oldest).receipt, first_receipt.receipt);
+}
+
+TEST(Snapshot, AValidatorThatLagsALittleFetchesCodedSealsInstead) {
+  Policy policy = coding_policy();
+  policy.history.sizes.whole_bytes = 0;
+  CodedStory story(7, policy);
+  for (ValidatorId id = 0; id < 7; ++id) {
+    story.cluster.kill(id);
+    ASSERT_TRUE(store::age(story.cluster.disk(id), story.cluster.genesis(), 6000));
+  }
+  for (ValidatorId id = 0; id < 7; ++id) story.cluster.start(id);
+  ASSERT_TRUE(story.settle_coding());
+  const ValidatorId absent = story.follower();
+  story.cluster.kill(absent);
+  const ledger::SealNumber left_at = story.status(story.leader()).seal;
+  ASSERT_TRUE(story.grow_old());
+  ASSERT_GT(story.status(story.leader()).history.whole_from, left_at + 1);
+
+  story.cluster.start(absent);
+  ASSERT_TRUE(story.settle_coding());
+  EXPECT_EQ(story.metric(absent, "snapshots_fetched_total"), 0);
+  EXPECT_EQ(story.metric(absent, "shards_rebuilt_total"), 0);
+}
+
+TEST(Snapshot, AClusterThatWasAgedWithShardsStartsWithABlankValidator) {
+  CodedStory story;
+  for (ValidatorId id = 0; id < 7; ++id) {
+    story.cluster.kill(id);
+    const store::AgedShards shards{coding_policy().history.sizes, {{id, &story.cluster.disk(id)}}};
+    ASSERT_TRUE(store::age(story.cluster.disk(id), story.cluster.genesis(), 600, {}, {}, shards));
+  }
+  const auto shards = story.shards(6);
+  ASSERT_EQ(shards.size(), 1);
+  story.cluster.disk(6) = {};
+  for (ValidatorId id = 0; id < 7; ++id) story.cluster.start(id);
+
+  ASSERT_TRUE(story.settle_coding());
+  EXPECT_EQ(story.metric(6, "snapshots_fetched_total"), 1);
+  EXPECT_EQ(story.shards(6), shards);
+  EXPECT_TRUE(story.fill_seals(6, 2));
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing
