@@ -47,6 +47,7 @@ Result<Played> run_locally(const cluster::Plan& plan, const Workload& workload,
     schedule(options.pause_leader_at_s, &cluster::Cluster::pause);
   });
   for (auto& fault : faults) PLEDGER_TRY(fault.get());
+  if (played && options.whole_history_mib) PLEDGER_TRY(cluster.await_coding());
   return played;
 }
 

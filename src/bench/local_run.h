@@ -8,6 +8,7 @@ struct LocalOptions {
   std::filesystem::path folder;  // Kept. If empty, a temporary one is used.
   std::optional<double> kill_leader_at_s;
   std::optional<double> pause_leader_at_s;
+  std::optional<uint64_t> whole_history_mib;  // If set, the run ends only once the rest is coded.
 };
 
 // Lays out and starts a cluster on this machine, plays the workload, and stops the cluster.

@@ -30,6 +30,16 @@ struct Options {
 path measures_beside(const path& results) { return results.string() + ".measures"; }
 
 Result<bench::Workload> prepare(Options& options) {
+  if (const auto mib = options.local.whole_history_mib) {
+    const size_t hosts = options.plan.validator_hosts.size();
+    if (!ledger::is_coded_among(hosts > 0 ? hosts : options.plan.validators)) {
+      return fail("bad_option",
+                  fmt::format("--whole-history-mib needs at least {} validators, since "
+                              "fewer keep all history whole",
+                              ledger::kFewestHolders));
+    }
+    options.play.history.whole_mib = *mib;
+  }
   auto workload = bench::read_workload(options.workload);
   PLEDGER_TRY(workload);
   options.plan.consortium = workload->opening;
@@ -126,6 +136,9 @@ void add_play_options(CLI::App& verb, Options& options) {
 void add_plan_options(CLI::App& verb, Options& options) {
   verb.add_option("--validators", options.plan.validators, "How many; default 5")
       ->check(CLI::Range(1, 200));
+  verb.add_option("--whole-history-mib", options.local.whole_history_mib,
+                  "History that each validator keeps whole. The run ends once the rest is coded")
+      ->check(CLI::NonNegativeNumber);
   verb.add_option("--relays", options.plan.relays, "How many; default 2");
   verb.add_flag("--real-wallet", options.serves_busiest,
                 "The busiest party is a pledger wallet process, called over HTTPS");

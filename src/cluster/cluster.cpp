@@ -132,4 +132,24 @@ Result<Part> Cluster::leader(std::chrono::seconds limit) const {
   }
 }
 
+Result<> Cluster::await_coding(std::chrono::seconds patience) const {
+  std::pair<uint64_t, uint64_t> reached;
+  for (auto deadline = Clock::now() + patience;; std::this_thread::sleep_for(5 * kPollInterval)) {
+    const status::Survey found = survey();
+    const status::Standing* leading = found.leader();
+    bool is_done = leading != nullptr;
+    std::pair<uint64_t, uint64_t> progress;
+    for (const Result<status::Standing>& one : found.validators) {
+      if (!one) continue;
+      is_done = is_done && !one->coding && one->coded_through == leading->coded_through;
+      progress = {progress.first + one->coded_through, progress.second + one->shards_missing};
+    }
+    if (is_done) return {};
+    if (std::exchange(reached, progress) != progress) deadline = Clock::now() + patience;
+    if (Clock::now() > deadline) {
+      return fail("not_coded", "old history is not being coded:\n" + to_text(found));
+    }
+  }
+}
+
 }  // namespace pledger::cluster

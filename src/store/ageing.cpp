@@ -47,12 +47,12 @@ class Ager {
       }
       PLEDGER_TRY(append(coming.front().get()));
       PLEDGER_TRY(maintain_in_background());
-      if (coding_) PLEDGER_TRY(coding_->advance());
+      if (coding_) PLEDGER_TRY(coding_->advance(head.number));
       if (progress) progress(filler_rows_to(notes_, head.number) * ledger::kNotesPerTx);
     }
     if (maintenance_.valid()) PLEDGER_TRY(maintenance_.get());
     if (writing_.valid()) PLEDGER_TRY(writing_.get());
-    if (coding_ && head.number == last) PLEDGER_TRY(coding_->finish());
+    if (coding_ && coded_through() == 0) PLEDGER_TRY(coding_->finish(last));
     PLEDGER_TRY(stored_.save());
     PLEDGER_TRY(
         stored_.archive().drop_through(std::min(coded_through(), stored_.unneeded_through())));
@@ -68,10 +68,12 @@ class Ager {
     return ledger::coded_history_of(stored_.ledger().sealed_fields()).through;
   }
 
-  // The seal that records coded history comes after all the filler.
+  // Only coding adds seals after the filler, and they are empty.
   bool is_on_the_way(const ledger::SealHeader& head) const {
     if (head.closed_at != ledger::LogPoint{}) return false;
-    if (coded_through() > 0) return head.end == founding_rows_ + filler_rows(notes_);
+    if (head.number > 1 + filler_seals(notes_)) {
+      return coding_ && head.end == founding_rows_ + filler_rows(notes_);
+    }
     return head.end == founding_rows_ + filler_rows_to(notes_, head.number) &&
            (head.number == 1 || head.parts == make(head.number).seal.header.parts);
   }

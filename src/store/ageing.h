@@ -14,7 +14,8 @@ using AgeingProgress = std::function<void(uint64_t notes_done)>;
 // Writes the genesis seal and then filler for at least `notes` notes, on all cores. The seals
 // depend only on the arguments, so every machine makes the same ones. It goes on from where it was
 // interrupted, and refuses a genesis that is not a test's, or a ledger with any other history.
-// With `shards`, history beyond their budget is coded, and one more seal records that.
+// With `shards`, history beyond their budget is coded, and some empty seals follow, of which
+// the last records that.
 // It leaves the disk's identity alone: call `init_disk` before or after.
 Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
              const FillerOwners& owners = {}, const AgeingProgress& progress = {},

@@ -7,7 +7,7 @@ import ssl
 import subprocess
 import tempfile
 import tomllib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from http.client import HTTPSConnection
 from pathlib import Path
@@ -49,13 +49,14 @@ def is_ready(wallet_address: str, wallet_folder: Path) -> bool:
 
 
 class LocalCluster:
-    """Three validators, banks, and exporters that each have a limit of 1,000,000.00."""
+    """Validators, banks, and exporters that each have a limit of 1,000,000.00."""
 
-    def __init__(self, exporters: int, proving_ms: int = 20, banks: int = 1) -> None:
+    def __init__(self, exporters: int, proving_ms: int = 20, banks: int = 1, validators: int = 3,
+                 options: Sequence[str] = ()) -> None:
         self.scratch = tempfile.TemporaryDirectory(prefix="pledger-")
         self.folder = Path(self.scratch.name) / "cluster"
-        self.run("lay-out", "--validators=3", f"--banks={banks}", f"--exporters={exporters}",
-                 f"--proving-ms={proving_ms}")
+        self.run("lay-out", f"--validators={validators}", f"--banks={banks}",
+                 f"--exporters={exporters}", f"--proving-ms={proving_ms}", *options)
         # Another test could lay its cluster out on ports that ours is not listening on yet.
         self.ports = ExitStack()
         settings = "".join(file.read_text() for file in self.folder.rglob("*.toml"))

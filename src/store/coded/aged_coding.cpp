@@ -35,11 +35,10 @@ AgedCoding::AgedCoding(StoredLedger& stored, size_t validators, AgedShards shard
       started_(committed_),
       cutter_(shards_.sizes, committed_.through) {}
 
-Result<> AgedCoding::advance() {
-  const ledger::SealNumber head = stored_->ledger().head().number;
-  while (cutter_.due() || cutter_.measured() < head) {
-    PLEDGER_TRY(cutter_.measure(stored_->archive(), head));
-    if (const auto last = cutter_.due()) start(*last);
+Result<> AgedCoding::advance(ledger::SealNumber last) {
+  while (cutter_.due() || cutter_.measured() < last) {
+    PLEDGER_TRY(cutter_.measure(stored_->archive(), last));
+    if (const auto due = cutter_.due()) start(*due);
     if (coding_.size() == kCodersAtOnce) PLEDGER_TRY(commit_oldest());
   }
   return {};
@@ -73,15 +72,21 @@ Result<> AgedCoding::commit_oldest() {
   return stored_->archive().drop_through(std::min(committed_.through, stored_->unneeded_through()));
 }
 
-Result<> AgedCoding::finish() {
-  PLEDGER_TRY(advance());
+Result<> AgedCoding::finish(ledger::SealNumber last) {
+  PLEDGER_TRY(advance(last));
   while (!coding_.empty()) PLEDGER_TRY(commit_oldest());
   if (committed_.segments == 0) return {};
   for (size_t holder = 0; holder < validators_; ++holder) {
     committed_.holdings.push_back({static_cast<ledger::HolderId>(holder)});
   }
   ledger::Ledger& ledger = stored_->ledger();
+  while (ledger.head().number < last + ledger::kWindowSeals) PLEDGER_TRY(close_empty_seal());
   PLEDGER_CHECK(ledger.record(committed_));
+  return close_empty_seal();
+}
+
+Result<> AgedCoding::close_empty_seal() {
+  ledger::Ledger& ledger = stored_->ledger();
   return stored_->keep(ledger.seal({}, ledger.head().unix_time_ms, true).value().files);
 }
 

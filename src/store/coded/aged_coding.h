@@ -22,10 +22,12 @@ class AgedCoding {
   // Goes on after the last segment that the disks have.
   static Result<AgedCoding> resume(StoredLedger& stored, size_t validators, AgedShards shards);
 
-  // Codes what is due, on several threads, and drops whole seals. For the ledger's thread.
-  Result<> advance();
-  // Closes an empty seal that records the segments, if there are any.
-  Result<> finish();
+  // Codes what is due of the seals up to `last`, on several threads, and drops whole seals. For the
+  // ledger's thread.
+  Result<> advance(ledger::SealNumber last);
+  // If there are any segments, closes a window of empty seals after the last filler, so that no
+  // restart needs that filler whole, and then a seal that records the segments.
+  Result<> finish(ledger::SealNumber last);
 
  private:
   using Coded = Result<std::unique_ptr<SegmentCoder>>;
@@ -34,6 +36,7 @@ class AgedCoding {
              ledger::CodedHistory coded);
   void start(ledger::SealNumber last);
   Result<> commit_oldest();
+  Result<> close_empty_seal();
 
   StoredLedger* stored_;
   size_t validators_;

@@ -160,6 +160,38 @@ TEST(Coding, ALeaderThatDiesMidwayLeavesNoShardOfItsOwnPlanInUse) {
             store::load_segment(story.cluster.disk(story.leader()), 0).value());
 }
 
+// The whole seals of release 0.1 lie in the same files, so this is also how its folders convert.
+TEST(Coding, AWholeHistoryIsCodedInPlaceWhereverThePowerIsCut) {
+  CodedStory story;
+  story.cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+    return is_a<HoldingWanted>(bytes) ? std::nullopt : std::optional(1ms);
+  });
+  ASSERT_TRUE(story.fill_seals(0, ledger::kWindowSeals + 20));
+  const ledger::SealNumber last = story.status(0).seal;
+  const auto whole = story.read_feed(0, last);
+  std::vector<store::MemoryFileSystem> images;
+  for (ValidatorId id = 0; id < 7; ++id) images.push_back(story.cluster.disk(id));
+  story.cluster.heal();
+
+  for (uint64_t changes = 0; changes < 600; changes += 1 + changes / 4) {
+    for (ValidatorId id = 0; id < 7; ++id) {
+      story.cluster.kill(id);
+      story.cluster.disk(id) = images[id];
+      story.cluster.disk(id).fail_after(changes + id);
+    }
+    for (ValidatorId id = 0; id < 7; ++id) story.cluster.start(id);
+    story.loop.run_for(6s);
+    for (ValidatorId id = 0; id < 7; ++id) {
+      story.cluster.kill(id);
+      story.cluster.disk(id).cut_power(changes + id);
+    }
+    for (ValidatorId id = 0; id < 7; ++id) story.cluster.start(id);
+    ASSERT_TRUE(story.settle_coding()) << changes;
+    EXPECT_GT(story.status(0).history.whole_from, 10) << changes;
+    EXPECT_EQ(story.read_feed(changes % 7, last), whole) << changes;
+  }
+}
+
 TEST(Scrub, RottedMissingAndRolledBackShardsAreRebuiltWithNoReaderAsking) {
   CodedStory story;
   ASSERT_TRUE(story.grow_old());

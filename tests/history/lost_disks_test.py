@@ -1,0 +1,130 @@
+"""Real validators with coded history lose their disks under load, one minority after another.
+
+VALIDATORS and HISTORY_NOTES in the environment make the cluster larger.
+"""
+
+import json
+import os
+import shutil
+import sys
+import threading
+import time
+import unittest
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+from local_cluster import LocalCluster, eventually, pledger
+
+VALIDATORS = int(os.environ.get("VALIDATORS", "7"))
+HISTORY_NOTES = int(os.environ.get("HISTORY_NOTES", "60000"))
+MINORITY = (VALIDATORS - 1) // 2
+CLERK, RESTORED = "exporter-0001", "exporter-0002"
+
+
+def name_of(validator: int) -> str:
+    return f"validators/{validator:02}"
+
+
+class LostDisksTest(unittest.TestCase):
+    def setUp(self) -> None:
+        options = [f"--history-notes={HISTORY_NOTES}", "--whole-history-mib=1"]
+        self.cluster = self.enterContext(
+            closing(LocalCluster(exporters=2, validators=VALIDATORS, options=options)))
+        self.cluster.run("start")
+
+    def data(self, validator: int) -> Path:
+        return self.cluster.folder / name_of(validator) / "data"
+
+    def ask(self, party: str, *arguments: str) -> Any:
+        login = self.cluster.login_file(party)
+        return json.loads(pledger("wallet", *arguments, "--login", login, "--json").stdout)
+
+    @contextmanager
+    def load(self) -> Iterator[None]:
+        """Every draw must be answered, and take effect once."""
+        stop = threading.Event()
+        outcomes: list[str] = []
+
+        def draw() -> None:
+            for serial in count():
+                if stop.is_set():
+                    return
+                outcomes.append("unanswered")
+                outcomes[-1] = self.ask(CLERK, "draw", f"LOAD-{serial}", "1.00")["status"]
+
+        clerk = threading.Thread(target=draw)
+        clerk.start()
+        try:
+            yield
+        finally:
+            stop.set()
+            clerk.join()
+        self.assertEqual(set(outcomes), {"committed"})
+        self.assertEqual(self.ask(CLERK, "balance")["drawn"], f"{len(outcomes)}.00")
+
+    def await_safety(self) -> None:
+        eventually(lambda: self.cluster.status()["may_fail"] == MINORITY, "every disk to count again")
+
+    def wipe(self, validators: range) -> None:
+        names = [name_of(one) for one in validators]
+        self.cluster.run("stop", "--only", *names)
+        for one in validators:
+            shutil.rmtree(self.data(one))
+
+    def check_restore(self, history: Any) -> None:
+        folder = self.cluster.login_file(RESTORED).parent
+        self.cluster.run("stop", "--only", f"wallets/{RESTORED}")
+        for file in folder.glob("data/wallet.db*"):
+            file.unlink()
+        pledger("wallet", "reset-admin", "--config", folder / "wallet.toml")
+        self.cluster.run("start", "--only", f"wallets/{RESTORED}")
+        self.assertEqual(self.history(), history)
+
+    def history(self) -> Any:
+        return [(one["ref"], one["balances"]) for one in self.ask(RESTORED, "history")["entries"]]
+
+    def audit(self, *validators: int, exits: int = 0) -> str:
+        done = pledger("audit", *map(self.data, validators),
+                       "--genesis", self.cluster.folder / "genesis", exits=exits)
+        return done.stdout + done.stderr
+
+    def check_scrub(self, validator: int) -> None:
+        rotted, missing, swapped = sorted(self.data(validator).glob("shard-*"))[:3]
+        sound = {file: file.read_bytes() for file in (rotted, missing, swapped)}
+        with rotted.open("r+b") as file:
+            file.seek(len(sound[rotted]) // 2)
+            file.write(b"rot")
+        missing.unlink()
+        swapped.write_bytes(sound[missing])
+        eventually(lambda: all(file.exists() and file.read_bytes() == content
+                               for file, content in sound.items()), "the scrub")
+
+    def test_history_outlives_two_minorities_of_disks(self) -> None:
+        self.ask(RESTORED, "draw", "OLD-1", "123.45")
+        history = self.history()
+        with self.load():
+            for lost in (range(MINORITY), range(MINORITY, 2 * MINORITY)):
+                self.await_safety()
+                self.wipe(lost)
+                self.assertEqual(self.cluster.status()["may_fail"], 0)
+                self.check_restore(history)
+                self.assertIn("is sound", self.audit(VALIDATORS - 1))
+                began = time.monotonic()
+                self.cluster.run("start", "--only", *map(name_of, lost))
+                print(f"{len(lost)} disks rebuilt in {time.monotonic() - began:.1f} s",
+                      file=sys.stderr)
+            self.await_safety()
+            self.check_restore(history)
+        self.check_scrub(0)
+
+        self.cluster.run("stop")
+        self.assertFalse((self.data(VALIDATORS - 1) / "seals-000000000001").exists())
+        self.assertIn("is sound", self.audit(*range(VALIDATORS // 3)))
+        self.assertIn("name more folders", self.audit(0, exits=1))
+
+
+if __name__ == "__main__":
+    unittest.main()
