@@ -63,7 +63,11 @@ class LostDisksTest(unittest.TestCase):
             stop.set()
             clerk.join()
         self.assertEqual(set(outcomes), {"committed"})
-        self.assertEqual(self.ask(CLERK, "balance")["drawn"], f"{len(outcomes)}.00")
+        self.assertEqual(self.ask(CLERK, "balances")["drawn"], f"{len(outcomes)}.00")
+
+    def first_whole_seal(self) -> int:
+        return min(int(file.name.removeprefix("seals-"))
+                   for one in range(VALIDATORS) for file in self.data(one).glob("seals-*"))
 
     def await_safety(self) -> None:
         eventually(lambda: self.cluster.status()["may_fail"] == MINORITY, "every disk to count again")
@@ -105,7 +109,9 @@ class LostDisksTest(unittest.TestCase):
     def test_history_outlives_two_minorities_of_disks(self) -> None:
         self.ask(RESTORED, "draw", "OLD-1", "123.45")
         history = self.history()
+        sealed_by = max(one["seal"] for one in self.cluster.status()["validators"]) + 1
         with self.load():
+            eventually(lambda: self.first_whole_seal() > sealed_by, "the draw to be coded")
             for lost in (range(MINORITY), range(MINORITY, 2 * MINORITY)):
                 self.await_safety()
                 self.wipe(lost)
@@ -121,7 +127,6 @@ class LostDisksTest(unittest.TestCase):
         self.check_scrub(0)
 
         self.cluster.run("stop")
-        self.assertFalse((self.data(VALIDATORS - 1) / "seals-000000000001").exists())
         self.assertIn("is sound", self.audit(*range(VALIDATORS // 3)))
         self.assertIn("name more folders", self.audit(0, exits=1))
 
