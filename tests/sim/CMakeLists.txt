@@ -10,3 +10,5 @@ add_executable(pledger_sim sim_main.cpp cheap/curves.cpp)
 target_link_libraries(pledger_sim PRIVATE pledger_simulator CLI11::CLI11)
 add_test(NAME Simulator.FixedSeedsKeepEveryPromise
          COMMAND pledger_sim --validators 3-6 --seeds 1-60 --threads 4)
+add_test(NAME Simulator.FixedSeedsKeepEveryPromiseWithCodedHistory
+         COMMAND pledger_sim --validators 7-9 --seeds 1-12 --threads 4)

@@ -42,8 +42,8 @@ void Faults::pause() {
   }
 }
 
-// The promises hold while a minority of disks is spoiled. One stays so until its node is trusted,
-// or for good if its damage may not have been noticed.
+// The promises hold while a minority of disks is spoiled. One stays so until its node is trusted
+// and holds its shards, or for good if its damage may not have been noticed.
 bool Faults::may_spoil(ValidatorId id) {
   std::erase_if(spoiled_, [&](ValidatorId other) {
     if (!validators_.is_up(other) || validators_[other].has_damaged_seals) return false;
@@ -53,6 +53,7 @@ bool Faults::may_spoil(ValidatorId id) {
       after_crash.cut_power(0);
       return store::load_identity(after_crash, world_.founding.id);
     };
+    if (ledger::is_coded_among(validators_.size()) && !status.ready) return false;
     return status.trusted() && !identity().value_or(store::Identity{}).blank;
   });
   return spoiled_.contains(id) || spoiled_.size() < (validators_.size() - 1U) / 2;
@@ -69,6 +70,7 @@ void Faults::spoil(ValidatorId id) {
   ++world_.report[Count::spoiled_disks];
   take_down(id, true);
   Machine& machine = validators_[id];
+  ++machine.spoilings;
   const uint64_t kind = dice_.below(3);
   world_.trace("{} the disk of v{}", std::array{"wipe", "roll back", "damage"}[kind], id);
   if (kind == 2) {

@@ -10,6 +10,7 @@ namespace pledger::sim {
 
 enum class Promise : uint8_t {
   commit_survives,    // What a client was told is committed stays so, at that position.
+  history_survives,   // Whole seals go only once every majority has their shards, which mend.
   one_history,        // Every copy of a seal is the same.
   nullifier_once,     // No nullifier is accepted twice.
   key_once,           // A request key is accepted again only under a root that covers its last use.
@@ -29,11 +30,11 @@ enum class Promise : uint8_t {
 };
 
 inline constexpr std::array kPromiseNames{
-    "commit_survives",  "one_history",       "nullifier_once",  "key_once",
-    "verdict_is_right", "root_window",       "reads_are_fresh", "minority_refuses",
-    "exactly_once",     "refusal_is_true",   "saved_is_kept",   "reads_own_writes",
-    "books_balance",    "acts_bind_at_once", "time_is_true",    "nothing_leaks",
-    "all_are_answered"};
+    "commit_survives",  "history_survives", "one_history",       "nullifier_once",
+    "key_once",         "verdict_is_right", "root_window",       "reads_are_fresh",
+    "minority_refuses", "exactly_once",     "refusal_is_true",   "saved_is_kept",
+    "reads_own_writes", "books_balance",    "acts_bind_at_once", "time_is_true",
+    "nothing_leaks",    "all_are_answered"};
 
 // Counts that show what the seeds reached.
 enum class Count : uint8_t {
@@ -51,6 +52,9 @@ enum class Count : uint8_t {
   acts,
   terms,
   spoiled_disks,
+  segments,
+  dropped_seals,
+  snapshots,
   wallet_restores,
   auction_moves,
   auction_crashes,
@@ -62,7 +66,8 @@ inline constexpr std::array kCountNames{"requests",      "refusals",           "
                                         "faults",        "transactions",       "seals",
                                         "spent",         "repeated_keys",      "old_commits",
                                         "stale_roots",   "failed_transcripts", "acts",
-                                        "terms",         "spoiled_disks",      "wallet_restores",
+                                        "terms",         "spoiled_disks",      "segments",
+                                        "dropped_seals", "snapshots",          "wallet_restores",
                                         "auction_moves", "auction_crashes",    "virtual_seconds",
                                         "steps"};
 

@@ -6,6 +6,7 @@
 #include "sim/clerks.h"
 #include "sim/faults.h"
 #include "sim/governors.h"
+#include "sim/history_check.h"
 #include "sim/read_ledger.h"
 #include "sim/stragglers.h"
 #include "testing/seeded_random.h"
@@ -16,6 +17,9 @@ namespace {
 // A hundred orders may wait on one prover that takes up to 1.5 s.
 constexpr Duration kLongestCalm = 180s;
 constexpr Duration kLongestRecovery = 20s;
+constexpr Duration kLongestScrub = 60s;
+// Whole seals begin to go after a window of 16 s.
+constexpr Duration kStormWithCoding = 40s;
 constexpr Duration kLookGap = 100ms;
 
 class Simulation {
@@ -35,6 +39,7 @@ class Simulation {
       governors_.enact_next();  // The first act deploys the auction.
       auctions_.schedule(storm_);
     }
+    if (codes_history_) keep_sealing(world_, validators_, storm_);
     pass(storm_);
     faults_.calm();
     if (settle()) check_ledger();
@@ -58,15 +63,17 @@ class Simulation {
   void pass(Duration span) {
     for (const Duration end = world_.now() + span; world_.now() < end && !is_stuck_;) {
       is_stuck_ = !world_.scheduler.run_for(kLookGap);
+      if (codes_history_) history_.look();
     }
     report_.require(!is_stuck_, Promise::all_are_answered, "tasks ran on with no time passing");
   }
 
   template <class Done>
-  bool wait_until(Done done, std::string_view what, Duration limit = kLongestCalm) {
+  bool wait_until(Done done, std::string_view what, Duration limit = kLongestCalm,
+                  Promise promise = Promise::all_are_answered) {
     for (const Duration end = world_.now() + limit; !done(); pass(kLookGap)) {
       if (world_.now() < end && !is_stuck_) continue;
-      report_.require(false, Promise::all_are_answered, fmt::format("{}:{}", what, describe()));
+      report_.require(false, promise, fmt::format("{}:{}", what, describe()));
       return false;
     }
     return true;
@@ -84,6 +91,8 @@ class Simulation {
         wait_until([&] { return stragglers_.is_idle(); }, "a late transaction waits") &&
         wait_until([&] { return auctions_.is_idle(); }, "a move of an auction waits") &&
         wait_until(all_offices(&Office::has_answered_all), "requests wait") &&
+        wait_until([&] { return history_.are_shards_sound(); }, "shards are not mended",
+                   kLongestScrub, Promise::history_survives) &&
         wait_until([&] { return validators_agree(); }, "validators differ");
     if (!is_quiet) return false;
     for (Office& office : offices_) office.close_books();
@@ -102,10 +111,11 @@ class Simulation {
     std::string text;
     for (const ValidatorId id : validators_.all()) {
       const validator::Status status = validators_.status(id);
-      text += fmt::format("\n  v{} ready {} trusted {} role {} term {} log {}/{}/{} seal {} {}", id,
-                          status.ready, status.trusted(), int(status.order.role), status.order.term,
-                          status.order.base, status.order.commit, status.order.last, status.seal,
-                          status.problem.value_or(""));
+      text += fmt::format(
+          "\n  v{} ready {} trusted {} role {} term {} log {}/{}/{} seal {} coded {} lacks {} {}",
+          id, status.ready, status.trusted(), int(status.order.role), status.order.term,
+          status.order.base, status.order.commit, status.order.last, status.seal,
+          status.history.coded_through, status.history.shards_missing, status.problem.value_or(""));
     }
     for (const Office& office : offices_) text += "\n  " + office.describe_wait();
     return text;
@@ -132,8 +142,12 @@ class Simulation {
 
   World world_;
   Report& report_ = world_.report;
-  const Duration storm_ = world_.dice.any_of<Duration>({2s, 3s, 4s, 6s, 6s, 8s, 12s, 30s, 30s});
+  const bool codes_history_ = ledger::is_coded_among(world_.founding.validators.size());
+  const Duration storm_ =
+      codes_history_ ? kStormWithCoding
+                     : world_.dice.any_of<Duration>({2s, 3s, 4s, 6s, 6s, 8s, 12s, 30s, 30s});
   Validators validators_{world_};
+  HistoryCheck history_{world_, validators_};
   CallCheck calls_{world_};
   Relays relays_{world_, validators_, calls_};
   Governors governors_{world_, relays_};

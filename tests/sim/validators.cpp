@@ -9,8 +9,14 @@ constexpr Duration kOldNews = 500ms;
 constexpr Duration kLongestQueue = 2s;  // Of a slow link, which then drops messages.
 
 // Mostly tiny, so that a few dozen seals reach compaction, checkpoints and merges.
-validator::Policy draw_policy(Dice& dice) {
+validator::Policy draw_policy(Dice& dice, size_t validators) {
   validator::Policy policy;
+  if (ledger::is_coded_among(validators)) {
+    policy.history.sizes = {.whole_bytes = dice.any_of({0U, 10'000U, 60'000U}),
+                            .segment_bytes = dice.any_of({5'000U, 30'000U}),
+                            .block_bytes = dice.any_of({64U, 4096U})};
+    policy.history.spent_piece_bytes = dice.any_of({500, 100'000});
+  }
   if (dice.one_in(8)) return policy;
   policy.seals_in_log = dice.any_of({1, 2, 4, 12});
   policy.log_segment_bytes = dice.any_of({4'000, 20'000, 100'000});
@@ -23,6 +29,11 @@ validator::Policy draw_policy(Dice& dice) {
   return policy;
 }
 
+bool is_snapshot_request(const Bytes& bytes) {
+  static const Bytes kRequest = *validator::encode_message(validator::SnapshotWanted{});
+  return bytes == kRequest;
+}
+
 bool is_leaders_word(ByteView bytes) {
   const validator::Message message = validator::decode_message(bytes).value();
   const auto* ordering = std::get_if<order::Message>(&message);
@@ -32,7 +43,8 @@ bool is_leaders_word(ByteView bytes) {
 }  // namespace
 
 Validators::Validators(World& world)
-    : Machines(world.founding.genesis, world.founding.validators, draw_policy(world.dice)),
+    : Machines(world.founding.genesis, world.founding.validators,
+               draw_policy(world.dice, world.founding.validators.size())),
       world_(world),
       cuts_are_seen_(world.dice.one_in(2)),
       machines_(size()) {
@@ -85,6 +97,7 @@ void Validators::stop(ValidatorId id, bool cuts_power) {
 void Validators::send(ValidatorId from, ValidatorId to, validator::SharedBytes message) {
   if (message != last_scanned_) world_.leaks.scan_bytes(*message, "a message between validators");
   last_scanned_ = message;
+  world_.report[Count::snapshots] += is_snapshot_request(*message);
   if (is_cut(from, to)) return;
   Machine& receiver = machines_[to];
   if (!receiver.link_bytes_per_second) return carry(from, to, std::move(message), world_.now());

@@ -16,6 +16,7 @@ struct Machine {
   std::optional<uint64_t> link_bytes_per_second;
   Duration link_busy_until{};
   Duration misled_until{};         // Late messages may have hidden a split from it until then.
+  size_t spoilings = 0;            // Times that its disk was wiped, rolled back or damaged.
   bool has_damaged_seals = false;  // Perhaps: nothing notices until they are read.
   Process* process = nullptr;      // While it is up.
 };

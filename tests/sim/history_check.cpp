@@ -1,0 +1,80 @@
+#include "sim/history_check.h"
+
+#include "store/coded/catalogue.h"
+#include "validator/messages.h"
+
+namespace pledger::sim {
+
+void HistoryCheck::look() {
+  ledger::SealNumber dropped_through = 0;
+  for (const ValidatorId id : validators_.all()) {
+    if (!validators_.is_up(id)) continue;
+    const validator::HistoryStatus history = validators_.status(id).history;
+    recorded_through_ = std::max(recorded_through_, history.coded_through);
+    // Only then has it compared its descriptions with the ledger.
+    if (history.holds_all_shards && !history.coding) note_segments(id, history.coded_through);
+    if (!validators_[id].has_damaged_seals) {
+      dropped_through = std::max(dropped_through, history.whole_from - 1);
+    }
+  }
+  world_.report.require(dropped_through <= recorded_through_, Promise::history_survives,
+                        "a validator dropped a whole seal that no seal records as coded");
+  uint64_t& dropped = world_.report[Count::dropped_seals];
+  dropped = std::max(dropped, dropped_through);
+}
+
+// A disk that was spoiled meanwhile may have held its shard when the segment was recorded.
+void HistoryCheck::note_segments(ValidatorId id, ledger::SealNumber through) {
+  if (through <= coded_through() || validators_[id].has_damaged_seals) return;
+  while (coded_through() < through) {
+    const store::Segment segment =
+        store::load_segment(validators_.disk(id), segments_.size()).value();
+    const size_t lacking = std::ranges::count_if(validators_.all(), [&](ValidatorId holder) {
+      return validators_[holder].spoilings == spoilings_seen_[holder] &&
+             !has_sound_shard(holder, segment);
+    });
+    world_.report.require(lacking + segment.plan.needed <= validators_.size() / 2 + 1U,
+                          Promise::history_survives,
+                          "a seal records a segment that some majority could not rebuild");
+    segments_.push_back(segment);
+    ++world_.report[Count::segments];
+  }
+  if (through < recorded_through_) return;
+  for (const ValidatorId holder : validators_.all()) {
+    spoilings_seen_[holder] = validators_[holder].spoilings;
+  }
+}
+
+bool HistoryCheck::has_sound_shard(ValidatorId id, const store::Segment& segment) const {
+  const auto blocks =
+      read_shard(validators_.disk(id), label_of(segment, id), {0, segment.stripes()});
+  if (!blocks) return false;
+  store::ShardHasher hasher;
+  hasher.add(*blocks);
+  return hasher.finish() == segment.shards.at(id);
+}
+
+bool HistoryCheck::are_shards_sound() const {
+  return std::ranges::all_of(validators_.all(), [&](ValidatorId id) {
+    return std::ranges::all_of(segments_, [&](const store::Segment& segment) {
+      return has_sound_shard(id, segment) &&
+             store::load_segment(validators_.disk(id), segment.plan.index) == segment;
+    });
+  });
+}
+
+void keep_sealing(World& world, Validators& validators, Duration span) {
+  for (Duration at{}; at < span; at += 100ms) {
+    world.scheduler.after(at, [&validators] {
+      const std::optional<ValidatorId> leader = validators.newest_leader();
+      if (!leader) return;
+      validators[*leader].process->post([&validators, id = *leader] {
+        const validator::EmptySealWanted wanted{validators.status(id).seal + 1};
+        validators.node(id).receive((id + 1) % validators.size(),
+                                    *validator::encode_message(wanted));
+      });
+    });
+  }
+}
+
+}  // namespace pledger::sim

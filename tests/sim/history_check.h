@@ -1,0 +1,37 @@
+// Watches coded history on the validators' disks, which it reads behind their backs.
+#pragma once
+
+#include "sim/validators.h"
+#include "store/coded/segment.h"
+
+namespace pledger::sim {
+
+class HistoryCheck {
+ public:
+  HistoryCheck(World& world, Validators& validators)
+      : world_(world), validators_(validators), spoilings_seen_(validators.size()) {}
+
+  // No whole seal may go before a seal records its segment, and none is recorded before every
+  // majority of the disks has enough of its shards.
+  void look();
+  // Whether every disk has its shard of every recorded segment, without a wrong bit.
+  bool are_shards_sound() const;
+
+ private:
+  void note_segments(ValidatorId id, ledger::SealNumber through);
+  bool has_sound_shard(ValidatorId id, const store::Segment& segment) const;
+  ledger::SealNumber coded_through() const {
+    return segments_.empty() ? 0 : segments_.back().plan.last;
+  }
+
+  World& world_;
+  Validators& validators_;
+  ledger::SealNumber recorded_through_ = 0;
+  std::vector<store::Segment> segments_;
+  std::vector<size_t> spoilings_seen_;  // By the time that the last segment was noted.
+};
+
+// Has the leader close empty seals for `span`, since whole seals go only behind a window of newer.
+void keep_sealing(World& world, Validators& validators, Duration span);
+
+}  // namespace pledger::sim
