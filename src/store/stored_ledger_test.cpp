@@ -152,9 +152,13 @@ TEST_F(StoredLedgerTest, ADamagedSealWithRequestKeysIsReplacedBeforeAnythingIsJu
   MemoryFileSystem disk = full_history();
   ASSERT_TRUE(open(disk)->save());
   ASSERT_TRUE(disk.remove(disk.list(kSealsPrefix)->at(2)));
-  const auto stored = open(disk);
-  EXPECT_LT(stored->ledger().head().number, history_.seals.size());
-  ASSERT_TRUE(history_.feed(*stored));
+  auto stored = open(disk);
+  EXPECT_EQ(stored->ledger().head().number, history_.seals.size());
+  ASSERT_TRUE(stored->ledger().seal_to_recall());
+  for (; const auto damaged = stored->ledger().seal_to_recall(); stored = open(disk)) {
+    ASSERT_FALSE(stored->archive().read(*damaged));
+    ASSERT_TRUE(stored->archive().put(history_.files(*damaged)));
+  }
   expect_whole_history(*stored);
 }
 
