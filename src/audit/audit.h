@@ -24,7 +24,8 @@ using Progress = std::function<void(ledger::SealNumber done, ledger::SealNumber 
 
 // Judges every record again in a fresh ledger, verifies every proof on all cores, checks the acts,
 // and requires each seal to come out the same, byte for byte, in every copy that reaches it. The
-// first fault is the error. `scratch` is an empty disk for the nullifiers. Sources explains `fetch`.
+// first fault is the error. `scratch` is an empty disk for the nullifiers. Sources explains
+// `fetch`.
 Result<Report> audit(const ledger::Genesis& genesis, std::span<const Copy> copies,
                      const proof::Verifier& verifier, const ledger::ActCheck& check_acts,
                      store::FileSystem& scratch, const Progress& progress = {},
