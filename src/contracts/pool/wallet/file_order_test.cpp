@@ -6,11 +6,26 @@
 namespace pledger::pool {
 namespace {
 
+// Loses some proofs, so that a later part of the file commits while an earlier one does not.
+struct LosingProvers final : Workers {
+  LosingProvers(Workers& real, std::mt19937& random) : real(real), random(random) {}
+
+  void run(Task work) override {
+    if (!is_losing || random() % 3 != 0) real.run(std::move(work));
+  }
+
+  Workers& real;
+  std::mt19937& random;
+  bool is_losing = true;
+};
+
 TEST(FileOrder, PowerCutsLostRepliesAndStaleRootsChangeNoOutcome) {
-  for (uint32_t seed = 1; seed <= 12; ++seed) {
+  for (uint32_t seed = 1; seed <= 16; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
-    TestWorld world(consortium::sample_consortium(), 1 + seed % 8);
+    TestWorld world;
+    LosingProvers provers(world.loop, random);
+    world.proving.emplace(world.loop, provers, world.ledger.prover(), 1 + seed % 8, 1s);
     TestParty press(world, consortium::kPress);
     Balances balances = press.balances();
     std::vector<Order> rows;
@@ -34,6 +49,8 @@ TEST(FileOrder, PowerCutsLostRepliesAndStaleRootsChangeNoOutcome) {
       if (random() % 4 != 0) press.cut_power_and_restart();
       world.set_health(FakeNetwork::Health::up);
     }
+    provers.is_losing = false;
+    press.cut_power_and_restart();
     press.wait_until_ready();
     press.settle(600s);
     for (size_t row = 0; row < rows.size(); ++row) {
