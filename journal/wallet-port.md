@@ -35,7 +35,7 @@ had to be right without it. With request keys, forgetting is safe: whichever of 
 comes second gets `spent`. And every start already reads the detail files that show what the old one did.
 
 The cost is one more proof for a transaction whose verdict was over a second late at the crash, and one
-more round if the forgotten attempt wins a note. The gain is about 200 lines, a 3 kB write for each
+more round if the forgotten attempt wins a note. The gain is 150 lines, a write for each
 transaction, and no saved attempts to carry across the switch of formats.
 
 The wallet now reads its own rows from their boxes, as a restore does, where it used to remember their
@@ -48,6 +48,13 @@ busy neighbour. A first thought was to compare a proof's CPU time with its wall 
 CPU time. Wall time alone serves: if `n` proofs ran together and each took `k` times its usual time, the
 machine gave `n / k` cores. Halving at each slow proof would need five rounds of stale proofs to get from 40
 to 1, and this needs one. Starting slowly would avoid even that round, but would make every burst wait.
+
+## Lines
+
+The restructuring did not make the code shorter. Without tests, the link and the planner, the wallet and the
+service's desk were 5,805 lines at 9cc2a9f. The same, with the pool's and the auction's parts of the wallet, are
+now 6,624. That includes what was added meanwhile: the readers of version 1, rejections on the ledger,
+`SimpleContract`, references' other spellings, and the time of a fresh seal.
 
 ## What was removed
 

@@ -67,7 +67,7 @@ statement journal, and SQLCipher encrypted each page that went into it. Giving t
 removes the journal: 21.2 µs a put became 2.5.
 
 The loop also waited for every write, to learn that a new `ref` was not in the store. A Bloom filter
-now tells it that. A second connection was not built: it needs more descriptors and loses its cache at
+told it that, until it was [removed](wallet-port.md#what-was-removed). A second connection was not built: it needs more descriptors and loses its cache at
 each commit. The filter fills 8,192 keys at each write, so a large store still opens at once.
 
 With those two (3f17bb2), and saving an attempt after 600 ms rather than 400, CPU µs a transaction in a

@@ -82,7 +82,8 @@ def run_file(confine: Confinement, cores: int, proving_ms: int) -> dict[str, flo
                     said = pledger("import", file, "--login", login).stdout
                     seconds = time.monotonic() - began
                 assert f"{ROWS} of {ROWS} committed" in said, said
-                metrics = re.findall(r"(?m)^pledger_wallet_(\w+) (\S+)", Client(login)("showMetrics"))
+                text = Client(login)("showMetrics")
+                metrics = re.findall(r"(?m)^pledger_wallet_(\w+) (\S+)", text)
                 return {"seconds": seconds, **{name: float(value) for name, value in metrics}}
             finally:
                 wallet.terminate()

@@ -47,8 +47,9 @@ void PooledProving::prove(const ledger::LedgerId& ledger, Built built,
 
 void PooledProving::adapt(Duration took, double ran_at_once) {
   const double slowdown = seconds(took) / seconds(std::max(proof_time_, kLeastUsualTime));
-  if (slowdown < kQuick && slots_ < cores_ && ++slots_ == cores_) {
-    spdlog::info("proofs are quick again: making up to {} at once", slots_);
+  if (slowdown < kQuick && slots_ < cores_) {
+    ++slots_;
+    if (slots_ == cores_) spdlog::info("proofs are quick again: making up to {} at once", slots_);
   }
   const auto affordable = static_cast<size_t>(std::max(1.0, ran_at_once / slowdown));
   if (slowdown <= kLong || affordable >= slots_) return;

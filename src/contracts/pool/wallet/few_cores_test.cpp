@@ -21,7 +21,8 @@ class SharedCores final : public Workers {
   void tick() {
     const auto count = static_cast<int64_t>(std::max(running_.size(), cores));
     for (auto& [left, work] : running_) {
-      if ((left -= kTick * static_cast<int64_t>(cores) / count) <= 0s) work();
+      left -= kTick * static_cast<int64_t>(cores) / count;
+      if (left <= 0s) work();
     }
     running_.remove_if([](const auto& entry) { return entry.first <= 0s; });
     loop_.after(kTick, [this] { tick(); });
