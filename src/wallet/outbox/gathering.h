@@ -19,22 +19,23 @@ class Gathering {
 
   void on_commit(Instant now, Duration wait) {
     quickest_ = std::min(quickest_, wait);
-    const Duration queue = std::max(wait - quickest_ - kUsualDelay, Duration{});
-    const double weight = 1 - fading(std::min(now - as_of_, kMostWeight), kMemory);
+    const Duration queue = std::clamp(wait - quickest_ - kUsualDelay, Duration{}, kMostOfOne);
+    const double weight = 1 - fading(std::min(now - as_of_, kMostOfOne), kMemory);
     const auto rise = std::chrono::duration_cast<Duration>(kGain * weight * queue);
     for_queue_ = std::min(for_queue(now) + rise, kLongest);
     as_of_ = now;
   }
 
   // More would shorten no wait by much, and would use up notes and the ledger's capacity.
-  static constexpr int64_t kMostStartsInProof = 32;
+  static constexpr int64_t kMostStartsInProof = 20;
 
  private:
   static constexpr Duration kUsualDelay = std::chrono::milliseconds(50);
-  static constexpr Duration kLongest = std::chrono::milliseconds(350);
+  static constexpr Duration kLongest = std::chrono::milliseconds(550);
   static constexpr Duration kMemory = std::chrono::seconds(4);
-  static constexpr Duration kMostWeight = kLongest;  // The span that one commit can speak for.
-  static constexpr double kGain = 2;
+  // One commit counts for at most this much of the past, and as a queue of at most this.
+  static constexpr Duration kMostOfOne = std::chrono::milliseconds(300);
+  static constexpr double kGain = 6;
 
   Duration for_queue(Instant now) const {
     return std::chrono::duration_cast<Duration>(for_queue_ * fading(now - as_of_, kMemory));
