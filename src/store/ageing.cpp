@@ -16,7 +16,7 @@ using ledger::SealNumber;
 
 constexpr size_t kFillersAhead = 8;
 constexpr double kSealBytesPerRow = 965;
-constexpr double kSpentBytesPerRow = 150;  // Of six nullifiers.
+constexpr double kSpentBytesPerRow = 200;  // Of six nullifiers.
 constexpr uint64_t kBytesAwaitingCoding = uint64_t{4} << 30;
 constexpr Sizes kBulkSizes{.checkpoint_nullifiers = NullifierStore::kBulkEntries};
 constexpr std::array kHistoryPrefixes{kSealsPrefix, kRepairPrefix,   kIndexPrefix,
