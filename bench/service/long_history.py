@@ -1,6 +1,7 @@
 """Times a real wallet's API while files give it a long history, and afterwards.
 
-    PLEDGER=build/pledger PYTHONPATH=tests/api:tests /usr/bin/python3 bench/service/long_history.py [ROWS]
+    PLEDGER=build/pledger PYTHONPATH=tests/api:tests \
+        /usr/bin/python3 bench/service/long_history.py [ROWS]
 """
 
 import json

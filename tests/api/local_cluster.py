@@ -78,8 +78,8 @@ class LocalCluster:
     @contextmanager
     def wallet_run_by_hand(self, folder: Path) -> Iterator[None]:
         """For a wallet that will not be ready, which `cluster start` would wait for."""
-        with (folder / "log").open("a") as log, subprocess.Popen(
-                [PLEDGER, "wallet", "run", "--config", folder / "wallet.toml"], stderr=log) as wallet:
+        command = [PLEDGER, "wallet", "run", "--config", str(folder / "wallet.toml")]
+        with (folder / "log").open("a") as log, subprocess.Popen(command, stderr=log) as wallet:
             try:
                 yield
             finally:

@@ -85,8 +85,8 @@ class OperatorTest(unittest.TestCase):
         self.start()
         self.assertTrue(self.admin("showSession")["restored"])
         self.assertEqual(self.admin.refusal("enterRequest", draw("a"))["code"], "restored")
-        self.assertEqual(self.admin.refusal("beginImport", b"ref,operation,amount\na,draw,1")["code"],
-                         "restored")
+        file = b"ref,operation,amount\na,draw,1"
+        self.assertEqual(self.admin.refusal("beginImport", file)["code"], "restored")
         shown = json.loads(pledger("wallet", "confirm-restore", "--json", "--login",
                                    self.login).stdout)
         self.admin("removeClerk", name="leaver")
@@ -165,7 +165,8 @@ class OperatorTest(unittest.TestCase):
             issued = self.folder / f"{host}.pem"
             pledger("certificate", "issue", issued, "--name=site", "--host", host,
                     "--authority", self.folder / "authority-key.pem")
-            run_exiting(exits, "openssl", "verify", "-CAfile", self.folder / "authority.pem", issued)
+            run_exiting(exits, "openssl", "verify", "-CAfile", self.folder / "authority.pem",
+                        issued)
 
     def test_credentials_are_checked_before_a_body_is_read(self) -> None:
         viewer = self.admin.hire("viewer", "view")

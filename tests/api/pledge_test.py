@@ -62,7 +62,8 @@ class PledgeTest(unittest.TestCase):
 
         eventually(lambda: pledges_of(self.birch), "the second bank's pledge")
         eventually(lambda: len(pledges_of(self.mill)) == 3, "the exporter's history")
-        self.assertEqual(pledges_of(self.alder), [("INV-9", "800.00", "exporter-0001", "committed")])
+        self.assertEqual(pledges_of(self.alder),
+                         [("INV-9", "800.00", "exporter-0001", "committed")])
         self.assertEqual(pledges_of(self.birch),
                          [("INV-10", "5000.00", "exporter-0001", "committed")])
         before = self.birch("showHistory", operation="pledge")["entries"][0]["sequence"] - 1

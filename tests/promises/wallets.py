@@ -59,7 +59,7 @@ class Wallet(Part):
         self.take_new_token()
 
     def confirm_restore(self) -> bool:
-        """The administrator's part. Clerks who went with the store use the administrator's token."""
+        """The administrator's part. Clerks who were lost use the administrator's token."""
         status, listed = self.send("GET", "/v1/clerks")
         if status != 200:
             return False
