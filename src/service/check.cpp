@@ -38,7 +38,7 @@ Result<std::vector<std::string>> check(const Config& config) {
   const auto materials = read_materials(config);
   PLEDGER_TRY(materials);
   PLEDGER_TRY(check_certificates(config));
-  std::vector<std::string> warnings = warnings_about(config, *materials);
+  std::vector<std::string> warnings = warnings_about(config, materials->charter);
   if (const std::optional<Error> obstacle = call_ledger(*materials)) {
     if (!may_pass_unaided(*obstacle)) return fail(*obstacle);
     warnings.push_back(obstacle->message);
@@ -56,8 +56,8 @@ Result<> check_certificates(const Config& config) {
   return {};
 }
 
-std::vector<std::string> warnings_about(const Config& config, const Materials& materials) {
-  if (materials.charter.test) {
+std::vector<std::string> warnings_about(const Config& config, const ledger::Charter& charter) {
+  if (charter.test) {
     return {
         "the charter is a test ledger's: one tool made all its keys, so nothing on it is private"};
   }

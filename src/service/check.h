@@ -14,6 +14,6 @@ Result<std::vector<std::string>> check(const Config& config);
 Result<> check_certificates(const Config& config);
 
 // The settings that suit a test and not a real ledger.
-std::vector<std::string> warnings_about(const Config& config, const Materials& materials);
+std::vector<std::string> warnings_about(const Config& config, const ledger::Charter& charter);
 
 }  // namespace pledger::service

@@ -119,7 +119,8 @@ class Process final : public Server {
 Result<std::unique_ptr<Server>> Server::start(const Config& config, Plugins plugins) {
   const auto materials = read_materials(config);
   PLEDGER_TRY(materials);
-  for (const std::string& warning : warnings_about(config, *materials)) spdlog::warn("{}", warning);
+  for (const std::string& warning : warnings_about(config, materials->charter))
+    spdlog::warn("{}", warning);
   // The wallet starts all the same, since its clerks can still read what it holds.
   if (const Result<> current = check_certificates(config); !current) {
     spdlog::error("{}", current.error().message);

@@ -1,4 +1,4 @@
-pledger_part(service_api DEPS pledger_document pledger_service_desk pledger_service_folder
+pledger_part(service_api DEPS pledger_document pledger_service_approvals pledger_service_folder
              PkgConfig::prometheus TEST_DEPS pledger_service_testing)
 if(PLEDGER_TESTS)
   target_compile_definitions(service_api_test PRIVATE

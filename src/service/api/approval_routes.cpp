@@ -30,7 +30,7 @@ Result<std::vector<wallet::Request>> read_restated(Context& context, const Call:
 Result<> approve(Context& context, const Call::Ptr& call) {
   const auto requests = read_restated(context, call);
   PLEDGER_TRY(requests);
-  PLEDGER_TRY(context.desk.approve(*requests, call->clerk));
+  PLEDGER_TRY(context.approvals.approve(*requests, call->clerk));
   context.reply_when_durable(call, json::object());
   return {};
 }
@@ -56,7 +56,7 @@ void answer_rejections(Context& context, const Call::Ptr& call, const Rejections
 Result<> reject(Context& context, const Call::Ptr& call) {
   const auto requests = read_restated(context, call);
   PLEDGER_TRY(requests);
-  PLEDGER_TRY(context.desk.reject(*requests, call->clerk));
+  PLEDGER_TRY(context.approvals.reject(*requests, call->clerk));
   const auto rejections = std::make_shared<Rejections>(Rejections{requests->size()});
   const auto count = [&context, call, rejections](const wallet::Answer& answer) {
     if (!answer.state.outcome) {
@@ -67,7 +67,7 @@ Result<> reject(Context& context, const Call::Ptr& call) {
     if (--rejections->left == 0) answer_rejections(context, call, *rejections);
   };
   for (const wallet::Request& request : *requests) {
-    const Ticket ticket = context.desk.find(key_of(request)).value().value();
+    const Ticket ticket = context.approvals.find(key_of(request)).value().value();
     if (!context.wallet.when_final(ticket.request, kPatienceForRejection, count))
       count({.state = ticket});
   }
@@ -75,7 +75,7 @@ Result<> reject(Context& context, const Call::Ptr& call) {
 }
 
 json policy_json(Context& context) {
-  const auto& threshold = context.desk.approvals().threshold();
+  const auto& threshold = context.approvals.threshold();
   return {{"approval_above", threshold ? json(to_string(*threshold)) : json()}};
 }
 
@@ -89,13 +89,13 @@ Result<> set_policy(Context& context, const Call::Ptr& call) {
   const auto stated = read_threshold(body);
   PLEDGER_TRY(stated);
   const std::optional<notes::Amount> threshold = *stated;
-  const auto& current = context.desk.approvals().threshold();
+  const auto& current = context.approvals.threshold();
   if (current && (!threshold || *threshold > *current)) {
     PLEDGER_TRY(context.consents.require(
         call->clerk.name, threshold ? "raise the approval amount to " + to_string(*threshold)
                                     : "stop requiring approvals"));
   }
-  context.desk.approvals().set_threshold(threshold);
+  context.approvals.set_threshold(threshold);
   context.reply_to_change_of_access(call, policy_json(context));
   return {};
 }

@@ -34,7 +34,7 @@ Result<Clerk> named(const Context& context, const Call& call) {
 
 Result<> check_consent(Context& context, const Call& call, const Clerk& before,
                        const Clerk& after) {
-  if (!context.desk.approvals().threshold()) return {};
+  if (!context.approvals.threshold()) return {};
   return context.consents.require(call.clerk.name, before, after);
 }
 
@@ -162,7 +162,7 @@ Result<> confirm_restore(Context& context, const Call::Ptr& call) {
   const auto is_same = [](const auto& stated, const auto& held) {
     return stated.first == held.first && stated.second == held.second.roles;
   };
-  if (*threshold != context.desk.approvals().threshold() ||
+  if (*threshold != context.approvals.threshold() ||
       !std::ranges::equal(*clerks, context.staff.all(), is_same)) {
     return fail("conflict",
                 "these are not the clerks, roles and approval amount that are in force");

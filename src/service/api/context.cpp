@@ -17,7 +17,7 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       restore(wallet.store(), staff, sessions, this->setup.data),
       health(loop, wallet, restore),
       fresh_seal(loop, wallet.client(), wallet.follower()),
-      desk(loop, wallet),
+      approvals(loop, wallet),
       events(loop, wallet, plugins, gate) {}
 
 void Context::close_period(uint64_t until_ms, Callback<Result<uint64_t>> done) {

@@ -5,9 +5,9 @@
 #include "service/api/health.h"
 #include "service/api/slots.h"
 #include "service/api/views.h"
+#include "service/approvals/approvals.h"
 #include "service/clerks/consents.h"
 #include "service/clerks/throttle.h"
-#include "service/desk/desk.h"
 #include "wallet/link/https_transport.h"
 #include "wallet/sync/fresh_seal.h"
 
@@ -67,7 +67,7 @@ struct Context {
   Restore restore;
   Health health;
   wallet::FreshSeal fresh_seal;
-  Desk desk;
+  Approvals approvals;
   Events events;
   const Slots password_slots{64};
   const Slots stranger_password_slots{64};  // Apart, so that guessing cannot use up the clerks'.

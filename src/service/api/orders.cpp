@@ -70,11 +70,11 @@ Result<> list_open(Context& context, Call& call,
 Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
                         bool try_again, Duration patience, Callback<const wallet::Answer&> done) {
   if (context.restore.is_unconfirmed()) {
-    const auto known = context.desk.find(key_of(request));
+    const auto known = context.approvals.find(key_of(request));
     PLEDGER_TRY(known);
     if (!*known || try_again) return context.restore.check_confirmed();
   }
-  return context.desk.enter(request, call.clerk.name, try_again, patience, std::move(done));
+  return context.approvals.enter(request, call.clerk.name, try_again, patience, std::move(done));
 }
 
 void reply_with_answer(const Context& context, Call& call, const wallet::Answer& answer) {

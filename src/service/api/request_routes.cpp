@@ -33,7 +33,7 @@ Result<> show(Context& context, const Call::Ptr& call) {
   const Duration wait = read_wait(query);
   const auto key = read_key(context, query);
   PLEDGER_TRY(key);
-  const auto found = context.desk.find(*key);
+  const auto found = context.approvals.find(*key);
   PLEDGER_TRY(found);
   if (!*found) return fail("not_found", "no request has this operation and reference");
   return context.wallet.when_final((*found)->request, wait,

@@ -22,7 +22,7 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
   PLEDGER_TRY(context_->staff.load());
   PLEDGER_TRY(context_->restore.load());
   wallet_->when_ready([this] { context_->restore.on_caught_up(); });
-  PLEDGER_TRY(context_->desk.load());
+  PLEDGER_TRY(context_->approvals.load());
   for (const auto& plugin : plugins_.all()) PLEDGER_TRY(plugin->open(*context_));
   return {};
 }

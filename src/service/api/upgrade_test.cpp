@@ -1,5 +1,5 @@
 // What becomes of the approvals that version 1 kept in the service's own tables.
-#include "service/desk/version1.h"
+#include "service/approvals/version1.h"
 #include "service/testing/story.h"
 
 namespace pledger::service {

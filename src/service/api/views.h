@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "service/api/plugin.h"
-#include "service/desk/ticket.h"
+#include "service/approvals/ticket.h"
 #include "wallet/wallet.h"
 
 namespace pledger::service {

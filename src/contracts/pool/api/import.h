@@ -1,7 +1,7 @@
 // An uploaded file, and the count of its rows' answers.
 #pragma once
 
-#include "service/desk/ticket.h"
+#include "service/approvals/ticket.h"
 #include "sheets/sheet.h"
 
 namespace pledger::service {

@@ -115,7 +115,7 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   json view = sheets::preview_json(upload.sheet);
   view["earlier"] = *earlier ? import_json(context, **earlier) : json();
   const auto forecast =
-      std::make_shared<Forecast>(Forecast{context.views(), context.desk.approvals().threshold()});
+      std::make_shared<Forecast>(Forecast{context.views(), context.approvals.threshold()});
   imports_of(context).walk(
       [rows = std::move(upload.sheet.rows)](size_t first) {
         const size_t end = std::min(first + ImportTables::kSliceRows, rows.size());

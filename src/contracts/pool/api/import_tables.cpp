@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "service/desk/version1.h"
+#include "service/approvals/version1.h"
 
 namespace pledger::service {
 namespace {

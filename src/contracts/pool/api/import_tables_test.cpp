@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "service/desk/version1.h"
+#include "service/approvals/version1.h"
 #include "testing/virtual_loop.h"
 #include "wallet/store/memory_storage.h"
 

@@ -118,7 +118,7 @@ Result<std::vector<std::optional<Ticket>>> Imports::look_up(
     std::span<const sheets::Row> rows) const {
   std::vector<std::optional<Ticket>> tickets;
   for (const sheets::Row& row : rows) {
-    auto ticket = desk_.find(key_of(to_wallet(row.request)));
+    auto ticket = approvals_.find(key_of(to_wallet(row.request)));
     PLEDGER_TRY(ticket);
     tickets.push_back(std::move(*ticket));
   }
@@ -144,7 +144,8 @@ Result<> Imports::feed(Open& open) {
     for (const sheets::Row& row : std::span(*rows).subspan(open.entered - first)) {
       requests.push_back(to_wallet(row.request));
     }
-    PLEDGER_TRY(desk_.enter_many(requests, open.import.clerk, file_of(id), open.import.is_retry));
+    PLEDGER_TRY(
+        approvals_.enter_many(requests, open.import.clerk, file_of(id), open.import.is_retry));
     open.entered = end;
     tables_.set_entered(id, end);
   }

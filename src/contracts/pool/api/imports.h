@@ -2,7 +2,7 @@
 #pragma once
 
 #include "contracts/pool/api/import_tables.h"
-#include "service/desk/desk.h"
+#include "service/approvals/approvals.h"
 
 namespace pledger::service {
 
@@ -17,8 +17,8 @@ class Imports {
   // Gets a row and whatever holds its reference now. Returning false ends the walk.
   using Visit = absl::AnyInvocable<bool(const sheets::Row&, const std::optional<Ticket>&)>;
 
-  Imports(Loop& loop, Desk& desk, wallet::Wallet& wallet)
-      : loop_(loop), desk_(desk), wallet_(wallet), tables_(wallet.store()) {}
+  Imports(Loop& loop, Approvals& approvals, wallet::Wallet& wallet)
+      : loop_(loop), approvals_(approvals), wallet_(wallet), tables_(wallet.store()) {}
   Result<> load();
 
   // For an `id` that `find` does not know.
@@ -61,7 +61,7 @@ class Imports {
   void recount(const Setback& setback, Ending ending);
 
   Loop& loop_;
-  Desk& desk_;
+  Approvals& approvals_;
   wallet::Wallet& wallet_;
   ImportTables tables_;
   std::map<ImportId, Open> open_;

@@ -11,7 +11,7 @@ std::unique_ptr<wallet::Contract> PoolPlugin::make_contract() {
 
 Result<> PoolPlugin::open(Context& context) {
   PLEDGER_TRY(period_ends.attach(context.wallet.store()));
-  return imports.emplace(context.loop, context.desk, context.wallet).load();
+  return imports.emplace(context.loop, context.approvals, context.wallet).load();
 }
 
 Routes PoolPlugin::routes() const {

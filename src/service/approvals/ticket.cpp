@@ -1,4 +1,4 @@
-#include "service/desk/ticket.h"
+#include "service/approvals/ticket.h"
 
 namespace pledger::service {
 

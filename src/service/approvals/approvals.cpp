@@ -1,39 +1,63 @@
-#include "service/desk/desk.h"
+#include "service/approvals/approvals.h"
 
 #include <spdlog/spdlog.h>
 
-#include "service/desk/version1.h"
+#include "service/approvals/version1.h"
 
 namespace pledger::service {
+namespace {
 
-Result<> Desk::load() {
+constexpr const char* kThresholdTable = "approval_threshold.1";
+
+const Bytes kOnlyRow = {0};
+
+}  // namespace
+
+Result<> Approvals::load() {
   wallet_.when_ready(lifetime_.guard([this] { move_version_1_approvals(); }));
-  return approvals_.load();
+  const auto threshold = wallet_.store().get_as<notes::Amount>(kThresholdTable, kOnlyRow);
+  PLEDGER_TRY(threshold);
+  threshold_ = *threshold;
+  return {};
 }
 
-void Desk::move_version_1_approvals() {
+void Approvals::set_threshold(std::optional<notes::Amount> threshold) {
+  threshold_ = threshold;
+  if (threshold) {
+    wallet_.store().put(kThresholdTable, kOnlyRow, encode(*threshold));
+  } else {
+    wallet_.store().erase(kThresholdTable, kOnlyRow);
+  }
+}
+
+Result<> Approvals::remove_threshold(wallet::Storage& storage) {
+  PLEDGER_TRY(storage.apply({.tables = {{kThresholdTable, {{kOnlyRow, std::nullopt}}}}}));
+  return storage.sync();
+}
+
+void Approvals::move_version_1_approvals() {
   const Result<> moved = version1::move_approvals(wallet_);
   if (moved) return;
   spdlog::error("could not take over the requests that await approval: {}", moved.error().message);
   loop_.after(std::chrono::seconds(10), lifetime_.guard([this] { move_version_1_approvals(); }));
 }
 
-wallet::Order Desk::order_for(const wallet::Request& request, const std::string& clerk,
-                              bool try_again) const {
+wallet::Order Approvals::order_for(const wallet::Request& request, const std::string& clerk,
+                                   bool try_again) const {
   wallet::Order order = wallet::order_of(request, clerk);
   order.try_again = try_again;
-  order.needs_approval = needs_approval(request.amount, approvals_.threshold());
+  order.needs_approval = needs_approval(request.amount, threshold_);
   return order;
 }
 
-Result<> Desk::enter(const wallet::Request& request, const std::string& clerk, bool try_again,
-                     Duration patience, Callback<const wallet::Answer&> done) {
+Result<> Approvals::enter(const wallet::Request& request, const std::string& clerk, bool try_again,
+                          Duration patience, Callback<const wallet::Answer&> done) {
   return wallet_.enter(order_for(request, clerk, try_again),
                        {.final = std::move(done), .patience = patience});
 }
 
-Result<> Desk::enter_many(std::span<const wallet::Request> requests, const std::string& clerk,
-                          wallet::FileId file, bool try_again) {
+Result<> Approvals::enter_many(std::span<const wallet::Request> requests, const std::string& clerk,
+                               wallet::FileId file, bool try_again) {
   std::vector<wallet::Order> orders;
   for (const wallet::Request& request : requests) {
     orders.push_back(order_for(request, clerk, try_again));
@@ -41,7 +65,7 @@ Result<> Desk::enter_many(std::span<const wallet::Request> requests, const std::
   return wallet_.enter_file(std::move(orders), {}, {}, file);
 }
 
-Result<> Desk::approve(std::span<const wallet::Request> requests, const Clerk& approver) {
+Result<> Approvals::approve(std::span<const wallet::Request> requests, const Clerk& approver) {
   for (const wallet::Request& request : requests) {
     const auto clerk = clerk_of(request);
     PLEDGER_TRY(clerk);
@@ -52,7 +76,7 @@ Result<> Desk::approve(std::span<const wallet::Request> requests, const Clerk& a
   return wallet_.approve(requests, approver.name);
 }
 
-Result<> Desk::reject(std::span<const wallet::Request> requests, const Clerk& clerk) {
+Result<> Approvals::reject(std::span<const wallet::Request> requests, const Clerk& clerk) {
   std::vector<wallet::Request> own;
   std::vector<wallet::Request> others;
   for (const wallet::Request& request : requests) {
@@ -67,7 +91,7 @@ Result<> Desk::reject(std::span<const wallet::Request> requests, const Clerk& cl
   return wallet_.decline(others, wallet::Outcome::rejected, clerk.name);
 }
 
-Result<std::string> Desk::clerk_of(const wallet::Request& request) const {
+Result<std::string> Approvals::clerk_of(const wallet::Request& request) const {
   const auto found = find(key_of(request));
   PLEDGER_TRY(found);
   if (*found && (*found)->is_held && same_content((*found)->request, request)) {

@@ -1,4 +1,4 @@
-#include "service/desk/version1.h"
+#include "service/approvals/version1.h"
 
 #include <algorithm>
 

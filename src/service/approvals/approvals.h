@@ -1,23 +1,27 @@
 // The rules on who may approve or reject what, in front of the wallet's desk.
 #pragma once
 
+#include "service/approvals/ticket.h"
 #include "service/clerks/clerk.h"
-#include "service/desk/approvals.h"
-#include "service/desk/ticket.h"
 #include "wallet/wallet.h"
 
 namespace pledger::service {
 
 // The only way from a clerk to the wallet, so that no request passes the rule on approvals.
 // Requests come with their `ref` normalised. An error means that nothing changed.
-class Desk {
+class Approvals {
  public:
-  Desk(Loop& loop, wallet::Wallet& wallet)
-      : loop_(loop), wallet_(wallet), approvals_(wallet.store()) {}
+  Approvals(Loop& loop, wallet::Wallet& wallet) : loop_(loop), wallet_(wallet) {}
 
   Result<> load();
 
-  Approvals& approvals() { return approvals_; }
+  // The amount above which a second clerk must approve.
+  const std::optional<notes::Amount>& threshold() const { return threshold_; }
+  // Requests that already wait go on waiting.
+  void set_threshold(std::optional<notes::Amount> threshold);
+
+  // Removes it from the storage of a wallet that is not running.
+  static Result<> remove_threshold(wallet::Storage& storage);
 
   // `done` gets the request once it is final or held, or else as it stands after `patience`.
   Result<> enter(const wallet::Request& request, const std::string& clerk, bool try_again,
@@ -44,8 +48,12 @@ class Desk {
 
   Loop& loop_;
   wallet::Wallet& wallet_;
-  Approvals approvals_;
+  std::optional<notes::Amount> threshold_;
   Lifetime lifetime_;
 };
+
+inline bool needs_approval(notes::Amount amount, const std::optional<notes::Amount>& threshold) {
+  return threshold && amount > *threshold;
+}
 
 }  // namespace pledger::service

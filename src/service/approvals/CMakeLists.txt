@@ -1,0 +1,1 @@
+pledger_part(service_approvals DEPS pledger_service_clerks pledger_wallet)

@@ -1,1 +1,0 @@
-pledger_part(service_desk DEPS pledger_service_clerks pledger_wallet)
