@@ -20,7 +20,8 @@ class Crowd:
 
     def play(self, layout: Path, tape: Tape, history: str) -> None:
         files = [f"--workload={self.workload}", f"--results={self.results}"]
-        play = ["play", f"--dir={layout}", "--prover=delay", "--no-sharing", history]
+        play = ["play", f"--dir={layout}", "--prover=delay", "--no-sharing", history,
+                "--wallet-cores=1024", "--bank-cores=1024"]
         for step in [play, ["check"]]:
             done = subprocess.run([PLEDGER, "bench", *step, *files], capture_output=True, text=True)
             if done.returncode != 0:

@@ -160,6 +160,39 @@ TEST(WalletRestarts, SmallNotesAreDrawnInStepsThatSurviveRestarts) {
   EXPECT_EQ(press.on_ledger().room, Amount{});
 }
 
+TEST(WalletRestarts, AFilesRowsGetTheOutcomesOfRunningThemInOrder) {
+  for (uint32_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    TestWorld world(consortium::sample_consortium(1 + seed % 8), 1 + seed % 4);
+    TestParty press(world, kPress);
+    std::vector<Order> rows{repay("0", 100), draw("1", 100)};
+    while (rows.size() < 40) {
+      const std::string ref = std::to_string(rows.size());
+      const int64_t cents = 1 + random() % 30'000;
+      rows.push_back(random() % 2 == 0 ? draw(ref, cents) : repay(ref, cents));
+    }
+    Balances balances = press.balances();
+    bool is_saved = false;
+    ASSERT_TRUE(press->enter_file(rows, [&](const auto&) { is_saved = true; }, {}));
+    ASSERT_TRUE(world.loop.run_until([&] { return is_saved; }, 1s));
+    for (int restarts = 0; restarts < 4; ++restarts) {
+      world.loop.run_for(random() % 3000 * 1ms);
+      press.cut_power_and_restart();
+    }
+    press.wait_until_ready();
+    press.settle(120s);
+    for (const Order& row : rows) {
+      const Operation operation = from_wallet(row.operation);
+      const auto refusal = shortfall(balances, operation, row.amount);
+      if (!refusal) balances += change_for_sender(operation, row.amount);
+      ASSERT_EQ(outcome_of(press.state_of(operation, row.ref)),
+                refusal.value_or(Outcome::committed))
+          << "row " << row.ref;
+    }
+  }
+}
+
 TEST(WalletRestarts, AnIdleWalletMergesItsDustAndThenRests) {
   auto members = consortium::sample_consortium();
   members.members[kPress].small_notes = 250;

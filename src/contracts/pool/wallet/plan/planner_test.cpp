@@ -125,6 +125,33 @@ TEST(Planner, AColleagueGoesAheadOfAFlood) {
   }
 }
 
+TEST(Planner, ClerksWhoRaceForALimitAreAnsweredInTwoRoundsAndASeal) {
+  for (uint32_t seed = 1; seed <= 50; ++seed) {
+    Dice dice(seed);
+    Party party({.seed = seed});
+    party.open_room(10'000, 8);
+    for (uint64_t clerk = 0; clerk < 50; ++clerk) {
+      party.enter(draw, dice.cents(), {.lane = clerk});
+      party.loop.run_for(2ms);
+    }
+    ASSERT_TRUE(party.settle());
+    EXPECT_LT(party.longest_wait(), 3s) << seed;
+  }
+}
+
+TEST(Planner, ALargeDrawIsNotStarvedByABusyPartysSmallOnes) {
+  Party party;
+  party.open_room(10'000'000, 16);
+  Ticket large = 0;
+  for (uint64_t step = 0; step < 4000; ++step) {
+    party.enter(draw, 100, {.lane = step % 50});
+    if (step == 1000) large = party.enter(draw, 9'000'000, {.lane = 50});
+    party.loop.run_for(5ms);
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_LT(party.wait_of(large), 4s);
+}
+
 TEST(Planner, AFailedJobIsProvedAgainWithTheSameRequests) {
   Party party;
   party.open_room(1'000'000, 16);

@@ -1,0 +1,43 @@
+#include "wallet/outbox/gathering.h"
+
+#include <gtest/gtest.h>
+
+namespace pledger::wallet {
+namespace {
+
+using namespace std::chrono_literals;
+
+class GatheringTest : public ::testing::Test {
+ public:
+  // Eight commits a second.
+  void commit_for(Duration span, Duration wait) {
+    for (const Instant end = now + span; now < end; now += 125ms) gathering.on_commit(now, wait);
+  }
+  Duration time() const { return gathering.time(now, 1s); }
+
+  Gathering gathering;
+  Instant now{1h};
+};
+
+TEST_F(GatheringTest, AQueueWidensTheGapUntilItHasGone) {
+  commit_for(5s, 20ms);
+  const Duration usual = time();
+  commit_for(2s, 400ms);
+  EXPECT_GT(time(), 400ms);
+  EXPECT_TRUE(gathering.is_ledger_busy(now));
+  commit_for(60s, 5s);
+  EXPECT_LT(time(), 600ms);
+  commit_for(15s, 20ms);
+  EXPECT_EQ(time(), usual);
+  EXPECT_FALSE(gathering.is_ledger_busy(now));
+}
+
+TEST_F(GatheringTest, NeitherDistanceNorOneStallSlowsAWalletOfEightCores) {
+  commit_for(60s, 250ms);
+  EXPECT_FALSE(gathering.is_ledger_busy(now));
+  commit_for(125ms, 3s);
+  EXPECT_LT(time(), 125ms);
+}
+
+}  // namespace
+}  // namespace pledger::wallet
