@@ -61,12 +61,15 @@ class Party {
 
   void submit(const std::vector<Instant>& batch) {
     --proving_;
-    client_.submit(transaction_, [this, batch, sent = loop_.now()](const auto&) {
-      --unanswered_;
-      waits_.of_records.push_back(loop_.now() - sent);
-      for (const Instant entered : batch) waits_.of_requests.push_back(loop_.now() - entered);
-      prove();
-    });
+    client_.submit(
+        transaction_,
+        [this, batch, sent = loop_.now()](const auto&) {
+          --unanswered_;
+          waits_.of_records.push_back(loop_.now() - sent);
+          for (const Instant entered : batch) waits_.of_requests.push_back(loop_.now() - entered);
+          prove();
+        },
+        batch.size());
   }
 
   wallet::Client client_;

@@ -1,5 +1,6 @@
 #include "wallet/link/client.h"
 
+#include "base/check.h"
 #include "protocol/envelope.h"
 
 namespace pledger::wallet {
@@ -11,24 +12,14 @@ using namespace std::chrono_literals;
 constexpr Duration kCopyTimeout = 4s;
 // The answers to other calls may soon show that a copy is overdue after all.
 constexpr Duration kSecondLook = 50ms;
-constexpr Duration kProbeGap = 250ms;
-// Longer than an election. After that, further records would only be turned away too.
+// Longer than an election.
 constexpr Duration kOutageShowsAfter = 1s;
-constexpr size_t kMostOutInOutage = 128;
 constexpr uint32_t kCopiesByOneRoute = 3;
 // A relay that fails its pings may still carry calls, so in the end it is tried too.
 constexpr uint32_t kCopiesByWorkingRoutes = 6;
 
-// With no more records out than this, the loop has time to seal, and a hand-over only adds a wait.
-constexpr size_t kMostSealedOnLoop = 8;
-
-// A hedge has a proof verified twice, so there are few.
-constexpr Budget::Terms kHedges{
-    .for_each_answer = 0.05, .most = 64, .interval = 10s, .allowance = 3};
-// Enough to get past half of the validators refusing, or to probe through an election. When
-// nothing is answered, a wallet sends four calls a second however many it has.
-constexpr Budget::Terms kRetries{
-    .for_each_answer = 2, .most = 256, .interval = 250ms, .allowance = 24};
+// With no more records out than this, the loop has time to encrypt, and a hand-over adds a wait.
+constexpr size_t kMostEncryptedOnLoop = 8;
 
 CallKind kind_of(const protocol::Call& call) {
   return std::holds_alternative<protocol::Confirm>(call) ? CallKind::confirm : CallKind::record;
@@ -53,13 +44,14 @@ Client::Client(Loop& loop, Transport& transport, std::shared_ptr<const Validator
       validators_(std::move(validators)),
       picker_(validators_->keys.size()),
       routes_(loop, transport, [this](uint32_t route) { leave_route(route); }),
-      hedges_(kHedges, loop.now()),
-      retries_(kRetries, loop.now()) {}
+      budget_(loop.now()) {}
 
-Client::CallId Client::submit(ledger::Record record, Done done) {
+Client::CallId Client::submit(ledger::Record record, Done done, size_t requests) {
   const CallId id = begin(std::move(record), std::move(done));
-  unsent_.push_back(id);
-  send_unsent();
+  calls_.at(id).requests = requests;
+  ++open_records_;
+  limit_.on_submitted(loop_.now());
+  send_copy(id, calls_.at(id));
   return id;
 }
 
@@ -70,17 +62,7 @@ Client::CallId Client::confirm(Done done, protocol::Confirm call) {
   return id;
 }
 
-void Client::cancel(CallId call) {
-  end(call);
-  send_unsent();
-}
-
-bool Client::overloaded() const { return pace_.overloaded(loop_.now()) || !unsent_.empty(); }
-
-size_t Client::room() const {
-  const size_t most = admission_.limit(loop_.now());
-  return most - std::min(most, window_.out() + unsent_.size());
-}
+size_t Client::room() const { return limit() - std::min(limit(), open_records_); }
 
 Duration Client::longest_wait() const {
   return calls_.empty() ? Duration{} : loop_.now() - calls_.begin()->second.began;
@@ -102,38 +84,25 @@ Client::CallId Client::begin(protocol::Call call, Done done) {
 std::optional<Client::OpenCall> Client::end(CallId id) {
   auto call = calls_.extract(id);
   if (!call) return std::nullopt;
-  if (call.mapped().copies > 0 && kind_of(*call.mapped().call) == CallKind::record) window_.leave();
+  if (kind_of(*call.mapped().call) == CallKind::record) {
+    PLEDGER_CHECK(open_records_ > 0);
+    --open_records_;
+  }
   return std::move(call.mapped());
 }
 
-bool Client::is_in_outage() const {
-  return !overdue_.empty() && longest_wait() > kOutageShowsAfter &&
-         newest_answered_ < loop_.now() - kOutageShowsAfter;
-}
-
-void Client::send_unsent() {
-  size_t most_out = window_.size(loop_.now());
-  if (is_in_outage()) most_out = std::min(most_out, kMostOutInOutage);
-  for (; !unsent_.empty() && window_.out() < most_out; unsent_.pop_front()) {
-    const auto call = calls_.find(unsent_.front());
-    if (call == calls_.end()) continue;
-    window_.enter();
-    send_copy(call->first, call->second);
-  }
-}
-
 void Client::send_again(CallId id, OpenCall& open) {
-  // Its pause has paid for it. From a budget, a busy wallet's records would go stale in the queue.
-  if (std::exchange(open.was_turned_away, false)) return send_copy(id, open);
   const Instant now = loop_.now();
   const bool is_out = !open.waiting_on.empty();
   if (is_out && !routes_.has_replied_since(open.last_route, open.last_sent)) {
     routes_.check(open.last_route);
   }
   // Under overload a relay is late with pings too.
-  const bool is_cut_off = routes_.is_down(open.last_route) && !pace_.overloaded(now);
+  const bool is_cut_off = routes_.is_down(open.last_route) && !limit_.was_cut_lately(now);
   const Duration waited = now - open.last_sent;
-  const Duration until_lost = pace_.lost_after(now) - waited;
+  // Under strain a copy is probably still in a queue.
+  const Duration until_lost =
+      (limit_.was_cut_lately(now) ? kCopyTimeout : pace_.lost_after(now)) - waited;
   if (is_out && kind_of(*open.call) == CallKind::record && until_lost > 0s && !is_cut_off) {
     if (may_hedge(id, open)) return send_copy(id, open);
     return send_after(id, open, std::min(until_lost, std::max(kSecondLook, waited / 4)));
@@ -148,23 +117,17 @@ void Client::send_again(CallId id, OpenCall& open) {
 }
 
 // Until a later record has been answered, the whole cluster may have stalled, and copies would only
-// slow its recovery. So only a call now and then tries.
+// slow its recovery. So only the oldest call tries.
 bool Client::may_hedge(CallId id, const OpenCall& open) {
-  const Instant now = loop_.now();
-  if (window_.was_cut_lately(now) || pace_.overloaded(now)) return false;
-  if (newest_answered_ > open.last_sent) {
-    picker_.on_overdue(open.waiting_on.back());
-  } else if (probe_ != id) {
-    if (now < next_probe_) return false;
-    probe_ = id;
-    next_probe_ = now + kProbeGap;
-  }
-  return hedges_.spend(now);
+  if (limit_.was_cut_lately(loop_.now())) return false;
+  const bool is_overtaken = newest_answered_ > open.last_sent;
+  if (is_overtaken) picker_.on_overdue(open.waiting_on.back());
+  return (is_overtaken || id == calls_.begin()->first) && budget_.spend(loop_.now());
 }
 
 // What a silent relay holds is sent again now, without waiting until each call is overdue.
 void Client::leave_route(uint32_t route) {
-  if (pace_.overloaded(loop_.now())) return;
+  if (limit_.was_cut_lately(loop_.now())) return;
   picker_.on_site_lost(routes_.nearer_than_any(), loop_.now());
   for (auto& [id, open] : calls_) {
     if (!open.waiting_on.empty() && open.last_route == route) send_after(id, open, {});
@@ -176,11 +139,11 @@ void Client::send_overdue() {
     const auto [id, timer] = overdue_.front();
     const auto call = calls_.find(id);
     if (call == calls_.end() || call->second.timer != timer) continue;
-    if (!retries_.spend(loop_.now())) break;
+    if (!budget_.spend(loop_.now())) break;
     send_copy(id, call->second);
   }
   if (overdue_.empty() || std::exchange(will_send_overdue_, true)) return;
-  loop_.after(retries_.interval(), lifetime_.guard([this] {
+  loop_.after(RetryBudget::kTimeForOne, lifetime_.guard([this] {
     will_send_overdue_ = false;
     send_overdue();
   }));
@@ -192,10 +155,7 @@ void Client::send_copy(CallId id, OpenCall& open) {
   const uint32_t route = next_route(open);
   const bool explores = kind == CallKind::confirm && open.copies == 0;
   const uint32_t validator = explores ? picker_.explore(now) : picker_.choose(now, open.waiting_on);
-  if (open.copies++ == 0) {
-    open.first_sent = now;
-    open.first_route = route;
-  }
+  if (open.copies++ == 0) open.first_route = route;
   open.last_sent = now;
   open.last_route = route;
   ++counts_.envelopes;
@@ -203,8 +163,7 @@ void Client::send_copy(CallId id, OpenCall& open) {
   open.waiting_on.push_back(validator);
   picker_.on_sent(validator);
   routes_.on_sent(route);
-  if (kind == CallKind::record) strain_.on_sent(now);
-  seal_and_post({id, kind, validator, route, now}, open.call);
+  encrypt_and_post({id, kind, validator, route, now}, open.call);
   send_after(id, open, hedge_delay(open));
 }
 
@@ -225,21 +184,22 @@ Duration Client::hedge_delay(const OpenCall& open) const {
     return pace_.record_hedge(now, picker_.expected_wait(open.waiting_on.back(), now), copies);
   }
   return picker_.trusts_any(now) ? pace_.confirm_hedge(now, copies)
-                                 : pace_.search_delay(now, now - open.first_sent);
+                                 : pace_.search_delay(now, now - open.began);
 }
 
-void Client::seal_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call) {
-  auto seal = [validators = validators_, to = copy.validator, call = std::move(call)] {
+void Client::encrypt_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call) {
+  auto encrypt = [validators = validators_, to = copy.validator, call = std::move(call)] {
     return protocol::encrypt_call(validators->ledger, validators->keys[to], *call);
   };
-  auto post = [this, copy](protocol::EncryptedCall sealed) {
-    transport_.post(copy.route, copy.validator, std::move(sealed.envelope), kCopyTimeout,
-                    lifetime_.guard([this, copy, key = sealed.reply_key](const Response& response) {
-                      on_response(copy, key, response);
-                    }));
+  auto post = [this, copy](protocol::EncryptedCall encrypted) {
+    transport_.post(
+        copy.route, copy.validator, std::move(encrypted.envelope), kCopyTimeout,
+        lifetime_.guard([this, copy, key = encrypted.reply_key](const Response& response) {
+          on_response(copy, key, response);
+        }));
   };
-  if (workers_ == nullptr || window_.out() <= kMostSealedOnLoop) return post(seal());
-  offload(*workers_, loop_, std::move(seal), lifetime_.guard(std::move(post)));
+  if (workers_ == nullptr || open_records_ <= kMostEncryptedOnLoop) return post(encrypt());
+  offload(*workers_, loop_, std::move(encrypt), lifetime_.guard(std::move(post)));
 }
 
 void Client::send_after(CallId id, OpenCall& open, Duration delay) {

@@ -16,8 +16,8 @@
 namespace pledger::wallet {
 
 // A call goes on until it has a final answer or is cancelled: a timeout, an error from a relay,
-// `unknown`, `unavailable` and `busy` only send it again. Records beyond a window wait their turn,
-// and the caller bounds how many.
+// `unknown`, `unavailable` and `busy` only send it again. Its first copy leaves at once, so
+// the caller must keep within `room`.
 // Used from one loop. Callbacks run later than the call, and never after destruction.
 class Client {
  public:
@@ -40,26 +40,24 @@ class Client {
     uint64_t busy = 0;
   };
 
-  // With `workers`, a busy wallet seals its envelopes there, so that its loop keeps up.
+  // With `workers`, a busy wallet encrypts its envelopes there, so that its loop keeps up.
   Client(Loop& loop, Transport& transport, std::shared_ptr<const Validators> validators,
          Workers* workers = nullptr);
 
-  // The answer is `judged` or `invalid`.
-  CallId submit(ledger::Record record, Done done);
+  // The answer is `judged` or `invalid`. How many `requests` it carries only steers the limit.
+  CallId submit(ledger::Record record, Done done, size_t requests = 1);
   // The answer is `confirmed`. It also finds a quick validator and a near relay, so
   // a `submit` in the next seconds is quick even if half of the validators are silent.
   CallId confirm(Done done, protocol::Confirm call = {});
   // Stops sending. A record that was already sent may still commit.
-  void cancel(CallId call);
+  void cancel(CallId call) { end(call); }
 
-  // Tells `observer` of every sealed reply, final or not.
+  // Tells `observer` of every reply, final or not.
   void observe(Done observer) { observer_ = std::move(observer); }
 
-  // Whether most validators were late or `busy` just now, or records wait their turn.
-  bool overloaded() const;
   // How many transactions the wallet should have between the start of a proof and its verdict. It
   // is the one sign that the ledger is busy, and is never below 1.
-  size_t limit() const { return admission_.limit(loop_.now()); }
+  size_t limit() const { return limit_.get(loop_.now()); }
   // How many more records the caller may be making or have submitted, if none is to go stale here.
   size_t room() const;
   // How long the oldest open call has waited.
@@ -74,18 +72,17 @@ class Client {
     std::shared_ptr<const protocol::Call> call;
     Done done;
     Instant began;
-    Instant first_sent;
     Instant last_sent;
     std::vector<uint32_t> waiting_on;  // The validators that hold a copy.
+    size_t requests = 1;
     uint32_t copies = 0;
     size_t stranded = 0;  // How many of `waiting_on` were out when a relay was lost.
     uint32_t first_route = 0;
     uint32_t last_route = 0;
     uint32_t setbacks = 0;
     uint32_t busy_answers = 0;
-    bool was_turned_away = false;  // Its newest copy, by `busy`.
-    uint32_t scouts = 0;           // Confirms before this one that found only slow validators.
-    uint64_t timer = 0;            // Only the newest timer counts.
+    uint32_t scouts = 0;  // Confirms before this one that found only slow validators.
+    uint64_t timer = 0;   // Only the newest timer counts.
   };
   struct Copy {
     CallId call;
@@ -97,8 +94,6 @@ class Client {
 
   CallId begin(protocol::Call call, Done done);
   std::optional<OpenCall> end(CallId id);
-  bool is_in_outage() const;
-  void send_unsent();
   void send_again(CallId id, OpenCall& open);
   bool may_hedge(CallId id, const OpenCall& open);
   void leave_route(uint32_t route);
@@ -107,12 +102,11 @@ class Client {
   uint32_t next_route(const OpenCall& open) const;
   Duration hedge_delay(const OpenCall& open) const;
   void send_after(CallId id, OpenCall& open, Duration delay);
-  void seal_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call);
+  void encrypt_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call);
   void on_response(const Copy& copy, const crypto::Key& reply_key, const Response& response);
   void on_answer(const Copy& copy, const protocol::Reply& reply);
   void learn_from(const Copy& copy, const protocol::Reply& reply);
   void on_setback(const Copy& copy, bool is_busy);
-  void on_strain(Strain::Sign sign, const Copy& copy);
 
   Loop& loop_;
   Transport& transport_;
@@ -123,17 +117,12 @@ class Client {
   Obstacles obstacles_;
   Instant answered_at_;
   Pace pace_;
-  Strain strain_;
-  Window window_;
-  Admission admission_;
-  Budget hedges_;                             // For records that may yet be answered.
-  Budget retries_;                            // For all other copies.
+  Limit limit_;
+  RetryBudget budget_;
   Instant newest_answered_ = Instant::min();  // When the youngest answered record was sent.
-  CallId probe_ = 0;                          // The one that hedges while none is answered.
-  Instant next_probe_ = Instant::min();
   std::map<CallId, OpenCall> calls_;
-  std::deque<CallId> unsent_;                        // Waiting for the window.
-  std::deque<std::pair<CallId, uint64_t>> overdue_;  // Waiting for `retries_`, with their timers.
+  size_t open_records_ = 0;
+  std::deque<std::pair<CallId, uint64_t>> overdue_;  // Waiting for `budget_`, with their timers.
   bool will_send_overdue_ = false;
   Done observer_;
   Counts counts_;

@@ -1,4 +1,5 @@
 // What the client learns and does when a copy of a call comes back.
+#include "base/check.h"
 #include "protocol/envelope.h"
 #include "wallet/link/client.h"
 
@@ -10,12 +11,17 @@ using protocol::Answer;
 // Further Confirms that a quiet wallet sends in search of a quicker validator.
 constexpr uint32_t kMostScouts = 2;
 
+// The two signs that the ledger, and not just one validator, is busy. A queue this long serves
+// nobody, and a hedge would have got round one slow validator sooner.
+constexpr Duration kLate = std::chrono::milliseconds(750);
+constexpr uint32_t kBusyAnswersOfStrain = 2;
+
 bool is_final(CallKind kind, Answer answer) {
   if (kind == CallKind::confirm) return answer == Answer::confirmed;
   return answer == Answer::judged || answer == Answer::invalid;
 }
 
-// Only a sealed reply counts: a relay could make up anything else.
+// Only an encrypted reply counts: a relay could make up anything else.
 std::optional<protocol::Reply> reply_in(const Response& response, const crypto::Key& reply_key) {
   if (response.status != Response::kOk) return std::nullopt;
   const auto reply = protocol::open_reply(reply_key, response.body);
@@ -51,15 +57,9 @@ void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {
   picker_.on_answer(copy.validator, now,
                     copy.kind == CallKind::confirm ? std::max(usual, latency) : usual, way);
   // A late copy of a record may have found it committed already, so its time says nothing.
-  if (copy.kind == CallKind::confirm || calls_.contains(copy.call)) {
+  if (copy.kind == CallKind::confirm || calls_.contains(copy.call))
     pace_.on_answer(copy.kind, now, latency);
-  }
-  if (copy.kind == CallKind::confirm) return;
-  admission_.on_answer(now);
-  newest_answered_ = std::max(newest_answered_, copy.sent);
-  if (latency > Strain::kLate) return on_strain(Strain::Sign::late, copy);
-  strain_.on_served(now);
-  window_.on_answer(now);
+  if (copy.kind == CallKind::record) newest_answered_ = std::max(newest_answered_, copy.sent);
 }
 
 void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
@@ -73,14 +73,17 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
     picker_.on_overdue(earlier);
   }
   routes_.on_answer(call->first_route, copy.route);
-  retries_.on_answer();
-  if (copy.kind == CallKind::record) hedges_.on_answer();
+  budget_.on_answer();
+  if (copy.kind == CallKind::record && loop_.now() - copy.sent > kLate) {
+    limit_.on_strain(loop_.now(), copy.sent, call->requests);
+  } else if (copy.kind == CallKind::record && call->busy_answers == 0) {
+    limit_.on_prompt_answer();
+  }
   if (copy.kind == CallKind::confirm && call->scouts < kMostScouts &&
       picker_.trusts_only_slow(loop_.now())) {
     calls_.at(confirm([](const protocol::Reply&) {})).scouts = call->scouts + 1;
   }
   send_overdue();
-  send_unsent();
   call->done(reply);
 }
 
@@ -89,27 +92,18 @@ void Client::on_setback(const Copy& copy, bool is_busy) {
   if (is_busy) ++counts_.busy;
   const auto call = calls_.find(copy.call);
   if (call == calls_.end()) return;
-  if (is_busy) {
-    on_strain(Strain::Sign::busy, copy);
-  } else if (copy.kind == CallKind::record && now - copy.sent > Strain::kLate) {
-    on_strain(Strain::Sign::late, copy);
-  }
   OpenCall& open = call->second;
   const bool was_newest = open.waiting_on.back() == copy.validator;
-  open.waiting_on.erase(std::ranges::find(open.waiting_on, copy.validator));
+  const auto held = std::ranges::find(open.waiting_on, copy.validator);
+  PLEDGER_CHECK(held != open.waiting_on.end());
+  open.waiting_on.erase(held);
   if (!was_newest) return;  // A later copy has already taken its place.
-  open.was_turned_away = is_busy;
-  send_after(copy.call, open,
-             is_busy ? pace_.busy_delay(now, ++open.busy_answers, now - open.first_sent)
-                     : Pace::retry_delay(++open.setbacks, now - open.first_sent));
-}
-
-void Client::on_strain(Strain::Sign sign, const Copy& copy) {
-  const Instant now = loop_.now();
-  if (!strain_.on_strained(sign, copy.validator, now)) return;
-  pace_.on_overload(now);
-  admission_.on_overload(now);
-  if (sign == Strain::Sign::late) window_.on_lateness(now, copy.sent, unsent_.size());
+  if (copy.kind == CallKind::record && now - copy.sent > kLate)
+    limit_.on_strain(now, copy.sent, open.requests);
+  if (!is_busy)
+    return send_after(copy.call, open, Pace::retry_delay(++open.setbacks, now - open.began));
+  if (++open.busy_answers == kBusyAnswersOfStrain) limit_.on_strain(now, copy.sent, open.requests);
+  send_after(copy.call, open, Pace::busy_delay(open.busy_answers, now - open.began));
 }
 
 }  // namespace pledger::wallet

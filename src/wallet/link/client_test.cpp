@@ -165,7 +165,7 @@ TEST_F(ClientTest, BusyValidatorsAreLeftAlone) {
   set_first(60, {busy});
   submit();
   EXPECT_FALSE(answered_within(1s));
-  EXPECT_TRUE(client.overloaded());
+  EXPECT_LE(client.limit(), 2U);
   EXPECT_FALSE(answered_within(20s));
   EXPECT_LT(client.counts().envelopes, 25U);
   set_first(60, {up});
@@ -177,14 +177,23 @@ TEST_F(ClientTest, TwiceWhatTheClusterCanTakeDoesNotLowerWhatItTakes) {
   size_t answers = 0;
   std::deque<Client> clients;
   while (clients.size() < 10) clients.emplace_back(loop, network, network.directory());
+  // As the outbox does, each proves only what its client has room for.
+  std::array<size_t, 10> unproved{};
+  std::array<size_t, 10> proving{};
+  std::function<void(size_t)> prove = [&](size_t id) {
+    for (; unproved[id] > 0 && proving[id] < clients[id].room(); --unproved[id], ++proving[id]) {
+      loop.after(1s, [&, id] {
+        --proving[id];
+        clients[id].submit(draw, [&, id](const auto&) { ++answers, prove(id); });
+      });
+    }
+  };
   for (int call = 0; call < 4000; ++call) {
-    loop.after(call * 5ms, [&, call] {
-      clients[call % 10].submit(draw, [&](const protocol::Reply&) { ++answers; });
-    });
+    loop.after(call * 5ms, [&, id = call % 10] { ++unproved[id], prove(id); });
   }
-  loop.run_for(20s);
+  loop.run_for(21s);
   EXPECT_GE(answers, 1700U);  // Of the 2,000 that it can.
-  EXPECT_TRUE(clients.front().overloaded());
+  EXPECT_LT(clients.front().limit(), 100U);
   EXPECT_TRUE(loop.run_until([&] { return answers == 4000; }, 25s));
 }
 
@@ -198,14 +207,14 @@ TEST_F(ClientTest, ManyCallsProbeAnOutageAsOneAndResumeTogether) {
   EXPECT_TRUE(loop.run_until([&] { return answers == 500; }, 600ms));
 }
 
-TEST_F(ClientTest, CallsThatComeDuringAnOutageWaitForItsEnd) {
+TEST_F(ClientTest, CallsThatComeDuringAnOutageAreSentAboutOnceUntilItsEnd) {
   set_first(60, {unavailable});
   size_t answers = 0;
   for (int call = 0; call < 500; ++call) {
     loop.after(call * 10ms, [&] { client.submit(draw, [&](const auto&) { ++answers; }); });
   }
   loop.run_for(10s);
-  EXPECT_LT(client.counts().envelopes, 200U);
+  EXPECT_LT(client.counts().envelopes - 500, 72U);  // Copies after the first of each.
   set_first(60, {up});
   EXPECT_TRUE(loop.run_until([&] { return answers == 500; }, 600ms));
 }
@@ -232,7 +241,7 @@ TEST_F(ClientTest, AFewLateOrBusyValidatorsDoNotHoldUpAStream) {
   set_first(2, {.extra_hold = 900ms});
   const std::vector<Duration> waits = stream(500, 4s);
   EXPECT_LE(percentile(waits, 0.99), 110ms);
-  EXPECT_FALSE(client.overloaded());
+  EXPECT_GT(client.limit(), 100U);
 }
 
 TEST_F(ClientTest, SlowValidatorsAreAvoidedWithoutHedges) {
@@ -313,6 +322,18 @@ TEST_F(ClientTest, RoomForProofsShrinksUnderOverloadAndReturns) {
   set_first(60, {up});
   loop.run_for(15s);
   EXPECT_EQ(client.room(), usual_room);
+}
+
+TEST_F(ClientTest, AWalletWhoseTransactionsAreFullGivesWayLess) {
+  Client full(loop, network, network.directory());
+  set_first(60, {busy});
+  for (int count = 0; count < 16; ++count) {
+    client.submit(draw, [](const auto&) {}, 1);
+    full.submit(draw, [](const auto&) {}, 64);
+    loop.run_for(125ms);
+  }
+  EXPECT_LT(client.limit(), full.limit());
+  EXPECT_LT(full.limit(), 16U);
 }
 
 TEST_F(ClientTest, AFalseProofIsFinal) {

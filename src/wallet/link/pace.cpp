@@ -13,7 +13,6 @@ constexpr size_t kSamples = 15;
 constexpr Duration kRecordSampleLife = 10s;
 // A Confirm's time is mostly distance, which lasts.
 constexpr Duration kConfirmSampleLife = 10min;
-constexpr Duration kOverloadMemory = 1s;
 constexpr Duration kLongestDelay = 1s;
 // A healthy commit takes less, and a hedge sent then still commits within 100 ms.
 constexpr Duration kLeastRecordHedge = 50ms;
@@ -24,8 +23,6 @@ constexpr Duration kLeastRetryDelay = 20ms;
 // If half of the validators refuse at once, all of these miss once in 250 calls.
 constexpr uint32_t kImmediateRetries = 7;
 constexpr uint32_t kImmediateRetriesAfterBusy = 2;
-constexpr Duration kBusyPause = 700ms;
-constexpr Duration kOldRecord = 4s;
 
 // From half to all of it, so that wallets that failed together do not return together.
 Duration jittered(Duration delay) {
@@ -59,15 +56,6 @@ void Pace::on_answer(CallKind kind, Instant now, Duration latency) {
   (kind == CallKind::record ? records_ : confirms_).add(now, latency);
 }
 
-void Pace::on_overload(Instant now) {
-  if (!overloaded(now)) overload_began_ = now;
-  last_overload_ = now;
-}
-
-bool Pace::overloaded(Instant now) const {
-  return last_overload_ && now - *last_overload_ < kOverloadMemory;
-}
-
 // A validator's own word on how slow it is cannot put a copy off for longer than a lost one.
 Duration Pace::record_hedge(Instant now, Duration expected, size_t copies) const {
   const Duration usual = std::max(expected, records_.usual(now, kRecordSampleLife));
@@ -75,7 +63,6 @@ Duration Pace::record_hedge(Instant now, Duration expected, size_t copies) const
 }
 
 Duration Pace::confirm_hedge(Instant now, size_t copies) const {
-  if (overloaded(now)) return kLongestDelay;
   const Duration usual = confirms_.usual(now, kConfirmSampleLife);
   return backed_off(std::clamp(2 * usual, kLeastConfirmHedge, kLongestConfirmHedge), copies);
 }
@@ -88,22 +75,15 @@ Duration Pace::search_delay(Instant now, Duration age) const {
   return std::max(std::min(age / 3, kLongestDelay), confirm_hedge(now, 1));
 }
 
+// Both pauses grow with the trouble so far: a short one ends promptly, and a long one costs little.
 Duration Pace::retry_delay(uint32_t setbacks, Duration age) {
   if (setbacks <= kImmediateRetries) return {};
-  // In proportion to the outage so far: a short one ends promptly, and a long one costs little.
   return jittered(std::clamp(age / 6, kLeastRetryDelay, kLongestDelay));
 }
 
-Duration Pace::busy_delay(Instant now, uint32_t busy_answers, Duration age) const {
-  if (busy_answers <= kImmediateRetriesAfterBusy && !overloaded(now)) return {};
-  // In proportion to the trouble so far, so that a moment's `busy` costs only a moment.
-  const Duration trouble = overloaded(now) ? std::max(age, now - overload_began_) : age;
-  const bool others_get_through = records_.usual(now, 2 * kOverloadMemory) > 0s;
-  // An old record then tries more often than new ones, so that its proof does not go stale.
-  const Duration longest = !others_get_through ? 4 * kBusyPause
-                           : age > kOldRecord  ? kBusyPause / 2
-                                               : kBusyPause;
-  return jittered(std::clamp(trouble, 2 * kLeastRetryDelay, longest));
+Duration Pace::busy_delay(uint32_t busy_answers, Duration age) {
+  if (busy_answers <= kImmediateRetriesAfterBusy) return {};
+  return jittered(std::clamp(age, 2 * kLeastRetryDelay, 2 * kLongestDelay));
 }
 
 }  // namespace pledger::wallet

@@ -1,7 +1,6 @@
 // When to send a call again.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "base/loop.h"
@@ -17,8 +16,6 @@ class Pace {
  public:
   // `latency` counts from the sending of the copy that was answered.
   void on_answer(CallKind kind, Instant now, Duration latency);
-  void on_overload(Instant now);
-  bool overloaded(Instant now) const;
 
   // While this many copies are unanswered, and the newest should take `expected`.
   Duration record_hedge(Instant now, Duration expected, size_t copies) const;
@@ -30,7 +27,7 @@ class Pace {
   // After the call's n-th error, `unknown` or `unavailable`.
   static Duration retry_delay(uint32_t setbacks, Duration age);
   // After the call's n-th `busy`.
-  Duration busy_delay(Instant now, uint32_t busy_answers, Duration age) const;
+  static Duration busy_delay(uint32_t busy_answers, Duration age);
 
  private:
   // The median of the last few.
@@ -48,8 +45,6 @@ class Pace {
 
   Latencies records_;
   Latencies confirms_;
-  std::optional<Instant> last_overload_;
-  Instant overload_began_;
 };
 
 }  // namespace pledger::wallet

@@ -31,7 +31,7 @@ class Routes {
 
   void on_sent(uint32_t route) { ++routes_[route].copies_out; }
   void on_returned(uint32_t route) { --routes_[route].copies_out; }
-  // It carried a sealed reply.
+  // It carried a validator's reply.
   void on_reply(uint32_t route) { routes_[route].replied_at = loop_.now(); }
   // A call that first went by `first` was answered by way of `last`.
   void on_answer(uint32_t first, uint32_t last);

@@ -7,89 +7,42 @@
 
 namespace pledger::wallet {
 
-// Tells an overloaded cluster from a few slow or busy validators, by whether most copies of the
-// last second or so came back late or were turned away.
-class Strain {
+// How many transactions a wallet may have between the start of a proof and its verdict. Each sign
+// of strain cuts it by a share, and each prompt answer adds a little. A wallet whose transactions
+// are already full gives way least, since it has nothing to gain by waiting. What it holds back is
+// not yet proved, so it cannot go stale, and leaves in fuller transactions.
+class Limit {
  public:
-  // A queue this long serves nobody, and a validator gives up holding a call not much later.
-  static constexpr Duration kLate = std::chrono::milliseconds(750);
-
-  enum class Sign : uint8_t { late, busy };
-
-  void on_sent(Instant now);
-  void on_served(Instant now);
-  // Returns whether the cluster is overloaded.
-  bool on_strained(Sign sign, uint32_t validator, Instant now);
-
- private:
-  void fade(Instant now);
-
-  double sent_ = 0;
-  double served_ = 0;
-  double strained_ = 0;
-  Instant as_of_;
-  std::optional<uint32_t> last_strained_;
-};
-
-// How many records may be out at once. It starts wide open, halves when most come back late,
-// grows slowly for a while after that, and is soon wide open again.
-class Window {
- public:
-  size_t out() const { return out_; }
-  size_t size(Instant now) const;
+  size_t get(Instant now) const;
   bool was_cut_lately(Instant now) const;
-  void enter() { ++out_; }
-  void leave() { --out_; }
 
-  void on_answer(Instant now);
-  // For a copy that went out at `sent`, while `waiting` records have not been sent. Copies that
-  // were out together count once.
-  void on_lateness(Instant now, Instant sent, size_t waiting);
+  void on_submitted(Instant now);
+  // For a copy that left at `sent`. Those that were out at the last cut count no more.
+  void on_strain(Instant now, Instant sent, size_t requests);
+  void on_prompt_answer();
 
  private:
-  double size_ = 0;  // Since the last cut.
-  size_t out_ = 0;
-  std::optional<Instant> last_cut_;
-  double floor_ = 0;
-  Instant floor_until_ = Instant::min();
+  double size(Instant now) const;
+  double submitted_per_second(Instant now) const;
+
+  double submitted_ = 0;
+  Instant submitted_at_;
+  double size_ = 0;
+  std::optional<Instant> cut_at_;
 };
 
-// How many records may be in hand, from the start of their proofs to their answers. Under overload
-// it is what was answered in a little more than a proof's time, so a wallet slows down until
-// answers come promptly, and what it holds back is not yet proved and cannot go stale.
-class Admission {
+// Pays for every copy of a call after its first. Answers earn copies, and time earns a few, so a
+// wallet that gets no answers sends little, however many calls it has.
+class RetryBudget {
  public:
-  size_t limit(Instant now) const;
+  static constexpr Duration kTimeForOne = std::chrono::milliseconds(250);
 
-  void on_answer(Instant now);
-  void on_overload(Instant now) { last_overload_ = now; }
-
- private:
-  double answers_per_second(Instant now) const;
-
-  double answers_ = 0;
-  Instant as_of_;
-  std::optional<Instant> last_overload_;
-};
-
-// Pays for copies of a call after its first. Answers earn them, and time earns a few.
-class Budget {
- public:
-  struct Terms {
-    double for_each_answer = 0;
-    double most = 0;
-    Duration interval;  // Time earns one in each, up to `allowance`.
-    double allowance = 0;
-  };
-
-  Budget(const Terms& terms, Instant now) : terms_(terms), copies_(terms.allowance), as_of_(now) {}
+  explicit RetryBudget(Instant now);
 
   void on_answer();
   bool spend(Instant now);
-  Duration interval() const { return terms_.interval; }
 
  private:
-  Terms terms_;
   double copies_;
   Instant as_of_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "crypto/random.h"
 
 namespace pledger::wallet {
@@ -13,27 +14,28 @@ using namespace std::chrono_literals;
 constexpr Duration kFreshFor = 2500ms;
 constexpr Duration kTrustLasts = 15s;
 constexpr Duration kMemoryLasts = 10min;
-constexpr Duration kRestLasts = 300ms;
-constexpr Duration kShunningLasts = 10s;
+constexpr Duration kAvoidedAfterDeclining = 300ms;
+constexpr Duration kAvoidedAfterFailing = 10s;
 constexpr size_t kEnoughToCompare = 3;
-// A busy wallet tries new validators before it gives one more than this at once.
+// A busy wallet tries other validators before it gives one more than this at once.
 constexpr uint32_t kFairShare = 4;
-// Times the mean. It lets the nearest of three sites take everything.
-constexpr uint32_t kLargestShare = 4;
 
-enum class Rank : uint8_t { fresh, trusted, untried, loaded, slow, resting, shunned, taken };
+enum class Rank : uint8_t { quick, other, avoided };
 
-template <class RankOf>
-uint32_t draw_from_best(size_t validators, std::span<const uint32_t> taken, RankOf rank_of) {
-  Rank best = Rank::taken;
+// The time orders a rank: the quick that have just answered come first, since the rest may be in a
+// site that has been lost, and so do the avoided whose time is up first.
+using Place = std::pair<Rank, Instant>;
+
+template <class PlaceOf>
+uint32_t draw_from_best(size_t validators, PlaceOf place_of) {
+  Place best{Rank::avoided, Instant::max()};
   std::vector<uint32_t> candidates;
   candidates.reserve(validators);
   for (uint32_t validator = 0; validator < validators; ++validator) {
-    const bool is_taken = std::ranges::find(taken, validator) != taken.end();
-    const Rank rank = is_taken ? Rank::taken : rank_of(validator);
-    if (rank < best) candidates.clear();
-    best = std::min(best, rank);
-    if (rank == best) candidates.push_back(validator);
+    const Place place = place_of(validator);
+    if (place < best) candidates.clear();
+    best = std::min(best, place);
+    if (place == best) candidates.push_back(validator);
   }
   return candidates[crypto::random_below(candidates.size())];
 }
@@ -50,31 +52,25 @@ Duration slow_above(Duration usual) { return usual + usual / 3 + 3ms; }
 }  // namespace
 
 uint32_t ValidatorPicker::explore(Instant now) const {
-  return draw_from_best(standings_.size(), {}, [&](uint32_t validator) {
-    const Standing& standing = standings_[validator];
-    if (now < standing.shunned_until) return Rank::shunned;
-    return now < standing.resting_until ? Rank::resting : Rank::untried;
+  return draw_from_best(standings_.size(), [&](uint32_t validator) -> Place {
+    const Instant until = standings_[validator].avoided_until;
+    return now < until ? Place{Rank::avoided, until} : Place{Rank::other, {}};
   });
 }
 
 uint32_t ValidatorPicker::choose(Instant now, std::span<const uint32_t> taken) const {
   const Duration slow = slow_above(lower_tercile(expected_waits(kTrustLasts, now)));
-  const size_t most_copies = kFairShare + kLargestShare * copies_out_ / standings_.size();
-  return draw_from_best(standings_.size(), taken, [&](uint32_t validator) {
+  return draw_from_best(standings_.size(), [&](uint32_t validator) -> Place {
     const Standing& standing = standings_[validator];
-    if (now < standing.shunned_until) return Rank::shunned;
-    if (now < standing.resting_until) return Rank::resting;
+    if (std::ranges::count(taken, validator) > 0) return {Rank::avoided, Instant::max()};
+    if (now < standing.avoided_until) return {Rank::avoided, standing.avoided_until};
     if (!standing.answered_within(kTrustLasts, now)) {
-      return standing.copies_out > 0 ? Rank::slow : Rank::untried;
+      // It may be dead, so one copy at a time is enough to find out.
+      return standing.copies_out > 0 ? Place{Rank::avoided, now} : Place{Rank::other, {}};
     }
-    const bool is_fresh = standing.answered_within(kFreshFor, now);
-    // One that was slow gets a single copy now and then, which shows whether it still is.
-    if (standing.expected_wait > slow) {
-      return is_fresh || standing.copies_out > 0 ? Rank::slow : Rank::loaded;
-    }
-    if (standing.copies_out > most_copies) return Rank::slow;
-    if (taken.empty() && standing.copies_out >= kFairShare) return Rank::loaded;
-    return is_fresh ? Rank::fresh : Rank::trusted;
+    if (standing.expected_wait > slow || standing.copies_out >= kFairShare)
+      return {Rank::other, {}};
+    return {Rank::quick, standing.answered_within(kFreshFor, now) ? Instant::min() : now};
   });
 }
 
@@ -106,14 +102,9 @@ std::vector<Duration> ValidatorPicker::expected_waits(Duration answered_within, 
   return waits;
 }
 
-void ValidatorPicker::on_sent(uint32_t validator) {
-  ++standings_[validator].copies_out;
-  ++copies_out_;
-}
-
 void ValidatorPicker::on_returned(uint32_t validator) {
+  PLEDGER_CHECK(standings_[validator].copies_out > 0);
   --standings_[validator].copies_out;
-  --copies_out_;
 }
 
 void ValidatorPicker::on_answer(uint32_t validator, Instant now, Duration expected_wait,
@@ -124,17 +115,16 @@ void ValidatorPicker::on_answer(uint32_t validator, Instant now, Duration expect
                                : expected_wait;
   standing.way = way;
   standing.answered_at = now;
-  standing.shunned_until = Instant::min();
+  standing.avoided_until = Instant::min();
 }
 
 void ValidatorPicker::on_declined(uint32_t validator, Instant now) {
-  standings_[validator].resting_until = now + kRestLasts;
-  standings_[validator].shunned_until = Instant::min();
+  standings_[validator].avoided_until = now + kAvoidedAfterDeclining;
 }
 
 void ValidatorPicker::on_failed(uint32_t validator, Instant now) {
   standings_[validator].answered_at.reset();
-  standings_[validator].shunned_until = now + kShunningLasts;
+  standings_[validator].avoided_until = now + kAvoidedAfterFailing;
 }
 
 void ValidatorPicker::on_site_lost(Duration way, Instant now) {

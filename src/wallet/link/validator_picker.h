@@ -9,8 +9,10 @@
 
 namespace pledger::wallet {
 
-// Every choice is drawn at random from the best rank, and none depends on what is sent. All that
-// are about as quick share a rank, so a validator gains little by claiming to be the quickest.
+// There are three ranks: validators that have lately been quick, those that have lately declined or
+// failed, and the others between them. Every choice is drawn at random from the best rank, and none
+// depends on what is sent. All that are about as quick share a rank, so a validator gains little by
+// claiming to be the quickest.
 class ValidatorPicker {
  public:
   explicit ValidatorPicker(size_t validators) : standings_(validators) {}
@@ -26,7 +28,7 @@ class ValidatorPicker {
   // How long a record should take there, from sending to receipt. Zero if nothing is known.
   Duration expected_wait(uint32_t validator, Instant now) const;
 
-  void on_sent(uint32_t validator);
+  void on_sent(uint32_t validator) { ++standings_[validator].copies_out; }
   void on_returned(uint32_t validator);
   // `way` is the round trip, without the time that the validator held the call.
   void on_answer(uint32_t validator, Instant now, Duration expected_wait, Duration way);
@@ -44,8 +46,7 @@ class ValidatorPicker {
     std::optional<Instant> answered_at;
     Duration expected_wait{};
     Duration way = Duration::max();
-    Instant resting_until = Instant::min();
-    Instant shunned_until = Instant::min();
+    Instant avoided_until = Instant::min();
     uint32_t copies_out = 0;
 
     bool answered_within(Duration span, Instant now) const {
@@ -56,7 +57,6 @@ class ValidatorPicker {
   std::vector<Duration> expected_waits(Duration answered_within, Instant now) const;
 
   std::vector<Standing> standings_;
-  uint32_t copies_out_ = 0;
 };
 
 }  // namespace pledger::wallet
