@@ -158,7 +158,8 @@ void Outbox::send(Attempt& attempt) {
   attempt.stage = Stage::sent;
   attempt.sent_at = parts_.ports.loop.now();
   attempt.call = parts_.client.submit(
-      attempt.transaction, with_attempt(attempt.id, std::bind_front(&Outbox::on_reply, this)));
+      attempt.transaction, with_attempt(attempt.id, std::bind_front(&Outbox::on_reply, this)),
+      attempt.items.size());
 }
 
 void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
