@@ -15,7 +15,7 @@ struct Config {
   std::vector<net::Address> validators;
   std::filesystem::path scratch = "scratch";
   uint32_t calls_per_second = 200;
-  uint32_t feed_mib_per_second = 64;
+  uint32_t feed_mib_per_second = 192;
   std::vector<std::string> barred;
   uint32_t threads = 0;
 };

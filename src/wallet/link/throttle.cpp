@@ -29,7 +29,7 @@ constexpr double kCopiesFromTime = 24;
 size_t Limit::get(Instant now) const { return static_cast<size_t>(size(now)); }
 
 double Limit::size(Instant now) const {
-  if (!cut_at_ || now - *cut_at_ >= kWideOpenAfter) return kWideOpen;
+  if (!cut_at_ || now - needed_at_ >= kWideOpenAfter) return kWideOpen;
   return std::min(size_ * std::exp2(1.0 * (now - *cut_at_) / kDoublesIn), kWideOpen);
 }
 
@@ -42,6 +42,8 @@ double Limit::submitted_per_second(Instant now) const {
 void Limit::on_submitted(Instant now) {
   submitted_ = submitted_per_second(now) + 1;
   submitted_at_ = now;
+  // Opened at once, it would release all that it holds back in one burst.
+  if (submitted_ >= size(now) / 2) needed_at_ = now;
 }
 
 // A proof takes a second, so the rate is also about how many are in hand. The first cut leaves more
@@ -51,7 +53,7 @@ void Limit::on_strain(Instant now, Instant sent, size_t requests) {
   const double in_use = 1.2 * submitted_per_second(now) + 2;
   const double cut = kCut * kFewRequests / std::max(kFewRequests, static_cast<double>(requests));
   size_ = std::max(std::min(size(now), in_use) * (1 - cut), 1.0);
-  cut_at_ = now;
+  cut_at_ = needed_at_ = now;
 }
 
 void Limit::on_prompt_answer() { size_ = std::min(size_ + kGrowthForAnswer, kWideOpen); }

@@ -29,6 +29,7 @@ class Limit {
   Instant submitted_at_;
   double size_ = 0;
   std::optional<Instant> cut_at_;
+  Instant needed_at_;  // When it was last cut, or came near to holding something back.
 };
 
 // Pays for every copy of a call after its first. Answers earn copies, and time earns a few, so a
