@@ -74,10 +74,10 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
   }
   routes_.on_answer(call->first_route, copy.route);
   budget_.on_answer();
-  if (copy.kind == CallKind::record && loop_.now() - copy.sent > kLate) {
-    limit_.on_strain(loop_.now(), copy.sent, call->requests);
-  } else if (copy.kind == CallKind::record && call->busy_answers == 0) {
-    limit_.on_prompt_answer();
+  if (copy.kind == CallKind::record) {
+    const bool is_late = loop_.now() - copy.sent > kLate;
+    limit_.on_answer(loop_.now(), !is_late && call->busy_answers == 0);
+    if (is_late) limit_.on_strain(loop_.now(), copy.sent, call->requests);
   }
   if (copy.kind == CallKind::confirm && call->scouts < kMostScouts &&
       picker_.trusts_only_slow(loop_.now())) {

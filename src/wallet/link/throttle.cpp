@@ -14,7 +14,8 @@ constexpr double kWideOpen = 16'384;
 constexpr double kCut = 0.2;
 // A transaction with more requests than this makes a smaller cut, in proportion.
 constexpr double kFewRequests = 8;
-constexpr double kGrowthForAnswer = 0.2;
+constexpr double kLeastShareOfAnswers = 0.7;
+constexpr double kGrowthForAnswer = 0.25;
 constexpr Duration kDoublesIn = 10s;
 constexpr Duration kCautionLasts = 2s;
 constexpr Duration kWideOpenAfter = 12s;
@@ -35,28 +36,36 @@ double Limit::size(Instant now) const {
 
 bool Limit::was_cut_lately(Instant now) const { return cut_at_ && now - *cut_at_ < kCautionLasts; }
 
-double Limit::submitted_per_second(Instant now) const {
-  return submitted_ * fading(now - submitted_at_, 1s);
+double Limit::Rate::per_second(Instant now) const { return count_ * fading(now - as_of_, 1s); }
+
+void Limit::Rate::count(Instant now) {
+  count_ = per_second(now) + 1;
+  as_of_ = now;
 }
 
 void Limit::on_submitted(Instant now) {
-  submitted_ = submitted_per_second(now) + 1;
-  submitted_at_ = now;
+  submitted_.count(now);
   // Opened at once, it would release all that it holds back in one burst.
-  if (submitted_ >= size(now) / 2) needed_at_ = now;
+  if (submitted_.per_second(now) >= size(now) / 2) needed_at_ = now;
 }
 
 // A proof takes a second, so the rate is also about how many are in hand. The first cut leaves more
 // than that, since one sign may be a few slow validators or an election.
 void Limit::on_strain(Instant now, Instant sent, size_t requests) {
   if (cut_at_ && sent < *cut_at_) return;
-  const double in_use = 1.2 * submitted_per_second(now) + 2;
+  const double in_use = 1.2 * submitted_.per_second(now) + 2;
   const double cut = kCut * kFewRequests / std::max(kFewRequests, static_cast<double>(requests));
-  size_ = std::max(std::min(size(now), in_use) * (1 - cut), 1.0);
+  // Proofs that began before a cut go on meeting strain for a second, and must not cut it to
+  // nothing.
+  const double least = std::clamp(kLeastShareOfAnswers * answered_.per_second(now), 1.0, size(now));
+  size_ = std::max(std::min(size(now), in_use) * (1 - cut), least);
   cut_at_ = needed_at_ = now;
 }
 
-void Limit::on_prompt_answer() { size_ = std::min(size_ + kGrowthForAnswer, kWideOpen); }
+void Limit::on_answer(Instant now, bool was_prompt) {
+  answered_.count(now);
+  if (was_prompt) size_ = std::min(size_ + kGrowthForAnswer, kWideOpen);
+}
 
 RetryBudget::RetryBudget(Instant now) : copies_(kCopiesFromTime), as_of_(now) {}
 

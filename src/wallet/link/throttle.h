@@ -19,14 +19,23 @@ class Limit {
   void on_submitted(Instant now);
   // For a copy that left at `sent`. Those that were out at the last cut count no more.
   void on_strain(Instant now, Instant sent, size_t requests);
-  void on_prompt_answer();
+  void on_answer(Instant now, bool was_prompt);
 
  private:
-  double size(Instant now) const;
-  double submitted_per_second(Instant now) const;
+  class Rate {
+   public:
+    double per_second(Instant now) const;
+    void count(Instant now);
 
-  double submitted_ = 0;
-  Instant submitted_at_;
+   private:
+    double count_ = 0;
+    Instant as_of_;
+  };
+
+  double size(Instant now) const;
+
+  Rate submitted_;
+  Rate answered_;
   double size_ = 0;
   std::optional<Instant> cut_at_;
   Instant needed_at_;  // When it was last cut, or came near to holding something back.
