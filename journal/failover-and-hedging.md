@@ -1,5 +1,7 @@
 # Getting a call answered when validators fail, without feeding overload
 
+Most of the throttles below were [later taken out](simpler-link.md).
+
 ## The problem
 
 A call is sealed to one validator, so a relay cannot pass it to another: the wallet must choose, and
