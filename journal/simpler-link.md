@@ -64,7 +64,7 @@ was before the floor was added, which acts only under overload.
 
 ## libcurl
 
-CURLHASH carries calls of a transaction's size over HTTP/2 with either client, with libcurl 7.88's handles
+Commit 1338157 has a program that carries calls of a transaction's size over HTTP/2 with either client, with libcurl 7.88's handles
 used again. Three runs each on a busy machine, in microseconds of the client's thread for each call:
 
 | Members, and calls open for each | Ours | libcurl | Heap for each member, ours and libcurl's |
