@@ -11,6 +11,9 @@ namespace {
 // A single request takes many turns of the loop, and must not meet a slice in each.
 constexpr std::chrono::milliseconds kBetweenSlices{25};
 constexpr std::chrono::seconds kAfterError{1};
+// The planner looks at every waiting request for each proof, so a file keeps only so many rows
+// before it. They fill every proof that 64 cores can have in flight.
+constexpr size_t kMostUnansweredRows = 6000;
 
 wallet::FileId file_of(const ImportId& id) {
   return decode<wallet::FileId>(ByteView(id.bytes).first(sizeof(wallet::FileId))).value();
@@ -135,6 +138,11 @@ void Imports::feed_later(const ImportId& id, Duration delay) {
 Result<> Imports::feed(Open& open) {
   const ImportId id = open.import.id;
   const size_t first = open.followed;
+  const size_t unanswered = first - open.import.tally.final();
+  if (first >= open.entered && unanswered >= kMostUnansweredRows + wallet_.held().size()) {
+    feed_later(id, kBetweenSlices);
+    return {};
+  }
   const auto rows = tables_.slice(id, first);
   PLEDGER_TRY(rows);
   PLEDGER_CHECK(!rows->empty());
