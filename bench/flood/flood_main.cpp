@@ -40,6 +40,7 @@ class Caller {
         rate_(rate),
         client_(net::HttpClient::open(loop_, {.server = relay, .tls = tls, .http2 = true})) {
     std::vector<double> shares;
+    shares.reserve(kinds.size());
     for (const Kind& kind : kinds) shares.push_back(kind.share);
     choice_ = {shares.begin(), shares.end()};
     loop_.post([this] { send_due(); });

@@ -50,6 +50,7 @@ Result<> check_validators(const Config& config) {
   const auto charter = read_charter(config);
   PLEDGER_TRY(charter);
   std::vector<std::future<Result<>>> checks;
+  checks.reserve(config.validators.size());
   for (size_t id = 0; id < config.validators.size(); ++id) {
     checks.push_back(std::async(std::launch::async, check_validator, config.validators[id],
                                 charter->validators[id]));

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include <nlohmann/json.hpp>
 
 #include "protocol/routes.h"
@@ -159,6 +161,19 @@ TEST(Status, SaysWhoLeadsAndHowManyMayFail) {
   EXPECT_EQ(story.get(leader, "/livez").status, 200);
   EXPECT_EQ(story.get(leader, "/readyz").status, 200);
   EXPECT_EQ(story.metric(leader, "leading"), 1);
+}
+
+// A relay takes a validator that answers 503 for failed, so one member could have it drop them all.
+TEST(Feed, TooManyReadersOfOldSealsAreTurnedAwayWithoutASignOfFailure) {
+  Story story(3);
+  std::set<unsigned> statuses;
+  for (int count = 0; count < 2000; ++count) {
+    story.cluster.node(story.follower())
+        .handle({.target = protocol::feed_path({1, 1, ledger::Part::evidence})},
+                [&](const net::HttpReply& reply) { statuses.insert(reply.status); });
+  }
+  story.loop.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(statuses, (std::set<unsigned>{200, protocol::kFeedBusyStatus}));
 }
 
 }  // namespace
