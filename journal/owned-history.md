@@ -38,7 +38,7 @@ That driver then played its share of 60 s at 2,000 requests/s with roomy limits,
 shares were not played. Of 9,713 requests, 4.0% took a second round of proving or more: p50 1.01 s,
 **p99 2.24 s**, maximum 3.50 s. A separate run of 250 such parties on three validators had a p99 of 2.26 s,
 with every answer checked. So the target is missed in a run of 60 s: a quiet party's first request is
-often larger than its five largest notes. [Note choice](note-choice.md) has the planner's side.
+often larger than its five largest notes. [Note choice](counted-notes.md) has the planner's side.
 
 ## What it found
 

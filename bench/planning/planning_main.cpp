@@ -61,6 +61,7 @@ class Play {
  public:
   Play(const Workload& workload, const Options& options) : workload_(workload), results_(workload) {
     std::vector<notes::Role> roles;
+    roles.reserve(workload.opening.members.size());
     for (const auto& member : workload.opening.members) roles.push_back(member.role);
     const auto registry = pool::plan::registry_of(roles);
     for (const pool::Balances& opening : opening_balances(workload)) {
