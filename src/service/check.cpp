@@ -1,6 +1,7 @@
 #include "service/check.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <future>
 
@@ -65,6 +66,15 @@ std::vector<std::string> warnings_about(const Config& config, const ledger::Char
   return {fmt::format(
       "`proving_ms` is {}, which is a setting for tests, but the charter is a real ledger's",
       config.proving_time.count())};
+}
+
+void log_warnings(const Config& config, const Materials& materials) {
+  for (const std::string& warning : warnings_about(config, materials.charter))
+    spdlog::warn("{}", warning);
+  // The wallet starts all the same, since its clerks can still read what it holds.
+  if (const Result<> current = check_certificates(config); !current) {
+    spdlog::error("{}", current.error().message);
+  }
 }
 
 }  // namespace pledger::service

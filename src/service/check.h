@@ -16,4 +16,7 @@ Result<> check_certificates(const Config& config);
 // The settings that suit a test and not a real ledger.
 std::vector<std::string> warnings_about(const Config& config, const ledger::Charter& charter);
 
+// What a wallet says about these as it starts.
+void log_warnings(const Config& config, const Materials& materials);
+
 }  // namespace pledger::service

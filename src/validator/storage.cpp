@@ -50,10 +50,10 @@ Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
                              const proof::Verifier& verifier) {
   const ledger::Genesis& genesis = *setup.genesis;
   Storage storage;
-  auto log = OrderLog::open(disk, ledger::id_of(genesis.charter), setup.policy.log_segment_bytes,
-                            storage.log_contents);
+  auto log = open_log(disk, ledger::id_of(genesis.charter), setup.policy.log_segment_bytes,
+                      storage.log_contents);
   PLEDGER_TRY(log);
-  storage.log = std::make_shared<OrderLog>(std::move(*log));
+  storage.log = std::make_shared<store::OrderLog>(std::move(*log));
   auto stored = open_founded(disk, genesis, setup.policy.sizes, verifier);
   PLEDGER_TRY(stored);
   storage.ledger = std::move(*stored);

@@ -1,14 +1,14 @@
 // Opening, making and erasing a validator's disk. All of it blocks.
 #pragma once
 
-#include "validator/commit/order_log.h"
+#include "validator/commit/logged_bodies.h"
 #include "validator/setup.h"
 
 namespace pledger::validator {
 
 struct Storage {
   std::shared_ptr<store::StoredLedger> ledger;
-  std::shared_ptr<OrderLog> log;
+  std::shared_ptr<store::OrderLog> log;
   LogContents log_contents;
 
   std::shared_ptr<store::Archive> archive() const { return {ledger, &ledger->archive()}; }

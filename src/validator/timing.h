@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/alarm.h"
 #include "base/loop.h"
 
 namespace pledger::validator {
@@ -10,31 +11,6 @@ namespace pledger::validator {
 inline Duration time_to_move(uint64_t bytes, uint64_t bytes_per_s) {
   return Duration(std::chrono::seconds(1)) * bytes / bytes_per_s;
 }
-
-// Runs one task at the earliest of the times asked for, unless it is destroyed first.
-class Alarm {
- public:
-  Alarm(Loop& loop, Task task) : loop_(loop), task_(std::move(task)) {}
-
-  void ring_by(Instant time) {
-    if (due_ && *due_ <= time) return;
-    due_ = time;
-    Task ring = lifetime_.guard([this, time] {
-      if (due_ != time) return;
-      due_.reset();
-      task_();
-    });
-    const Duration delay = time - loop_.now();
-    delay > Duration{} ? loop_.after(delay, std::move(ring)) : loop_.post(std::move(ring));
-  }
-  void ring_soon() { ring_by(Instant{}); }
-
- private:
-  Loop& loop_;
-  Task task_;
-  std::optional<Instant> due_;
-  Lifetime lifetime_;
-};
 
 // A moving average that one stall, such as an election, raises only a little.
 class TypicalTime {

@@ -27,7 +27,7 @@ class RunningWallet final : public Wallet, Host {
       : key_(notes::spending_key(seed)),
         ports_(std::move(ports)),
         observers_(std::move(observers)),
-        store_(ports_.loop, ports_.disk, ports_.storage),
+        store_(ports_.loop, ports_.disk, ports_.storage, ports_.replication),
         client_(ports_.loop, ports_.transport, std::move(ledger), &ports_.scanning),
         contracts_(std::move(contracts)),
         catalogue_(catalogue_of(contracts_)),

@@ -20,6 +20,7 @@ struct Ports {
   std::shared_ptr<SealSource> source = nullptr;  // Without one, it opens a Feed.
   std::vector<Listener*> listeners = {};         // Others who want to see each seal.
   ledger::ActCheck check_acts = {};              // A Feed needs it.
+  Replication* replication = nullptr;            // Only for the leader of a group.
 };
 
 struct Options {

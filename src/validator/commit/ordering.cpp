@@ -28,7 +28,7 @@ order::Saved load_bodies(LogContents contents, BodyStore& bodies, Instant now) {
 }  // namespace
 
 Ordering::Ordering(Context& context, const Pace& pace, BodyStore& bodies, BodyExchange& exchange,
-                   Replay& replay, std::shared_ptr<OrderLog> log, LogContents contents,
+                   Replay& replay, std::shared_ptr<store::OrderLog> log, LogContents contents,
                    Events events)
     : context_(context),
       pace_(pace),
@@ -38,10 +38,12 @@ Ordering::Ordering(Context& context, const Pace& pace, BodyStore& bodies, BodyEx
       core_(config_of(context), load_bodies(std::move(contents), bodies, context.now()),
             crypto::random<order::Nonce>(), std::bind_front(&Ordering::admits, this),
             context.now()),
-      writer_(context, std::move(log),
-              [this](std::optional<uint64_t> sequence) {
-                sequence ? tell().synced(*sequence, context_.now()) : tell().write_failed();
-              }),
+      writer_(
+          context.threads.loop, context.threads.log, std::move(log),
+          [this](std::optional<uint64_t> sequence) {
+            sequence ? tell().synced(*sequence, context_.now()) : tell().write_failed();
+          },
+          [this](Duration took) { context_.metrics.observe(Stage::log_sync, took); }),
       missing_(context, exchange),
       drain_alarm_(context.threads.loop, [this] { drain(); }),
       wake_alarm_(context.threads.loop, [this] { drain(); }),
@@ -93,20 +95,19 @@ void Ordering::drain() {
 }
 
 void Ordering::write(order::Write write) {
-  LogChange change;
+  std::vector<LoggedBody> logged;
   bodies_.truncate_from(write.first, context_.now());
   order::Index index = write.first;
   for (const order::Entry& entry : write.entries) {
     std::vector<BodyId> ids = bodies_of(command_of(entry.payload));
     for (const BodyId& id : ids) {
       PLEDGER_CHECK(bodies_.holds(id));  // No entry reaches the disk without its bodies.
-      change.bodies.push_back({id, bodies_.find(id)});
+      logged.push_back({id, bodies_.find(id)});
     }
     bodies_.name(index++, std::move(ids));
   }
   if (write.base) bodies_.drop_through(write.base->index);
-  change.write = std::move(write);
-  writer_.write(std::move(change));
+  writer_.write(with_bodies(std::move(write), std::move(logged)));
 }
 
 void Ordering::hand_to_replay(const std::vector<order::Committed>& committed) {

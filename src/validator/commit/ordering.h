@@ -1,9 +1,10 @@
 #pragma once
 
 #include "order/core.h"
+#include "store/log_writer.h"
 #include "validator/batches/missing_bodies.h"
 #include "validator/batches/pace.h"
-#include "validator/commit/log_writer.h"
+#include "validator/commit/logged_bodies.h"
 #include "validator/commit/replay.h"
 #include "validator/timing.h"
 
@@ -22,7 +23,8 @@ class Ordering {
   };
 
   Ordering(Context& context, const Pace& pace, BodyStore& bodies, BodyExchange& exchange,
-           Replay& replay, std::shared_ptr<OrderLog> log, LogContents contents, Events events);
+           Replay& replay, std::shared_ptr<store::OrderLog> log, LogContents contents,
+           Events events);
 
   // Until then the core is silent, as if this validator were still down.
   void start();
@@ -53,7 +55,7 @@ class Ordering {
   Replay& replay_;
   Events events_;
   order::Core core_;
-  LogWriter writer_;
+  store::LogWriter writer_;
   MissingBodies missing_;
   Alarm drain_alarm_;
   Alarm wake_alarm_;  // Apart from the last, or each message would set a new timer.

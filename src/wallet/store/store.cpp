@@ -26,8 +26,8 @@ void overlay(std::vector<Row>& rows, const Batch::Table& changes, const Bytes& p
 
 }  // namespace
 
-Store::Store(Loop& loop, Workers& disk, std::shared_ptr<Storage> storage)
-    : loop_(loop), disk_(disk), storage_(std::move(storage)) {}
+Store::Store(Loop& loop, Workers& disk, std::shared_ptr<Storage> storage, Replication* replication)
+    : loop_(loop), disk_(disk), storage_(std::move(storage)), replication_(replication) {}
 
 void Store::put(std::string_view table, Bytes key, Bytes value) {
   open_table(table).insert_or_assign(std::move(key), std::move(value));
@@ -123,6 +123,8 @@ void Store::write_next() {
   writing_waiters_ = std::exchange(open_waiters_, {});
   if (writing_->empty()) {
     on_written({});
+  } else if (replication_ != nullptr) {
+    replication_->commit(writing_, lifetime_.guard([this] { on_written({}); }));
   } else {
     write();
   }

@@ -15,6 +15,15 @@ Bytes ordered_key(uint64_t number, const Rest&... rest) {
   return encode(__builtin_bswap64(number), rest...);
 }
 
+// Where the batches of a wallet go when it runs as a group. Used from the store's loop.
+class Replication {
+ public:
+  virtual ~Replication() = default;
+  // Runs `done` later, once the group has committed the batch and the storage shows it. It never
+  // does if this member stops leading first. One batch at a time.
+  virtual void commit(std::shared_ptr<const Batch> batch, Task done) = 0;
+};
+
 // Writes return at once and reach the disk in order, many to one sync, and within kLinger even if
 // nobody waits for them. All the writes of one loop task are atomic: a crash keeps all of them or
 // none. Tables need no declaring.
@@ -24,7 +33,12 @@ class Store {
  public:
   static constexpr Duration kLinger = std::chrono::seconds(1);
 
-  Store(Loop& loop, Workers& disk, std::shared_ptr<Storage> storage);
+  // With `replication` the store only reads `storage`, and "durable" means committed in the group.
+  Store(Loop& loop, Workers& disk, std::shared_ptr<Storage> storage,
+        Replication* replication = nullptr);
+
+  // Whether another machine may take over from this store at any moment.
+  bool is_replicated() const { return replication_ != nullptr; }
 
   void put(std::string_view table, Bytes key, Bytes value);
   void erase(std::string_view table, Bytes key);
@@ -88,6 +102,7 @@ class Store {
   Loop& loop_;
   Workers& disk_;
   std::shared_ptr<Storage> storage_;
+  Replication* replication_;
   Batch open_;
   std::vector<Task> open_waiters_;
   std::shared_ptr<const Batch> writing_;

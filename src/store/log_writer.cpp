@@ -1,19 +1,19 @@
-#include "validator/commit/log_writer.h"
+#include "store/log_writer.h"
 
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
 
-namespace pledger::validator {
+namespace pledger::store {
 namespace {
 
-constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kRetryDelay = std::chrono::milliseconds(250);
 constexpr size_t kMaxWaitingBytes = 64 << 20;
 
 }  // namespace
 
 void LogWriter::write(LogChange change) {
-  waiting_bytes_ += encoded_size(change);
+  waiting_bytes_ += change.bodies_bytes + encoded_size(change.write);
   waiting_.push_back(std::move(change));
   if (!writing_) write_waiting();
 }
@@ -28,12 +28,11 @@ void LogWriter::write_waiting() {
 
 void LogWriter::attempt(std::shared_ptr<const Changes> changes) {
   offload(
-      context_.threads.log, context_.threads.loop,
-      [log = log_, changes] { return log->write(*changes); },
-      lifetime_.guard([this, changes, started = context_.now()](const Result<>& written) {
+      thread_, loop_, [log = log_, changes] { return log->write(*changes); },
+      lifetime_.guard([this, changes, started = loop_.now()](const Result<>& written) {
         if (!written) return retry_later(changes, written.error());
         if (std::exchange(failing_, false)) spdlog::info("the log can be written again");
-        context_.metrics.observe(Stage::log_sync, context_.now() - started);
+        if (on_sync_) on_sync_(loop_.now() - started);
         write_waiting();
         done_(changes->back().write.sequence);
       }));
@@ -41,10 +40,10 @@ void LogWriter::attempt(std::shared_ptr<const Changes> changes) {
 
 void LogWriter::retry_later(std::shared_ptr<const Changes> changes, const Error& error) {
   if (!std::exchange(failing_, true)) {
-    spdlog::error("cannot write the log, so this validator waits: {}", error.message);
+    spdlog::error("cannot write the log, so this node waits: {}", error.message);
   }
-  context_.threads.loop.after(kRetryDelay, lifetime_.guard([this, changes] { attempt(changes); }));
+  loop_.after(kRetryDelay, lifetime_.guard([this, changes] { attempt(changes); }));
   done_(std::nullopt);
 }
 
-}  // namespace pledger::validator
+}  // namespace pledger::store

@@ -1,22 +1,40 @@
-#include "validator/commit/order_log.h"
+#include "store/order_log.h"
 
 #include <spdlog/spdlog.h>
+
+#include <algorithm>
 
 #include "base/codec.h"
 #include "store/identity.h"
 
-namespace pledger::validator {
+namespace pledger::store {
 namespace {
 
 constexpr uint8_t kRecordVersion = 2;
+constexpr uint32_t kNoBodies = 0;  // Encodes as an empty list does.
+
+Bytes encode_change(const LogChange& change) {
+  Bytes record{kRecordVersion};
+  record.reserve(1 + change.bodies_bytes + encoded_size(change.write));
+  change.append_bodies ? change.append_bodies(record) : append_encoded(record, kNoBodies);
+  append_encoded(record, change.write);
+  return record;
+}
 
 // A record of version 1 lacks only the last field, an optional membership.
-Result<LogChange> decode_change(ByteView record) {
-  if (record.empty() || record.front() != 1)
-    return decode_versioned<LogChange>(kRecordVersion, record);
-  Bytes completed = to_bytes(record.subspan(1));
+Result<order::Write> decode_change(ByteView record, const ReadBodies& read_bodies) {
+  if (record.empty() || (record.front() != 1 && record.front() != kRecordVersion)) {
+    return decode_versioned<order::Write>(kRecordVersion, record);  // It names the fault.
+  }
+  Decoder decoder(record.subspan(1));
+  uint32_t count = 0;
+  if (!(read_bodies ? read_bodies(decoder) : decoder.read(count) && count == kNoBodies)) {
+    return fail("malformed", "the bodies in a record of the consensus log cannot be read");
+  }
+  if (record.front() == kRecordVersion) return decode<order::Write>(decoder.rest());
+  Bytes completed = to_bytes(decoder.rest());
   append_encoded(completed, std::optional<order::Membership>{});
-  return decode<LogChange>(completed);
+  return decode<order::Write>(completed);
 }
 
 }  // namespace
@@ -25,50 +43,50 @@ Result<LogChange> decode_change(ByteView record) {
 // the base that covers them comes in a later record.
 class OrderLog::Reader {
  public:
-  void read(store::SegmentNumber segment, ByteView record) {
-    auto change = decode_change(record);
+  explicit Reader(const ReadBodies& read_bodies) : read_bodies_(read_bodies) {}
+
+  void read(SegmentNumber segment, ByteView record) {
+    auto change = decode_change(record, read_bodies_);
     if (!change) {
       error_ = change.error();
       return;
     }
-    for (auto& [id, body] : change->bodies) bodies_[id] = std::move(body);
-    order::Write& write = change->write;
+    order::Write& write = *change;
     summary_.add(segment, write);
     if (write.first == 0) return;
     entries_.erase(entries_.lower_bound(write.first), entries_.end());
     for (order::Entry& entry : write.entries) entries_[write.first++] = std::move(entry);
   }
 
-  Result<Summary> finish(LogContents& contents) {
+  Result<Summary> finish(order::Saved& saved) {
     if (error_) return fail(*error_);
-    order::Saved saved{summary_.hard_state, summary_.base, {}, summary_.base_membership};
+    saved = {summary_.hard_state, summary_.base, {}, summary_.base_membership};
     for (auto& [index, entry] : entries_) {
       if (index <= saved.base.index) continue;
       if (index != saved.base.index + saved.entries.size() + 1) {
-        return fail(store::kDamaged, "the consensus log lacks some entries");
+        return fail(kDamaged, "the consensus log lacks some entries");
       }
       saved.entries.push_back(std::move(entry));
     }
-    contents = {std::move(saved), std::move(bodies_)};
     return std::move(summary_);
   }
 
  private:
+  const ReadBodies& read_bodies_;
   Summary summary_;
   std::map<order::Index, order::Entry> entries_;
-  std::map<BodyId, SharedBody> bodies_;
   std::optional<Error> error_;
 };
 
-void OrderLog::Summary::add(store::SegmentNumber segment, const order::Write& write) {
+void OrderLog::Summary::add(SegmentNumber segment, const order::Write& write) {
   hard_state = write.hard_state.value_or(hard_state);
   if (write.base) std::tie(base, base_membership) = std::tie(*write.base, write.base_membership);
   order::Index& last = last_entries[segment];
   if (!write.entries.empty()) last = std::max(last, write.first + write.entries.size() - 1);
 }
 
-OrderLog::OrderLog(store::FileSystem& disk, const ledger::LedgerId& ledger, uint64_t segment_bytes,
-                   store::Log log, Summary summary, bool marked_blank)
+OrderLog::OrderLog(FileSystem& disk, const ledger::LedgerId& ledger, uint64_t segment_bytes,
+                   Log log, Summary summary, bool marked_blank)
     : disk_(&disk),
       ledger_(ledger),
       segment_bytes_(segment_bytes),
@@ -76,32 +94,33 @@ OrderLog::OrderLog(store::FileSystem& disk, const ledger::LedgerId& ledger, uint
       summary_(std::move(summary)),
       marked_blank_(marked_blank) {}
 
-Result<OrderLog> OrderLog::open(store::FileSystem& disk, const ledger::LedgerId& ledger,
-                                uint64_t segment_bytes, LogContents& contents) {
+Result<OrderLog> OrderLog::open(FileSystem& disk, const ledger::LedgerId& ledger,
+                                uint64_t segment_bytes, order::Saved& saved,
+                                const ReadBodies& read_bodies) {
   const auto read = [&]() -> Result<OrderLog> {
-    const auto identity = store::load_identity(disk, ledger);
+    const auto identity = load_identity(disk, ledger);
     PLEDGER_TRY(identity);
-    Reader reader;
-    auto log = store::Log::open(disk, std::bind_front(&Reader::read, &reader));
+    Reader reader(read_bodies);
+    auto log = Log::open(disk, std::bind_front(&Reader::read, &reader));
     PLEDGER_TRY(log);
-    auto summary = reader.finish(contents);
+    auto summary = reader.finish(saved);
     PLEDGER_TRY(summary);
-    summary->hard_state.blank = contents.saved.hard_state.blank = identity->blank;
+    summary->hard_state.blank = saved.hard_state.blank = identity->blank;
     return OrderLog(disk, ledger, segment_bytes, std::move(*log), std::move(*summary),
                     identity->blank);
   };
   auto log = read();
-  if (log || log.error().code != store::kDamaged) return log;
-  spdlog::error("{}; this validator is blank until it has caught up", log.error().message);
-  PLEDGER_TRY(store::save_identity(disk, {ledger, true}));
-  PLEDGER_TRY(store::Log::erase(disk));
+  if (log || log.error().code != kDamaged) return log;
+  spdlog::error("{}; this node is blank until it has caught up", log.error().message);
+  PLEDGER_TRY(save_identity(disk, {ledger, true}));
+  PLEDGER_TRY(Log::erase(disk));
   return read();
 }
 
 Result<> OrderLog::write(std::span<const LogChange> changes) {
   PLEDGER_TRY(append(changes));
   if (marked_blank_ && !summary_.hard_state.blank) {
-    PLEDGER_TRY(store::save_identity(*disk_, {ledger_, false}));
+    PLEDGER_TRY(save_identity(*disk_, {ledger_, false}));
     marked_blank_ = false;
   }
   return drop_old_segments();
@@ -114,10 +133,10 @@ Result<> OrderLog::append(std::span<const LogChange> changes) {
     const order::Write opening{.hard_state = summary_.hard_state,
                                .base = summary_.base,
                                .base_membership = summary_.base_membership};
-    records.push_back(encode_versioned(kRecordVersion, LogChange{.write = opening}));
+    records.push_back(encode_change({opening}));
   }
   for (const LogChange& change : changes) {
-    records.push_back(encode_versioned(kRecordVersion, change));
+    records.push_back(encode_change(change));
   }
   const std::vector<ByteView> views(records.begin(), records.end());
   PLEDGER_TRY(new_segment ? log_.write_in_new_segment(views) : log_.write(views));
@@ -136,4 +155,4 @@ Result<> OrderLog::drop_old_segments() {
   return {};
 }
 
-}  // namespace pledger::validator
+}  // namespace pledger::store

@@ -1,4 +1,4 @@
-#include "validator/commit/order_log.h"
+#include "validator/commit/logged_bodies.h"
 
 #include <gtest/gtest.h>
 
@@ -15,10 +15,10 @@ constexpr ledger::LedgerId kLedger{};
 constexpr uint64_t kSegmentBytes = 600;
 
 // Appends, truncates, compacts or skips ahead, as the core does.
-LogChange random_change(std::mt19937& random, const order::Saved& saved, uint64_t serial) {
+store::LogChange random_change(std::mt19937& random, const order::Saved& saved, uint64_t serial) {
   const order::Index last = saved.base.index + saved.entries.size();
-  LogChange change{.write = {.sequence = serial, .first = last + 1}};
-  order::Write& write = change.write;
+  order::Write write{.sequence = serial, .first = last + 1};
+  std::vector<LoggedBody> bodies;
   const auto within_log = [&] { return saved.base.index + random() % (saved.entries.size() + 1); };
   switch (random() % 8) {
     case 0:
@@ -40,10 +40,10 @@ LogChange random_change(std::mt19937& random, const order::Saved& saved, uint64_
   }
   for (uint32_t left = random() % 3; left > 0; --left) {
     const auto id = crypto::hash<BodyId>("test", serial, left);
-    change.bodies.push_back({id, std::make_shared<Body>(to_bytes(id))});
+    bodies.push_back({id, std::make_shared<Body>(to_bytes(id))});
     write.entries.push_back({serial, order::Command{encode_command(OrderBodies{{id}})}});
   }
-  return change;
+  return with_bodies(std::move(write), std::move(bodies));
 }
 
 TEST(OrderLog, ReopensAsTheCoreLeftItWithEveryBody) {
@@ -54,14 +54,14 @@ TEST(OrderLog, ReopensAsTheCoreLeftItWithEveryBody) {
     order::Saved expected;
     for (uint64_t serial = 1; serial < 200; disk.cut_power(random())) {
       LogContents contents;
-      OrderLog log = OrderLog::open(disk, kLedger, kSegmentBytes, contents).value();
+      store::OrderLog log = open_log(disk, kLedger, kSegmentBytes, contents).value();
       ASSERT_EQ(contents.saved, expected) << seed;
       for (const order::Entry& entry : contents.saved.entries) {
         const BodyId id = bodies_of(command_of(entry.payload)).at(0);
         ASSERT_EQ(contents.bodies.at(id)->batch, to_bytes(id));
       }
       for (uint32_t left = random() % 20; left > 0; --left) {
-        const LogChange change = random_change(random, expected, serial++);
+        const store::LogChange change = random_change(random, expected, serial++);
         ASSERT_TRUE(log.write({&change, 1}));
         order::apply(change.write, expected);
       }
@@ -74,8 +74,8 @@ TEST(OrderLog, ADamagedLogStaysBlankUntilTheCoreSaysOtherwise) {
   ASSERT_TRUE(store::init_disk(disk, kLedger));
   LogContents contents;
   const auto reopen_and_write = [&](const order::HardState& hard_state) {
-    OrderLog log = OrderLog::open(disk, kLedger, kSegmentBytes, contents).value();
-    const LogChange change{.write = {.hard_state = hard_state, .first = 1}};
+    store::OrderLog log = open_log(disk, kLedger, kSegmentBytes, contents).value();
+    const store::LogChange change{.write = {.hard_state = hard_state, .first = 1}};
     for (int repeat = 0; repeat < 3; ++repeat) ASSERT_TRUE(log.write({&change, 1}));
   };
   reopen_and_write({.term = 1});

@@ -1,0 +1,48 @@
+#include "service/listener.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pledger::service {
+namespace {
+
+constexpr size_t kMaxConnections = 8'000;
+
+class SocketChannel final : public Channel {
+ public:
+  explicit SocketChannel(net::Responder responder) : responder_(std::move(responder)) {}
+
+  void send(net::HttpReply reply) override { responder_.send(std::move(reply)); }
+  void begin_stream(net::Headers headers) override {
+    responder_.begin_stream(200, std::move(headers));
+  }
+  bool write(std::string_view chunk) override { return responder_.write(chunk); }
+
+ private:
+  net::Responder responder_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<net::HttpServer>> listen(const net::Address& address, const net::Tls& tls,
+                                                const Router& router, Screen screen,
+                                                Handler handler) {
+  auto http = net::HttpServer::open(
+      {.listen = address,
+       .tls = tls,
+       .threads = 2,
+       .max_body_bytes =
+           std::ranges::max(router.routes(), {}, &Route::max_body_bytes).max_body_bytes,
+       .body_limit = [&router](const net::HttpRequest& head) { return router.body_limit_of(head); },
+       .screen = std::move(screen),
+       .max_connections = kMaxConnections,
+       .idle_limit = std::chrono::seconds(90)},
+      [handler = std::move(handler)](net::HttpRequest request, net::Responder responder) {
+        handler(std::move(request), std::make_unique<SocketChannel>(std::move(responder)));
+      });
+  PLEDGER_TRY(http);
+  spdlog::info("serving clerks at https://{}/",
+               to_string(net::Address{address.host, (*http)->port()}));
+  return http;
+}
+
+}  // namespace pledger::service

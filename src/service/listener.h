@@ -1,0 +1,18 @@
+// The HTTPS server at which clerks reach a wallet.
+#pragma once
+
+#include "net/http_server.h"
+#include "service/api/router.h"
+
+namespace pledger::service {
+
+// Both run on the server's threads. The first may refuse a call by its header alone.
+using Screen = std::function<std::optional<net::HttpReply>(const net::HttpRequest&)>;
+using Handler = std::function<void(net::HttpRequest, std::unique_ptr<Channel>)>;
+
+// `router` gives the limits on bodies, and must outlive the server.
+Result<std::unique_ptr<net::HttpServer>> listen(const net::Address& address, const net::Tls& tls,
+                                                const Router& router, Screen screen,
+                                                Handler handler);
+
+}  // namespace pledger::service

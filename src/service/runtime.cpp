@@ -1,0 +1,50 @@
+#include "service/runtime.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/cores.h"
+
+namespace pledger::service {
+namespace {
+
+// More proofs at once than there are cores would only make each take longer.
+unsigned provers_for(const Config& config) {
+  const unsigned cores = usable_cores();
+  const unsigned provers = config.provers > 0 ? std::min<unsigned>(config.provers, cores) : cores;
+  spdlog::info("making up to {} proofs at once, with {} usable cores", provers, cores);
+  return provers;
+}
+
+}  // namespace
+
+Runtime::Runtime(const Config& config)
+    : config_(config),
+      cores_(provers_for(config)),
+      provers_("prover", cores_, net::Priority::low),
+      scanning_("scan", std::min(4U, usable_cores())),
+      prover_(config.proving_time),
+      proving_(loop_, provers_, prover_, cores_, config.proving_time) {}
+
+Runtime::~Runtime() {
+  loop_.stop();
+  for (net::WorkerPool* pool : {&provers_, &disk_, &scanning_, &hashing_, &workers_}) pool->stop();
+}
+
+Result<> Runtime::open(const Materials& materials, Plugins plugins,
+                       std::shared_ptr<wallet::Storage> storage, wallet::Replication* replication) {
+  const auto endpoints = std::make_shared<const wallet::Endpoints>(materials.endpoints);
+  transport_ = wallet::open_https_transport(loop_, endpoints);
+  wallet::Ports ports{loop_, disk_, scanning_, proving_, *transport_, std::move(storage)};
+  ports.replication = replication;
+  Result<> opened;
+  loop_.call([&] {
+    opened = Service::open({materials.seed, materials.charter,
+                            wallet::Client::Validators::of(materials.charter), config_.data,
+                            hashing_, workers_, endpoints},
+                           std::move(plugins), std::move(ports))
+                 .map([&](std::unique_ptr<Service> service) { service_ = std::move(service); });
+  });
+  return opened;
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,42 @@
+// A service together with the threads that it runs on.
+#pragma once
+
+#include "net/worker_pool.h"
+#include "proof/mock.h"
+#include "service/api/service.h"
+#include "service/materials.h"
+
+namespace pledger::service {
+
+// A wallet on one machine has one for as long as it runs. A member of a group makes a new one each
+// time that it becomes the leader.
+class Runtime {
+ public:
+  explicit Runtime(const Config& config);
+  // Waits for the proofs and other work that have begun.
+  ~Runtime();
+
+  // It waits for the loop, unless it is called from there.
+  Result<> open(const Materials& materials, Plugins plugins,
+                std::shared_ptr<wallet::Storage> storage,
+                wallet::Replication* replication = nullptr);
+
+  net::EventLoop& loop() { return loop_; }
+  Service& service() { return *service_; }  // Once it is open.
+
+ private:
+  const Config config_;
+  const unsigned cores_;
+  net::EventLoop loop_{"wallet"};
+  net::WorkerPool provers_;
+  net::WorkerPool disk_{"disk", 8};
+  net::WorkerPool scanning_;
+  net::WorkerPool hashing_{"password", 2};
+  net::WorkerPool workers_{"sheets", 2};
+  proof::MockProver prover_;
+  wallet::PooledProving proving_;
+  std::unique_ptr<wallet::Transport> transport_;
+  std::unique_ptr<Service> service_;
+};
+
+}  // namespace pledger::service
