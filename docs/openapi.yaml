@@ -650,12 +650,14 @@ paths:
             schema:
               required: [action]
               properties:
-                action: {enum: [admit, suspend, reinstate, freeze, reopen, raise, deploy, end-period]}
+                action: {enum: [admit, suspend, reinstate, freeze, reopen, raise, deploy, validators, end-period]}
                 members: {type: array, items: {$ref: "#/components/schemas/Document"}, description: For admit.}
                 member: {type: string, description: For suspend and reinstate.}
                 amount: {$ref: "#/components/schemas/Amount", description: For raise.}
                 banks: {type: array, items: {type: string}, description: Who takes a raise up.}
                 contract: {type: string, description: For deploy.}
+                add: {type: array, items: {type: object}, description: "For validators: each one's validator.json, with peer_address and client_address."}
+                remove: {type: array, items: {type: string}, description: "For validators: their names."}
                 time: {type: string, description: "For end-period, in RFC 3339."}
       responses:
         "200":

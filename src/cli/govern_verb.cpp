@@ -51,6 +51,30 @@ CLI::App& add_measure(
   return verb;
 }
 
+void add_validator_change(CLI::App& propose) {
+  struct Options {
+    std::vector<std::tuple<std::string, std::string, std::string>> add;
+    std::vector<std::string> remove;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& verb = add_measure(
+      propose, "validators", "Add, remove or replace validators", [options]() -> Result<json> {
+        json joiners = json::array();
+        for (const auto& [file, peer_address, client_address] : options->add) {
+          auto joiner = read_json(file);
+          PLEDGER_TRY(joiner);
+          if (!joiner->is_object()) return fail("bad_document", file + " is not a validator.json");
+          joiner->erase("version");
+          joiner->update({{"peer_address", peer_address}, {"client_address", client_address}});
+          joiners.push_back(std::move(*joiner));
+        }
+        return json{{"add", joiners}, {"remove", options->remove}};
+      });
+  verb.add_option("--add", options->add,
+                  "Its validator.json, and HOST:PORT for peers and for HTTPS");
+  verb.add_option("--remove", options->remove, "Its name");
+}
+
 void add_measures(CLI::App& propose) {
   struct Options {
     Paths members;
@@ -85,6 +109,7 @@ void add_measures(CLI::App& propose) {
   add_measure(propose, "deploy", "Deploy a contract", as("contract"))
       .add_option("contract", options->text, "Its relation, such as auction/1")
       ->required();
+  add_validator_change(propose);
   add_measure(propose, "end-period", "Name a seal at which the pool's total may be opened",
               as("time"))
       .add_option(

@@ -23,11 +23,24 @@ Json validator_json(const ledger::ValidatorInfo& validator) {
           {"authority", validator.authority_pem}};
 }
 
+ledger::ValidatorInfo validator_in(Reader& in) {
+  return {in.text("name"), in.text("operator"), in.hex<crypto::SignerKey>("signer"),
+          in.hex<crypto::ExchangeKey>("envelope"), in.text("authority")};
+}
+
 Result<ledger::ValidatorInfo> read_validator(const Json& object) {
+  return read_object(object, [](Reader& in) { return validator_in(in); });
+}
+
+Json joiner_json(const ledger::Joiner& joiner) {
+  Json object = validator_json(joiner.info);
+  object.update({{"peer_address", joiner.peer_address}, {"client_address", joiner.client_address}});
+  return object;
+}
+
+Result<ledger::Joiner> read_joiner(const Json& object) {
   return read_object(object, [](Reader& in) {
-    return ledger::ValidatorInfo{in.text("name"), in.text("operator"),
-                                 in.hex<crypto::SignerKey>("signer"),
-                                 in.hex<crypto::ExchangeKey>("envelope"), in.text("authority")};
+    return ledger::Joiner{validator_in(in), in.text("peer_address"), in.text("client_address")};
   });
 }
 
@@ -57,6 +70,11 @@ Json measure_json(const Measure& measure) {
       [](const Deploy& deploy) -> Json {
         return {{"action", "deploy"}, {"contract", deploy.relation}};
       },
+      [](const ledger::ValidatorChange& change) -> Json {
+        return {{"action", "validators"},
+                {"add", list_of(change.add, joiner_json)},
+                {"remove", change.remove}};
+      },
       [](const EndPeriod& end) -> Json {
         Json object{{"action", "end-period"}};
         if (end.unix_time_ms > 0) object["time"] = format_time(end.unix_time_ms);
@@ -84,13 +102,15 @@ Measure measure_in(Reader& in) {
   if (action == "freeze" || action == "reopen") return SetFrozen{action == "freeze"};
   if (action == "raise") return raise_in(in);
   if (action == "deploy") return Deploy{in.text("contract")};
+  if (action == "validators") {
+    return ledger::ValidatorChange{in.items("add", read_joiner), in.items("remove", read_name)};
+  }
   if (action == "end-period") {
     return EndPeriod{in.has("time") ? in.parsed("time", parse_time) : 0};
   }
-  return in.value_of<Measure>(
-      "action",
-      fail("bad_document",
-           "it is admit, suspend, reinstate, freeze, reopen, raise, deploy or end-period"));
+  return in.value_of<Measure>("action", fail("bad_document",
+                                             "it is admit, suspend, reinstate, freeze, reopen, "
+                                             "raise, deploy, validators or end-period"));
 }
 
 }  // namespace

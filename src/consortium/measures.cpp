@@ -115,6 +115,11 @@ Steps carry_out(const PublicView& view, const Deploy& deployment) {
   return std::vector<ledger::Step>{ledger::Script{ledger::kSystem, {deploy(contract, relation)}}};
 }
 
+// Whether it can work depends on the charter too, so the API checks that before a bank signs.
+Steps carry_out(const PublicView& view, const ledger::ValidatorChange& change) {
+  return std::vector<ledger::Step>{ledger::script_of(change, view.fields)};
+}
+
 Steps carry_out(const PublicView& view, const EndPeriod& end) {
   const Naming naming{next_sequence(view.fields), end.unix_time_ms};
   return on_pool({ledger::Assign{pool::kPeriodEndField, encode(naming)}});

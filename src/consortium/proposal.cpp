@@ -10,6 +10,18 @@ namespace {
 
 constexpr uint8_t kVersion = 1;
 
+std::string words_for(const ledger::ValidatorChange& change) {
+  std::vector<std::string> parts;
+  parts.reserve(change.add.size() + change.remove.size());
+  for (const auto& [info, peer_address, client_address] : change.add) {
+    parts.push_back(fmt::format("add {}, run by {} at {} and {} with the signing key {}", info.name,
+                                info.operator_name, peer_address, client_address,
+                                hex_of(info.signer)));
+  }
+  for (const std::string& name : change.remove) parts.push_back("remove " + name);
+  return fmt::format("Change the validators: {}", fmt::join(parts, "; "));
+}
+
 }  // namespace
 
 Bytes encode_proposal(const Proposal& proposal) { return encode_versioned(kVersion, proposal); }
@@ -39,6 +51,7 @@ std::string describe(const Measure& measure) {
                            fmt::join(raise.takers, ", "));
       },
       [](const Deploy& deploy) { return "Deploy the contract " + deploy.relation; },
+      [](const ledger::ValidatorChange& change) { return words_for(change); },
       [](const EndPeriod& end) {
         return "Allow the pool's total to be opened at " +
                (end.unix_time_ms == 0 ? "the seal of this act"

@@ -4,6 +4,7 @@
 
 #include "consortium/enrolment.h"
 #include "contracts/pool/rules/opening.h"
+#include "ledger/validator_change.h"
 
 namespace pledger::consortium {
 
@@ -45,7 +46,8 @@ struct EndPeriod {
   uint64_t unix_time_ms = 0;
 };
 
-using Measure = std::variant<Admit, SetSuspended, SetFrozen, Raise, Deploy, EndPeriod>;
+using Measure =
+    std::variant<Admit, SetSuspended, SetFrozen, Raise, Deploy, EndPeriod, ledger::ValidatorChange>;
 
 struct Proposal {
   ledger::LedgerId ledger;

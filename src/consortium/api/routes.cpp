@@ -26,11 +26,28 @@ Json with(Json object, const char* key, Json value) {
   return object;
 }
 
+// The validators would pass over a change that cannot work, so it is refused before anyone signs.
+Result<> check_validators(const Context& context, const PublicView& view, const Measure& measure) {
+  const auto* change = std::get_if<ledger::ValidatorChange>(&measure);
+  if (change == nullptr) return {};
+  for (const ledger::Joiner& joiner : change->add) {
+    const Result<> usable =
+        net::parse_address(joiner.peer_address)
+            .and_then([&](const auto&) { return net::parse_address(joiner.client_address); })
+            .and_then([&](const auto&) {
+              return net::check_current(joiner.info.authority_pem, "its authority");
+            });
+    if (!usable) return fail("bad_proposal", joiner.info.name + ": " + usable.error().message);
+  }
+  return ledger::WantedValidators(context.setup.charter, view.fields).apply(*change);
+}
+
 // What the description leaves out, and a bank should see before it signs.
 Result<Json> review_of(const Context& context, const PublicView& view, const Proposal& proposal) {
   const auto reviewed = consortium::review(
       view, proposal, notes::viewing_key(notes::spending_key(context.setup.seed)));
   PLEDGER_TRY(reviewed);
+  PLEDGER_TRY(check_validators(context, view, proposal.measure));
   Json answer = summary_of(proposal);
   if (reviewed->own_share) answer["own_share"] = to_string(*reviewed->own_share);
   if (const Admit* admit = std::get_if<Admit>(&proposal.measure)) {
@@ -71,11 +88,13 @@ Result<> show(Context& context, const Call::Ptr& call) {
 Result<> draft(Context& context, const Call::Ptr& call) {
   const Result<Measure> measure = read_measure(json_in(*call));
   PLEDGER_TRY(measure);
-  return with_fresh_view(context, call, [call, measure](const PublicView& view) {
-    return propose(view, *measure).map([&](const Proposal& proposal) {
-      call->reply(with(summary_of(proposal), "proposal", to_document(proposal)));
-    });
-  });
+  return with_fresh_view(
+      context, call, [&context, call, measure](const PublicView& view) -> Result<> {
+        PLEDGER_TRY(check_validators(context, view, *measure));
+        return propose(view, *measure).map([&](const Proposal& proposal) {
+          call->reply(with(summary_of(proposal), "proposal", to_document(proposal)));
+        });
+      });
 }
 
 Result<> review(Context& context, const Call::Ptr& call) {

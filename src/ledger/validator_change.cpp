@@ -1,0 +1,110 @@
+#include "ledger/validator_change.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "ledger/coded_history.h"
+
+namespace pledger::ledger {
+namespace {
+
+constexpr size_t kMaxNameBytes = 64;
+constexpr size_t kMaxAddressBytes = 260;
+constexpr size_t kMaxAuthorityBytes = 4096;
+static_assert(kMostValidatorsEver <= kMostHolders);
+
+auto bad_change(const std::string& why) { return fail("bad_proposal", why); }
+
+// Relays put addresses into commands for HAProxy, so no other letter may pass.
+bool is_address(std::string_view text) {
+  constexpr std::string_view kLetters =
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-_:[]";
+  return text.size() <= kMaxAddressBytes && text.find(':') != std::string_view::npos &&
+         text.find_first_not_of(kLetters) == std::string_view::npos;
+}
+
+bool share_a_key(const ValidatorInfo& first, const ValidatorInfo& second) {
+  return first.signer == second.signer || first.envelope == second.envelope ||
+         (!first.authority_pem.empty() && first.authority_pem == second.authority_pem);
+}
+
+const Bytes* find_change(const Fields& fields, uint64_t number) {
+  return fields.find({kSystem, kValidatorChangesField, encode(number)});
+}
+
+}  // namespace
+
+WantedValidators::WantedValidators(const Charter& charter, const Fields& fields)
+    : verifiers_(charter.verifiers), most_at_once_(charter.validators.size()) {
+  for (const ValidatorInfo& founder : charter.validators) {
+    ids_.push_back(ever_.size());
+    ever_.push_back({founder});
+  }
+  for (uint64_t number = 0; const Bytes* bytes = find_change(fields, number); ++number) {
+    if (const auto change = decode<ValidatorChange>(*bytes)) std::ignore = apply(*change);
+  }
+}
+
+Result<> WantedValidators::apply(const ValidatorChange& change) {
+  if (change.add.empty() && change.remove.empty()) {
+    return bad_change("name a validator to add or to remove");
+  }
+  WantedValidators after = *this;
+  for (const std::string& name : change.remove) PLEDGER_TRY(after.remove(name));
+  for (const Joiner& joiner : change.add) PLEDGER_TRY(after.add(joiner));
+  PLEDGER_TRY(after.check_whole());
+  after.most_at_once_ = std::max(most_at_once_, after.ids_.size());
+  *this = std::move(after);
+  return {};
+}
+
+Result<> WantedValidators::remove(const std::string& name) {
+  if (std::erase_if(ids_, [&](ValidatorId id) { return ever_[id].info.name == name; }) > 0)
+    return {};
+  return bad_change("no present validator is named " + name);
+}
+
+Result<> WantedValidators::add(const Joiner& joiner) {
+  const ValidatorInfo& info = joiner.info;
+  if (info.name.empty() || info.name.size() > kMaxNameBytes ||
+      info.operator_name.size() > kMaxNameBytes || info.authority_pem.size() > kMaxAuthorityBytes) {
+    return bad_change("a new validator's name is empty, or its public file is too long");
+  }
+  if (!is_address(joiner.peer_address) || !is_address(joiner.client_address)) {
+    return bad_change("give each address of " + info.name + " as HOST:PORT");
+  }
+  if (std::ranges::any_of(ever_, [&](const Joiner& one) { return share_a_key(one.info, info); })) {
+    return bad_change(info.name + " has a key that this ledger has had before; make new keys");
+  }
+  if (ever_.size() >= kMostValidatorsEver) {
+    return bad_change(
+        fmt::format("a ledger has at most {} validators in its life", kMostValidatorsEver));
+  }
+  ids_.push_back(ever_.size());
+  ever_.push_back(joiner);
+  return {};
+}
+
+Result<> WantedValidators::check_whole() const {
+  Charter like{.verifiers = verifiers_};
+  for (const ValidatorId id : ids_) like.validators.push_back(ever_[id].info);
+  if (const Result<> sound = check(like); !sound) return bad_change(sound.error().message);
+  const size_t needed = shards_needed(std::min(most_at_once_, kMostHolders));
+  if (holders_needed(ids_.size(), needed) <= ids_.size()) return {};
+  return bad_change(
+      fmt::format("old history needs {} shards, and a majority of {} validators has "
+                  "fewer; keep at least {}",
+                  needed, ids_.size(), 2 * needed - 2));
+}
+
+Script script_of(const ValidatorChange& change, const Fields& fields) {
+  uint64_t number = 0;
+  while (find_change(fields, number) != nullptr) ++number;
+  return {kSystem,
+          {Contains{kValidatorChangesField, encode(number), false},
+           Insert{kValidatorChangesField, encode(number), encode(change)}}};
+}
+
+}  // namespace pledger::ledger
