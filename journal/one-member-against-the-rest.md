@@ -62,7 +62,9 @@ The machine's host was busy during the third round of the last three rows. The c
 the machine. Every run named the flooder and nobody else.
 
 We then raised the feed's limit to 192 MiB/s, since 64 held a restore to a quarter of a 2 Gbit/s
-link. On a relay with a slower link it should be lowered, or one member can fill that link.
+link. On a relay with a slower link it should be lowered, or one member can fill that link. That
+default has not been measured on a quiet machine. On one that was overloaded by other work, `none` and
+`sly` gave 1.26 and 1.18 s, then no result within 70 s, then 1.40 and 2.38 s.
 
 ## What remains
 
