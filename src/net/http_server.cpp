@@ -35,7 +35,9 @@ class Shard final : ServerSession::Owner {
 
   void serve(Descriptor socket) {
     const auto slot = std::make_shared<std::weak_ptr<ServerSession>>();
-    auto seat = load_.occupancy->admit(network_of(socket), [loop = loop_, slot] {
+    // The loop owns the session, so the seat must not own the loop. Only the listener evicts, and
+    // it stops before any shard is destroyed.
+    auto seat = load_.occupancy->admit(network_of(socket), [loop = loop_.get(), slot] {
       loop->post([slot] {
         if (const Session session = slot->lock()) session->abort({"idle", "it made no request"});
       });

@@ -29,6 +29,7 @@ class ImportTablesTest : public ::testing::Test {
 // One large value makes SQLite slow for every key near it.
 TEST_F(ImportTablesTest, AReleasedImportKeepsItsRowsAndNoStoredValueGrowsWithThem) {
   std::vector<sheets::Row> rows;
+  rows.reserve(2'000);
   for (uint32_t row = 0; row < 2'000; ++row) {
     rows.push_back({row + 2, {pool::Operation::draw, "INV-" + std::to_string(row), {25}}});
   }
