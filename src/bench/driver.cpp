@@ -73,10 +73,13 @@ class Driver {
     const std::chrono::seconds patience(options_.patience_s);
     const std::chrono::duration<double> span(span_s());
     std::this_thread::sleep_for(start + span - feed_loop_.now());
-    if (!finish_steps(patience)) return;
-    // Other drivers' last grants may still be on their way, and a served wallet may lag a seal.
-    if (options_.drivers > 1 || !layout_.addresses().wallets.empty())
-      std::this_thread::sleep_for(5s);
+    const bool is_answered = finish_steps(patience);
+    // Other drivers' parties may still be sending grants, as a bank with a long file is.
+    if (const auto met = meet_others(); !met) spdlog::error("{}", met.error().message);
+    if (!is_answered) return;
+    // A served wallet may lag a seal, and drivers that do not meet can only guess.
+    const bool has_not_met = options_.drivers > 1 && options_.meet_at.empty();
+    if (has_not_met || !layout_.addresses().wallets.empty()) std::this_thread::sleep_for(5s);
     stage_->steps_left = parties_.size();
     for (auto& lane : lanes_) lane->loop().post([&lane] { lane->read_closings(); });
     finish_steps(patience);
@@ -89,7 +92,8 @@ class Driver {
     return played;
   }
 
-  Result<Instant> start_time() const {
+  // Returns a moment soon after all drivers have come this far.
+  Result<Instant> meet_others() const {
     if (options_.meet_at.empty()) return feed_loop_.now() + 100ms;
     const auto place = net::parse_address(options_.meet_at);
     PLEDGER_TRY(place);
@@ -202,7 +206,7 @@ Result<Played> play(const cluster::Layout& layout, const Workload& workload,
   }
   Driver driver(layout, workload, options);
   PLEDGER_TRY(driver.open());
-  const auto start = driver.start_time();
+  const auto start = driver.meet_others();
   PLEDGER_TRY(start);
   spdlog::info("the wallets are ready");
   if (on_start) on_start(*start);
