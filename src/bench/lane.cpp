@@ -73,7 +73,7 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
                                      pool::pool_alone(stage_.options.share_transactions),
                                      {loop_, stage_.disk, stage_.scanning, *proving, **transport,
                                       *storage, stage_.feed.subscribe(loop_)},
-                                     {}, {.on_commit = on_commit});
+                                     {.keeps_own_rows = false}, {.on_commit = on_commit});
   PLEDGER_TRY(wallet);
   // Writing out what it read of an aged ledger is no part of the run.
   (*wallet)->when_ready(

@@ -20,7 +20,6 @@ class Subscription final : public wallet::SealSource {
   void acknowledge(const wallet::SealView& seal) override { audience_.acknowledge(*id_, seal); }
   // Thousands of wallets would each store the same fields, and fetch the same files.
   bool can_resume() const override { return false; }
-  wallet::DetailNeed details_at_start() const override { return wallet::DetailNeed(0); }
 
  private:
   Audience& audience_;

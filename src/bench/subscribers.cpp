@@ -1,84 +1,96 @@
 #include "bench/subscribers.h"
 
+#include <fmt/format.h>
+
 #include <deque>
-#include <nlohmann/json.hpp>
 
 #include "base/cores.h"
 #include "crypto/random.h"
-#include "net/http_client.h"
-#include "protocol/routes.h"
+#include "wallet/link/client.h"
+#include "wallet/link/https_transport.h"
+#include "wallet/sync/file_stream.h"
 
 namespace pledger::bench {
 namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kAskInterval = 3s;  // As in a wallet's feed.
+// Readers start evenly over half of this, and seals are timed from its end.
+constexpr Duration kWarmUp = 12s;
+
 class Subscriber {
  public:
-  Subscriber(net::EventLoop& loop, const cluster::Layout& layout, size_t validator)
-      : loop_(loop), layout_(layout) {
-    turn_to(validator);
-    loop.post([this] { find_head(); });
+  Subscriber(net::EventLoop& loop, wallet::Endpoints endpoints,
+             const std::shared_ptr<const wallet::Client::Validators>& validators, Duration delay,
+             uint64_t timed_from_ms)
+      : loop_(loop),
+        timed_from_ms_(timed_from_ms),
+        transport_(wallet::open_https_transport(
+            loop, std::make_shared<wallet::Endpoints>(std::move(endpoints)))),
+        client_(loop, *transport_, validators),
+        scans_(
+            loop, *transport_, ledger::Part::scan, wallet::FileStream::AtEnd::poll,
+            [this] { take(); }, validators->signers) {
+    loop.post([this, delay] { loop_.after(delay, [this] { keep_asking(); }); });
   }
 
   const std::vector<double>& lags_s() const { return lags_s_; }
 
  private:
-  void turn_to(size_t validator) {
-    const auto& validators = layout_.addresses().validators;
-    client_ = net::HttpClient::open(
-        loop_, {validators[validator % validators.size()], layout_.validator_tls()});
-  }
-
-  void find_head() {
-    client_->request({.target = "/v1/status"}, 10s, [this](Result<net::HttpResponse> response) {
-      const auto status = nlohmann::json::parse(response ? response->body : Bytes{}, {}, false);
-      if (!status.is_object()) return loop_.after(100ms, [this] { find_head(); });
-      next_ = status.value("seal", ledger::SealNumber{0}) + 1;
-      poll();
+  void keep_asking() {
+    client_.confirm([this](const protocol::Reply& reply) {
+      scans_.know(reply.seal);
+      if (scans_.next() == 0) scans_.seek(reply.seal + 1);
+      loop_.after(kAskInterval, [this] { keep_asking(); });
     });
   }
 
-  void poll() {
-    const net::HttpRequest request{.target = protocol::feed_path({next_, 16})};
-    client_->request(request, 5s, [this](Result<net::HttpResponse> response) {
-      if (response && response->status == 200) take(response->body);
-      if (response && response->status < 300) return loop_.post([this] { poll(); });
-      loop_.after(20ms, [this] {
-        turn_to(crypto::random<uint32_t>());
-        poll();
-      });
-    });
-  }
-
-  void take(ByteView body) {
-    for (const ByteView file : protocol::split_feed_files(body).value_or(std::vector<ByteView>{})) {
-      const auto header = ledger::read_header(file);
-      if (!header || header->number != next_ || !ledger::read_scan(*header, file)) return;
+  void take() {
+    while (const auto file = scans_.take()) {
+      const auto header = ledger::read_header(file->bytes);
+      if (!header || !ledger::read_scan(*header, file->bytes)) return scans_.reject(file->seal);
+      if (header->unix_time_ms < timed_from_ms_) continue;
       lags_s_.push_back((double(loop_.unix_time_ms()) - double(header->unix_time_ms)) / 1000);
-      ++next_;
     }
   }
 
   net::EventLoop& loop_;
-  const cluster::Layout& layout_;
-  std::unique_ptr<net::HttpClient> client_;
-  ledger::SealNumber next_ = 0;
+  uint64_t timed_from_ms_;
+  std::unique_ptr<wallet::Transport> transport_;
+  wallet::Client client_;
+  wallet::FileStream scans_;
   std::vector<double> lags_s_;
 };
+
+Result<wallet::Endpoints> endpoints_of(const cluster::Layout& layout, bool is_direct) {
+  const cluster::Addresses& addresses = layout.addresses();
+  if (is_direct || addresses.relays.empty())
+    return wallet::Endpoints{{}, addresses.validators, layout.validator_tls()};
+  return layout.member_tls(fmt::format("reader-{:x}", crypto::random<uint64_t>()))
+      .map([&](net::Tls tls) { return wallet::Endpoints{addresses.relays, {}, std::move(tls)}; });
+}
 
 }  // namespace
 
 Result<std::vector<double>> measure_feed_lag(const cluster::Layout& layout, uint32_t count,
-                                             uint32_t seconds) {
+                                             uint32_t seconds, bool is_direct) {
+  std::vector<wallet::Endpoints> endpoints;
+  while (endpoints.size() < count) {
+    auto made = endpoints_of(layout, is_direct);
+    PLEDGER_TRY(made);
+    endpoints.push_back(std::move(*made));
+  }
   std::vector<std::unique_ptr<net::EventLoop>> loops(usable_cores());
   for (auto& loop : loops) loop = std::make_unique<net::EventLoop>("subscribers");
-  const size_t first = crypto::random<uint32_t>();
+  const auto validators = wallet::Client::Validators::of(layout.charter());
+  const uint64_t timed_from_ms = loops.front()->unix_time_ms() + kWarmUp / 1ms;
   std::deque<Subscriber> subscribers;
   for (uint32_t index = 0; index < count; ++index) {
-    subscribers.emplace_back(*loops[index % loops.size()], layout, first + index);
+    subscribers.emplace_back(*loops[index % loops.size()], std::move(endpoints[index]), validators,
+                             kWarmUp / 2 * index / count, timed_from_ms);
   }
-  std::this_thread::sleep_for(std::chrono::seconds(seconds));
+  std::this_thread::sleep_for(kWarmUp + std::chrono::seconds(seconds));
   for (auto& loop : loops) loop->stop();
 
   std::vector<double> lags_s;

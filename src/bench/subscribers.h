@@ -1,13 +1,14 @@
+// Many separate readers of the feed, to time how soon each has a seal.
 #pragma once
 
 #include "cluster/layout.h"
 
 namespace pledger::bench {
 
-// Follows the feed for a while with `count` readers, each on its own connection straight to a
-// validator. Returns, for each reader and seal, the seconds from the leader's ordering of the seal
-// to its arrival.
+// Follows the scan files for a while with `count` readers, which ask as wallets do. Each has its
+// own connections and certificate, and goes through the relays unless `is_direct`. Returns, for
+// each reader and seal, the seconds from the seal's time to its arrival.
 Result<std::vector<double>> measure_feed_lag(const cluster::Layout& layout, uint32_t count,
-                                             uint32_t seconds);
+                                             uint32_t seconds, bool is_direct);
 
 }  // namespace pledger::bench

@@ -103,7 +103,8 @@ Result<> check(Options& options) {
 Result<> subscribe(Options& options) {
   const auto layout = cluster::Layout::open(options.local.folder);
   PLEDGER_TRY(layout);
-  const auto lags_s = bench::measure_feed_lag(*layout, options.subscribers, options.seconds);
+  const auto lags_s = bench::measure_feed_lag(*layout, options.subscribers, options.seconds,
+                                              options.play.direct_feed);
   PLEDGER_TRY(lags_s);
   fmt::print("seal to subscriber    {}\n", bench::describe_spread(*lags_s, 1, "s"));
   return {};
@@ -192,7 +193,8 @@ void add_bench_verb(CLI::App& app) {
 
   step = add_step("subscribe", "Time the feed for many separate readers", subscribe);
   step->add_option("--subscribers", options->subscribers, "How many")->check(CLI::PositiveNumber);
-  step->add_option("--seconds", options->seconds, "For how long");
+  step->add_option("--seconds", options->seconds, "For how long, once all have started");
+  step->add_flag("--direct-feed", options->play.direct_feed, "Read the feed from validators");
 }
 
 }  // namespace pledger::cli

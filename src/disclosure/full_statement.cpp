@@ -6,7 +6,6 @@
 
 #include "base/overloaded.h"
 #include "contracts/pool/wallet/codes.h"
-#include "contracts/pool/wallet/state_of.h"
 #include "disclosure/entries.h"
 
 namespace pledger::disclosure {
@@ -35,65 +34,55 @@ Json entry_json(const wallet::HistoryEntry& entry, const notes::Registry& regist
   return line;
 }
 
-// Gathers a statement seal by seal.
+// Gathers a statement entry by entry.
 class Draft {
  public:
-  Draft(const notes::ViewingKey& key, std::optional<ledger::SealNumber> through)
-      : key_(key), address_(address_of(key)), through_(through) {}
-
-  void add(const wallet::SealView& seal, std::span<const wallet::Finding> findings) {
-    const bool is_covered = !through_ || seal.header.number <= *through_;
-    if (is_covered) last_ = seal.header;
-    for (const wallet::Finding& finding : findings) {
-      const auto effects = read_effects(seal, finding, key_);
-      if (!effects) continue;
-      for (wallet::Line& line : pool::lines_of(*effects)) {
-        chronicle_.add(seal.header, finding.position, std::move(line));
-      }
-      for (const wallet::HistoryEntry& entry : chronicle_.take()) {
-        if (!is_covered) {
-          ++made_.later_entries;
-          continue;
-        }
-        if (made_.entry_count <= kMaxStatementEntries)
-          made_.add_entry(entry_json(entry, seal.registry()));
-        closing_ = pool::Balances::of(entry.after);
-      }
+  void add(const wallet::HistoryEntry& entry, bool is_covered, const notes::Registry& registry) {
+    if (!is_covered) {
+      ++made_.later_entries;
+      return;
     }
+    if (made_.entry_count <= kMaxStatementEntries) made_.add_entry(entry_json(entry, registry));
+    closing_ = pool::Balances::of(entry.after);
   }
 
-  Result<FullStatement> finish(const pool::State& pool) {
-    const notes::Member* member = pool.registry().find(address_);
+  // `newest` gives the members, and `last` is the statement's seal.
+  Result<FullStatement> finish(const notes::ViewingKey& key, const wallet::SealView& newest,
+                               const ledger::SealHeader& last) {
+    const notes::Member* member = newest.registry().find(address_of(key));
     // Under another exchange key, what others sent to the member would be missing.
-    if (member == nullptr || member->keys != public_keys(key_)) {
+    if (member == nullptr || member->keys != public_keys(key)) {
       return fail("not_a_member", "this is not the viewing key of any member of this ledger");
     }
-    if (through_ && last_.number != *through_)
-      return fail("not_found", "the ledger has no such seal");
     if (made_.entry_count > kMaxStatementEntries) {
       return fail("too_large",
                   "the statement would have over 2,000,000 entries: name an earlier seal, or give "
                   "receipts");
     }
     made_.head =
-        consortium::new_document(kKind, {{"ledger", to_hex(pool.scope().ledger)},
+        consortium::new_document(kKind, {{"ledger", to_hex(newest.ledger)},
                                          {"member", member->name},
-                                         {"seal", last_.number},
-                                         {"seal_hash", to_hex(hash_of(last_))},
-                                         {"time", consortium::format_time(last_.unix_time_ms)},
+                                         {"seal", last.number},
+                                         {"seal_hash", to_hex(hash_of(last))},
+                                         {"time", consortium::format_time(last.unix_time_ms)},
                                          {"closing", balances_json(closing_)}});
     return std::move(made_);
   }
 
  private:
-  notes::ViewingKey key_;
-  notes::Address address_;
-  std::optional<ledger::SealNumber> through_;
-  ledger::SealHeader last_;
   FullStatement made_;
-  wallet::Chronicle chronicle_;
   pool::Balances closing_;
 };
+
+bool is_pools(const wallet::HistoryEntry& entry) {
+  const Overloaded test{
+      [](const wallet::Decision& decision) { return pool::is_pools(decision.request.operation); },
+      [](const wallet::Transfer& transfer) { return pool::is_pools(transfer.operation); },
+      [](const wallet::Opening&) { return true; }};
+  return std::visit(test, entry.what);
+}
+
+auto no_such_seal() { return fail("not_found", "the ledger has no such seal"); }
 
 auto differs(const std::string& how) {
   return fail("false_statement", "the statement does not match the ledger: " + how);
@@ -166,11 +155,53 @@ std::vector<std::string> FullStatement::into_text() && {
 
 Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingKey& key,
                                      std::optional<ledger::SealNumber> through) {
-  Draft draft(key, through);
-  const auto last = reader.read(
-      key, [&](const wallet::SharedSeal& seal, auto findings) { draft.add(*seal, findings); });
-  PLEDGER_TRY(last);
-  return draft.finish(*pool::state_of(*(*last)));
+  Draft draft;
+  wallet::Chronicle chronicle;
+  ledger::SealHeader last;
+  const auto newest = reader.read(key, [&](const wallet::SharedSeal& seal, auto findings) {
+    const bool is_covered = !through || seal->header.number <= *through;
+    if (is_covered) last = seal->header;
+    for (const wallet::Finding& finding : findings) {
+      const auto effects = read_effects(*seal, finding, key);
+      if (!effects) continue;
+      for (wallet::Line& line : pool::lines_of(*effects)) {
+        chronicle.add(seal->header, finding.position, std::move(line));
+      }
+    }
+    for (const wallet::HistoryEntry& entry : chronicle.take())
+      draft.add(entry, is_covered, seal->registry());
+  });
+  PLEDGER_TRY(newest);
+  if (through && last.number != *through) return no_such_seal();
+  return draft.finish(key, **newest, last);
+}
+
+Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory& history,
+                                         const notes::ViewingKey& key,
+                                         std::optional<ledger::SealNumber> through) {
+  constexpr size_t kEntriesInAPage = 5000;
+  const wallet::SealView& head = *history.head;
+  ledger::SealHeader last = head.header;
+  if (through > last.number) return no_such_seal();
+  if (through && through != last.number) {
+    const auto seal = reader.fetch(*through);
+    PLEDGER_TRY(seal);
+    last = seal->header;
+  }
+  Draft draft;
+  wallet::HistoryQuery query{.newest_first = false, .limit = kEntriesInAPage};
+  for (bool has_more = true; has_more;) {
+    const auto page = history.read(query);
+    PLEDGER_TRY(page);
+    has_more = page->size() == query.limit;
+    for (const wallet::HistoryEntry& entry : *page) {
+      query.from_sequence = entry.sequence + 1;
+      has_more &= entry.position < head.header.end;
+      if (entry.position < head.header.end && is_pools(entry))
+        draft.add(entry, entry.position < last.end, head.registry());
+    }
+  }
+  return draft.finish(key, head, last);
 }
 
 Result<FullStatement> read_statement(std::string_view text) {

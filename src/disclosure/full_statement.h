@@ -4,6 +4,7 @@
 
 #include "consortium/json.h"
 #include "disclosure/ledger_reader.h"
+#include "wallet/history/history.h"
 
 namespace pledger::disclosure {
 
@@ -28,6 +29,18 @@ struct FullStatement {
 // `too_large`.
 Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingKey& key,
                                      std::optional<ledger::SealNumber> through);
+
+// What a wallet has stored of its own member. `read` blocks.
+struct OwnHistory {
+  wallet::SharedSeal head;
+  std::function<Result<std::vector<wallet::HistoryEntry>>(const wallet::HistoryQuery&)> read;
+};
+
+// The same statement, from the store. It asks `reader` only for an earlier seal that `through`
+// names.
+Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory& history,
+                                         const notes::ViewingKey& key,
+                                         std::optional<ledger::SealNumber> through);
 
 // Reads a statement's file, or the API's answer that holds one. Fails with `bad_document`.
 Result<FullStatement> read_statement(std::string_view text);

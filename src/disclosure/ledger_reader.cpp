@@ -2,7 +2,6 @@
 
 #include "consortium/act_check.h"
 #include "wallet/store/memory_storage.h"
-#include "wallet/sync/chain.h"
 
 namespace pledger::disclosure {
 namespace {
@@ -14,8 +13,7 @@ constexpr std::chrono::milliseconds kBetweenLooks{10};
 }  // namespace
 
 LedgerReader::LedgerReader(const Source& source, std::stop_token stop)
-    : ledger_(source.validators->ledger),
-      stop_(std::move(stop)),
+    : stop_(std::move(stop)),
       workers_("disclosure", kThreads),
       transport_(wallet::open_https_transport(loop_, source.endpoints)),
       client_(loop_, *transport_, source.validators),
@@ -31,13 +29,14 @@ Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSe
   Result<> going;
   loop_.call([&] {
     on_seal_ = std::move(on_seal);
-    going = wallet::Follower::open({loop_, workers_, *transport_, client_, store_,
-                                    consortium::check_acts, nullptr, hides_member},
-                                   ledger_, key, {this})
-                .map([&](std::unique_ptr<wallet::Follower>&& follower) {
-                  follower_ = std::move(follower);
-                  follower_->catch_up([this] { on_seal_ = nullptr; });
-                });
+    going =
+        wallet::Follower::open({loop_, workers_, *transport_, client_, store_,
+                                consortium::check_acts, nullptr, hides_member, /*may_skip=*/false},
+                               client_.validators().ledger, key, {this})
+            .map([&](std::unique_ptr<wallet::Follower>&& follower) {
+              follower_ = std::move(follower);
+              follower_->catch_up([this] { on_seal_ = nullptr; });
+            });
   });
   PLEDGER_TRY(going);
   going = wait_until([&] { return !on_seal_; });
@@ -45,20 +44,13 @@ Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSe
   return going.map([&] { return last_; });
 }
 
-Result<ledger::Detail> LedgerReader::details_of(const wallet::SealView& seal) {
-  const ledger::SealNumber number = seal.header.number;
+Result<wallet::FetchedSeal> LedgerReader::fetch(ledger::SealNumber number) {
+  const auto seal = std::make_shared<std::optional<wallet::FetchedSeal>>();
   loop_.call([&] {
-    details_.emplace(loop_, *transport_, ledger::Part::detail, wallet::FileStream::AtEnd::stop,
-                     [] {});
-    details_->seek(number);
-    details_->know(number);
+    fetch_.emplace(loop_, workers_, *transport_, client_.validators(), number,
+                   [seal](wallet::FetchedSeal fetched) { *seal = std::move(fetched); });
   });
-  std::optional<wallet::FeedFile> file;
-  PLEDGER_TRY(wait_until([&] { return (file = details_->take()).has_value(); }));
-  return wallet::read_details(seal.header, seal.rows.size(), file->bytes)
-      .map_error([](const Error&) {
-        return Error{"ledger_unreachable", "a file of the ledger arrived damaged; try again"};
-      });
+  return wait_until([&] { return seal->has_value(); }).map([&] { return std::move(**seal); });
 }
 
 void LedgerReader::on_seal(const wallet::SealView&, std::span<const wallet::Finding> findings) {
@@ -75,7 +67,7 @@ Result<> LedgerReader::wait_until(const std::function<bool()>& is_done) {
     std::optional<Error> failure;
     loop_.call([&] {
       done = is_done();
-      failure = follower_->failure();
+      if (follower_) failure = follower_->failure();
       if (std::exchange(seen, last_) != last_) deadline = loop_.now() + kStallLimit;
     });
     if (failure) return fail(*failure);

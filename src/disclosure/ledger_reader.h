@@ -7,8 +7,8 @@
 #include "net/event_loop.h"
 #include "net/worker_pool.h"
 #include "wallet/link/https_transport.h"
-#include "wallet/sync/file_stream.h"
 #include "wallet/sync/follower.h"
+#include "wallet/sync/seal_fetch.h"
 
 namespace pledger::disclosure {
 
@@ -31,7 +31,9 @@ class LedgerReader final : private wallet::Listener {
   // `hides_member` out only for the caller's own key, or for nobody's.
   Result<wallet::SharedSeal> read(const notes::ViewingKey& key, OnSeal on_seal,
                                   bool hides_member = true);
-  Result<ledger::Detail> details_of(const wallet::SealView& seal);
+  // One seal that exists, on a validator's signature. This shows a relay which.
+  Result<wallet::FetchedSeal> fetch(ledger::SealNumber number);
+  const std::stop_token& stop_token() const { return stop_; }
 
  private:
   bool made(const ledger::ScanRow&) const override { return false; }
@@ -39,7 +41,6 @@ class LedgerReader final : private wallet::Listener {
   // `is_done` runs on the reader's thread.
   Result<> wait_until(const std::function<bool()>& is_done);
 
-  ledger::LedgerId ledger_;
   std::stop_token stop_;
   net::EventLoop loop_{"disclosure"};
   net::WorkerPool workers_;
@@ -49,7 +50,7 @@ class LedgerReader final : private wallet::Listener {
   OnSeal on_seal_;  // Empty once the reading is over.
   wallet::SharedSeal last_;
   std::unique_ptr<wallet::Follower> follower_;
-  std::optional<wallet::FileStream> details_;
+  std::optional<wallet::SealFetch> fetch_;
 };
 
 }  // namespace pledger::disclosure

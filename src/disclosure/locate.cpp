@@ -1,6 +1,7 @@
 #include "disclosure/locate.h"
 
 #include "contracts/pool/wallet/state_of.h"
+#include "wallet/sync/chain.h"
 
 namespace pledger::disclosure {
 
@@ -29,8 +30,10 @@ Result<Located> locate(LedgerReader& reader, const notes::ViewingKey& key,
   // Asking for one file shows which seal it is about, so only an old receipt's reader does.
   if (own_detail) return with(*own_detail);
   if (!pool::needs_detail(found->rows.at(row))) return with({});
-  return reader.details_of(*found).map(
-      [&](const ledger::Detail& detail) { return with(detail.rows.at(row)); });
+  const auto fetched = reader.fetch(found->header.number);
+  PLEDGER_TRY(fetched);
+  if (fetched->header != found->header) return fail(wallet::contradiction(found->header.number));
+  return with(fetched->detail.rows.at(row));
 }
 
 Locate locate_as_stranger(LedgerReader& reader) {

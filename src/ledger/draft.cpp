@@ -51,12 +51,14 @@ void Draft::add_rows(const ScanRow& scan, const DetailRow& detail) {
   detail_.add_row(detail);
 }
 
-SealFiles Draft::close(SealHeader& header, const std::vector<FieldChange>& changes) {
+SealFiles Draft::close(SealHeader& header, const std::vector<FieldChange>& changes,
+                       const std::optional<PublicState>& state_before) {
   header.format = format_;
   header.end = frontier_.size;
   header.root = frontier_.root();
   SealFiles files{finish_scan(std::move(scan_), header, changes, acts_),
-                  std::move(detail_).finish(header), std::move(evidence_).finish(header, aborts_)};
+                  finish_detail(std::move(detail_), header, state_before),
+                  std::move(evidence_).finish(header, aborts_)};
   write_header(header, files);
   return files;
 }

@@ -15,13 +15,15 @@ class Draft {
   Format format() const { return format_; }
   const Frontier& frontier() const { return frontier_; }
   Position end() const { return frontier_.size; }
+  bool has_acts() const { return !acts_.empty(); }
   const std::vector<Abort>& aborts() const { return aborts_; }
 
   void add(const Prepared& prepared);
   void add(const Abort& entry) { aborts_.push_back(entry); }
 
   // Fills in the header's format, end, root and part hashes. Nothing may be added afterwards.
-  SealFiles close(SealHeader& header, const std::vector<FieldChange>& changes);
+  SealFiles close(SealHeader& header, const std::vector<FieldChange>& changes,
+                  const std::optional<PublicState>& state_before);
 
  private:
   void add_rows(const ScanRow& scan, const DetailRow& detail);

@@ -291,8 +291,13 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
   Draft& draft = state_->draft;
   if (draft.format() != Format::v1) header.spent = state_->unsealed_spent;
   PLEDGER_CHECK(draft.end() >= head().end);
+  std::optional<PublicState> state_before;
+  if (draft.has_acts() && draft.format() != Format::v1 && head().number > 0) {
+    state_before = {head(), state_->frontier, sealed_fields().entries()};
+    state_->set_system_field(kStateSealField, encode(header.number));
+  }
   const std::vector<FieldChange> changes = state_->fields.unsealed_changes();
-  SealFiles files = draft.close(header, changes);
+  SealFiles files = draft.close(header, changes, state_before);
   state_->advance(header, draft.frontier(), changes, draft.aborts());
   draft = Draft(format(), state_->frontier, files);
   return Sealed{header, std::move(files)};

@@ -49,6 +49,10 @@ SealHash hash_of(const SealHeader& header) {
   return crypto::hash<SealHash>("pledger.seal", header);
 }
 
+SealNumber state_seal_of(const Fields& fields) {
+  return decode<SealNumber>(fields.value(kSystem, kStateSealField)).value_or(0);
+}
+
 size_t size_of(const SealFiles& files) {
   size_t bytes = 0;
   for (const Bytes& file : files) bytes += file.size();
@@ -70,7 +74,8 @@ SealFiles encode_seal(Seal& seal) {
   for (const auto& record : evidence.records) records.add(record);
   SealFiles files{finish_scan(write_rows(header.format, Part::scan, scan.rows), header,
                               scan.changes, scan.acts),
-                  write_rows(header.format, Part::detail, detail.rows).finish(header),
+                  finish_detail(write_rows(header.format, Part::detail, detail.rows), header,
+                                detail.state_before),
                   std::move(records).finish(header, evidence.aborts)};
   write_header(header, files);
   return files;
@@ -98,10 +103,12 @@ Result<Scan> read_scan(const SealHeader& header, ByteView scan_file) {
 }
 
 Result<Detail> read_detail(const SealHeader& header, ByteView detail_file) {
-  return read_part<Detail>(header, Part::detail, detail_file,
-                           [&](Decoder& decoder, Detail& detail) {
-                             return read_rows(decoder, header.format, detail.rows);
-                           });
+  return read_part<Detail>(
+      header, Part::detail, detail_file, [&](Decoder& decoder, Detail& detail) {
+        return read_rows(decoder, header.format, detail.rows) &&
+               (decoder.rest().empty() ||
+                (header.format != Format::v1 && decoder.read(detail.state_before.emplace())));
+      });
 }
 
 Result<Evidence> read_evidence(const SealHeader& header, ByteView evidence_file) {

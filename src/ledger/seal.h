@@ -6,6 +6,7 @@
 #include "ledger/fields.h"
 #include "ledger/record.h"
 #include "ledger/spent_hash.h"
+#include "ledger/tree.h"
 
 namespace pledger::ledger {
 
@@ -98,9 +99,24 @@ struct Scan {
   std::vector<ActNotice> acts;  // From format 2.
 };
 
-// What restores and viewers read as well.
+// All that a wallet needs in order to read on after a seal.
+struct PublicState {
+  SealHeader header;
+  Frontier frontier;
+  std::vector<FieldChange> fields;
+};
+
+// The field of kSystem that names the newest seal with a PublicState. Each such state therefore
+// names the one before it.
+inline constexpr const char* kStateSealField = "state_seal";
+SealNumber state_seal_of(const Fields& fields);  // Zero for none.
+
+// What restores, viewers and banks read as well.
 struct Detail {
   std::vector<DetailRow> rows;
+  // As of the seal before. From format 2, every seal with an act has it, apart from the genesis, so
+  // that a member whom the act admits need not read the ledger's past.
+  std::optional<PublicState> state_before;
 };
 
 // The rest of a transaction, beside its two rows.

@@ -50,4 +50,10 @@ Bytes finish_scan(SealFileWriter writer, SealHeader& header,
                                      : std::move(writer).finish(header, changes, acts);
 }
 
+Bytes finish_detail(SealFileWriter writer, SealHeader& header,
+                    const std::optional<PublicState>& state_before) {
+  return state_before ? std::move(writer).finish(header, *state_before)
+                      : std::move(writer).finish(header);
+}
+
 }  // namespace pledger::ledger

@@ -62,8 +62,10 @@ class SealFileWriter {
   crypto::Hasher hasher_;
 };
 
-// Ends a scan file with what follows its rows.
+// These end a file with what follows its rows.
 Bytes finish_scan(SealFileWriter writer, SealHeader& header,
                   const std::vector<FieldChange>& changes, const std::vector<ActNotice>& acts);
+Bytes finish_detail(SealFileWriter writer, SealHeader& header,
+                    const std::optional<PublicState>& state_before);
 
 }  // namespace pledger::ledger

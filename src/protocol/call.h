@@ -34,6 +34,8 @@ struct Reply {
   // What wallets choose validators and time their hedges by. The rest of a call's wait is the way.
   uint32_t held_us = 0;        // How long the validator held this call.
   uint32_t usual_wait_us = 0;  // How long it has held records lately, or 0 if it has had none.
+  // The newest seal that holds a ledger::PublicState, or 0. It may be later than `seal`.
+  ledger::SealNumber state_seal = 0;
 };
 
 }  // namespace pledger::protocol

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "wallet/history/own_rows.h"
 
 namespace pledger::wallet {
 namespace {
@@ -50,7 +51,12 @@ std::vector<Line> Reader::read(const SealView& seal, Finding finding) {
   for (const auto& contract : parts_.contracts) {
     if (made && made->contract != contract.get()) continue;
     auto lines = contract->read(seal, finding, made ? std::optional(made->draft) : std::nullopt);
-    if (lines) return std::move(*lines);
+    if (!lines) continue;
+    if (is_own && !lines->empty() && parts_.keeps_own_rows) {
+      OwnRows{seal.header.unix_time_ms, *finding.scan, *finding.detail}.save(parts_.store,
+                                                                             finding.position);
+    }
+    return std::move(*lines);
   }
   // Any contract can copy a tag, so most such rows mean nothing. But the relations of this
   // wallet's contracts derive the tag from the sender's key, so such a row is the member's.

@@ -35,7 +35,8 @@ class RunningWallet final : public Wallet, Host {
         desk_({ports_.loop, store_, book_, counters_, options.max_pending,
                std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this)}),
-        reader_({ports_.loop, contracts_, catalogue_, store_, book_, observers_}) {}
+        reader_({ports_.loop, contracts_, catalogue_, store_, book_, observers_,
+                 options.keeps_own_rows}) {}
 
   Result<> open() {
     PLEDGER_TRY(check_format(store_));

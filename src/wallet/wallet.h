@@ -25,6 +25,8 @@ struct Ports {
 
 struct Options {
   size_t max_pending = 250'000;  // And as many again that await approval.
+  // For receipts. A benchmark's thousands of wallets give none, and have their stores in memory.
+  bool keeps_own_rows = true;
 };
 
 // None of these is private, apart from showing how busy the party is.

@@ -1,16 +1,24 @@
 // What a party may choose to show a lender or an auditor, and how they check it.
+#include <future>
+
 #include "contracts/list.h"
 #include "contracts/pool/wallet/codes.h"
+#include "contracts/pool/wallet/state_of.h"
 #include "disclosure/full_statement.h"
 #include "disclosure/receipt.h"
 #include "proof/mock.h"
 #include "service/api/orders.h"
+#include "wallet/history/own_rows.h"
 
 namespace pledger::service {
 namespace {
 
 using disclosure::Json;
 using disclosure::LedgerReader;
+using Entries = std::vector<wallet::HistoryEntry>;
+using Promise = std::shared_ptr<std::promise<Result<Entries>>>;
+
+constexpr Duration kPatienceForSeal = std::chrono::seconds(10);
 
 notes::ViewingKey own_key(const Context& context) {
   return notes::viewing_key(notes::spending_key(context.setup.seed));
@@ -25,6 +33,15 @@ Result<> read_ledger(Context& context, const Call::Ptr& call, Work work) {
   return context.errand.run(call, [source, work = std::move(work)](std::stop_token stop) mutable {
     LedgerReader reader(source, std::move(stop));
     return work(reader);
+  });
+}
+
+// A callback for the end of a wait. It runs `step`, and an error from either refuses the call.
+template <class Step>
+auto then_or_refuse(Context& context, const Call::Ptr& call, Step step) {
+  return context.lifetime.guard([call, step = std::move(step)](const auto& waited) {
+    const Result<> done = waited ? step() : fail(waited.error());
+    if (!done) call->refuse(done.error());
   });
 }
 
@@ -44,16 +61,77 @@ net::HttpReply statement_reply(disclosure::FullStatement&& made) {
   return reply;
 }
 
+// Lets the errand's thread read the wallet's history. Each call blocks.
+auto history_reader(Context& context) {
+  auto ask =
+      context.lifetime.guard([&context](const wallet::HistoryQuery& query, const Promise& promise) {
+        context.wallet.history(
+            query, [promise](Result<Entries> page) { promise->set_value(std::move(page)); });
+      });
+  return [&loop = context.loop, ask](const std::stop_token& stop,
+                                     const wallet::HistoryQuery& query) -> Result<Entries> {
+    const auto promise = std::make_shared<Promise::element_type>();
+    loop.post([ask = ask, query, promise]() mutable { ask(query, promise); });
+    auto page = promise->get_future();
+    // A wallet that is stopping may never answer.
+    while (page.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
+      if (stop.stop_requested()) return fail("busy", "the wallet is stopping");
+    }
+    return page.get();
+  };
+}
+
+Result<> make_own_statement(Context& context, const Call::Ptr& call, std::optional<uint64_t> seal) {
+  return read_ledger(
+      context, call,
+      [read = history_reader(context), seal, key = own_key(context),
+       head = context.wallet.follower().head()](LedgerReader& reader) {
+        const disclosure::OwnHistory history{head, std::bind_front(read, reader.stop_token())};
+        return disclosure::make_own_statement(reader, history, key, seal).map(statement_reply);
+      });
+}
+
 Result<> make_statement(Context& context, const Call::Ptr& call) {
   Input input = body_of(*call);
   const std::optional<std::string> text = input.optional_text("viewing_key");
   const std::optional<uint64_t> seal = input.number("seal", 1, INT64_MAX);
   PLEDGER_TRY(input.check());
-  const Result<notes::ViewingKey> key = text ? notes::import_viewing_key(*text) : own_key(context);
+  if (!text) {
+    context.fresh_seal.await(kPatienceForSeal,
+                             then_or_refuse(context, call, [&context, call, seal] {
+                               return make_own_statement(context, call, seal);
+                             }));
+    return {};
+  }
+  const Result<notes::ViewingKey> key = notes::import_viewing_key(*text);
   PLEDGER_TRY(key);
   return read_ledger(context, call, [key, seal](LedgerReader& reader) {
     return disclosure::make_statement(reader, *key, seal).map(statement_reply);
   });
+}
+
+Result<> prove_receipt(Context& context, const Call::Ptr& call, const wallet::RequestState& state) {
+  const auto reply = [key = own_key(context), state](const disclosure::Located& located) {
+    return disclosure::make_receipt(
+               located, proof::MockProver(), key,
+               pool::from_wallet(wallet::Decision{state.request, *state.outcome}))
+        .map([](const Json& receipt) { return json_reply({{"receipt", receipt}}); });
+  };
+  const auto rows = wallet::OwnRows::load(context.wallet.store(), state.position);
+  PLEDGER_TRY(rows);
+  if (!*rows) {
+    return read_ledger(
+        context, call,
+        [reply, key = own_key(context), position = state.position](LedgerReader& reader) {
+          return disclosure::locate(reader, key, position).and_then(reply);
+        });
+  }
+  const disclosure::Located located{state.position,
+                                    {(*rows)->scan, (*rows)->detail},
+                                    (*rows)->unix_time_ms,
+                                    pool::state_of(*context.wallet.follower().head())};
+  return context.errand.run(call,
+                            [reply, located](const std::stop_token&) { return reply(located); });
 }
 
 Result<> make_receipt(Context& context, const Call::Ptr& call) {
@@ -67,16 +145,10 @@ Result<> make_receipt(Context& context, const Call::Ptr& call) {
   }
   if (!*found || !(*found)->outcome)
     return fail("not_found", "no such request has been committed or refused");
-  return read_ledger(
-      context, call, [key = own_key(context), state = **found](LedgerReader& reader) {
-        return disclosure::locate(reader, key, state.position)
-            .and_then([&](const disclosure::Located& located) {
-              return disclosure::make_receipt(
-                  located, proof::MockProver(), key,
-                  pool::from_wallet(wallet::Decision{state.request, *state.outcome}));
-            })
-            .map([](const Json& receipt) { return json_reply({{"receipt", receipt}}); });
-      });
+  context.wallet.when_current(then_or_refuse(context, call, [&context, call, state = **found] {
+    return prove_receipt(context, call, state);
+  }));
+  return {};
 }
 
 Result<> check_receipt(Context& context, const Call::Ptr& call) {

@@ -15,7 +15,8 @@ Head head_of(const ledger::Ledger& ledger, order::Index applied) {
           ledger.head(),
           ledger.head_hash(),
           ledger.format(),
-          ledger::coded_history_of(ledger.sealed_fields())};
+          ledger::coded_history_of(ledger.sealed_fields()),
+          ledger::state_seal_of(ledger.sealed_fields())};
 }
 
 size_t size_of(const CommittedEntry& entry) {

@@ -27,7 +27,8 @@ struct Head {
   ledger::SealHash seal_hash;
   ledger::Format format{};  // Of the records that it takes now.
   ledger::CodedHistory coded;
-  size_t unsealed_bytes = 0;  // Of the bodies replayed since that seal.
+  ledger::SealNumber state_seal = 0;  // The newest that holds a ledger::PublicState.
+  size_t unsealed_bytes = 0;          // Of the bodies replayed since that seal.
 };
 
 struct Judged {

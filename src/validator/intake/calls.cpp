@@ -61,6 +61,7 @@ Respond Calls::encrypting_replies(const crypto::Key& key, HttpRespond respond) {
       const NamedSeal seal = replica->cross_checked_seal();
       reply.seal = seal.number;
       reply.seal_hash = seal.hash;
+      reply.state_seal = replica->head().state_seal;
     }
     context_.metrics.count(outcome.answer);
     net::HttpReply http{200,

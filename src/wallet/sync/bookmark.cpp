@@ -3,7 +3,7 @@
 namespace pledger::wallet {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kVersion = 2;
 constexpr std::string_view kCursor = "sync.cursor";
 constexpr std::string_view kFields = "sync.fields";
 
@@ -15,14 +15,33 @@ uint64_t stretch_of(const ledger::SealHeader& header) {
   return (header.end + header.number * kRowsForEachSeal) / kRowsBetweenWaypoints;
 }
 
+struct SavedInVersion1 {
+  ledger::LedgerId ledger;
+  ledger::SealHeader cursor;
+  ledger::SealHeader waypoint;
+  ledger::Frontier frontier;
+  bool has_fields = false;
+  bool has_met_other_copy = false;
+};
+
 }  // namespace
+
+// Version 1 does not say whether a restore was under way, so it is taken for one.
+Result<Bookmark::Saved> Bookmark::decode_saved(ByteView bytes) {
+  if (bytes.empty() || bytes.front() != 1) return decode_versioned<Saved>(kVersion, bytes);
+  return decode_versioned<SavedInVersion1>(1, bytes).map([](const SavedInVersion1& old) {
+    return Saved{old.ledger,     old.cursor,
+                 old.waypoint,   old.frontier,
+                 old.has_fields, old.has_met_other_copy ? DetailNeed::kForGood : DetailNeed::kOpen};
+  });
+}
 
 Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
   saved_.ledger = ledger;
   const auto row = store_.get(kCursor, {});
   PLEDGER_TRY(row);
   if (!*row) return nullptr;
-  const auto saved = decode_versioned<Saved>(kVersion, **row);
+  const auto saved = decode_saved(**row);
   PLEDGER_TRY(saved);
   if (saved->ledger != ledger) {
     return fail("wrong_ledger", "this wallet's store belongs to another ledger");
@@ -32,9 +51,7 @@ Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
 
   const auto entries = store_.list_as<ledger::FieldChange>(kFields);
   PLEDGER_TRY(entries);
-  ledger::Fields fields;
-  for (const ledger::FieldChange& entry : *entries) fields.apply(entry);
-  return resume_view(ledger, saved_.waypoint, saved_.frontier, std::move(fields));
+  return resume_view(ledger, saved_.waypoint, saved_.frontier, fields_of(*entries));
 }
 
 void Bookmark::advance(const SealView& seal) {
@@ -42,6 +59,12 @@ void Bookmark::advance(const SealView& seal) {
   if (saved_.has_fields) {
     for (const auto& [key, value] : seal.changes) unsaved_fields_[key] = value;
   }
+}
+
+void Bookmark::skip(const ledger::Fields& from, const ledger::Fields& to) {
+  for (const ledger::FieldChange& entry : from.entries()) unsaved_fields_[entry.key].reset();
+  for (ledger::FieldChange& entry : to.entries())
+    unsaved_fields_[entry.key] = std::move(entry.value);
 }
 
 bool Bookmark::is_due(const SealView& seal) const {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "wallet/store/store.h"
+#include "wallet/sync/detail_need.h"
 #include "wallet/sync/seal_view.h"
 
 namespace pledger::wallet {
@@ -20,15 +21,20 @@ class Bookmark {
   // Number zero for none.
   const ledger::SealHeader& cursor() const { return saved_.cursor; }
   const ledger::SealHeader& waypoint() const { return saved_.waypoint; }
-  bool has_met_other_copy() const { return saved_.has_met_other_copy; }
+  // See DetailNeed::for_others.
+  ledger::SealNumber details_for_others() const { return saved_.details_for_others; }
 
   // Takes each seal after the waypoint, in memory.
   void advance(const SealView& seal);
+  // The seals between these two states will not be taken.
+  void skip(const ledger::Fields& from, const ledger::Fields& to);
+  // The seals after the waypoint will be taken again.
+  void rewind() { unsaved_fields_.clear(); }
   // Whether the schedule makes this seal the next waypoint.
   bool is_due(const SealView& seal) const;
   // Without the public fields, a restart has to read them again from the genesis.
   void set_waypoint(const SealView& seal, bool with_fields);
-  void note_other_copy() { saved_.has_met_other_copy = true; }
+  void set_details_for_others(ledger::SealNumber last) { saved_.details_for_others = last; }
   void save();
 
  private:
@@ -38,9 +44,10 @@ class Bookmark {
     ledger::SealHeader waypoint;
     ledger::Frontier frontier;  // At the waypoint, like the fields.
     bool has_fields = false;
-    bool has_met_other_copy = false;
+    ledger::SealNumber details_for_others = DetailNeed::kOpen;
   };
 
+  static Result<Saved> decode_saved(ByteView bytes);
   void save_fields(const ledger::Fields& fields);
 
   Store& store_;

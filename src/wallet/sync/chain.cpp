@@ -34,14 +34,25 @@ Result<> Chain::compare_with_genesis(const FetchedSeal& genesis) {
   if (genesis.header.number != 1 || genesis.header.previous != ledger::SealHash{ledger_.bytes}) {
     return fail("bad_seal", "it is not this ledger's genesis");
   }
-  ledger::Fields founded;
-  for (const ledger::FieldChange& change : genesis.scan.changes) founded.apply(change);
-  PLEDGER_TRY(check_acts_(ledger_, founded, last_->fields, {}));
+  PLEDGER_TRY(check_acts_(ledger_, fields_of(genesis.scan.changes), last_->fields, {}));
   needs_genesis_ = false;
   return {};
 }
 
-Result<SharedSeal> Chain::extend(FetchedSeal seal) {
+Result<SharedSeal> Chain::extend(FetchedSeal seal) { return append(std::move(seal), nullptr); }
+
+Result<SharedSeal> Chain::skip_to(FetchedSeal seal, const SharedSeal& before) {
+  PLEDGER_CHECK(last_ && !needs_genesis_ && seal.header.number > next());
+  PLEDGER_TRY(check_acts_(ledger_, last_->fields, before->fields, {}));
+  Chain later(ledger_, before, check_acts_);
+  if (later.needs_genesis_) return fail("bad_seal", "it holds a state of format 1");
+  if (awaited_ && awaited_->seal >= later.next()) later.awaited_ = awaited_;
+  auto view = later.append(std::move(seal), before);
+  if (view) *this = std::move(later);
+  return view;
+}
+
+Result<SharedSeal> Chain::append(FetchedSeal seal, SharedSeal skipped_through) {
   PLEDGER_CHECK(!needs_genesis_);
   TreeStep tree(last_ ? last_->tree.frontier() : ledger::Frontier());
   for (const ledger::ScanRow& row : seal.scan.rows) tree.append(row.leaf);
@@ -50,6 +61,7 @@ Result<SharedSeal> Chain::extend(FetchedSeal seal) {
   auto view = view_after(ledger_, last_, std::move(seal), std::move(tree));
   PLEDGER_TRY(view);
   if (last_) PLEDGER_TRY(check_acts_(ledger_, last_->fields, view->fields, acts));
+  view->skipped_through = std::move(skipped_through);
   last_ = std::make_shared<const SealView>(std::move(*view));
   hashes_.push_back(ledger::hash_of(last_->header));
   if (hashes_.size() > kHashesKept) hashes_.pop_front();

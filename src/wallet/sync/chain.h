@@ -19,6 +19,7 @@ class Chain {
   // Goes on after `from`, or starts before the genesis if it is null.
   Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::ActCheck check_acts);
 
+  const SharedSeal& last() const { return last_; }
   ledger::SealNumber next() const { return number() + 1; }
 
   // The release that wrote format 1 checked no act. So a chain that goes on from such a seal must
@@ -29,6 +30,10 @@ class Chain {
   // Fails with `bad_seal`, changing nothing, if the seal does not follow
   // the last or its leaves do not give its root. Any other error is for good.
   Result<SharedSeal> extend(FetchedSeal seal);
+
+  // Goes on with a later seal, after `before`, which is the state that this seal holds. The acts in
+  // between go unseen, so the state is held to what no act may change. It fails as `extend` does.
+  Result<SharedSeal> skip_to(FetchedSeal seal, const SharedSeal& before);
 
   // A validator says that this seal has this hash. Fails if the chain says otherwise, now or in a
   // later `extend`. One seal vouches for all before it.
@@ -41,6 +46,7 @@ class Chain {
   };
 
   ledger::SealNumber number() const { return last_ ? last_->header.number : 0; }
+  Result<SharedSeal> append(FetchedSeal seal, SharedSeal skipped_through);
   Result<> check(const ledger::SealHeader& header, const ledger::Frontier& grown);
 
   ledger::LedgerId ledger_;

@@ -1,12 +1,12 @@
 // For which seals a wallet reads detail files. No I/O.
 //
-// A store may be empty or an old copy, and so lack transactions of the member's. Asking only when
-// one turns up would show a relay where it is. So every start reads them all, up to a seal that
-// depends only on when it was.
+// It needs one only for a transaction of its member's that it has not made since it started. Asking
+// when one turns up would show a relay where it is. So it reads them all, up to a seal that depends
+// only on when the wallet stopped or started.
 #pragma once
 
+#include <algorithm>
 #include <limits>
-#include <optional>
 
 #include "ledger/types.h"
 
@@ -15,28 +15,48 @@ namespace pledger::wallet {
 class DetailNeed {
  public:
   static constexpr ledger::SealNumber kForGood = std::numeric_limits<ledger::SealNumber>::max();
+  // The end is a seal that is not known yet.
+  static constexpr ledger::SealNumber kOpen = kForGood - 1;
 
-  // Until nothing that was made before this start can still commit.
-  DetailNeed() = default;
-  explicit DetailNeed(ledger::SealNumber last) : last_(last) {}
+  DetailNeed() = default;  // For none.
+  // At a start, with what `for_others` was when the store was last used. It is kOpen for a new one.
+  explicit DetailNeed(ledger::SealNumber for_others)
+      : for_others_(for_others), for_own_past_(kOpen) {}
 
   // The last seal whose file is read. Zero for none.
-  ledger::SealNumber last() const { return last_.value_or(kForGood); }
+  ledger::SealNumber last() const {
+    const ledger::SealNumber last = std::max(for_others_, for_own_past_);
+    return last == kOpen || reads_all_ ? kForGood : last;
+  }
+  // The last seal that may hold what was made with another store, such as one that was lost.
+  ledger::SealNumber for_others() const { return for_others_; }
+  bool covers_others(ledger::SealNumber seal) const { return reads_all_ || seal <= for_others_; }
 
-  // A validator has named its newest seal. Only the first since the start counts.
-  void on_confirmed(ledger::SealNumber newest) {
-    if (!last_) last_ = newest + ledger::kWindowSeals + kValidatorsLag;
+  // The waypoint after the saved one. The wallet had not reached it, so it had named no later root.
+  void on_next_waypoint(ledger::SealNumber seal) {
+    if (for_own_past_ == kOpen) for_own_past_ = seal + ledger::kWindowSeals;
   }
 
-  // A later seal has a transaction of the member's that another copy of the wallet made. Reading
-  // never stops again, since each new beginning would show another such seal.
-  void on_other_copy() { last_ = kForGood; }
+  // The newest seal that a validator named at the start. A lost store has named no later root.
+  void on_confirmed(ledger::SealNumber newest) {
+    if (for_others_ == kOpen) for_others_ = newest + ledger::kWindowSeals + kValidatorsLag;
+  }
+
+  // The store was an old copy. Call `on_confirmed` again.
+  void on_old_store() { for_others_ = kOpen; }
+  // A second copy of the wallet is at work. Reading never stops again, since each new beginning
+  // would show about when that copy sent a transaction.
+  void on_other_copy() { for_others_ = kForGood; }
+  // Unlike the others, this is not saved.
+  void read_all() { reads_all_ = true; }
 
  private:
   // If it is more, the wallet may take its own past for another copy.
   static constexpr ledger::SealNumber kValidatorsLag = 8;
 
-  std::optional<ledger::SealNumber> last_;
+  ledger::SealNumber for_others_ = 0;
+  ledger::SealNumber for_own_past_ = 0;
+  bool reads_all_ = false;
 };
 
 }  // namespace pledger::wallet

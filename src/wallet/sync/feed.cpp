@@ -9,27 +9,19 @@ constexpr size_t kReadingsAtOnce = 16;
 // A validator's word on its newest seal exposes a source that lags, and a validator that has signed
 // a false seal.
 constexpr Duration kAskInterval = std::chrono::seconds(3);
-
-Result<FetchedSeal> read_files(const FeedFile& scan_file,
-                               const std::optional<FeedFile>& detail_file) {
-  const auto header = ledger::read_header(scan_file.bytes);
-  PLEDGER_TRY(header);
-  auto scan = ledger::read_scan(*header, scan_file.bytes);
-  PLEDGER_TRY(scan);
-  if (!detail_file) return FetchedSeal{*header, std::move(*scan)};
-  auto detail = read_details(*header, scan->rows.size(), detail_file->bytes);
-  PLEDGER_TRY(detail);
-  return FetchedSeal{*header, std::move(*scan), std::move(*detail)};
-}
+// A shorter way is read sooner than a state is fetched.
+constexpr ledger::SealNumber kLeastSkipped = 16;
 
 }  // namespace
 
 Feed::Feed(Loop& loop, Workers& workers, Transport& transport, Client& client,
-           ledger::ActCheck check_acts)
+           ledger::ActCheck check_acts, std::optional<notes::Address> newcomer)
     : loop_(loop),
       workers_(workers),
+      transport_(transport),
       client_(client),
       check_acts_(std::move(check_acts)),
+      newcomer_(newcomer),
       scans_(
           loop, transport, ledger::Part::scan, FileStream::AtEnd::poll, [this] { pump(); },
           client.validators().signers),
@@ -65,6 +57,47 @@ void Feed::on_reply(const protocol::Reply& reply) {
     return stop(agreed.error());
   }
   scans_.know(reply.seal);
+  if (reply.state_seal <= reply.seal) state_seal_ = reply.state_seal;
+  look_for_state();
+}
+
+bool Feed::may_skip_to(ledger::SealNumber seal) const {
+  return newcomer_ && chain_ && chain_->last() && !chain_->needs_genesis() &&
+         seal >= chain_->next() + kLeastSkipped &&
+         chain_->last()->registry().find(*newcomer_) == nullptr;
+}
+
+// Reading goes on meanwhile, so a search that never ends costs only time.
+void Feed::look_for_state() {
+  if (state_seal_ == searched_from_ || !may_skip_to(state_seal_)) return;
+  searched_from_ = state_seal_;
+  fetch_state(state_seal_);
+}
+
+void Feed::fetch_state(ledger::SealNumber seal) {
+  state_fetch_.emplace(loop_, workers_, transport_, client_.validators(), seal,
+                       [this](FetchedSeal fetched) { on_state(std::move(fetched)); });
+}
+
+void Feed::on_state(FetchedSeal seal) {
+  const ledger::SealNumber number = seal.header.number;
+  const std::optional<ledger::PublicState>& state = seal.detail.state_before;
+  if (!state || !may_skip_to(number)) return;
+  const auto before = resume_view(client_.validators().ledger, state->header, state->frontier,
+                                  fields_of(state->fields));
+  if (!before) return;
+  if ((*before)->registry().find(*newcomer_) != nullptr) {
+    const ledger::SealNumber earlier = ledger::state_seal_of((*before)->fields);
+    if (earlier < number && may_skip_to(earlier)) fetch_state(earlier);
+    return;
+  }
+  const auto view = chain_->skip_to(std::move(seal), *before);
+  if (!view && view.error().code == "bad_seal") return;
+  if (!view) return stop(view.error());
+  readings_.clear();
+  backlog_.add(**view);
+  give(view);
+  pump();
 }
 
 void Feed::compare_with_genesis() {
@@ -82,6 +115,7 @@ void Feed::pump() {
   while (chain_ && !readings_.empty() && *readings_.front() && !backlog_.is_full()) link_next();
   while (chain_ && readings_.size() < kReadingsAtOnce && read_next()) {
   }
+  look_for_state();
 }
 
 bool Feed::read_next() {

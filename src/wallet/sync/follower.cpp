@@ -12,6 +12,9 @@
 namespace pledger::wallet {
 namespace {
 
+// A running wallet that meets a second copy turns back only at a multiple of this since its start.
+constexpr Duration kTurningInterval = std::chrono::seconds(3);
+
 std::vector<Finding> findings_in(const SealScanner::Sifted& sifted) {
   const SealView& seal = *sifted.seal;
   const auto& details = sifted.detail ? sifted.detail->rows : seal.details;
@@ -29,29 +32,22 @@ class FeedFollower final : public Follower {
  public:
   FeedFollower(const FollowerPorts& ports, const notes::ViewingKey& key,
                std::vector<Listener*> listeners)
-      : loop_(ports.loop),
-        client_(ports.client),
-        store_(ports.store),
+      : ports_(ports),
+        key_(key),
         address_(notes::address_of(key)),
+        started_at_(ports.loop.now()),
         listeners_(std::move(listeners)),
-        source_(ports.source ? ports.source
-                             : std::make_shared<Feed>(ports.loop, ports.workers, ports.transport,
-                                                      ports.client, ports.check_acts)),
         bookmark_(ports.store),
-        tree_(ports.store),
-        scanner_(ports.loop, ports.workers, ports.transport, key, ports.hides_member,
-                 [this] { read_ready_seals(); }) {}
+        tree_(ports.store) {}
 
   Result<> start(const ledger::LedgerId& ledger) {
-    const auto head = bookmark_.load(ledger);
-    PLEDGER_TRY(head);
+    const auto waypoint = bookmark_.load(ledger);
+    PLEDGER_TRY(waypoint);
     PLEDGER_TRY(tree_.load());
-    head_ = *head;
-    details_ = source_->details_at_start();
-    if (bookmark_.has_met_other_copy()) details_.on_other_copy();
-    scanner_.read_details_to(details_.last());
-    source_->start(head_,
-                   lifetime_.guard([this](const Result<SharedSeal>& seal) { receive(seal); }));
+    head_ = waypoint_ = *waypoint;
+    if (has_schedule()) details_ = DetailNeed(bookmark_.details_for_others());
+    if (ports_.reads_all_details) details_.read_all();
+    read_from_waypoint();
     return {};
   }
 
@@ -75,14 +71,14 @@ class FeedFollower final : public Follower {
   }
 
   void catch_up(Task task) override {
-    client_.confirm(
+    ports_.client.confirm(
         lifetime_.guard([this, task = std::move(task)](const protocol::Reply& reply) mutable {
           confirmed_ = std::max(confirmed_, reply.receipt.position);
-          details_.on_confirmed(reply.seal);
-          scanner_.read_details_to(details_.last());
+          if (!first_confirmed_) on_first_confirmed(reply);
           when_reached(reply.receipt.position, [this, task = std::move(task)]() mutable {
-            // Such a source has no schedule. This spares the next start a search of old seals.
-            if (!source_->can_resume()) save_waypoint();
+            // Without a schedule, this spares the next start a search of old seals. With one, a
+            // waypoint may have been put off while the wallet was catching up.
+            if (!has_schedule() || (taken_ == head_ && is_waypoint(*head_))) save_waypoint(head_);
             task();
           });
         }));
@@ -94,6 +90,8 @@ class FeedFollower final : public Follower {
   const std::optional<Error>& failure() const override { return failure_; }
 
  private:
+  enum class Mode : uint8_t { applying, scanning_to_head, scanning_until_turn };
+
   ledger::Position reached() const { return head_ ? head_->header.end : 0; }
   ledger::SealNumber head_number() const { return head_ ? head_->header.number : 0; }
   bool is_at_cursor() const { return head_ && head_number() == bookmark_.cursor().number; }
@@ -102,6 +100,34 @@ class FeedFollower final : public Follower {
   }
   const notes::Member* member_in(const SealView& seal) const {
     return seal.registry().find(address_);
+  }
+
+  bool has_schedule() const { return !ports_.source || ports_.source->can_resume(); }
+  bool is_after_start(ledger::Position end) const {
+    return first_confirmed_ && end >= first_confirmed_->receipt.position;
+  }
+
+  void read_from_waypoint() {
+    const bool may_skip = ports_.may_skip && !ports_.hides_member;
+    source_ = ports_.source
+                  ? ports_.source
+                  : std::make_shared<Feed>(ports_.loop, ports_.workers, ports_.transport,
+                                           ports_.client, ports_.check_acts,
+                                           may_skip ? std::optional(address_) : std::nullopt);
+    scanner_.emplace(ports_.loop, ports_.workers, ports_.transport, key_, ports_.hides_member,
+                     [this] { read_ready_seals(); });
+    scanner_->read_details_to(details_.last());
+    taken_ = waypoint_;
+    source_->start(waypoint_,
+                   lifetime_.guard([this](const Result<SharedSeal>& seal) { receive(seal); }));
+  }
+
+  void on_first_confirmed(const protocol::Reply& reply) {
+    first_confirmed_ = reply;
+    details_.on_confirmed(reply.seal);
+    scanner_->read_details_to(details_.last());
+    if (has_schedule()) save_detail_need();
+    turn_back_if_at_head();
   }
 
   void receive(const Result<SharedSeal>& seal) {
@@ -116,30 +142,77 @@ class FeedFollower final : public Follower {
     }
     // Those that were applied before a restart are fetched, checked and searched like the rest, or
     // the requests for them would show where the cursor is.
-    if (number > bookmark_.waypoint().number) return scanner_.push(*seal);
+    if (number > bookmark_.waypoint().number) return search(*seal);
     // The feed began before the waypoint.
     if (number == bookmark_.waypoint().number) head_ = *seal;
     source_->acknowledge(**seal);
     wake_waiters();
   }
 
-  void read_ready_seals() {
-    while (const SealScanner::Sifted* sifted = failure_ ? nullptr : scanner_.front()) {
-      if (is_applied(*sifted->seal)) {
-        pass(sifted->seal);
-      } else if (const auto findings = findings_in(*sifted);
-                 needs_details(*sifted->seal, findings)) {
-        details_.on_other_copy();
-        bookmark_.note_other_copy();
-        scanner_.read_details_to(details_.last());
-        continue;
-      } else {
-        apply(sifted->seal, findings);
-      }
-      source_->acknowledge(*sifted->seal);
-      scanner_.pop();
+  void search(const SharedSeal& seal) {
+    if (bookmark_.is_due(*seal)) details_.on_next_waypoint(seal->header.number);
+    // A bank reads the payments to it from detail files, so it fetches those without any too.
+    const notes::Member* member = member_in(*seal);
+    if (member != nullptr && member->role == notes::Role::bank && has_schedule() &&
+        !ports_.hides_member) {
+      details_.read_all();
     }
+    scanner_->read_details_to(details_.last());
+    scanner_->push(seal);
+  }
+
+  void read_ready_seals() {
+    while (const SealScanner::Sifted* sifted = failure_ ? nullptr : scanner_->front()) {
+      const SharedSeal seal = sifted->seal;
+      if (mode_ == Mode::applying) {
+        const std::vector<Finding> findings = findings_in(*sifted);
+        if (!is_applied(*seal) && needs_details(*seal, findings)) {
+          on_unknown_transaction(*seal);
+          continue;
+        }
+        take(seal, findings);
+      }
+      scanned_ = seal->header.end;
+      source_->acknowledge(*seal);
+      scanner_->pop();
+    }
+    turn_back_if_at_head();
     wake_waiters();
+  }
+
+  // Fetching this seal's detail file, or stopping here, would show the seal. So the wallet scans on
+  // as if it had found nothing, and later reads again from its waypoint.
+  void on_unknown_transaction(const SealView& seal) {
+    if (ports_.source) {
+      details_.on_other_copy();
+      return scanner_->read_details_to(details_.last());
+    }
+    if (!is_after_start(seal.tree.first())) {
+      mode_ = Mode::scanning_to_head;
+      return;
+    }
+    turn_back_after(kTurningInterval - (ports_.loop.now() - started_at_) % kTurningInterval,
+                    [this] { details_.on_other_copy(); });
+  }
+
+  void turn_back_if_at_head() {
+    if (mode_ != Mode::scanning_to_head || !is_after_start(scanned_)) return;
+    turn_back_after({}, [this] {
+      details_.on_old_store();
+      details_.on_confirmed(first_confirmed_->seal);
+    });
+  }
+
+  void turn_back_after(Duration delay, Task widen_details) {
+    mode_ = Mode::scanning_until_turn;
+    ports_.loop.after(delay,
+                      lifetime_.guard([this, widen_details = std::move(widen_details)]() mutable {
+                        widen_details();
+                        save_detail_need();
+                        bookmark_.rewind();
+                        mode_ = Mode::applying;
+                        read_from_waypoint();
+                      }));
   }
 
   // Whether one is a transaction under the member's key that this wallet did not make.
@@ -152,34 +225,56 @@ class FeedFollower final : public Follower {
     });
   }
 
-  void pass(const SharedSeal& seal) {
-    head_ = seal;
+  // A seal that was applied before a restart, or before the wallet turned back, is only passed.
+  void take(const SharedSeal& seal, std::span<const Finding> findings) {
+    const bool is_new = !is_applied(*seal);
+    const SharedSeal& skipped = seal->skipped_through;
+    // Nothing of the member's can be in the seals that were skipped.
+    PLEDGER_CHECK(!is_new ||
+                  (skipped ? self() == nullptr : seal->tree.first() == bookmark_.cursor().end));
+    if (skipped) bookmark_.skip(taken_->fields, skipped->fields);
     bookmark_.advance(*seal);
-    if (is_waypoint(*seal)) save_waypoint();
+    taken_ = seal;
+    if (seal->header.number > head_number()) head_ = seal;
+    if (is_new) apply(*seal, findings);
+    if (skipped || is_waypoint(*seal)) return save_waypoint(seal);
+    if (is_new && !findings.empty()) save();
   }
 
-  void apply(const SharedSeal& seal, std::span<const Finding> findings) {
-    PLEDGER_CHECK(seal->tree.first() == bookmark_.cursor().end);
-    head_ = seal;
-    tree_.advance(seal->tree);
-    bookmark_.advance(*seal);
+  void apply(const SealView& seal, std::span<const Finding> findings) {
+    tree_.advance(seal.tree);
     is_telling_findings_ = !findings.empty();
-    for (Listener* listener : listeners_) listener->on_seal(*seal, findings);
+    for (Listener* listener : listeners_) {
+      if (seal.skipped_through) listener->on_skipped(*seal.skipped_through);
+      listener->on_seal(seal, findings);
+    }
     is_telling_findings_ = false;
-    if (is_waypoint(*seal)) return save_waypoint();
-    if (!findings.empty()) save();
   }
 
+  // While it catches up on a store that may be old, it may yet have to turn back, and the place
+  // that it would turn back to must not depend on how far it got.
   bool is_waypoint(const SealView& seal) const {
-    return source_->can_resume() && bookmark_.is_due(seal);
+    return has_schedule() && bookmark_.is_due(seal) &&
+           (details_.covers_others(seal.header.number) || is_after_start(seal.header.end));
   }
 
-  void save_waypoint() {
-    bookmark_.set_waypoint(*head_, source_->can_resume());
+  void save_waypoint(const SharedSeal& seal) {
+    waypoint_ = seal;
+    bookmark_.set_waypoint(*seal, has_schedule());
+    save_at_once();
+  }
+
+  void save_detail_need() {
+    if (bookmark_.details_for_others() == details_.for_others()) return;
+    bookmark_.set_details_for_others(details_.for_others());
+    save_at_once();
+  }
+
+  // Left to linger, it would reach the disk sooner in a wallet that has other things to write, and
+  // a crash would show which kind this is.
+  void save_at_once() {
     save();
-    // Left to linger, it would reach the disk sooner in a wallet that has other things to write,
-    // and a crash would show which kind this is.
-    store_.when_durable([] {});
+    ports_.store.when_durable([] {});
   }
 
   void save() {
@@ -189,22 +284,27 @@ class FeedFollower final : public Follower {
 
   void wake_waiters() {
     while (is_at_cursor() && !waiters_.empty() && waiters_.begin()->first <= reached()) {
-      loop_.post(lifetime_.guard(std::move(waiters_.extract(waiters_.begin()).mapped())));
+      ports_.loop.post(lifetime_.guard(std::move(waiters_.extract(waiters_.begin()).mapped())));
     }
   }
 
-  Loop& loop_;
-  Client& client_;
-  Store& store_;
+  const FollowerPorts ports_;
+  const notes::ViewingKey key_;
   const notes::Address address_;
+  const Instant started_at_;
   const std::vector<Listener*> listeners_;
   Lifetime lifetime_;
   std::shared_ptr<SealSource> source_;
   Bookmark bookmark_;
   SparseTree tree_;
   DetailNeed details_;
-  SealScanner scanner_;
+  std::optional<SealScanner> scanner_;
+  Mode mode_ = Mode::applying;
+  SharedSeal waypoint_;
+  SharedSeal taken_;  // The last that the bookmark took. After turning back it is behind `head_`.
   SharedSeal head_;
+  ledger::Position scanned_ = 0;
+  std::optional<protocol::Reply> first_confirmed_;
   ledger::Position confirmed_ = 0;
   std::multimap<ledger::Position, Task> waiters_;
   bool is_telling_findings_ = false;

@@ -14,7 +14,8 @@ struct Finding {
   ledger::Position position = 0;
   notes::MemberId sender = 0;  // The member itself, for a transaction under its own key.
   const ledger::ScanRow* scan = nullptr;
-  // Set for every transaction under the member's key that no listener made. May be set for others.
+  // Set for every transaction under the member's key that no listener made. With a Feed of its own,
+  // a bank has it for every finding.
   const ledger::DetailRow* detail = nullptr;
 };
 
@@ -30,6 +31,9 @@ class Listener {
   // are atomic with the follower's cursor, so a seal with findings is seen exactly once. One
   // without may be seen again after a restart.
   virtual void on_seal(const SealView& seal, std::span<const Finding> findings) = 0;
+  // Seals from before the member's admission were skipped. `last` has the state at the last of
+  // them.
+  virtual void on_skipped(const SealView& /*last*/) {}
 };
 
 struct FollowerPorts {
@@ -43,6 +47,10 @@ struct FollowerPorts {
   // For a reader of someone else's key. It reads detail files from the genesis on, since beginning
   // at the member's admission would show a relay whose key it is.
   bool hides_member = false;
+  // Whether seals from before the member's admission may be skipped, unless it hides the member.
+  bool may_skip = true;
+  // For a wallet whose member has other copies at work. A bank's reads them all anyway.
+  bool reads_all_details = false;
 };
 
 struct Progress {
@@ -51,8 +59,8 @@ struct Progress {
   bool reads_details = false;
 };
 
-// An empty store restores from the genesis, and an old one from shortly before it stopped.
-// Used from one loop. Callbacks run later than the call, and never after destruction.
+// An empty store restores from the member's admission, and an old one from shortly before it
+// stopped. Used from one loop. Callbacks run later than the call, and never after destruction.
 class Follower {
  public:
   // The key may be admitted later. Listeners must outlive the follower.
@@ -79,7 +87,7 @@ class Follower {
   // Runs `task` once head() covers `end` records.
   virtual void when_reached(ledger::Position end, Task task) = 0;
   // Runs `task` once head() covers a position that a quorum confirmed after this call.
-  // Call it at the start: the first answer also sets where the reading of detail files ends.
+  // Call it at the start: the first answer also sets where catching up ends.
   virtual void catch_up(Task task) = 0;
 
   virtual Progress progress() const = 0;

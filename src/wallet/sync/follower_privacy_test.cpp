@@ -42,10 +42,41 @@ class Life : FollowedWorld {
     live_until(at_seal + 3);
 
     viewer_ = open(kMill, storage);
-    live_until(at_seal + 80);
+    live_until(at_seal + 120);
     EXPECT_FALSE(viewer_->follower->progress().reads_details);
     expect_complete(*viewer_, kMill);
     return requests_;
+  }
+
+  // The store is put back long after its backup, and again after a crash on the way.
+  Requests with_stale_backup(Duration until_crash) {
+    live_until(110);
+    const auto backup = viewer_->storage->after_power_cut();
+    viewer_.reset();
+    while (ledger.anchor().seal < 400) add_seal();
+    requests_.clear();
+    network.max_reply_bytes = 5000;
+    viewer_ = open(kMill, backup);
+    watch(until_crash);
+    const auto storage = viewer_->storage->after_power_cut();
+    viewer_.reset();
+    viewer_ = open(kMill, storage);
+    watch(3s);
+    expect_complete(*viewer_, kMill);
+    return requests_;
+  }
+
+  // When the wallet first asks for details, once another copy has drawn.
+  std::pair<Instant, protocol::FeedRange> with_second_copy(ledger::SealNumber draws_in) {
+    live_until(draws_in - 1);
+    requests_.clear();
+    commit(attempt(kMill, {draw, "OTHER COPY", {1}}));
+    watch(250ms);
+    live_until(130);
+    expect_complete(*viewer_, kMill);
+    const auto first = std::ranges::find(requests_, ledger::Part::detail,
+                                         [](const auto& one) { return one.second.part; });
+    return requests_.at(first - requests_.begin());
   }
 
   void damage_files_after_the_waypoint() {
@@ -102,6 +133,17 @@ TEST(FollowerPrivacy, WalletsStoppedAtOneMomentAskTheSameWhateverTheyOwn) {
   }
 }
 
+TEST(FollowerPrivacy, AStaleBackupDoesNotShowWhereTheTransactionsThatItLacksAre) {
+  for (const Duration until_crash : {30ms, 60ms, 90ms, 2000ms}) {
+    EXPECT_EQ(Life({.draws = {230}}).with_stale_backup(until_crash),
+              Life({.draws = {340, 400}}).with_stale_backup(until_crash));
+  }
+}
+
+TEST(FollowerPrivacy, ASecondCopyDoesNotShowWhichSealHasItsTransaction) {
+  EXPECT_EQ(Life(kNothing).with_second_copy(111), Life(kNothing).with_second_copy(119));
+}
+
 // Seal 50 is a waypoint, and a wallet that has just found something syncs sooner than an idle one.
 TEST(FollowerPrivacy, ACrashAroundAWaypointShowsNothing) {
   for (const ledger::SealNumber seal : {49, 50, 51}) {
@@ -136,7 +178,8 @@ TEST(FollowerPrivacy, WhatIsFetchedDoesNotDependOnPartyOperationOrAmount) {
   EXPECT_EQ(fetches(kMill, kMill, {draw, "A", {1}}), bystander);
   EXPECT_EQ(fetches(kMill, kMill, {repay, "A LONGER REFERENCE", {29'999}}), bystander);
   EXPECT_EQ(fetches(kMill, kAlder, {grant, "B", {500}, kMill}), bystander);
-  EXPECT_EQ(fetches(kBirch, kBirch, {grant, "C", {7}, kPress}), bystander);
+  EXPECT_EQ(fetches(kBirch, kBirch, {grant, "C", {7}, kPress}),
+            fetches(kAlder, kMill, {draw, "A", {1}}));
 }
 
 TEST(FollowerPrivacy, AKeyThatIsNotYetAdmittedReadsNoDetailsButTheGenesis) {

@@ -40,6 +40,56 @@ TEST_F(FollowerTest, AnOldBackupReadsOnAndLearnsWhatItsSuccessorDid) {
   EXPECT_EQ(details_fetched().size(), ledger.anchor().seal - 1);
 }
 
+TEST_F(FollowerTest, AnExporterThatReturnsReadsDetailsOnlyJustAfterItStopped) {
+  auto viewer = open(kMill);
+  expect_complete(*viewer, kMill);
+  add_strangers(110, 1);
+  expect_complete(*viewer, kMill);
+  const ledger::Transaction in_flight = attempt(kMill, {draw, "LATE", {1}}, viewer.get());
+  const ledger::SealNumber stopped = ledger.anchor().seal;
+  const auto storage = viewer->storage;
+  viewer.reset();
+  add_strangers(ledger::kWindowSeals - 1, 1);
+  commit(in_flight);
+  add_strangers(100, 1);
+  ledger.commit(kAlder, {grant, "WHILE OFF", {70}, kMill});
+  const ledger::SealNumber busy_from = ledger.anchor().seal;
+  add_strangers(10, 200);
+
+  network.fetched.clear();
+  expect_complete(*open(kMill, storage), kMill);
+  EXPECT_LT(*details_fetched().rbegin(), stopped + ledger::kWindowSeals + 50);
+  EXPECT_TRUE(std::ranges::none_of(network.fetched, [&](const protocol::FeedRange& range) {
+    return range.part == ledger::Part::scan && range.first + 50 < stopped;
+  }));
+  ledger::Seal busy = ledger.seals().at(busy_from);
+  EXPECT_LE(ledger::encode_seal(busy)[0].size() / busy.scan.rows.size(), 300U);
+}
+
+TEST_F(FollowerTest, AnInterruptedRestoreGoesOnReadingDetailsWithoutTurningBack) {
+  add_strangers(300, 1);
+  trade(1);
+  network.max_reply_bytes = 3000;
+  auto viewer = open(kMill);
+  ASSERT_TRUE(loop.run_until([&] { return viewer->seals_seen > 70; }, 10s));
+  const auto storage = viewer->storage->after_power_cut();
+  viewer.reset();
+
+  network.feed_bytes = 0;
+  expect_complete(*open(kMill, storage), kMill);
+  const size_t resumed = std::exchange(network.feed_bytes, 0);
+  expect_complete(*open(kMill), kMill);
+  EXPECT_LT(resumed, network.feed_bytes);
+}
+
+TEST_F(FollowerTest, ABankReadsEveryDetailFile) {
+  const auto viewer = open(kAlder);
+  expect_complete(*viewer, kAlder);
+  add_strangers(200, 1);
+  expect_complete(*viewer, kAlder);
+  EXPECT_EQ(details_fetched().size(), ledger.anchor().seal);
+}
+
 TEST_F(FollowerTest, ARestoreStopsReadingDetailsOnceNothingOfTheLostStoreCanCommit) {
   trade(2);
   const ledger::Transaction in_flight = attempt(kMill, {draw, "LATE", {1}});
@@ -57,7 +107,7 @@ TEST_F(FollowerTest, ARestoreStopsReadingDetailsOnceNothingOfTheLostStoreCanComm
   EXPECT_TRUE(details_fetched().empty());
 }
 
-TEST_F(FollowerTest, ASecondCopyStaysExactAndShowsNoMoreThanOneOfItsSeals) {
+TEST_F(FollowerTest, ASecondCopyStaysExactAndTurnsBackOnlyOnce) {
   std::unique_ptr<Viewer> viewer;
   auto storage = std::make_shared<MemoryStorage>();
   for (int round = 0; round < 3; ++round) {
@@ -202,6 +252,75 @@ TEST_F(FollowerTest, AStoreFromBeforeTheSwitchIsHeldToTheGenesis) {
   EXPECT_EQ(first_after_resuming(), "a seal");
   ledger.force({.steps = {assign_own_sum_key(ledger)}});
   EXPECT_EQ(first_after_resuming(), "bad_act");
+}
+
+class NewcomerTest : public FollowerTest {
+ protected:
+  static constexpr size_t kSealsBetween = 300;
+
+  void admit(const std::string& name, const notes::SpendingKey& key) {
+    ledger.enact(consortium::Admit{{consortium::enrolment_of(name, notes::Role::exporter, key)}});
+  }
+
+  std::unique_ptr<Viewer> open_loom(
+      std::shared_ptr<MemoryStorage> storage = std::make_shared<MemoryStorage>()) {
+    network.max_reply_bytes = 1;  // So that reading every seal is the slower way.
+    return std::make_unique<Viewer>(loop, network, notes::viewing_key(loom), storage, nullptr);
+  }
+
+  const notes::SpendingKey loom = notes::spending_key(notes::random_seed());
+};
+
+TEST_F(NewcomerTest, StartsAtItsAdmissionAndMissesNothingAfterIt) {
+  add_strangers(kSealsBetween, 1);
+  admit("loom", loom);
+  const notes::MemberId id = ledger.state()->registry().find("loom")->id;
+  ledger.commit(kAlder, {grant, "FIRST", {70}, id});
+  add_strangers(20, 1);
+  admit("later", notes::spending_key(notes::random_seed()));
+
+  auto storage = std::make_shared<MemoryStorage>();
+  for (int start = 0; start < 2; ++start) {
+    const auto viewer = open_loom(storage);
+    ASSERT_TRUE(catches_up(*viewer));
+    EXPECT_LT(viewer->seals_seen, kSealsBetween / 3);
+    EXPECT_EQ(viewer->follower->head()->fields.entries(), ledger.fields().entries());
+    const auto lines = viewer->store.list_as<Viewer::Line>("lines").value();
+    ASSERT_EQ(lines.size(), 1U);
+    EXPECT_EQ(ledger::root_from_path(lines[0].leaf, lines[0].position,
+                                     viewer->follower->path(lines[0].position)),
+              ledger.anchor().root);
+    loop.run_for(Store::kLinger);
+  }
+}
+
+TEST_F(NewcomerTest, HoldsTheStateThatItSkipsToToTheGenesis) {
+  add_strangers(kSealsBetween, 1);
+  ledger.force({.steps = {assign_own_sum_key(ledger)}});
+  admit("loom", loom);
+  const auto viewer = open_loom();
+  EXPECT_FALSE(catches_up(*viewer));
+  EXPECT_EQ(viewer->follower->failure().value().code, "bad_act");
+  EXPECT_LT(viewer->seals_seen, kSealsBetween / 3);
+}
+
+TEST_F(NewcomerTest, TakesNoStateThatTheSignedSealDoesNotCover) {
+  add_strangers(kSealsBetween, 1);
+  admit("loom", loom);
+  const ledger::SealNumber admission = ledger.anchor().seal;
+  size_t forged = 0;
+  for (FakeNetwork::Relay& relay : network.relays) {
+    relay.tamper = [&](ledger::SealNumber number, ledger::Part part, Bytes& file) {
+      if (number != admission || part != ledger::Part::detail || ++forged > 1) return;
+      ledger::Seal seal = ledger.seals().at(number - 1);
+      seal.detail.state_before->fields.push_back({{pool::contract(), "forged", {}}, Bytes(1)});
+      file = ledger::encode_seal(seal)[ledger::index_of(part)];
+    };
+  }
+  const auto viewer = open_loom();
+  ASSERT_TRUE(catches_up(*viewer));
+  EXPECT_GT(forged, 1U);
+  EXPECT_EQ(viewer->follower->head()->fields.entries(), ledger.fields().entries());
 }
 
 TEST_F(FollowerTest, FollowsAMemberThatLocksItself) {

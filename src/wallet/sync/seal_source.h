@@ -4,7 +4,6 @@
 
 #include <functional>
 
-#include "wallet/sync/detail_need.h"
 #include "wallet/sync/seal_view.h"
 
 namespace pledger::wallet {
@@ -23,9 +22,8 @@ class SealSource {
   virtual void acknowledge(const SealView& seal) = 0;
 
   // False if it always begins at the genesis, so that the store need not keep the public fields.
+  // Its followers fetch no detail files unless they meet a second copy.
   virtual bool can_resume() const { return true; }
-  // Which detail files the follower fetches when it starts.
-  virtual DetailNeed details_at_start() const { return DetailNeed(); }
 };
 
 // How much a source has handed out and not had acknowledged.

@@ -34,6 +34,12 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
   return view;
 }
 
+ledger::Fields fields_of(std::span<const ledger::FieldChange> entries) {
+  ledger::Fields fields;
+  for (const ledger::FieldChange& entry : entries) fields.apply(entry);
+  return fields;
+}
+
 Result<SharedSeal> resume_view(const ledger::LedgerId& ledger, const ledger::SealHeader& header,
                                const ledger::Frontier& frontier, ledger::Fields fields) {
   auto members = notes::Registry::read(fields);

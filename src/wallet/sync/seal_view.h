@@ -55,6 +55,9 @@ struct SealView {
   notes::Registry::Ptr members;
   std::shared_ptr<ActCache> cache;
 
+  // Set if the seals before this one were skipped. It has the state at the last of them.
+  std::shared_ptr<const SealView> skipped_through;
+
   const notes::Registry& registry() const { return *members; }
   ledger::Anchor anchor() const { return {header.number, header.root}; }
 };
@@ -65,6 +68,8 @@ using SharedSeal = std::shared_ptr<const SealView>;
 // leaves appended. It checks nothing, and fails only if the members cannot be read.
 Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& before,
                             FetchedSeal seal, TreeStep tree);
+
+ledger::Fields fields_of(std::span<const ledger::FieldChange> entries);
 
 // A view without rows, from what a store keeps of a seal in order to go on after it.
 Result<SharedSeal> resume_view(const ledger::LedgerId& ledger, const ledger::SealHeader& header,

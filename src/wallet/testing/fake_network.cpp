@@ -78,6 +78,7 @@ void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pen
   protocol::Reply reply = answer(health, opened.call);
   reply.seal = ledger_.seals().size();
   reply.seal_hash = ledger::hash_of(ledger_.seals().back().header);
+  reply.state_seal = ledger::state_seal_of(ledger_.fields());
   if (health == Health::losing_replies && reply.answer == Answer::judged) return;
   const Duration wait = queue + verifying_time + commit_time + validators[validator].extra_hold;
   reply.usual_wait_us = wait.count();
@@ -134,6 +135,7 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
     if (relay.has_validators_help)
       signed_header = ledger::read_header(content).value_or(signed_header);
   }
+  feed_bytes += body.size();
   link_free_at_ = std::max(link_free_at_, loop_.now()) + std::ssize(body) * time_for_each_feed_byte;
   respond(pending, link_free_at_ - loop_.now() + 2 * one_way,
           {Response::kOk, std::move(body), protocol::sign_feed(0, signer_, signed_header)});

@@ -70,6 +70,7 @@ class FakeNetwork final : public Transport {
   std::vector<Envelope> envelopes;           // Those that a validator opened.
   std::vector<uint32_t> called;              // The validator of each envelope.
   std::vector<protocol::FeedRange> fetched;  // Each request for the feed.
+  size_t feed_bytes = 0;                     // In the replies to those.
 
  private:
   using Pending = std::shared_ptr<Callback<Response>>;

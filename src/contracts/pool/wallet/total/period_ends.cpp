@@ -8,10 +8,14 @@ namespace {
 using consortium::PeriodEnd;
 
 constexpr std::string_view kTable = "period_ends";
+constexpr std::string_view kMissedTable = "period_ends.missed";
 
 }  // namespace
 
 Result<> PeriodEnds::attach(Store& store) {
+  const auto missed = store.get_as<uint64_t>(kMissedTable, {});
+  PLEDGER_TRY(missed);
+  missed_act_ = *missed;
   store_ = &store;
   return store.list_as<PeriodEnd>(kTable).map([&](std::vector<PeriodEnd>&& ends) {
     ends_ = std::move(ends);
@@ -26,8 +30,16 @@ Result<PeriodEnd> PeriodEnds::find(ledger::SealNumber seal) const {
   return *found;
 }
 
+void PeriodEnds::on_skipped(const SealView& last) {
+  const auto end = consortium::period_ended_by(last.header, last.fields, ends_);
+  if (!end) return;
+  missed_act_ = end->act;
+  store_->put(kMissedTable, {}, encode(end->act));
+}
+
 void PeriodEnds::on_seal(const SealView& seal, std::span<const Finding>) {
-  if (const auto end = consortium::period_ended_by(seal.header, seal.fields, ends_)) {
+  const auto end = consortium::period_ended_by(seal.header, seal.fields, ends_);
+  if (end && end->act != missed_act_) {
     ends_.push_back(*end);
     store_->put(kTable, encode(end->act), encode(*end));
   }
