@@ -20,7 +20,6 @@ using store::NullifierStore;
 
 constexpr size_t kSealRows = 5000;
 constexpr size_t kBatchRows = 100;
-constexpr size_t kBatchesAhead = 2;
 
 // As a seal has them: one in six carries an id.
 std::vector<ledger::SpentEntry> random_entries(size_t count) {
@@ -111,7 +110,8 @@ std::vector<ledger::Prepared> next_batch(const ledger::LedgerId& id, const ledge
   return batch;
 }
 
-void replay(KeptStore& store, uint64_t transactions, const ledger::Transcript& transcript) {
+void replay(KeptStore& store, uint64_t transactions, const ledger::Transcript& transcript,
+            size_t batches_ahead) {
   const ledger::LedgerId id;
   ledger::Ledger ledger(id, store.spent());
   PLEDGER_CHECK(ledger.found(ledger::sample::founding()).has_value());
@@ -129,7 +129,7 @@ void replay(KeptStore& store, uint64_t transactions, const ledger::Transcript& t
   };
   std::deque<std::future<std::vector<ledger::Prepared>>> coming;
   for (uint64_t done = kBatchRows; done <= transactions; done += kBatchRows) {
-    while (coming.size() < kBatchesAhead) coming.push_back(arrive());
+    while (coming.size() < batches_ahead) coming.push_back(arrive());
     const auto batch = coming.front().get();
     coming.pop_front();
     replaying += timed(CLOCK_THREAD_CPUTIME_ID, [&] { ledger.apply(batch); });
@@ -162,6 +162,7 @@ int main(int argc, char** argv) {
   uint64_t fill_millions = 0;
   uint64_t thousands = 2000;
   size_t filter_mib = pledger::store::NullifierSizes{}.filter_budget_bytes >> 20;
+  size_t batches_ahead = 2;
   bool bulk = false;
   bool bare = false;
   app.add_option("folder", folder)->required();
@@ -170,6 +171,9 @@ int main(int argc, char** argv) {
   app.add_option("--replay", thousands, "Thousands of transactions")->capture_default_str();
   app.add_flag("--bare", bare, "Leave transcripts empty");
   app.add_option("--filter-mib", filter_mib, "The memory for filters")->capture_default_str();
+  app.add_option("--ahead", batches_ahead, "Batches whose reads have started")
+      ->capture_default_str()
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
   std::optional<KeptStore> spent;
@@ -183,7 +187,8 @@ int main(int argc, char** argv) {
                background_seconds() * pledger::ledger::kNullifiersPerTx / fill_millions);
   }
   if (thousands > 0)
-    replay(*spent, thousands * 1000, bare ? pledger::ledger::Transcript{} : pool_like_transcript());
+    replay(*spent, thousands * 1000, bare ? pledger::ledger::Transcript{} : pool_like_transcript(),
+           batches_ahead);
   fmt::print("peak memory {:.0f} MB\n", pledger::peak_megabytes());
   return 0;
 }
