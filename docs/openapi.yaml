@@ -848,7 +848,7 @@ paths:
       operationId: makeFullStatement
       tags: [consortium]
       x-role: view
-      summary: A party's whole history, read again from the ledger.
+      summary: A party's whole history. With a viewing key, it is read again from the ledger.
       requestBody:
         required: true
         content:

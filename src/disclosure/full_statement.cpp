@@ -82,6 +82,38 @@ bool is_pools(const wallet::HistoryEntry& entry) {
   return std::visit(test, entry.what);
 }
 
+// Those of one transaction in the seal of `header`. `members` is that seal or a later one.
+std::vector<wallet::HistoryEntry> entries_of(const wallet::SealView& members,
+                                             const ledger::SealHeader& header,
+                                             const wallet::Finding& finding,
+                                             const notes::ViewingKey& key,
+                                             wallet::Chronicle& chronicle) {
+  if (const auto effects = read_effects(members, finding, key)) {
+    for (wallet::Line& line : pool::lines_of(*effects))
+      chronicle.add(header, finding.position, std::move(line));
+  }
+  return chronicle.take();
+}
+
+// History has one entry for all that the genesis gave a member, and a statement one for each
+// transaction. So those are read from the genesis. Returns the position at which it ends.
+Result<ledger::Position> add_genesis(LedgerReader& reader, const wallet::SealView& head,
+                                     const notes::ViewingKey& key, Draft& draft) {
+  const notes::Member* member = head.registry().find(address_of(key));
+  if (member == nullptr) return 0;
+  const auto genesis = reader.fetch(1);
+  PLEDGER_TRY(genesis);
+  wallet::Chronicle chronicle;
+  for (const auto& [row, sender] :
+       notes::Scanner(key, member->id).find(notes::tags_of(genesis->scan.rows))) {
+    const wallet::Finding finding{row, sender, &genesis->scan.rows[row],
+                                  &genesis->detail.rows[row]};
+    for (const auto& entry : entries_of(head, genesis->header, finding, key, chronicle))
+      draft.add(entry, true, head.registry());
+  }
+  return genesis->header.end;
+}
+
 auto no_such_seal() { return fail("not_found", "the ledger has no such seal"); }
 
 auto differs(const std::string& how) {
@@ -162,14 +194,10 @@ Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingK
     const bool is_covered = !through || seal->header.number <= *through;
     if (is_covered) last = seal->header;
     for (const wallet::Finding& finding : findings) {
-      const auto effects = read_effects(*seal, finding, key);
-      if (!effects) continue;
-      for (wallet::Line& line : pool::lines_of(*effects)) {
-        chronicle.add(seal->header, finding.position, std::move(line));
+      for (const auto& entry : entries_of(*seal, seal->header, finding, key, chronicle)) {
+        draft.add(entry, is_covered, seal->registry());
       }
     }
-    for (const wallet::HistoryEntry& entry : chronicle.take())
-      draft.add(entry, is_covered, seal->registry());
   });
   PLEDGER_TRY(newest);
   if (through && last.number != *through) return no_such_seal();
@@ -189,6 +217,8 @@ Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory&
     last = seal->header;
   }
   Draft draft;
+  const auto genesis_end = add_genesis(reader, head, key, draft);
+  PLEDGER_TRY(genesis_end);
   wallet::HistoryQuery query{.newest_first = false, .limit = kEntriesInAPage};
   for (bool has_more = true; has_more;) {
     const auto page = history.read(query);
@@ -197,7 +227,7 @@ Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory&
     for (const wallet::HistoryEntry& entry : *page) {
       query.from_sequence = entry.sequence + 1;
       has_more &= entry.position < head.header.end;
-      if (entry.position < head.header.end && is_pools(entry))
+      if (entry.position >= *genesis_end && entry.position < head.header.end && is_pools(entry))
         draft.add(entry, entry.position < last.end, head.registry());
     }
   }

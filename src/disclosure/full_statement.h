@@ -36,8 +36,8 @@ struct OwnHistory {
   std::function<Result<std::vector<wallet::HistoryEntry>>(const wallet::HistoryQuery&)> read;
 };
 
-// The same statement, from the store. It asks `reader` only for an earlier seal that `through`
-// names.
+// The same statement, from the store. It asks `reader` only for the genesis, and an earlier seal
+// that `through` names.
 Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory& history,
                                          const notes::ViewingKey& key,
                                          std::optional<ledger::SealNumber> through);
