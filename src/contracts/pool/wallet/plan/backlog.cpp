@@ -31,6 +31,8 @@ class OpenRows {
   bool must_wait(const Entry& row) const {
     return row.change.overlaps(lacked_) || row.change.losses().overlaps(not_lacked_);
   }
+  // A row overtakes those with no outcome, and must leave what they would need.
+  const Sums& may_lose() const { return may_lose_; }
 
   void add_undecided(const Entry& row, const Sums& balance) {
     if (outcome_against(balance - may_lose_, row) != Outcome::committed) {
@@ -123,6 +125,7 @@ void Backlog::judge(const Sums& sealed, const Bar& bar, std::vector<Job::Item>& 
     entry.outcome = fixed.value_or(outcome_against(balance, entry));
     if (entry.commits()) {
       entry.is_ready = !earlier.must_wait(entry);
+      entry.needed_before += earlier.may_lose();
       balance += entry.change;
       needed += entry.change.losses();
       totals_.amounts += want.request.amount.cents;

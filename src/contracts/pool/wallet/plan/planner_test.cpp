@@ -61,7 +61,7 @@ TEST(Planner, AnswersEveryRequestWhateverFailsAndArrives) {
 // Rows come in slices, as an import feeds them. Some await approval, and get it or not.
 TEST(Planner, AFilesRowsGetTheOutcomesOfRunningThemInOrder) {
   size_t refused = 0;
-  for (uint32_t seed = 1; seed <= 600; ++seed) {
+  for (uint32_t seed = 1; seed <= 1800; ++seed) {
     SCOPED_TRACE(seed);
     Dice dice(seed);
     Party party(dice.settings());
