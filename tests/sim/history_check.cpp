@@ -10,27 +10,33 @@ void HistoryCheck::look() {
   for (const ValidatorId id : validators_.all()) {
     if (!validators_.is_up(id)) continue;
     const validator::HistoryStatus history = validators_.status(id).history;
-    recorded_through_ = std::max(recorded_through_, history.coded_through);
+    if (history.coded_through > recorded_through_) {
+      recorded_through_ = history.coded_through;
+      spoilings_before_[recorded_through_] = last_spoilings_;
+    }
     // Only then has it compared its descriptions with the ledger.
     if (history.holds_all_shards && !history.coding) note_segments(id, history.coded_through);
     if (!validators_[id].has_damaged_seals) {
       dropped_through = std::max(dropped_through, history.whole_from - 1);
     }
   }
+  for (const ValidatorId id : validators_.all()) last_spoilings_[id] = validators_[id].spoilings;
   world_.report.require(dropped_through <= recorded_through_, Promise::history_survives,
                         "a validator dropped a whole seal that no seal records as coded");
   uint64_t& dropped = world_.report[Count::dropped_seals];
   dropped = std::max(dropped, dropped_through);
 }
 
-// A disk that was spoiled meanwhile may have held its shard when the segment was recorded.
+// A segment is planned once the one before is recorded. A disk that was spoiled after that may have
+// truly reported its shard, and is then one of the minority that may be lost.
 void HistoryCheck::note_segments(ValidatorId id, ledger::SealNumber through) {
   if (through <= coded_through() || validators_[id].has_damaged_seals) return;
   while (coded_through() < through) {
     const store::Segment segment =
         store::load_segment(validators_.disk(id), segments_.size()).value();
+    const auto& spoilings = spoilings_before_.lower_bound(coded_through())->second;
     const size_t lacking = std::ranges::count_if(validators_.all(), [&](ValidatorId holder) {
-      return validators_[holder].spoilings == spoilings_seen_[holder] &&
+      return validators_[holder].spoilings == spoilings[holder] &&
              !has_sound_shard(holder, segment);
     });
     world_.report.require(lacking + segment.plan.needed <= validators_.size() / 2 + 1U,
@@ -38,10 +44,6 @@ void HistoryCheck::note_segments(ValidatorId id, ledger::SealNumber through) {
                           "a seal records a segment that some majority could not rebuild");
     segments_.push_back(segment);
     ++world_.report[Count::segments];
-  }
-  if (through < recorded_through_) return;
-  for (const ValidatorId holder : validators_.all()) {
-    spoilings_seen_[holder] = validators_[holder].spoilings;
   }
 }
 

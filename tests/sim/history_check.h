@@ -9,7 +9,10 @@ namespace pledger::sim {
 class HistoryCheck {
  public:
   HistoryCheck(World& world, Validators& validators)
-      : world_(world), validators_(validators), spoilings_seen_(validators.size()) {}
+      : world_(world),
+        validators_(validators),
+        last_spoilings_(validators.size()),
+        spoilings_before_{{0, last_spoilings_}} {}
 
   // No whole seal may go before a seal records its segment, and none is recorded before every
   // majority of the disks has enough of its shards.
@@ -28,7 +31,9 @@ class HistoryCheck {
   Validators& validators_;
   ledger::SealNumber recorded_through_ = 0;
   std::vector<store::Segment> segments_;
-  std::vector<size_t> spoilings_seen_;  // By the time that the last segment was noted.
+  std::vector<size_t> last_spoilings_;  // Of each disk, at the last look.
+  // The same, at the last look before history was recorded as coded through that seal.
+  std::map<ledger::SealNumber, std::vector<size_t>> spoilings_before_;
 };
 
 // Has the leader close empty seals for `span`, since whole seals go only behind a window of newer.
