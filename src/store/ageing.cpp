@@ -17,6 +17,7 @@ using ledger::SealNumber;
 constexpr size_t kFillersAhead = 8;
 constexpr double kSealBytesPerRow = 965;
 constexpr double kSpentBytesPerRow = 200;  // Of six nullifiers.
+constexpr size_t kAgedSegments = 32;
 constexpr uint64_t kBytesAwaitingCoding = uint64_t{4} << 30;
 constexpr Sizes kBulkSizes{.checkpoint_nullifiers = NullifierStore::kBulkEntries};
 constexpr std::array kHistoryPrefixes{kSealsPrefix, kRepairPrefix,   kIndexPrefix,
@@ -147,6 +148,15 @@ double bytes_for(uint64_t rows, size_t validators, const std::optional<AgedShard
   return seal_bytes + kSpentBytesPerRow * rows;
 }
 
+// Each segment costs every disk several syncs, so a small budget must not make thousands. The
+// running cluster codes whatever that leaves over the budget.
+AgedShards with_few_segments(AgedShards shards, uint64_t rows) {
+  const double bytes =
+      std::min<double>(kSealBytesPerRow * rows / kAgedSegments, Archive::kSegmentBytes);
+  shards.sizes.segment_bytes = std::max<uint64_t>(shards.sizes.segment_bytes, bytes);
+  return shards;
+}
+
 Result<> link_all(FileSystem& source, std::string_view prefix, const std::filesystem::path& from,
                   const std::filesystem::path& to) {
   const auto names = source.list(prefix);
@@ -188,7 +198,7 @@ Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
   }
   std::optional<AgedCoding> coding;
   if (shards) {
-    auto resumed = AgedCoding::resume(**stored, validators, *shards);
+    auto resumed = AgedCoding::resume(**stored, validators, with_few_segments(*shards, rows));
     PLEDGER_TRY(resumed);
     coding = std::move(*resumed);
   }
