@@ -121,7 +121,7 @@ class Rig {
 };
 
 void follow(Rig& rig, std::chrono::seconds span) {
-  // A start goes on reading detail files for 72 seals.
+  // An exporter goes on reading detail files for some seals after a start, and a bank for ever.
   for (const Stopwatch waited; rig.progress().reads_details && waited.seconds() < 30;) {
     std::this_thread::sleep_for(100ms);
   }
@@ -149,9 +149,10 @@ Result<> run_wallet(const std::filesystem::path& folder, bool is_bank, unsigned 
   PLEDGER_TRY(rig.open(*ticket, party, folder / name));
   rig.await_ready();
   fmt::print(
-      "{} {} in {:.2f} s ({:.1f} s of CPU on {} cores, {:.0f} MB at most): {} transactions\n", name,
-      what, watch.seconds(), watch.cpu_seconds(), usable_cores(), peak_megabytes(),
-      rig.progress().reached);
+      "{} {} in {:.2f} s ({:.1f} s of CPU on {} cores, {:.0f} MB at most): {} transactions, {} "
+      "bytes\n",
+      name, what, watch.seconds(), watch.cpu_seconds(), usable_cores(), peak_megabytes(),
+      rig.progress().reached, traffic_bytes());
   PLEDGER_TRY(rig.check(party));
   if (follow_seconds > 0) follow(rig, std::chrono::seconds(follow_seconds));
   return {};

@@ -124,9 +124,10 @@ class Office:
     def begin(self) -> None:
         """What even the shortest run must have: the planted amount, an approval and a file."""
         for operation in ["draw", "repay"]:
-            order = Order(operation, self.next_ref(), PLANTED_AMOUNT)
-            while self.settle(self.clerks[0], order) == "rejected":
-                pass
+            status = "rejected"
+            while status == "rejected":  # A repeat would get the same answer, so take a new ref.
+                order = Order(operation, self.next_ref(), PLANTED_AMOUNT)
+                status = self.settle(self.clerks[0], order)
         if self.party.approval_above is None:
             self.settle_file(self.clerks[0])
 
