@@ -57,7 +57,7 @@ those are read from the genesis.
 
 ## Fetching only one's own boxes
 
-Nothing was built. A restore reads about 2,100 bytes for each transaction, of which a member needs the 288 of the
+Nothing was built. A restore reads about 2,100 bytes for each transaction, of which a member needs the 240 of the
 scan row and its own boxes. These figures are arithmetic, not measurements.
 
 | Option | Why not |
