@@ -12,6 +12,7 @@ constexpr size_t kDecodedBytes = 16 << 20;
 
 std::vector<store::FileSystem*> disks_of(std::span<const Copy> copies) {
   std::vector<store::FileSystem*> disks;
+  disks.reserve(copies.size());
   for (const Copy& copy : copies) disks.push_back(copy.disk);
   return disks;
 }

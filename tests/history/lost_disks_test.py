@@ -20,6 +20,7 @@ from local_cluster import LocalCluster, eventually, pledger
 
 VALIDATORS = int(os.environ.get("VALIDATORS", "7"))
 HISTORY_NOTES = int(os.environ.get("HISTORY_NOTES", "60000"))
+MOST_DRAWS = 5000  # Several segments and a window of seals, at any speed.
 MINORITY = (VALIDATORS - 1) // 2
 CLERK, RESTORED = "exporter-0001", "exporter-0002"
 
@@ -30,7 +31,7 @@ def name_of(validator: int) -> str:
 
 class LostDisksTest(unittest.TestCase):
     def setUp(self) -> None:
-        options = [f"--history-notes={HISTORY_NOTES}", "--whole-history-mib=1"]
+        options = [f"--history-notes={HISTORY_NOTES}", "--whole-history-mib=0"]
         self.cluster = self.enterContext(
             closing(LocalCluster(exporters=2, validators=VALIDATORS, options=options)))
         self.cluster.run("start")
@@ -43,7 +44,7 @@ class LostDisksTest(unittest.TestCase):
         return json.loads(pledger("wallet", *arguments, "--login", login, "--json").stdout)
 
     @contextmanager
-    def load(self) -> Iterator[None]:
+    def load(self) -> Iterator[list[str]]:
         """Every draw must be answered, and take effect once."""
         stop = threading.Event()
         outcomes: list[str] = []
@@ -58,7 +59,7 @@ class LostDisksTest(unittest.TestCase):
         clerk = threading.Thread(target=draw)
         clerk.start()
         try:
-            yield
+            yield outcomes
         finally:
             stop.set()
             clerk.join()
@@ -70,7 +71,8 @@ class LostDisksTest(unittest.TestCase):
                    for one in range(VALIDATORS) for file in self.data(one).glob("seals-*"))
 
     def await_safety(self) -> None:
-        eventually(lambda: self.cluster.status()["may_fail"] == MINORITY, "every disk to count again")
+        eventually(lambda: self.cluster.status()["may_fail"] == MINORITY,
+                   "every disk to count again")
 
     def wipe(self, validators: range) -> None:
         names = [name_of(one) for one in validators]
@@ -110,8 +112,10 @@ class LostDisksTest(unittest.TestCase):
         self.ask(RESTORED, "draw", "OLD-1", "123.45")
         history = self.history()
         sealed_by = max(one["seal"] for one in self.cluster.status()["validators"]) + 1
-        with self.load():
-            eventually(lambda: self.first_whole_seal() > sealed_by, "the draw to be coded")
+        with self.load() as outcomes:
+            while self.first_whole_seal() <= sealed_by:
+                self.assertLess(draws := len(outcomes), MOST_DRAWS, "the old draw is still whole")
+                eventually(lambda: len(outcomes) > draws, "another draw")
             for lost in (range(MINORITY), range(MINORITY, 2 * MINORITY)):
                 self.await_safety()
                 self.wipe(lost)

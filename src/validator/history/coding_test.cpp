@@ -169,8 +169,8 @@ TEST(Coding, AWholeHistoryIsCodedInPlaceWhereverThePowerIsCut) {
   ASSERT_TRUE(story.fill_seals(0, ledger::kWindowSeals + 20));
   const ledger::SealNumber last = story.status(0).seal;
   const auto whole = story.read_feed(0, last);
-  std::vector<store::MemoryFileSystem> images;
-  for (ValidatorId id = 0; id < 7; ++id) images.push_back(story.cluster.disk(id));
+  std::vector<store::MemoryFileSystem> images(7);
+  for (ValidatorId id = 0; id < 7; ++id) images[id] = story.cluster.disk(id);
   story.cluster.heal();
 
   for (uint64_t changes = 0; changes < 600; changes += 1 + changes / 4) {
