@@ -1378,13 +1378,14 @@ components:
         - unreadable_workbook # 422
         - throttled # 429
         - internal # 500
+        - no_answer # 500
         - busy # 503
         - catching_up # 503
         - ledger_unreachable # 503
+        - no_leader # 503
         - storage # 503
         - too_many_pending # 503
         # These come from the HTTP server, before or after a route.
         - bad_http # 400
         - header_too_large # 431
-        - no_answer # 500
         - too_many_connections # 503

@@ -9,6 +9,7 @@ import ssl
 import sys
 import time
 import tomllib
+from collections import deque
 from collections.abc import Iterator
 from http.client import HTTPException
 from pathlib import Path
@@ -26,26 +27,31 @@ class Wallet:
         login = tomllib.loads(login_file.read_text())
         tls = ssl.create_default_context(cafile=login_file.parent / login["authority"])
         self.opener = build_opener(HTTPSHandler(context=tls), ProxyHandler({}))
-        self.url = f"https://{login['wallet']}"
+        self.addresses = deque([login["wallet"], *login.get("others", [])])
         self.headers = {"Authorization": f"Bearer {login['token']}"}
 
     def lines(self, target: str, body: object = None) -> Iterator[bytes]:
         """The whole lines of an answer. It has none if the call is worth making again."""
         data = None if body is None else json.dumps(body).encode()
+        url = f"https://{self.addresses[0]}"
         try:
-            with self.opener.open(Request(self.url + target, data, self.headers), timeout=45) as r:
+            if len(self.addresses) > 1:  # A group's member that is paused refuses no connection.
+                self.opener.open(url + "/livez", timeout=2).close()
+            request = Request(url + target, data, self.headers)
+            with self.opener.open(request, timeout=20 if data is None else 5) as r:
                 yield from (line for line in r if line.endswith(b"\n"))
         except (OSError, HTTPException) as error:
             if isinstance(error, HTTPError) and error.code < 500:
                 raise Refused(json.load(error)["error"]["message"]) from None
             print(f"trying again after: {error}", file=sys.stderr)
-            time.sleep(1)
+            self.addresses.rotate(-1)
+            time.sleep(1 / len(self.addresses))
 
     def enter(self, operation: str, ref: str, amount: str) -> Any:
         """The `ref` makes it safe to send a request until it is no longer pending."""
         order = {"operation": operation, "ref": ref, "amount": amount}
         while True:
-            for line in self.lines("/v1/requests?wait=30", order):
+            for line in self.lines("/v1/requests?wait=2", order):
                 request = json.loads(line)
                 if request["status"] != "pending":
                     return request

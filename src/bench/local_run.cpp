@@ -12,11 +12,14 @@ namespace {
 
 using Fault = void (cluster::Cluster::*)(cluster::Part);
 
-Result<> strike_leader(cluster::Cluster& cluster, Fault fault, Instant start, double at_s) {
+using FindLeader = std::function<Result<cluster::Part>()>;
+
+Result<> strike_leader(cluster::Cluster& cluster, const FindLeader& find_leader, Fault fault,
+                       Instant start, double at_s) {
   // Finding the leader takes a moment, which must not make the fault late.
   const auto due = start + std::chrono::duration<double>(at_s);
   std::this_thread::sleep_until(due - std::chrono::milliseconds(500));
-  const auto leader = cluster.leader();
+  const auto leader = find_leader();
   PLEDGER_TRY(leader);
   std::this_thread::sleep_until(due);
   (cluster.*fault)(*leader);
@@ -38,13 +41,17 @@ Result<Played> run_locally(const cluster::Plan& plan, const Workload& workload,
 
   std::vector<std::future<Result<>>> faults;
   auto played = play(cluster.layout(), workload, play_options, [&](Instant start) {
-    const auto schedule = [&](std::optional<double> at_s, Fault fault) {
+    const auto schedule = [&](std::optional<double> at_s, const FindLeader& find, Fault fault) {
       if (!at_s) return;
-      faults.push_back(
-          std::async(std::launch::async, strike_leader, std::ref(cluster), fault, start, *at_s));
+      faults.push_back(std::async(std::launch::async, strike_leader, std::ref(cluster), find, fault,
+                                  start, *at_s));
     };
-    schedule(options.kill_leader_at_s, &cluster::Cluster::kill);
-    schedule(options.pause_leader_at_s, &cluster::Cluster::pause);
+    const auto validator = [&cluster] { return cluster.leader(); };
+    const auto wallet = [&cluster, &plan] { return cluster.wallet_leader(plan.groups.at(0)); };
+    schedule(options.kill_leader_at_s, validator, &cluster::Cluster::kill);
+    schedule(options.pause_leader_at_s, validator, &cluster::Cluster::pause);
+    schedule(options.kill_wallet_at_s, wallet, &cluster::Cluster::kill);
+    schedule(options.pause_wallet_at_s, wallet, &cluster::Cluster::pause);
   });
   for (auto& fault : faults) PLEDGER_TRY(fault.get());
   if (played && options.whole_history_mib) PLEDGER_TRY(cluster.await_coding());

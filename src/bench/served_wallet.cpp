@@ -37,8 +37,7 @@ Result<std::unique_ptr<ServedWallet>> ServedWallet::open(net::EventLoop& loop,
   PLEDGER_TRY(authority);
   const auto tls = net::Tls::make({.roots_pem = {*authority}});
   PLEDGER_TRY(tls);
-  auto client = net::HttpClient::open(loop, {.server = login->wallet, .tls = *tls, .http2 = true});
-  return std::make_unique<ServedWallet>(loop, std::move(client), login->token);
+  return std::make_unique<ServedWallet>(loop, *login, *tls);
 }
 
 void ServedWallet::enter(const Request& request, const std::string& counterparty,
@@ -73,7 +72,7 @@ void ServedWallet::call(net::HttpRequest request, Callback<Result<json>> done) {
       call(std::move(request), std::move(done));
     });
   };
-  client_->request(signed_in, kTimeout, std::move(on_response));
+  client_.request(std::move(signed_in), kTimeout, std::move(on_response));
 }
 
 }  // namespace pledger::bench

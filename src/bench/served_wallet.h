@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/results.h"
-#include "net/http_client.h"
+#include "service/client/failover.h"
 
 namespace pledger::bench {
 
@@ -13,8 +13,8 @@ class ServedWallet {
  public:
   static Result<std::unique_ptr<ServedWallet>> open(net::EventLoop& loop,
                                                     const std::filesystem::path& login_file);
-  ServedWallet(net::EventLoop& loop, std::unique_ptr<net::HttpClient> client, std::string token)
-      : loop_(loop), client_(std::move(client)), token_(std::move(token)) {}
+  ServedWallet(net::EventLoop& loop, const service::Login& login, const net::Tls& tls)
+      : loop_(loop), client_(loop, login, {.tls = tls, .http2 = true}), token_(login.token) {}
 
   // `counterparty` is empty for a draw or a repayment.
   void enter(const Request& request, const std::string& counterparty,
@@ -26,7 +26,7 @@ class ServedWallet {
   void call(net::HttpRequest request, Callback<Result<nlohmann::json>> done);
 
   net::EventLoop& loop_;
-  std::unique_ptr<net::HttpClient> client_;
+  service::FailoverClient client_;
   std::string token_;
 };
 

@@ -8,6 +8,7 @@ pledger_part(cli DEPS
   pledger_contract_verbs
   pledger_contracts
   pledger_demo
+  pledger_group_server
   pledger_net
   pledger_service
   pledger_validator_server

@@ -22,6 +22,7 @@ struct Options {
   bench::PlayOptions play;
   bench::LocalOptions local;
   bool serves_busiest = false;
+  bool is_group = false;
   double step_s = 0;
   uint32_t subscribers = 1;
   uint32_t seconds = 60;
@@ -43,9 +44,15 @@ Result<bench::Workload> prepare(Options& options) {
   auto workload = bench::read_workload(options.workload);
   PLEDGER_TRY(workload);
   options.plan.consortium = workload->opening;
+  options.is_group |= options.local.kill_wallet_at_s || options.local.pause_wallet_at_s;
   if (const auto traffic = bench::traffic_of(*workload);
-      options.serves_busiest && !traffic.empty()) {
+      (options.serves_busiest || options.is_group) && !traffic.empty()) {
     options.plan.wallets = {workload->name_of(std::ranges::max_element(traffic) - traffic.begin())};
+  }
+  if (options.is_group) {
+    if (options.plan.wallets.empty())
+      return fail("bad_option", "the workload has no busiest party");
+    options.plan.groups = options.plan.wallets;
   }
   options.plan.history = options.play.history;
   // A relay's default limit on calls suits wallets of up to about this many cores.
@@ -143,6 +150,7 @@ void add_plan_options(CLI::App& verb, Options& options) {
   verb.add_option("--relays", options.plan.relays, "How many; default 2");
   verb.add_flag("--real-wallet", options.serves_busiest,
                 "The busiest party is a pledger wallet process, called over HTTPS");
+  verb.add_flag("--wallet-group", options.is_group, "The same, as a group of three processes");
   verb.add_flag("--fast-senders", options.plan.has_fast_senders,
                 "Raise the relays' limit on calls");
   verb.add_option("--verifiers", options.plan.verifiers, "Of each proof; 0 means every validator");
@@ -158,6 +166,9 @@ void add_bench_verb(CLI::App& app) {
   verb->add_option("--dir", options->local.folder, "Keeps the run's data and logs here");
   verb->add_option("--kill-leader-at", options->local.kill_leader_at_s, "Seconds from the start");
   verb->add_option("--pause-leader-at", options->local.pause_leader_at_s, "Seconds from the start");
+  verb->add_option("--kill-wallet-at", options->local.kill_wallet_at_s,
+                   "The busiest party runs as a group, whose leader is killed at this second");
+  verb->add_option("--pause-wallet-at", options->local.pause_wallet_at_s, "The same, with a pause");
   verb->add_option("--step", options->step_s, "Also report each span of this many seconds");
   add_plan_options(*verb, *options);
   add_play_options(*verb, *options);

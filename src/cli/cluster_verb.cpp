@@ -33,6 +33,10 @@ Result<Layout> lay_out(const ClusterOptions& options) {
   for (const auto& member : plan.consortium.members) {
     if (plan.wallets.size() < options.wallets) plan.wallets.push_back(member.name);
   }
+  for (const std::string& party : plan.groups) {
+    if (std::ranges::count(plan.wallets, party) > 0) continue;
+    plan.wallets.push_back(party);
+  }
   return Layout::create(options.folder, plan);
 }
 
@@ -129,6 +133,7 @@ CLI::App* add_plan_options(CLI::App& verb, ClusterOptions& options) {
   group->add_option("--banks", options.banks)->check(CLI::Range(1, 1000));
   group->add_option("--exporters", options.exporters)->check(CLI::Range(0, 100'000));
   group->add_option("--wallets", options.wallets, "How many members get a wallet, banks first");
+  group->add_option("--group", options.plan.groups, "A member whose wallet is a group of three");
   group->add_option("--proving-ms", options.proving_ms, "The CPU time of a proof");
   group->add_option("--history-notes", options.plan.history.notes, "Age the ledger first");
   group

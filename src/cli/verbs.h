@@ -32,6 +32,7 @@ void add_wallet_verb(CLI::App& app);
 // The parts of `pledger wallet`.
 void add_approval_verbs(CLI::App& wallet);
 void add_clerk_verbs(CLI::App& wallet);
+void add_group_verbs(CLI::App& wallet);
 void add_history_verb(CLI::App& wallet);
 
 }  // namespace pledger::cli

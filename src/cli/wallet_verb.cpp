@@ -5,6 +5,7 @@
 #include "cli/options.h"
 #include "cli/stop_signal.h"
 #include "contracts/list.h"
+#include "group/server/server.h"
 #include "service/approvals/approvals.h"
 #include "service/check.h"
 #include "service/cli/wallet_calls.h"
@@ -83,6 +84,8 @@ Result<> check(const fs::path& file) {
 Result<> run(const fs::path& file) {
   const StopSignal stop;
   const auto server = config::load<Config>(file).and_then([](const Config& config) {
+    if (service::is_in_group(config.data))
+      return group::start_member(config, contracts::make_plugins);
     return service::Server::start(config, contracts::make_plugins());
   });
   PLEDGER_TRY(server);
@@ -139,6 +142,7 @@ void add_wallet_verb(CLI::App& app) {
   on_call(*wallet.add_subcommand("backup", "Copy the running wallet's data, and print where to"),
           back_up);
   add_approval_verbs(wallet);
+  add_group_verbs(wallet);
   add_history_verb(wallet);
   add_clerk_verbs(wallet);
 }

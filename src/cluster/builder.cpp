@@ -9,6 +9,7 @@
 #include "cluster/files.h"
 #include "cluster/hoard.h"
 #include "crypto/random.h"
+#include "group/folder/folders.h"
 #include "relay/config.h"
 #include "service/folder/folder.h"
 #include "status/survey.h"
@@ -68,8 +69,14 @@ class Builder {
   Result<> choose_addresses() {
     const size_t validators = plan_.validator_hosts.empty() ? plan_.validators : 0;
     const size_t relays = plan_.relay_hosts.empty() ? plan_.relays : 0;
-    auto ports = net::ReservedPorts::reserve(validators * kPortsOfValidator +
-                                             relays * kPortsOfRelay + plan_.wallets.size());
+    std::vector<std::string> wallets;
+    for (const std::string& party : plan_.wallets) {
+      const bool is_group = std::ranges::count(plan_.groups, party) > 0;
+      wallets.insert(wallets.end(), is_group ? group::kMembers : 1, party);
+    }
+    auto ports =
+        net::ReservedPorts::reserve(validators * kPortsOfValidator + relays * kPortsOfRelay +
+                                    wallets.size() * group::kPortsOfMember);
     PLEDGER_TRY(ports);
     net::Address next{kLoopback, ports->first()};
     const auto extend = [&](std::vector<net::Address> list, size_t count, unsigned ports_each) {
@@ -78,8 +85,8 @@ class Builder {
     };
     peers_ = extend(plan_.validator_hosts, validators, kPortsOfValidator);
     layout_.addresses_ = {.relays = extend(plan_.relay_hosts, relays, kPortsOfRelay),
-                          .wallet_names = plan_.wallets,
-                          .wallets = extend({}, plan_.wallets.size(), 1)};
+                          .wallet_names = wallets,
+                          .wallets = extend({}, wallets.size(), group::kPortsOfMember)};
     for (const net::Address& peer : peers_) {
       layout_.addresses_.validators.push_back(peer.plus(kPortsOfValidator - 1));
     }
@@ -123,6 +130,7 @@ class Builder {
 
   Result<> make_part(Part part) const {
     if (part.kind == Kind::validator) return make_validator(part);
+    if (part.kind == Kind::wallet && part != members_beside(part).front()) return {};
     const fs::path folder = layout_.folder_of(part);
     PLEDGER_TRY(write_charter(folder));
     PLEDGER_TRY(write_text(folder / kOfficeCertificateFile, office_.certificate_pem));
@@ -170,7 +178,7 @@ class Builder {
   }
 
   Result<> make_wallet(Part part) const {
-    const std::string& name = plan_.wallets[part.index];
+    const std::string& name = layout_.addresses().wallet_names[part.index];
     const auto& members = plan_.consortium.members;
     const auto member = std::ranges::find(members, name, &consortium::TestMember::name);
     if (member == members.end())
@@ -193,8 +201,23 @@ class Builder {
                                        identity);
           }));
     }
-    return service::create_folder(layout_.folder_of(part),
-                                  {config, made_.seeds[member - members.begin()]});
+    PLEDGER_TRY(service::create_folder(layout_.folder_of(part),
+                                       {config, made_.seeds[member - members.begin()]}));
+    return form_group(members_beside(part));
+  }
+
+  std::vector<Part> members_beside(Part wallet) const {
+    return layout_.wallets_of(layout_.addresses().wallet_names[wallet.index]);
+  }
+
+  // The first member's folder is made as a wallet's, and the others from it.
+  Result<> form_group(const std::vector<Part>& parts) const {
+    if (parts.size() == 1) return {};
+    const auto member = [&](size_t id) {
+      return group::NewMember{layout_.addresses().wallets[parts[id].index],
+                              layout_.folder_of(parts[id])};
+    };
+    return group::form(layout_.config_of(parts[0]), {member(0).address, {member(1), member(2)}});
   }
 
   Result<> age() const {

@@ -132,6 +132,21 @@ Result<Part> Cluster::leader(std::chrono::seconds limit) const {
   }
 }
 
+Result<Part> Cluster::wallet_leader(const std::string& party, std::chrono::seconds limit) const {
+  const std::vector<Part> members = layout_.wallets_of(party);
+  for (const auto deadline = Clock::now() + limit;; std::this_thread::sleep_for(kPollInterval)) {
+    for (size_t id = 0; id < members.size(); ++id) {
+      const auto response = tls_for(layout_, members[id]).and_then([&](const net::Tls& tls) {
+        return net::fetch(layout_.addresses().wallets[members[id].index], tls,
+                          {.target = "/groupz"}, 1s);
+      });
+      if (!response || response->status != 200) continue;
+      if (nlohmann::json::parse(response->body).at("leader") == id) return members[id];
+    }
+    if (Clock::now() > deadline) return fail("no_leader", "no member leads the group of " + party);
+  }
+}
+
 Result<> Cluster::await_coding(std::chrono::seconds patience) const {
   std::pair<uint64_t, uint64_t> reached;
   for (auto deadline = Clock::now() + patience;; std::this_thread::sleep_for(5 * kPollInterval)) {

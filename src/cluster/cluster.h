@@ -40,6 +40,9 @@ class Cluster {
   status::Survey survey() const;
   // Waits for a validator that leads and is ready.
   Result<Part> leader(std::chrono::seconds limit = std::chrono::seconds(30)) const;
+  // The same for the members of a party's group.
+  Result<Part> wallet_leader(const std::string& party,
+                             std::chrono::seconds limit = std::chrono::seconds(30)) const;
   // Waits until the validators that answer have coded all history beyond their budget, hold their
   // shards and have dropped what they may. Fails if none of that advances for `patience`.
   Result<> await_coding(std::chrono::seconds patience = std::chrono::minutes(2)) const;

@@ -67,9 +67,17 @@ const std::vector<net::Address>& Addresses::of(Kind kind) const {
   return kind == Kind::relay ? relays : wallets;
 }
 
+std::vector<Part> Layout::wallets_of(const std::string& party) const {
+  std::vector<Part> wallets = parts(Kind::wallet);
+  std::erase_if(wallets, [&](Part part) { return addresses_.wallet_names[part.index] != party; });
+  return wallets;
+}
+
 std::string Layout::name_of(Part part) const {
-  if (part.kind == Kind::wallet) return wallet_path(addresses_.wallet_names.at(part.index));
-  return fmt::format("{}s/{:02}", to_string(part.kind), part.index);
+  if (part.kind != Kind::wallet) return fmt::format("{}s/{:02}", to_string(part.kind), part.index);
+  const std::string& party = addresses_.wallet_names.at(part.index);
+  const uint32_t member = part.index - wallets_of(party).front().index;
+  return wallet_path(party) + (member == 0 ? "" : fmt::format("@{}", member));
 }
 
 fs::path Layout::config_of(Part part) const {

@@ -4,6 +4,7 @@
 //   validators/NN/   pledger validator run --config validators/NN/validator.toml
 //   relays/NN/       pledger relay run --config relays/NN/relay.toml
 //   wallets/PARTY/   pledger wallet run --config wallets/PARTY/wallet.toml
+//   wallets/PARTY@1/ and wallets/PARTY@2/, the other members if the wallet is a group
 //
 // Each part's folder is complete and has no absolute path in it, so it can run on another machine.
 #pragma once
@@ -43,6 +44,7 @@ struct Plan {
   History history;
 
   std::vector<std::string> wallets;  // The members that get a `pledger wallet` on this machine.
+  std::vector<std::string> groups;   // Those of them whose wallet is a group of three.
   std::chrono::milliseconds proving_time{1000};
   bool has_fast_senders = false;  // Some member sends more calls than a relay allows by default.
 };
@@ -54,7 +56,7 @@ std::string_view to_string(Kind kind);
 struct Addresses {
   std::vector<net::Address> validators;  // For HTTPS.
   std::vector<net::Address> relays;
-  std::vector<std::string> wallet_names;
+  std::vector<std::string> wallet_names;  // A group's party is here once for each member.
   std::vector<net::Address> wallets;
 
   const std::vector<net::Address>& of(Kind kind) const;
@@ -80,6 +82,7 @@ class Layout {
 
   std::vector<Part> parts() const;
   std::vector<Part> parts(Kind kind) const;
+  std::vector<Part> wallets_of(const std::string& party) const;  // By id, if it has a group.
   std::string name_of(Part part) const;  // Such as validators/03 or wallets/bank-01.
   std::filesystem::path folder_of(Part part) const { return folder_ / name_of(part); }
   std::filesystem::path config_of(Part part) const;

@@ -14,6 +14,7 @@ struct Address {
 
   // The same host, `count` ports further on.
   Address plus(unsigned count) const { return {host, static_cast<uint16_t>(port + count)}; }
+  bool is_wildcard() const { return host == "0.0.0.0" || host == "::"; }
   bool operator==(const Address&) const = default;
 };
 

@@ -157,6 +157,14 @@ Result<Identity> renew(const Identity& authority, const Identity& old) {
   return to_identity(*renewed);
 }
 
+bool names_host(const std::string& certificate_pem, const std::string& host) {
+  const auto chain = parse_certificates(certificate_pem);
+  if (!chain) return false;
+  X509* leaf = chain->front().get();
+  return X509_check_ip_asc(leaf, host.c_str(), 0) == 1 ||
+         X509_check_host(leaf, host.data(), host.size(), 0, nullptr) == 1;
+}
+
 Result<std::chrono::sys_seconds> expiry_of(const std::string& certificate_pem) {
   const auto chain = parse_certificates(certificate_pem);
   PLEDGER_TRY(chain);

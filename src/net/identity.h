@@ -36,6 +36,9 @@ Result<Identity> issue(const Identity& authority, const Leaf& leaf);
 // A new key and lifetime, with the name, hosts and purpose of `old`.
 Result<Identity> renew(const Identity& authority, const Identity& old);
 
+// Whether a client that calls `host` would accept the name in this certificate.
+bool names_host(const std::string& certificate_pem, const std::string& host);
+
 Result<std::chrono::sys_seconds> expiry_of(const std::string& certificate_pem);
 
 // Fails with `certificate_expired`, in a message that begins with `what`, such as a file's name.

@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 import tomllib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager, suppress
 from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
@@ -34,6 +34,26 @@ def reserve_address(cleanup: ExitStack, port: int = 0) -> str:
     holder.bind(("127.0.0.1", port))
     holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     return f"127.0.0.1:{holder.getsockname()[1]}"
+
+
+def reserve_two_addresses(cleanup: ExitStack) -> str:
+    """The first of two ports in a row, as a member of a wallet group needs."""
+    while True:
+        with suppress(OSError, OverflowError):
+            first = reserve_address(cleanup)
+            reserve_address(cleanup, int(first.partition(":")[2]) + 1)
+            return first
+
+
+def group_status(address: str, authority: Path) -> Any:
+    """A member's /groupz, or nothing if it is silent."""
+    tls = ssl.create_default_context(cafile=authority)
+    with closing(HTTPSConnection(address, context=tls, timeout=2)) as connection:
+        try:
+            connection.request("GET", "/groupz")
+            return json.load(connection.getresponse())
+        except OSError:
+            return {}
 
 
 def is_ready(wallet_address: str, wallet_folder: Path) -> bool:

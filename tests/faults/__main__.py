@@ -13,7 +13,7 @@ from faults.crowd import Crowd
 from faults.network import Network
 from faults.rig import Rig
 from promises.evidence import Evidence
-from promises.parties import workload_lines
+from promises.parties import PARTIES, workload_lines
 from promises.report import report
 
 SCHEDULES = {
@@ -37,6 +37,8 @@ def parse() -> argparse.Namespace:
                         help="age the ledger first, so that disks have checkpoints and runs")
     parser.add_argument("--verifiers", type=int, default=2, help="of each proof; 0 is everyone")
     parser.add_argument("--only", nargs="+", default=[], help="a tour's faults, or their lanes")
+    parser.add_argument("--groups", nargs="+", default=[], choices=[one.name for one in PARTIES],
+                        help="parties whose wallet is a group of three, which adds their faults")
     parser.add_argument("--storms", type=int, default=20, help="in a soak")
     parser.add_argument("--keep", type=Path, help="work in this new folder, and keep it")
     return parser.parse_args()
@@ -49,6 +51,7 @@ def soak(options: argparse.Namespace) -> bool:
                  f"--seconds={options.seconds}", f"--rate={options.rate}",
                  f"--history-notes={400_000 if seed % 2 else 0}",
                  f"--verifiers={2 if seed % 3 else 0}"]
+        storm += ["--groups", *options.groups] if options.groups else []
         print("== scripts/faults", *storm, flush=True)
         if subprocess.run([sys.executable, "-B", "-m", "faults", *storm]).returncode != 0:
             failed.append(seed)
@@ -63,7 +66,7 @@ def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     rig = Rig(Network(), folder, options.validators, options.seed, members,
               [history, f"--verifiers={options.verifiers}"])
     rig.start_servers()
-    rig.start_clients()
+    rig.start_clients(options.groups)
     schedule = {"tour": partial(schedules.tour, rig, options.seed, options.only),
                 "storm": partial(schedules.storm, rig, options.seed, options.seconds),
                 "edge": partial(quorum.walk_the_edge, rig)}[options.schedule]

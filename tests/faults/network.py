@@ -43,9 +43,13 @@ class Network:
         ip(f"route {'add' if is_cut else 'delete'} blackhole {to.host} "
            f"table {FIRST_TABLE + self.numbers[source]}" for source, to in links)
 
+    def device_of(self, place: Place) -> str:
+        """The router's end of its link."""
+        return f"part{self.numbers[place]}"
+
     def set_slow(self, place: Place, is_slow: bool) -> None:
         """Throttles what it receives."""
-        device = ["dev", f"part{self.numbers[place]}", "root"]
+        device = ["dev", self.device_of(place), "root"]
         if is_slow:
             run("tc", "qdisc", "add", *device, "tbf", "rate", "4mbit", "burst", "70kb", "latency",
                 "200ms")

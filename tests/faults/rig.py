@@ -7,8 +7,10 @@ from pathlib import Path
 
 from faults.disk import Disk
 from faults.network import Network
+from faults.wiretap import Wiretap
 from promises.chain import PARTS
 from promises.forge import Forged
+from promises.groups import Group
 from promises.processes import Part, Place
 from promises.program import PATIENCE_S, PLEDGER, configure, met_sanitizer, run
 from promises.record import Audit, Call
@@ -38,6 +40,7 @@ class Rig:
         self.relays = self.parts("relay", places[validators:])
         self.minority = (validators - 1) // 2
         self.disks: dict[Part, Disk] = {}
+        self.groups: list[Group] = []
 
     def parts(self, kind: str, places: list[Place]) -> list[Part]:
         return [Part(kind, self.layout / f"{kind}s/{index:02}", place, self.tape)
@@ -58,13 +61,20 @@ class Rig:
             relay.start()
         self.await_validators()
 
-    def start_clients(self) -> None:
+    def start_clients(self, grouped: Sequence[str] = ()) -> None:
+        """The first wallet of each party in `grouped` becomes a group."""
         self.recorder.open_offices()
-        self.wallets = list(self.recorder.wallets)
-        for wallet in self.wallets:
-            self.mount(wallet)
+        self.groups = [self.recorder.form_group(party) for party in grouped]
+        self.wallets = [wallet for wallet in self.recorder.wallets if wallet not in self.groups]
+        for part in [*self.wallets, *self.members()]:
+            self.mount(part)
         self.await_calm()
+        self.wiretap = Wiretap([self.network.device_of(one.place) for one in self.members()],
+                               self.tape)
         self.recorder.start(MOVES_A_SECOND)
+
+    def members(self) -> list[Part]:
+        return [member for group in self.groups for member in group.members]
 
     def status_of(self, validator: Part) -> dict[str, object]:
         return dict(self.recorder.validators.status(self.validators.index(validator)))
@@ -91,7 +101,7 @@ class Rig:
 
     def await_calm(self) -> None:
         self.await_validators()
-        for wallet in self.wallets:
+        for wallet in [*self.wallets, *self.groups]:
             self.recorder.expect(wallet.is_ready, f"{wallet.name} to be ready")
 
     def await_progress(self, during: str) -> None:
@@ -106,12 +116,14 @@ class Rig:
 
     def finish(self) -> None:
         self.recorder.finish()
+        self.wiretap.finish()
         audited = range(min(len(self.validators), MOST_AUDITS))
         self.recorder.note("auditing")
         self.recorder.together(partial(self.read_all_seals, one) for one in audited)
         self.stop_servers()
         self.recorder.together(partial(self.audit, self.validators[one]) for one in audited)
         stored = [file for one in audited for file in self.disks[self.validators[one]].files()]
+        stored += [file for member in self.members() for file in self.disks[member].files()]
         for file in stored + [part.log for part in self.validators + self.relays]:
             self.tape.add(search(file))
         self.unmount()

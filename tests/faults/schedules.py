@@ -5,12 +5,17 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from faults import group_faults
 from faults.catalogue import FAULTS
 from faults.fault import Chance, Fault
 from faults.rig import Rig
 from promises.processes import Part
 
 WITHOUT_QUORUM_S = 2.5  # Longer than any validator holds a call.
+
+
+def faults_for(rig: Rig) -> list[Fault]:
+    return [fault for fault in FAULTS if rig.groups or fault.lane != group_faults.LANE]
 
 
 def inflict(fault: Fault, chance: Chance, meanwhile: Callable[[], None]) -> None:
@@ -22,7 +27,8 @@ def inflict(fault: Fault, chance: Chance, meanwhile: Callable[[], None]) -> None
 def tour(rig: Rig, seed: int, only: list[str]) -> None:
     """Each fault once, alone. Service goes on where there is a quorum, and resumes afterwards."""
     dice = random.Random(seed)
-    faults = [fault for fault in FAULTS if not only or fault.name in only or fault.lane in only]
+    faults = [fault for fault in faults_for(rig)
+              if not only or fault.name in only or fault.lane in only]
     for fault in dice.sample(faults, len(faults)):
         inflict(fault, Chance(rig, dice), partial(rig.await_progress, fault.name)
                 if fault.keeps_quorum else partial(time.sleep, WITHOUT_QUORUM_S))
@@ -44,5 +50,5 @@ def storm(rig: Rig, seed: int, seconds: float) -> None:
                     partial(time.sleep, dice.choice([0.05, 0.4, 1, 2, 5])))
             rig.recorder.note(f"  over in {lane}")
             chance.release()
-    rig.recorder.together(partial(run_lane, lane) for lane in {fault.lane for fault in FAULTS})
+    rig.recorder.together(partial(run_lane, lane) for lane in {one.lane for one in faults_for(rig)})
     rig.await_calm()

@@ -10,6 +10,7 @@ from pathlib import Path
 from promises.chain import PARTS, Header
 from promises.clerks import REF_MARK, Office
 from promises.crew import Crew, wait_until
+from promises.groups import Group
 from promises.parties import PARTIES, PLANTED_AMOUNT, Party, to_text
 from promises.processes import Place
 from promises.raw_client import RawClient
@@ -91,6 +92,14 @@ class Recorder:
                       for wallet in office.wallets for clerk in office.clerks)
         self.together(wallet.set_policy for wallet in wallets)
 
+    def form_group(self, party: str) -> Group:
+        """Its members are left for the caller to start."""
+        office = next(office for office in self.offices if office.party.name == party)
+        wallet = office.wallets[0]
+        group = Group(wallet, [self.place_wallet(wallet.folder) for _ in range(2)])
+        self.wallets[self.wallets.index(wallet)] = office.wallets[0] = group
+        return group
+
     def start(self, moves_a_second: float) -> None:
         self.raw_client = RawClient(self.validators, self.first_seal, self.seed)
         self.raw_client.start(moves_a_second)
@@ -101,6 +110,10 @@ class Recorder:
             self.clerks.repeat(office.enter_and_leave, 0.4)
             for clerk in office.clerks:
                 self.clerks.repeat(partial(office.work, clerk), 0)
+        for group in (wallet for wallet in self.wallets if isinstance(wallet, Group)):
+            self.clerks.repeat(group.hire_and_remove, 0.2)
+            for server in group.servers:
+                self.clerks.repeat(partial(group.try_ended_tokens, server), 0.05)
         self.note("recording")
 
     def finish(self) -> None:

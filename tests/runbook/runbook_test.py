@@ -19,6 +19,7 @@ from threading import Event
 from deployment import Deployment
 from local_cluster import eventually
 from machine import Machine
+from wallet_group import WalletGroup
 
 CLERKS = 4
 # Its own processes too, so that none outlives a test that is killed.
@@ -43,6 +44,7 @@ class RunbookTest(unittest.TestCase):
                 procedure()
                 self.await_commits()
         self.restore_the_wallet()
+        self.run_the_wallet_as_a_group()
         missed = {heading for heading, _ in set(Machine.blocks) - Machine.followed}
         self.assertEqual(missed - {"A full disk"}, set())
 
@@ -96,6 +98,15 @@ class RunbookTest(unittest.TestCase):
     def expect_each_draw_once(self) -> None:
         balances = json.loads(self.site.ask_wallet("balances"))
         self.assertEqual(balances["drawn"], f"{len(self.drawn)}.00")
+
+    def run_the_wallet_as_a_group(self) -> None:
+        group = WalletGroup(self.site)
+        group.form()
+        with self.clerks_at_work():
+            group.replace_the_leader(self.await_commits)
+            self.await_commits()
+        group.lose_two()
+        self.expect_each_draw_once()
 
     def restart_in_turn(self) -> None:
         for validator in self.site.validators:

@@ -13,6 +13,7 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       consents(loop, staff),
       sessions(loop),
       throttle(loop),
+      handover(loop, wallet.store(), sessions, throttle, consents),
       gate(staff, sessions, this->setup.seed),
       restore(wallet.store(), staff, sessions, this->setup.data),
       health(loop, wallet, restore),
@@ -31,9 +32,18 @@ void Context::close_period(uint64_t until_ms, Callback<Result<uint64_t>> done) {
       });
 }
 
-void Context::reply_when_durable(Call::Ptr call, nlohmann::json body, unsigned status) {
+void Context::reply_when_durable(Call::Ptr call, nlohmann::json body, unsigned status,
+                                 net::Headers headers) {
+  handover.save();
   wallet.store().when_durable(
-      [call = std::move(call), body = std::move(body), status] { call->reply(body, status); });
+      [call = std::move(call), body = std::move(body), status, headers = std::move(headers)] {
+        call->reply(body, status, headers);
+      });
+}
+
+void Context::reply_when_handed_over(Call::Ptr call, nlohmann::json body, net::Headers headers) {
+  if (!wallet.store().is_replicated()) return call->reply(body, 200, headers);
+  reply_when_durable(std::move(call), std::move(body), 200, std::move(headers));
 }
 
 void Context::reply_to_change_of_access(Call::Ptr call, nlohmann::json body, unsigned status) {

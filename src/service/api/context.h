@@ -6,8 +6,7 @@
 #include "service/api/slots.h"
 #include "service/api/views.h"
 #include "service/approvals/approvals.h"
-#include "service/clerks/consents.h"
-#include "service/clerks/throttle.h"
+#include "service/clerks/handover.h"
 #include "wallet/link/https_transport.h"
 #include "wallet/sync/fresh_seal.h"
 
@@ -35,7 +34,10 @@ struct Context {
   // never change. This machine's clock has no part in it. Fails with `catching_up`.
   void close_period(uint64_t until_ms, Callback<Result<uint64_t>> done);
   // Answers once what this call wrote is on disk.
-  void reply_when_durable(Call::Ptr call, nlohmann::json body, unsigned status = 200);
+  void reply_when_durable(Call::Ptr call, nlohmann::json body, unsigned status = 200,
+                          net::Headers headers = {});
+  // For a call that changed only what `handover` keeps, which on one machine waits for no disk.
+  void reply_when_handed_over(Call::Ptr call, nlohmann::json body, net::Headers headers = {});
   // The same, for a call that changed a clerk or the policy.
   void reply_to_change_of_access(Call::Ptr call, nlohmann::json body, unsigned status = 200);
 
@@ -63,6 +65,7 @@ struct Context {
   Consents consents;
   Sessions sessions;
   Throttle throttle;
+  Handover handover;
   Gate gate;
   Restore restore;
   Health health;

@@ -59,9 +59,11 @@ const std::map<std::string, unsigned, std::less<>>& error_statuses() {
       {"unreadable_workbook", 422},
       {"throttled", 429},
       {"internal", 500},
+      {"no_answer", 500},
       {"busy", 503},
       {"catching_up", 503},
       {"ledger_unreachable", 503},
+      {"no_leader", 503},
       {"storage", 503},
       {"too_many_pending", 503},
   };

@@ -21,6 +21,7 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
   context_ = std::make_unique<Context>(std::move(setup), loop, *wallet_, proving, plugins_);
   PLEDGER_TRY(context_->staff.load());
   PLEDGER_TRY(context_->restore.load());
+  PLEDGER_TRY(context_->handover.load(!context_->restore.is_unconfirmed()));
   wallet_->when_ready([this] { context_->restore.on_caught_up(); });
   PLEDGER_TRY(context_->approvals.load());
   for (const auto& plugin : plugins_.all()) PLEDGER_TRY(plugin->open(*context_));
@@ -38,6 +39,7 @@ std::optional<net::HttpReply> Service::screen(const net::HttpRequest& head) cons
 
 void Service::handle(net::HttpRequest request, std::unique_ptr<Channel> channel) {
   router_.dispatch(*context_, std::make_shared<Call>(std::move(request), std::move(channel)));
+  context_->handover.save();
 }
 
 }  // namespace pledger::service

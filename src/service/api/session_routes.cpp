@@ -81,7 +81,8 @@ Result<> sign_in(Context& context, const Call::Ptr& call) {
                          const std::string secret = context.sessions.begin(clerk.name);
                          net::Headers cookies = context.gate.set_cookie(secret);
                          cookies.push_back(context.gate.mark_familiar(clerk.name));
-                         call->reply(session_json(context, clerk, secret), 200, cookies);
+                         context.reply_when_handed_over(call, session_json(context, clerk, secret),
+                                                        cookies);
                          return Result<>();
                        });
 }
@@ -93,7 +94,7 @@ Result<> show(Context& context, const Call::Ptr& call) {
 
 Result<> sign_out(Context& context, const Call::Ptr& call) {
   if (const auto secret = context.gate.session_secret(call->request)) context.sessions.end(*secret);
-  call->reply(json::object(), 200, context.gate.set_cookie(""));
+  context.reply_when_handed_over(call, json::object(), context.gate.set_cookie(""));
   return {};
 }
 

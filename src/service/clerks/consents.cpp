@@ -25,10 +25,18 @@ std::vector<std::string> gains(const Clerk& before, const Clerk& after, bool is_
   return gains;
 }
 
+struct SavedAsked {
+  std::string administrator;
+  std::string change;
+  int64_t at_ms = 0;
+  bool has_consent = false;
+};
+
 }  // namespace
 
 Result<> Consents::require(const std::string& administrator, const std::string& change) {
   if (!has_approver_besides(administrator, administrator)) return {};
+  note_change();
   const auto found = find(administrator, change);
   if (found == asked_.end()) {
     if (asked_.size() == kMaxAsked) asked_.pop_front();
@@ -66,6 +74,7 @@ Result<> Consents::give(const std::string& approver, const std::string& administ
     return fail("own_request", "you asked for this change, so another clerk must consent");
   }
   found->has_consent = true;
+  note_change();
   return {};
 }
 
@@ -89,6 +98,23 @@ std::deque<Consents::Asked>::iterator Consents::find(const std::string& administ
 bool Consents::has_approver_besides(const std::string& one, const std::string& other) const {
   return std::ranges::any_of(staff_.all(), [&](const auto& named) {
     return named.first != one && named.first != other && named.second.can_act_as(Role::approve);
+  });
+}
+
+Handed::Rows Consents::rows(const Calendar& calendar) {
+  Rows rows;
+  for (const Asked& one : asked_) {
+    rows.emplace(wallet::ordered_key(rows.size()),
+                 encode(SavedAsked{one.administrator, one.change, calendar.to_unix_ms(one.at),
+                                   one.has_consent}));
+  }
+  return rows;
+}
+
+Result<> Consents::take_row(ByteView, ByteView value, const Calendar& calendar) {
+  return decode<SavedAsked>(value).map([&](const SavedAsked& saved) {
+    asked_.push_back(
+        {saved.administrator, saved.change, calendar.to_instant(saved.at_ms), saved.has_consent});
   });
 }
 

@@ -4,14 +4,14 @@
 
 #include <deque>
 
-#include "base/loop.h"
+#include "service/clerks/handed.h"
 #include "service/clerks/staff.h"
 
 namespace pledger::service {
 
 // An administrator's call is refused and noted, an approver consents, and the same call then
-// succeeds once. Kept in memory, so after a restart the administrator asks again.
-class Consents {
+// succeeds once. After a restart of a wallet on one machine, the administrator asks again.
+class Consents final : public Handed {
  public:
   static constexpr size_t kMaxAsked = 100;  // One more drops the oldest.
   static constexpr std::chrono::hours kLifetime{24};
@@ -34,6 +34,9 @@ class Consents {
   Result<> give(const std::string& approver, const std::string& administrator,
                 const std::string& change);
   const std::deque<Asked>& asked();
+
+  Rows rows(const Calendar& calendar) override;
+  Result<> take_row(ByteView key, ByteView value, const Calendar& calendar) override;
 
  private:
   void forget_old();

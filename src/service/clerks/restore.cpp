@@ -10,6 +10,12 @@ Result<> Restore::load() {
   const auto loaded = Provenance::load(store_);
   PLEDGER_TRY(loaded);
   provenance_ = *loaded;
+  // A leader holds all that its group ever committed, unless every member's disk was put back.
+  if (const uint64_t seen = store_.is_replicated() ? read_generation(data_) : 0;
+      provenance_.generation < seen) {
+    provenance_.note_put_back();
+    provenance_.generation = seen;
+  }
   if (provenance_.stage == put_back) end_credentials();
   advance_generation();
   return {};

@@ -3,6 +3,19 @@
 #include "crypto/hash.h"
 
 namespace pledger::service {
+namespace {
+
+// Handing over each use would cost a write for each call.
+using Coarse = std::chrono::minutes;
+
+struct SavedSession {
+  std::string clerk;
+  int64_t began_ms = 0;
+  int64_t used_ms = 0;
+  std::string why_ended;
+};
+
+}  // namespace
 
 std::string Sessions::begin(const std::string& clerk) {
   const std::scoped_lock lock(mutex_);
@@ -19,6 +32,7 @@ std::string Sessions::begin(const std::string& clerk) {
 
   std::string secret = random_token();
   sessions_[hash_token(secret)] = {clerk, loop_.now(), loop_.now()};
+  note_change();
   return secret;
 }
 
@@ -28,6 +42,7 @@ std::optional<std::string> Sessions::resume(std::string_view secret) {
   if (found == sessions_.end() || is_over(found->second) || !found->second.why_ended.empty()) {
     return std::nullopt;
   }
+  if (floor<Coarse>(found->second.used) != floor<Coarse>(loop_.now())) note_change();
   found->second.used = loop_.now();
   return found->second.clerk;
 }
@@ -35,6 +50,7 @@ std::optional<std::string> Sessions::resume(std::string_view secret) {
 void Sessions::end(std::string_view secret) {
   const std::scoped_lock lock(mutex_);
   sessions_.erase(hash_token(secret));
+  note_change();
 }
 
 void Sessions::end_all_of(const std::string& clerk, std::string_view why) {
@@ -42,9 +58,10 @@ void Sessions::end_all_of(const std::string& clerk, std::string_view why) {
   for (auto& [hash, session] : sessions_) {
     if (session.clerk == clerk && session.why_ended.empty()) session.why_ended = why;
   }
+  note_change();
 }
 
-std::string_view Sessions::why_ended(std::string_view secret) {
+std::string Sessions::why_ended(std::string_view secret) {
   const std::scoped_lock lock(mutex_);
   const auto found = sessions_.find(hash_token(secret));
   if (found == sessions_.end()) {
@@ -62,6 +79,27 @@ std::string Sessions::csrf_token(std::string_view secret) {
 
 bool Sessions::is_over(const Session& session) const {
   return loop_.now() - session.used > kIdleLimit || loop_.now() - session.began > kLifetime;
+}
+
+Handed::Rows Sessions::rows(const Calendar& calendar) {
+  const std::scoped_lock lock(mutex_);
+  Rows rows;
+  for (const auto& [hash, session] : sessions_) {
+    rows[encode(hash)] =
+        encode(SavedSession{session.clerk, calendar.to_unix_ms(session.began),
+                            calendar.to_unix_ms(floor<Coarse>(session.used)), session.why_ended});
+  }
+  return rows;
+}
+
+Result<> Sessions::take_row(ByteView key, ByteView value, const Calendar& calendar) {
+  const auto hash = decode<TokenHash>(key);
+  PLEDGER_TRY(hash);
+  const std::scoped_lock lock(mutex_);
+  return decode<SavedSession>(value).map([&](const SavedSession& saved) {
+    sessions_[*hash] = {saved.clerk, calendar.to_instant(saved.began_ms),
+                        calendar.to_instant(saved.used_ms), saved.why_ended};
+  });
 }
 
 }  // namespace pledger::service

@@ -3,13 +3,13 @@
 #include <map>
 #include <mutex>
 
-#include "base/loop.h"
 #include "service/clerks/clerk.h"
+#include "service/clerks/handed.h"
 
 namespace pledger::service {
 
-// Who is signed in on the page. Kept in memory, so a restart signs everyone out. Thread-safe.
-class Sessions {
+// Who is signed in on the page. On one machine a restart signs everyone out. Thread-safe.
+class Sessions final : public Handed {
  public:
   static constexpr std::chrono::minutes kIdleLimit{30};
   static constexpr std::chrono::hours kLifetime{12};
@@ -22,20 +22,23 @@ class Sessions {
   // The clerk whose session this is, if it is still good. It counts as use.
   std::optional<std::string> resume(std::string_view secret);
   void end(std::string_view secret);
-  // `why` is a literal that goes on from "your session ended because".
+  // `why` goes on from "your session ended because".
   void end_all_of(const std::string& clerk, std::string_view why);
   // The same for a secret that `resume` does not take.
-  std::string_view why_ended(std::string_view secret);
+  std::string why_ended(std::string_view secret);
 
   // What the page must send beside the cookie. Another site cannot learn it.
   static std::string csrf_token(std::string_view secret);
+
+  Rows rows(const Calendar& calendar) override;
+  Result<> take_row(ByteView key, ByteView value, const Calendar& calendar) override;
 
  private:
   struct Session {
     std::string clerk;
     Instant began;
     Instant used;
-    std::string_view why_ended;  // Empty unless `end_all_of` ended it.
+    std::string why_ended;  // Empty unless `end_all_of` ended it.
   };
 
   bool is_over(const Session& session) const;

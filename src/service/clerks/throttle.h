@@ -3,13 +3,13 @@
 #include <map>
 #include <string>
 
-#include "base/loop.h"
+#include "service/clerks/handed.h"
 
 namespace pledger::service {
 
 // Slows the guessing of passwords. Attempts are counted for each name and source, so that one who
 // guesses makes only itself wait. Known and unknown names are treated alike.
-class Throttle {
+class Throttle final : public Handed {
  public:
   static constexpr unsigned kFreeAttempts = 5;
   static constexpr std::chrono::seconds kLongestPause{60};
@@ -24,6 +24,9 @@ class Throttle {
   // Returns how long the source must still wait, in which case nothing was counted.
   std::chrono::seconds admit(const std::string& name, const std::string& source);
   void on_success(const std::string& name, const std::string& source);
+
+  Rows rows(const Calendar& calendar) override;
+  Result<> take_row(ByteView key, ByteView value, const Calendar& calendar) override;
 
  private:
   struct Attempts {

@@ -1,9 +1,11 @@
 #include "service/client/api_client.h"
 
+#include <future>
 #include <set>
 #include <thread>
 
 #include "base/files.h"
+#include "service/client/failover.h"
 
 namespace pledger::service {
 namespace {
@@ -28,7 +30,17 @@ Result<ApiClient> ApiClient::open(const std::filesystem::path& login_file) {
 
 Result<net::HttpResponse> ApiClient::send(net::HttpRequest request) const {
   request.headers.emplace_back("Authorization", "Bearer " + login_.token);
-  return net::fetch(login_.wallet, tls_, request, kTimeout, kMaxAnswerBytes);
+  std::promise<Result<net::HttpResponse>> outcome;
+  net::EventLoop loop("call");
+  FailoverClient client(loop, login_, {.tls = tls_, .max_body_bytes = kMaxAnswerBytes});
+  loop.call([&] {
+    client.request(std::move(request), kTimeout, [&](Result<net::HttpResponse> response) {
+      outcome.set_value(std::move(response));
+    });
+  });
+  Result<net::HttpResponse> response = outcome.get_future().get();
+  loop.stop();
+  return response;
 }
 
 Result<json> ApiClient::call(const std::string& method, const std::string& target,
@@ -87,7 +99,7 @@ bool is_passing(const Error& error) {
   static const std::set<std::string> kCodes = {
       "unreachable", "timeout",          "connection_lost",      "busy",
       "catching_up", "too_many_pending", "too_many_connections", "no_answer",
-      "storage"};
+      "no_leader",   "storage"};
   return kCodes.contains(error.code);
 }
 

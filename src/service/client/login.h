@@ -11,6 +11,7 @@ struct Login {
   std::string token;
   std::string name;
   std::string password;
+  std::vector<net::Address> others;
 };
 
 inline config::Settings settings_of(Login& login) {
@@ -19,7 +20,8 @@ inline config::Settings settings_of(Login& login) {
            config::kRequired},
           {"token", &login.token, "The clerk's API token, for commands.", config::kRequired},
           {"name", &login.name, "The clerk's name, for signing in on the page."},
-          {"password", &login.password, "The clerk's first password, for the page."}};
+          {"password", &login.password, "The clerk's first password, for the page."},
+          {"others", &login.others, "If the wallet is a group: where its other members listen."}};
 }
 
 }  // namespace pledger::service

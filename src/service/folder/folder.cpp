@@ -15,28 +15,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kAuthorityKeyFile = "authority-key.pem";
 constexpr size_t kFirstPasswordLength = 24;
 
 enum class AfterRestore { no, yes, if_store_is_empty };
 
 // An address to connect to, for a wallet that may listen on all of them.
 net::Address local_address(const net::Address& listen) {
-  const bool everywhere = listen.host == "0.0.0.0" || listen.host == "::";
-  return {everywhere ? "localhost" : listen.host, listen.port};
-}
-
-Result<> make_certificates(const fs::path& folder, const NewWallet& wallet) {
-  std::set<std::string> hosts(wallet.hosts.begin(), wallet.hosts.end());
-  hosts.insert({"localhost", local_address(wallet.config.listen).host});
-  const std::vector<std::string> names(hosts.begin(), hosts.end());
-  const auto authority = net::make_authority_for("pledger wallet", names);
-  PLEDGER_TRY(authority);
-  const auto server = net::issue(*authority, {.name = "pledger wallet", .hosts = names});
-  PLEDGER_TRY(server);
-  PLEDGER_TRY(write_file(folder / kAuthorityFile, as_bytes(authority->certificate_pem)));
-  PLEDGER_TRY(net::write_identity(folder / kAuthorityKeyFile, *authority));
-  return net::write_identity(folder / wallet.config.certificate, *server);
+  return {listen.is_wildcard() ? "localhost" : listen.host, listen.port};
 }
 
 Result<> make_administrator(const fs::path& folder, const Config& config, const notes::Seed& seed,
@@ -73,6 +58,20 @@ bool is_there(const fs::path& path) {
 
 }  // namespace
 
+Result<> make_certificates(const fs::path& folder, const Config& config,
+                           const std::vector<std::string>& more_hosts) {
+  std::set<std::string> hosts(more_hosts.begin(), more_hosts.end());
+  hosts.insert({"localhost", local_address(config.listen).host});
+  const std::vector<std::string> names(hosts.begin(), hosts.end());
+  const auto authority = net::make_authority_for("pledger wallet", names);
+  PLEDGER_TRY(authority);
+  const auto server = net::issue(*authority, {.name = "pledger wallet", .hosts = names});
+  PLEDGER_TRY(server);
+  PLEDGER_TRY(write_file(folder / kAuthorityFile, as_bytes(authority->certificate_pem)));
+  PLEDGER_TRY(net::write_identity(folder / kAuthorityKeyFile, *authority));
+  return net::write_identity(folder / config.certificate, *server);
+}
+
 Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
   Config config = wallet.config;
   config.data = folder / config.data;
@@ -83,7 +82,7 @@ Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
   if (!is_there(config.passphrase_file)) {
     PLEDGER_TRY(write_file(config.passphrase_file, as_bytes(random_token()), Access::owner_only));
   }
-  PLEDGER_TRY(make_certificates(folder, wallet));
+  PLEDGER_TRY(make_certificates(folder, wallet.config, wallet.hosts));
   PLEDGER_TRY(seal_seed(config, wallet.seed));
   PLEDGER_TRY(make_administrator(folder, config, wallet.seed,
                                  wallet.is_restore ? AfterRestore::yes : AfterRestore::no));

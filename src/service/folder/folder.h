@@ -9,6 +9,7 @@ namespace pledger::service {
 inline constexpr const char* kConfigFile = "wallet.toml";
 inline constexpr const char* kAdminLoginFile = "admin.toml";  // A Login, with every role.
 inline constexpr const char* kAuthorityFile = "authority.pem";
+inline constexpr const char* kAuthorityKeyFile = "authority-key.pem";
 
 struct NewWallet {
   // Relative paths are taken from the folder. A passphrase file that is absent gets a random one.
@@ -18,6 +19,10 @@ struct NewWallet {
   // Without it, the wallet counts as restored only if it finds its requests on the ledger.
   bool is_restore = false;
 };
+
+// A new authority, and from it the certificate that clerks see.
+Result<> make_certificates(const std::filesystem::path& folder, const Config& config,
+                           const std::vector<std::string>& more_hosts);
 
 // Refuses a folder that already holds a wallet.
 Result<> create_folder(const std::filesystem::path& folder, const NewWallet& wallet);

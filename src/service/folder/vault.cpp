@@ -33,12 +33,6 @@ Result<crypto::Key> sealing_key(const Config& config, const Salt& salt) {
   return key_from_passphrase(passphrase, salt);
 }
 
-Result<std::shared_ptr<wallet::Storage>> open_store_file(const fs::path& folder,
-                                                         const notes::Seed& seed) {
-  const crypto::Key key(crypto::hash<crypto::KeyBytes>("pledger.wallet.store", seed.reveal()));
-  return wallet::open_database(folder / kStoreFile, key);
-}
-
 // Release 0.1 put no mark in its backups, so they are known by their files: the store was written
 // just after the seed, for its owner alone, and has no write-ahead log.
 bool looks_like_a_backup(const fs::path& data) {
@@ -55,6 +49,17 @@ bool looks_like_a_backup(const fs::path& data) {
 }
 
 }  // namespace
+
+bool is_in_group(const fs::path& data) {
+  std::error_code missing;
+  return fs::exists(data / kMemberFile, missing);
+}
+
+Result<std::shared_ptr<wallet::Storage>> open_store_file(const fs::path& folder,
+                                                         const notes::Seed& seed) {
+  const crypto::Key key(crypto::hash<crypto::KeyBytes>("pledger.wallet.store", seed.reveal()));
+  return wallet::open_database(folder / kStoreFile, key);
+}
 
 Result<> seal_seed(const Config& config, const notes::Seed& seed) {
   const auto salt = crypto::random<Salt>();
@@ -81,6 +86,11 @@ Result<notes::Seed> unseal_seed(const Config& config) {
 
 Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
                                                       const notes::Seed& seed) {
+  if (is_in_group(data)) {
+    return fail("in_group",
+                "this wallet is a member of a group, whose stores change only together. Make the "
+                "change through the running group, or run `pledger wallet group go-alone` first");
+  }
   const bool was_written_once = looks_like_a_backup(data);  // Opening it would hide that.
   auto storage = open_store_file(data, seed);
   PLEDGER_TRY(storage);
@@ -96,6 +106,7 @@ Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
 }
 
 Result<> check_store_is_there(const fs::path& data) {
+  if (is_in_group(data)) return {};  // It gets a copy from another member.
   std::error_code missing;
   if (fs::file_size(data / kStoreFile, missing) == 0 || missing) return fail(lost_store(data));
   return {};

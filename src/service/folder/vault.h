@@ -10,15 +10,23 @@ namespace pledger::service {
 
 inline constexpr const char* kSeedFile = "seed.sealed";
 inline constexpr const char* kStoreFile = "wallet.db";
+inline constexpr const char* kMemberFile = "group.member";
+
+// Whether the wallet is one of a group's three members.
+bool is_in_group(const std::filesystem::path& data);
 
 Result<> seal_seed(const Config& config, const notes::Seed& seed);
 // Fails with `wrong_passphrase`, among others.
 Result<notes::Seed> unseal_seed(const Config& config);
 
 // Opens the store in `data`, or makes an empty one, and records in it any sign that it was put
-// back. Fails with `in_use` while the wallet runs.
+// back. Fails with `in_use` while the wallet runs, and with `in_group` for a member of a group.
 Result<std::shared_ptr<wallet::Storage>> open_storage(const std::filesystem::path& data,
                                                       const notes::Seed& seed);
+
+// The same with no check and no change, for a member of a group.
+Result<std::shared_ptr<wallet::Storage>> open_store_file(const std::filesystem::path& data,
+                                                         const notes::Seed& seed);
 
 // Fails with `no_store` if the store's file is missing or empty. It opens nothing.
 Result<> check_store_is_there(const std::filesystem::path& data);

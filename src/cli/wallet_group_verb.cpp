@@ -1,0 +1,114 @@
+// `pledger wallet group`: a wallet on three machines.
+#include <absl/time/time.h>
+#include <fmt/format.h>
+
+#include "cli/options.h"
+#include "group/folder/folders.h"
+#include "service/folder/folder.h"
+
+namespace pledger::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kWhatMayBeLost =
+    "Going on alone loses whatever the other two members saved and this one did not get: requests\n"
+    "that were answered 202, files, approvals, and changes to clerks and policy. If this member "
+    "was\n"
+    "in touch with the leader until the end, that is at most the last moment's. No final answer "
+    "is\n"
+    "lost or changed, since the ledger holds those.\n";
+
+struct Options {
+  std::vector<net::Address> addresses;
+  std::vector<std::string> hosts;
+  fs::path into;
+  group::NodeId member = 0;
+  bool accepts_loss = false;
+};
+
+Result<> form(const fs::path& file, const Options& options) {
+  if (options.addresses.size() != group::kMembers) {
+    return fail("bad_option", "give three addresses with --members, this wallet's first");
+  }
+  const group::NewGroup group{options.addresses[0],
+                              {{{options.addresses[1], options.into / "member-1"},
+                                {options.addresses[2], options.into / "member-2"}}},
+                              options.hosts};
+  PLEDGER_TRY(group::form(file, group));
+  fmt::print("This wallet is now member 0. It serves again once all three members have started.\n");
+  for (const auto& [address, folder] : group.others) {
+    fmt::print("Move {} to {}.\n", folder.string(), address.host);
+  }
+  fmt::print(
+      "Files that wallet.toml names outside its folder must be put at the same paths there.\n");
+  if (!options.hosts.empty()) {
+    fmt::print("Give every clerk the new {}.\n", service::kAuthorityFile);
+  }
+  return {};
+}
+
+Result<> replace(const fs::path& file, const Options& options) {
+  if (options.addresses.size() != 1) return fail("bad_option", "give one --address");
+  PLEDGER_TRY(group::replace(file, options.member, {options.addresses[0], options.into}));
+  fmt::print(
+      "The old member {} is shut out. Move {} to {}, and start it there.\n"
+      "Leave the other two running until its /groupz says that it is trusted.\n",
+      options.member, options.into.string(), options.addresses[0].host);
+  return {};
+}
+
+Result<> go_alone(const fs::path& file, const Options& options) {
+  fmt::print("{}", kWhatMayBeLost);
+  if (!options.accepts_loss) {
+    return fail("not_confirmed",
+                "nothing was changed. Starting all three members loses nothing. If two of them "
+                "will not come back, give --accept-loss");
+  }
+  const auto newest_ms = group::go_alone(file);
+  PLEDGER_TRY(newest_ms);
+  fmt::print(
+      "This is now a wallet on one machine, with the group's changes up to {}.\n"
+      "Never start the other two again. This one counts as restored: start it, sign in with the "
+      "new\n"
+      "{}, check the clerks and policy, and run `pledger wallet confirm-restore`.\n",
+      *newest_ms == 0 ? "its forming"
+                      : absl::FormatTime("%Y-%m-%d %H:%M:%S UTC", absl::FromUnixMillis(*newest_ms),
+                                         absl::UTCTimeZone()),
+      service::kAdminLoginFile);
+  return {};
+}
+
+}  // namespace
+
+void add_group_verbs(CLI::App& wallet) {
+  CLI::App& group = *wallet.add_subcommand("group", "Run the wallet on three machines");
+  group.require_subcommand(1);
+  auto options = std::make_shared<Options>();
+  const auto add = [&](const char* name, const char* help, auto action) {
+    return &add_configured(group, name, help, [options, action](const fs::path& file) {
+      return action(file, *options);
+    });
+  };
+
+  CLI::App* verb = add("form", "While it is stopped, make it the first of three members", form);
+  add_addresses(*verb, "--members", options->addresses,
+                "Where clerks reach each, this one first. Members meet on the next port")
+      ->required();
+  verb->add_option("--into", options->into, "Where to put the other two members' folders")
+      ->required();
+  verb->add_option("--host", options->hosts,
+                   "Make a new certificate, for the members and for each of these names");
+
+  verb =
+      add("replace", "On a member that lives, make a folder for a dead one's successor", replace);
+  verb->add_option("--member", options->member, "The dead one: 0, 1 or 2")->required();
+  add_addresses(*verb, "--address", options->addresses, "Where clerks will reach the new one")
+      ->required();
+  verb->add_option("--into", options->into, "The new folder")->required();
+
+  add("go-alone", "While it is stopped, make this member a wallet on one machine", go_alone)
+      ->add_flag("--accept-loss", options->accepts_loss, "Without it, only say what may be lost");
+}
+
+}  // namespace pledger::cli

@@ -1,0 +1,135 @@
+#include "group/applier.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+
+namespace pledger::group {
+namespace {
+
+constexpr Duration kAfterFailure = std::chrono::milliseconds(500);
+constexpr Duration kAwaitReaders = std::chrono::milliseconds(20);
+constexpr size_t kBytesAtOnce = 4 << 20;  // Passed by one step at most.
+
+}  // namespace
+
+Applier::Applier(Parts parts, std::shared_ptr<wallet::Storage> storage, const Applied& applied)
+    : parts_(std::move(parts)),
+      storage_(std::move(storage)),
+      applied_(applied),
+      received_(applied.point.index),
+      synced_(applied.point.index) {}
+
+void Applier::add(const std::vector<order::Committed>& committed) {
+  for (const auto& [point, payload] : committed) {
+    PLEDGER_CHECK(point.index == ++received_);
+    if (auto step = joiner_.add(point, payload)) waiting_.push_back(std::move(*step));
+  }
+  next();
+}
+
+void Applier::sync() {
+  wants_sync_ = true;
+  next();
+}
+
+void Applier::adopt_copy() {
+  is_adopting_ = true;
+  next();
+}
+
+void Applier::next() {
+  if (is_busy_ || has_failed_sync_) return;
+  if (is_adopting_) return replace_store();
+  if (std::exchange(wants_sync_, false) && synced_ < applied_.point.index) return sync_store();
+  if (applying_ || !waiting_.empty()) apply_waiting();
+}
+
+void Applier::next_after(Duration pause) {
+  is_busy_ = true;
+  parts_.loop.after(pause, lifetime_.guard([this] {
+    is_busy_ = false;
+    next();
+  }));
+}
+
+template <class Work, class Done>
+void Applier::run(Work work, Done done) {
+  is_busy_ = true;
+  offload(parts_.thread, parts_.loop, std::move(work),
+          lifetime_.guard([this, done = std::move(done)](auto result) {
+            is_busy_ = false;
+            if (result) {
+              failure_.reset();
+              done(std::move(*result));
+            } else {
+              if (!failure_) spdlog::error("cannot write the store: {}", result.error().message);
+              failure_ = result.error();
+              next_after(kAfterFailure);
+            }
+            parts_.on_change();
+            next();
+          }));
+}
+
+void Applier::apply_waiting() {
+  if (!applying_) {
+    std::vector<Step> steps;
+    for (size_t bytes = 0; bytes < kBytesAtOnce && !waiting_.empty(); waiting_.pop_front()) {
+      bytes += steps.emplace_back(std::move(waiting_.front())).encrypted.size();
+    }
+    applying_ = std::make_shared<const std::vector<Step>>(std::move(steps));
+  }
+  run([storage = storage_, applied = applied_, key = parts_.key,
+       steps = applying_] { return applied.advance(*storage, key, *steps); },
+      [this](const Applied& applied) {
+        applied_ = applied;
+        applying_.reset();
+      });
+}
+
+// After a failed sync the kernel may have dropped the data, so only a restart clears the failure.
+void Applier::sync_store() {
+  has_failed_sync_ = true;
+  run([storage = storage_,
+       index = applied_.point.index] { return storage->sync().map([index] { return index; }); },
+      [this](order::Index index) {
+        has_failed_sync_ = false;
+        synced_ = index;
+      });
+}
+
+void Applier::replace_store() {
+  // Closing a database removes its side files by name, so it must be closed before the next opens.
+  if (storage_.use_count() > 1) return next_after(kAwaitReaders);
+  run(
+      [old = std::move(storage_), &disk = parts_.disk,
+       group = applied_.group]() mutable -> Result<Opened> {
+        old.reset();
+        PLEDGER_TRY(disk.adopt_copy());
+        const auto storage = disk.open_store();
+        PLEDGER_TRY(storage);
+        return Applied::load(**storage, group).map([&](const Applied& applied) {
+          return Opened{*storage, applied};
+        });
+      },
+      std::bind_front(&Applier::on_replaced, this));
+}
+
+void Applier::on_replaced(Opened opened) {
+  const order::Index index = opened.applied.point.index;
+  PLEDGER_CHECK(index >= applied_.point.index);
+  spdlog::info("took a copy of the store from another member");
+  is_adopting_ = false;
+  storage_ = std::move(opened.storage);
+  applied_ = opened.applied;
+  synced_ = index;
+  if (applying_) waiting_.insert(waiting_.begin(), applying_->begin(), applying_->end());
+  applying_.reset();
+  std::erase_if(waiting_, [&](const Step& step) { return step.point.index <= index; });
+  if (received_ > index) return;
+  received_ = index;
+  joiner_ = {};
+}
+
+}  // namespace pledger::group

@@ -1,0 +1,71 @@
+// Brings a member's store up to what the group has committed.
+#pragma once
+
+#include <deque>
+
+#include "base/loop.h"
+#include "group/disk.h"
+#include "order/core.h"
+
+namespace pledger::group {
+
+// Used from one loop. It does one thing at a time on `thread`, and repeats what fails.
+class Applier {
+ public:
+  struct Parts {
+    Loop& loop;
+    Workers& thread;
+    Disk& disk;
+    crypto::Key key;
+    Task on_change;  // In anything that the getters return.
+  };
+
+  Applier(Parts parts, std::shared_ptr<wallet::Storage> storage, const Applied& applied);
+
+  void add(const std::vector<order::Committed>& committed);
+  // The log holds what is applied, so the store is synced only before the log is cut.
+  void sync();
+  // Puts the copy that was taken in the store's place, once nobody else holds the store.
+  void adopt_copy();
+
+  // The last entry that it was given, or that a copy held.
+  order::Index received() const { return received_; }
+  order::Point applied() const { return applied_.point; }
+  order::Index synced() const { return synced_; }
+  bool is_adopting() const { return is_adopting_; }
+  // Null for a moment while it adopts a copy.
+  const std::shared_ptr<wallet::Storage>& storage() const { return storage_; }
+  const std::optional<Error>& failure() const { return failure_; }
+
+ private:
+  struct Opened {
+    std::shared_ptr<wallet::Storage> storage;
+    Applied applied;
+  };
+
+  void next();
+  void apply_waiting();
+  void sync_store();
+  void replace_store();
+  void on_replaced(Opened opened);
+  template <class Work, class Done>
+  void run(Work work, Done done);
+  void next_after(Duration pause);
+
+  Parts parts_;
+  std::shared_ptr<wallet::Storage> storage_;
+  Applied applied_;
+  order::Index received_;
+  order::Index synced_;
+  Joiner joiner_;
+  std::deque<Step> waiting_;
+  std::shared_ptr<const std::vector<Step>> applying_;  // Kept for the next try if it fails.
+  bool wants_sync_ = false;
+  bool is_adopting_ = false;
+  bool is_busy_ = false;
+  bool has_failed_sync_ = false;
+  std::optional<Error> failure_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::group

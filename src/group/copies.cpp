@@ -1,0 +1,148 @@
+#include "group/copies.h"
+
+#include <spdlog/spdlog.h>
+
+#include "crypto/random.h"
+#include "store/checked_file.h"
+
+namespace pledger::group {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kPartBytes = 512 << 10;
+constexpr Duration kAskAgain = 250ms;
+constexpr Duration kAskAnother = 5s;
+constexpr Duration kKeepUnwanted = 2 * kAskAnother;
+
+Result<uint64_t> write_copy(Disk& disk, wallet::Storage& storage) {
+  PLEDGER_TRY(disk.write_copy(storage));
+  return disk.folder().open(kCopyToGive, store::Open::read).and_then([](const auto& file) {
+    return file->size();
+  });
+}
+
+Result<> write_part(store::FileSystem& folder, const CopyPart& part) {
+  const auto file =
+      folder.open(kCopyTaken, part.offset == 0 ? store::Open::create : store::Open::update);
+  PLEDGER_TRY(file);
+  PLEDGER_TRY((*file)->write(part.offset, part.bytes));
+  return (*file)->sync();
+}
+
+NodeId next_after(NodeId member, NodeId self) {
+  const NodeId next = (member + 1) % kMembers;
+  return next == self ? (next + 1) % kMembers : next;
+}
+
+}  // namespace
+
+CopyGiver::CopyGiver(CopyPorts ports)
+    : ports_(std::move(ports)), alarm_(ports_.loop, [this] { forget_if_unwanted(); }) {}
+
+void CopyGiver::on_wanted(NodeId taker, const CopyWanted& wanted) {
+  wanted_at_ = ports_.loop.now();
+  if (is_making_) return;
+  if (!copy_ || copy_->reaches < wanted.needed) {
+    if (ports_.applier.applied().index >= wanted.needed && !ports_.applier.is_adopting()) make();
+    return;
+  }
+  CopyPart part = *copy_;
+  if (wanted.copy == part.copy && wanted.offset < part.size) part.offset = wanted.offset;
+  offload(
+      ports_.thread, ports_.loop,
+      [&folder = ports_.disk.folder(), offset = part.offset, left = part.size - part.offset] {
+        return store::read_range(folder, kCopyToGive, offset, std::min<uint64_t>(left, kPartBytes));
+      },
+      lifetime_.guard([this, taker, part](Result<Bytes> bytes) mutable {
+        if (!bytes) return copy_.reset();
+        part.bytes = std::move(*bytes);
+        ports_.send(taker, std::move(part));
+      }));
+}
+
+void CopyGiver::make() {
+  is_making_ = true;
+  copy_.reset();
+  offload(
+      ports_.thread, ports_.loop,
+      [&disk = ports_.disk, storage = ports_.applier.storage()] {
+        return write_copy(disk, *storage);
+      },
+      lifetime_.guard([this, reaches = ports_.applier.applied().index](Result<uint64_t> size) {
+        is_making_ = false;
+        wanted_at_ = ports_.loop.now();
+        alarm_.ring_by(wanted_at_ + kKeepUnwanted);
+        if (size) {
+          copy_ = {crypto::random<uint64_t>(), reaches, *size};
+        } else {
+          spdlog::error("cannot copy the store for another member: {}", size.error().message);
+        }
+      }));
+}
+
+void CopyGiver::forget_if_unwanted() {
+  if (is_making_) return;
+  if (ports_.loop.now() < wanted_at_ + kKeepUnwanted) {
+    return alarm_.ring_by(wanted_at_ + kKeepUnwanted);
+  }
+  copy_.reset();
+  ports_.thread.run([&folder = ports_.disk.folder()] { (void)folder.remove(kCopyToGive); });
+}
+
+CopyTaker::CopyTaker(CopyPorts ports, NodeId self)
+    : ports_(std::move(ports)),
+      self_(self),
+      giver_(next_after(self, self)),
+      alarm_(ports_.loop, [this] { on_silence(); }) {}
+
+void CopyTaker::need(order::Index index, std::optional<NodeId> leader) {
+  const bool was_needed = is_needed();
+  needed_ = std::max(needed_, index);
+  if (was_needed || !is_needed()) return;
+  spdlog::info("this member's store is too far behind, so it asks for a copy");
+  if (leader && leader != self_) giver_ = *leader;
+  heard_at_ = ports_.loop.now();
+  ask();
+}
+
+void CopyTaker::ask() {
+  if (!is_needed()) return;
+  alarm_.ring_by(ports_.loop.now() + kAskAgain);
+  if (is_writing_ || ports_.applier.is_adopting()) return;
+  ports_.send(giver_, CopyWanted{needed_, copy_, offset_});
+}
+
+void CopyTaker::on_silence() {
+  const Instant now = ports_.loop.now();
+  if (now - heard_at_ >= kAskAnother) {
+    giver_ = next_after(giver_, self_);
+    heard_at_ = now;
+  }
+  now - heard_at_ >= kAskAgain ? ask() : alarm_.ring_by(heard_at_ + kAskAgain);
+}
+
+void CopyTaker::on_part(NodeId giver, CopyPart part) {
+  const uint64_t expected = part.copy == copy_ ? offset_ : 0;
+  if (giver != giver_ || part.offset != expected || part.reaches < needed_ || !is_needed() ||
+      is_writing_ || ports_.applier.is_adopting()) {
+    return;
+  }
+  heard_at_ = ports_.loop.now();
+  is_writing_ = true;
+  copy_ = part.copy;
+  const uint64_t end = part.offset + part.bytes.size();
+  auto on_written = [this, end, size = part.size, reaches = part.reaches](const Result<>& written) {
+    is_writing_ = false;
+    offset_ = written && end < size ? end : 0;
+    if (!written) return spdlog::error("cannot save a copy: {}", written.error().message);
+    if (end == size && reaches > ports_.applier.received()) ports_.applier.adopt_copy();
+    ask();
+  };
+  offload(
+      ports_.thread, ports_.loop,
+      [&folder = ports_.disk.folder(), part = std::move(part)] { return write_part(folder, part); },
+      lifetime_.guard(on_written));
+}
+
+}  // namespace pledger::group

@@ -1,0 +1,67 @@
+// Copies the store to a member that needs entries which the others' logs have dropped.
+//
+// The taker asks for one part at a time, so a lost message or a slow link costs only time.
+#pragma once
+
+#include <functional>
+
+#include "base/alarm.h"
+#include "group/applier.h"
+
+namespace pledger::group {
+
+// The references must outlive those who use them, from `loop`.
+struct CopyPorts {
+  Loop& loop;
+  Workers& thread;  // One thread, so that work on the files runs in order.
+  Disk& disk;
+  Applier& applier;
+  std::function<void(NodeId, Message)> send;
+};
+
+class CopyGiver {
+ public:
+  explicit CopyGiver(CopyPorts ports);
+
+  void on_wanted(NodeId taker, const CopyWanted& wanted);
+  // The taker will need the log from the copy on.
+  bool is_giving() const { return is_making_ || copy_; }
+
+ private:
+  void make();
+  void forget_if_unwanted();
+
+  CopyPorts ports_;
+  std::optional<CopyPart> copy_;  // With no bytes.
+  bool is_making_ = false;
+  Instant wanted_at_;
+  Alarm alarm_;
+  Lifetime lifetime_;
+};
+
+class CopyTaker {
+ public:
+  CopyTaker(CopyPorts ports, NodeId self);
+
+  // It takes a copy unless the applier gets this far by other means.
+  void need(order::Index index, std::optional<NodeId> leader);
+  void on_part(NodeId giver, CopyPart part);
+  bool is_needed() const { return needed_ > ports_.applier.received(); }
+
+ private:
+  void ask();
+  void on_silence();
+
+  CopyPorts ports_;
+  const NodeId self_;
+  order::Index needed_ = 0;
+  NodeId giver_;
+  uint64_t copy_ = 0;
+  uint64_t offset_ = 0;
+  bool is_writing_ = false;
+  Instant heard_at_;
+  Alarm alarm_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::group

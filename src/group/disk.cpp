@@ -1,0 +1,98 @@
+#include "group/disk.h"
+
+#include "store/identity.h"
+
+namespace pledger::group {
+namespace {
+
+constexpr const char* kTable = "group.1";
+constexpr uint64_t kAnySegmentSize = 1 << 20;
+
+const Bytes kOnlyRow = {0};
+
+// The log refuses a folder that was made for another owner.
+ledger::LedgerId owner_of_log(const GroupId& group) { return {group.bytes}; }
+
+}  // namespace
+
+Result<Applied> Applied::load(wallet::Storage& storage, const GroupId& group) {
+  const auto row = storage.get(kTable, kOnlyRow);
+  PLEDGER_TRY(row);
+  if (!*row) return Applied{group};
+  return decode<Applied>(**row).map(
+      [&](const Applied& saved) { return saved.group == group ? saved : Applied{group}; });
+}
+
+Result<> Applied::erase(wallet::Storage& storage) {
+  return storage.apply({.tables = {{kTable, {{kOnlyRow, std::nullopt}}}}});
+}
+
+Result<Applied> Applied::advance(wallet::Storage& storage, const crypto::Key& key,
+                                 std::span<const Step> steps) const {
+  Applied next = *this;
+  wallet::Batch batch;
+  for (const Step& step : steps) {
+    const auto made_ms = merge_into(batch, key, step);
+    PLEDGER_TRY(made_ms);
+    next = {group, step.point, std::max(next.unix_time_ms, *made_ms)};
+  }
+  batch.tables[kTable][kOnlyRow] = encode(next);
+  PLEDGER_TRY(storage.apply(batch));
+  return next;
+}
+
+Result<store::OrderLog> open_log(store::FileSystem& folder, const GroupId& group,
+                                 uint64_t segment_bytes, order::Saved& saved) {
+  return store::OrderLog::open(folder, owner_of_log(group), segment_bytes, saved)
+      .map_error([](const Error& error) {
+        if (error.code != "wrong_ledger") return error;
+        return Error{"wrong_group", "the log in this wallet's data is another group's"};
+      });
+}
+
+Result<> found_store(wallet::Storage& storage, const GroupId& group) {
+  PLEDGER_TRY(
+      storage.apply({.tables = {{kTable, {{kOnlyRow, encode(Applied{group, kFounding})}}}}}));
+  return storage.sync();
+}
+
+Result<> found_log(store::FileSystem& folder, const GroupId& group) {
+  PLEDGER_TRY(store::init_disk(folder, owner_of_log(group)));
+  order::Saved saved;
+  auto log = open_log(folder, group, kAnySegmentSize, saved);
+  PLEDGER_TRY(log);
+  const store::LogChange change{{.hard_state = order::HardState{.term = kFounding.term},
+                                 .base = kFounding,
+                                 .first = kFounding.index + 1}};
+  return log->write({&change, 1});
+}
+
+Result<Applied> apply_whole_log(store::FileSystem& folder, wallet::Storage& storage,
+                                const GroupId& group, const crypto::Key& key) {
+  order::Saved saved;
+  PLEDGER_TRY(open_log(folder, group, kAnySegmentSize, saved));
+  const auto applied = Applied::load(storage, group);
+  PLEDGER_TRY(applied);
+  if (applied->point.index < std::max(saved.base.index, kFounding.index)) {
+    return fail("no_store",
+                "this member has not had a whole copy of the store: use another, or a backup");
+  }
+  std::vector<Step> steps;
+  Joiner joiner;
+  bool follows_store = saved.base == applied->point;
+  order::Index index = saved.base.index;
+  for (const order::Entry& entry : saved.entries) {
+    const order::Point point{++index, entry.term};
+    if (!follows_store) {
+      follows_store = point == applied->point;
+    } else if (auto step = joiner.add(point, entry.payload)) {
+      steps.push_back(std::move(*step));
+    }
+  }
+  auto reached = applied->advance(storage, key, steps);
+  PLEDGER_TRY(reached);
+  PLEDGER_TRY(storage.sync());
+  return reached;
+}
+
+}  // namespace pledger::group

@@ -1,0 +1,105 @@
+#include "group/entries.h"
+
+#include "base/check.h"
+#include "crypto/hash.h"
+#include "crypto/random.h"
+
+namespace pledger::group {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+constexpr size_t kPieceBytes = 128 << 10;
+constexpr uint64_t kNonce = 0;  // The salt gives each message a key of its own.
+
+using Salt = Digest<struct SaltTag>;
+
+struct Encrypted {
+  Salt salt;
+  Bytes ciphertext;
+};
+
+struct Piece {
+  bool is_last = false;
+  Bytes bytes;
+};
+
+struct Change {
+  Bytes key;
+  std::optional<Bytes> value;
+};
+
+struct Table {
+  std::string name;
+  std::vector<Change> changes;
+};
+
+struct Writes {
+  uint64_t unix_time_ms = 0;
+  std::vector<Table> tables;
+  std::vector<wallet::HistoryRow> history;
+};
+
+crypto::Key salted(const crypto::Key& key, const Salt& salt) {
+  return crypto::Key(crypto::hash<crypto::KeyBytes>("pledger.group.salted", key.reveal(), salt));
+}
+
+}  // namespace
+
+Bytes encrypt(const crypto::Key& key, ByteView plain) {
+  const auto salt = crypto::random<Salt>();
+  return encode_versioned(kVersion,
+                          Encrypted{salt, crypto::encrypt(salted(key, salt), kNonce, plain)});
+}
+
+Result<Bytes> decrypt(const crypto::Key& key, ByteView encrypted) {
+  const auto parts = decode_versioned<Encrypted>(kVersion, encrypted);
+  PLEDGER_TRY(parts);
+  auto plain = crypto::decrypt(salted(key, parts->salt), kNonce, parts->ciphertext);
+  if (!plain) return fail("wrong_key", "the group's data is damaged, or belongs to another seed");
+  return std::move(*plain);
+}
+
+Commands to_commands(const crypto::Key& key, const wallet::Batch& batch, uint64_t unix_time_ms) {
+  Writes writes{unix_time_ms, {}, batch.history};
+  for (const auto& [name, changes] : batch.tables) {
+    Table& table = writes.tables.emplace_back(Table{name});
+    for (const auto& [row, value] : changes) table.changes.push_back({row, value});
+  }
+  const Bytes encrypted = encrypt(key, encode(writes));
+  Commands commands;
+  for (ByteView rest = encrypted; !rest.empty();) {
+    const size_t size = std::min(rest.size(), kPieceBytes);
+    commands.push_back(encode(Piece{size == rest.size(), to_bytes(rest.first(size))}));
+    rest = rest.subspan(size);
+  }
+  return commands;
+}
+
+std::optional<Step> Joiner::add(order::Point point, const order::Payload& payload) {
+  const auto* command = std::get_if<order::Command>(&payload);
+  if (command == nullptr) {
+    // A batch's pieces are proposed together, so only a new leader's first entry cuts one short.
+    PLEDGER_CHECK(unfinished_.empty() || std::holds_alternative<order::Noop>(payload));
+    unfinished_.clear();
+    return Step{point};
+  }
+  const auto piece = decode<Piece>(command->bytes);
+  PLEDGER_CHECK(piece.has_value());
+  unfinished_.insert(unfinished_.end(), piece->bytes.begin(), piece->bytes.end());
+  if (!piece->is_last) return std::nullopt;
+  return Step{point, std::exchange(unfinished_, {})};
+}
+
+Result<uint64_t> merge_into(wallet::Batch& batch, const crypto::Key& key, const Step& step) {
+  if (step.encrypted.empty()) return 0;
+  auto writes = decrypt(key, step.encrypted).and_then(decode<Writes>);
+  PLEDGER_TRY(writes);
+  for (auto& [name, changes] : writes->tables) {
+    wallet::Batch::Table& table = batch.tables[name];
+    for (auto& [row, value] : changes) table.insert_or_assign(std::move(row), std::move(value));
+  }
+  std::ranges::move(writes->history, std::back_inserter(batch.history));
+  return writes->unix_time_ms;
+}
+
+}  // namespace pledger::group

@@ -1,0 +1,1 @@
+pledger_part(group_folder DEPS pledger_group pledger_service_folder)

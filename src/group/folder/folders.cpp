@@ -1,0 +1,236 @@
+#include "group/folder/folders.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/files.h"
+#include "crypto/random.h"
+#include "group/folder/member_disk.h"
+#include "service/clerks/provenance.h"
+#include "service/client/login.h"
+#include "service/folder/folder.h"
+#include "service/folder/vault.h"
+
+namespace pledger::group {
+namespace {
+
+namespace fs = std::filesystem;
+
+// An existing wallet's folder.
+struct Source {
+  fs::path folder;
+  service::Config config;
+  notes::Seed seed;
+
+  static Result<Source> open(const fs::path& config_file) {
+    const auto config = config::load<service::Config>(fs::absolute(config_file));
+    PLEDGER_TRY(config);
+    return service::unseal_seed(*config).map([&](const notes::Seed& seed) {
+      return Source{fs::absolute(config_file).parent_path(), *config, seed};
+    });
+  }
+};
+
+fs::path data_of(const NewMember& member) { return member.folder / service::Config().data; }
+
+Result<> copy_if_there(const fs::path& from, const fs::path& to) {
+  std::error_code missing;
+  if (!fs::is_regular_file(from, missing)) return {};
+  return read_file(from).and_then(
+      [&](const Bytes& content) { return write_file(to, content, Access::owner_only); });
+}
+
+Result<> remove_tree(const fs::path& path) {
+  std::error_code error;
+  fs::remove_all(path, error);
+  if (!error) return {};
+  return fail("storage", fmt::format("cannot remove {}: {}", path.string(), error.message()));
+}
+
+Result<> check_is_free(const fs::path& folder) {
+  std::error_code error;
+  if (!fs::exists(folder, error) || fs::is_empty(folder, error)) return {};
+  return fail("exists", folder.string() + " is not empty: choose another folder");
+}
+
+Result<> check_addresses(const Roster& roster) {
+  for (const Seat& seat : roster.seats) {
+    const auto overlaps = [&](const Seat& other) {
+      return &other != &seat && (other.address == seat.address || other.address == seat.peer());
+    };
+    if (seat.address.port == 0 || seat.peer().port == 0 ||
+        std::ranges::any_of(roster.seats, overlaps)) {
+      return fail("bad_address",
+                  fmt::format("the member at {} needs that port and the next to itself",
+                              to_string(seat.address)));
+    }
+  }
+  return {};
+}
+
+// Gives seat `id` a new key, and returns it.
+net::Identity fill_seat(Roster& roster, NodeId id, const net::Address& address) {
+  net::Identity authority = net::make_authority(fmt::format("wallet group member {}", id));
+  roster.seats[id].address = address;
+  roster.seats[id].authority_pem = authority.certificate_pem;
+  return authority;
+}
+
+Result<> write_login(const fs::path& from, const fs::path& to, const Member& member) {
+  std::error_code missing;
+  if (!fs::exists(from / service::kAdminLoginFile, missing)) return {};
+  auto login = config::load<service::Login>(from / service::kAdminLoginFile);
+  PLEDGER_TRY(login);
+  login->authority = service::kAuthorityFile;
+  login->wallet = member.roster.seats[member.self].address;
+  login->others.clear();
+  for (const Seat& seat : member.roster.seats) {
+    if (seat.address != login->wallet) login->others.push_back(seat.address);
+  }
+  return write_file(to / service::kAdminLoginFile, as_bytes(config::to_toml(*login)),
+                    Access::owner_only);
+}
+
+// All but the store and the log. A file that the source keeps outside its folder, as it should its
+// passphrase, is not copied, and must be at the same path on the new machine.
+Result<> write_folder(const Source& source, const NewMember& target, const Member& member) {
+  service::Config config = source.config;
+  config.data = service::Config().data;
+  config.listen.port = target.address.port;
+  if (!config.listen.is_wildcard()) config.listen.host = target.address.host;
+  for (const config::Setting& setting : settings_of(config)) {
+    auto* const* path = std::get_if<fs::path*>(&setting.value);
+    const fs::path inside = path ? (*path)->lexically_relative(source.folder) : fs::path();
+    if (inside.empty() || *inside.begin() == "..") continue;
+    PLEDGER_TRY(copy_if_there(**path, target.folder / inside));
+    **path = inside;
+  }
+  for (const char* name : {service::kAuthorityFile, service::kAuthorityKeyFile}) {
+    PLEDGER_TRY(copy_if_there(source.folder / name, target.folder / name));
+  }
+  PLEDGER_TRY(
+      copy_if_there(source.config.data / service::kSeedFile, data_of(target) / service::kSeedFile));
+  PLEDGER_TRY(MemberFile(data_of(target), source.seed).save(member));
+  PLEDGER_TRY(write_login(source.folder, target.folder, member));
+  return write_file(target.folder / service::kConfigFile, as_bytes(config::to_toml(config)));
+}
+
+Result<> make_log(const fs::path& data, const GroupId& group) {
+  PLEDGER_TRY(remove_tree(data / kLogFolder));
+  return store::open_folder(data / kLogFolder).and_then([&](const auto& folder) {
+    return found_log(*folder, group);
+  });
+}
+
+// Every member shows clerks the same certificate, so that one address can stand in front of them.
+Result<> prepare_certificate(const Source& source, const Roster& roster,
+                             std::vector<std::string> hosts) {
+  if (!hosts.empty()) {
+    for (const Seat& seat : roster.seats) hosts.push_back(seat.address.host);
+    return service::make_certificates(source.folder, source.config, hosts);
+  }
+  const auto certificate = read_text_file(source.config.certificate);
+  PLEDGER_TRY(certificate);
+  for (const Seat& seat : roster.seats) {
+    if (net::names_host(*certificate, seat.address.host)) continue;
+    return fail("bad_host",
+                fmt::format("the wallet's certificate does not name {}. Put one in its place that "
+                            "names every member, or have one made: give --host for each other "
+                            "name by which clerks reach the wallet",
+                            seat.address.host));
+  }
+  return {};
+}
+
+Result<std::shared_ptr<wallet::Storage>> open_for_forming(const Source& source) {
+  if (service::is_in_group(source.config.data)) {
+    return fail("exists", "this wallet is a member of a group already");
+  }
+  PLEDGER_TRY(service::check_store_is_there(source.config.data));
+  auto storage = service::open_storage(source.config.data, source.seed);
+  const auto provenance =
+      storage.and_then([](const auto& opened) { return service::Provenance::load(*opened); });
+  PLEDGER_TRY(provenance);
+  if (provenance->stage == service::Provenance::Stage::current) return storage;
+  return fail("restored", "this wallet was restored: run it and confirm its clerks first");
+}
+
+}  // namespace
+
+Result<> form(const fs::path& config_file, const NewGroup& group) {
+  const auto source = Source::open(config_file);
+  PLEDGER_TRY(source);
+  const net::Address& listen = source->config.listen;
+  if (group.first.port != listen.port) {
+    return fail(
+        "bad_address",
+        fmt::format("the first address is this wallet's, which listens at {}", to_string(listen)));
+  }
+  Roster roster{crypto::random<GroupId>(), std::vector<Seat>(kMembers)};
+  std::array<net::Identity, kMembers> authorities{fill_seat(roster, 0, group.first)};
+  for (NodeId id = 1; id < kMembers; ++id) {
+    PLEDGER_TRY(check_is_free(group.others[id - 1].folder));
+    authorities[id] = fill_seat(roster, id, group.others[id - 1].address);
+  }
+  PLEDGER_TRY(check_addresses(roster));
+  const auto storage = open_for_forming(*source);
+  PLEDGER_TRY(storage);
+  PLEDGER_TRY(prepare_certificate(*source, roster, group.hosts));
+  PLEDGER_TRY(found_store(**storage, roster.group));
+  for (NodeId id = 1; id < kMembers; ++id) {
+    const NewMember& other = group.others[id - 1];
+    PLEDGER_TRY(write_folder(*source, other, {id, authorities[id], roster}));
+    PLEDGER_TRY((*storage)->back_up(data_of(other) / service::kStoreFile));
+    PLEDGER_TRY(make_log(data_of(other), roster.group));
+  }
+  const Member first{0, authorities[0], roster};
+  PLEDGER_TRY(make_log(source->config.data, roster.group));
+  PLEDGER_TRY(write_login(source->folder, source->folder, first));
+  // Last, so that after a failure the wallet still runs on one machine.
+  return MemberFile(source->config.data, source->seed).save(first);
+}
+
+Result<> replace(const fs::path& config_file, NodeId id, const NewMember& member) {
+  const auto source = Source::open(config_file);
+  PLEDGER_TRY(source);
+  const MemberFile file(source->config.data, source->seed);
+  auto survivor = file.load();
+  PLEDGER_TRY(survivor);
+  if (id >= kMembers || id == survivor->self) {
+    return fail("bad_member", fmt::format("the members are 0, 1 and 2, and this is member {}: name "
+                                          "another",
+                                          survivor->self));
+  }
+  PLEDGER_TRY(check_is_free(member.folder));
+  Roster& roster = survivor->roster;
+  const net::Identity authority = fill_seat(roster, id, member.address);
+  ++roster.seats[id].replacements;
+  PLEDGER_TRY(check_addresses(roster));
+  PLEDGER_TRY(write_folder(*source, member, {id, authority, roster}));
+  PLEDGER_TRY(write_login(source->folder, source->folder, *survivor));
+  return file.save(*survivor);
+}
+
+Result<uint64_t> go_alone(const fs::path& config_file) {
+  const auto source = Source::open(config_file);
+  PLEDGER_TRY(source);
+  const fs::path& data = source->config.data;
+  const auto member = MemberFile(data, source->seed).load();
+  PLEDGER_TRY(member);
+  const auto disk = open_member_disk(data, source->seed);
+  PLEDGER_TRY(disk);
+  const auto applied = (*disk)->open_store().and_then([&](const auto& storage) {
+    return apply_whole_log((*disk)->folder(), *storage, member->roster.group,
+                           key_of_group(source->seed));
+  });
+  PLEDGER_TRY(applied);
+  // The mark goes first, so that no crash leaves a wallet that trusts its old list of clerks.
+  PLEDGER_TRY(service::mark_as_backup(data, source->seed));
+  PLEDGER_TRY(remove_tree(data / service::kMemberFile));
+  PLEDGER_TRY(remove_tree(data / kLogFolder));
+  PLEDGER_TRY(service::reset_administrator(config_file, true));
+  return applied->unix_time_ms;
+}
+
+}  // namespace pledger::group

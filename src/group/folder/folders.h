@@ -1,0 +1,31 @@
+// What an operator does to a group: form it, replace a member, and let one member go on alone.
+#pragma once
+
+#include "group/folder/member_file.h"
+
+namespace pledger::group {
+
+struct NewMember {
+  net::Address address;
+  std::filesystem::path folder;  // To be moved to its machine.
+};
+
+struct NewGroup {
+  net::Address first;  // Where the others reach the wallet that exists.
+  std::array<NewMember, kMembers - 1> others;
+  // With any, it makes a new authority and certificate for these and the members' hosts.
+  std::vector<std::string> hosts;
+};
+
+// Makes a stopped wallet member 0, and writes the other two folders with all that it holds.
+Result<> form(const std::filesystem::path& config_file, const NewGroup& group);
+
+// Writes a folder for a new machine in seat `id`. The member of `config_file`, which may be
+// running, then shuts the old machine out and tells the third member.
+Result<> replace(const std::filesystem::path& config_file, NodeId id, const NewMember& member);
+
+// Makes a stopped member a wallet on one machine. It counts as restored, since the other two may
+// have committed more. Returns when the newest change that it holds was made, or 0.
+Result<uint64_t> go_alone(const std::filesystem::path& config_file);
+
+}  // namespace pledger::group

@@ -1,0 +1,64 @@
+#include "group/folder/member_disk.h"
+
+#include "service/clerks/provenance.h"
+#include "service/folder/vault.h"
+
+namespace pledger::group {
+namespace {
+
+namespace fs = std::filesystem;
+
+class MemberDisk final : public Disk {
+ public:
+  MemberDisk(fs::path data, const notes::Seed& seed, std::unique_ptr<store::FileSystem> folder)
+      : data_(std::move(data)), seed_(seed), folder_(std::move(folder)) {}
+
+  store::FileSystem& folder() override { return *folder_; }
+
+  Result<std::shared_ptr<wallet::Storage>> open_store() override {
+    auto storage = service::open_store_file(data_, seed_);
+    PLEDGER_TRY(storage);
+    const auto provenance = service::Provenance::load(**storage);
+    PLEDGER_TRY(provenance);
+    // A backup bears a mark that the other members' stores lack, so a copy must replace it.
+    if (provenance->stage == service::Provenance::Stage::put_back) {
+      PLEDGER_TRY(Applied::erase(**storage));
+    }
+    return storage;
+  }
+
+  Result<> write_copy(wallet::Storage& storage) override {
+    return storage.back_up(data_ / kLogFolder / kCopyToGive);
+  }
+
+  // A crash may undo the renaming. The store is then behind the log, and takes another copy.
+  Result<> adopt_copy() override {
+    const fs::path copy = data_ / kLogFolder / kCopyTaken;
+    const fs::path store = data_ / service::kStoreFile;
+    std::error_code error;
+    if (fs::exists(copy, error)) {
+      fs::remove(fs::path(store).concat("-wal"), error);
+      if (!error) fs::rename(copy, store, error);
+    }
+    if (error) return fail("storage", "cannot replace " + store.string() + ": " + error.message());
+    return {};
+  }
+
+ private:
+  const fs::path data_;
+  const notes::Seed seed_;
+  std::unique_ptr<store::FileSystem> folder_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_member_disk(const fs::path& data, const notes::Seed& seed) {
+  auto folder = store::open_folder(data / kLogFolder);
+  if (!folder && folder.error().code == "folder_in_use") {
+    return fail("in_use", "this member of the group is running: stop it first");
+  }
+  PLEDGER_TRY(folder);
+  return std::make_unique<MemberDisk>(data, seed, std::move(*folder));
+}
+
+}  // namespace pledger::group

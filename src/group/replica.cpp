@@ -1,0 +1,181 @@
+#include "group/replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "crypto/random.h"
+
+namespace pledger::group {
+namespace {
+
+constexpr size_t kSegmentsKept = 4;
+// While a copy is on its way the log may grow to this many times its usual size.
+constexpr size_t kGrowthForCopy = 16;
+
+order::Config config_of(NodeId self) {
+  // The wallet proposes one batch at a time, so its entries need no other bound.
+  return {.self = self, .voters = kMembers, .max_in_flight = 64, .max_uncommitted = SIZE_MAX};
+}
+
+}  // namespace
+
+struct Replica::Found {
+  std::shared_ptr<store::OrderLog> log;
+  order::Saved saved;
+  std::shared_ptr<wallet::Storage> storage;
+  Applied applied;
+};
+
+Result<std::unique_ptr<Replica>> Replica::open(Setup setup, Ports ports, Events events) {
+  Found found;
+  auto log =
+      open_log(ports.disk.folder(), setup.group, setup.kept_log_bytes / kSegmentsKept, found.saved);
+  PLEDGER_TRY(log);
+  found.log = std::make_shared<store::OrderLog>(std::move(*log));
+  auto storage = ports.disk.open_store();
+  PLEDGER_TRY(storage);
+  found.storage = std::move(*storage);
+  const auto applied = Applied::load(*found.storage, setup.group);
+  PLEDGER_TRY(applied);
+  found.applied = *applied;
+  const order::Index base = found.saved.base.index;
+  if (applied->point.index < base) found.saved.hard_state.blank = true;
+  std::unique_ptr<Replica> replica(
+      new Replica(std::move(setup), std::move(ports), std::move(events), std::move(found)));
+  replica->taker_.need(base, std::nullopt);
+  return replica;
+}
+
+Replica::Replica(Setup setup, Ports ports, Events events, Found found)
+    : setup_(std::move(setup)),
+      ports_(std::move(ports)),
+      events_(std::move(events)),
+      core_(
+          config_of(setup_.self), std::move(found.saved), crypto::random<order::Nonce>(),
+          [](ByteView) { return true; }, ports_.loop.now()),
+      writer_(ports_.loop, ports_.log_thread, std::move(found.log),
+              std::bind_front(&Replica::on_logged, this)),
+      applier_({ports_.loop, ports_.store_thread, ports_.disk, setup_.key,
+                std::bind_front(&Replica::on_applied, this)},
+               std::move(found.storage), found.applied),
+      giver_(copy_ports()),
+      taker_(copy_ports(), setup_.self),
+      drain_alarm_(ports_.loop, [this] { drain(); }),
+      wake_alarm_(ports_.loop, [this] { drain(); }) {
+  tell().restore(applier_.applied());
+}
+
+CopyPorts Replica::copy_ports() {
+  return {ports_.loop, ports_.copy_thread, ports_.disk, applier_, ports_.send};
+}
+
+void Replica::receive(NodeId from, Message message) {
+  std::visit(Overloaded{[&](order::Message& sent) {
+                          tell().receive(from, std::move(sent), ports_.loop.now());
+                        },
+                        [&](const CopyWanted& wanted) { giver_.on_wanted(from, wanted); },
+                        [&](CopyPart& part) { taker_.on_part(from, std::move(part)); }},
+             message);
+}
+
+void Replica::connection_closed(NodeId peer) { tell().connection_closed(peer, ports_.loop.now()); }
+
+void Replica::commit(Commands commands, Task done) {
+  PLEDGER_CHECK(runs_wallet_ && !commit_);
+  // The core may have heard of a new leader since the last drain, which will depose this one.
+  if (std::pair(core_.term(), core_.leader()) != known_leader_) return;
+  order::Index last = 0;
+  for (Bytes& command : commands) last = tell().propose(std::move(command)).value().index;
+  commit_ = {last, std::move(done)};
+}
+
+void Replica::confirm(Task done) {
+  PLEDGER_CHECK(runs_wallet_);
+  confirmations_.emplace_back(tell().read(), std::move(done));
+}
+
+void Replica::resign() {
+  tell().write_failed();
+  report_disk();
+}
+
+// Its output follows in a later task, shared with other events.
+order::Core& Replica::tell() {
+  drain_alarm_.ring_soon();
+  return core_;
+}
+
+void Replica::drain() {
+  order::Output output = core_.drain(ports_.loop.now());
+  wake_alarm_.ring_by(output.wake_at);
+  if (output.write) writer_.write({std::move(*output.write)});
+  for (auto& [to, message] : output.messages) ports_.send(to, std::move(message));
+  notice_leader();
+  for (const auto& [point, payload] : output.committed) {
+    kept_bytes_ += kept_.emplace_back(point.index, encoded_size(point, payload)).second;
+  }
+  applier_.add(output.committed);
+  if (output.fetch_seals) taker_.need(output.fetch_seals->index, core_.leader());
+  if (output.read) release_confirmed(output.read->through);
+}
+
+void Replica::on_logged(std::optional<uint64_t> sequence) {
+  log_fails_ = !sequence;
+  logged_ = sequence.value_or(logged_);
+  report_disk();
+}
+
+// A member that cannot write falls silent, so that the other two go on without it.
+void Replica::report_disk() {
+  log_fails_ || applier_.failure() ? tell().write_failed()
+                                   : tell().synced(logged_, ports_.loop.now());
+}
+
+void Replica::on_applied() {
+  const order::Point applied = applier_.applied();
+  core_.restore(applied);  // It does nothing unless a copy took the store ahead of the log.
+  report_disk();
+  notice_leader();
+  compact();
+  if (commit_ && commit_->last <= applied.index) std::exchange(commit_, std::nullopt)->done();
+  // An entry of its own term follows all that earlier leaders committed.
+  if (!runs_wallet_ && core_.leader() == setup_.self && applied.term == core_.term() &&
+      !applier_.is_adopting()) {
+    runs_wallet_ = true;
+    events_.on_lead(applier_.storage());
+  }
+}
+
+void Replica::notice_leader() {
+  const auto leader = std::pair(core_.term(), core_.leader());
+  if (std::exchange(known_leader_, leader) == leader) return;
+  if (leader.second) spdlog::info("member {} leads term {}", *leader.second, leader.first);
+  if (std::exchange(runs_wallet_, false)) {
+    commit_.reset();
+    confirmations_.clear();
+    events_.on_deposed();
+  }
+  events_.on_new_leader();
+}
+
+void Replica::release_confirmed(order::ReadId through) {
+  while (!confirmations_.empty() && confirmations_.front().first <= through) {
+    Task done = std::move(confirmations_.front().second);
+    confirmations_.pop_front();
+    done();
+  }
+}
+
+void Replica::compact() {
+  const size_t kept = setup_.kept_log_bytes;
+  if (kept_bytes_ <= (giver_.is_giving() ? kGrowthForCopy : 2) * kept) return;
+  order::Index last = 0;
+  for (; kept_bytes_ > kept && kept_.front().first <= applier_.synced(); kept_.pop_front()) {
+    last = kept_.front().first;
+    kept_bytes_ -= kept_.front().second;
+  }
+  last > 0 ? tell().compact(last) : applier_.sync();
+}
+
+}  // namespace pledger::group

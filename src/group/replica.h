@@ -1,0 +1,95 @@
+// One member's part in keeping the group's store: it drives the consensus core, and says when this
+// member may run the wallet.
+#pragma once
+
+#include "group/copies.h"
+#include "store/log_writer.h"
+
+namespace pledger::group {
+
+// Used from one loop. The threads must be stopped before it is destroyed.
+class Replica {
+ public:
+  struct Setup {
+    NodeId self = 0;
+    GroupId group;
+    crypto::Key key;
+    // Between this and twice as much of the log is kept, for a member that has been away.
+    size_t kept_log_bytes = 16 << 20;
+  };
+  struct Ports {
+    Loop& loop;
+    Workers& log_thread;
+    Workers& store_thread;
+    Workers& copy_thread;
+    Disk& disk;
+    std::function<void(NodeId, Message)> send;
+  };
+  struct Events {
+    // This member leads, and its store shows all that was ever committed. Open a wallet on it.
+    Callback<std::shared_ptr<wallet::Storage>> on_lead;
+    // Stop that wallet before returning, since the store is about to take another leader's writes.
+    Task on_deposed;
+    Task on_new_leader = [] {};  // Or a new term, or no leader.
+  };
+
+  // It blocks while it reads the disk.
+  static Result<std::unique_ptr<Replica>> open(Setup setup, Ports ports, Events events);
+
+  void receive(NodeId from, Message message);
+  void connection_closed(NodeId peer);
+
+  // These three are for between `on_lead` and `on_deposed`, which drops their callbacks.
+  // `done` runs once the batch has committed and the store shows it. One batch at a time.
+  void commit(Commands commands, Task done);
+  // `done` runs once this member is known to have led after this call. They run in order.
+  void confirm(Task done);
+  // Lets another member lead.
+  void resign();
+
+  std::optional<NodeId> leader() const { return core_.leader(); }
+  order::Term term() const { return core_.term(); }
+  order::Status status() const { return core_.status(ports_.loop.now()); }
+  bool needs_copy() const { return taker_.is_needed(); }
+  const Applier& applier() const { return applier_; }
+
+ private:
+  struct Found;
+  struct Commit {
+    order::Index last = 0;
+    Task done;
+  };
+
+  Replica(Setup setup, Ports ports, Events events, Found found);
+  CopyPorts copy_ports();
+  order::Core& tell();
+  void drain();
+  void on_logged(std::optional<uint64_t> sequence);
+  void on_applied();
+  void report_disk();
+  void notice_leader();
+  void release_confirmed(order::ReadId through);
+  void compact();
+
+  const Setup setup_;
+  Ports ports_;
+  Events events_;
+  order::Core core_;
+  store::LogWriter writer_;
+  Applier applier_;
+  CopyGiver giver_;
+  CopyTaker taker_;
+  Alarm drain_alarm_;
+  Alarm wake_alarm_;
+
+  uint64_t logged_ = 0;
+  bool log_fails_ = false;
+  std::pair<order::Term, std::optional<NodeId>> known_leader_;
+  bool runs_wallet_ = false;
+  std::optional<Commit> commit_;
+  std::deque<std::pair<order::ReadId, Task>> confirmations_;
+  std::deque<std::pair<order::Index, size_t>> kept_;  // Each committed entry, and its size.
+  size_t kept_bytes_ = 0;
+};
+
+}  // namespace pledger::group

@@ -1,0 +1,186 @@
+#include "group/replica.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "group/testing/memory_disk.h"
+#include "testing/virtual_loop.h"
+#include "testing/virtual_process.h"
+
+namespace pledger::group {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr GroupId kGroup{};
+constexpr size_t kKeptLogBytes = 1 << 20;
+
+wallet::Batch row(const std::string& key, size_t size = 1) {
+  return {.tables = {{"t", {{to_bytes(as_bytes(key)), Bytes(size, 'v')}}}}};
+}
+
+class GroupTest : public ::testing::Test {
+ protected:
+  struct Machine {
+    std::optional<MemoryDisk> disk;
+    std::unique_ptr<testing::VirtualProcess> process;
+    std::unique_ptr<Replica> replica;
+    bool leads = false;
+    bool is_cut_off = false;
+  };
+
+  GroupTest() {
+    wallet::MemoryStorage before;
+    EXPECT_TRUE(before.apply(row("from one machine")) && before.sync());
+    for (NodeId id = 0; id < kMembers; ++id) {
+      machines[id].disk.emplace(copies, kGroup, before);
+      start(id);
+    }
+  }
+
+  void start(NodeId id) {
+    Machine& machine = machines[id];
+    testing::VirtualProcess& process =
+        *(machine.process = std::make_unique<testing::VirtualProcess>(loop));
+    machine.replica = Replica::open({id, kGroup, key, kKeptLogBytes},
+                                    {process, process, process, process, *machine.disk,
+                                     std::bind_front(&GroupTest::send, this, id)},
+                                    {[&machine](auto) { machine.leads = true; },
+                                     [&machine] { machine.leads = false; }})
+                          .value();
+  }
+
+  void stop(NodeId id) {
+    machines[id].process->kill();
+    machines[id].replica.reset();
+    machines[id].leads = false;
+  }
+
+  void send(NodeId from, NodeId to, Message message) {
+    if (machines[from].is_cut_off || machines[to].is_cut_off) return;
+    machines[to].process->after(
+        1ms, [this, from, to, message] { machines[to].replica->receive(from, message); });
+  }
+
+  std::optional<NodeId> leader() {
+    const auto leads = [](const Machine& one) { return one.leads && !one.is_cut_off; };
+    if (!loop.run_until([&] { return std::ranges::any_of(machines, leads); }, 20s))
+      return std::nullopt;
+    return std::ranges::find_if(machines, leads) - machines.begin();
+  }
+
+  bool commit(NodeId id, const wallet::Batch& batch) {
+    const auto done = std::make_shared<bool>();
+    machines[id].replica->commit(to_commands(key, batch, loop.unix_time_ms()),
+                                 [done] { *done = true; });
+    return loop.run_until([&] { return *done; }, 5s);
+  }
+
+  bool has(NodeId id, const std::string& row_key) {
+    return machines[id].disk->storage().get("t", as_bytes(row_key)).value().has_value();
+  }
+
+  NodeId settled_leader() {
+    loop.run_for(2s);
+    return leader().value();
+  }
+
+  testing::VirtualLoop loop;
+  const crypto::Key key = crypto::random_key();
+  MemoryDisk::Copies copies;
+  std::array<Machine, kMembers> machines;
+};
+
+TEST_F(GroupTest, ASuccessorStartsFromAllThatCommitted) {
+  const NodeId first = settled_leader();
+  ASSERT_TRUE(commit(first, row("large", 3 << 20)));
+  stop(first);
+  const NodeId second = leader().value();
+  EXPECT_TRUE(has(second, "from one machine") && has(second, "large"));
+  EXPECT_TRUE(commit(second, row("next")));
+}
+
+TEST_F(GroupTest, ALeaderThatIsCutOffCommitsAndConfirmsNothing) {
+  const NodeId first = settled_leader();
+  machines[first].is_cut_off = true;
+  bool is_confirmed = false;
+  machines[first].replica->confirm([&] { is_confirmed = true; });
+  EXPECT_FALSE(commit(first, row("lost")));
+  EXPECT_FALSE(machines[first].leads);
+  ASSERT_TRUE(commit(leader().value(), row("kept")));
+
+  machines[first].is_cut_off = false;
+  loop.run_for(5s);
+  EXPECT_FALSE(is_confirmed);
+  EXPECT_TRUE(has(first, "kept"));
+  EXPECT_FALSE(has(first, "lost"));
+}
+
+TEST_F(GroupTest, AMemberThatIsEmptyOrFarBehindTakesACopy) {
+  const NodeId first = settled_leader();
+  const NodeId other = (first + 1) % kMembers;
+  MemoryDisk& disk = *machines[other].disk;
+  const MemoryDisk::Image old = disk.image(1);
+  const MemoryDisk::Image lost_store{disk.folder()};
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_TRUE(commit(first, row(std::to_string(index), kKeptLogBytes / 8)));
+  }
+  size_t taken = 0;
+  for (const MemoryDisk::Image& image : {old, MemoryDisk::Image{}, lost_store}) {
+    stop(other);
+    disk.put_back(image);
+    start(other);
+    loop.run_for(30s);
+    EXPECT_EQ(disk.copies_adopted(), ++taken);
+    EXPECT_TRUE(has(other, "from one machine") && has(other, "39"));
+    EXPECT_EQ(machines[other].replica->status().standing, order::Standing::trusted);
+  }
+  EXPECT_LT(disk.folder().used_bytes(), 4 * kKeptLogBytes);
+}
+
+TEST_F(GroupTest, ALeaderWhoseDiskIsFullMakesWay) {
+  const NodeId first = settled_leader();
+  machines[first].disk->storage().set_full(true);
+  EXPECT_FALSE(commit(first, row("a")));
+  const NodeId second = leader().value();
+  ASSERT_NE(second, first);
+  ASSERT_TRUE(commit(second, row("b")));
+  machines[first].disk->storage().set_full(false);
+  loop.run_for(5s);
+  EXPECT_TRUE(has(first, "b"));
+}
+
+TEST_F(GroupTest, OneDeadMemberAndOneRestartStopItUntilASurvivorGoesOnAlone) {
+  const NodeId first = settled_leader();
+  const NodeId survivor = (first + 1) % kMembers;
+  stop((first + 2) % kMembers);
+  ASSERT_TRUE(commit(first, row("last")));
+  stop(survivor);
+  EXPECT_FALSE(has(survivor, "last")) << "it has the entry, but has not heard that it committed";
+  start(survivor);
+  loop.run_for(2s);
+  EXPECT_FALSE(leader());
+
+  stop(survivor);
+  MemoryDisk& disk = *machines[survivor].disk;
+  EXPECT_TRUE(apply_whole_log(disk.folder(), disk.storage(), kGroup, key));
+  EXPECT_TRUE(has(survivor, "last"));
+}
+
+TEST(Entries, ABatchThatANewLeaderCutsShortIsDropped) {
+  const crypto::Key key = crypto::random_key();
+  Joiner joiner;
+  const Commands cut = to_commands(key, row("cut", 1 << 20), 1);
+  EXPECT_FALSE(joiner.add({2, 1}, order::Command{cut.front()}));
+  EXPECT_TRUE(joiner.add({3, 2}, order::Noop{}).value().encrypted.empty());
+  const Step step =
+      joiner.add({4, 2}, order::Command{to_commands(key, row("whole"), 7).at(0)}).value();
+  wallet::Batch batch;
+  EXPECT_EQ(merge_into(batch, key, step).value(), 7);
+  EXPECT_EQ(batch.tables, row("whole").tables);
+  EXPECT_FALSE(merge_into(batch, crypto::random_key(), step));
+}
+
+}  // namespace
+}  // namespace pledger::group

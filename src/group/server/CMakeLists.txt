@@ -1,0 +1,1 @@
+pledger_part(group_server DEPS pledger_group pledger_group_folder pledger_service)

@@ -1,0 +1,143 @@
+#include "group/server/forwarder.h"
+
+#include "base/overloaded.h"
+#include "crypto/random.h"
+
+namespace pledger::group {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Longer than an election. A member that has found no leader by then may be cut off, and its clerks
+// are better served by another.
+constexpr Duration kPatience = 500ms;
+constexpr Duration kLookAgain = 10ms;
+constexpr unsigned kMostTries = 5;
+constexpr size_t kMostHeldBytes = 256 << 20;
+
+void refuse(service::Channel& channel, const Error& error) {
+  channel.send(service::guarded(service::refusal(error)));
+}
+
+const Error kNoLeader{"no_leader",
+                      "this member of the wallet's group has no leader: try again, or try another"};
+
+}  // namespace
+
+Forwarder::Forwarder(Loop& loop, FindLeader find_leader, Send send)
+    : loop_(loop),
+      find_leader_(std::move(find_leader)),
+      send_(std::move(send)),
+      next_id_(crypto::random<CallId>()),
+      alarm_(loop, [this] { on_new_leader(); }) {}
+
+void Forwarder::take(net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
+  if (!request.body.empty() && held_bytes_ + request.body.size() > kMostHeldBytes) {
+    return refuse(*channel, {"busy", "too many uploads are under way: try again in a moment"});
+  }
+  wait({{0, std::move(request.method), std::move(request.target), to_wire(request.headers),
+         std::move(request.client_host)},
+        net::share(std::move(request.body)),
+        std::move(channel)});
+  send_waiting();
+}
+
+void Forwarder::wait(Call call) {
+  if (call.tries == kMostTries) return refuse(*call.channel, kNoLeader);
+  held_bytes_ += call.body->size();
+  waiting_.push_back(std::move(call));
+  alarm_.ring_by(loop_.now() + kLookAgain);
+}
+
+void Forwarder::send_waiting() {
+  const std::optional<Leader> leader = find_leader_();
+  leaderless_since_ =
+      leader ? std::nullopt : std::optional(leaderless_since_.value_or(loop_.now()));
+  if (!leader && loop_.now() - *leaderless_since_ < kPatience) {
+    return alarm_.ring_by(loop_.now() + kLookAgain);
+  }
+  for (Call& call : std::exchange(waiting_, {})) {
+    if (!leader) {
+      held_bytes_ -= call.body->size();
+      refuse(*call.channel, kNoLeader);
+      continue;
+    }
+    // Each try has an id of its own, so a late answer to an earlier one is ignored.
+    const CallId id = next_id_++;
+    ++call.tries;
+    call.sent_to = leader;
+    call.request.term = leader->term;
+    send_(leader->member, {id, call.request, {call.body}});
+    sent_.emplace(id, std::move(call));
+  }
+}
+
+// A leader that is only late keeps its calls, until another leads or patience ends.
+void Forwarder::on_new_leader() {
+  send_waiting();
+  if (const std::optional<Leader> leader = find_leader_()) {
+    lose_if([&](const Leader& asked) { return asked != *leader; });
+  } else if (loop_.now() - *leaderless_since_ >= kPatience) {
+    lose_if([](const Leader&) { return true; });
+  }
+}
+
+void Forwarder::connection_closed(NodeId peer) {
+  lose_if([&](const Leader& asked) { return asked.member == peer; });
+}
+
+void Forwarder::lose_if(const std::function<bool(const Leader&)>& is_lost) {
+  std::vector<CallId> lost;
+  for (const auto& [id, call] : sent_) {
+    if (is_lost(*call.sent_to)) lost.push_back(id);
+  }
+  for (const CallId id : lost) {
+    send_(sent_.at(id).sent_to->member, {id, ClientGone{}});
+    lose(id);
+  }
+}
+
+Forwarder::Call Forwarder::remove(CallId id) {
+  Call call = std::move(sent_.extract(id).mapped());
+  held_bytes_ -= call.body->size();
+  return call;
+}
+
+void Forwarder::lose(CallId id) {
+  Call call = remove(id);
+  if (call.is_streaming) return;  // The stream ends, and its client resumes.
+  if (call.request.method == "GET") return wait(std::move(call));
+  refuse(*call.channel, {"no_answer",
+                         "the wallet's leader changed before it answered, so the call may or may "
+                         "not have taken effect: send it again"});
+}
+
+void Forwarder::receive(NodeId from, Parcel parcel) {
+  const CallId id = parcel.call;
+  const auto found = sent_.find(id);
+  if (found == sent_.end() || found->second.sent_to->member != from) return;
+  Call& call = found->second;
+  std::visit(
+      Overloaded{[&](Reply& reply) {
+                   remove(id).channel->send(
+                       {reply.status, from_wire(std::move(reply.headers)), std::move(parcel.body)});
+                 },
+                 [&](StreamBegins& stream) {
+                   call.is_streaming = true;
+                   call.channel->begin_stream(from_wire(std::move(stream.headers)));
+                 },
+                 [&](StreamData&) { on_stream_data(from, parcel); }, [&](Ended&) { lose(id); },
+                 [&](NotTaken&) { wait(remove(id)); }, [](auto&) {}},
+      parcel.head);
+}
+
+void Forwarder::on_stream_data(NodeId from, const Parcel& parcel) {
+  for (const net::SharedBytes& chunk : parcel.body) {
+    if (sent_.at(parcel.call).channel->write(as_text(*chunk))) continue;
+    send_(from, {parcel.call, ClientGone{}});
+    remove(parcel.call);
+    return;
+  }
+}
+
+}  // namespace pledger::group

@@ -1,0 +1,60 @@
+// Takes the calls of this member's clerks to the leader, which may be this member, and brings the
+// answers back.
+#pragma once
+
+#include "group/server/parcels.h"
+#include "service/api/call.h"
+
+namespace pledger::group {
+
+struct Leader {
+  NodeId member = 0;
+  order::Term term = 0;
+  bool operator==(const Leader&) const = default;
+};
+
+// A call waits out an election. One that was with a leader when it fell is made again if it only
+// reads, and otherwise gets `no_answer`, since it may have taken effect. Used from one loop.
+class Forwarder {
+ public:
+  // Neither may call back.
+  using FindLeader = std::function<std::optional<Leader>()>;  // One that can be reached.
+  using Send = std::function<void(NodeId, Parcel)>;
+
+  Forwarder(Loop& loop, FindLeader find_leader, Send send);
+
+  void take(net::HttpRequest request, std::unique_ptr<service::Channel> channel);
+  void receive(NodeId from, Parcel parcel);
+  void on_new_leader();
+  void connection_closed(NodeId peer);
+
+ private:
+  struct Call {
+    Request request;
+    net::SharedBytes body;
+    std::unique_ptr<service::Channel> channel;
+    std::optional<Leader> sent_to;
+    unsigned tries = 0;
+    bool is_streaming = false;
+  };
+  using Calls = std::map<CallId, Call>;
+
+  void wait(Call call);
+  void send_waiting();
+  Call remove(CallId id);
+  void lose(CallId id);
+  void lose_if(const std::function<bool(const Leader&)>& is_lost);
+  void on_stream_data(NodeId from, const Parcel& parcel);
+
+  Loop& loop_;
+  FindLeader find_leader_;
+  Send send_;
+  CallId next_id_;
+  std::deque<Call> waiting_;
+  Calls sent_;
+  size_t held_bytes_ = 0;
+  std::optional<Instant> leaderless_since_;
+  Alarm alarm_;
+};
+
+}  // namespace pledger::group

@@ -1,0 +1,116 @@
+#include "group/server/links.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "base/overloaded.h"
+
+namespace pledger::group {
+namespace {
+
+constexpr uint32_t kVersion = 1;
+constexpr size_t kQueuedBeforeParcels = 512 << 10;
+constexpr Duration kBetweenLooks = std::chrono::seconds(1);
+// It is issued afresh at each start, so nobody has to renew it.
+constexpr std::chrono::days kCertificateLifetime{3650};
+
+}  // namespace
+
+Links::Links(net::EventLoop& loop, MemberFile file, Member member, std::string listen_host,
+             Handlers handlers)
+    : loop_(loop),
+      file_(std::move(file)),
+      member_(std::move(member)),
+      listen_host_(std::move(listen_host)),
+      handlers_(std::move(handlers)) {
+  for (NodeId to = 0; to < kMembers; ++to) {
+    parcels_.emplace_back(loop_, [this, to](const Slice& slice) {
+      return can_reach(to) && mesh_->queued_bytes(to) < kQueuedBeforeParcels &&
+             send_frame(to, slice);
+    });
+  }
+  loop_.after(kBetweenLooks, [this] { watch_file(); });
+}
+
+Result<> Links::open() {
+  const auto identity =
+      net::issue(member_.authority, {.name = "wallet group", .lifetime = kCertificateLifetime});
+  PLEDGER_TRY(identity);
+  net::MeshOptions options{.name = "wallet group",
+                           .self = member_.self,
+                           .listen = {listen_host_, member_.roster.seats[member_.self].peer().port},
+                           .identity = *identity,
+                           .version = kVersion,
+                           .digest = encode(member_.roster.group)};
+  for (const Seat& seat : member_.roster.seats) {
+    options.peers.push_back({seat.peer(), seat.authority_pem});
+  }
+  // The roster goes first, so a peer has dropped a replaced member before it hears anything else.
+  return net::Mesh::open(loop_, std::move(options),
+                         {.on_frame = std::bind_front(&Links::on_frame, this),
+                          .on_connected = [this](NodeId peer) { send_frame(peer, member_.roster); },
+                          .on_closed = std::bind_front(&Links::on_closed, this)})
+      .map([this](std::unique_ptr<net::Mesh> mesh) { mesh_ = std::move(mesh); });
+}
+
+bool Links::can_reach(NodeId member) const {
+  return member == member_.self || (mesh_ && !is_outdated_ && mesh_->is_connected(member));
+}
+
+bool Links::send_frame(NodeId to, const Frame& frame) {
+  return can_reach(to) && mesh_->send(to, net::share(encode(frame)));
+}
+
+void Links::send(NodeId to, Message message) { send_frame(to, std::move(message)); }
+
+void Links::send(NodeId to, Parcel parcel) {
+  if (to == member_.self) {
+    loop_.post([this, to, parcel = std::move(parcel)]() mutable {
+      handlers_.on_parcel(to, std::move(parcel));
+    });
+  } else if (can_reach(to)) {
+    parcels_[to].send(std::move(parcel));
+  }
+}
+
+void Links::on_frame(NodeId from, ByteView bytes) {
+  if (is_outdated_) return;
+  auto frame = decode<Frame>(bytes);
+  if (!frame) return spdlog::warn("member {} sent a message that cannot be read", from);
+  std::visit(Overloaded{[&](Message& message) { handlers_.on_message(from, std::move(message)); },
+                        [&](Slice& slice) {
+                          auto parcel = parcels_[from].receive(std::move(slice));
+                          if (parcel) handlers_.on_parcel(from, std::move(*parcel));
+                        },
+                        [&](Roster& roster) { adopt(roster); }},
+             *frame);
+}
+
+void Links::on_closed(NodeId peer) {
+  parcels_[peer].reset();
+  handlers_.on_closed(peer);
+}
+
+void Links::adopt(const Roster& roster) {
+  if (!member_.roster.merge(roster)) return;
+  spdlog::info("a member of the group has been replaced");
+  if (!std::exchange(is_outdated_, true)) loop_.post([this] { reopen(); });
+}
+
+void Links::watch_file() {
+  loop_.after(kBetweenLooks, [this] { watch_file(); });
+  if (const auto saved = file_.load()) adopt(saved->roster);
+  if (!mesh_) reopen();
+}
+
+void Links::reopen() {
+  mesh_.reset();
+  is_outdated_ = false;
+  for (NodeId peer = 0; peer < kMembers; ++peer) {
+    if (peer != member_.self) on_closed(peer);
+  }
+  const Result<> opened = file_.save(member_).and_then([this] { return open(); });
+  if (!opened) spdlog::error("cannot link to the other members: {}", opened.error().message);
+}
+
+}  // namespace pledger::group

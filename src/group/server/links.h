@@ -1,0 +1,50 @@
+// A member's mutual-TLS links to the other two, and the roster that says who they are.
+#pragma once
+
+#include "group/folder/member_file.h"
+#include "group/server/parcels.h"
+#include "net/mesh.h"
+
+namespace pledger::group {
+
+// A newer roster, from the member file or from another member, is saved and takes effect at once.
+// So a member is replaced with no restart of the others, which would stop the group.
+// Used from `loop`, which must be stopped before it is destroyed.
+class Links {
+ public:
+  struct Handlers {
+    std::function<void(NodeId, Message)> on_message;
+    std::function<void(NodeId, Parcel)> on_parcel;
+    std::function<void(NodeId)> on_closed;
+  };
+
+  Links(net::EventLoop& loop, MemberFile file, Member member, std::string listen_host,
+        Handlers handlers);
+  Result<> open();
+
+  void send(NodeId to, Message message);
+  // A parcel to this member itself arrives in a later task.
+  void send(NodeId to, Parcel parcel);
+  bool can_reach(NodeId member) const;
+
+ private:
+  using Frame = std::variant<Message, Slice, Roster>;
+
+  bool send_frame(NodeId to, const Frame& frame);
+  void on_frame(NodeId from, ByteView bytes);
+  void on_closed(NodeId peer);
+  void adopt(const Roster& roster);
+  void watch_file();
+  void reopen();
+
+  net::EventLoop& loop_;
+  const MemberFile file_;
+  Member member_;
+  const std::string listen_host_;
+  Handlers handlers_;
+  std::deque<ParcelLink> parcels_;  // By member.
+  std::unique_ptr<net::Mesh> mesh_;
+  bool is_outdated_ = false;  // The mesh still trusts a member that has been replaced.
+};
+
+}  // namespace pledger::group

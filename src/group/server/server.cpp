@@ -1,0 +1,188 @@
+#include "group/server/server.h"
+
+#include "group/folder/member_disk.h"
+#include "group/server/forwarder.h"
+#include "group/server/links.h"
+#include "group/server/status.h"
+#include "group/server/tenure.h"
+#include "service/check.h"
+#include "service/listener.h"
+
+namespace pledger::group {
+namespace {
+
+class Process final : public service::Server {
+ public:
+  Process(service::Config config, service::Materials materials, MakePlugins make_plugins)
+      : config_(std::move(config)),
+        materials_(std::move(materials)),
+        make_plugins_(std::move(make_plugins)),
+        plugins_(make_plugins_()),
+        router_(plugins_),
+        forwarder_(loop_, std::bind_front(&Process::find_leader, this),
+                   std::bind_front(&Process::send_parcel, this)) {}
+
+  ~Process() override {
+    http_.reset();
+    loop_.stop();
+    links_.reset();  // The others elect a leader while this one waits for its proofs.
+    tenure_.reset();
+    for (net::WorkerPool* pool : {&closing_, &log_, &store_, &copying_}) pool->stop();
+  }
+
+  Result<> open() {
+    const MemberFile file(config_.data, materials_.seed);
+    auto member = file.load();
+    PLEDGER_TRY(member);
+    auto disk = open_member_disk(config_.data, materials_.seed);
+    PLEDGER_TRY(disk);
+    disk_ = std::move(*disk);
+    self_ = member->self;
+    Result<> opened;
+    loop_.call([&] {
+      opened =
+          open_replica(member->roster.group).and_then([&] { return open_links(file, *member); });
+      if (!opened) replica_.reset();
+    });
+    PLEDGER_TRY(opened);
+    // Only the leader knows the clerks, so a call is not screened before its body has come.
+    return service::listen(
+               config_.listen, materials_.server_tls, router_, {},
+               [this](net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
+                 loop_.post(
+                     [this, request = std::move(request), channel = std::move(channel)]() mutable {
+                       on_call(std::move(request), std::move(channel));
+                     });
+               })
+        .map([this](std::unique_ptr<net::HttpServer> http) { http_ = std::move(http); });
+  }
+
+ private:
+  Result<> open_replica(const GroupId& group) {
+    return Replica::open(
+               {self_, group, key_of_group(materials_.seed)},
+               {loop_, log_, store_, copying_, *disk_,
+                [this](NodeId to, Message message) { links_->send(to, std::move(message)); }},
+               {.on_lead = std::bind_front(&Process::on_lead, this),
+                .on_deposed = std::bind_front(&Process::on_deposed, this),
+                .on_new_leader = std::bind_front(&Process::on_new_leader, this)})
+        .map([this](std::unique_ptr<Replica> replica) { replica_ = std::move(replica); });
+  }
+
+  Result<> open_links(const MemberFile& file, const Member& member) {
+    links_.emplace(loop_, file, member, config_.listen.host,
+                   Links::Handlers{std::bind_front(&Replica::receive, replica_.get()),
+                                   std::bind_front(&Process::on_parcel, this),
+                                   std::bind_front(&Process::on_closed, this)});
+    note_generation_later();
+    return links_->open();
+  }
+
+  // The leader's service does the same for itself. So whoever leads next can tell if all three
+  // stores have been put back.
+  void note_generation_later() {
+    loop_.after(std::chrono::seconds(2), [this] {
+      note_generation_later();
+      if (tenure_ || replica_->applier().is_adopting()) return;
+      copying_.run([data = config_.data, storage = replica_->applier().storage()] {
+        const auto provenance = service::Provenance::load(*storage);
+        if (!provenance || provenance->generation <= service::read_generation(data)) return;
+        (void)service::write_generation(data, provenance->generation);  // It is tried again.
+      });
+    });
+  }
+
+  void on_call(net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
+    if (request.method == "GET") {
+      if (request.path() == "/livez")
+        return channel->send(net::make_reply(200, "text/plain", "live\n"));
+      if (request.path() == "/groupz") return channel->send(status_reply(self_, *replica_));
+      if (request.path() == "/metrics")
+        channel = with_metrics(std::move(channel), self_, *replica_);
+    }
+    forwarder_.take(std::move(request), std::move(channel));
+  }
+
+  std::optional<Leader> find_leader() const {
+    const std::optional<NodeId> leader = replica_->leader();
+    if (!leader || !links_->can_reach(*leader)) return std::nullopt;
+    return Leader{*leader, replica_->term()};
+  }
+
+  void send_parcel(NodeId to, Parcel parcel) { links_->send(to, std::move(parcel)); }
+
+  void on_parcel(NodeId from, Parcel parcel) {
+    const auto* request = std::get_if<Request>(&parcel.head);
+    if (request == nullptr && !std::holds_alternative<ClientGone>(parcel.head)) {
+      return forwarder_.receive(from, std::move(parcel));
+    }
+    if (request != nullptr && find_leader() != Leader{self_, request->term}) {
+      return send_parcel(from, {parcel.call, NotTaken{}});
+    }
+    if (tenure_) return tenure_->take(from, std::move(parcel));
+    if (request != nullptr) before_tenure_.emplace_back(from, std::move(parcel));
+  }
+
+  void on_closed(NodeId peer) {
+    replica_->connection_closed(peer);
+    forwarder_.connection_closed(peer);
+    if (tenure_) tenure_->connection_closed(peer);
+  }
+
+  void on_lead(std::shared_ptr<wallet::Storage> storage) {
+    tenure_ = std::make_unique<Tenure>(
+        Tenure::Parts{loop_, *replica_, key_of_group(materials_.seed), config_, materials_,
+                      std::bind_front(&Process::send_parcel, this)},
+        make_plugins_(), std::move(storage));
+    judge_early_calls();
+  }
+
+  void on_deposed() {
+    tenure_->end();
+    closing_.run([tenure = std::move(tenure_)]() mutable { tenure.reset(); });
+  }
+
+  void on_new_leader() {
+    judge_early_calls();
+    forwarder_.on_new_leader();
+  }
+
+  void judge_early_calls() {
+    for (auto& [from, parcel] : std::exchange(before_tenure_, {}))
+      on_parcel(from, std::move(parcel));
+  }
+
+  const service::Config config_;
+  const service::Materials materials_;
+  const MakePlugins make_plugins_;
+  const service::Plugins plugins_;  // Never opened. They and the router give each route's limit.
+  const service::Router router_;
+  NodeId self_ = 0;
+  net::EventLoop loop_{"group"};
+  std::unique_ptr<Disk> disk_;
+  net::WorkerPool log_{"log", 1};
+  net::WorkerPool store_{"store", 1};
+  net::WorkerPool copying_{"copy", 1};
+  net::WorkerPool closing_{"closing", 1};
+  std::unique_ptr<Replica> replica_;
+  std::optional<Links> links_;
+  Forwarder forwarder_;
+  // Calls that came once it was elected, and before its store had caught up.
+  std::vector<std::pair<NodeId, Parcel>> before_tenure_;
+  std::unique_ptr<Tenure> tenure_;
+  std::unique_ptr<net::HttpServer> http_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<service::Server>> start_member(const service::Config& config,
+                                                      MakePlugins make_plugins) {
+  auto materials = service::read_materials(config);
+  PLEDGER_TRY(materials);
+  service::log_warnings(config, *materials);
+  auto process = std::make_unique<Process>(config, std::move(*materials), std::move(make_plugins));
+  PLEDGER_TRY(process->open());
+  return process;
+}
+
+}  // namespace pledger::group

@@ -1,0 +1,72 @@
+#include "group/server/status.h"
+
+#include <prometheus/text_serializer.h>
+
+namespace pledger::group {
+namespace {
+
+constexpr unsigned kOk = 200;
+constexpr unsigned kUnavailable = 503;
+
+std::string_view state_of(const Replica& replica, const order::Status& status) {
+  if (status.write_failed) return "cannot_write";
+  if (replica.needs_copy()) return "copying";
+  return status.standing == order::Standing::trusted ? "trusted" : "recovering";
+}
+
+std::string metrics_text(NodeId self, const Replica& replica) {
+  const order::Status status = replica.status();
+  std::vector<prometheus::MetricFamily> families;
+  const auto add = [&](const std::string& name, double value, std::string help) {
+    families.push_back({"pledger_wallet_group_" + name,
+                        std::move(help),
+                        prometheus::MetricType::Gauge,
+                        {{.gauge = {value}}}});
+  };
+  add("leads", status.leader == self,
+      "Whether this member leads. The other metrics are the leader's.");
+  add("may_fail", status.may_fail, "How many more members may fail with the wallet going on.");
+  add("term", status.term, "It rises with each election.");
+  add("unapplied_entries",
+      status.commit - std::min(status.commit, replica.applier().applied().index),
+      "Committed entries that this member's store does not show yet.");
+  return prometheus::TextSerializer().Serialize(families);
+}
+
+class MetricsChannel final : public service::Channel {
+ public:
+  MetricsChannel(std::unique_ptr<Channel> channel, std::string more)
+      : channel_(std::move(channel)), more_(std::move(more)) {}
+
+  void send(net::HttpReply reply) override {
+    if (reply.status == kOk) reply.body.push_back(net::share(more_));
+    channel_->send(std::move(reply));
+  }
+  void begin_stream(net::Headers headers) override { channel_->begin_stream(std::move(headers)); }
+  bool write(std::string_view chunk) override { return channel_->write(chunk); }
+
+ private:
+  std::unique_ptr<Channel> channel_;
+  std::string more_;
+};
+
+}  // namespace
+
+net::HttpReply status_reply(NodeId self, const Replica& replica) {
+  const order::Status status = replica.status();
+  return service::guarded(
+      service::json_reply({{"member", self},
+                           {"leader", status.leader ? nlohmann::json(*status.leader) : nullptr},
+                           {"term", status.term},
+                           {"state", state_of(replica, status)},
+                           {"may_fail", status.may_fail},
+                           {"waiting_for", status.waiting_for}},
+                          status.in_quorum ? kOk : kUnavailable));
+}
+
+std::unique_ptr<service::Channel> with_metrics(std::unique_ptr<service::Channel> channel,
+                                               NodeId self, const Replica& replica) {
+  return std::make_unique<MetricsChannel>(std::move(channel), metrics_text(self, replica));
+}
+
+}  // namespace pledger::group

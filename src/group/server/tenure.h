@@ -1,0 +1,64 @@
+// The wallet and its service, for as long as this member leads one term.
+#pragma once
+
+#include <atomic>
+
+#include "group/replica.h"
+#include "group/server/parcels.h"
+#include "service/runtime.h"
+
+namespace pledger::group {
+
+// The service has a loop of its own, so that its long tasks delay no heartbeat. All calls here are
+// from the member's loop, but the destructor, which waits for proofs, may run anywhere after `end`.
+//
+// A leader may have been replaced without knowing it. So it confirms that it still leads before it
+// takes a call that may change something, and again before any answer leaves. An answer therefore
+// never lacks what a later leader did, and a later leader starts from all that was answered.
+class Tenure final : wallet::Replication {
+ public:
+  // The references must outlive it.
+  struct Parts {
+    Loop& loop;
+    Replica& replica;
+    crypto::Key key;
+    const service::Config& config;
+    const service::Materials& materials;
+    std::function<void(NodeId, Parcel)> send;
+  };
+
+  Tenure(Parts parts, service::Plugins plugins, std::shared_ptr<wallet::Storage> storage);
+
+  void take(NodeId from, Parcel parcel);
+  void connection_closed(NodeId peer);
+  // Stops the service's loop, and tells the other members which calls it leaves unanswered.
+  void end();
+
+ private:
+  class Channel;
+  using IsWanted = std::shared_ptr<std::atomic<bool>>;  // False once the client has gone.
+
+  struct Call {
+    NodeId from = 0;
+    IsWanted is_wanted;
+  };
+
+  // These run on the service's loop, and the second on any thread.
+  void commit(std::shared_ptr<const wallet::Batch> batch, Task done) override;
+  void post(Task task);
+  void open(service::Plugins plugins, std::shared_ptr<wallet::Storage> storage);
+
+  void start_serving();
+  void serve(CallId id, net::HttpRequest request);
+  void answer(Parcel parcel);
+  void forget(CallId id);
+
+  Parts parts_;
+  const std::shared_ptr<std::atomic<bool>> has_ended_ = std::make_shared<std::atomic<bool>>();
+  std::map<CallId, Call> calls_;
+  bool is_serving_ = false;
+  std::vector<std::pair<CallId, net::HttpRequest>> early_;  // Until it is serving.
+  service::Runtime runtime_;  // Last, since its channels use the rest as they die.
+};
+
+}  // namespace pledger::group

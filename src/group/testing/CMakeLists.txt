@@ -1,0 +1,1 @@
+pledger_part(group_testing DEPS pledger_group)

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "group/disk.h"
+#include "store/memory_file_system.h"
+#include "wallet/store/memory_storage.h"
+
+namespace pledger::group {
+
+// A member's disk for tests and the simulator.
+class MemoryDisk final : public Disk {
+ public:
+  using Storage = std::shared_ptr<wallet::MemoryStorage>;
+  // A store in memory has no bytes, so a copy's file only names a place in this, which the members
+  // of a group share.
+  using Copies = std::vector<Storage>;
+  // A disk as a power cut would leave it. The default is an empty one.
+  struct Image {
+    store::MemoryFileSystem folder;
+    Storage storage = std::make_shared<wallet::MemoryStorage>();
+  };
+
+  // As `form` leaves each member's, if the wallet's store was `founding`.
+  MemoryDisk(Copies& copies, const GroupId& group, const wallet::MemoryStorage& founding);
+
+  store::MemoryFileSystem& folder() override { return now_.folder; }
+  Result<std::shared_ptr<wallet::Storage>> open_store() override;
+  Result<> write_copy(wallet::Storage& storage) override;
+  Result<> adopt_copy() override;
+
+  wallet::MemoryStorage& storage() { return *now_.storage; }
+  Image image(uint64_t seed) const;
+  void put_back(const Image& image);  // While the member is down.
+  size_t copies_adopted() const { return copies_adopted_; }
+
+ private:
+  Copies& copies_;
+  Image now_;
+  size_t copies_adopted_ = 0;
+};
+
+}  // namespace pledger::group

@@ -1,0 +1,36 @@
+// What the members of a wallet group share. docs/wallet-group.md explains the whole.
+#pragma once
+
+#include "crypto/cipher.h"
+#include "order/message.h"
+
+namespace pledger::group {
+
+using order::NodeId;
+using GroupId = Digest<struct GroupIdTag>;  // Drawn when the group is formed.
+
+inline constexpr NodeId kMembers = 3;
+
+// Where a new group's log begins. It stands for all that the wallet held on one machine, so an
+// empty member can never catch up from the log alone.
+inline constexpr order::Point kFounding{.index = 1, .term = 1};
+
+// Asks for part of a copy of the store that reaches at least `needed`.
+struct CopyWanted {
+  order::Index needed = 0;
+  uint64_t copy = 0;  // Another copy than the giver's is given from its start.
+  uint64_t offset = 0;
+};
+
+struct CopyPart {
+  uint64_t copy = 0;
+  order::Index reaches = 0;  // At least.
+  uint64_t size = 0;
+  uint64_t offset = 0;
+  Bytes bytes;
+};
+
+// Any may be lost, repeated or reordered.
+using Message = std::variant<order::Message, CopyWanted, CopyPart>;
+
+}  // namespace pledger::group

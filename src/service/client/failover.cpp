@@ -1,0 +1,110 @@
+#include "service/client/failover.h"
+
+#include "service/client/api_client.h"
+
+namespace pledger::service {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kBetweenProbes = 100ms;
+// It doubles whenever all the members miss it, since the fault may then be a slow network.
+constexpr Duration kFirstPatience = 500ms;
+constexpr Duration kLongestPatience = 8s;
+constexpr size_t kRounds = 3;
+constexpr unsigned kUnavailable = 503;
+
+bool had_no_effect(const Result<net::HttpResponse>& response) {
+  if (!response) return response.error().code == "unreachable";
+  return response->status == kUnavailable && read_response(*response).error().code == "no_leader";
+}
+
+}  // namespace
+
+FailoverClient::FailoverClient(net::EventLoop& loop, const Login& login,
+                               net::HttpClientOptions options)
+    : loop_(loop), patience_(kFirstPatience), alarm_(loop, [this] { probe(); }) {
+  std::vector<net::Address> addresses = login.others;
+  addresses.insert(addresses.begin(), login.wallet);
+  for (const net::Address& address : addresses) {
+    options.server = address;
+    members_.push_back({net::HttpClient::open(loop, options),
+                        net::HttpClient::open(loop, {.server = address, .tls = options.tls})});
+  }
+}
+
+void FailoverClient::request(net::HttpRequest request, Duration timeout, net::HttpDone done) {
+  if (members_.size() == 1) return members_[0].calls->request(request, timeout, std::move(done));
+  calls_[waiting_.emplace_back(next_id_++)] = {std::move(request), timeout, std::move(done)};
+  send_waiting();
+}
+
+void FailoverClient::send_waiting() {
+  if (!is_alive_) return probe();
+  alarm_.ring_by(loop_.now() + kBetweenProbes);
+  for (const uint64_t id : std::exchange(waiting_, {})) {
+    Call& call = calls_.at(id);
+    call.sent_to = current_;
+    members_[current_].calls->request(call.request, call.timeout,
+                                      std::bind_front(&FailoverClient::on_response, this, id));
+  }
+}
+
+void FailoverClient::on_response(uint64_t id, Result<net::HttpResponse> response) {
+  auto node = calls_.extract(id);
+  if (!node) return;
+  Call& call = node.mapped();
+  const bool has_failed = had_no_effect(response) || (!response && response.error().code != "busy");
+  if (has_failed && call.sent_to) leave(*call.sent_to);
+  const bool may_repeat = had_no_effect(response) || call.request.method == "GET";
+  if (!has_failed || !may_repeat || ++call.tries >= kRounds * members_.size()) {
+    return call.done(std::move(response));
+  }
+  call.sent_to.reset();
+  calls_[waiting_.emplace_back(next_id_++)] = std::move(call);
+  send_waiting();
+}
+
+void FailoverClient::leave(size_t member) {
+  if (member != current_) return;
+  current_ = (current_ + 1) % members_.size();
+  is_alive_ = false;
+}
+
+void FailoverClient::probe() {
+  if (calls_.empty() || std::exchange(is_probing_, true)) return;
+  members_[current_].probes->request(
+      {.target = "/livez"}, patience_,
+      [this, member = current_](const Result<net::HttpResponse>& response) {
+        is_probing_ = false;
+        if (response) {
+          is_alive_ |= member == current_;
+          silent_in_a_row_ = 0;
+        } else {
+          on_silence(member, response.error());
+        }
+        send_waiting();
+      });
+}
+
+void FailoverClient::on_silence(size_t member, const Error& error) {
+  leave(member);
+  std::vector<uint64_t> lost;
+  for (const auto& [id, call] : calls_) {
+    if (call.sent_to == member) lost.push_back(id);
+  }
+  for (const uint64_t id : lost) {
+    on_response(id, fail("connection_lost",
+                         "a member of the wallet's group stopped answering, so the call may or may "
+                         "not have taken effect"));
+  }
+  if (++silent_in_a_row_ % members_.size() != 0) return;
+  if (error.code == "timeout") patience_ = std::min(2 * patience_, kLongestPatience);
+  if (silent_in_a_row_ < kRounds * members_.size()) return;
+  silent_in_a_row_ = 0;
+  const Error unsent = error.code == "timeout" ? Error{"unreachable", error.message} : error;
+  for (const uint64_t id : std::exchange(waiting_, {}))
+    calls_.extract(id).mapped().done(fail(unsent));
+}
+
+}  // namespace pledger::service

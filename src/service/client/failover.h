@@ -1,0 +1,57 @@
+// Calls to a wallet that may be a group, with an address for each member.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "base/alarm.h"
+#include "net/http_client.h"
+#include "service/client/login.h"
+
+namespace pledger::service {
+
+// It keeps to one member until that one fails. A member that is paused, or whose machine has gone,
+// closes no connection, so while calls are open it is asked several times a second whether it
+// lives. With one address it is a plain HttpClient. Used from one loop.
+class FailoverClient {
+ public:
+  // `options.server` is ignored.
+  FailoverClient(net::EventLoop& loop, const Login& login, net::HttpClientOptions options);
+
+  // A call goes on to the next member if it only reads, or surely had no effect. Otherwise it fails
+  // as an HttpClient's does, and the caller's next call goes to the next member.
+  void request(net::HttpRequest request, Duration timeout, net::HttpDone done);
+
+ private:
+  struct Member {
+    std::unique_ptr<net::HttpClient> calls;
+    std::unique_ptr<net::HttpClient> probes;  // Apart, so that none waits behind an upload.
+  };
+  struct Call {
+    net::HttpRequest request;
+    Duration timeout;
+    net::HttpDone done;
+    size_t tries = 0;
+    std::optional<size_t> sent_to;
+  };
+
+  void send_waiting();
+  void on_response(uint64_t id, Result<net::HttpResponse> response);
+  void probe();
+  void on_silence(size_t member, const Error& error);
+  void leave(size_t member);
+
+  Loop& loop_;
+  std::vector<Member> members_;
+  size_t current_ = 0;
+  bool is_alive_ = false;  // The current member has answered a probe.
+  bool is_probing_ = false;
+  size_t silent_in_a_row_ = 0;
+  std::map<uint64_t, Call> calls_;
+  std::deque<uint64_t> waiting_;
+  uint64_t next_id_ = 0;
+  Duration patience_;
+  Alarm alarm_;
+};
+
+}  // namespace pledger::service

@@ -1,0 +1,184 @@
+"""A wallet on three machines, as its clerks and its operator use it."""
+
+import json
+import os
+import shutil
+import signal
+import ssl
+import sys
+import tomllib
+import unittest
+from contextlib import closing
+from http.client import HTTPSConnection
+from pathlib import Path
+from typing import Any
+
+from local_cluster import (SOURCE, LocalCluster, eventually, group_status, pledger,
+                           reserve_two_addresses)
+from promises.program import configure, run_exiting
+from taps import Taps
+
+PARTY = "exporter-0001"
+PASSWORD = "a long enough password"
+REF = "kq7zvx3planted"
+
+
+class WalletGroupTest(unittest.TestCase):
+    def setUp(self) -> None:
+        options = ["--wallets=0", "--relays=1", f"--group={PARTY}"]
+        self.cluster = self.enterContext(closing(LocalCluster(1, validators=1, options=options)))
+        self.login = self.cluster.login_file(PARTY)
+        self.authority = self.login.with_name("authority.pem")
+        self.names = [PARTY, f"{PARTY}@1", f"{PARTY}@2"]
+        self.folders = [self.cluster.folder / "wallets" / name for name in self.names]
+        self.addresses = [self.cluster.login(name)["wallet"] for name in self.names]
+
+    def start(self) -> None:
+        self.cluster.run("start")
+        self.await_whole()
+
+    def await_whole(self) -> None:
+        for address in self.addresses:
+            eventually(lambda: group_status(address, self.authority).get("may_fail") == 1,
+                       "all three members to be trusted")
+
+    def leader(self) -> int:
+        def leaders() -> list[int]:
+            return [number for number, address in enumerate(self.addresses)
+                    if group_status(address, self.authority).get("leader") == number]
+        while not (found := leaders()):
+            eventually(leaders, "a leader")
+        return found[0]
+
+    def strike(self, member: int, number: int) -> None:
+        os.kill(self.cluster.status()["wallets"][member]["pid"], number)
+
+    def wallet(self, *words: str, exits: int = 0) -> str:
+        return pledger("wallet", *words, "--login", self.login, exits=exits).stdout
+
+    def call(self, member: int, method: str, path: str, body: object = None,
+             headers: dict[str, str] | None = None) -> tuple[int, Any, str]:
+        """Its status, its JSON and its first cookie. It is repeated while the leader changes."""
+        tls = ssl.create_default_context(cafile=self.authority)
+        token = tomllib.loads(self.login.read_text())["token"]
+        given = {"Authorization": f"Bearer {token}"} if headers is None else headers
+        answers = []
+
+        def is_answered() -> bool:
+            with closing(HTTPSConnection(self.addresses[member], context=tls)) as connection:
+                connection.request(method, path, body and json.dumps(body),
+                                   given | {"Content-Type": "application/json"})
+                response = connection.getresponse()
+                cookie = response.getheader("Set-Cookie", "").partition(";")[0]
+                answers.append((response.status, json.loads(response.read()), cookie))
+            return response.status < 500
+        eventually(is_answered, f"an answer to {path}")
+        return answers[-1]
+
+    def test_all_that_was_saved_outlasts_the_leader_and_its_disk(self) -> None:
+        self.start()
+        first = self.leader()
+        other = (first + 1) % 3
+        for name in ("ann", "bob"):
+            self.call(other, "POST", "/v1/clerks",
+                      {"name": name, "roles": ["enter"], "password": PASSWORD})
+        self.call(other, "PUT", "/v1/policy", {"approval_above": "100.00"})
+        ann, bob = (self.call(other, "POST", "/v1/session", {"name": name, "password": PASSWORD}, {})
+                    for name in ("ann", "bob"))
+        as_ann = {"Cookie": ann[2], "X-CSRF-Token": ann[1]["csrf_token"]}
+        held = {"operation": "draw", "ref": REF, "amount": "73182.64"}
+        self.assertEqual(self.call(first, "POST", "/v1/requests", held, as_ann)[0], 202)
+        self.assertEqual(self.call(first, "DELETE", "/v1/clerks/bob")[0], 200)
+        guess = {"name": "admin", "password": "a guess that is wrong"}
+        while self.call(first, "POST", "/v1/session", guess, {})[0] != 429:
+            pass
+        self.wallet("draw", "before", "1.00")
+
+        self.strike(first, signal.SIGKILL)
+        self.wallet("draw", "after", "2.00")
+        session = self.call(other, "GET", "/v1/session", None, as_ann)[1]
+        self.assertEqual((session["name"], session["restored"]), ("ann", False))
+        self.assertEqual(self.call(other, "GET", "/v1/session", None, {"Cookie": bob[2]})[0], 401)
+        guesses = [self.call(other, "POST", "/v1/session", guess, {})[0] for _ in range(2)]
+        self.assertIn(429, guesses)
+        self.call(other, "POST", "/v1/approvals/approve", {"requests": [held]})
+        done = self.call(other, "GET", f"/v1/requests?operation=draw&ref={REF}&wait=60")[1]
+        self.assertEqual((done["status"], done["entered_by"]), ("committed", "ann"))
+
+        self.replace(first, other)
+        self.strike(other, signal.SIGKILL)
+        self.assertEqual(self.call(first, "GET", "/v1/balances")[1]["drawn"], "73185.64")
+        for file in (file for folder in self.folders for file in folder.rglob("*")):
+            for planted in (REF.encode(), REF.upper().encode(), b"73182.64"):
+                self.assertFalse(file.is_file() and planted in file.read_bytes(), file)
+
+    def replace(self, dead: int, survivor: int) -> None:
+        """At a new address. The old machine then comes back, and must be kept out."""
+        old_address, new = self.addresses[dead], self.cluster.folder / "new"
+        self.addresses[dead] = reserve_two_addresses(self.cluster.ports)
+        pledger("wallet", "group", "replace", "--config", self.folders[survivor] / "wallet.toml",
+                "--member", str(dead), "--address", self.addresses[dead], "--into", new)
+        self.enterContext(self.cluster.wallet_run_by_hand(new))
+        self.folders.append(new)
+        self.await_whole()
+        with self.cluster.wallet_run_by_hand(self.folders[dead]):
+            eventually(lambda: group_status(old_address, self.authority), "the old machine")
+            self.wallet("balances")
+            self.assertEqual(group_status(old_address, self.authority)["leader"], None)
+
+    def test_commands_and_the_example_get_past_a_paused_member(self) -> None:
+        self.start()
+        self.strike(0, signal.SIGSTOP)
+        self.assertIn("committed", self.wallet("draw", "A", "1.00"))
+        example = run_exiting(0, sys.executable, SOURCE / "examples/client.py", self.login, "B", "2")
+        self.assertEqual(example.stdout, "committed\ndrawn: 3.00\n")
+        self.strike(0, signal.SIGCONT)
+        self.assertEqual(self.call(0, "GET", "/v1/balances")[1]["drawn"], "3.00")
+
+    def test_a_relay_hears_only_from_the_leader(self) -> None:
+        taps = self.enterContext(closing(Taps()))
+        for name, folder in zip(self.names, self.folders):
+            relay = tomllib.loads((folder / "wallet.toml").read_text())["relays"][0]
+            configure(folder / "wallet.toml", relays=[taps.open(name, relay)])
+        self.start()
+        self.wallet("draw", "A", "1.00")
+        have_led = {name for name, folder in zip(self.names, self.folders)
+                    if "making up to" in (folder / "log").read_text()}
+        self.assertEqual({name for name in self.names if taps.heard[name]}, have_led)
+        self.assertLess(len(have_led), 3)
+        self.cluster.run("stop")
+
+    def test_a_survivor_goes_on_alone_only_when_told_what_it_may_lose(self) -> None:
+        self.start()
+        self.wallet("policy", "--approval-above", "100")
+        self.wallet("draw", "held", "500.00", exits=3)
+        survivor = self.leader()
+        config = self.folders[survivor] / "wallet.toml"
+        go_alone: list[str | Path] = ["wallet", "group", "go-alone", "--config", config]
+        self.assertIn("running", pledger(*go_alone, "--accept-loss", exits=1).stderr)
+        self.cluster.run("stop", "--only", *(f"wallets/{name}" for name in self.names))
+        self.assertIn("group", pledger("wallet", "reset-admin", "--config", config, exits=1).stderr)
+        self.assertIn("answered 202", pledger(*go_alone, exits=1).stdout)
+
+        pledger(*go_alone, "--accept-loss")
+        self.cluster.run("start", "--only", f"wallets/{self.names[survivor]}")
+        self.login = config.with_name("admin.toml")
+        self.assertTrue(self.call(survivor, "GET", "/v1/session")[1]["restored"])
+        self.assertIn("HELD", self.wallet("approvals"))
+
+    def test_a_group_whose_disks_are_all_put_back_counts_as_restored(self) -> None:
+        for folder in self.folders:
+            shutil.copytree(folder / "data", folder / "old")
+        self.start()
+        for folder in self.folders:
+            eventually((folder / "data.generation").exists, "each member to note the generation")
+        self.cluster.run("stop")
+        for folder in self.folders:
+            shutil.rmtree(folder / "data")
+            (folder / "old").rename(folder / "data")
+        self.start()
+        self.assertEqual(self.call(0, "GET", "/v1/session")[0], 401)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,115 @@
+"""The faults of a wallet group's members. They run only if some party has a group."""
+
+import shutil
+import time
+from collections.abc import Callable
+from itertools import product
+
+from faults import harms
+from faults.fault import Chance, fault
+from faults.harms import Lasting, killed
+from faults.rig import Rig
+from promises.groups import Group
+from promises.processes import Part
+from promises.program import PLEDGER, run
+
+LANE = "groups"
+
+
+def choose(chance: Chance) -> tuple[Group, Part, list[Part]]:
+    """A group that is whole, a victim that is mostly its leader, and the other two."""
+    group = chance.dice.choice(chance.rig.groups)
+    chance.rig.recorder.expect(group.is_whole, f"{group.name} to be whole")
+    leader = group.leader() if chance.dice.random() < 0.7 else None
+    victim = leader or chance.dice.choice(group.members)
+    chance.chosen.append(victim)
+    return group, victim, [member for member in group.members if member is not victim]
+
+
+def await_leader(rig: Rig, group: Group, among: list[Part]) -> None:
+    rig.recorder.expect(lambda: group.leader() in among, f"the rest of {group.name} to go on")
+
+
+def lose_disk(chance: Chance, lose: Callable[[Part, list[Part]], None]) -> Lasting:
+    group, victim, rest = choose(chance)
+    if chance.dice.random() < 0.7:  # Otherwise it keeps a much older one.
+        harms.take_image(chance.rig, victim)
+    time.sleep(chance.dice.uniform(0.2, 1.5))
+    with killed([victim]):
+        lose(victim, rest)
+    yield
+    chance.rig.recorder.expect(group.is_whole, f"{victim.name} to be trusted")
+
+
+@fault(LANE)
+def kill_a_member(chance: Chance) -> Lasting:
+    group, victim, rest = choose(chance)
+    with killed([victim]):
+        await_leader(chance.rig, group, rest)
+        yield
+
+
+@fault(LANE)
+def pause_a_member(chance: Chance) -> Lasting:
+    group, victim, rest = choose(chance)
+    with harms.paused([victim]):
+        await_leader(chance.rig, group, rest)
+        yield
+
+
+@fault(LANE)
+def cut_off_a_member(chance: Chance) -> Lasting:
+    """It still reaches its clerks and the ledger."""
+    group, victim, rest = choose(chance)
+    with harms.cut(chance.rig, harms.both_ways([victim], rest)):
+        await_leader(chance.rig, group, rest)
+        yield
+
+
+@fault(LANE)
+def deafen_a_member(chance: Chance) -> Lasting:
+    _, victim, rest = choose(chance)
+    with harms.cut(chance.rig, list(product(rest, [victim]))):
+        yield
+
+
+@fault(LANE)
+def fill_a_members_disk(chance: Chance) -> Lasting:
+    with harms.full(chance.rig, [choose(chance)[1]]):
+        yield
+
+
+@fault(LANE, keeps_quorum=False)
+def kill_a_whole_group(chance: Chance) -> Lasting:
+    """One member comes back with an old disk."""
+    group, victim, _ = choose(chance)
+    with killed(group.members):
+        chance.rig.disks[victim].roll_back()
+        yield
+
+
+@fault(LANE)
+def roll_back_a_member(chance: Chance) -> Lasting:
+    yield from lose_disk(chance, lambda victim, _: chance.rig.disks[victim].roll_back())
+
+
+@fault(LANE)
+def empty_a_members_store_and_log(chance: Chance) -> Lasting:
+    def empty(victim: Part, _: list[Part]) -> None:
+        for file in [*victim.data.glob("wallet.db*"), *victim.data.glob("group/*")]:
+            file.unlink()
+    yield from lose_disk(chance, empty)
+
+
+@fault(LANE)
+def replace_a_member(chance: Chance) -> Lasting:
+    def replace(victim: Part, rest: list[Part]) -> None:
+        new = victim.folder / "successor"
+        run(PLEDGER, "wallet", "group", "replace", "--config", chance.dice.choice(rest).config,
+            "--member", victim.name.split()[-1], "--address", str(victim.place), "--into", new)
+        disk = chance.rig.disks[victim]
+        disk.wipe()
+        shutil.copytree(new / "data", victim.data, dirs_exist_ok=True)
+        shutil.rmtree(new)
+        disk.take_image()
+    yield from lose_disk(chance, replace)

@@ -1,0 +1,70 @@
+"""The runbook's procedures for a wallet on three machines."""
+
+import shutil
+import tomllib
+from collections.abc import Callable
+from pathlib import Path
+
+from deployment import Deployment
+from local_cluster import eventually, group_status, reserve_two_addresses
+from machine import Machine
+
+
+class WalletGroup:
+    def __init__(self, site: Deployment) -> None:
+        self.site = site
+        self.addresses = [reserve_two_addresses(site.cleanup) for _ in range(3)]
+        self.settings = {"MEMBERS": ",".join(self.addresses), "FRONT": site.reserve_address()}
+        self.members = [site.wallet]
+        self.proxy = site.add_machine("proxy", **self.settings)
+        self.authority = self.proxy.home / "authority.pem"
+
+    def form(self) -> None:
+        first = self.site.wallet
+        first.run("""sed -i "s/^listen .*/listen = '$AT'/" /var/lib/pledger/wallet/wallet.toml""",
+                  AT=self.addresses[0])
+        first.follow("Forming a group", **self.settings)
+        self.proxy.receive(first.state / "wallet/authority.pem")
+        self.members += [self.start_member(1), self.start_member(2)]
+        self.proxy.follow("One address in front of the three")
+        shutil.move(self.proxy.home / "haproxy.pid", self.proxy.root)
+        token = tomllib.loads((first.state / "wallet/admin.toml").read_text())["token"]
+        self.site.login = self.proxy.home / "login.toml"
+        self.site.login.write_text(f"wallet = '{self.settings['FRONT']}'\n"
+                                   f"authority = 'authority.pem'\ntoken = '{token}'\n")
+        self.await_all()
+
+    def start_member(self, number: int) -> Machine:
+        """All members have the same paths, which here lie under different roots."""
+        machine = self.site.add_machine("alder", MEMBER=str(number))
+        config = Path(machine.safe, f"members/member-{number}/wallet.toml")
+        text = config.read_text()
+        for member in self.members:
+            text = text.replace(str(member.root), str(machine.root))
+        config.write_text(text)
+        machine.follow("Starting a member")
+        return machine
+
+    def await_all(self) -> None:
+        for address in [*self.addresses, self.settings["FRONT"]]:
+            eventually(lambda: group_status(address, self.authority).get("may_fail") == 1,
+                       "the group to be whole")
+
+    def replace_the_leader(self, await_commits: Callable[[], None]) -> None:
+        dead = group_status(self.addresses[0], self.authority)["leader"]
+        self.members[dead].switch_off()
+        await_commits()
+        self.members[dead - 1].follow("Replacing a member", MEMBER=str(dead),
+                                      ADDRESS=self.addresses[dead])
+        self.members[dead] = self.start_member(dead)
+        self.await_all()
+
+    def lose_two(self) -> None:
+        *dead, self.site.wallet = self.members
+        for machine in dead:
+            machine.switch_off()
+        self.site.wallet.follow("Going on alone")
+        self.site.wallet.variables["LISTEN"] = self.addresses[2]
+        self.site.login = self.site.wallet.state / "wallet/admin.toml"
+        self.site.await_wallet()
+        self.site.wallet.follow("Confirming a restore", 1)
