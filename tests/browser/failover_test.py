@@ -44,7 +44,7 @@ class FailoverTest(ClerkCase):
         os.kill(self.cluster.status()["wallets"][leader]["pid"], signal.SIGKILL)
         self.assertGreater(self.balances()["pending"], 0)
         page.expect(f"{ROWS:,} committed")
-        page.go("Enter")
+        page.go("Overview")
         self.enter("after", "5.00")
         self.expect_answer("[Cc]ommitted")
         self.assertEqual(self.balances()["drawn"], f"{ROWS + 5}.00")

@@ -30,7 +30,7 @@ class Deployment:
                        for index in range(2)]
         self.office = self.add_machine("office")
         self.wallet = self.add_machine("alder", LISTEN=self.reserve_address())
-        self.login = self.wallet.state / "wallet/admin.toml"
+        self.login: Path | None = None  # In place of the wallet's own.
 
     def reserve_address(self) -> str:
         return reserve_address(self.cleanup)
@@ -88,7 +88,7 @@ class Deployment:
 
     def ask_wallet(self, arguments: str) -> str:
         return self.wallet.run(f'timeout {PATIENCE_S} "$PLEDGER" wallet {arguments} --json',
-                               PLEDGER_LOGIN=str(self.login))
+                               PLEDGER_LOGIN=str(self.login or self.wallet.state / "wallet/admin.toml"))
 
     def await_wallet(self) -> None:
         eventually(lambda: is_ready(self.wallet.variables["LISTEN"], self.wallet.state / "wallet"),

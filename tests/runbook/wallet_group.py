@@ -65,6 +65,6 @@ class WalletGroup:
             machine.switch_off()
         self.site.wallet.follow("Going on alone")
         self.site.wallet.variables["LISTEN"] = self.addresses[2]
-        self.site.login = self.site.wallet.state / "wallet/admin.toml"
+        self.site.login = None
         self.site.await_wallet()
         self.site.wallet.follow("Confirming a restore", 1)
