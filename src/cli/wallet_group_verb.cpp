@@ -40,8 +40,7 @@ Result<> form(const fs::path& file, const Options& options) {
   for (const auto& [address, folder] : group.others) {
     fmt::print("Move {} to {}.\n", folder.string(), address.host);
   }
-  fmt::print(
-      "Files that wallet.toml names outside its folder must be put at the same paths there.\n");
+  fmt::print("If the passphrase is kept outside the folder, put it at the same path there.\n");
   if (!options.hosts.empty()) {
     fmt::print("Give every clerk the new {}.\n", service::kAuthorityFile);
   }

@@ -92,8 +92,8 @@ Result<> write_login(const fs::path& from, const fs::path& to, const Member& mem
                     Access::owner_only);
 }
 
-// All but the store and the log. A file that the source keeps outside its folder, as it should its
-// passphrase, is not copied, and must be at the same path on the new machine.
+// All but the store and the log, with each file that the configuration names. A passphrase that the
+// source keeps outside its folder, as it should, must be put at the same path on the new machine.
 Result<> write_folder(const Source& source, const NewMember& target, const Member& member) {
   service::Config config = source.config;
   config.data = service::Config().data;
@@ -101,8 +101,13 @@ Result<> write_folder(const Source& source, const NewMember& target, const Membe
   if (!config.listen.is_wildcard()) config.listen.host = target.address.host;
   for (const config::Setting& setting : settings_of(config)) {
     auto* const* path = std::get_if<fs::path*>(&setting.value);
-    const fs::path inside = path ? (*path)->lexically_relative(source.folder) : fs::path();
-    if (inside.empty() || *inside.begin() == "..") continue;
+    if (path == nullptr || !(*path)->is_absolute()) continue;
+    fs::path inside = (*path)->lexically_relative(source.folder);
+    if (*inside.begin() == "..") {
+      std::error_code missing;
+      if (*path == &config.passphrase_file || !fs::is_regular_file(**path, missing)) continue;
+      inside = fs::path(setting.key).replace_extension((*path)->extension());
+    }
     PLEDGER_TRY(copy_if_there(**path, target.folder / inside));
     **path = inside;
   }
