@@ -30,17 +30,18 @@ TEST_F(Requests, RunningOutOfTimeIsPendingAndNeverAFailure) {
   EXPECT_EQ(status_of_draw("slow"), "committed");
 }
 
-TEST_F(Requests, CallsThatWaitForTheirAnswersShareSyncs) {
-  const size_t before = storage->syncs();
-  std::vector<std::shared_ptr<const Response>> calls;
-  for (int number = 0; number < 100; ++number) {
-    calls.push_back(begin(request_by("enterer", "POST /v1/requests?wait=30",
-                                     draw(std::to_string(number), "1").dump())));
-    loop.run_for(1ms);
+TEST(Flood, SixHundredCallsAtOnceDoNotHoldUpAColleague) {
+  TestService service(consortium::kMill,
+                      consortium::TestLedger(consortium::sample_consortium(8)).genesis(), 8);
+  for (int number = 0; number < 600; ++number) {
+    service.begin(TestService::request_by("enterer", "POST /v1/requests?wait=60",
+                                          draw(std::to_string(number), "1").dump()));
   }
-  loop.run_for(10s);
-  for (const auto& call : calls) EXPECT_EQ(call->json()["status"], "committed");
-  EXPECT_LT(storage->syncs() - before, 50);
+  service.loop.run_for(50ms);
+  const Instant entered = service.loop.now();
+  EXPECT_EQ(service.call("both", "POST /v1/requests?wait=60", draw("own", "1")).json()["status"],
+            "committed");
+  EXPECT_LT(service.loop.now() - entered, 1500ms);
 }
 
 TEST_F(Requests, AnAcknowledgedRequestSurvivesAPowerCut) {

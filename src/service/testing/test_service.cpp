@@ -36,10 +36,10 @@ class Recorder final : public Channel {
 
 std::string Response::code() const { return status < 300 ? "" : json()["error"]["code"]; }
 
-TestService::TestService(notes::MemberId member, consortium::TestGenesis genesis)
+TestService::TestService(notes::MemberId member, consortium::TestGenesis genesis, size_t cores)
     : ledger(std::move(genesis)),
       member_(member),
-      proving_(loop, loop, ledger.prover(), wallet::Proving::kUnlimited, 1s) {
+      proving_(loop, loop, ledger.prover(), cores, 1s) {
   const std::map<std::string, std::vector<Role>> clerks = {
       {"viewer", {Role::view}},
       {"enterer", {Role::enter}},

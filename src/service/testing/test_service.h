@@ -26,7 +26,8 @@ class TestService {
  public:
   explicit TestService(notes::MemberId member = consortium::kMill)
       : TestService(member, consortium::TestLedger().genesis()) {}
-  TestService(notes::MemberId member, consortium::TestGenesis genesis);
+  TestService(notes::MemberId member, consortium::TestGenesis genesis,
+              size_t cores = wallet::Proving::kUnlimited);
 
   // Returns at once.
   std::shared_ptr<const Response> begin(net::HttpRequest request);

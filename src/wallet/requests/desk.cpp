@@ -41,10 +41,9 @@ Result<> Desk::enter(Order order, Wallet::Replies replies) {
   if (replies.patience && (entered.answer().is_conflict() || entered.record->state().is_held)) {
     replies.patience = Duration{};
   }
-  // The outbox has a request saved before it sends it, so only an earlier reply calls for a sync
-  // now.
-  const bool can_linger = !replies.saved && entered.is_fresh &&
-                          replies.patience.value_or(Store::kLinger) >= Store::kLinger;
+  // The outbox has a request saved before it sends it, so only a caller who may be answered before
+  // then calls for a sync now.
+  const bool can_linger = !replies.saved && !replies.patience && entered.is_fresh;
   parts_.store.when_durable(
       [this, began = parts_.loop.now(), entered = std::move(entered),
        replies = std::move(replies)]() mutable {
