@@ -69,3 +69,22 @@ then need its vote.
 
 `ready` had two meanings: the validator takes calls, and its disk counts. A leader that is rebuilding
 made `pledger status` say that the cluster could not commit, so the first is now `serving`.
+
+Ageing with a budget of a few MiB made one segment of each filler seal, and each costs every disk four
+syncs. Six million notes among ten validators took minutes. Ageing now makes about 32 segments.
+
+The simulator's check excused a lost disk for only one segment, and so failed one seed in 1,900: four
+disks were wiped after they reported, and the record followed before the leader had missed them. That is
+allowed, since those four are then part of the minority that may be lost.
+
+## What was measured
+
+With 60 validators on one machine of 32 cores, and 50 million notes (`bench/old-history join`), a shard
+took 5.01% of its seals, and the nullifiers 200 bytes a transaction. A blank validator was trusted in 40 s.
+
+A reader got only 148 MB/s through the relay. Validators that crowd one machine sleep between spells
+of work, and each chunk of a read waits out two such sleeps. With the sleeps off (`cores = 2`), a smaller
+ledger on a busy machine gave 281 to 384 MB/s, against 149 to 182 with them. Separate machines do not sleep.
+
+The effect of coding and repair on commit times has not been measured on a quiet machine.
+`bench/old-history waits` does that.
