@@ -107,3 +107,40 @@ in which every balance is one note has 1.6, and each request's change is cut any
 The planner judges all waiting requests again at each start, which is what keeps it free of state to repair.
 A file of 100,000 rows costs 20 s of CPU over its 196 s.
 
+## On sixty machines
+
+These are real processes: 60 validators on virtual machines of 4 cores, with the `delay` prover. The model held
+at peak. With 50 million owned notes the p99 was 1.155, 1.170 and 1.160, against its 1.14, and the difference
+is the commit. Parties at their limit had 2.86, four cores 1.28, and 64 cores 1.085. One real wallet with the
+real prover on 8 cores served 223 requests a second over HTTPS at 1.235.
+
+**The ceiling.** The link throttles only once answers are late or refused, so the gap between transactions now
+also follows the queue that a wallet sees in its own commits. At 100,000 requests a second, from cold:
+
+| The gap | Transactions a second | p99 in each 10 s | Whole run |
+| --- | --- | --- | --- |
+| Twice the queue, up to 0.35 s (`ccfe687`) | 14,200 | 11.0; 3.1; 3.1 | 7.6 |
+| **Six times, up to 0.55 s** | 12,900 | 8.0; 1.65; 2.46 | 4.5 |
+| The same again, with other settings of malloc | 12,400 | 8.9; 1.92; 1.91 | 5.7 |
+
+The load is carried, but the start misses 2 s. No wallet sees a queue until its first proofs end, so by
+arithmetic the first second sends over twice what the ledger takes. Grants are the slowest, since each needs a
+transaction, and a bank with eight notes needs several rounds to cut the 130 that it then keeps in flight. A
+slow start would soften the first cause and not the second, and would cost the 64-core target. It was not built.
+
+**One transaction a request no longer reaches 20,000 a second.** It reached 16,000, 16,700 and 16,700, where
+the first release sustained 20,000 on the same machines. Validators' CPUs are full. Replay takes 0.6 core in
+place of 0.2, mostly for the table of request keys, which holds 64 for every transaction however few are real,
+and for fresh pages. Unpacking batches takes 0.5 in place of 0.1, half of it to decode the points that
+[hints](cheap-bodies.md) used to spare, and the rest for twice the bytes. Huge pages and a malloc that keeps its
+memory changed nothing. Hints would give back about 0.2 core and 48 keys under 0.1, of the 0.8 that was lost,
+so neither was tried. Summing a batch's points at its signers is the next thing to try.
+
+Wrong guesses:
+
+- That a second seed could be played on notes that were cut for the first. Quiet parties were then asked for
+  most of 16,000 notes, and some requests took minutes. The model agrees: at most 195 s.
+- That five seconds were enough for other drivers' grants to land. A bank's file takes a minute, and the check
+  found 1,193 closing balances wrong. Drivers now meet again before they read them.
+- That 600 seeds were enough for a file's order. Seed 825 let a row overtake one that awaited approval. After
+  the fix, 45,000 pass.
