@@ -8,6 +8,7 @@
 
 #include "base/percentile.h"
 #include "bench/check.h"
+#include "bench/shares.h"
 
 namespace pledger::bench {
 namespace {
@@ -18,7 +19,10 @@ constexpr size_t kMostProblemsShown = 20;
 constexpr double kFirstCommitS = 1;
 
 void print_waits(const Workload& workload, const Results& results) {
+  const auto traffic = traffic_of(workload);
+  const MemberId busiest = std::ranges::max_element(traffic) - traffic.begin();
   std::vector<double> all;
+  std::vector<double> of_busiest;
   std::map<std::string, std::vector<double>> by_outcome;
   std::map<std::string, std::vector<double>> by_kind;
   for (size_t index = 0; index < workload.requests.size(); ++index) {
@@ -26,10 +30,12 @@ void print_waits(const Workload& workload, const Results& results) {
     const auto& answer = results.answers[index];
     if (!answer) continue;
     const double wait_s = all.emplace_back(answer->answered_s - request.at_s);
+    if (request.party == busiest) of_busiest.push_back(wait_s);
     by_outcome[std::string(to_string(answer->outcome))].push_back(wait_s);
     by_kind["refs " + request.ref.substr(0, request.ref.find('-'))].push_back(wait_s);
   }
   fmt::print("entry to answer       {}\n", describe_spread(all, 1, "s"));
+  fmt::print("  the busiest party   {}\n", describe_spread(of_busiest, 1, "s"));
   for (const auto* groups : {&by_outcome, &by_kind}) {
     if (groups->size() < 2 || groups->size() > kMostKinds) continue;
     for (const auto& [name, waits] : *groups) {

@@ -47,7 +47,10 @@ Result<bench::Workload> prepare(Options& options) {
   options.is_group |= options.local.kill_wallet_at_s || options.local.pause_wallet_at_s;
   if (const auto traffic = bench::traffic_of(*workload);
       (options.serves_busiest || options.is_group) && !traffic.empty()) {
-    options.plan.wallets = {workload->name_of(std::ranges::max_element(traffic) - traffic.begin())};
+    const size_t busiest = std::ranges::max_element(traffic) - traffic.begin();
+    const bool is_bank = workload->opening.members[busiest].role == notes::Role::bank;
+    options.plan.wallets = {workload->name_of(busiest)};
+    options.plan.provers = is_bank ? options.play.bank_cores : options.play.wallet_cores;
   }
   if (options.is_group) {
     if (options.plan.wallets.empty())

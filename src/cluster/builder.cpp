@@ -189,6 +189,7 @@ class Builder {
                            .passphrase_file = "passphrase",
                            .charter = kCharterFile,
                            .relays = addresses.relays,
+                           .provers = plan_.provers,
                            .proving_time = plan_.proving_time};
     if (addresses.relays.empty()) {
       config.validators = addresses.validators;

@@ -30,6 +30,18 @@ class BenchTest(unittest.TestCase):
         self.assertIn("at most 1 at once", report)
         self.assertIn("cpu in 1 wallets, delay in 3", report)
 
+    def test_every_answer_is_right_when_the_leader_of_the_busiest_wallet_is_killed(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            workload, kept = Path(folder, "workload"), Path(folder, "run")
+            bench("generate", "--workload", workload, "--banks=1", "--exporters=3", "--rate=30",
+                  "--seconds=2")
+            report = bench("--workload", workload, "--results", Path(folder, "results"),
+                           "--validators=1", "--relays=0", "--prover=delay", "--wallet-cores=2",
+                           "--kill-wallet-at=1", "--dir", kept)
+            logs = [log.read_text() for log in kept.glob("wallets/*/log")]
+        self.assertIn("every answer is right", report)
+        self.assertGreaterEqual(sum("took over the wallet" in log for log in logs), 2)
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -20,7 +20,7 @@ bool is_short(const Balances& balances, Outcome reason) {
 bool is_justified(const Account& account, const Decided& decided, ledger::Position entered_at) {
   const Outcome outcome = decided.decision.outcome;
   if (outcome == Outcome::committed || outcome == Outcome::frozen ||
-      outcome == Outcome::suspended) {
+      outcome == Outcome::suspended || outcome == Outcome::withdrawn) {
     return true;
   }
   const auto& balances = account.balances_before;

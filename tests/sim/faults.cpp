@@ -55,7 +55,9 @@ void Faults::schedule(Duration span) {
 void Faults::schedule_late_proofs() {
   for (int count = 0; count < 3; ++count) {
     world_.scheduler.after(dice_.up_to(3s), [this] {
-      dice_.pick(offices_).proving().hold_next_for(ledger::kWindowSeals - 2 + dice_.below(4));
+      LateProving* proving = dice_.pick(offices_).proving();
+      const ledger::SealNumber seals = ledger::kWindowSeals - 2 + dice_.below(4);
+      if (proving != nullptr) proving->hold_next_for(seals);
     });
   }
 }

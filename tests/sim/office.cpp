@@ -26,43 +26,88 @@ Office::~Office() { stop(false); }
 
 void Office::start() {
   // Opening a real database syncs what a killed wallet left unsynced.
-  if (wallet_ || !storage_->sync()) return;
+  if (is_in_group_ || wallet_ || !storage_->sync()) return;
+  turn_to(open(storage_, nullptr));
+}
+
+Office::Running Office::open(std::shared_ptr<wallet::Storage> storage, wallet::Replication* group) {
   world_.trace("start {}", name_);
-  Process& process = *(process_ = &world_.start_process(name_));
-  transport_ = relays_.connect(process);
-  proving_ = std::make_unique<LateProving>(process, &slowest_proof, world_.dice.any_of({1, 4, 64}),
-                                           world_, calls_);
-  proving_->on_proved = [this](const ledger::Statement& statement) { on_proved(statement); };
+  Process& process = world_.start_process(name_);
+  Running running{&process};
+  running.transport = relays_.connect(process);
+  running.proving = std::make_unique<LateProving>(process, &slowest_proof,
+                                                  world_.dice.any_of({1, 4, 64}), world_, calls_);
+  running.proving->on_proved = [this](const ledger::Statement& statement) { on_proved(statement); };
   wallet::Contracts contracts = pool::pool_alone(!world_.dice.one_in(4));
   contracts.push_back(std::make_unique<auction::Auctioneer>());
-  const wallet::Ports ports{process,
-                            process.add_thread(&slowest_sync),
-                            process.add_pool(&slowest_scan_),
-                            *proving_,
-                            *transport_,
-                            storage_,
-                            nullptr,
-                            {},
-                            consortium::check_acts};
+  wallet::Ports ports{process,
+                      process.add_thread(&slowest_sync),
+                      process.add_pool(&slowest_scan_),
+                      *running.proving,
+                      *running.transport,
+                      std::move(storage),
+                      nullptr,
+                      {},
+                      consortium::check_acts};
+  ports.replication = group;
   auto opened =
       wallet::Wallet::open(world_.founding.seeds[member_],
                            wallet::Client::Validators::of(world_.founding.genesis->charter),
                            std::move(contracts), ports);
-  if (!opened) return world_.trace("{} does not open: {}", name_, opened.error().message);
-  wallet_ = std::move(*opened);
-  wallet_->when_ready([this] { keep_attending(); });
+  if (opened) {
+    running.wallet = std::move(*opened);
+  } else {
+    world_.trace("{} does not open: {}", name_, opened.error().message);
+  }
+  return running;
+}
+
+void Office::turn_to(Running running) {
+  process_ = running.process;
+  transport_ = std::move(running.transport);
+  proving_ = std::move(running.proving);
+  wallet_ = std::move(running.wallet);
+  if (wallet_) wallet_->when_ready(while_current([this] { keep_attending(); }));
+}
+
+Office::Running Office::leave() {
+  for (auto& [id, ticket] : tickets_) ticket.is_entered = false;
+  return {std::exchange(process_, nullptr), std::move(transport_), std::move(proving_),
+          std::move(wallet_)};
 }
 
 void Office::stop(bool cuts_power) {
+  if (is_in_group_) return;
   if (cuts_power) storage_ = storage_->after_power_cut();
   if (!wallet_) return;
   world_.trace("{} {}", cuts_power ? "cut the power of" : "kill", name_);
   process_->kill();
-  wallet_.reset();
-  for (auto& [id, ticket] : tickets_) ticket.is_entered = false;
+  leave();
+}
+
+void Office::join_group() {
+  stop(false);
+  is_in_group_ = true;
+}
+
+Process& Office::open_for_leader(std::shared_ptr<wallet::Storage> storage,
+                                 wallet::Replication& group, bool is_newest) {
+  Running running = open(std::move(storage), &group);
+  Process& process = *running.process;
+  if (!is_newest) return *deposed_.emplace_back(std::move(running)).process;
+  if (process_ != nullptr) deposed_.push_back(leave());
+  turn_to(std::move(running));
+  return process;
+}
+
+void Office::close_for_leader(Process& process) {
+  process.kill();
+  if (&process == process_) leave();
+  deposed_.remove_if([&](const Running& running) { return running.process == &process; });
 }
 
 void Office::replace_storage(Storage storage) {
+  if (is_in_group_) return;
   stop(false);
   storage_ = std::move(storage);
   for (auto& [id, ticket] : tickets_) ticket.is_saved = false;
@@ -80,12 +125,12 @@ void Office::enter(const std::vector<wallet::Order>& orders) {
     books_.on_entered(member_, order, calls_.told_end());
     tickets_[next_ticket_++] = {order};
   }
-  if (wallet_) process_->post([this] { attend(); });
+  if (wallet_) process_->post(while_current([this] { attend(); }));
 }
 
 void Office::keep_attending() {
   attend();
-  process_->after(kAttendGap, [this] { keep_attending(); });
+  process_->after(kAttendGap, while_current([this] { keep_attending(); }));
 }
 
 // A saved order is never entered again: the wallet has promised it an outcome.
@@ -103,9 +148,9 @@ void Office::attend() {
 
 void Office::enter_one(uint64_t id) {
   Ticket& ticket = tickets_.at(id);
-  const auto entered = wallet_->enter(
-      ticket.order, {[this, id](const wallet::Answer&) { tickets_.at(id).is_saved = true; },
-                     std::bind_front(&Office::answer, this, id)});
+  const auto entered =
+      wallet_->enter(ticket.order, {[this, id](const wallet::Answer&) { on_saved(id); },
+                                    while_current(std::bind_front(&Office::answer, this, id))});
   ticket.is_entered = entered.has_value();
   if (!entered) world_.leaks.scan_text(entered.error().message, "an error");
 }
@@ -117,10 +162,17 @@ void Office::enter_file(const std::vector<uint64_t>& ids) {
   const auto entered = wallet_->enter_file(
       std::move(orders),
       [this, ids](const std::vector<wallet::Novelty>&) {
-        for (const uint64_t id : ids) tickets_.at(id).is_saved = true;
+        for (const uint64_t id : ids) on_saved(id);
       },
-      [this, ids](size_t row, const wallet::Answer& given) { answer(ids[row], given); });
+      while_current(
+          [this, ids](size_t row, const wallet::Answer& given) { answer(ids[row], given); }));
   for (const uint64_t id : ids) tickets_.at(id).is_entered = entered.has_value();
+}
+
+// A deposed leader's word counts too, though its successor may have answered by then.
+void Office::on_saved(uint64_t id) {
+  if (const auto ticket = tickets_.find(id); ticket != tickets_.end())
+    ticket->second.is_saved = true;
 }
 
 void Office::ask_after(uint64_t id) {
@@ -154,18 +206,18 @@ void Office::read_history(Callback<const History&> done) {
 
 void Office::look_at_history() {
   if (!wallet_) return;
-  process_->post([this] {
+  process_->post(while_current([this] {
     read_history([this, answered = answered_](const History& history) {
       books_.on_history(member_, history, answered);
     });
-  });
+  }));
 }
 
 void Office::with_ready_wallet(Callback<wallet::Wallet&> use) {
   if (!wallet_) return;
-  process_->post([this, use = std::move(use)]() mutable {
+  process_->post(while_current([this, use = std::move(use)]() mutable {
     if (wallet_->ready()) use(*wallet_);
-  });
+  }));
 }
 
 bool Office::has_answered_all() const {

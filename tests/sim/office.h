@@ -20,7 +20,7 @@ class Office {
   MemberId member() const { return member_; }
   const std::string& name() const { return name_; }
   Process* process() const { return wallet_ ? process_ : nullptr; }
-  LateProving& proving() { return *proving_; }
+  LateProving* proving() { return proving_.get(); }  // While the wallet is up.
   wallet::MemoryStorage& storage() { return *storage_; }
   std::optional<pool::Balances> balances() const;
 
@@ -35,6 +35,14 @@ class Office {
   void stop(bool cuts_power);
   // From a backup, or from the seed alone. Clerks enter again whatever is unanswered.
   void replace_storage(Storage storage);
+
+  // From then on only a group's leaders open its wallet, and `start` and `stop` do nothing.
+  void join_group();
+  // The clerks turn to the newest leader's wallet. An earlier one runs on until it is closed.
+  Process& open_for_leader(std::shared_ptr<wallet::Storage> storage, wallet::Replication& group,
+                           bool is_newest);
+  void close_for_leader(Process& process);
+  bool is_in_group() const { return is_in_group_; }
 
   bool has_answered_all() const;
   std::string describe_wait() const;
@@ -53,10 +61,28 @@ class Office {
     bool is_saved = false;
   };
 
+  struct Running {
+    Process* process = nullptr;
+    std::unique_ptr<wallet::Transport> transport;
+    std::unique_ptr<LateProving> proving;
+    std::unique_ptr<wallet::Wallet> wallet;
+  };
+
+  Running open(std::shared_ptr<wallet::Storage> storage, wallet::Replication* group);
+  void turn_to(Running running);
+  Running leave();
+  // Clerks hear nothing more from a wallet that they have left.
+  template <class Task>
+  auto while_current(Task task) {
+    return [this, process = process_, task = std::move(task)](auto&&... arguments) mutable {
+      if (process == process_) task(arguments...);
+    };
+  }
   void attend();
   void keep_attending();
   void enter_one(uint64_t id);
   void enter_file(const std::vector<uint64_t>& ids);
+  void on_saved(uint64_t id);
   void ask_after(uint64_t id);
   void answer(uint64_t id, const wallet::Answer& answer);
   void read_history(Callback<const History&> done);
@@ -75,6 +101,8 @@ class Office {
   std::map<uint64_t, Ticket> tickets_;
   std::vector<wallet::RequestState> answered_;
   bool has_closed_books_ = false;
+  bool is_in_group_ = false;
+  std::list<Running> deposed_;
 
   Process* process_ = nullptr;
   std::unique_ptr<wallet::Transport> transport_;

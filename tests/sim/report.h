@@ -21,6 +21,7 @@ enum class Promise : uint8_t {
   exactly_once,       // A request takes effect once, as entered, with one answer for ever.
   refusal_is_true,    // A request is refused only if its party was short.
   saved_is_kept,      // A request that a wallet called saved outlasts a crash.
+  decision_holds,     // The approval or withdrawal that a group saved decides its request.
   reads_own_writes,   // A wallet shows a prefix of its history, with all that it has answered.
   books_balance,      // Each wallet ends with the balances that the ledger implies.
   acts_bind_at_once,  // A freeze or suspension holds from its own commit to that of its lifting.
@@ -30,11 +31,10 @@ enum class Promise : uint8_t {
 };
 
 inline constexpr std::array kPromiseNames{
-    "commit_survives",  "history_survives", "one_history",       "nullifier_once",
-    "key_once",         "verdict_is_right", "root_window",       "reads_are_fresh",
-    "minority_refuses", "exactly_once",     "refusal_is_true",   "saved_is_kept",
-    "reads_own_writes", "books_balance",    "acts_bind_at_once", "time_is_true",
-    "nothing_leaks",    "all_are_answered"};
+    "commit_survives",   "history_survives", "one_history",     "nullifier_once",   "key_once",
+    "verdict_is_right",  "root_window",      "reads_are_fresh", "minority_refuses", "exactly_once",
+    "refusal_is_true",   "saved_is_kept",    "decision_holds",  "reads_own_writes", "books_balance",
+    "acts_bind_at_once", "time_is_true",     "nothing_leaks",   "all_are_answered"};
 
 // Counts that show what the seeds reached.
 enum class Count : uint8_t {
@@ -56,6 +56,9 @@ enum class Count : uint8_t {
   dropped_seals,
   snapshots,
   wallet_restores,
+  takeovers,
+  store_copies,
+  withdrawals,
   auction_moves,
   auction_crashes,
   virtual_seconds,
@@ -68,6 +71,7 @@ inline constexpr std::array kCountNames{"requests",      "refusals",           "
                                         "stale_roots",   "failed_transcripts", "acts",
                                         "terms",         "spoiled_disks",      "segments",
                                         "dropped_seals", "snapshots",          "wallet_restores",
+                                        "takeovers",     "store_copies",       "withdrawals",
                                         "auction_moves", "auction_crashes",    "virtual_seconds",
                                         "steps"};
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/approvals.h"
 #include "sim/auctions.h"
 #include "sim/clerks.h"
 #include "sim/faults.h"
@@ -24,11 +25,14 @@ constexpr Duration kLookGap = 100ms;
 
 class Simulation {
  public:
-  Simulation(const Founding& founding, uint64_t seed, bool is_traced)
+  Simulation(const Founding& founding, uint64_t seed, bool has_group, bool is_traced)
       : world_(seed, founding, is_traced) {
     for (MemberId member = 0; member < kMembers; ++member) open_office(member);
     // A second copy of a wallet competes for the same notes and references.
     if (world_.dice.one_in(2)) open_office(world_.dice.below(kMembers));
+    if (!has_group) return;
+    Office& office = offices_[world_.dice.below(kMembers)];
+    approvals_.emplace(world_, books_, calls_, office, group_.emplace(world_, office));
   }
 
   Report run() {
@@ -40,8 +44,11 @@ class Simulation {
       auctions_.schedule(storm_);
     }
     if (codes_history_) keep_sealing(world_, validators_, storm_);
+    if (group_) group_->schedule_faults(storm_);
+    if (group_) approvals_->schedule(storm_);
     pass(storm_);
     faults_.calm();
+    if (group_) group_->calm();
     if (settle()) check_ledger();
     report_[Count::virtual_seconds] = world_.now() / 1s;
     report_[Count::steps] = world_.scheduler.steps();
@@ -90,6 +97,8 @@ class Simulation {
         wait_until([&] { return governors_.is_idle(); }, "an act waits") &&
         wait_until([&] { return stragglers_.is_idle(); }, "a late transaction waits") &&
         wait_until([&] { return auctions_.is_idle(); }, "a move of an auction waits") &&
+        wait_until([&] { return !group_ || approvals_->is_idle(); }, "a held request waits") &&
+        wait_until([&] { return !group_ || group_->agrees(); }, "a group does not recover") &&
         wait_until(all_offices(&Office::has_answered_all), "requests wait") &&
         wait_until([&] { return history_.are_shards_sound(); }, "shards are not mended",
                    kLongestScrub, Promise::history_survives) &&
@@ -122,6 +131,9 @@ class Simulation {
   }
 
   void check_ledger() {
+    if (group_ && wait_until([&] { return group_->agrees(); }, "a group differs"))
+      group_->check_disks();
+    if (group_) group_->stop();
     for (Office& office : offices_) office.stop(false);
     std::vector<ledger::Seal> seals = read_ledger(world_, validators_);
     // Wallets' housekeeping may still have been on its way.
@@ -156,6 +168,8 @@ class Simulation {
   std::deque<Office> offices_;
   Auctions auctions_{world_, offices_};
   Faults faults_{world_, validators_, relays_, calls_, offices_};
+  std::optional<Group> group_;
+  std::optional<Approvals> approvals_;
   bool is_stuck_ = false;
 };
 
@@ -168,7 +182,7 @@ Report simulate(size_t validators, uint64_t seed, bool is_traced) {
   const Founding& founding =
       founding_for(validators, everyone_verifies, dice.any_of({1, 8}), format);
   const testing::SeededRandom seeded(dice.next());
-  return Simulation(founding, seed, is_traced).run();
+  return Simulation(founding, seed, dice.one_in(3), is_traced).run();
 }
 
 }  // namespace pledger::sim
