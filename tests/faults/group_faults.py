@@ -67,6 +67,14 @@ def cut_off_a_member(chance: Chance) -> Lasting:
 
 
 @fault(LANE)
+def cut_a_member_off_from_the_relays(chance: Chance) -> Lasting:
+    group, victim, rest = choose(chance)
+    with harms.cut(chance.rig, list(product([victim], chance.rig.relays))):
+        await_leader(chance.rig, group, rest)
+        yield
+
+
+@fault(LANE)
 def deafen_a_member(chance: Chance) -> Lasting:
     _, victim, rest = choose(chance)
     with harms.cut(chance.rig, list(product(rest, [victim]))):

@@ -82,7 +82,8 @@ void Links::on_frame(NodeId from, ByteView bytes) {
                           auto parcel = parcels_[from].receive(std::move(slice));
                           if (parcel) handlers_.on_parcel(from, std::move(*parcel));
                         },
-                        [&](Roster& roster) { adopt(roster); }},
+                        [&](Roster& roster) { adopt(roster); },
+                        [&](ReachMessage& message) { handlers_.on_reach(from, message); }},
              *frame);
 }
 

@@ -3,6 +3,7 @@
 
 #include "group/folder/member_file.h"
 #include "group/server/parcels.h"
+#include "group/server/reach.h"
 #include "net/mesh.h"
 
 namespace pledger::group {
@@ -15,6 +16,7 @@ class Links {
   struct Handlers {
     std::function<void(NodeId, Message)> on_message;
     std::function<void(NodeId, Parcel)> on_parcel;
+    std::function<void(NodeId, ReachMessage)> on_reach;
     std::function<void(NodeId)> on_closed;
   };
 
@@ -23,12 +25,13 @@ class Links {
   Result<> open();
 
   void send(NodeId to, Message message);
+  void send(NodeId to, ReachMessage message) { send_frame(to, message); }
   // A parcel to this member itself arrives in a later task.
   void send(NodeId to, Parcel parcel);
   bool can_reach(NodeId member) const;
 
  private:
-  using Frame = std::variant<Message, Slice, Roster>;
+  using Frame = std::variant<Message, Slice, Roster, ReachMessage>;
 
   bool send_frame(NodeId to, const Frame& frame);
   void on_frame(NodeId from, ByteView bytes);

@@ -70,9 +70,14 @@ class Process final : public service::Server {
   }
 
   Result<> open_links(const MemberFile& file, const Member& member) {
+    reach_.emplace(
+        loop_, materials_.endpoints, self_,
+        [this](NodeId to, ReachMessage message) { links_->send(to, message); },
+        [this] { replica_->resign(); });
     links_.emplace(loop_, file, member, config_.listen.host,
                    Links::Handlers{std::bind_front(&Replica::receive, replica_.get()),
                                    std::bind_front(&Process::on_parcel, this),
+                                   std::bind_front(&Reach::receive, &*reach_),
                                    std::bind_front(&Process::on_closed, this)});
     note_generation_later();
     return links_->open();
@@ -132,7 +137,8 @@ class Process final : public service::Server {
   void on_lead(std::shared_ptr<wallet::Storage> storage) {
     tenure_ = std::make_unique<Tenure>(
         Tenure::Parts{loop_, *replica_, key_of_group(materials_.seed), config_, materials_,
-                      std::bind_front(&Process::send_parcel, this)},
+                      std::bind_front(&Process::send_parcel, this),
+                      [this] { reach_->on_ledger_late(); }},
         make_plugins_(), std::move(storage));
     judge_early_calls();
   }
@@ -145,6 +151,7 @@ class Process final : public service::Server {
   void on_new_leader() {
     judge_early_calls();
     forwarder_.on_new_leader();
+    reach_->on_new_leader();
   }
 
   void judge_early_calls() {
@@ -165,6 +172,7 @@ class Process final : public service::Server {
   net::WorkerPool copying_{"copy", 1};
   net::WorkerPool closing_{"closing", 1};
   std::unique_ptr<Replica> replica_;
+  std::optional<Reach> reach_;
   std::optional<Links> links_;
   Forwarder forwarder_;
   // Calls that came once it was elected, and before its store had caught up.

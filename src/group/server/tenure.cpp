@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 // wallet on one machine answers them while it catches up.
 constexpr Duration kLongestTakeover = 3s;
 constexpr Duration kBeforeResigning = 1s;
+constexpr Duration kLateCall = 400ms;
 
 net::HttpRequest to_http(Request head, const std::vector<net::SharedBytes>& body) {
   net::HttpRequest request{.method = std::move(head.method),
@@ -77,12 +78,18 @@ void Tenure::open(service::Plugins plugins, std::shared_ptr<wallet::Storage> sto
     spdlog::error("this member cannot open the wallet, so it resigns: {}", opened.error().message);
     return loop.after(kBeforeResigning, [this] { post([this] { parts_.replica.resign(); }); });
   }
+  watch_ledger();
   const auto start = [this] { post([this] { start_serving(); }); };
   loop.after(kLongestTakeover, start);
   runtime_.service().wallet().when_ready([&loop, began, start] {
     spdlog::info("took over the wallet in {} ms", (loop.now() - began) / 1ms);
     start();
   });
+}
+
+void Tenure::watch_ledger() {
+  runtime_.loop().after(kLateCall / 4, [this] { watch_ledger(); });
+  if (runtime_.service().wallet().client().longest_wait() > kLateCall) post(parts_.on_ledger_late);
 }
 
 void Tenure::commit(std::shared_ptr<const wallet::Batch> batch, Task done) {

@@ -25,6 +25,7 @@ class Tenure final : wallet::Replication {
     const service::Config& config;
     const service::Materials& materials;
     std::function<void(NodeId, Parcel)> send;
+    std::function<void()> on_ledger_late;
   };
 
   Tenure(Parts parts, service::Plugins plugins, std::shared_ptr<wallet::Storage> storage);
@@ -43,11 +44,13 @@ class Tenure final : wallet::Replication {
     IsWanted is_wanted;
   };
 
-  // These run on the service's loop, and the second on any thread.
+  // These run on the service's loop.
   void commit(std::shared_ptr<const wallet::Batch> batch, Task done) override;
-  void post(Task task);
   void open(service::Plugins plugins, std::shared_ptr<wallet::Storage> storage);
+  void watch_ledger();
 
+  // From any thread to the member's loop, unless the tenure ends first.
+  void post(Task task);
   void start_serving();
   void serve(CallId id, net::HttpRequest request);
   void answer(Parcel parcel);
