@@ -82,7 +82,7 @@ Result<> show_ledger(const cluster::Cluster& cluster, std::vector<Committed> com
   const auto leader = cluster.leader();
   PLEDGER_TRY(leader);
   std::ranges::sort(committed, {}, &Committed::position);
-  fmt::print(kRow, "only the party sees", "position", "nullifier  leaf       sealed box bytes");
+  fmt::print(kRow, "only the party sees", "position", "nullifier  leaf       encrypted bytes");
   Result<ledger::Seal> seal = fetch_seal(cluster.layout(), *leader, 1);
   for (const Committed& one : committed) {
     while (seal && seal->header.end <= one.position) {

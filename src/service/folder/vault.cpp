@@ -61,7 +61,7 @@ Result<std::shared_ptr<wallet::Storage>> open_store_file(const fs::path& folder,
   return wallet::open_database(folder / kStoreFile, key);
 }
 
-Result<> seal_seed(const Config& config, const notes::Seed& seed) {
+Result<> store_seed(const Config& config, const notes::Seed& seed) {
   const auto salt = crypto::random<Salt>();
   const auto key = sealing_key(config, salt);
   PLEDGER_TRY(key);
@@ -69,7 +69,7 @@ Result<> seal_seed(const Config& config, const notes::Seed& seed) {
   return write_file(config.data / kSeedFile, encode_versioned(kVersion, file), Access::owner_only);
 }
 
-Result<notes::Seed> unseal_seed(const Config& config) {
+Result<notes::Seed> unstore_seed(const Config& config) {
   const auto bytes = read_file(config.data / kSeedFile);
   PLEDGER_TRY(bytes);
   const auto file = decode_versioned<SealedSeed>(kVersion, *bytes);
