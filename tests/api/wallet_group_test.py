@@ -66,7 +66,7 @@ class WalletGroupTest(unittest.TestCase):
 
         def is_answered() -> bool:
             with closing(HTTPSConnection(self.addresses[member], context=tls)) as connection:
-                connection.request(method, path, body and json.dumps(body),
+                connection.request(method, path, json.dumps(body) if body else None,
                                    given | {"Content-Type": "application/json"})
                 response = connection.getresponse()
                 cookie = response.getheader("Set-Cookie", "").partition(";")[0]
@@ -83,8 +83,8 @@ class WalletGroupTest(unittest.TestCase):
             self.call(other, "POST", "/v1/clerks",
                       {"name": name, "roles": ["enter"], "password": PASSWORD})
         self.call(other, "PUT", "/v1/policy", {"approval_above": "100.00"})
-        ann, bob = (self.call(other, "POST", "/v1/session", {"name": name, "password": PASSWORD}, {})
-                    for name in ("ann", "bob"))
+        logins = [{"name": name, "password": PASSWORD} for name in ("ann", "bob")]
+        ann, bob = (self.call(other, "POST", "/v1/session", login, {}) for login in logins)
         as_ann = {"Cookie": ann[2], "X-CSRF-Token": ann[1]["csrf_token"]}
         held = {"operation": "draw", "ref": REF, "amount": "73182.64"}
         self.assertEqual(self.call(first, "POST", "/v1/requests", held, as_ann)[0], 202)
@@ -130,7 +130,8 @@ class WalletGroupTest(unittest.TestCase):
         self.start()
         self.strike(0, signal.SIGSTOP)
         self.assertIn("committed", self.wallet("draw", "A", "1.00"))
-        example = run_exiting(0, sys.executable, SOURCE / "examples/client.py", self.login, "B", "2")
+        client = SOURCE / "examples/client.py"
+        example = run_exiting(0, sys.executable, client, self.login, "B", "2")
         self.assertEqual(example.stdout, "committed\ndrawn: 3.00\n")
         self.strike(0, signal.SIGCONT)
         self.assertEqual(self.call(0, "GET", "/v1/balances")[1]["drawn"], "3.00")

@@ -87,8 +87,9 @@ class Deployment:
         self.wallet.run("sed -i 's/^proving_ms.*/proving_ms = 20/' /var/lib/pledger/*/wallet.toml")
 
     def ask_wallet(self, arguments: str) -> str:
+        login = self.login or self.wallet.state / "wallet/admin.toml"
         return self.wallet.run(f'timeout {PATIENCE_S} "$PLEDGER" wallet {arguments} --json',
-                               PLEDGER_LOGIN=str(self.login or self.wallet.state / "wallet/admin.toml"))
+                               PLEDGER_LOGIN=str(login))
 
     def await_wallet(self) -> None:
         eventually(lambda: is_ready(self.wallet.variables["LISTEN"], self.wallet.state / "wallet"),

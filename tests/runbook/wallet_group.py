@@ -23,7 +23,7 @@ class WalletGroup:
         first = self.site.wallet
         first.run("""sed -i "s/^listen .*/listen = '$AT'/" /var/lib/pledger/wallet/wallet.toml""",
                   AT=self.addresses[0])
-        first.follow("Forming a group", **self.settings)
+        first.follow("Forming a group", 0, **self.settings)
         self.proxy.receive(first.state / "wallet/authority.pem")
         self.members += [self.start_member(1), self.start_member(2)]
         self.proxy.follow("One address in front of the three")

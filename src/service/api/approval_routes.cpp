@@ -116,7 +116,7 @@ Result<> consent(Context& context, const Call::Ptr& call) {
   const std::string change = body.text("change");
   PLEDGER_TRY(body.check());
   PLEDGER_TRY(context.consents.give(call->clerk.name, administrator, change));
-  call->reply(json::object());
+  context.reply_when_handed_over(call, json::object());
   return {};
 }
 
