@@ -92,7 +92,7 @@ Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
 Result<> reset_administrator(const fs::path& config_file, bool is_restore) {
   const auto config = config::load<Config>(config_file);
   PLEDGER_TRY(config);
-  const auto seed = unstore_seed(*config);
+  const auto seed = unseal_seed(*config);
   PLEDGER_TRY(seed);
   return make_administrator(fs::absolute(config_file).parent_path(), *config, *seed,
                             is_restore ? AfterRestore::yes : AfterRestore::if_store_is_empty);

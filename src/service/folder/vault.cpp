@@ -69,7 +69,7 @@ Result<> store_seed(const Config& config, const notes::Seed& seed) {
   return write_file(config.data / kSeedFile, encode_versioned(kVersion, file), Access::owner_only);
 }
 
-Result<notes::Seed> unstore_seed(const Config& config) {
+Result<notes::Seed> unseal_seed(const Config& config) {
   const auto bytes = read_file(config.data / kSeedFile);
   PLEDGER_TRY(bytes);
   const auto file = decode_versioned<SealedSeed>(kVersion, *bytes);
