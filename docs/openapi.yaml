@@ -185,8 +185,8 @@ paths:
             application/json:
               schema:
                 allOf: [{$ref: "#/components/schemas/Balances"}]
-                required: [available, in_flight, pending, awaiting_approval, frozen,
-                           ledger_reachable]
+                required: [available, in_flight, reserved_room, reserved_cash, pending,
+                           awaiting_approval, frozen, ledger_reachable]
                 properties:
                   available:
                     $ref: "#/components/schemas/Amount"
@@ -194,6 +194,12 @@ paths:
                   in_flight:
                     $ref: "#/components/schemas/Amount"
                     description: The sum of the pending requests that are covered.
+                  reserved_room:
+                    $ref: "#/components/schemas/Amount"
+                    description: Kept from draws and grants, because a bank has cut it or it is to be returned.
+                  reserved_cash:
+                    $ref: "#/components/schemas/Amount"
+                    description: The cash of payments that this bank has not decided.
                   pending: &count {type: integer, minimum: 0}
                   awaiting_approval: *count
                   frozen: {type: boolean}
@@ -295,6 +301,151 @@ paths:
             text/csv:
               schema: {type: string}
         default: *error
+
+  /v1/lines:
+    get:
+      operationId: listLines
+      x-role: view
+      summary: The lines that the party gives as a bank, with their totals, and those that it has.
+      parameters:
+        - &format {name: format, in: query, schema: {enum: [json, csv], default: json}}
+      responses:
+        "200":
+          description: All of them, in the order of the members' admission.
+          content:
+            application/json:
+              schema:
+                required: [lines, totals, borrowed]
+                properties:
+                  lines: {type: array, items: {$ref: "#/components/schemas/Line"}}
+                  totals: {$ref: "#/components/schemas/LineAmounts", description: Of `lines`.}
+                  borrowed: {type: array, items: {$ref: "#/components/schemas/Line"}}
+            text/csv:
+              schema: {type: string}
+        default: *error
+  /v1/draw-and-pay:
+    post:
+      operationId: drawAndPay
+      x-role: enter
+      summary: Draw, and pay the cash to a bank so that it pays out. Sending it again is safe.
+      description: >
+        It enters a `draw` and a `pay` under one `ref`. The payment is withdrawn if the draw does not
+        commit. If the line would not take the payment, it fails with `over_line` and draws nothing.
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [ref, amount, counterparty]
+              properties:
+                ref: {type: string}
+                amount: {$ref: "#/components/schemas/Amount"}
+                counterparty: {type: string}
+                try_again: {type: boolean}
+      responses:
+        "200":
+          description: Both are final.
+          content: &pair
+            application/json:
+              schema:
+                required: [status, draw, pay]
+                properties:
+                  status: &status-of-all {enum: [awaiting_approval, pending, final]}
+                  draw: {$ref: "#/components/schemas/Entered"}
+                  pay:
+                    description: Null if a draw under this `ref` had already failed.
+                    anyOf: [{$ref: "#/components/schemas/Entered"}, {type: "null"}]
+        "202": {description: Both are saved., content: *pair}
+        default: *error
+  /v1/payments:
+    get:
+      operationId: listPayments
+      x-role: view
+      summary: Payments to banks, the newest first, and where each stands.
+      parameters:
+        - name: direction
+          in: query
+          description: By default `received` at a bank, and otherwise `sent`.
+          schema: {enum: [received, sent]}
+        - {name: status, in: query, schema: {$ref: "#/components/schemas/PaymentStatus"}}
+        - {name: member, in: query, description: The other side., schema: {type: string}}
+        - name: search
+          in: query
+          description: Text in the reference, id or member of a payment since the ledger's format 2.
+          schema: {type: string}
+        - {name: before, in: query, description: The last page's `next_before`., schema: {type: string}}
+        - $ref: "#/components/parameters/limit"
+        - *format
+      responses:
+        "200":
+          description: One page. CSV has every page, and takes no `search`.
+          content:
+            application/json:
+              schema:
+                required: [payments, awaiting, next_before]
+                properties:
+                  payments: {type: array, items: {$ref: "#/components/schemas/Payment"}}
+                  awaiting: {type: integer, description: How many in this direction await their bank.}
+                  next_before: {type: [string, "null"]}
+            text/csv:
+              schema: {type: string}
+        default: *error
+  /v1/payments/{id}:
+    get:
+      operationId: showPayment
+      x-role: view
+      summary: One payment, received or sent.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The payment as it stands.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Payment"}
+        default: *error
+  /v1/payments/accept:
+    post:
+      operationId: acceptPayments
+      x-role: enter
+      summary: As a bank, accept payments. Pay the money out only once a request has committed.
+      description: >
+        Each becomes a request for the payment's amount, so the rule on approvals applies. Sending it
+        again is safe. If any is unknown, decided otherwise or over its line, none is entered.
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      requestBody: &payment-ids
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [ids]
+              properties:
+                ids: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
+                try_again: {type: boolean, description: Asks afresh where the same answer was rejected.}
+      responses: &answered
+        "200":
+          description: All are final.
+          content: &answers
+            application/json:
+              schema:
+                required: [status, requests]
+                properties:
+                  status: *status-of-all
+                  requests: {type: array, items: {$ref: "#/components/schemas/Entered"}}
+        "202": {description: All are saved., content: *answers}
+        default: *error
+  /v1/payments/return:
+    post:
+      operationId: returnPayments
+      x-role: enter
+      summary: As a bank, send payments back, in the same way.
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      requestBody: *payment-ids
+      responses: *answered
 
   /v1/import-previews:
     post:
@@ -1155,22 +1306,26 @@ components:
       description: Dollars, exactly. Answers always have two decimals, and only changes a sign.
       type: string
       pattern: '^-?\d+(\.\d\d?)?$'
-    Operation: {enum: [draw, repay, grant, release, pay, list, bid, close, pledge]}
+    Operation: {enum: [draw, repay, grant, release, pay, accept, return, return-release, stop, resume,
+                       cut, write-off, list, bid, close, pledge]}
     Roles: {type: array, items: {enum: [view, enter, approve, administer]}}
     Content:
-      description: A request is known by its operation and `ref`, in any case and width.
-      required: [operation, ref, amount]
+      description: >
+        A request is known by its operation and `ref`, in any case and width. All need an amount but
+        `stop` and `resume`, which have none, and `accept` and `return`. The `ref` of those two is a
+        payment's id, and their amount and counterparty are the payment's.
+      required: [operation, ref]
       properties:
         operation: {$ref: "#/components/schemas/Operation"}
         ref: {type: string, description: At most 64 bytes of UTF-8.}
         amount: {$ref: "#/components/schemas/Amount"}
-        counterparty: {type: [string, "null"], description: "The member's name: grant, release, pay."}
+        counterparty: {type: [string, "null"], description: "The member's name. A draw or repayment has none."}
         details: &details
           type: object
           description: What else a request of another contract says. An approver restates it too.
     Row:
       allOf: [{$ref: "#/components/schemas/Content"}]
-      required: [row, status, reason, receipt]
+      required: [row, amount, status, reason, receipt]
       properties:
         row: *count
         status:
@@ -1180,7 +1335,7 @@ components:
         receipt: {anyOf: [{$ref: "#/components/schemas/Receipt"}, {type: "null"}]}
     Request:
       allOf: [{$ref: "#/components/schemas/Content"}]
-      required: [counterparty, status, entered_at, entered_by, approved_by, receipt, reason]
+      required: [amount, counterparty, status, entered_at, entered_by, approved_by, receipt, reason]
       properties:
         status: {enum: [awaiting_approval, pending, committed, refused, rejected]}
         entered_at: *time
@@ -1213,12 +1368,17 @@ components:
       properties:
         sequence: {type: integer, description: "Rises, with gaps."}
         time: *time
-        operation: {enum: [draw, repay, grant, release, pay, list, bid, close, pledge, opening]}
+        operation: {enum: [draw, repay, grant, release, pay, accept, return, return-release, stop, resume,
+                       cut, write-off, list, bid, close, pledge, opening]}
         received: {type: boolean, description: The counterparty sent it.}
         ref: *text-or-null
         amount: {$ref: "#/components/schemas/Amount"}
         counterparty: *text-or-null
         details: *details
+        payment:
+          description: Of a payment to a bank, and of its acceptance or return.
+          required: [id, ref]
+          properties: {id: {type: string}, ref: {type: string}}
         status: {enum: [committed, refused, rejected]}
         entered_by: *text-or-null
         approved_by: *text-or-null
@@ -1227,11 +1387,56 @@ components:
         change: {$ref: "#/components/schemas/Balances"}
         balances: {$ref: "#/components/schemas/Balances", description: After it.}
       additionalProperties: false
+    Entered:
+      allOf: [{$ref: "#/components/schemas/Request"}]
+      required: [repeat, conflict]
+      properties:
+        repeat: {type: boolean, description: It had been entered before.}
+        conflict:
+          type: boolean
+          description: Another copy of the wallet used the reference first, and this is its request.
+    LineAmounts:
+      required: [limit, paid_out, awaiting, cut, available, opening_limit]
+      properties:
+        limit: {$ref: "#/components/schemas/Amount", description: "Granted, less the releases that the bank kept."}
+        paid_out: {$ref: "#/components/schemas/Amount", description: "Accepted, less what the bank paid back."}
+        awaiting: {$ref: "#/components/schemas/Amount", description: Undecided payments that count against the line.}
+        cut: {$ref: "#/components/schemas/Amount", description: "The part of `limit` that is called back, and not yet released."}
+        available: {$ref: "#/components/schemas/Amount", description: The largest payment that would be within the line.}
+        opening_limit: {$ref: "#/components/schemas/Amount", description: The part of `limit` that a test genesis gave.}
+        written_off: {$ref: "#/components/schemas/Amount", description: A part of `paid_out`. Only the lender has it.}
+        exposure: {$ref: "#/components/schemas/Amount", description: "`paid_out` less `written_off`, if above zero. Only the lender has it."}
+    Line:
+      allOf: [{$ref: "#/components/schemas/LineAmounts"}]
+      required: [member, stopped]
+      properties:
+        member: {type: string, description: The other side.}
+        stopped: {type: boolean}
+      unevaluatedProperties: false
+    Payment:
+      required: [id, from, to, ref, amount, time, status, reason, decided_at, answer]
+      properties:
+        id: {type: string, description: "Its place in the ledger, such as P1042-0. Both sides have the same."}
+        from: {type: string}
+        to: {type: string}
+        ref: {type: [string, "null"], description: Null if it was received before the ledger's format 2.}
+        amount: {$ref: "#/components/schemas/Amount"}
+        time: *time
+        status: {$ref: "#/components/schemas/PaymentStatus"}
+        reason: {enum: [over_line, stopped, null], description: Why the bank's wallet returns it unasked.}
+        decided_at: *text-or-null
+        answer:
+          description: The bank's own acceptance or return, while that is pending or awaits approval.
+          anyOf: [{$ref: "#/components/schemas/Request"}, {type: "null"}]
+      additionalProperties: false
+    PaymentStatus:
+      description: Only one that is `awaiting` can be accepted. One that is `returning` goes back unasked.
+      enum: [awaiting, returning, accepted, returned]
     Sum:
       required: [count, total]
       properties: {count: *count, total: {$ref: "#/components/schemas/Amount"}}
     Totals:
-      description: The last three are there only if the file has such rows.
+      description: All but the first two are there only if the file has such rows.
       required: [draws, repayments]
       properties:
         draws: {$ref: "#/components/schemas/Sum"}
@@ -1239,6 +1444,13 @@ components:
         grants: {$ref: "#/components/schemas/Sum"}
         releases: {$ref: "#/components/schemas/Sum"}
         payments: {$ref: "#/components/schemas/Sum"}
+        acceptances: {$ref: "#/components/schemas/Sum"}
+        returns: {$ref: "#/components/schemas/Sum"}
+        returned_releases: {$ref: "#/components/schemas/Sum"}
+        stops: {$ref: "#/components/schemas/Sum"}
+        resumptions: {$ref: "#/components/schemas/Sum"}
+        cuts: {$ref: "#/components/schemas/Sum"}
+        write_offs: {$ref: "#/components/schemas/Sum"}
     Import:
       type: object
       allOf: [{$ref: "#/components/schemas/Totals"}]
@@ -1354,6 +1566,7 @@ components:
         - not_awaiting_approval # 409
         - not_deployed # 409
         - out_of_turn # 409
+        - over_line # 409
         - rejected # 409
         - restored # 409
         - too_soon # 409

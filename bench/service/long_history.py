@@ -38,9 +38,10 @@ def report(what: str, times_ms: list[float]) -> None:
 
 
 class Bench:
-    def __init__(self, cluster: LocalCluster) -> None:
+    def __init__(self, cluster: LocalCluster, party: str = PARTY) -> None:
         self.cluster = cluster
-        self.client = Client(cluster.login_file(PARTY))
+        self.party = party
+        self.client = Client(cluster.login_file(party))
 
     def fetch(self, target: str, body: bytes | None = None) -> bytes:
         """On a new connection, so that the time includes the TLS handshake."""
@@ -75,7 +76,7 @@ class Bench:
         report("  balances meanwhile", balances)
 
     def print_memory(self) -> None:
-        pid = next(w["pid"] for w in self.cluster.status()["wallets"] if w["name"] == PARTY)
+        pid = next(w["pid"] for w in self.cluster.status()["wallets"] if w["name"] == self.party)
         print(*re.findall(r"Vm(?:HWM|RSS).*", Path(f"/proc/{pid}/status").read_text()))
 
     def run(self, rows: int) -> None:

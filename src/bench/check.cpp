@@ -63,6 +63,15 @@ class Account {
     losses_entered_.add(answer.entered_s, change - gains);
     losses_answered_.add(answer.answered_s, change - gains);
   }
+  // A bank may have to keep what it is paid or released for a return, so it cannot count on it.
+  void add_uncertain(const Answered& answer, const Balances& gains) {
+    gains_entered_.add(answer.entered_s, gains);
+  }
+  // The results do not say when returns came, so they may have at any time.
+  void add_returned(const Balances& returned) {
+    closing_ += returned;
+    add_uncertain({}, returned);
+  }
   void close() {
     for (auto* line : {&gains_entered_, &gains_answered_, &losses_entered_, &losses_answered_}) {
       line->close();
@@ -76,7 +85,9 @@ class Account {
     return opening_ + gains_answered_.until(span.entered_s) +
            losses_entered_.until(span.answered_s);
   }
-  Closing closing() const { return {closing_.limit(), closing_.drawn}; }
+  bool closes_with(const Closing& closing) const {
+    return closing.limit == closing_.limit() && closing.drawn == closing_.drawn;
+  }
 
  private:
   Balances opening_;
@@ -93,6 +104,7 @@ class Checker {
 
   std::vector<std::string> run() {
     for (size_t index = 0; index < workload_.requests.size(); ++index) book(index);
+    for (MemberId party = 0; party < accounts_.size(); ++party) book_returns(party);
     for (Account& account : accounts_) account.close();
     for (const size_t index : originals_) check_cover(index);
     for (MemberId party = 0; party < accounts_.size(); ++party) check_closing(party);
@@ -111,7 +123,23 @@ class Checker {
     originals_.push_back(index);
     if (answer->outcome != Outcome::committed) return;
     accounts_[request.party].add(*answer, for_sender(request));
-    if (request.to) accounts_[*request.to].add(*answer, Balances{} - for_sender(request));
+    if (!request.to) return;
+    const Balances sent = Balances{} - for_sender(request);
+    if (request.operation == Operation::grant || !workload_.is_bank(*request.to)) {
+      return accounts_[*request.to].add(*answer, sent);
+    }
+    accounts_[*request.to].add_uncertain(*answer, sent);
+    returnable_[request.party] += sent;
+  }
+
+  // Banks report no closing balances, so they may have got back all that they sent.
+  void book_returns(MemberId party) {
+    if (workload_.is_bank(party)) return accounts_[party].add_returned(returnable_[party]);
+    const Balances returned = results_.closings[party].value_or(Closing{}).returned;
+    accounts_[party].add_returned(returned);
+    if (is_short(returnable_[party] - returned)) {
+      problems_.push_back(workload_.name_of(party) + " got back more than it sent to banks");
+    }
   }
 
   void check_repeat(size_t index, size_t first) {
@@ -140,11 +168,11 @@ class Checker {
   }
 
   void check_closing(MemberId party) {
-    if (workload_.is_bank(party) || results_.closings[party] == accounts_[party].closing()) return;
-    problems_.push_back(fmt::format("{} {}", workload_.name_of(party),
-                                    results_.closings[party]
-                                        ? "has balances that its answers do not add up to"
-                                        : "has no closing balances"));
+    const auto& closing = results_.closings[party];
+    if (workload_.is_bank(party) || (closing && accounts_[party].closes_with(*closing))) return;
+    problems_.push_back(fmt::format(
+        "{} {}", workload_.name_of(party),
+        closing ? "has balances that its answers do not add up to" : "has no closing balances"));
   }
 
   void complain(const Request& request, std::string_view problem) {
@@ -156,6 +184,7 @@ class Checker {
   const Results& results_;
   std::vector<Account> accounts_;
   absl::flat_hash_map<std::tuple<MemberId, Operation, std::string>, size_t> first_with_ref_;
+  absl::flat_hash_map<MemberId, Balances> returnable_;
   std::vector<size_t> originals_;
   std::vector<std::string> problems_;
 };

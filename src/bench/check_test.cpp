@@ -21,10 +21,10 @@ class CheckTest : public ::testing::Test {
     workload.requests.push_back({at_s, operation, 1, "c1", ref, {cents}});
     answers.emplace_back(Answered{outcome, at_s, at_s + 1});
   }
-  std::vector<std::string> problems(int64_t drawn_cents) {
+  std::vector<std::string> problems(int64_t drawn_cents, pool::Balances returned = {}) {
     Results results(workload);
     results.answers = answers;
-    results.closings[1] = Closing{{100}, {drawn_cents}};
+    results.closings[1] = Closing{{100}, {drawn_cents}, returned};
     return check(workload, results);
   }
 
@@ -42,6 +42,15 @@ TEST_F(CheckTest, PassesRightAnswers) {
   add(Operation::draw, "A", 71, Outcome::conflict);
   EXPECT_THAT(problems(50), IsEmpty());
   EXPECT_THAT(problems(51), Contains(HasSubstr("do not add up")));
+}
+
+TEST_F(CheckTest, CountsWhatABankReturned) {
+  add(Operation::release, "R", 60, Outcome::committed);
+  workload.requests.back().to = 0;
+  add(Operation::draw, "A", 100, Outcome::committed);
+  EXPECT_THAT(problems(100, {.room = {60}}), IsEmpty());
+  EXPECT_THAT(problems(100), Contains(HasSubstr("overdrew")));
+  EXPECT_THAT(problems(100, {{60}, {}, {1}}), Contains(HasSubstr("got back more")));
 }
 
 TEST_F(CheckTest, CatchesAnOverdraftThatALaterRepaymentHides) {

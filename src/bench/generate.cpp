@@ -90,6 +90,12 @@ class Generator {
       request.ref = "GRANT";
       request.to = std::exchange(request.party, bank_of(request.party));
       needs_[request.party].room += request.amount;
+    } else if (traffic_.payment_share > 0 &&
+               chance(std::min(1.0, traffic_.payment_share / (1 - traffic_.grant_share)))) {
+      request.operation = Operation::pay;
+      request.ref = "PAY";
+      request.to = bank_of(request.party);
+      needs_[request.party].drawn += request.amount;  // An opening holds its debt as cash.
     } else {
       auto& need = needs_[request.party];
       (request.operation == Operation::draw ? need.room : need.drawn) += request.amount;

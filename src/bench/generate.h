@@ -28,6 +28,7 @@ struct Traffic {
   double amount_spread = 1.5;  // The sigma of log-normal amounts, whose median is 5,000.00.
   double headroom = 10;        // Opening balances over what the requests need. Tight is 1.2.
   double grant_share = 0.04;
+  double payment_share = 0;  // Exporters pay their own bank, which accepts.
   double refusal_share = 0;  // Draws that no limit covers.
   double repeat_share = 0;   // Lines that repeat an earlier ref; a tenth with another amount.
   // Each span of this many seconds has its requests in its first second. 1 is an even stream.

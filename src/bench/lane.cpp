@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "contracts/pool/wallet/engine.h"
+#include "contracts/pool/wallet/line_rules.h"
 #include "crypto/hash.h"
 #include "proof/mock.h"
 #include "service/folder/folder.h"
@@ -69,11 +70,12 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
     measures_.commits.push_back({uint32_t(elapsed_s() * 1000), uint32_t(wait.count())});
   };
   auto proving = open_proving(party, cpu_prover);
-  auto wallet = wallet::Wallet::open(stage_.seeds[party], stage_.validators,
-                                     pool::pool_alone(stage_.options.share_transactions),
-                                     {loop_, stage_.disk, stage_.scanning, *proving, **transport,
-                                      *storage, stage_.feed.subscribe(loop_)},
-                                     {.keeps_own_rows = false}, {.on_commit = on_commit});
+  auto wallet = wallet::Wallet::open(
+      stage_.seeds[party], stage_.validators, pool::pool_alone(stage_.options.share_transactions),
+      {loop_, stage_.disk, stage_.scanning, *proving, **transport, *storage,
+       stage_.feed.subscribe(loop_)},
+      {.keeps_own_rows = false},
+      {.on_history = std::bind_front(&Lane::on_history, this, party), .on_commit = on_commit});
   PLEDGER_TRY(wallet);
   // Writing out what it read of an aged ledger is no part of the run.
   (*wallet)->when_ready(
@@ -142,6 +144,27 @@ void Lane::enter(size_t index) {
   done(fail(entered.error()));
 }
 
+// Each bank has a program that accepts every payment within its line.
+void Lane::on_history(MemberId party, const wallet::HistoryEntry& entry) {
+  const auto* received = std::get_if<wallet::Transfer>(&entry.what);
+  if (received == nullptr) return;
+  if (is_answer(pool::from_wallet(received->operation))) {
+    parties_.at(party).returned += pool::Balances::of(entry.change);
+  }
+  if (received->operation != to_wallet(Operation::pay)) return;
+  wallet::Wallet& wallet = *parties_.at(party).wallet;
+  const auto payment = received_payment(wallet.contract<pool::Engine>().book(), entry.about);
+  if (!payment || payment->status != pool::PaymentStatus::awaiting) return;
+  ++measures_.payments_awaiting;
+  const auto final = [this, seen = loop_.now()](const wallet::Answer& answer) {
+    const uint32_t wait_us = (loop_.now() - seen).count();
+    if (answer.is_committed()) measures_.acceptance_waits_us.push_back(wait_us);
+  };
+  const auto entered = wallet.enter(
+      wallet::order_of(answer_to(*payment, Operation::accept), "program"), {.final = final});
+  if (!entered) spdlog::error("a payment was not accepted: {}", entered.error().code);
+}
+
 void Lane::on_answer(size_t index, double entered_s, const Result<Outcome>& outcome) {
   if (outcome) {
     stage_.results.answers[index] = Answered{*outcome, entered_s, elapsed_s()};
@@ -162,7 +185,11 @@ void Lane::read_closings() {
     party.wallet->catch_up([this, id, &wallet = *party.wallet] {
       const auto standing = pool::standing_of(wallet);
       if (standing && !stage_.workload.is_bank(id)) {
-        stage_.results.closings[id] = Closing{standing->balances.limit(), standing->balances.drawn};
+        // `on_history` hears of this seal's returns in a later task.
+        return loop_.post([this, id, held = standing->balances] {
+          stage_.results.closings[id] = Closing{held.limit(), held.drawn, parties_.at(id).returned};
+          --stage_.steps_left;
+        });
       }
       --stage_.steps_left;
     });

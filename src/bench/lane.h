@@ -48,12 +48,14 @@ class Lane {
     std::unique_ptr<wallet::Proving> proving;
     std::unique_ptr<wallet::Wallet> wallet;
     wallet::Client::Counts calls_before_start;
+    pool::Balances returned{};
   };
 
   std::unique_ptr<wallet::Proving> open_proving(MemberId party, bool cpu_prover);
   double elapsed_s() const;
   void enter_due();
   void enter(size_t index);
+  void on_history(MemberId party, const wallet::HistoryEntry& entry);
   void on_answer(size_t index, double entered_s, const Result<Outcome>& outcome);
 
   Stage& stage_;

@@ -1,21 +1,24 @@
 #include "bench/measures.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "base/files.h"
 
 namespace pledger::bench {
 namespace {
 
-constexpr uint8_t kMeasuresVersion = 1;
+constexpr uint8_t kMeasuresVersion = 2;
 
 }  // namespace
 
 void Measures::add(const Measures& other) {
   commits.insert(commits.end(), other.commits.begin(), other.commits.end());
+  std::ranges::copy(other.acceptance_waits_us, std::back_inserter(acceptance_waits_us));
   for (const auto count :
-       {&Measures::proofs, &Measures::proofs_again, &Measures::housekeeping_proofs,
-        &Measures::calls, &Measures::envelopes, &Measures::busy_answers,
-        &Measures::cpu_prover_wallets, &Measures::delay_prover_wallets}) {
+       {&Measures::payments_awaiting, &Measures::proofs, &Measures::proofs_again,
+        &Measures::housekeeping_proofs, &Measures::calls, &Measures::envelopes,
+        &Measures::busy_answers, &Measures::cpu_prover_wallets, &Measures::delay_prover_wallets}) {
     this->*count += other.*count;
   }
   most_proofs_at_once = std::max(most_proofs_at_once, other.most_proofs_at_once);

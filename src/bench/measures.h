@@ -14,7 +14,9 @@ struct Commit {
 };
 
 struct Measures {
-  std::vector<Commit> commits;  // One for each ledger transaction.
+  std::vector<Commit> commits;                // One for each ledger transaction.
+  std::vector<uint32_t> acceptance_waits_us;  // From when the bank saw the payment.
+  uint64_t payments_awaiting = 0;             // Those that came within their lines.
   uint64_t proofs = 0;
   uint64_t proofs_again = 0;
   uint64_t housekeeping_proofs = 0;

@@ -90,6 +90,13 @@ void print_step(const Workload& workload, const Results& results, const Measures
              describe_spread(commits, 1e-3, "ms"), describe_spread(waits, 1, "s"));
 }
 
+void print_acceptances(const Measures& measures) {
+  if (measures.payments_awaiting == 0) return;
+  const auto& waits = measures.acceptance_waits_us;
+  fmt::print("banks' acceptances    {} of {} payments\n",
+             describe_spread({waits.begin(), waits.end()}, 1e-6, "s"), measures.payments_awaiting);
+}
+
 void print_proofs(const Measures& measures, size_t requests) {
   fmt::print(
       "proofs                {:.3f} a request; {} made again; {} for housekeeping; at most {} at "
@@ -119,6 +126,7 @@ Result<> report(const Workload& workload, const Results& results, const Measures
     fmt::print("offered               {} requests in {:.1f} s, by {} parties\n", requests, span_s,
                workload.opening.members.size());
     print_waits(workload, results);
+    print_acceptances(measures);
     print_commits(measures, span_s);
     for (size_t step = 0; step_s > 0 && step * step_s < span_s; ++step) {
       print_step(workload, results, measures, step * step_s, step_s);

@@ -14,6 +14,8 @@ namespace {
 using nlohmann::json;
 
 constexpr std::array<std::string_view, 3> kOutcomeNames{"committed", "refused", "conflict"};
+constexpr std::array kReturned{std::pair("returned_room", &pool::Balances::room),
+                               std::pair("returned_cash", &pool::Balances::cash)};
 
 class Reader {
  public:
@@ -49,7 +51,12 @@ class Reader {
     const auto drawn = amount_at(line, "drawn");
     PLEDGER_TRY(limit);
     PLEDGER_TRY(drawn);
-    results.closings[party] = Closing{*limit, *drawn};
+    Closing& closing = results.closings[party].emplace(Closing{*limit, *drawn});
+    for (const auto& [name, part] : kReturned) {
+      if (!line.contains(name)) continue;
+      PLEDGER_TRY(
+          amount_at(line, name).map([&](Amount amount) { closing.returned.*part = amount; }));
+    }
     return {};
   }
 
@@ -77,10 +84,13 @@ Result<> write_results(const std::filesystem::path& file, const Workload& worklo
   for (MemberId party = 0; party < results.closings.size(); ++party) {
     const auto& closing = results.closings[party];
     if (!closing) continue;
-    text +=
-        fmt::format(R"({{"party":{},"limit":"{}","drawn":"{}"}})", quote(workload.name_of(party)),
-                    notes::to_string(closing->limit), notes::to_string(closing->drawn));
-    text += '\n';
+    text += fmt::format(R"({{"party":{},"limit":"{}","drawn":"{}")", quote(workload.name_of(party)),
+                        notes::to_string(closing->limit), notes::to_string(closing->drawn));
+    for (const auto& [name, part] : kReturned) {
+      if (closing->returned.*part == Amount{}) continue;
+      text += fmt::format(R"(,"{}":"{}")", name, notes::to_string(closing->returned.*part));
+    }
+    text += "}\n";
   }
   return write_file(file, as_bytes(text));
 }

@@ -17,6 +17,7 @@ struct Answered {
 struct Closing {
   Amount limit;
   Amount drawn;
+  pool::Balances returned{};  // The room and cash that banks had sent back by then.
   bool operator==(const Closing&) const = default;
 };
 

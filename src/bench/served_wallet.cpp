@@ -54,8 +54,29 @@ void ServedWallet::enter(const Request& request, const std::string& counterparty
 }
 
 void ServedWallet::read_closing(Callback<Result<Closing>> done) {
-  call({.target = "/v1/balances"}, [done = std::move(done)](const Result<json>& answer) mutable {
-    done(answer.and_then(closing_of));
+  call({.target = "/v1/balances"},
+       [this, done = std::move(done)](const Result<json>& answer) mutable {
+         add_returns(answer.and_then(closing_of), Operation::return_release, "", std::move(done));
+       });
+}
+
+// Returns of room first, and then those of cash, a page at a time.
+void ServedWallet::add_returns(Result<Closing> closing, Operation operation,
+                               const std::string& before, Callback<Result<Closing>> done) {
+  if (!closing) return done(std::move(closing));
+  const std::string target = service::with_query(
+      "/v1/history",
+      {{"operation", std::string(to_string(operation))}, {"limit", "1000"}, {"before", before}});
+  call({.target = target}, [=, this, done = std::move(done)](const Result<json>& page) mutable {
+    if (!page) return done(fail(page.error()));
+    for (const json& entry : page->at("entries")) {
+      const Amount amount = notes::parse_amount(entry.at("amount").get<std::string>()).value();
+      closing->returned += change_for_receiver(operation, amount);
+    }
+    const json& next = page->at("next_before");
+    if (!next.is_null()) return add_returns(closing, operation, next.dump(), std::move(done));
+    if (operation == Operation::return_payment) return done(closing);
+    add_returns(closing, Operation::return_payment, "", std::move(done));
   });
 }
 

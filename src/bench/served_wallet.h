@@ -23,6 +23,8 @@ class ServedWallet {
   void read_closing(Callback<Result<Closing>> done);
 
  private:
+  void add_returns(Result<Closing> closing, Operation operation, const std::string& before,
+                   Callback<Result<Closing>> done);
   void call(net::HttpRequest request, Callback<Result<nlohmann::json>> done);
 
   net::EventLoop& loop_;

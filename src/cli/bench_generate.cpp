@@ -56,6 +56,8 @@ void add_bench_generate(CLI::App& bench_verb) {
   verb->add_option("--amount-spread", traffic.amount_spread, "The sigma of log-normal amounts");
   verb->add_option("--headroom", traffic.headroom, "Balances over need; 1.2 is tight");
   verb->add_option("--grants", traffic.grant_share, "Share of lines")->check(CLI::Range(0., 1.));
+  verb->add_option("--payments", traffic.payment_share, "Share of lines")
+      ->check(CLI::Range(0., 1.));
   verb->add_option("--refusals", traffic.refusal_share, "Share of lines")
       ->check(CLI::Range(0., 1.));
   verb->add_option("--repeats", traffic.repeat_share, "Share of lines")->check(CLI::Range(0., 1.));

@@ -42,6 +42,7 @@ void add_decision(CLI::App& wallet, const std::string& decision, const char* hel
   CLI::App* verb = wallet.add_subcommand(decision, help);
   verb->add_option("operation", order->operation, "Such as draw")->required();
   add_content(*verb, *order);
+  verb->get_option("amount")->required(false)->description("Its amount, if it has one");
   verb->add_option("--to", order->counterparty, "Its counterparty, if it has one");
   auto details = std::make_shared<std::string>("{}");
   verb->add_option("--details", *details, "Its details as `approvals` lists them, if it has any");

@@ -53,10 +53,26 @@ struct Job {
   pool::Opening opening;
 };
 
-std::vector<Job> plan_openings(const TestConsortium& consortium,
+// By member. Both sides record each limit, so that it counts as the bank's grant.
+std::vector<std::vector<pool::OpeningLine>> opening_lines(const TestConsortium& consortium,
+                                                          const notes::Registry& registry) {
+  std::vector<std::vector<pool::OpeningLine>> lines(consortium.members.size());
+  for (const TestLimit& limit : consortium.limits) {
+    const pool::OpeningLine line{registry.find(limit.bank)->id, registry.find(limit.party)->id,
+                                 limit.limit};
+    if (line.lender == line.borrower) continue;
+    lines[line.lender].push_back(line);
+    lines[line.borrower].push_back(line);
+  }
+  return lines;
+}
+
+std::vector<Job> plan_openings(const TestConsortium& consortium, const notes::Registry& registry,
                                const std::vector<Balances>& balances, const pool::Intake& intake) {
+  const auto lines = opening_lines(consortium, registry);
   std::vector<Job> jobs;
   for (size_t member = 0; member < balances.size(); ++member) {
+    const size_t first_job = jobs.size();
     const size_t small = consortium.members[member].small_notes;
     std::vector<pool::Output> outputs =
         pool::cut(balances[member].room, small > 0 ? small : consortium.pieces, pool::as_room);
@@ -65,6 +81,11 @@ std::vector<Job> plan_openings(const TestConsortium& consortium,
     for (size_t i = 0; i < outputs.size(); ++i) {
       if (i % ledger::kNotesPerTx == 0) jobs.push_back({member, {intake}});
       jobs.back().opening.outputs.push_back(outputs[i]);
+    }
+    for (size_t i = 0; i < lines[member].size(); ++i) {
+      const size_t job = first_job + i / pool::kMaxLinesPerOpening;
+      if (job == jobs.size()) jobs.push_back({member, {intake}});
+      jobs[job].opening.lines.push_back(lines[member][i]);
     }
   }
   // One tool knows every blinding, so it needs no pair secrets to make them cancel.
@@ -116,7 +137,9 @@ Result<TestGenesis> make_test_genesis(const ledger::Charter& charter,
   const auto balances = opening_balances(consortium, (*state)->registry());
   PLEDGER_TRY(balances);
   auto openings = prove_all(
-      *state, seeds, plan_openings(consortium, *balances, founding_intake(founding)), threads);
+      *state, seeds,
+      plan_openings(consortium, (*state)->registry(), *balances, founding_intake(founding)),
+      threads);
   PLEDGER_TRY(openings);
   return genesis_of(founding, **state, std::move(*openings)).map([&](ledger::Genesis&& genesis) {
     return TestGenesis{std::move(genesis), std::move(seeds)};

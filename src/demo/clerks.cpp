@@ -72,8 +72,8 @@ Result<> Clerks::enter_one(const Order& order) {
   return {};
 }
 
-Result<json> Clerks::balances(const std::string& party) const {
-  return wallets_.at(party).get("/v1/balances");
+Result<json> Clerks::get(const std::string& party, const std::string& target) const {
+  return wallets_.at(party).get(target);
 }
 
 }  // namespace pledger::demo

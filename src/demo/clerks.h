@@ -30,7 +30,7 @@ class Clerks {
   // Enters them all at once, prints each answer as it comes, and checks it.
   Result<> enter(const std::vector<Order>& orders);
 
-  Result<nlohmann::json> balances(const std::string& party) const;
+  Result<nlohmann::json> get(const std::string& party, const std::string& target) const;
   const std::vector<Committed>& committed() const { return committed_; }
 
  private:

@@ -41,7 +41,6 @@ Result<> lose_the_leader(Clerks& clerks, cluster::Cluster& cluster,
   });
   PLEDGER_TRY(clerks.enter({{kFirst, "repay", "REP-1001", "25000.37"},
                             {kSecond, "draw", "INV-2003", "17438.16"},
-                            {kSecond, "pay", "PAY-2001", "300000.61", kSecondBank},
                             {kThird, "repay", "REP-3001", "40020.43"}}));
   killing.wait();
   return cluster.leader().map([&](cluster::Part next) {
@@ -61,14 +60,25 @@ Result<> exceed_a_limit(Clerks& clerks) {
   return clerks.enter({{kSecond, "draw", "INV-2004", "600000.01", "", "refused"}});
 }
 
+Result<> pay_out(Clerks& clerks) {
+  announce(
+      "6. An exporter asks its bank for what it has drawn. The bank accepts, and then wires it.");
+  PLEDGER_TRY(clerks.enter({{kSecond, "pay", "PAY-2001", "300000.61", kSecondBank}}));
+  const auto id = show_payment(clerks, kSecondBank, "awaiting");
+  PLEDGER_TRY(id);
+  PLEDGER_TRY(clerks.enter({{kSecondBank, "accept", *id, "300000.61", kSecond}}));
+  PLEDGER_TRY(show_payment(clerks, kSecond, "accepted"));
+  return show_line(clerks, kSecondBank, kSecond, "300000.61");
+}
+
 Result<> show_views(const Clerks& clerks, const cluster::Cluster& cluster) {
-  announce("6. Each party sees its own balances, and nobody else's.");
+  announce("7. Each party sees its own balances, and nobody else's.");
   PLEDGER_TRY(show_balances(clerks, {{kFirstBank, "99749999.81", "0.00"},
                                      {kSecondBank, "101000000.00", "0.00"},
                                      {kFirst, "1000000.00", "157515.63"},
                                      {kSecond, "1000000.00", "400000.00"},
                                      {kThird, "1250000.19", "600000.00"}}));
-  announce("7. To everyone else, each request is a transaction of one size that names nobody.");
+  announce("8. To everyone else, each request is a transaction of one size that names nobody.");
   return show_ledger(cluster, clerks.committed());
 }
 
@@ -93,6 +103,7 @@ Result<> run(const std::filesystem::path& folder, std::chrono::milliseconds prov
   PLEDGER_TRY(lose_the_leader(clerks, cluster, proving_time));
   PLEDGER_TRY(repeat_a_reference(clerks));
   PLEDGER_TRY(exceed_a_limit(clerks));
+  PLEDGER_TRY(pay_out(clerks));
   PLEDGER_TRY(show_views(clerks, cluster));
   cluster.stop();
   PLEDGER_TRY(search_for_leaks(*layout, clerks.committed()));

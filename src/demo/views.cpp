@@ -10,17 +10,24 @@ namespace pledger::demo {
 namespace {
 
 using namespace std::chrono_literals;
+using nlohmann::json;
 
 // A counterparty's wallet learns of a transfer from the next seal.
-Result<nlohmann::json> await_balances(const Clerks& clerks, const Expected& expected) {
+std::optional<json> await(const Clerks& clerks, const std::string& party, const std::string& target,
+                          auto is_right) {
   for (int attempt = 0; attempt < 300; ++attempt) {
-    auto balances = clerks.balances(expected.party);
-    if (balances && balances->value("limit", "") == expected.limit &&
-        balances->value("drawn", "") == expected.drawn) {
-      return balances;
-    }
+    const auto answer = clerks.get(party, target);
+    if (answer && is_right(*answer)) return *answer;
     std::this_thread::sleep_for(100ms);
   }
+  return std::nullopt;
+}
+
+Result<json> await_balances(const Clerks& clerks, const Expected& expected) {
+  const auto balances = await(clerks, expected.party, "/v1/balances", [&](const json& shown) {
+    return shown.at("limit") == expected.limit && shown.at("drawn") == expected.drawn;
+  });
+  if (balances) return *balances;
   return fail("wrong_balance", fmt::format("{} should have a limit of {} with {} drawn",
                                            expected.party, expected.limit, expected.drawn));
 }
@@ -75,6 +82,30 @@ Result<> show_balances(const Clerks& clerks, const std::vector<Expected>& expect
                balances->value("available", ""), balances->value("cash", ""));
   }
   return {};
+}
+
+Result<std::string> show_payment(const Clerks& clerks, const std::string& party,
+                                 const std::string& status) {
+  const auto list = await(clerks, party, "/v1/payments?status=" + status,
+                          [](const json& shown) { return !shown.at("payments").empty(); });
+  if (!list) return fail("wrong_answer", fmt::format("{} should see a payment {}", party, status));
+  const auto text = [&](const char* name) { return list->at("payments").at(0).value(name, ""); };
+  fmt::print("   {} sees payment {}: {} for {} from {}, {}.\n", party, text("id"), text("amount"),
+             text("ref"), text("from"), status);
+  return text("id");
+}
+
+Result<> show_line(const Clerks& clerks, const std::string& bank, const std::string& borrower,
+                   const std::string& paid_out) {
+  const auto book = clerks.get(bank, "/v1/lines");
+  PLEDGER_TRY(book);
+  for (const json& line : book->at("lines")) {
+    if (line.at("member") != borrower || line.at("paid_out") != paid_out) continue;
+    fmt::print("   {} has paid out {} of the {} that it granted to {}.\n", bank, paid_out,
+               line.value("limit", ""), borrower);
+    return {};
+  }
+  return fail("wrong_balance", fmt::format("{} should have paid out {}", bank, paid_out));
 }
 
 Result<> show_ledger(const cluster::Cluster& cluster, std::vector<Committed> committed) {

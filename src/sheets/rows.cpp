@@ -89,12 +89,16 @@ class RowReader {
     const auto ref = read_reference(line.reference);
     const auto operation = read_operation(line.operation);
     const auto format = line.amount_is_number ? NumberFormat::decimal_point : sheet_.number_format;
-    const auto amount =
-        number.and_then([&](const std::string& bare) { return read_amount(bare, format); });
+    const bool needs_none = operation == Operation::stop || operation == Operation::resume;
+    const Result<notes::Amount> amount =
+        needs_none && is_blank(line.amount)
+            ? notes::Amount{}
+            : number.and_then([&](const std::string& bare) { return read_amount(bare, format); });
     if (!amount) complain("amount", line.amount, amount.error().message);
     if (!ref || !operation) return;
+    const Operation refs = pool::is_answer(*operation) ? Operation::accept : *operation;
     const auto [first, is_new] =
-        rows_of_.try_emplace(std::pair(*operation, notes::plain_ref(*ref)), line.number);
+        rows_of_.try_emplace(std::pair(refs, notes::plain_ref(*ref)), line.number);
     if (!is_new) {
       complain("reference", line.reference, fmt::format("repeats row {}", first->second));
     }
@@ -139,7 +143,8 @@ class RowReader {
     const auto sum = std::ranges::find(sheet_.sums, request.operation, &Sum::operation);
     if (sum != sheet_.sums.end() && !notes::in_range(sum->total + request.amount)) {
       problems_.emplace_back("the amount takes the file's total past the largest amount there is");
-    } else if (totals_.is_total(request, line.has_label_of_total)) {
+    } else if (request.amount != notes::Amount{} &&
+               totals_.is_total(request, line.has_label_of_total)) {
       problems_.emplace_back(kIsTotal);
     } else {
       add_to(sheet_.sums, request);

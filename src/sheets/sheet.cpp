@@ -118,8 +118,10 @@ tl::expected<Sheet, Refusal> read_table(const Table& table, const ReadOptions& o
 }
 
 std::string plural_of(pool::Operation operation) {
-  const std::string name(to_string(operation));
-  return name + (name.ends_with("pay") ? "ments" : "s");
+  constexpr std::array<const char*, size_t(last_value(pool::Operation{})) + 1> kPlurals{
+      "draws",   "repayments",        "grants", "releases",    "payments", "acceptances",
+      "returns", "returned_releases", "stops",  "resumptions", "cuts",     "write_offs"};
+  return kPlurals.at(size_t(operation));
 }
 
 }  // namespace

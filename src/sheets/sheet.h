@@ -60,7 +60,7 @@ Result<> check_encoding_is_sure(const Sheet& sheet);
 Result<> check_size(size_t file_bytes);
 
 // {"draws":{"count":3,"total":"1217791.05"},"repayments":{"count":1,"total":"4350.35"}}
-// Other operations are listed only if they occur, as "grants", "releases" or "payments".
+// Other operations are listed only if they occur, such as "grants" or "payments".
 nlohmann::json totals_json(const std::vector<Sum>& sums);
 
 // The totals, and how the file was read.

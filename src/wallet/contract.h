@@ -27,6 +27,9 @@ struct Draft {
   bool is_full = true;
 };
 
+// Stands for the clerk of a request that the wallet made itself. No clerk can have this name.
+inline constexpr const char* kWalletsOwnName = "(wallet)";
+
 // What the wallet lends to its contracts. It outlives them.
 class Host {
  public:
@@ -36,6 +39,8 @@ class Host {
   virtual Loop& loop() = 0;
   virtual Store& store() = 0;
   virtual Follower& follower() = 0;
+  // Whether it has caught up since it opened.
+  virtual bool ready() const = 0;
   // Whether the validators are pushing back, so that work which can wait should.
   virtual bool is_ledger_busy() const = 0;
 
@@ -46,7 +51,13 @@ class Host {
   // sends the same question, so asking it for a refusal shows nothing to a relay.
   virtual void confirm(Task task) = 0;
   // Saves the outcome that a request must get, so that a restart cannot judge it differently.
+  // A request that awaited approval no longer does.
   virtual void rule(const Record& record, Outcome outcome) = 0;
+  // The newest request under this reference whose outcome is in no seal yet, or null.
+  virtual RecordView find_unsealed(Operation operation, const std::string& ref) const = 0;
+  // Enters a request that the contract's rules call for. It needs no approval, and starts a new
+  // round if the last did not commit. Fails as Wallet::enter does.
+  virtual Result<> enter_unasked(const Request& request) = 0;
 };
 
 // Used from the wallet's loop. A restart forgets all drafts: the contract is told of the pending
@@ -65,6 +76,8 @@ class Contract {
   // always be provable, at least as a refusal.
   virtual Result<> check(const SealView& head, const notes::Member& self,
                          const Request& request) const = 0;
+  // The money that the request puts at stake, by which the rule on approvals goes.
+  virtual Amount stake(const Request& request) const { return request.amount; }
   // A request was entered, or was loaded at a start. One that is held comes again once it has been
   // approved or declined, and may not be in a draft before then.
   virtual void on_entered(const RecordView& record) = 0;

@@ -31,7 +31,7 @@ class RunningWallet final : public Wallet, Host {
         client_(ports_.loop, ports_.transport, std::move(ledger), &ports_.scanning),
         contracts_(std::move(contracts)),
         catalogue_(catalogue_of(contracts_)),
-        book_(store_, [this](SharedRecord record) { announce(std::move(record)); }),
+        book_(store_, catalogue_, [this](SharedRecord record) { announce(std::move(record)); }),
         desk_({ports_.loop, store_, book_, counters_, options.max_pending,
                std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this)}),
@@ -150,7 +150,16 @@ class RunningWallet final : public Wallet, Host {
   void wake() override { outbox_->wake(); }
   void confirm(Task task) override { outbox_->confirm(std::move(task)); }
   void rule(const Record& record, Outcome outcome) override {
-    book_.rule(*book_.find_unsealed(record.request()), outcome);
+    const SharedRecord own = book_.find_unsealed(record.request());
+    record.state().is_held ? book_.decline(own, outcome, {}) : book_.rule(*own, outcome);
+  }
+  RecordView find_unsealed(Operation operation, const std::string& ref) const override {
+    return book_.find_unsealed(operation, ref);
+  }
+  Result<> enter_unasked(const Request& request) override {
+    Order order = order_of(request, kWalletsOwnName);
+    order.try_again = true;
+    return enter(std::move(order), {});
   }
 
   Contract& contract_of(const Request& request) const {

@@ -30,7 +30,7 @@ class ApiTest(unittest.TestCase):
     def test_every_described_operation_answers_as_described(self) -> None:
         Client.succeeded.clear()
         admin = self.admin("exporter-0001")
-        for part in (self.enter_requests, self.import_and_approve, self.read_reports,
+        for part in (self.enter_requests, self.deal_with_a_bank, self.import_and_approve, self.read_reports,
                      self.manage_clerks):
             part(admin)
         for operation_id in ("showLive", "showReady", "showMetrics", "backUp"):
@@ -52,6 +52,16 @@ class ApiTest(unittest.TestCase):
         eventually(lambda: admin("showBalances")["limit"] == "1000010.00", "the grant")
         self.assertEqual(admin("listPending")["count"], 0)
         self.assertEqual(admin("listMembers")["members"][0]["name"], "bank-01")
+
+    def deal_with_a_bank(self, _: Client) -> None:
+        """lines_test.py tells the whole story."""
+        mill, bank = self.admin("exporter-0003"), self.admin("bank-01")
+        for ref, answer in (("P-1", "acceptPayments"), ("P-2", "returnPayments")):
+            mill("drawAndPay", {"ref": ref, "amount": "5", "counterparty": "bank-01"}, wait=60)
+            payment = mill("listPayments")["payments"][0]["id"]
+            bank(answer, {"ids": [payment]}, wait=60)
+        self.assertEqual(bank("showPayment", id=payment)["status"], "returned")
+        self.assertEqual(bank("listLines")["totals"]["paid_out"], "5.00")
 
     def import_and_approve(self, admin: Client) -> None:
         early = admin("beginImport", b"ref,type,amount\nE,repay,9999\n")["id"]

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from promises.chain import Ledger, read_seal, seals_in
-from promises.parties import PARTIES, Balances, after, to_cents
+from promises.parties import PARTIES, RETURNS, Balances, after, to_cents
 from promises.record import Call, HistoryRead, Made, Record, Request
 from promises.recorder import LEDGER_FILE, RECORD_FILE, RESTORED
 from promises.validators import VERDICTS
@@ -63,6 +63,11 @@ def entries_in(views: list[dict[str, Any]]) -> list[Entry]:
             for view in views if view["operation"] != "opening"]
 
 
+def place_in(ref: str) -> tuple[int, int]:
+    position, index = ref.removeprefix("p").split("-")
+    return int(position), int(index)
+
+
 class Book:
     """A party's entries in the ledger's order. `states[k]` follows the first k of them."""
 
@@ -73,6 +78,21 @@ class Book:
         for entry in self.entries:
             moved = (entry.status == "committed") * (-1 if entry.received else 1) * entry.amount
             self.states.append(after(self.states[-1], entry.operation, moved))
+
+    def spendable(self) -> list[Balances]:
+        """A bank's `states`, less the cash of undecided payments and the room that it returns."""
+        back = {place_in(one.ref)[0]: one.amount for one in self.entries
+                if one.operation == "return-release" and not one.received}
+        reserved: Balances = (0, 0, 0)
+        states = [self.states[0]]
+        for entry, state in zip(self.entries, self.states[1:]):
+            if entry.received and entry.operation in RETURNS.values():
+                amount = entry.amount if entry.operation == "pay" else back.pop(entry.position, 0)
+                reserved = after(reserved, entry.operation, -amount)
+            elif not entry.received and entry.operation in RETURNS and entry.status == "committed":
+                reserved = after(reserved, entry.operation, entry.amount)
+            states.append(tuple(held - kept for held, kept in zip(state, reserved)))
+        return states
 
     def count_below(self, position: int) -> int:
         return bisect_left(self.positions, position)
@@ -127,6 +147,6 @@ class Evidence:
         found = defaultdict(list)
         for party, book in self.books.items():
             for entry in book.entries:
-                if not entry.received:
+                if not entry.received and entry.operation not in RETURNS:
                     found[party, entry.operation, entry.ref].append(entry)
         return found

@@ -7,7 +7,9 @@ from decimal import Decimal
 Balances = tuple[int, ...]  # Room, drawn and cash.
 
 SENDER = {"draw": (-1, 1, 1), "repay": (1, -1, -1), "grant": (-1, 0, 0), "release": (-1, 0, 0),
-          "pay": (0, 0, -1)}
+          "pay": (0, 0, -1), "return": (0, 0, -1), "return-release": (-1, 0, 0)}
+# What a bank's wallet makes unasked, and what each answers. No clerk here answers a payment.
+RETURNS = {"return": "pay", "return-release": "release"}
 SHORTFALLS = ["no_room", "no_debt", "no_cash"]
 # So long that it never occurs in a file by chance.
 PLANTED_AMOUNT = 7_318_264_950_173

@@ -126,6 +126,9 @@ class Recorder:
         self.expect(self.wallets_are_idle, "the wallets to have nothing pending")
         self.together(office.come_back for office in self.offices)
         time.sleep(QUIET_S)
+        self.expect(lambda: all(wallet.has_returned_all() for wallet in self.wallets),
+                    "the banks to return what is beyond their lines")
+        time.sleep(QUIET_S)
         self.together(office.draw_everything for office in self.offices)
         self.note("restoring each wallet from its seed")
         self.open_wallets([(party, RESTORED) for party in PARTIES])

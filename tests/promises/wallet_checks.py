@@ -4,8 +4,8 @@ import math
 from collections import Counter
 
 from promises.clerks import FINAL
-from promises.evidence import Cases, Evidence, Floor, entries_in, group, key_of
-from promises.parties import PARTIES, SHORTFALLS, after, balances_in
+from promises.evidence import Cases, Evidence, Floor, entries_in, group, key_of, place_in
+from promises.parties import PARTIES, RETURNS, SHORTFALLS, after, balances_in
 from promises.record import BalanceRead, HistoryRead, Request, Start
 
 SAVED = ["pending", "awaiting_approval"]
@@ -30,6 +30,16 @@ def exactly_once(seen: Evidence) -> Cases:
         yield (len(entries) <= rounds and all(entry.status == "refused" for entry in entries[:-1])
                and all((entry.amount, entry.counterparty) in entered for entry in entries)
                ), (key, entries)
+    for party, book in seen.books.items():
+        received = group([one for one in book.entries if one.received], lambda one: one.position)
+        returns = [one for one in book.entries if not one.received and one.operation in RETURNS
+                   and one.status == "committed"]
+        for ref, entries in group(returns, lambda entry: entry.ref).items():
+            position, index = place_in(ref)
+            yield len(entries) == 1 and any(
+                (one.operation, one.counterparty)
+                == (RETURNS[entries[0].operation], entries[0].counterparty)
+                for one in received.get(position, [])[index:index + 1]), (party, entries)
 
 
 def answers_are_the_ledgers(seen: Evidence) -> Cases:
@@ -121,14 +131,16 @@ def limits_hold(seen: Evidence) -> Cases:
 
 def refusals_are_deserved(seen: Evidence) -> Cases:
     """At some moment between entry and answer, the balance named did not cover the request."""
+    spendable = {party.name: seen.books[party.name].states if party.bank
+                 else seen.books[party.name].spendable() for party in PARTIES}
     for key, entries in seen.entries_of.items():
         book = seen.books[key[0]]
         for entry in entries:
             if entry.status == "refused":
                 entered = min((request.sent for request in seen.requests_of[key]
                                if request.amount == entry.amount), default=0)
-                states = book.states[book.count_below(seen.taken.before(entered)):
-                                     book.count_below(entry.position + 1) + 1]
+                states = spendable[key[0]][book.count_below(seen.taken.before(entered)):
+                                           book.count_below(entry.position + 1) + 1]
                 yield entry.reason in SHORTFALLS and any(
                     after(state, entry.operation, entry.amount)[SHORTFALLS.index(entry.reason)] < 0
                     for state in states), (key, entry, states)

@@ -122,6 +122,10 @@ class Wallet(Part):
             self.party.name, self.name, sent, time.monotonic(), list(balances_in(view)),
             to_cents(view["available"]), view["pending"], is_last))
 
+    def has_returned_all(self) -> bool:
+        return (self.ask("GET", "/v1/balances")[1].get("reserved_room") == "0.00"
+                and self.ask("GET", "/v1/payments?status=returning")[1].get("payments") == [])
+
     def read_history(self, is_last: bool = False) -> HistoryRead | None:
         sent = time.monotonic()
         entries: list[Any] = []

@@ -134,17 +134,18 @@ void Auctions::check_against(const std::vector<ledger::Seal>& seals) {
   Report& report = world_.report;
   const std::vector<OnLedger> made = read_moves(world_.founding, seals);
   report[Count::auction_moves] = made.size();
-  std::set<std::pair<MemberId, wallet::Request::Identity>> decided;
+  std::set<std::tuple<MemberId, wallet::Operation, std::string, uint16_t>> decided;
   for (const OnLedger& move : made) {
     const auto& [request, outcome] = move.decision;
     const auto is_its_order = [&](const Move& entered) {
       return entered.office->member() == move.member && entered.request == move.decision.request;
     };
     const bool has_receiver = request.operation == auction::kBid || request.to;
-    report.require(decided.emplace(move.member, request.identity()).second &&
-                       std::ranges::any_of(moves_, is_its_order) &&
-                       move.sends_a_note == (outcome == Outcome::committed && has_receiver),
-                   Promise::exactly_once, "a move was decided twice, or not as entered");
+    report.require(
+        decided.emplace(move.member, request.operation, request.ref, request.round).second &&
+            std::ranges::any_of(moves_, is_its_order) &&
+            move.sends_a_note == (outcome == Outcome::committed && has_receiver),
+        Promise::exactly_once, "a move was decided twice, or not as entered");
     const auto lot = std::ranges::find(lots_, request.amount, &auction::Lot::face_value);
     report.require(lot != lots_.end() && is_right(move, {made.data(), &move}, *lot),
                    Promise::refusal_is_true, "a move's outcome is at odds with its auction");

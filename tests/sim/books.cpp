@@ -23,7 +23,7 @@ bool is_justified(const Account& account, const Decided& decided, ledger::Positi
       outcome == Outcome::suspended || outcome == Outcome::withdrawn) {
     return true;
   }
-  const auto& balances = account.balances_before;
+  const auto& balances = account.spendable_before;
   return std::any_of(
       std::prev(balances.upper_bound(entered_at)),
       balances.upper_bound(std::max(decided.position + 1, entered_at)), [&](const auto& moment) {
@@ -140,7 +140,9 @@ void Books::check_against(const FinalLedger& final) {
   for (MemberId member = 0; member < kMembers; ++member) {
     const Party& party = parties_[member];
     const Account& account = final.accounts[member];
-    for (const auto& [key, rounds] : account.decided) check_rounds(party, account, key);
+    for (const auto& [key, rounds] : account.decided) {
+      if (!is_answer(key.first)) check_rounds(party, account, key);
+    }
     check_answers(party, account);
     check_histories(party, account);
   }

@@ -1,6 +1,7 @@
 #include "sim/final_ledger.h"
 
 #include <algorithm>
+#include <set>
 
 #include "contracts/pool/rules/reader.h"
 #include "notes/scanner.h"
@@ -58,6 +59,7 @@ Balances after_sending(const Balances& balances, const pool::Request& request) {
     case Operation::repay:
       return balances + Balances{amount, -amount, -amount};
     case Operation::pay:
+    case Operation::return_payment:
       return balances - Balances{.cash = amount};
     default:
       return balances - Balances{.room = amount};
@@ -82,7 +84,13 @@ FinalLedger::FinalLedger(World& world, const std::vector<ledger::Seal>& seals)
         add(transaction->statement, position);
         if (transaction->statement.contract != pool::contract()) continue;
         const auto [sender, effects] = reader.read(seal, row);
-        for (const pool::Decision& decision : effects.decisions) decide(sender, decision, position);
+        pool::Place place{position};
+        for (const pool::Decision& decision : effects.decisions) {
+          decide(sender, decision, position);
+          if (!is_addressed(decision) || seal.header.format == ledger::Format::v1) continue;
+          sent_[place] = {sender, decision.request};
+          ++place.index;
+        }
       } else {
         acts_.push_back(position);
       }
@@ -90,6 +98,37 @@ FinalLedger::FinalLedger(World& world, const std::vector<ledger::Seal>& seals)
     seal_ends_.push_back(seal.header.end);
   }
   report_[Count::acts] = acts_.size();
+  set_reserves_aside();
+}
+
+// No clerk of the simulator answers a payment, so every answer is a wallet's unasked return.
+void FinalLedger::set_reserves_aside() {
+  for (Account& account : accounts) account.spendable_before = account.balances_before;
+  const auto reserve = [&](MemberId bank, const pool::Place& from, const Balances& amounts) {
+    auto& spendable = accounts[bank].spendable_before;
+    for (auto at = spendable.upper_bound(from.position); at != spendable.end(); ++at) {
+      at->second -= amounts;
+    }
+  };
+  std::set<pool::Place> answered;
+  for (const auto& [place, sent] : sent_) {
+    const pool::Request& request = sent.request;
+    if (request.operation == Operation::pay && request.to < kBanks) {
+      reserve(*request.to, place, {.cash = request.amount});
+    }
+    if (!is_answer(request.operation)) continue;
+    const auto original = sent_.find(pool::parse_place(request.ref).value());
+    const bool is_cash = request.operation == Operation::return_payment;
+    const bool fits = original != sent_.end() && original->second.from == request.to &&
+                      original->second.request.to == sent.from &&
+                      (is_cash ? original->second.request.amount == request.amount
+                               : original->second.request.operation == Operation::release);
+    report_.require(fits && answered.insert(original->first).second, Promise::exactly_once,
+                    "a bank returned something twice, or that it never got");
+    if (!fits) continue;
+    reserve(sent.from, place, after_sending({}, request));
+    if (!is_cash) reserve(sent.from, original->first, {.room = request.amount});
+  }
 }
 
 ledger::SealNumber FinalLedger::newest_seal_at(ledger::Position position) const {

@@ -1,6 +1,7 @@
 // What the ledger holds at the end of a run, worked out with arithmetic of its own.
 #pragma once
 
+#include "contracts/pool/rules/place.h"
 #include "ledger/seal.h"
 #include "sim/world.h"
 
@@ -19,6 +20,8 @@ struct Decided {
 struct Account {
   std::map<RequestKey, std::vector<Decided>> decided;
   std::map<ledger::Position, pool::Balances> balances_before;  // Where they change.
+  // The same, less what a bank has reserved: undecided payments, and room that it will return.
+  std::map<ledger::Position, pool::Balances> spendable_before;
 };
 
 class FinalLedger {
@@ -41,13 +44,21 @@ class FinalLedger {
   void add(const ledger::Statement& statement, ledger::Position position);
   void decide(MemberId member, const pool::Decision& decision, ledger::Position position);
   void take_effect(MemberId member, const pool::Request& request, ledger::Position position);
+  void set_reserves_aside();
+
+  // A committed request from one member to another.
+  struct Sent {
+    MemberId from = 0;
+    pool::Request request;
+  };
 
   const Founding& founding_;
   Report& report_;
   std::vector<ledger::Position> seal_ends_;
   std::vector<ledger::Position> acts_;
   std::multimap<ledger::RequestKey, ledger::Position> key_uses_;
-  ledger::SealNumber switch_ = 0;  // The last seal in format 1, or 0.
+  std::map<pool::Place, Sent> sent_;  // Since the switch.
+  ledger::SealNumber switch_ = 0;     // The last seal in format 1, or 0.
 };
 
 }  // namespace pledger::sim

@@ -224,6 +224,15 @@ bool Office::has_answered_all() const {
   return tickets_.empty() && wallet_ && wallet_->ready() && wallet_->pending().empty();
 }
 
+void Office::catch_up() {
+  process_->post([this] { wallet_->catch_up([this] { has_caught_up_ = true; }); });
+}
+
+bool Office::has_returned_all() const {
+  const pool::LineBook& book = wallet_->contract<pool::Engine>().book();
+  return has_caught_up_ && book.payments_to_return().empty() && book.room_to_return().empty();
+}
+
 void Office::close_books() {
   process_->post([this] {
     wallet_->catch_up([this] {

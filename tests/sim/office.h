@@ -45,6 +45,9 @@ class Office {
   bool is_in_group() const { return is_in_group_; }
 
   bool has_answered_all() const;
+  void catch_up();
+  // Whether it has since made every return that its lines call for.
+  bool has_returned_all() const;
   std::string describe_wait() const;
   // Shows the books what the wallet holds once it has caught up.
   void close_books();
@@ -100,6 +103,7 @@ class Office {
   uint64_t next_ticket_ = 0;
   std::map<uint64_t, Ticket> tickets_;
   std::vector<wallet::RequestState> answered_;
+  bool has_caught_up_ = false;
   bool has_closed_books_ = false;
   bool is_in_group_ = false;
   std::list<Running> deposed_;

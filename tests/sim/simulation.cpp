@@ -104,6 +104,10 @@ class Simulation {
                    kLongestScrub, Promise::history_survives) &&
         wait_until([&] { return validators_agree(); }, "validators differ");
     if (!is_quiet) return false;
+    for (Office& office : offices_) office.catch_up();
+    if (!wait_until(all_offices(&Office::has_returned_all), "a bank keeps what it must return")) {
+      return false;
+    }
     for (Office& office : offices_) office.close_books();
     return wait_until(all_offices(&Office::has_closed_books), "wallets do not catch up");
   }

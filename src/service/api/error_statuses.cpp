@@ -35,6 +35,7 @@ const std::map<std::string, unsigned, std::less<>>& error_statuses() {
       {"not_awaiting_approval", 409},
       {"not_deployed", 409},
       {"out_of_turn", 409},
+      {"over_line", 409},
       {"rejected", 409},
       {"restored", 409},
       {"too_soon", 409},

@@ -17,6 +17,11 @@ Result<wallet::Operation> operation_named(const Context& context, std::string_vi
   return fail("bad_operation", fmt::format("an operation is one of {}", fmt::join(names, ", ")));
 }
 
+Duration read_wait(Input& query) {
+  constexpr uint64_t kMaxWaitSeconds = 60;
+  return std::chrono::seconds(query.number("wait", 0, kMaxWaitSeconds).value_or(0));
+}
+
 Result<RequestKey> read_key(const Context& context, Input& input) {
   const auto operation = operation_named(context, input.text("operation"));
   const auto ref = notes::normalise_ref(input.text("ref"));
@@ -27,7 +32,8 @@ Result<RequestKey> read_key(const Context& context, Input& input) {
 }
 
 Result<wallet::Request> read_request(const Context& context, Input& input) {
-  const auto amount = notes::parse_amount(input.text("amount"));
+  const std::optional<std::string> stated = input.optional_text("amount");
+  const auto amount = notes::parse_amount(stated.value_or("0"));
   const std::optional<std::string> counterparty = input.optional_text("counterparty");
   Input details(input.object("details"));
   const auto key = read_key(context, input);
@@ -42,6 +48,9 @@ Result<wallet::Request> read_request(const Context& context, Input& input) {
     request.to = *member;
   }
   const Plugin& owner = context.plugins.owner_of(request.operation, context.wallet.catalogue());
+  if (!stated && owner.needs_amount(request.operation)) {
+    return fail("bad_request", "`amount` is missing");
+  }
   PLEDGER_TRY(owner.complete(context, details, request));
   PLEDGER_TRY(details.check());
   return request;
@@ -75,6 +84,32 @@ Result<> enter_and_wait(Context& context, const Call& call, const wallet::Reques
     if (!*known || try_again) return context.restore.check_confirmed();
   }
   return context.approvals.enter(request, call.clerk.name, try_again, patience, std::move(done));
+}
+
+Result<> enter_all(Context& context, const Call::Ptr& call,
+                   std::span<const wallet::Request> requests, const std::vector<bool>& try_again,
+                   Duration patience, std::function<nlohmann::json(const nlohmann::json&)> shape) {
+  struct Gathered {
+    nlohmann::json views;
+    size_t left = 0;
+    Status least = Status::committed;
+  };
+  const auto gathered = std::make_shared<Gathered>(nlohmann::json::array(), requests.size());
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const auto take = [&context, call, gathered, index, shape](const wallet::Answer& answer) {
+      nlohmann::json& view = gathered->views[index] = context.views().ticket(answer.state);
+      view["repeat"] = answer.novelty == wallet::Novelty::repeat;
+      view["conflict"] = answer.is_conflict();
+      gathered->least = std::min(gathered->least, status_of(answer.state));
+      if (--gathered->left > 0) return;
+      nlohmann::json reply = shape(gathered->views);
+      reply["status"] = is_final(gathered->least) ? "final" : to_string(gathered->least);
+      call->reply(reply, is_final(gathered->least) ? 200 : 202);
+    };
+    PLEDGER_TRY(
+        enter_and_wait(context, *call, requests[index], try_again.at(index), patience, take));
+  }
+  return {};
 }
 
 void reply_with_answer(const Context& context, Call& call, const wallet::Answer& answer) {

@@ -8,6 +8,9 @@ namespace pledger::service {
 // Fails with `bad_operation`.
 Result<wallet::Operation> operation_named(const Context& context, std::string_view name);
 
+// How long the call is willing to wait for a final answer.
+Duration read_wait(Input& query);
+
 // Reads `operation` and `ref`, and checks `input`: read its other values first.
 Result<RequestKey> read_key(const Context& context, Input& input);
 // The same, with `amount`, `counterparty` and `details`.
@@ -21,6 +24,12 @@ Result<> list_open(Context& context, Call& call,
 // approval, or else as it stands after `patience`. It is saved by then.
 Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
                         bool try_again, Duration patience, Callback<const wallet::Answer&> done);
+
+// Enters several in one write, each with its own `try_again`, and answers the call once all are as
+// above. `shape` makes the reply of their views. An error may come after some were entered.
+Result<> enter_all(Context& context, const Call::Ptr& call,
+                   std::span<const wallet::Request> requests, const std::vector<bool>& try_again,
+                   Duration patience, std::function<nlohmann::json(const nlohmann::json&)> shape);
 
 // 200 for a final request, 202 for any other, or the error `conflict`.
 void reply_with_answer(const Context& context, Call& call, const wallet::Answer& answer);

@@ -22,6 +22,8 @@ class Plugin {
   virtual Result<> open(Context& /*context*/) { return {}; }
   virtual Routes routes() const { return {}; }
 
+  // Whether a call must state the amount. If it need not and does not, `complete` gets zero.
+  virtual bool needs_amount(wallet::Operation /*operation*/) const { return true; }
   // A call has named a request of this contract. This reads the call's `details` into it.
   virtual Result<> complete(const Context& /*context*/, Input& /*details*/,
                             wallet::Request& /*request*/) const {

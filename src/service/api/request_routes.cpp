@@ -7,12 +7,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr uint64_t kMaxWaitSeconds = 60;
 constexpr size_t kMaxListed = 1'000;
-
-Duration read_wait(Input& query) {
-  return std::chrono::seconds(query.number("wait", 0, kMaxWaitSeconds).value_or(0));
-}
 
 Result<> enter(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);

@@ -46,7 +46,8 @@ wallet::Order Approvals::order_for(const wallet::Request& request, const std::st
                                    bool try_again) const {
   wallet::Order order = wallet::order_of(request, clerk);
   order.try_again = try_again;
-  order.needs_approval = needs_approval(request.amount, threshold_);
+  const size_t contract = wallet_.catalogue().index_of_contract(request.operation);
+  order.needs_approval = needs_approval(wallet_.contracts()[contract]->stake(request), threshold_);
   return order;
 }
 

@@ -19,10 +19,18 @@ struct Order {
 // Gives `verb` the arguments REF and AMOUNT.
 void add_content(CLI::App& verb, Order& order);
 
+void add_try_again(CLI::App& verb, bool& try_again);
+
+// Enters what `body` asks for, and waits for as long as it is pending.
+Result<nlohmann::json> post_and_wait(const Caller& caller, const std::string& path,
+                                     const nlohmann::json& body);
+
+void exit_unless_committed(const nlohmann::json& request);
 // Prints a request. Unless it has committed, the program exits with a code that says why.
 Result<> report(const Caller& caller, const Result<nlohmann::json>& request);
 
 // Adds the verb `operation` to `parent`. It enters a request, and waits for its answer.
-void add_entry(CLI::App& parent, const char* operation, const char* help, bool has_counterparty);
+void add_entry(CLI::App& parent, const char* operation, const char* help, bool has_counterparty,
+               bool has_amount = true);
 
 }  // namespace pledger::cli

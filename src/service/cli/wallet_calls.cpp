@@ -49,7 +49,7 @@ std::string describe(const json& request) {
   const auto has = [&](const char* name) { return !request.value(name, json()).is_null(); };
   std::string line = text_of(request, "operation");
   if (has("ref")) line += " " + text_of(request, "ref");
-  line += " " + text_of(request, "amount");
+  if (text_of(request, "amount") != "0.00") line += " " + text_of(request, "amount");
   if (has("counterparty")) {
     line += request.value("received", false) ? " from " : " to ";
     line += text_of(request, "counterparty");

@@ -71,13 +71,14 @@ Result<net::HttpResponse> ApiClient::send_json(const std::string& method, const 
 }
 
 Result<json> ApiClient::enter(const json& order,
-                              const std::function<void(std::string_view)>& on_delay) const {
+                              const std::function<void(std::string_view)>& on_delay,
+                              const std::string& path) const {
   json sent = order;
   std::optional<json> repeat;  // As first answered, since asking again is not the clerk's repeat.
   for (bool reached = false;; reached = true) {
-    auto answer = call("POST", "/v1/requests?wait=5", sent);
-    if (answer && !repeat) repeat = (*answer)["repeat"];
-    if (answer) (*answer)["repeat"] = *repeat;
+    auto answer = call("POST", path + "?wait=5", sent);
+    if (answer && !repeat && answer->contains("repeat")) repeat = answer->at("repeat");
+    if (answer && repeat) (*answer)["repeat"] = *repeat;
     if (answer && answer->at("status") != "pending") return answer;
     if (!answer && !is_passing(answer.error())) return answer;
     if (!answer && !reached && answer.error().code == "unreachable") return answer;

@@ -8,8 +8,9 @@ namespace {
 // An entry's sequence is its position times a stride, plus its index in the transaction. Clients
 // resume events by it, so the stride of a format never changes. The later format's stride is
 // wider, and its positions are higher, so all its sequences are higher too.
+constexpr uint64_t kWidestStride = 256;
 uint64_t stride_of(const ledger::SealHeader& seal) {
-  return seal.format == ledger::Format::v1 ? 8 : 256;
+  return seal.format == ledger::Format::v1 ? 8 : kWidestStride;
 }
 
 notes::Values sum(notes::Values one, const notes::Values& other) {
@@ -18,6 +19,10 @@ notes::Values sum(notes::Values one, const notes::Values& other) {
 }
 
 }  // namespace
+
+uint64_t sequence_after(ledger::Position position) {
+  return (std::min(position, HistoryQuery::kNoEnd / kWidestStride - 1) + 1) * kWidestStride;
+}
 
 HistoryEntry& Chronicle::add(const ledger::SealHeader& seal, ledger::Position position, Line line) {
   const HistoryEntry* last = entries_.empty() ? nullptr : &entries_.back();
@@ -36,7 +41,8 @@ HistoryEntry& Chronicle::add(const ledger::SealHeader& seal, ledger::Position po
                                             .position = position,
                                             .what = std::move(line.what),
                                             .change = line.change,
-                                            .after = balances_});
+                                            .after = balances_,
+                                            .about = std::move(line.about)});
 }
 
 }  // namespace pledger::wallet

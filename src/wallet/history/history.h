@@ -38,6 +38,7 @@ using Event = std::variant<Decision, Transfer, Opening>;
 struct Line {
   Event what;
   notes::Values change{};  // To the member's balances. Zero in a contract that moves no money.
+  std::string about{};  // Another request's reference, or an id, that a search should find it by.
 };
 
 // All but the clerks' names comes from the ledger, so a restored wallet has the same entries.
@@ -51,6 +52,7 @@ struct HistoryEntry {
   notes::Values after{};  // The sum of all changes up to and including this one.
   std::string approver;
   std::string declined_by;
+  std::string about;
   bool operator==(const HistoryEntry&) const = default;
 };
 
@@ -68,6 +70,9 @@ class Chronicle {
   notes::Values balances_;
   std::vector<HistoryEntry> entries_;
 };
+
+// Above the sequence of every entry up to this position.
+uint64_t sequence_after(ledger::Position position);
 
 // For HistoryQuery::with_labels. Its `containing` looks in the ref, the clerks and the
 // counterparty.

@@ -90,6 +90,7 @@ HistoryRow to_row(const HistoryEntry& entry, const notes::Registry& registry) {
                  [&](const Opening&) { row.labels |= kCommittedLabel; },
              },
              entry.what);
+  if (!entry.about.empty()) row.text += '\n' + entry.about;
   return row;
 }
 

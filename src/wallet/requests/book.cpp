@@ -53,14 +53,15 @@ Result<Book::ByTicket> Book::load() {
 
 SharedRecord Book::find_unsealed(Operation operation, const std::string& ref) const {
   constexpr uint16_t kLastRound = std::numeric_limits<uint16_t>::max();
-  auto newest = unsealed_.upper_bound(std::tie(operation, ref, kLastRound));
+  const Operation refs = catalogue_.refs_of(operation);
+  auto newest = unsealed_.upper_bound(std::tie(refs, ref, kLastRound));
   if (newest == unsealed_.begin()) return nullptr;
-  const Request& request = (--newest)->second->request();
-  return request.operation == operation && request.ref == ref ? newest->second : nullptr;
+  const auto& [found_refs, found_ref, round] = (--newest)->first;
+  return found_refs == refs && found_ref == ref ? newest->second : nullptr;
 }
 
 SharedRecord Book::find_unsealed(const Request& request) const {
-  const auto found = unsealed_.find(request.identity());
+  const auto found = unsealed_.find(identity_of(request));
   return found != unsealed_.end() ? found->second : nullptr;
 }
 
@@ -76,7 +77,7 @@ Result<SharedRecord> Book::find(Operation operation, const std::string& ref) con
 
 Result<SharedRecord> Book::find_exactly(Operation operation, const std::string& ref) const {
   if (SharedRecord record = find_unsealed(operation, ref)) return record;
-  const auto row = store_.get(kAnswersTable, encode(operation, ref));
+  const auto row = store_.get(kAnswersTable, encode(catalogue_.refs_of(operation), ref));
   PLEDGER_TRY(row);
   if (!*row) return nullptr;
   return decode_answer(**row).map([](RequestState&& state) {
@@ -130,14 +131,14 @@ RequestState Book::archive(const Decision& decision, ledger::Position position,
     PLEDGER_CHECK(!record->has_attempt);
     decide(decision, position);
     store_.erase(kPendingTable, ordered_key(record->ticket()));
-    unsealed_.erase(unsealed_.find(request.identity()));
+    unsealed_.erase(unsealed_.find(identity_of(request)));
   } else {
     spellings::remember(store_, request.operation, request.ref);
     record = std::make_shared<Record>();
     record->saved.state = {request, {}, unix_time_ms, decision.outcome, position};
     on_outcome_(record);
   }
-  store_.put(kAnswersTable, encode(request.operation, request.ref),
+  store_.put(kAnswersTable, encode(catalogue_.refs_of(request.operation), request.ref),
              encode_versioned(kAnswerVersion, record->state()));
   return record->state();
 }
@@ -146,7 +147,7 @@ SharedRecord Book::remember(Record::Saved saved) {
   auto record = std::make_shared<Record>(Record{.saved = std::move(saved)});
   spellings::remember(store_, record->request().operation, record->request().ref);
   next_ticket_ = std::max(next_ticket_, record->ticket() + 1);
-  PLEDGER_CHECK(unsealed_.emplace(record->request().identity(), record).second);
+  PLEDGER_CHECK(unsealed_.emplace(identity_of(record->request()), record).second);
   (record->state().is_held ? held_ : pending_).emplace(record->ticket(), record);
   return record;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "wallet/history/history.h"
+#include "wallet/requests/catalogue.h"
 #include "wallet/requests/record.h"
 #include "wallet/store/store.h"
 
@@ -12,8 +13,8 @@ class Book {
   using ByTicket = std::map<Ticket, SharedRecord>;
 
   // `on_outcome` is told once of each request that gets one.
-  Book(Store& store, Callback<SharedRecord> on_outcome)
-      : store_(store), on_outcome_(std::move(on_outcome)) {}
+  Book(Store& store, const Catalogue& catalogue, Callback<SharedRecord> on_outcome)
+      : store_(store), catalogue_(catalogue), on_outcome_(std::move(on_outcome)) {}
 
   // Rewrites the pending requests of a version 1 store. Its answers are read as they are.
   static Result<> upgrade(Store& store);
@@ -44,13 +45,20 @@ class Book {
   RequestState archive(const Decision& decision, ledger::Position position, uint64_t unix_time_ms);
 
  private:
+  // Of all requests with one identity, from any copy of the wallet, only one gets an outcome.
+  using Identity = std::tuple<Operation, std::string, uint16_t>;
+  std::tuple<Operation, const std::string&, uint16_t> identity_of(const Request& request) const {
+    return {catalogue_.refs_of(request.operation), request.ref, request.round};
+  }
+
   SharedRecord remember(Record::Saved saved);
   void end_hold(const SharedRecord& record);
   void save(const Record& record);
 
   Store& store_;
+  const Catalogue& catalogue_;
   Callback<SharedRecord> on_outcome_;
-  std::map<Request::Identity, SharedRecord, std::less<>> unsealed_;
+  std::map<Identity, SharedRecord, std::less<>> unsealed_;
   ByTicket held_;
   ByTicket pending_;
   Ticket next_ticket_ = 1;

@@ -18,7 +18,8 @@ class Spellings : public ::testing::Test {
 
   testing::VirtualLoop loop;
   Store store{loop, loop, std::make_shared<MemoryStorage>()};
-  Book book{store, [](const SharedRecord&) {}};
+  Catalogue catalogue{{}};
+  Book book{store, catalogue, [](const SharedRecord&) {}};
 };
 
 TEST_F(Spellings, ThoseInAReleasedStoreAreFoundByAnyOther) {

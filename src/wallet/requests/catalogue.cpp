@@ -9,9 +9,9 @@ namespace pledger::wallet {
 Catalogue::Catalogue(std::vector<const Vocabulary*> vocabularies)
     : vocabularies_(std::move(vocabularies)), entries_(size_t(last_value(Operation{})) + 1) {
   for (size_t contract = 0; contract < vocabularies_.size(); ++contract) {
-    for (const auto& [code, name] : vocabularies_[contract]->operations) {
+    for (const auto& [code, name, shared] : vocabularies_[contract]->operations) {
       PLEDGER_CHECK(!knows(code) && !find(name));
-      entries_[size_t(code)] = {contract, name};
+      entries_[size_t(code)] = {contract, name, shared.value_or(code)};
     }
     for (const Vocabulary::Reason& reason : vocabularies_[contract]->refusals) {
       using enum Outcome;
@@ -32,9 +32,15 @@ const Vocabulary& Catalogue::contract_of(Operation operation) const {
   return *vocabularies_[index_of_contract(operation)];
 }
 
+Operation Catalogue::refs_of(Operation operation) const {
+  return knows(operation) ? entry_of(operation).refs : operation;
+}
+
 const Vocabulary::Reason* Catalogue::refusal(Operation operation, Outcome outcome) const {
   const auto& refusals = contract_of(operation).refusals;
-  const auto found = std::ranges::find(refusals, outcome, &Vocabulary::Reason::code);
+  const auto found = std::ranges::find_if(refusals, [&](const Vocabulary::Reason& reason) {
+    return reason.code == outcome && reason.only_for.value_or(operation) == operation;
+  });
   return found != refusals.end() ? &*found : nullptr;
 }
 

@@ -10,11 +10,16 @@ struct Vocabulary {
   struct OperationName {
     Operation code{};  // The code and the name are both unique among all contracts.
     std::string_view name;
+    // Set if the two are opposite answers to one question, and so have one request key. A `ref`
+    // then names one request of either.
+    std::optional<Operation> shares_refs_with = std::nullopt;
   };
   struct Reason {
     Outcome code{};  // Unique within the contract.
     std::string_view name;
     std::string_view message;  // A sentence for the clerk.
+    // For a sentence that suits one operation. It is listed before the general one.
+    std::optional<Operation> only_for = std::nullopt;
   };
 
   std::string_view name;  // The contract's, as the API shows it.
@@ -35,6 +40,8 @@ class Catalogue {
   size_t index_of_contract(Operation operation) const { return entry_of(operation).contract; }
   const Vocabulary& contract_of(Operation operation) const;
   std::string_view name_of(Operation operation) const { return entry_of(operation).name; }
+  // The operation whose references this one uses. Most use their own, as do those not known.
+  Operation refs_of(Operation operation) const;
   // Null for `committed`, `rejected` and `withdrawn`.
   const Vocabulary::Reason* refusal(Operation operation, Outcome outcome) const;
 
@@ -42,6 +49,7 @@ class Catalogue {
   struct Entry {
     size_t contract = 0;
     std::string_view name;
+    Operation refs{};
   };
 
   const Entry& entry_of(Operation operation) const;

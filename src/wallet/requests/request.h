@@ -21,20 +21,17 @@ constexpr Outcome last_value(Outcome) { return Outcome{255}; }
 struct Request {
   Operation operation{};
   std::string ref;  // As notes::normalise_ref gives it.
-  Amount amount;    // The money at stake, by which the rule on approvals goes.
+  Amount amount;
   std::optional<MemberId> to;
   uint16_t round = 0;  // Raised to try again after an outcome other than `committed`.
   Bytes details;       // Anything else, in the contract's own encoding.
   bool operator==(const Request&) const = default;
-
-  // Of all requests with one identity, from any copy of the wallet, only one gets an outcome.
-  using Identity = std::tuple<Operation, std::string, uint16_t>;
-  auto identity() const { return std::tie(operation, ref, round); }
 };
 
 // Whether two requests under one reference ask for the same thing.
 inline bool same_content(const Request& one, const Request& other) {
-  return one.amount == other.amount && one.to == other.to && one.details == other.details;
+  return one.operation == other.operation && one.amount == other.amount && one.to == other.to &&
+         one.details == other.details;
 }
 
 struct Order {

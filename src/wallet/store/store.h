@@ -70,7 +70,10 @@ class Store {
     return values;
   }
 
-  // As in Storage. It sees only what has been written out, so it is for upgrades at the start.
+  // As in Storage. They see only what has been written out: at the start, or from `when_durable`.
+  Result<std::vector<HistoryRow>> saved_history(const HistoryQuery& query) const {
+    return storage_->history(query);
+  }
   Result<std::vector<Bytes>> saved_keys(std::string_view table, ByteView first, size_t most) const {
     return storage_->keys(table, first, most);
   }

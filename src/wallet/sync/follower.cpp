@@ -215,13 +215,15 @@ class FeedFollower final : public Follower {
                       }));
   }
 
-  // Whether one is a transaction under the member's key that this wallet did not make.
+  // Whether one is a transaction under the member's key that this wallet did not make, or is sent
+  // to a bank. Only on a benchmark's shared feed does a bank not have every file already.
   bool needs_details(const SealView& seal, std::span<const Finding> findings) const {
     return std::ranges::any_of(findings, [&](const Finding& finding) {
-      return finding.detail == nullptr && finding.sender == member_in(seal)->id &&
-             std::ranges::none_of(listeners_, [&](const Listener* listener) {
-               return listener->made(*finding.scan);
-             });
+      if (finding.detail != nullptr) return false;
+      const notes::Member& self = *member_in(seal);
+      if (finding.sender != self.id) return self.role == notes::Role::bank && !ports_.hides_member;
+      return std::ranges::none_of(
+          listeners_, [&](const Listener* listener) { return listener->made(*finding.scan); });
     });
   }
 

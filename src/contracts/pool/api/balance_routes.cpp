@@ -14,12 +14,11 @@ constexpr size_t kMaxPoints = 200;
 Result<> reply_with_balances(Context& context, const Call::Ptr& call) {
   const auto standing = pool::standing_of(context.wallet);
   PLEDGER_TRY(standing);
-  if (context.wallet.follower().self() == nullptr) {
-    return fail("not_a_member", "no member of this ledger has this wallet's seed");
-  }
   json view = balances_json(standing->balances);
   view["available"] = to_string(standing->available);
   view["in_flight"] = to_string(standing->in_flight);
+  view["reserved_room"] = to_string(standing->reserve.room);
+  view["reserved_cash"] = to_string(standing->reserve.cash);
   view["pending"] = context.wallet.pending().size();
   view["awaiting_approval"] = context.wallet.held().size();
   view["ledger_reachable"] = context.health.is_ledger_reachable();
@@ -29,11 +28,9 @@ Result<> reply_with_balances(Context& context, const Call::Ptr& call) {
 }
 
 Result<> show_balances(Context& context, const Call::Ptr& call) {
-  context.wallet.when_current([&context, call](const Result<>& current) {
-    const auto replied = current.and_then([&] { return reply_with_balances(context, call); });
-    if (!replied) call->refuse(replied.error());
+  return with_book(context, call, [&context, call](const pool::LineBook&) {
+    return reply_with_balances(context, call);
   });
-  return {};
 }
 
 struct Series {

@@ -1,6 +1,7 @@
 // An uploaded file, and the count of its rows' answers.
 #pragma once
 
+#include "contracts/pool/wallet/codes.h"
 #include "service/approvals/ticket.h"
 #include "sheets/sheet.h"
 
@@ -40,5 +41,11 @@ struct Import {
 };
 
 ImportId id_of(std::span<const sheets::Row> rows);
+
+// Accepting and returning one payment are one request, so rows wait for either under one key.
+inline RequestKey filing_key(const wallet::Request& request) {
+  const bool is_answer = pool::is_answer(pool::from_wallet(request.operation));
+  return {is_answer ? to_wallet(pool::Operation::accept) : request.operation, request.ref};
+}
 
 }  // namespace pledger::service

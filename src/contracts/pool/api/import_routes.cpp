@@ -1,5 +1,6 @@
 // Previewing and uploading a spreadsheet.
 #include "contracts/pool/api/import_replies.h"
+#include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "service/api/member_names.h"
 #include "service/api/orders.h"
@@ -26,7 +27,7 @@ auto addressing(pool::State::Ptr state, const notes::Member* self) {
                                                   std::string_view name) mutable {
     return names.find(name).and_then([&](notes::MemberId receiver) {
       request.to = receiver;
-      return pool::check_request(state->registry(), sender, request);
+      return pool::check_request(state->registry(), sender, pool::from_wallet(to_wallet(request)));
     });
   };
 }
@@ -52,6 +53,21 @@ Result<sheets::ReadOptions> read_options(Context& context, Input& query) {
   return options;
 }
 
+// The rows that answer a payment which this party did not receive as they state it.
+std::vector<sheets::BadRow> false_answers(const Context& context, const sheets::Sheet& sheet) {
+  std::vector<sheets::BadRow> bad_rows;
+  for (const auto& [number, request] : sheet.rows) {
+    if (!is_answer(request.operation)) continue;
+    const Result<> checked = check_answer(engine_of(context).book(), to_wallet(request));
+    if (!checked) bad_rows.push_back({number, checked.error().message});
+  }
+  return bad_rows;
+}
+
+void refuse(Call& call, const sheets::Refusal& refusal) {
+  call.refuse(refusal.error, sheets::refusal_json(refusal, kMaxListedBadRows));
+}
+
 // Reads the body off the loop, then calls `kThen(context, call, upload)` if every row is sound.
 template <auto kThen>
 Result<> with_upload(Context& context, const Call::Ptr& call) {
@@ -63,21 +79,27 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
   const auto read = [call, name, options = *options]() -> std::optional<Upload> {
     auto sheet = sheets::read_sheet(call->request.body, options);
     if (!sheet) {
-      call->refuse(sheet.error().error, sheets::refusal_json(sheet.error(), kMaxListedBadRows));
+      refuse(*call, sheet.error());
       return std::nullopt;
     }
     const ImportId id = id_of(sheet->rows);
     return Upload{name, std::move(*sheet), id};
   };
-  return context.offload(context.setup.workers, pool_of(context).upload_slots, call, read,
-                         [&context, call](std::optional<Upload> upload) {
-                           return upload ? kThen(context, call, std::move(*upload)) : Result<>();
-                         });
+  const auto go_on = [&context, call](std::optional<Upload> upload) -> Result<> {
+    if (!upload) return {};
+    std::vector<sheets::BadRow> bad_rows = false_answers(context, upload->sheet);
+    if (bad_rows.empty()) return kThen(context, call, std::move(*upload));
+    refuse(*call,
+           {{"bad_rows", "some rows fit no payment, so nothing is entered"}, std::move(bad_rows)});
+    return {};
+  };
+  return context.offload(context.setup.workers, pool_of(context).upload_slots, call, read, go_on);
 }
 
 // What entering a file would do, given the requests that the wallet has.
 struct Forecast {
   Views views;
+  const pool::Engine& engine;
   std::optional<notes::Amount> approval_above;
   std::vector<sheets::Sum> new_sums;
   size_t new_rows = 0;
@@ -94,7 +116,7 @@ struct Forecast {
     }
     ++new_rows;
     add_to(new_sums, row.request);
-    need_approval += needs_approval(row.request.amount, approval_above) ? 1 : 0;
+    need_approval += needs_approval(engine.stake(to_wallet(row.request)), approval_above) ? 1 : 0;
   }
 
   json to_json() const {
@@ -114,8 +136,8 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   PLEDGER_TRY(slot);
   json view = sheets::preview_json(upload.sheet);
   view["earlier"] = *earlier ? import_json(context, **earlier) : json();
-  const auto forecast =
-      std::make_shared<Forecast>(Forecast{context.views(), context.approvals.threshold()});
+  const auto forecast = std::make_shared<Forecast>(
+      Forecast{context.views(), engine_of(context), context.approvals.threshold()});
   imports_of(context).walk(
       [rows = std::move(upload.sheet.rows)](size_t first) {
         const size_t end = std::min(first + ImportTables::kSliceRows, rows.size());

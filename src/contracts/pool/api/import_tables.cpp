@@ -80,11 +80,11 @@ Result<> ImportTables::upgrade_finished(const ImportId& id) {
   Rows rows;
   for (const OldSetback& old : *olds) {
     const Ticket ticket = version1::upgraded(old.ticket);
-    auto filed = setbacks(key_of(ticket.request));
+    auto filed = setbacks(filing_key(ticket.request));
     PLEDGER_TRY(filed);
     filed->push_back({id, rows.size(), old.row.request,
                       ending_of(old.row.request, ticket).value_or(Ending::rejected)});
-    set_setbacks(key_of(ticket.request), *filed);
+    set_setbacks(filing_key(ticket.request), *filed);
     rows.push_back(old.row);
   }
   put_rows(id, rows);

@@ -82,7 +82,7 @@ Result<std::vector<Import>> Imports::newest(size_t limit,
 size_t Imports::awaiting_approval(const ImportId& id) const {
   if (!open_.contains(id)) return 0;
   return std::ranges::count_if(wallet_.held(), [&](const auto& waiting) {
-    const auto [first, last] = unsettled_.equal_range(key_of(waiting.second->request()));
+    const auto [first, last] = unsettled_.equal_range(filing_key(waiting.second->request()));
     return std::any_of(first, last, [&](const auto& entry) { return entry.second.import == id; });
   });
 }
@@ -111,7 +111,7 @@ void Imports::walk(Rows rows, Visit visit, Callback<Result<>> done, size_t first
 void Imports::on_final(const Ticket& ticket) {
   revise_setbacks(ticket);
   std::vector<Place> places;
-  while (auto entry = unsettled_.extract(key_of(ticket.request))) {
+  while (auto entry = unsettled_.extract(filing_key(ticket.request))) {
     places.push_back(std::move(entry.mapped()));
   }
   for (const Place& place : places) follow(place, ticket);
@@ -121,7 +121,7 @@ Result<std::vector<std::optional<Ticket>>> Imports::look_up(
     std::span<const sheets::Row> rows) const {
   std::vector<std::optional<Ticket>> tickets;
   for (const sheets::Row& row : rows) {
-    auto ticket = approvals_.find(key_of(to_wallet(row.request)));
+    auto ticket = approvals_.find(filing_key(to_wallet(row.request)));
     PLEDGER_TRY(ticket);
     tickets.push_back(std::move(*ticket));
   }
@@ -172,7 +172,7 @@ Result<> Imports::feed(Open& open) {
 
 // Counts the row if it has ended, and otherwise waits for that.
 void Imports::follow(const Place& place, const Ticket& ticket) {
-  const RequestKey key = key_of(ticket.request);
+  const RequestKey key = filing_key(ticket.request);
   const std::optional<Ending> ending = ending_of(place.request, ticket);
   if (auto setbacks = tables_.setbacks(key)) {
     // One may have been filed before a restart.
@@ -195,7 +195,7 @@ void Imports::follow(const Place& place, const Ticket& ticket) {
 }
 
 void Imports::revise_setbacks(const Ticket& ticket) {
-  auto setbacks = tables_.setbacks(key_of(ticket.request));
+  auto setbacks = tables_.setbacks(filing_key(ticket.request));
   if (!setbacks || setbacks->empty()) return;
   for (Setback& setback : *setbacks) {
     const Ending ending = ending_of(setback.request, ticket).value_or(setback.ending);
@@ -203,7 +203,7 @@ void Imports::revise_setbacks(const Ticket& ticket) {
     setback.ending = ending;
   }
   std::erase_if(*setbacks, [](const Setback& each) { return each.ending == Ending::committed; });
-  tables_.set_setbacks(key_of(ticket.request), *setbacks);
+  tables_.set_setbacks(filing_key(ticket.request), *setbacks);
 }
 
 void Imports::recount(const Setback& setback, Ending ending) {

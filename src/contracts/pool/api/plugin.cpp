@@ -1,7 +1,7 @@
 #include "contracts/pool/api/plugin.h"
 
 #include "contracts/list.h"
-#include "contracts/pool/wallet/engine.h"
+#include "contracts/pool/wallet/line_rules.h"
 
 namespace pledger::service {
 
@@ -16,18 +16,26 @@ Result<> PoolPlugin::open(Context& context) {
 
 Routes PoolPlugin::routes() const {
   Routes all;
-  for (const auto group :
-       {balance_routes, import_routes, import_result_routes, statement_routes, total_routes}) {
+  for (const auto group : {answer_routes, balance_routes, import_routes, import_result_routes,
+                           line_routes, payment_routes, statement_routes, total_routes}) {
     std::ranges::move(group(), std::back_inserter(all));
   }
   return all;
 }
 
-// The pool has operations that only a wallet makes, and no clerk may enter.
+bool PoolPlugin::needs_amount(wallet::Operation operation) const {
+  return has_amount(pool::from_wallet(operation)) &&
+         !answers_a_payment(pool::from_wallet(operation));
+}
+
+// A payment's id is enough to answer it.
 Result<> PoolPlugin::complete(const Context& context, Input& /*details*/,
                               wallet::Request& request) const {
-  PLEDGER_TRY(pool::parse_operation(context.wallet.catalogue().name_of(request.operation)));
-  return {};
+  if (!answers_a_payment(pool::from_wallet(request.operation))) return {};
+  return received_payment(engine_of(context).book(), request.ref).map([&](const auto& payment) {
+    if (request.amount == notes::Amount{}) request.amount = payment.amount;
+    if (!request.to) request.to = payment.line.borrower;
+  });
 }
 
 void PoolPlugin::add_to_view(const wallet::HistoryEntry& entry, nlohmann::json& view) const {
@@ -36,6 +44,30 @@ void PoolPlugin::add_to_view(const wallet::HistoryEntry& entry, nlohmann::json& 
     view["amount"] = to_string(change.limit());
   view["change"] = balances_json(change);
   view["balances"] = balances_json(pool::Balances::of(entry.after));
+  if (entry.about.empty()) return;
+  // A payment is about its id, and an answer, whose `ref` is that id, about the payment's `ref`.
+  const bool is_payment = view["operation"] == "pay";
+  view["payment"][is_payment ? "id" : "ref"] = entry.about;
+  view["payment"][is_payment ? "ref" : "id"] = view["ref"];
+}
+
+Result<> with_book(Context& context, const Call::Ptr& call,
+                   std::function<Result<>(const pool::LineBook&)> answer) {
+  context.wallet.when_current(
+      [&context, call, answer = std::move(answer)](const Result<>& current) {
+        const Result<> answered = current.and_then([&]() -> Result<> {
+          if (context.wallet.follower().self() != nullptr) return answer(engine_of(context).book());
+          return fail("not_a_member", "no member of this ledger has this wallet's seed");
+        });
+        if (!answered) call->refuse(answered.error());
+      });
+  return {};
+}
+
+Result<bool> wants_csv(Input& query) {
+  const std::string format = query.optional_text("format").value_or("json");
+  if (format != "json" && format != "csv") return fail("bad_request", "`format` is json or csv");
+  return format == "csv";
 }
 
 }  // namespace pledger::service

@@ -1,7 +1,8 @@
-// The pool's part of the API: balances, statements, spreadsheets and the pool's total.
+// The pool's part of the API: balances, lines, payments, statements, spreadsheets and the total.
 #pragma once
 
 #include "contracts/pool/api/imports.h"
+#include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/total/period_ends.h"
 #include "disclosure/entries.h"
 #include "service/api/context.h"
@@ -16,6 +17,7 @@ class PoolPlugin final : public Plugin {
   void add_to(wallet::Ports& ports) override { ports.listeners.push_back(&period_ends); }
   Result<> open(Context& context) override;
   Routes routes() const override;
+  bool needs_amount(wallet::Operation operation) const override;
   Result<> complete(const Context& context, Input& details,
                     wallet::Request& request) const override;
   void add_to_view(const wallet::HistoryEntry& entry, nlohmann::json& view) const override;
@@ -30,10 +32,23 @@ class PoolPlugin final : public Plugin {
 
 inline PoolPlugin& pool_of(const Context& context) { return context.plugins.get<PoolPlugin>(); }
 inline Imports& imports_of(const Context& context) { return *pool_of(context).imports; }
+inline const pool::Engine& engine_of(const Context& context) {
+  return context.wallet.contract<pool::Engine>();
+}
 
+// Runs `answer(book)` once the member's book shows every outcome given so far. It answers the call,
+// or returns the error that refuses it.
+Result<> with_book(Context& context, const Call::Ptr& call,
+                   std::function<Result<>(const pool::LineBook&)> answer);
+// Reads the query's `format`.
+Result<bool> wants_csv(Input& query);
+
+Routes answer_routes();
 Routes balance_routes();
 Routes import_routes();
 Routes import_result_routes();
+Routes line_routes();
+Routes payment_routes();
 Routes statement_routes();
 Routes total_routes();
 

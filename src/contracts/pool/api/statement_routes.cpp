@@ -1,26 +1,16 @@
 // Statements, as JSON and as CSV.
-#include <fmt/format.h>
-
+#include "contracts/pool/api/csv_reply.h"
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/api/statement.h"
-#include "sheets/csv.h"
 
 namespace pledger::service {
 namespace {
 
 using nlohmann::json;
 
-// A million entries are hundreds of megabytes, so the text leaves for the reply in parts, and is
-// never a single JSON tree or string.
-void pass_on_if_long(std::string& text, net::HttpReply& reply) {
-  constexpr size_t kPartBytes = 1 << 20;
-  if (text.size() < kPartBytes) return;
-  reply.body.push_back(net::share(text));
-  text.clear();
-}
-
 net::HttpReply write_json(const Statement& statement, const Views& views) {
-  net::HttpReply reply{.headers = {{"Content-Type", "application/json"}}};
+  net::HttpReply reply{.headers = {{"Content-Type", "application/json"},
+                                   {"Content-Disposition", "attachment; filename=statement.json"}}};
   std::string text = to_text({{"from", time_text(statement.period.from_ms)},
                               {"until", time_text(statement.period.until_ms)},
                               {"complete", statement.is_complete},
@@ -36,42 +26,21 @@ net::HttpReply write_json(const Statement& statement, const Views& views) {
   return reply;
 }
 
-struct Column {
-  std::string heading;
-  json::json_pointer value;
-  bool is_users_text = false;
-};
-
-const std::vector<Column>& columns() {
-  using Pointer = json::json_pointer;
-  static const std::vector<Column> kColumns = {{"time", Pointer("/time")},
-                                               {"entry", Pointer("/operation")},
-                                               {"reference", Pointer("/ref"), true},
-                                               {"counterparty", Pointer("/counterparty"), true},
-                                               {"amount", Pointer("/amount")},
-                                               {"limit change", Pointer("/change/limit")},
-                                               {"drawn change", Pointer("/change/drawn")},
-                                               {"cash change", Pointer("/change/cash")},
-                                               {"limit", Pointer("/balances/limit")},
-                                               {"drawn", Pointer("/balances/drawn")},
-                                               {"cash", Pointer("/balances/cash")},
-                                               {"entered by", Pointer("/entered_by"), true},
-                                               {"approved by", Pointer("/approved_by"), true},
-                                               {"receipt", Pointer("/receipt/position")}};
-  return kColumns;
-}
-
-std::string cell_of(const json& line, const Column& column) {
-  if (!line.contains(column.value) || line[column.value].is_null()) return "";
-  const json& value = line[column.value];
-  const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
-  return column.is_users_text ? sheets::as_text_cell(text) : text;
-}
-
-void append_line(std::string& text, const json& line) {
-  std::vector<std::string> cells;
-  for (const Column& column : columns()) cells.push_back(cell_of(line, column));
-  sheets::append_record(text, cells);
+std::vector<Column> columns() {
+  return {{"time", "/time"},
+          {"entry", "/operation"},
+          {"reference", "/ref", true},
+          {"counterparty", "/counterparty", true},
+          {"amount", "/amount"},
+          {"limit change", "/change/limit"},
+          {"drawn change", "/change/drawn"},
+          {"cash change", "/change/cash"},
+          {"limit", "/balances/limit"},
+          {"drawn", "/balances/drawn"},
+          {"cash", "/balances/cash"},
+          {"entered by", "/entered_by", true},
+          {"approved by", "/approved_by", true},
+          {"receipt", "/receipt/position"}};
 }
 
 json balance_line(const char* name, uint64_t time_ms, const pool::Balances& balances) {
@@ -79,28 +48,15 @@ json balance_line(const char* name, uint64_t time_ms, const pool::Balances& bala
 }
 
 net::HttpReply write_csv(const Statement& statement, const Views& views) {
-  net::HttpReply reply{.headers = {{"Content-Type", "text/csv; charset=utf-8"}}};
-  std::string text = "\uFEFF";  // Without it, Excel reads the file in a local code page.
-  std::vector<std::string> headings;
-  for (const Column& column : columns()) headings.push_back(column.heading);
-  sheets::append_record(text, headings);
-  append_line(text, balance_line("opening balance", statement.period.from_ms, statement.opening));
+  CsvReply csv(columns());
+  csv.add(balance_line("opening balance", statement.period.from_ms, statement.opening));
   for (const wallet::HistoryEntry& entry : statement.entries) {
     json line = views.entry(entry);
     if (line["received"] == true) line["operation"].get_ref<std::string&>() += " received";
-    append_line(text, line);
-    pass_on_if_long(text, reply);
+    csv.add(line);
   }
-  append_line(text, balance_line("closing balance", statement.period.until_ms, statement.closing));
-  reply.body.push_back(net::share(text));
-  return reply;
-}
-
-net::HttpReply as_download(const Statement& statement, const Views& views, bool is_csv) {
-  net::HttpReply reply = is_csv ? write_csv(statement, views) : write_json(statement, views);
-  reply.headers.emplace_back("Content-Disposition", fmt::format("attachment; filename=statement.{}",
-                                                                is_csv ? "csv" : "json"));
-  return reply;
+  csv.add(balance_line("closing balance", statement.period.until_ms, statement.closing));
+  return std::move(csv).finish("statement.csv");
 }
 
 void send(Context& context, const Call::Ptr& call, Period closed, bool is_complete, bool is_csv,
@@ -110,7 +66,7 @@ void send(Context& context, const Call::Ptr& call, Period closed, bool is_comple
     statement->is_complete = is_complete;
     context.setup.workers.run(
         [call, is_csv, slot, views = context.views(), statement = std::move(*statement)] {
-          call->send(as_download(statement, views, is_csv));
+          call->send(is_csv ? write_csv(statement, views) : write_json(statement, views));
         });
   });
 }
@@ -118,9 +74,9 @@ void send(Context& context, const Call::Ptr& call, Period closed, bool is_comple
 Result<> show(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const Period period{query.time_ms("from").value_or(0), query.time_ms("until").value_or(kOpenEnd)};
-  const std::string format = query.optional_text("format").value_or("json");
+  const Result<bool> is_csv = wants_csv(query);
   PLEDGER_TRY(query.check());
-  if (format != "json" && format != "csv") return fail("bad_request", "`format` is json or csv");
+  PLEDGER_TRY(is_csv);
   if (period.from_ms > period.until_ms) return fail("bad_request", "`from` is after `until`");
   const auto slot = pool_of(context).statement_slots.take();
   PLEDGER_TRY(slot);
@@ -130,8 +86,7 @@ Result<> show(Context& context, const Call::Ptr& call) {
       return call->refuse(
           {"too_soon", "the period has not begun: the ledger's time is " + time_text(*until_ms)});
     }
-    send(context, call, {period.from_ms, *until_ms}, *until_ms == period.until_ms, format == "csv",
-         *slot);
+    send(context, call, {period.from_ms, *until_ms}, *until_ms == period.until_ms, *is_csv, *slot);
   });
   return {};
 }

@@ -12,14 +12,18 @@ namespace {
 using nlohmann::json;
 
 void add_balances(CLI::App& wallet) {
-  on_call(*wallet.add_subcommand("balances", "Show the party's balances"),
-          [](const Caller& caller) {
-            return caller.print(caller.api.get("/v1/balances"), [](const json& balances) {
-              for (const char* name : {"limit", "drawn", "available", "in_flight", "cash"}) {
-                fmt::print("{:<10}{:>20}\n", name, text_of(balances, name));
-              }
-            });
-          });
+  on_call(
+      *wallet.add_subcommand("balances", "Show the party's balances"), [](const Caller& caller) {
+        return caller.print(caller.api.get("/v1/balances"), [](const json& balances) {
+          for (const char* name : {"limit", "drawn", "available", "in_flight", "cash"}) {
+            fmt::print("{:<10}{:>20}\n", name, text_of(balances, name));
+          }
+          for (const char* part : {"room", "cash"}) {
+            const std::string kept = text_of(balances, fmt::format("reserved_{}", part).c_str());
+            if (kept != "0.00") fmt::print("{:<10}{:>20} of {}\n", "reserved", kept, part);
+          }
+        });
+      });
 }
 
 void add_statement(CLI::App& wallet) {
@@ -44,6 +48,7 @@ void pledger::pool::add_verbs(CLI::App& app) {
   add_entry(wallet, "grant", "As a bank, grant a member more limit", true);
   add_entry(wallet, "release", "Give unused limit back to a bank", true);
   add_entry(wallet, "pay", "Move cash to or from a bank", true);
+  add_line_verbs(wallet);
   add_balances(wallet);
   add_statement(wallet);
   add_import_verb(app);

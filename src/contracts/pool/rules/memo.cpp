@@ -28,6 +28,10 @@ void pack_ref_and_amount(Packer& out, const Request& request) {
   if (has_amount(request.operation)) out.number(static_cast<uint64_t>(request.amount.cents));
 }
 
+MemberId unpack_member(Unpacker& in) {
+  return static_cast<MemberId>(in.number(notes::kMaxMembers - 1));
+}
+
 Amount unpack_amount(Unpacker& in) {
   return {static_cast<int64_t>(in.number(notes::kMaxAmount.cents))};
 }
@@ -114,6 +118,11 @@ Bytes pack_own_memo(const OwnMemo& memo) {
   Packer out;
   out.byte(memo.opening ? 1 : 0);
   out.number(counterparty);
+  for (const OpeningLine& line : memo.lines) {
+    out.number(line.lender);
+    out.number(line.borrower);
+    out.number(static_cast<uint64_t>(line.limit.cents));
+  }
   for (const Decision& decision : memo.decisions) {
     const Request& request = decision.request;
     out.byte(static_cast<uint8_t>(request.operation) |
@@ -151,7 +160,10 @@ std::optional<OwnMemo> unpack_own_memo(ledger::Format format, const notes::OwnTr
 
   Unpacker in(own.record.memo);
   OwnMemo memo{.opening = in.byte() != 0};
-  const auto counterparty = static_cast<MemberId>(in.number(notes::kMaxMembers - 1));
+  const MemberId counterparty = unpack_member(in);
+  while (memo.opening && in.has_more()) {
+    memo.lines.push_back({unpack_member(in), unpack_member(in), unpack_amount(in)});
+  }
   while (in.has_more()) {
     const uint8_t flags = in.byte();
     Decision& decision = memo.decisions.emplace_back();

@@ -11,8 +11,9 @@
 namespace pledger::pool {
 
 struct OwnMemo {
-  bool opening = false;             // The notes are new capacity, and not made from others.
-  std::vector<Decision> decisions;  // With one counterparty at most.
+  bool opening = false;              // The notes are new capacity, and not made from others.
+  std::vector<Decision> decisions;   // With one counterparty at most.
+  std::vector<OpeningLine> lines{};  // Only of an opening, which has no decisions.
   bool operator==(const OwnMemo&) const = default;
 };
 

@@ -40,7 +40,7 @@ notes::Frame frame_of(const OpeningWitness& witness) {
   const Opening& opening = witness.opening;
   notes::Frame frame{witness.key, witness.sender, witness.salt};
   for (const Output& output : opening.outputs) frame.kept.push_back(content_of(output));
-  frame.memo = pack_own_memo({.opening = true});
+  frame.memo = pack_own_memo({.opening = true, .lines = opening.lines});
   return frame;
 }
 
@@ -88,6 +88,7 @@ Result<> OpeningWitness::satisfies(const ledger::LedgerId& ledger,
   PLEDGER_TRY(require(
       opening.intake.test || (sender.member.role == notes::Role::bank && total->drawn == Amount{}),
       "only a bank takes up capacity, and only as room"));
+  PLEDGER_TRY(require(opening.intake.test || opening.lines.empty(), "only a test opens lines"));
   const notes::Frame frame = frame_of(*this);
   return notes::check_frame({ledger, contract()}, frame, opening_transcript(*this, frame, *total),
                             statement);
@@ -110,7 +111,9 @@ Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key,
   const Result<notes::Framed> framed = notes::assemble(state->scope(), frame, ledger::Anchor{},
                                                        opening_transcript(*witness, frame, *total));
   PLEDGER_TRY(framed);
-  return Built{framed->statement, witness, {.notes = framed->kept, .opened = *total}};
+  return Built{framed->statement,
+               witness,
+               {.notes = framed->kept, .opened = *total, .opened_lines = opening.lines}};
 }
 
 Result<Built> build_share(const State::Ptr& state, const notes::SpendingKey& key,

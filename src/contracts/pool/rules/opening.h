@@ -28,7 +28,10 @@ struct Opening {
   Intake intake;
   std::vector<Output> outputs;
   crypto::Scalar blinding;
+  std::vector<OpeningLine> lines{};  // For the maker's own wallet, and only in a test.
 };
+
+inline constexpr size_t kMaxLinesPerOpening = 64;
 
 struct OpeningWitness final : proof::Witness {
   State::Ptr state;

@@ -13,6 +13,7 @@ std::optional<Effects> read_own(const State& state, const notes::ViewingKey& key
   if (!memo) return std::nullopt;
   Effects effects{std::move(own->record.spent), std::move(own->kept), std::move(memo->decisions)};
   if (memo->opening) {
+    effects.opened_lines = std::move(memo->lines);
     for (const notes::HeldNote& held : effects.notes) effects.opened += balances_of(held.note);
   }
   return effects;
@@ -44,6 +45,21 @@ std::optional<std::vector<Request>> read_incoming(const State& state, const note
   if (!requests) return std::nullopt;
   for (Request& request : *requests) request.to = self;
   return requests;
+}
+
+std::optional<Effects> read_itemised(const State& state, const notes::ViewingKey& key,
+                                     MemberId self, MemberId sender, const ledger::ScanRow& row,
+                                     const ledger::DetailRow* detail) {
+  std::optional<Effects> effects = read_received(state, key, self, sender, row);
+  if (!effects || row.format == ledger::Format::v1) return effects;
+  auto requests = read_incoming(state, key, self, sender, row, detail);
+  if (!requests) return std::nullopt;
+  effects->received.clear();
+  for (Request& request : *requests) {
+    effects->received.push_back(
+        {sender, request.operation, request.amount, std::move(request.ref)});
+  }
+  return effects;
 }
 
 }  // namespace pledger::pool

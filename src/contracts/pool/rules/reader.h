@@ -12,6 +12,7 @@ struct Transfer {
   MemberId from = 0;
   Operation operation{};
   Amount amount;
+  std::string ref{};  // Only from `read_itemised`, where it stands for one request.
   bool operator==(const Transfer&) const = default;
 };
 
@@ -22,6 +23,7 @@ struct Effects {
   std::vector<Decision> decisions;     // The member's own requests.
   std::vector<Transfer> received;
   Balances opened;  // What a genesis, or a raise of the capacity, gave the member.
+  std::vector<OpeningLine> opened_lines{};
   bool operator==(const Effects&) const = default;
 };
 
@@ -44,5 +46,10 @@ std::optional<std::vector<Request>> read_incoming(const State& state, const note
                                                   MemberId self, MemberId sender,
                                                   const ledger::ScanRow& row,
                                                   const ledger::DetailRow* detail);
+
+// As read_received, with a transfer for each request where the row lists them, and not their sums.
+std::optional<Effects> read_itemised(const State& state, const notes::ViewingKey& key,
+                                     MemberId self, MemberId sender, const ledger::ScanRow& row,
+                                     const ledger::DetailRow* detail);
 
 }  // namespace pledger::pool

@@ -38,8 +38,8 @@ std::string_view to_string(Operation operation) {
 
 Result<Operation> parse_operation(std::string_view text) {
   const auto* found = std::ranges::find(kOperationNames, text);
-  if (found - kOperationNames.begin() > static_cast<int>(Operation::pay)) {
-    return fail("bad_operation", "an operation is draw, repay, grant, release or pay");
+  if (found == kOperationNames.end()) {
+    return fail("bad_operation", "the pool has no operation of this name");
   }
   return static_cast<Operation>(found - kOperationNames.begin());
 }

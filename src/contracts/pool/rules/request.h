@@ -55,7 +55,7 @@ enum class Operation : uint8_t {
 };
 constexpr Operation last_value(Operation) { return Operation::write_off; }
 std::string_view to_string(Operation operation);
-// Knows those from draw to pay, which a clerk can enter. Fails with `bad_operation`.
+// Fails with `bad_operation`.
 Result<Operation> parse_operation(std::string_view text);
 
 constexpr bool has_counterparty(Operation operation) {
@@ -67,6 +67,9 @@ constexpr bool has_amount(Operation operation) {
 }
 constexpr bool is_answer(Operation operation) {
   return operation >= Operation::accept && operation <= Operation::return_release;
+}
+constexpr bool answers_a_payment(Operation operation) {
+  return operation == Operation::accept || operation == Operation::return_payment;
 }
 
 struct Request {
@@ -104,6 +107,14 @@ struct Decision {
   Request request;
   Outcome outcome{};
   bool operator==(const Decision&) const = default;
+};
+
+// In a test genesis: a limit that a bank granted before the start.
+struct OpeningLine {
+  MemberId lender = 0;
+  MemberId borrower = 0;
+  Amount limit;
+  bool operator==(const OpeningLine&) const = default;
 };
 
 // Whether the counterparty gets to read it. A borrower is not told of a write-off.

@@ -11,7 +11,20 @@ wallet::Vocabulary make_vocabulary() {
   wallet::Vocabulary words{"pool", contract()};
   for (uint8_t code = 0; is_pools(wallet::Operation{code}); ++code) {
     words.operations.push_back({wallet::Operation{code}, to_string(Operation{code})});
+    if (is_answer(Operation{code})) {
+      words.operations.back().shares_refs_with = to_wallet(Operation::accept);
+    }
   }
+  const auto refusal_of = [&](Operation operation, Outcome outcome, std::string_view message) {
+    words.refusals.push_back(
+        {to_wallet(outcome), to_string(outcome), message, to_wallet(operation)});
+  };
+  refusal_of(Operation::accept, Outcome::no_room,
+             "The payment is over the line, or the line is stopped.");
+  refusal_of(Operation::cut, Outcome::no_room,
+             "The amount is more than is left of the line's limit.");
+  refusal_of(Operation::write_off, Outcome::no_debt,
+             "The amount is more than is paid out on the line and not yet written off.");
   const auto refusal = [&](Outcome outcome, std::string_view message) {
     words.refusals.push_back({to_wallet(outcome), to_string(outcome), message});
   };
@@ -38,8 +51,8 @@ std::vector<wallet::Line> lines_of(const Effects& effects) {
     const Amount moved = decision.outcome == Outcome::committed ? request.amount : Amount{};
     lines.push_back({to_wallet(decision), change_for_sender(request.operation, moved).values()});
   }
-  for (const auto& [from, operation, amount] : effects.received) {
-    lines.push_back({wallet::Transfer{from, to_wallet(operation), amount},
+  for (const auto& [from, operation, amount, ref] : effects.received) {
+    lines.push_back({wallet::Transfer{from, to_wallet(operation), amount, ref},
                      change_for_receiver(operation, amount).values()});
   }
   return lines;

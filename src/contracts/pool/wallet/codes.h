@@ -31,7 +31,10 @@ constexpr Operation from_wallet(wallet::Operation operation) {
 }
 constexpr Outcome from_wallet(wallet::Outcome outcome) { return static_cast<Outcome>(outcome); }
 inline Request from_wallet(const wallet::Request& request) {
-  return {from_wallet(request.operation), request.ref, request.amount, request.to, request.round};
+  // The wallet gives an acceptance the amount of its payment, for approvers and for history.
+  const Operation operation = from_wallet(request.operation);
+  const Amount amount = operation == Operation::accept ? Amount{} : request.amount;
+  return {operation, request.ref, amount, request.to, request.round};
 }
 inline Decision from_wallet(const wallet::Decision& decision) {
   return {from_wallet(decision.request), from_wallet(decision.outcome)};

@@ -1,5 +1,6 @@
 #include "contracts/pool/wallet/engine.h"
 
+#include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "crypto/random.h"
 
@@ -7,6 +8,8 @@ namespace pledger::pool {
 
 using plan::Job;
 using plan::Piece;
+
+constexpr size_t kMostUnaskedAtOnce = 2'000;
 
 Result<Standing> standing_of(const wallet::Wallet& wallet) {
   if (wallet.ready()) return wallet.contract<Engine>().standing();
@@ -22,11 +25,20 @@ wallet::Contracts pool_alone(bool share_transactions) {
 Standing Engine::standing() const {
   const auto& [change, amounts] = planner().totals();
   const Balances& sealed = holdings_->total();
+  const Balances reserve = book().reserve();
   const auto in_flight = std::min<plan::Sums::Cents>(amounts, notes::kMaxAmount.cents);
   return {.balances = sealed,
           .change_in_flight = change.balances(),
           .in_flight = {int64_t(in_flight)},
-          .available = sealed.room + change.balances().room};
+          .available = std::max(Amount{}, sealed.room + change.balances().room - reserve.room),
+          .reserve = reserve};
+}
+
+// It cannot be made sooner, since a wallet that has just opened may not know who its member is.
+LineBook& Engine::current_book() const {
+  const wallet::Follower& follower = host_->follower();
+  if (follower.self() != nullptr) book_->begin(follower.head()->registry(), follower.self()->id);
+  return *book_;
 }
 
 // Tells it first of any change in the pool's terms.
@@ -36,6 +48,7 @@ plan::Planner& Engine::planner() const {
   if (follower.self() != nullptr && std::exchange(judged_under_, state) != state) {
     planner_.set_bar([frozen = state->terms().frozen, self = *follower.self()](
                          Operation operation) { return bar(frozen, self, operation); });
+    planner_.set_reserve(book().reserve());
   }
   return planner_;
 }
@@ -44,33 +57,52 @@ Result<> Engine::open(wallet::Host& host) {
   host_ = &host;
   viewing_key_ = notes::viewing_key(host.key());
   tidy_later();
+  PLEDGER_TRY(book_.emplace(host.store()).load());
+  admission_.emplace(host, *book_, std::bind_front(&Engine::admit, this));
   return holdings_.emplace(host.store()).load().map([&](const std::vector<Piece>& pieces) {
-    for (const Piece& piece : pieces) planner_.add(piece);
+    for (const Piece& piece : pieces) add_note(piece);
   });
 }
 
 Result<> Engine::check(const wallet::SealView& head, const notes::Member& self,
                        const wallet::Request& request) const {
   if (!request.details.empty()) return fail("bad_request", "the pool's requests have no details");
-  // The relation has more operations, but the wallet keeps no lines for them to act on.
-  PLEDGER_TRY(parse_operation(to_string(from_wallet(request).operation)));
-  return check_request(head.registry(), self.id, from_wallet(request));
+  PLEDGER_TRY(check_request(head.registry(), self.id, from_wallet(request)));
+  return is_answer(from_wallet(request.operation)) ? check_answer(book(), request) : Result<>();
 }
 
-void Engine::on_entered(const wallet::RecordView& record) {
+Amount Engine::stake(const wallet::Request& request) const {
+  const Operation operation = from_wallet(request.operation);
+  const bool is_switch = operation == Operation::stop || operation == Operation::resume;
+  if (!is_switch || !request.to) return request.amount;
+  const CreditLine line = book().lent_to(*request.to);
+  return std::max(line.limit, line.paid_out);
+}
+
+void Engine::on_entered(const wallet::RecordView& record) { admission_->on_entered(record); }
+
+void Engine::admit(const wallet::RecordView& record) {
   const auto& [ticket, file, state, ruling] = record->saved;
   records_[ticket] = record;
+  const Request request = from_wallet(state.request);
+  const auto note = request.operation == Operation::return_release
+                        ? released_.find(parse_place(request.ref).value().position)
+                        : released_.end();
   planner_.enter({.ticket = ticket,
-                  .request = from_wallet(state.request),
+                  .request = request,
                   .lane = file != 0 ? file : std::hash<std::string>{}(state.clerk),
                   .in_file = file != 0,
                   .is_held = state.is_held,
-                  .ruling = ruling ? std::optional(from_wallet(*ruling)) : std::nullopt});
+                  .ruling = ruling ? std::optional(from_wallet(*ruling)) : std::nullopt,
+                  .reserved = reserved_for(*book_, request),
+                  .note = note != released_.end() ? std::optional(note->second) : std::nullopt});
+  host_->wake();
 }
 
 void Engine::on_settled(const wallet::Record& record) {
   planner_.settle(record.ticket());
   records_.erase(record.ticket());
+  admission_->on_settled(record);
 }
 
 std::optional<wallet::Draft> Engine::next(const wallet::SealView& head) {
@@ -118,9 +150,22 @@ void Engine::tidy_later() {
   const Duration pause(crypto::random_below(2 * plan::kTidyPause.count()));
   host_->loop().after(pause, lifetime_.guard([this] {
     is_time_to_tidy_ = true;
+    enter_unasked();
     host_->wake();
     tidy_later();
   }));
+}
+
+// Only the timer calls this. A prompt answer would let a relay link it to what it answers.
+void Engine::enter_unasked() {
+  if (!host_->ready()) return;
+  for (const wallet::Request& request :
+       unasked_requests(book(), holdings_->total().room, kMostUnaskedAtOnce)) {
+    if (is_answer(from_wallet(request.operation))) admission_->withdraw_held_answer(request.ref);
+    if (host_->find_unsealed(request.operation, request.ref)) continue;
+    // The wallet is full or cannot write, and the next turn of the timer will try again.
+    if (!host_->enter_unasked(request)) return;
+  }
 }
 
 Engine::Review Engine::review(wallet::Draft::Id draft) {
@@ -134,21 +179,38 @@ void Engine::on_dropped(wallet::Draft::Id draft) { planner_.fail(draft); }
 std::optional<std::vector<wallet::Line>> Engine::read(const wallet::SealView& seal,
                                                       const wallet::Finding& finding,
                                                       std::optional<wallet::Draft::Id> draft) {
-  wallet::Follower& follower = host_->follower();
-  const MemberId self = follower.self()->id;
+  const MemberId self = host_->follower().self()->id;
   const auto effects =
       finding.sender == self
           ? read_own(*state_of(seal), viewing_key_, self, *finding.scan, *finding.detail)
-          : read_received(*state_of(seal), viewing_key_, self, finding.sender, *finding.scan);
+          : read_itemised(*state_of(seal), viewing_key_, self, finding.sender, *finding.scan,
+                          finding.detail);
   if (!effects) return std::nullopt;
   if (draft) planner_.finish(*draft);
-  for (const notes::PieceId& id : effects->spent) {
+  std::vector<wallet::Line> lines = lines_of(*effects);
+  LineBook& book = current_book();
+  for (const OpeningLine& opening : effects->opened_lines) book.open(opening);
+  book.apply({seal.registry(), finding.scan->format, finding.position, seal.header.unix_time_ms},
+             lines);
+  planner_.set_reserve(book.reserve());
+  move_notes(finding.position, *effects);
+  return lines;
+}
+
+void Engine::move_notes(ledger::Position position, const Effects& effects) {
+  wallet::Follower& follower = host_->follower();
+  for (const notes::PieceId& id : effects.spent) {
     if (const auto piece = holdings_->spend(id, follower)) planner_.remove(*piece);
+    released_.erase(id.position);
   }
-  for (const Piece& piece : holdings_->add(finding.position, effects->notes, follower)) {
-    planner_.add(piece);
-  }
-  return lines_of(*effects);
+  for (const Piece& piece : holdings_->add(position, effects.notes, follower)) add_note(piece);
+}
+
+void Engine::add_note(const Piece& piece) {
+  planner_.add(piece);
+  if (!book_->room_to_return().contains(piece.id.position)) return;
+  released_[piece.id.position] = piece;
+  planner_.set_aside(piece);
 }
 
 }  // namespace pledger::pool

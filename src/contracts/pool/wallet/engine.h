@@ -1,9 +1,10 @@
-// The pool's part of a wallet: it judges requests, chooses their notes, and keeps the balances.
+// The pool's part of a wallet: it judges requests, chooses their notes, and keeps the balances
+// and the lines.
 #pragma once
 
 #include <map>
 
-#include "contracts/pool/wallet/codes.h"
+#include "contracts/pool/wallet/admission.h"
 #include "contracts/pool/wallet/holdings.h"
 #include "contracts/pool/wallet/plan/planner.h"
 #include "wallet/wallet.h"
@@ -13,10 +14,11 @@ namespace pledger::pool {
 struct Standing {
   // As of the newest seal, so the member really had them at one place in the ledger's order.
   Balances balances;
-  // What the covered requests that are not in `balances` yet will add to them.
+  // What the covered requests that are not in `balances` yet will add to them, beyond the reserve.
   Balances change_in_flight;
   Amount in_flight;  // The sum of their amounts.
   Amount available;  // The largest draw that would be covered now.
+  Balances reserve;  // Kept for returns and cuts. Its room may be more than the member has.
 };
 
 // Fails with `catching_up` until the wallet is ready. Show it to a clerk only from `when_current`.
@@ -32,11 +34,14 @@ class Engine final : public wallet::Contract {
       : planner_(share_transactions ? kMaxRequestsPerTx : 1) {}
 
   Standing standing() const;
+  // As of the newest seal.
+  const LineBook& book() const { return current_book(); }
 
   const wallet::Vocabulary& vocabulary() const override { return pool::vocabulary(); }
   Result<> open(wallet::Host& host) override;
   Result<> check(const wallet::SealView& head, const notes::Member& self,
                  const wallet::Request& request) const override;
+  Amount stake(const wallet::Request& request) const override;
   void on_entered(const wallet::RecordView& record) override;
   void on_settled(const wallet::Record& record) override;
   std::optional<wallet::Draft> next(const wallet::SealView& head) override;
@@ -48,13 +53,22 @@ class Engine final : public wallet::Contract {
 
  private:
   plan::Planner& planner() const;
+  LineBook& current_book() const;
+  void admit(const wallet::RecordView& record);
+  void move_notes(ledger::Position position, const Effects& effects);
+  void add_note(const plan::Piece& piece);
   void save_rulings();
   wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head) const;
   void tidy_later();
+  void enter_unasked();
 
   wallet::Host* host_ = nullptr;
   notes::ViewingKey viewing_key_;
   std::optional<Holdings> holdings_;
+  mutable std::optional<LineBook> book_;  // The first look may have to rebuild it.
+  std::optional<Admission> admission_;
+  // Released notes with room to be returned. In a freeze, a return has to spend that very note.
+  std::map<ledger::Position, plan::Piece> released_;
   std::map<wallet::Ticket, wallet::RecordView> records_;
   // The planner judges lazily, so even a look at it may change it.
   mutable plan::Planner planner_;

@@ -1,5 +1,5 @@
 // What clerks see when nothing fails.
-#include "contracts/pool/wallet/test_party.h"
+#include "contracts/pool/wallet/test_lines.h"
 
 namespace pledger::pool {
 namespace {
@@ -49,16 +49,18 @@ TEST(Wallet, MoneyGoesRoundThroughABank) {
   TestWorld world;
   TestParty alder(world, kAlder);
   TestParty press(world, kPress);
-  EXPECT_TRUE(alder.ask(send(Operation::grant, "G", 10'000, kPress)).final->is_committed());
+  EXPECT_TRUE(alder.ask(send(Operation::grant, "G", 45'000, kPress)).final->is_committed());
   EXPECT_TRUE(press.ask(draw("D", 60'000)).final->is_committed());
   EXPECT_TRUE(press.ask(send(Operation::pay, "OUT", 45'000, kAlder)).final->is_committed());
   EXPECT_EQ(press.ask(repay("EARLY", 20'000)).outcome(), Outcome::no_cash);
+  const Payment payment = book_of(alder).payments().open().begin()->second;
+  EXPECT_TRUE(alder.ask(answer(Operation::accept, payment)).final->is_committed());
   EXPECT_TRUE(alder.ask(send(Operation::pay, "IN", 45'000, kPress)).final->is_committed());
   EXPECT_TRUE(press.ask(repay("R", 60'000)).final->is_committed());
-  EXPECT_TRUE(press.ask(send(Operation::release, "L", 60'000, kAlder)).final->is_committed());
+  EXPECT_TRUE(press.ask(send(Operation::release, "L", 45'000, kAlder)).final->is_committed());
   alder.settle();
-  EXPECT_EQ(press.balances(), Balances{});
-  EXPECT_EQ(alder.balances(), (Balances{.room = {950'000}}));
+  EXPECT_EQ(press.balances(), (Balances{.room = {50'000}}));
+  EXPECT_EQ(alder.balances(), (Balances{.room = {900'000}}));
   EXPECT_EQ(alder.history({.with_labels = wallet::kReceivedLabel}).size(), 2U);
 }
 

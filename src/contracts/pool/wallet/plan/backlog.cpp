@@ -18,6 +18,15 @@ Outcome outcome_against(const Sums& balance, const Entry& entry) {
   return Outcome::committed;
 }
 
+// Lets the entry take its part of the reserve, unless the member's whole balance lacks the amount.
+void draw_on_reserve(Entry& entry, const Sums& balance, const Sums& reserve) {
+  const Sums change = entry.change_of_notes();
+  const Sums wanted = Sums::of(entry.want.reserved);
+  const bool is_covered = (balance + reserve).can_take(change);
+  entry.from_reserve = is_covered ? wanted - (wanted - reserve).gains() : Sums{};
+  entry.change = change + entry.from_reserve;
+}
+
 // What a file's earlier rows leave open for its later ones.
 class OpenRows {
  public:
@@ -64,6 +73,7 @@ void Backlog::enter(Want want) {
   Entry& entry = entries_[want.ticket];
   PLEDGER_CHECK(!entry.job);
   entry.change = Sums::of(change_for_sender(want.request.operation, want.request.amount));
+  entry.from_reserve = {};
   entry.mark = ++entered_;
   entry.want = std::move(want);
 }
@@ -97,10 +107,13 @@ void Backlog::set_in_flight(Entry& entry, bool is_in_flight) {
   count(in_flight_.change, entry.change);
   count(in_flight_.gains, entry.change.gains());
   count(in_flight_.losses, entry.change.losses());
+  count(in_flight_.from_reserve, entry.from_reserve);
 }
 
-void Backlog::judge(const Sums& sealed, const Bar& bar, std::vector<Job::Item>& rulings) {
+void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
+                    std::vector<Job::Item>& rulings) {
   Sums balance = sealed + in_flight_.change;
+  Sums reserve_left = (reserve - in_flight_.from_reserve).gains();
   Sums needed;
   absl::flat_hash_map<uint64_t, OpenRows> files;
   totals_ = {};
@@ -115,6 +128,7 @@ void Backlog::judge(const Sums& sealed, const Bar& bar, std::vector<Job::Item>& 
       totals_.amounts += want.request.amount.cents;
       continue;
     }
+    if (want.reserved != Balances{}) draw_on_reserve(entry, balance, reserve_left);
     OpenRows single;
     OpenRows& earlier = want.in_file ? files[want.lane] : single;
     if (want.is_held || (!fixed && want.in_file && !earlier.can_decide(entry, balance))) {
@@ -127,6 +141,7 @@ void Backlog::judge(const Sums& sealed, const Bar& bar, std::vector<Job::Item>& 
       entry.is_ready = !earlier.must_wait(entry);
       entry.needed_before += earlier.may_lose();
       balance += entry.change;
+      reserve_left -= entry.from_reserve;
       needed += entry.change.losses();
       totals_.amounts += want.request.amount.cents;
     } else if (!fixed) {

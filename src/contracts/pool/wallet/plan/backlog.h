@@ -19,7 +19,8 @@ using Mark = uint64_t;
 struct Entry {
   Want want;
   Mark mark = 0;
-  Sums change;                // If it commits.
+  Sums change;                // To the balance beyond the reserve, if it commits.
+  Sums from_reserve;          // What it then takes from the reserve besides.
   std::optional<JobId> job;   // The one that carries it.
   bool is_in_flight = false;  // Its job commits it.
 
@@ -29,6 +30,7 @@ struct Entry {
   bool is_certain = false;         // Of a refusal: it may be sent.
   Sums needed_before;              // By the earlier requests that are to commit and have no job.
 
+  Sums change_of_notes() const { return change - from_reserve; }
   bool is_waiting() const { return outcome && !job; }
   bool commits() const { return outcome == Outcome::committed; }
   bool is_refused() const { return outcome && !commits(); }
@@ -57,6 +59,7 @@ class Backlog {
     Sums change;
     Sums gains;
     Sums losses;
+    Sums from_reserve;
   };
   using Entries = absl::btree_map<Ticket, Entry>;
 
@@ -69,7 +72,9 @@ class Backlog {
   void on_confirmed(Mark mark) { confirmed_ = std::max(confirmed_, mark); }
 
   // Appends the refusals for want of money that have just become certain to `rulings`.
-  void judge(const Sums& sealed, const Bar& bar, std::vector<Job::Item>& rulings);
+  // `sealed` is the balance beyond the reserve, which is below zero if the reserve is not met.
+  void judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
+             std::vector<Job::Item>& rulings);
 
   const Entries& entries() const { return entries_; }
   const Totals& totals() const { return totals_; }  // As of `judge`.

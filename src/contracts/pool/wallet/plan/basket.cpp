@@ -32,7 +32,7 @@ bool Basket::has(const Entry& entry) const {
 
 bool Basket::allows(const Entry& entry) const {
   if (!entry.commits()) return true;
-  if ((expected_ + change_ + entry.change).is_short()) return false;
+  if (!(expected_ + change_).can_take(entry.change)) return false;
   Sums overtaken = entry.needed_before;
   for (const Entry* other : entries_) {
     if (other->commits() && ticket_of(other) < entry.want.ticket)
@@ -50,6 +50,7 @@ void Basket::add(const Entry& entry) {
   entries_.push_back(&entry);
   if (!entry.commits()) return;
   change_ += entry.change;
+  from_reserve_ += entry.from_reserve;
   least_ -= entry.change.losses();
 }
 
@@ -57,6 +58,7 @@ Filled fill(const Backlog& backlog, Basket basket, const Capacity& capacity) {
   Entries in_order;
   absl::flat_hash_map<uint64_t, size_t> waiting;  // By lane.
   for (const auto& [ticket, entry] : backlog.entries()) {
+    if (entry.want.note && entry.commits()) continue;
     if (entry.is_waiting() && entry.is_ready && ++waiting[entry.want.lane] <= kLookAhead) {
       in_order.push_back(&entry);
     }

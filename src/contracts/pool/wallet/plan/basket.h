@@ -24,12 +24,13 @@ class Basket {
   void add(const Entry& entry);
 
   const Entries& entries() const { return entries_; }
-  const Sums& change() const { return change_; }
+  Sums change_of_notes() const { return change_ - from_reserve_; }
 
  private:
   Sums expected_;  // The balance once the transactions in flight commit.
   Sums least_;     // The balance if they only take, and the same for `entries_`.
   Sums change_;
+  Sums from_reserve_;
   Entries entries_;
 };
 

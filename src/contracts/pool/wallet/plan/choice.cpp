@@ -24,7 +24,9 @@ Trial try_out(const Entries& batch, Basket basket, const Sums& held) {
   for (bool is_first_pass = true;; is_first_pass = false) {
     const auto carry = [&](const Entry* entry) {
       if (entry->want.in_file && !is_first_pass) return false;
-      if (entry->commits() && (held + basket.change() + entry->change).is_short()) return false;
+      if (entry->commits() &&
+          (held + basket.change_of_notes() + entry->change_of_notes()).is_short())
+        return false;
       if (!basket.allows(*entry)) return false;
       basket.add(*entry);
       return true;
@@ -35,11 +37,12 @@ Trial try_out(const Entries& batch, Basket basket, const Sums& held) {
   if (rest.empty()) return {std::move(basket), lack};
   Sums left = held;
   for (const Entry* entry : batch) {
-    if (entry->commits()) lack = lack.max((left += entry->change).losses());
+    if (entry->commits()) lack = lack.max((left += entry->change_of_notes()).losses());
   }
   // That order may be one that overtakes too much, so each that could go next counts too.
   for (const Entry* entry : rest) {
-    if (basket.allows(*entry)) lack = lack.max((held + basket.change() + entry->change).losses());
+    if (basket.allows(*entry))
+      lack = lack.max((held + basket.change_of_notes() + entry->change_of_notes()).losses());
   }
   return {std::move(basket), lack};
 }
@@ -109,7 +112,7 @@ Job job_of(Choice choice, size_t most_notes) {
     job.items.push_back({entry->want.ticket, *entry->outcome});
     if (entry->commits() && entry->want.request.to) slots = ledger::kNotesPerTx - 1;
   }
-  Sums left = sum_of(job.inputs) + choice.carried.change();
+  Sums left = sum_of(job.inputs) + choice.carried.change_of_notes();
   for (size_t notes = std::min(most_notes, slots); notes > 0; --notes) {
     Sums share = left;
     for (Sums::Cents& part : share.parts) part /= notes;

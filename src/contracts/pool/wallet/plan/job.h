@@ -9,6 +9,13 @@ namespace pledger::pool::plan {
 using Ticket = uint64_t;  // The caller's name for a request. It rises in order of entry.
 using JobId = uint64_t;
 
+// What a transaction can spend: a note, or one piece of a counted note from format 1.
+struct Piece {
+  notes::PieceId id;
+  Balances balances;
+  bool operator==(const Piece&) const = default;
+};
+
 // A request that needs an outcome.
 struct Want {
   Ticket ticket = 0;
@@ -17,13 +24,8 @@ struct Want {
   bool in_file = false;
   bool is_held = false;           // It awaits approval, and may or may not go ahead.
   std::optional<Outcome> ruling;  // An outcome that is already fixed. Never `committed`.
-};
-
-// What a transaction can spend: a note, or one piece of a counted note from format 1.
-struct Piece {
-  notes::PieceId id;
-  Balances balances;
-  bool operator==(const Piece&) const = default;
+  Balances reserved{};            // The part of the reserve that is kept for this request.
+  std::optional<Piece> note{};    // One that was set aside, which it must spend, alone.
 };
 
 // One transaction. With no requests it only merges notes.

@@ -6,7 +6,9 @@ void Planner::finish(JobId id) {
   const auto found = jobs_.find(id);
   if (found == jobs_.end()) return;
   backlog_.release(found->second);
-  for (const Piece& input : found->second.inputs) free_.add(input);
+  for (const Piece& input : found->second.inputs) {
+    if (!set_aside_.contains(input.id)) free_.add(input);
+  }
   jobs_.erase(found);
   is_judged_ = false;
 }
@@ -21,7 +23,7 @@ void Planner::remove(const Piece& piece) {
   const auto spender = std::ranges::find_if(
       jobs_, [&](const auto& job) { return std::ranges::count(job.second.inputs, piece); });
   if (spender != jobs_.end()) finish(spender->first);
-  free_.remove(piece);
+  if (set_aside_.erase(piece.id) == 0) free_.remove(piece);
   sealed_ -= Sums::of(piece.balances);
   is_judged_ = false;
 }
@@ -34,12 +36,23 @@ void Planner::settle(Ticket ticket) {
   is_judged_ = false;
 }
 
+void Planner::set_reserve(const Balances& reserve) {
+  reserve_ = Sums::of(reserve);
+  is_judged_ = false;
+}
+
+void Planner::set_aside(const Piece& piece) {
+  free_.remove(piece);
+  set_aside_[piece.id];
+}
+
 void Planner::set_bar(Bar bar) {
   bar_ = std::move(bar);
   is_judged_ = false;
 }
 
 void Planner::enter(Want want) {
+  if (want.note) set_aside_.at(want.note->id) = want.ticket;
   backlog_.enter(std::move(want));
   is_judged_ = false;
 }
@@ -55,7 +68,7 @@ const Backlog::Totals& Planner::totals() {
 }
 
 void Planner::judge() {
-  if (!std::exchange(is_judged_, true)) backlog_.judge(sealed_, bar_, rulings_);
+  if (!std::exchange(is_judged_, true)) backlog_.judge(unreserved(), reserve_, bar_, rulings_);
 }
 
 // A job that commits requests cannot wait for a refusal, which may be waiting for them.
@@ -84,12 +97,28 @@ std::optional<Job> Planner::next(const notes::Registry& registry) {
     if (review(id) != Review::drop) return jobs_.at(id);
   }
   judge();
-  auto job = compose(registry);
+  auto job = spend_note_set_aside();
+  if (!job) job = compose(registry);
   return job ? std::optional(start(std::move(*job))) : std::nullopt;
 }
 
+std::optional<Job> Planner::spend_note_set_aside() const {
+  for (const auto& [id, ticket] : set_aside_) {
+    const auto found = ticket ? backlog_.entries().find(*ticket) : backlog_.entries().end();
+    if (found == backlog_.entries().end()) continue;
+    const Entry& entry = found->second;
+    if (!entry.is_waiting() || !entry.commits()) continue;
+    const Piece& note = *entry.want.note;
+    return Job{.items = {{*ticket, Outcome::committed}},
+               .inputs = {note},
+               .outputs = {{note.balances + entry.change_of_notes().balances()}},
+               .is_full = true};
+  }
+  return std::nullopt;
+}
+
 std::optional<Job> Planner::compose(const notes::Registry& registry) const {
-  const Basket basket(backlog_, sealed_);
+  const Basket basket(backlog_, unreserved());
   Supply supply{free_};
   for (const auto& [id, job] : jobs_) {
     for (const Output& output : job.outputs) supply.coming.push_back(output.balances);
@@ -121,7 +150,9 @@ std::optional<Job> Planner::tidy(uint64_t dice) {
 
 Job Planner::start(Job job) {
   job.id = next_job_++;
-  for (const Piece& input : job.inputs) free_.remove(input);
+  for (const Piece& input : job.inputs) {
+    if (!set_aside_.contains(input.id)) free_.remove(input);
+  }
   backlog_.assign(job);
   jobs_.emplace(job.id, job);
   is_judged_ = false;

@@ -28,6 +28,11 @@ class Planner {
   void add(const Piece& piece);
   void remove(const Piece& piece);
   void settle(Ticket ticket);
+  // The part of the balance that only the requests for which it is kept may take. Others are
+  // judged as if it were not there.
+  void set_reserve(const Balances& reserve);
+  // Keeps a note that was just added for the request that will name it, and that one alone.
+  void set_aside(const Piece& piece);
   void set_bar(Bar bar);
 
   // A request that awaited approval is entered again once that is decided.
@@ -59,6 +64,8 @@ class Planner {
   void judge();
   bool is_void(const Job& job) const;
   bool is_certain(const Job& job) const;
+  Sums unreserved() const { return sealed_ - reserve_; }
+  std::optional<Job> spend_note_set_aside() const;
   std::optional<Job> compose(const notes::Registry& registry) const;
   Job start(Job job);
 
@@ -66,8 +73,10 @@ class Planner {
   Bar bar_ = [](Operation) { return std::nullopt; };
   Backlog backlog_;
   Stock free_;
-  Sums sealed_;                // Of all notes, free or not.
-  std::map<JobId, Job> jobs_;  // From their start to their seal.
+  Sums sealed_;  // Of all notes, free or not.
+  Sums reserve_;
+  std::map<notes::PieceId, std::optional<Ticket>> set_aside_;  // These are never in `free_`.
+  std::map<JobId, Job> jobs_;                                  // From their start to their seal.
   std::deque<JobId> failed_;
   std::vector<Job::Item> rulings_;
   JobId next_job_ = 1;

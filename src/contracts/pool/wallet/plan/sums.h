@@ -36,6 +36,10 @@ struct Sums {
   Sums losses() const { return gains() - *this; }
 
   bool is_short() const { return parts[0] < 0 || parts[1] < 0 || parts[2] < 0; }
+  // Whether no part that the change lowers ends below zero.
+  bool can_take(const Sums& change) const {
+    return !(*this + change).losses().overlaps(change.losses());
+  }
   // Whether some part is above zero in both.
   bool overlaps(const Sums& other) const {
     return gains().with(other.gains(), std::ranges::min) != Sums{};

@@ -1,0 +1,47 @@
+#include "contracts/pool/api/csv_reply.h"
+
+#include <fmt/format.h>
+
+#include "sheets/csv.h"
+
+namespace pledger::service {
+
+using nlohmann::json;
+
+void pass_on_if_long(std::string& text, net::HttpReply& reply) {
+  constexpr size_t kPartBytes = 1 << 20;
+  if (text.size() < kPartBytes) return;
+  reply.body.push_back(net::share(text));
+  text.clear();
+}
+
+CsvReply::CsvReply(std::vector<Column> columns) : columns_(std::move(columns)) {
+  text_ = "\uFEFF";  // Without it, Excel reads the file in a local code page.
+  std::vector<std::string> headings;
+  for (const Column& column : columns_) {
+    headings.push_back(column.heading);
+    pointers_.emplace_back(column.pointer);
+  }
+  sheets::append_record(text_, headings);
+}
+
+void CsvReply::add(const json& row) {
+  std::vector<std::string> cells(columns_.size());
+  for (size_t index = 0; index < cells.size(); ++index) {
+    if (!row.contains(pointers_[index]) || row[pointers_[index]].is_null()) continue;
+    const json& value = row[pointers_[index]];
+    cells[index] = value.is_string() ? value.get<std::string>() : value.dump();
+    if (columns_[index].is_users_text) cells[index] = sheets::as_text_cell(cells[index]);
+  }
+  sheets::append_record(text_, cells);
+  pass_on_if_long(text_, reply_);
+}
+
+net::HttpReply CsvReply::finish(std::string_view file_name) && {
+  reply_.body.push_back(net::share(text_));
+  reply_.headers = {{"Content-Type", "text/csv; charset=utf-8"},
+                    {"Content-Disposition", fmt::format("attachment; filename={}", file_name)}};
+  return std::move(reply_);
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,161 @@
+// A party's lines, as lender and as borrower, and drawing on one in a single step.
+#include "contracts/pool/api/csv_reply.h"
+#include "contracts/pool/api/plugin.h"
+#include "service/api/orders.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+using pool::CreditLine;
+using pool::Operation;
+
+// What the API shows of a line, and adds up over a bank's lines.
+std::map<std::string, notes::Amount> amounts_of(const CreditLine& line, bool is_lent) {
+  std::map<std::string, notes::Amount> amounts{
+      {"limit", line.limit},       {"opening_limit", line.opening},
+      {"paid_out", line.paid_out}, {"awaiting", line.awaiting},
+      {"cut", line.cut},           {"available", line.available()}};
+  if (is_lent) amounts.insert({{"written_off", line.written_off}, {"exposure", line.exposure()}});
+  return amounts;
+}
+
+json as_text(const std::map<std::string, notes::Amount>& amounts) {
+  json view;
+  for (const auto& [name, amount] : amounts) view[name] = to_string(amount);
+  return view;
+}
+
+using Lines = std::vector<std::pair<pool::LineId, CreditLine>>;
+
+json lines_json(const Lines& lines, const notes::Registry& registry, notes::MemberId self) {
+  json view{{"lines", json::array()}, {"borrowed", json::array()}};
+  auto totals = amounts_of({}, true);
+  for (const auto& [id, line] : lines) {
+    const bool is_lent = id.lender == self;
+    const auto amounts = amounts_of(line, is_lent);
+    json& shown = view[is_lent ? "lines" : "borrowed"].emplace_back(as_text(amounts));
+    shown["member"] = registry.members().at(is_lent ? id.borrower : id.lender).name;
+    shown["stopped"] = line.is_stopped;
+    if (!is_lent) continue;
+    for (const auto& [name, amount] : amounts) totals[name] += amount;
+  }
+  view["totals"] = as_text(totals);
+  return view;
+}
+
+net::HttpReply lines_csv(json view) {
+  CsvReply csv({{"side", "/side"},
+                {"member", "/member", true},
+                {"limit", "/limit"},
+                {"paid out", "/paid_out"},
+                {"awaiting", "/awaiting"},
+                {"cut", "/cut"},
+                {"available", "/available"},
+                {"written off", "/written_off"},
+                {"exposure", "/exposure"},
+                {"stopped", "/stopped"},
+                {"opening limit", "/opening_limit"}});
+  const auto add = [&](const char* side, json& row) {
+    row["side"] = side;
+    csv.add(row);
+  };
+  for (json& line : view["lines"]) add("lent", line);
+  if (!view["lines"].empty()) add("total lent", view["totals"]);
+  for (json& line : view["borrowed"]) add("borrowed", line);
+  return std::move(csv).finish("lines.csv");
+}
+
+Result<> show_lines(Context& context, const Call::Ptr& call) {
+  Input query = query_of(*call);
+  const auto is_csv = wants_csv(query);
+  PLEDGER_TRY(query.check());
+  PLEDGER_TRY(is_csv);
+  return with_book(context, call, [&context, call, is_csv = *is_csv](const pool::LineBook& book) {
+    wallet::Follower& follower = context.wallet.follower();
+    context.setup.workers.run([call, is_csv, head = follower.head(), self = follower.self()->id,
+                               lines = Lines(book.lines().begin(), book.lines().end())] {
+      json view = lines_json(lines, head->registry(), self);
+      is_csv ? call->send(lines_csv(std::move(view))) : call->reply(view);
+    });
+    return Result<>();
+  });
+}
+
+struct DrawAndPay {
+  wallet::Request draw;
+  wallet::Request pay;
+  bool try_again = false;
+  Duration wait{};
+};
+
+bool would_be_fresh(const std::optional<Ticket>& earlier, bool try_again) {
+  return !earlier || (try_again && earlier->outcome && status_of(*earlier) != Status::committed);
+}
+
+// Whether the payment is to be entered. Nothing is drawn for one that could not be made.
+Result<bool> check_pair(const Context& context, const DrawAndPay& asked) {
+  const auto draw = context.approvals.find(key_of(asked.draw));
+  const auto pay = context.approvals.find(key_of(asked.pay));
+  PLEDGER_TRY(draw);
+  PLEDGER_TRY(pay);
+  const bool is_new_draw = would_be_fresh(*draw, asked.try_again);
+  const bool is_new_pay = would_be_fresh(*pay, asked.try_again);
+  if ((!is_new_draw && !same_content((*draw)->request, asked.draw)) ||
+      (!is_new_pay && !same_content((*pay)->request, asked.pay))) {
+    return fail("conflict", "this reference was already used for another amount or counterparty");
+  }
+  if (!is_new_pay) {
+    if (!is_new_draw) return true;
+    return fail("conflict", "this reference was already used for a payment with no draw");
+  }
+  if (!is_new_draw && would_be_fresh(*draw, true)) return false;
+  const CreditLine line = engine_of(context).book().borrowed_from(*asked.pay.to);
+  if (asked.pay.amount <= line.available()) return true;
+  return fail("over_line", line.is_stopped ? "the bank has stopped this line"
+                                           : "the line at this bank has only " +
+                                                 to_string(line.available()) + " available");
+}
+
+// Both are entered in one task, so they are saved together. The wallet keeps the payment back until
+// the draw has committed.
+Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& asked) {
+  const Result<bool> pays = check_pair(context, asked);
+  PLEDGER_TRY(pays);
+  std::vector<wallet::Request> requests{asked.draw};
+  if (*pays) requests.push_back(asked.pay);
+  return enter_all(context, call, requests, std::vector<bool>(2, asked.try_again), asked.wait,
+                   [](const json& views) -> json {
+                     return {{"draw", views[0]}, {"pay", views.size() > 1 ? views[1] : json()}};
+                   });
+}
+
+Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
+  Input query = query_of(*call);
+  const Duration wait = read_wait(query);
+  PLEDGER_TRY(query.check());
+  json stated = json_in(*call);
+  if (stated.is_object()) stated["operation"] = "pay";
+  Input body(std::move(stated));
+  const bool try_again = body.flag("try_again");
+  const auto pay = read_request(context, body);
+  PLEDGER_TRY(pay);
+  if (!pay->to) return fail("bad_counterparty", "name the bank that is to pay out");
+  const DrawAndPay asked{
+      {to_wallet(Operation::draw), pay->ref, pay->amount}, *pay, try_again, wait};
+  const Result<> entered = enter_pair(context, call, asked);
+  if (entered || entered.error().code != "over_line") return entered;
+  // The bank may have granted more a moment ago.
+  return with_fresh_seal(context, call, [&context, call, asked](const wallet::SealView&) {
+    return enter_pair(context, call, asked);
+  });
+}
+
+}  // namespace
+
+Routes line_routes() {
+  return {{"GET", "/v1/lines", Role::view, show_lines},
+          {"POST", "/v1/draw-and-pay", Role::enter, draw_and_pay}};
+}
+
+}  // namespace pledger::service

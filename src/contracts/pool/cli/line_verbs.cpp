@@ -1,0 +1,156 @@
+// `pledger wallet lines` and `payments`, and the verbs that answer a payment or change a line.
+#include <fmt/format.h>
+
+#include "contracts/pool/cli/verbs.h"
+#include "service/cli/request_verbs.h"
+
+namespace pledger::cli {
+namespace {
+
+using nlohmann::json;
+
+constexpr size_t kIdsAtOnce = 1'000;
+
+Result<> print_csv(const Caller& caller, const char* path, Query query) {
+  query["format"] = "csv";
+  return caller.api.call_for_text("GET", target(path, query), {}).map([](const Bytes& text) {
+    fmt::print("{}", as_text(text));
+  });
+}
+
+void print_lines(const char* title, json lines, const json& totals) {
+  if (lines.empty()) return;
+  std::vector<const char*> columns{"limit", "paid_out", "awaiting", "cut", "available"};
+  if (!totals.is_null()) {
+    columns.push_back("written_off");
+    lines.emplace_back(totals)["member"] = "in all";
+  }
+  fmt::print("{:<24}", title);
+  for (const char* column : columns) fmt::print(" {:>15}", column);
+  for (const json& line : lines) {
+    fmt::print("\n{:<24}", text_of(line, "member"));
+    for (const char* column : columns) fmt::print(" {:>15}", text_of(line, column));
+    if (line.value("stopped", false)) fmt::print("  stopped");
+  }
+  fmt::print("\n");
+}
+
+void add_lines(CLI::App& wallet) {
+  auto is_csv = std::make_shared<bool>();
+  CLI::App* verb = wallet.add_subcommand("lines", "Show the lines that the party gives and has");
+  verb->add_flag("--csv", *is_csv, "Print CSV");
+  on_call(*verb, [is_csv](const Caller& caller) {
+    if (*is_csv) return print_csv(caller, "/v1/lines", {});
+    return caller.print(caller.api.get("/v1/lines"), [](const json& book) {
+      print_lines("lent to", book["lines"], book["totals"]);
+      print_lines("borrowed from", book["borrowed"], json());
+      if (book["lines"].empty() && book["borrowed"].empty()) fmt::print("no lines\n");
+    });
+  });
+}
+
+Result<json> read_payments(const Caller& caller, Query query, size_t most) {
+  json all = json::array();
+  while (true) {
+    query["limit"] = std::to_string(std::min(kIdsAtOnce, most - all.size()));
+    auto page = caller.api.get(target("/v1/payments", query));
+    PLEDGER_TRY(page);
+    std::ranges::move((*page)["payments"], std::back_inserter(all));
+    query["before"] = text_of(*page, "next_before");
+    if (!query["before"].empty() && all.size() < most) continue;
+    (*page)["payments"] = std::move(all);
+    return page;
+  }
+}
+
+void print_payments(const json& list) {
+  for (const json& one : list["payments"]) {
+    const std::string reason = text_of(one, "reason");
+    fmt::print("{} {} {} from {} to {}: {}{}\n", text_of(one, "id"), text_of(one, "ref"),
+               text_of(one, "amount"), text_of(one, "from"), text_of(one, "to"),
+               text_of(one, "status"), reason.empty() ? "" : " (" + reason + ")");
+  }
+  fmt::print("{} awaiting in all\n", text_of(list, "awaiting"));
+}
+
+void add_payments(CLI::App& wallet) {
+  struct Options {
+    Query query;
+    size_t most = SIZE_MAX;
+    bool is_csv = false;
+  };
+  auto options = std::make_shared<Options>();
+  CLI::App* verb = wallet.add_subcommand("payments", "List payments to banks, the newest first");
+  add_parameter(*verb, options->query, "status", "awaiting, returning, accepted or returned");
+  add_parameter(*verb, options->query, "member", "Only those from or to this member");
+  add_parameter(*verb, options->query, "search", "Only those whose reference has this text");
+  add_parameter(*verb, options->query, "direction", "received, as a bank does by default, or sent");
+  CLI::Option* csv = verb->add_flag("--csv", options->is_csv, "Print CSV");
+  verb->add_option("--limit", options->most, "The most to list; by default, all")->excludes(csv);
+  on_call(*verb, [options](const Caller& caller) {
+    if (options->is_csv) return print_csv(caller, "/v1/payments", options->query);
+    return caller.print(read_payments(caller, options->query, options->most), print_payments);
+  });
+}
+
+// Exits as a verb for one request does, with the code of the first that did not commit.
+Result<> report_all(const Caller& caller, const json& reply, const std::vector<json>& requests) {
+  PLEDGER_TRY(caller.print(reply, [&](const json&) {
+    for (const json& request : requests) fmt::print("{}\n", describe(request));
+  }));
+  for (const json& request : requests) {
+    if (request.value("conflict", false)) {
+      return fail("conflict", text_of(request, "ref") + " was decided otherwise meanwhile");
+    }
+  }
+  for (const json& request : requests) exit_unless_committed(request);
+  return {};
+}
+
+void add_answer(CLI::App& wallet, const std::string& name, const char* help) {
+  auto body = std::make_shared<std::pair<std::vector<std::string>, bool>>();
+  CLI::App* verb = wallet.add_subcommand(name, help);
+  verb->add_option("id", body->first, "As `payments` lists it")
+      ->required()
+      ->expected(1, kIdsAtOnce);
+  add_try_again(*verb, body->second);
+  on_call(*verb, [body, name](const Caller& caller) {
+    return post_and_wait(caller, "/v1/payments/" + name,
+                         {{"ids", body->first}, {"try_again", body->second}})
+        .and_then([&](const json& reply) { return report_all(caller, reply, reply["requests"]); });
+  });
+}
+
+void add_draw_and_pay(CLI::App& wallet) {
+  auto order = std::make_shared<Order>();
+  CLI::App* verb = wallet.add_subcommand("draw-and-pay", "Draw, and ask a bank for the money");
+  add_content(*verb, *order);
+  verb->add_option("--to", order->counterparty, "The bank")->required();
+  add_try_again(*verb, order->try_again);
+  on_call(*verb, [order](const Caller& caller) {
+    json body = order->content();
+    body.erase("operation");
+    body["try_again"] = order->try_again;
+    return post_and_wait(caller, "/v1/draw-and-pay", body).and_then([&](const json& reply) {
+      std::vector<json> requests{reply["draw"]};
+      if (!reply["pay"].is_null()) requests.push_back(reply["pay"]);
+      return report_all(caller, reply, requests);
+    });
+  });
+}
+
+}  // namespace
+
+void add_line_verbs(CLI::App& wallet) {
+  add_draw_and_pay(wallet);
+  add_lines(wallet);
+  add_payments(wallet);
+  add_answer(wallet, "accept", "As a bank, accept payments; pay the money out only afterwards");
+  add_answer(wallet, "return", "As a bank, send payments back");
+  add_entry(wallet, "stop", "As a bank, return every payment on a member's line", true, false);
+  add_entry(wallet, "resume", "As a bank, end a stop", true, false);
+  add_entry(wallet, "cut", "As a bank, call back a part of a member's limit", true);
+  add_entry(wallet, "write-off", "As a bank, record a loss on a member's line", true);
+}
+
+}  // namespace pledger::cli

@@ -1,0 +1,299 @@
+#include "contracts/pool/wallet/line_book.h"
+
+#include "base/check.h"
+
+namespace pledger::pool {
+namespace {
+
+constexpr std::string_view kLinesTable = "lines.1";               // By lender and borrower.
+constexpr std::string_view kExcessesTable = "excess_releases.1";  // By position.
+constexpr std::string_view kBegunTable = "lines_begun.1";  // The member, once its lines are kept.
+const Bytes kOnlyRow = {0};
+
+struct SavedLine {
+  LineId id;
+  CreditLine line;
+};
+
+bool is_bank(const notes::Registry& registry, MemberId member) {
+  return registry.members().at(member).role == notes::Role::bank;
+}
+
+}  // namespace
+
+Result<> LineBook::load() {
+  const auto lines = store_.list_as<SavedLine>(kLinesTable);
+  const auto excesses = store_.list_as<Excess>(kExcessesTable);
+  const auto begun = store_.get_as<MemberId>(kBegunTable, kOnlyRow);
+  PLEDGER_TRY(lines);
+  PLEDGER_TRY(excesses);
+  PLEDGER_TRY(begun);
+  PLEDGER_TRY(payments_.load());
+  self_ = *begun;
+  for (const auto& [id, line] : *lines) {
+    lines_.emplace(id, line);
+    if (id.borrower == self_ && line.cut > Amount{}) cut_lines_.insert(id);
+  }
+  for (const Excess& excess : *excesses) excesses_.emplace(excess.place.position, excess);
+  for (const auto& [place, payment] : payments_.open()) track(payment, true);
+  return self_ ? Result<>() : load_old_history();
+}
+
+// In format 1 each of these only adds to a line, so their order does not matter.
+Result<> LineBook::load_old_history() {
+  for (const Operation operation : {Operation::grant, Operation::release, Operation::pay}) {
+    wallet::HistoryQuery query{
+        .with_labels = wallet::kCommittedLabel | wallet::label_of(to_wallet(operation)),
+        .newest_first = false,
+        .limit = 100'000};
+    while (true) {
+      auto page = store_.saved_history(query).and_then(wallet::from_rows);
+      PLEDGER_TRY(page);
+      if (page->empty()) break;
+      query.from_sequence = page->back().sequence + 1;
+      std::ranges::move(*page, std::back_inserter(old_history_));
+    }
+  }
+  std::ranges::sort(old_history_, {}, &wallet::HistoryEntry::sequence);
+  return {};
+}
+
+void LineBook::begin(const notes::Registry& registry, MemberId self) {
+  if (std::exchange(self_, self)) return;
+  // A transaction's entries go in together, since a payment's place is its index among them.
+  std::vector<wallet::Line> lines;
+  for (auto entry = old_history_.begin(); entry != old_history_.end(); ++entry) {
+    lines.push_back({entry->what});
+    if (entry + 1 != old_history_.end() && entry[1].position == entry->position) continue;
+    apply({registry, ledger::Format::v1, entry->position, entry->unix_time_ms}, lines);
+    lines.clear();
+  }
+  old_history_ = std::vector<wallet::HistoryEntry>();
+  store_.put(kBegunTable, kOnlyRow, encode(self));
+}
+
+CreditLine LineBook::line(const LineId& id) const {
+  const auto found = lines_.find(id);
+  return found != lines_.end() ? found->second : CreditLine{};
+}
+
+Balances LineBook::reserve() const {
+  Balances reserve{.cash = reserved_cash_};
+  for (const auto& [position, excess] : excesses_) reserve.room += excess.amount;
+  for (const LineId& id : cut_lines_) reserve.room += lines_.at(id).cut;
+  return reserve;
+}
+
+// A line exists from its first change, so a stranger's payment that is returned leaves none.
+void LineBook::change(const LineId& id, auto edit) {
+  const CreditLine before = line(id);
+  CreditLine after = before;
+  edit(after);
+  if (after == before) return;
+  lines_[id] = after;
+  store_.put(kLinesTable, encode(id), encode(SavedLine{id, after}));
+  cut_lines_.erase(id);
+  if (id.borrower == self_ && after.cut > Amount{}) cut_lines_.insert(id);
+}
+
+void LineBook::open(const OpeningLine& opening) {
+  change({opening.lender, opening.borrower}, [&](CreditLine& line) {
+    line.limit += opening.limit;
+    line.opening += opening.limit;
+  });
+}
+
+void LineBook::apply(const Occasion& occasion, std::span<wallet::Line> lines) {
+  const MemberId self = self_.value();
+  Place place{occasion.position};
+  for (wallet::Line& line : lines) {
+    if (const auto* got = std::get_if<wallet::Transfer>(&line.what)) {
+      const Dealing dealing{occasion, place,      got->from, self, from_wallet(got->operation),
+                            got->ref, got->amount};
+      describe(dealing, line);
+      apply(dealing);
+      ++place.index;
+    } else if (const auto* own = std::get_if<wallet::Decision>(&line.what);
+               own && own->request.to) {
+      const wallet::Request& request = own->request;
+      const Dealing dealing{
+          occasion,    place,         self, *request.to, from_wallet(request.operation),
+          request.ref, request.amount};
+      const bool has_committed = own->outcome == wallet::Outcome::committed;
+      if (has_committed || is_answer(dealing.operation)) describe(dealing, line);
+      if (has_committed) apply(dealing);
+      if (is_addressed(from_wallet(*own))) ++place.index;
+    }
+  }
+}
+
+void LineBook::describe(const Dealing& dealing, wallet::Line& line) const {
+  // A restored wallet must have the same history as an upgraded one, whose old entries stay.
+  if (dealing.occasion.format == ledger::Format::v1) return;
+  if (dealing.operation == Operation::pay && is_bank(dealing.occasion.registry, dealing.to)) {
+    line.about = to_string(dealing.place);
+  }
+  if (!answers_a_payment(dealing.operation)) return;
+  const auto found = payments_.open().find(parse_place(dealing.ref).value());
+  if (found == payments_.open().end() || found->second.line != dealing.senders_line()) return;
+  line.about = found->second.ref;
+  if (dealing.operation != Operation::accept) return;
+  auto* own = std::get_if<wallet::Decision>(&line.what);
+  (own ? own->request.amount : std::get<wallet::Transfer>(line.what).amount) = found->second.amount;
+}
+
+void LineBook::apply(const Dealing& dealing) {
+  const LineId id = dealing.senders_line();
+  switch (dealing.operation) {
+    case Operation::grant:
+      return change(id, [&](CreditLine& line) { line.limit += dealing.amount; });
+    case Operation::release:
+      return release(dealing);
+    case Operation::pay:
+      return pay(dealing);
+    case Operation::accept:
+    case Operation::return_payment:
+      return answer(dealing);
+    case Operation::return_release: {
+      const ledger::Position position = parse_place(dealing.ref).value().position;
+      if (dealing.from != self_ || excesses_.erase(position) == 0) return;
+      return store_.erase(kExcessesTable, wallet::ordered_key(position));
+    }
+    case Operation::stop:
+      change(id, [](CreditLine& line) { line.is_stopped = true; });
+      return object_beyond(id, {}, Objection::stopped);
+    case Operation::resume:
+      return change(id, [](CreditLine& line) { line.is_stopped = false; });
+    case Operation::cut:
+      return cut(dealing);
+    case Operation::write_off:
+      return change(id, [&](CreditLine& line) {
+        line.written_off += std::min(dealing.amount, line.exposure());
+      });
+    case Operation::draw:
+    case Operation::repay:
+      PLEDGER_CHECK(has_counterparty(dealing.operation));
+  }
+}
+
+void LineBook::release(const Dealing& dealing) {
+  Amount kept = dealing.amount;
+  change(dealing.receivers_line(), [&](CreditLine& line) {
+    if (dealing.occasion.format != ledger::Format::v1) kept = std::min(kept, line.releasable());
+    line.limit -= kept;
+    if (line.cut > Amount{}) line.cut_since = dealing.place;
+    line.cut -= std::min(line.cut, kept);
+  });
+  if (kept == dealing.amount || dealing.to != self_) return;
+  const ledger::Position position = dealing.place.position;
+  Excess& excess =
+      excesses_.try_emplace(position, Excess{dealing.place, dealing.from}).first->second;
+  excess.amount += dealing.amount - kept;
+  store_.put(kExcessesTable, wallet::ordered_key(position), encode(excess));
+}
+
+void LineBook::pay(const Dealing& dealing) {
+  const Occasion& occasion = dealing.occasion;
+  if (!is_bank(occasion.registry, dealing.to))
+    return pay_back(dealing.senders_line(), dealing.amount);
+  Payment payment{.place = dealing.place,
+                  .line = dealing.receivers_line(),
+                  .is_received = dealing.to == self_,
+                  .ref = dealing.ref,
+                  .amount = dealing.amount,
+                  .unix_time_ms = occasion.unix_time_ms};
+  const CreditLine before = line(payment.line);
+  if (occasion.format == ledger::Format::v1) {
+    payment.status = PaymentStatus::accepted;
+    pay_out(occasion, payment);
+  } else if (payment.amount <= before.available()) {
+    payment.was_within_line = true;
+    change(payment.line, [&](CreditLine& line) { line.awaiting += payment.amount; });
+  } else {
+    payment.status = PaymentStatus::returning;
+    payment.objection = before.is_stopped ? Objection::stopped : Objection::over_line;
+  }
+  put(payment);
+}
+
+// The relation does not hold a bank to a real payment, so an answer that fits none changes nothing.
+void LineBook::answer(const Dealing& dealing) {
+  const auto found = payments_.open().find(parse_place(dealing.ref).value());
+  if (found == payments_.open().end() || found->second.line != dealing.senders_line()) return;
+  Payment payment = found->second;
+  const bool is_accepted = dealing.operation == Operation::accept;
+  if (!is_accepted && dealing.amount != payment.amount) return;
+  if (payment.was_within_line) {
+    change(payment.line, [&](CreditLine& line) { line.awaiting -= payment.amount; });
+  }
+  if (is_accepted) {
+    pay_out(dealing.occasion, payment);
+    payment.objection.reset();
+  }
+  payment.status = is_accepted ? PaymentStatus::accepted : PaymentStatus::returned;
+  payment.decided_ms = dealing.occasion.unix_time_ms;
+  put(payment);
+}
+
+// A bank can call back only what it granted, so it cannot tie up the room of other banks.
+void LineBook::cut(const Dealing& dealing) {
+  const LineId id = dealing.senders_line();
+  change(id, [&](CreditLine& line) {
+    const Amount amount = std::min(dealing.amount, line.cuttable());
+    if (line.cut == Amount{} && amount > Amount{}) line.cut_since = dealing.place;
+    line.cut += amount;
+  });
+  const CreditLine after = line(id);
+  object_beyond(id, after.cuttable() - after.paid_out, Objection::over_line);
+}
+
+// Between two banks, what one pays out is what the other pays back.
+void LineBook::pay_out(const Occasion& occasion, const Payment& payment) {
+  const auto [lender, borrower] = payment.line;
+  change(payment.line, [&](CreditLine& line) { line.paid_out += payment.amount; });
+  if (is_bank(occasion.registry, borrower)) pay_back({borrower, lender}, payment.amount);
+}
+
+// What comes in beyond the exposure recovers a write-off.
+void LineBook::pay_back(const LineId& id, Amount amount) {
+  change(id, [&](CreditLine& line) {
+    line.paid_out -= amount;
+    line.written_off = std::min(line.written_off, std::max(Amount{}, line.paid_out));
+  });
+}
+
+// Marks for return the payments that no longer fit, serving the oldest first.
+void LineBook::object_beyond(const LineId& id, Amount allowed, Objection objection) {
+  for (const Place& place : std::set(awaiting_[id])) {
+    Payment payment = payments_.open().at(place);
+    if (payment.amount <= allowed) {
+      allowed -= payment.amount;
+      continue;
+    }
+    payment.status = PaymentStatus::returning;
+    payment.objection = objection;
+    put(payment);
+  }
+}
+
+void LineBook::put(const Payment& payment) {
+  const auto earlier = payments_.open().find(payment.place);
+  if (earlier != payments_.open().end()) track(earlier->second, false);
+  if (payment.is_open()) track(payment, true);
+  payments_.put(payment);
+}
+
+void LineBook::track(const Payment& payment, bool is_added) {
+  const auto update = [&](std::set<Place>& places) {
+    is_added ? void(places.insert(payment.place)) : void(places.erase(payment.place));
+  };
+  if (payment.is_received) reserved_cash_ += is_added ? payment.amount : -payment.amount;
+  if (payment.status == PaymentStatus::awaiting) {
+    update(awaiting_[payment.line]);
+    counts_awaiting_.at(payment.is_received) += is_added ? 1 : -1;
+  } else if (payment.is_received) {
+    update(to_return_);
+  }
+}
+
+}  // namespace pledger::pool

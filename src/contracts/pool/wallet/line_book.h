@@ -1,0 +1,104 @@
+// A member's lines, as lender and as borrower, and the payments on them. All of it follows from the
+// member's history, so the seed restores it.
+#pragma once
+
+#include <set>
+
+#include "contracts/pool/wallet/codes.h"
+#include "contracts/pool/wallet/payments.h"
+
+namespace pledger::pool {
+
+class LineBook {
+ public:
+  // Where and when a transaction of the member's history is.
+  struct Occasion {
+    const notes::Registry& registry;
+    ledger::Format format{};
+    ledger::Position position = 0;
+    uint64_t unix_time_ms = 0;
+  };
+  // What one transaction released to this bank beyond the line. One request returns all of it.
+  struct Excess {
+    Place place;  // Of the first release that had any.
+    MemberId borrower = 0;
+    Amount amount;
+  };
+
+  explicit LineBook(wallet::Store& store) : store_(store), payments_(store) {}
+
+  Result<> load();
+  // Says who the member is, before anything is applied. A store from before there were lines has
+  // only its history, and the first call works them out from that.
+  void begin(const notes::Registry& registry, MemberId self);
+
+  void open(const OpeningLine& opening);
+  // Applies a transaction's lines of history. It adds to each what only the book knows: the id of a
+  // payment, and the amount and reference of the payment that an answer is to.
+  void apply(const Occasion& occasion, std::span<wallet::Line> lines);
+
+  const std::map<LineId, CreditLine>& lines() const { return lines_; }
+  CreditLine line(const LineId& id) const;
+  CreditLine lent_to(MemberId borrower) const {
+    return self_ ? line({*self_, borrower}) : CreditLine{};
+  }
+  CreditLine borrowed_from(MemberId bank) const {
+    return self_ ? line({bank, *self_}) : CreditLine{};
+  }
+  const Payments& payments() const { return payments_; }
+  size_t count_awaiting(bool is_received) const { return counts_awaiting_.at(is_received); }
+
+  // What this member's wallet owes without being asked: payments and room to give back as a bank,
+  // and as a borrower, the lines that have been cut.
+  const std::set<Place>& payments_to_return() const { return to_return_; }
+  const std::map<ledger::Position, Excess>& room_to_return() const { return excesses_; }
+  const std::set<LineId>& cut_lines() const { return cut_lines_; }
+  // The cash of undecided payments, and the room that is to go back.
+  Balances reserve() const;
+
+ private:
+  // A committed request from one member to another.
+  struct Dealing {
+    const Occasion& occasion;
+    Place place;
+    MemberId from = 0;
+    MemberId to = 0;
+    Operation operation{};
+    const std::string& ref;
+    Amount amount;
+
+    LineId senders_line() const { return {from, to}; }  // On which the sender is the lender.
+    LineId receivers_line() const { return {to, from}; }
+  };
+
+  Result<> load_old_history();
+  void apply(const Dealing& dealing);
+  void release(const Dealing& dealing);
+  void pay(const Dealing& dealing);
+  void answer(const Dealing& dealing);
+  void cut(const Dealing& dealing);
+  void pay_out(const Occasion& occasion, const Payment& payment);
+  void pay_back(const LineId& id, Amount amount);
+  void object_beyond(const LineId& id, Amount allowed, Objection objection);
+  void describe(const Dealing& dealing, wallet::Line& line) const;
+
+  void change(const LineId& id, auto edit);
+  void put(const Payment& payment);
+  void track(const Payment& payment, bool is_added);
+
+  wallet::Store& store_;
+  std::optional<MemberId> self_;
+  std::vector<wallet::HistoryEntry> old_history_;  // Until `begin`.
+  std::map<LineId, CreditLine> lines_;
+  Payments payments_;
+  std::map<ledger::Position, Excess> excesses_;
+
+  // These follow from the above.
+  std::map<LineId, std::set<Place>> awaiting_;
+  std::array<size_t, 2> counts_awaiting_{};
+  std::set<Place> to_return_;
+  std::set<LineId> cut_lines_;
+  Amount reserved_cash_;
+};
+
+}  // namespace pledger::pool

@@ -1,0 +1,95 @@
+#include "contracts/pool/wallet/line_rules.h"
+
+namespace pledger::pool {
+namespace {
+
+wallet::Request return_of(const LineBook::Excess& excess) {
+  return {to_wallet(Operation::return_release), to_string(excess.place), excess.amount,
+          excess.borrower};
+}
+
+Amount sum_of(std::span<const Request> requests, Operation operation) {
+  Amount sum;
+  for (const Request& request : requests) {
+    if (request.operation == operation) sum = std::min(sum + request.amount, notes::kMaxAmount);
+  }
+  return sum;
+}
+
+}  // namespace
+
+wallet::Request answer_to(const Payment& payment, Operation operation) {
+  return {to_wallet(operation), to_string(payment.place), payment.amount, payment.line.borrower};
+}
+
+Result<Payment> received_payment(const LineBook& book, std::string_view id) {
+  const std::optional<Place> place = parse_place(id);
+  if (!place) return fail("bad_ref", "name the payment by its id, such as P1042-0");
+  const auto payment = book.payments().find(*place);
+  PLEDGER_TRY(payment);
+  if (*payment && (*payment)->is_received) return **payment;
+  return fail("not_found", "this party has received no payment " + std::string(id));
+}
+
+Result<> check_answer(const LineBook& book, const wallet::Request& request) {
+  if (request.operation == to_wallet(Operation::return_release)) {
+    const auto due = book.room_to_return().find(parse_place(request.ref).value().position);
+    if (due != book.room_to_return().end() && return_of(due->second) == request) return {};
+    return fail("not_allowed", "the wallet itself returns the room that is released beyond a line");
+  }
+  const Result<Payment> payment = received_payment(book, request.ref);
+  PLEDGER_TRY(payment);
+  if (payment->predates_lines()) {
+    return fail("conflict", request.ref + " is from before the upgrade, and counts as accepted");
+  }
+  if (request.to != payment->line.borrower) {
+    return fail("bad_counterparty", request.ref + " came from another member");
+  }
+  if (request.amount == payment->amount) return {};
+  return fail("bad_amount", request.ref + " is a payment of " + to_string(payment->amount));
+}
+
+std::optional<Outcome> refusal_on_line(const LineBook& book, const Request& request,
+                                       std::span<const Request> earlier) {
+  const CreditLine line = book.lent_to(request.to.value());
+  const Amount with_earlier = request.amount + sum_of(earlier, request.operation);
+  if (request.operation == Operation::write_off) {
+    return with_earlier > line.exposure() ? std::optional(Outcome::no_debt) : std::nullopt;
+  }
+  const bool is_refused =
+      request.operation == Operation::cut
+          ? with_earlier > line.cuttable() + sum_of(earlier, Operation::grant)
+          : book.payments_to_return().contains(parse_place(request.ref).value());
+  return is_refused ? std::optional(Outcome::no_room) : std::nullopt;
+}
+
+Balances reserved_for(const LineBook& book, const Request& request) {
+  if (request.operation == Operation::release) {
+    return {.room = std::min(request.amount, book.borrowed_from(request.to.value()).cut)};
+  }
+  return is_answer(request.operation) ? change_for_receiver(request.operation, request.amount)
+                                      : Balances{};
+}
+
+std::vector<wallet::Request> unasked_requests(const LineBook& book, Amount room, size_t most) {
+  std::vector<wallet::Request> requests;
+  for (const auto& [position, excess] : book.room_to_return()) {
+    room -= excess.amount;
+    if (requests.size() < most) requests.push_back(return_of(excess));
+  }
+  for (const Place& place : book.payments_to_return()) {
+    if (requests.size() == most) break;
+    requests.push_back(answer_to(book.payments().open().at(place), Operation::return_payment));
+  }
+  for (const LineId& id : book.cut_lines()) {
+    const CreditLine line = book.line(id);
+    // A part would tell the bank how much room is left, and so what is drawn.
+    if (line.cut > room || line.cut > line.releasable()) continue;
+    room -= line.cut;
+    requests.push_back(
+        {to_wallet(Operation::release), "CUT " + to_string(line.cut_since), line.cut, id.lender});
+  }
+  return requests;
+}
+
+}  // namespace pledger::pool

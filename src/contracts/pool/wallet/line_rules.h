@@ -1,0 +1,29 @@
+// Which requests a member's lines allow, and which they call for without a clerk.
+#pragma once
+
+#include "contracts/pool/wallet/line_book.h"
+
+namespace pledger::pool {
+
+// The request that accepts or returns a payment.
+wallet::Request answer_to(const Payment& payment, Operation operation);
+
+// The payment to this bank that has the id. Fails with `bad_ref` or `not_found`.
+Result<Payment> received_payment(const LineBook& book, std::string_view id);
+
+// Fails unless an answer restates something that this bank has to answer. An acceptance or a return
+// that passes once always does, since it is its request key that stops a second one.
+Result<> check_answer(const LineBook& book, const wallet::Request& request);
+
+// The refusal that the request has earned on the line as it stands, after `earlier`, which are the
+// member's requests on that line that come before it and are still to commit.
+std::optional<Outcome> refusal_on_line(const LineBook& book, const Request& request,
+                                       std::span<const Request> earlier);
+
+// The part of the book's reserve that the request may take.
+Balances reserved_for(const LineBook& book, const Request& request);
+
+// Up to `most` returns, and the releases of cuts that `room` covers in full and the bank will keep.
+std::vector<wallet::Request> unasked_requests(const LineBook& book, Amount room, size_t most);
+
+}  // namespace pledger::pool

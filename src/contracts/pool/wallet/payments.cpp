@@ -1,0 +1,93 @@
+#include "contracts/pool/wallet/payments.h"
+
+namespace pledger::pool {
+namespace {
+
+constexpr std::string_view kOpenTable = "open_payments.1";        // By place.
+constexpr std::string_view kDecidedTable = "decided_payments.1";  // By place.
+// A key for each filter that a payment passes, and no value.
+constexpr std::string_view kIndexTable = "payment_index.1";
+
+Bytes key_of(const Place& place) { return wallet::ordered_key(place.position, place.index); }
+
+// The store lists keys in rising order, so the place is inverted to have the newest first.
+struct IndexKey {
+  PaymentFilter filter;
+  uint64_t position = 0;
+  uint8_t index = 0;
+
+  Place place() const { return {~__builtin_bswap64(position), uint8_t(~index)}; }
+};
+
+Bytes index_key(const PaymentFilter& filter, const Place& place) {
+  return encode(IndexKey{filter, __builtin_bswap64(~place.position), uint8_t(~place.index)});
+}
+
+// Its keys under one status, or under none.
+std::array<Bytes, 2> index_keys(const Payment& payment, std::optional<PaymentStatus> status) {
+  return {index_key({payment.is_received, status, std::nullopt}, payment.place),
+          index_key({payment.is_received, status, payment.counterparty()}, payment.place)};
+}
+
+}  // namespace
+
+std::string_view to_string(PaymentStatus status) {
+  constexpr std::array<std::string_view, 4> kNames{"awaiting", "returning", "accepted", "returned"};
+  return kNames.at(static_cast<size_t>(status));
+}
+
+std::string_view to_string(Objection objection) {
+  return objection == Objection::stopped ? "stopped" : "over_line";
+}
+
+bool PaymentFilter::accepts(const Payment& payment) const {
+  return payment.is_received == is_received && status.value_or(payment.status) == payment.status &&
+         counterparty.value_or(payment.counterparty()) == payment.counterparty();
+}
+
+Result<> Payments::load() {
+  return store_.list_as<Payment>(kOpenTable).map([&](std::vector<Payment>&& saved) {
+    for (Payment& payment : saved) open_.emplace_hint(open_.end(), payment.place, payment);
+  });
+}
+
+void Payments::put(const Payment& payment) {
+  if (const auto earlier = open_.extract(payment.place)) {
+    for (Bytes& key : index_keys(payment, earlier.mapped().status)) store_.erase(kIndexTable, key);
+    store_.erase(kOpenTable, key_of(payment.place));
+  } else {
+    for (Bytes& key : index_keys(payment, std::nullopt)) store_.put(kIndexTable, key, {});
+  }
+  for (Bytes& key : index_keys(payment, payment.status)) store_.put(kIndexTable, key, {});
+  store_.put(payment.is_open() ? kOpenTable : kDecidedTable, key_of(payment.place),
+             encode(payment));
+  if (payment.is_open()) open_.emplace(payment.place, payment);
+}
+
+Result<std::optional<Payment>> Payments::find(const Place& place) const {
+  if (const auto found = open_.find(place); found != open_.end()) return found->second;
+  return store_.get_as<Payment>(kDecidedTable, key_of(place));
+}
+
+Result<std::vector<Payment>> Payments::list(const PaymentFilter& filter,
+                                            std::optional<Place> before, size_t most) const {
+  const Bytes prefix = encode(filter);
+  Bytes first = before ? index_key(filter, *before) : prefix;
+  std::vector<Payment> payments;
+  while (true) {
+    first.push_back(0);
+    const auto keys = store_.saved_keys(kIndexTable, first, most);
+    PLEDGER_TRY(keys);
+    for (const Bytes& key : *keys) {
+      if (!wallet::has_prefix(key, prefix) || payments.size() == most) return payments;
+      auto payment = decode<IndexKey>(key).and_then([&](auto read) { return find(read.place()); });
+      PLEDGER_TRY(payment);
+      // Its status may have changed since the index was written out.
+      if (*payment && filter.accepts(**payment)) payments.push_back(std::move(**payment));
+    }
+    if (keys->size() < most || payments.size() == most) return payments;
+    first = keys->back();
+  }
+}
+
+}  // namespace pledger::pool

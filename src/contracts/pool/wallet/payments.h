@@ -1,0 +1,67 @@
+// The payments that a member has made to banks or, as a bank, received. Undecided ones are in
+// memory, and the rest only in the store.
+#pragma once
+
+#include <map>
+
+#include "contracts/pool/wallet/credit_line.h"
+#include "wallet/store/store.h"
+
+namespace pledger::pool {
+
+enum class PaymentStatus : uint8_t { awaiting, returning, accepted, returned };
+constexpr PaymentStatus last_value(PaymentStatus) { return PaymentStatus::returned; }
+std::string_view to_string(PaymentStatus status);
+
+// Why the bank's wallet returns a payment without being asked.
+enum class Objection : uint8_t { over_line, stopped };
+constexpr Objection last_value(Objection) { return Objection::stopped; }
+std::string_view to_string(Objection objection);
+
+struct Payment {
+  Place place;
+  LineId line;
+  bool is_received = false;
+  std::string ref;  // Empty for one received before the switch, which stands for a sum.
+  Amount amount;
+  uint64_t unix_time_ms = 0;
+  PaymentStatus status{};
+  std::optional<Objection> objection;
+  bool was_within_line = false;  // When it came.
+  // None while it is open, and for one from before the switch, which nobody decided.
+  std::optional<uint64_t> decided_ms;
+  bool operator==(const Payment&) const = default;
+
+  bool is_open() const { return status <= PaymentStatus::returning; }
+  bool predates_lines() const { return !is_open() && !decided_ms; }
+  MemberId counterparty() const { return is_received ? line.borrower : line.lender; }
+};
+
+struct PaymentFilter {
+  bool is_received = false;
+  std::optional<PaymentStatus> status;
+  std::optional<MemberId> counterparty;
+
+  bool accepts(const Payment& payment) const;
+};
+
+class Payments {
+ public:
+  explicit Payments(wallet::Store& store) : store_(store) {}
+
+  Result<> load();
+  // Adds a payment, or replaces an open one.
+  void put(const Payment& payment);
+
+  const std::map<Place, Payment>& open() const { return open_; }
+  Result<std::optional<Payment>> find(const Place& place) const;
+  // The newest first. It may miss changes that the store has not written out yet.
+  Result<std::vector<Payment>> list(const PaymentFilter& filter, std::optional<Place> before,
+                                    size_t most) const;
+
+ private:
+  wallet::Store& store_;
+  std::map<Place, Payment> open_;
+};
+
+}  // namespace pledger::pool

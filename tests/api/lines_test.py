@@ -1,0 +1,164 @@
+"""A lender's book, by the command line, the API and files, on a running cluster."""
+
+import csv
+import json
+import unittest
+from contextlib import closing
+from decimal import Decimal
+from typing import Any
+
+from described import Client
+from local_cluster import LocalCluster, eventually, pledger
+
+MILL = "exporter-0002"  # The test genesis gives it a line at bank-02, and none at bank-01.
+
+
+def rows_in(text: str) -> list[dict[str, str]]:
+    return list(csv.DictReader(text.removeprefix("\ufeff").splitlines()))
+
+
+def wallet(client: Client, *arguments: str, exits: int = 0) -> str:
+    return pledger("wallet", *arguments, "--login", client.login_file, exits=exits).stdout
+
+
+def listed(client: Client, what: str, *options: str) -> Any:
+    return json.loads(wallet(client, what, "--json", *options))[what]
+
+
+class LinesTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cluster = self.enterContext(closing(LocalCluster(exporters=2, banks=2)))
+        self.cluster.run("start")
+        self.bank, self.rival, self.mill, self.other = (
+            Client(self.cluster.login_file(party))
+            for party in ("bank-01", "bank-02", MILL, "exporter-0001"))
+        wallet(self.bank, "grant", "G-1", "1000", "--to", MILL)
+
+    def line(self, *names: str) -> list[Any]:
+        line = next(one for one in listed(self.bank, "lines") if one["member"] == MILL)
+        return [line[name] for name in names]
+
+    def mills_line(self) -> Any:
+        return self.mill("listLines")["borrowed"][0]
+
+    def ask_for(self, ref: str, amount: str) -> str:
+        wallet(self.mill, "draw-and-pay", ref, amount, "--to", "bank-01")
+        eventually(lambda: listed(self.bank, "payments", "--search", ref), "the payment")
+        return str(listed(self.bank, "payments", "--search", ref)[0]["id"])
+
+    def await_status(self, ref: str, status: str) -> None:
+        for side in (self.bank, self.mill):
+            eventually(lambda: [one["status"] for one in side("listPayments", search=ref)["payments"]]
+                       == [status], f"{ref} to be {status}")
+
+    def third_parties_views(self) -> list[Any]:
+        return [party(question) for party in (self.rival, self.other)
+                for question in ("showHistory", "listLines", "listPayments", "showBalances",
+                                 "listMembers")] + [self.rival("showGovernance")["next_act"]]
+
+    def test_a_default_from_start_to_end(self) -> None:
+        before = self.third_parties_views()
+        first = self.ask_for("INV-1", "800")
+        payment = listed(self.bank, "payments")[0]
+        self.assertEqual([payment[name] for name in ("from", "ref", "amount", "status")],
+                         [MILL, "INV-1", "800.00", "awaiting"])
+        wallet(self.bank, "accept", first)
+        wallet(self.bank, "return", first, exits=1)
+        self.assertEqual(self.line("limit", "paid_out", "stopped"), ["1000.00", "800.00", False])
+        self.await_status("INV-1", "accepted")
+
+        wallet(self.bank, "stop", "S-1", "--to", MILL)
+        eventually(lambda: self.mills_line()["stopped"], "the notice")
+        wallet(self.mill, "draw-and-pay", "INV-2", "100", "--to", "bank-01", exits=1)
+        self.assertEqual(self.mill("showBalances")["drawn"], "800.00")
+        wallet(self.mill, "draw", "INV-3", "100")
+        wallet(self.mill, "pay", "INV-3", "100", "--to", "bank-01")
+        self.await_status("INV-3", "returned")
+
+        wallet(self.bank, "cut", "C-1", "200", "--to", MILL)
+        eventually(lambda: self.line("limit", "cut") == ["800.00", "0.00"], "the release")
+        # The borrower wires 300 to the bank, which gives it that much cash to repay with.
+        wallet(self.bank, "pay", "WIRE-1", "300", "--to", MILL)
+        wallet(self.mill, "repay", "WIRE-1", "300")
+        wallet(self.bank, "write-off", "W-0", "500.01", "--to", MILL, exits=2)
+        wallet(self.bank, "write-off", "W-1", "500", "--to", MILL)
+        self.assertEqual(self.line("limit", "paid_out", "written_off", "exposure", "stopped"),
+                         ["800.00", "500.00", "500.00", "0.00", True])
+        self.assertEqual(self.mills_line()["paid_out"], "500.00")
+        self.assertEqual(self.mill("showHistory", operation="write-off")["entries"], [])
+
+        self.check_export_agrees_with_statement()
+        self.assertEqual(self.third_parties_views(), before)
+
+    def check_export_agrees_with_statement(self) -> None:
+        statement = self.bank("showStatement")
+
+        def moved(*operations: str) -> Decimal:
+            return sum((Decimal(one["change"]["limit"]) + Decimal(one["change"]["cash"])
+                        for one in statement["entries"] if one["operation"] in operations), Decimal())
+
+        total = rows_in(wallet(self.bank, "lines", "--csv"))[-1]
+        self.assertEqual(Decimal(total["limit"]) - Decimal(total["opening limit"]),
+                         -moved("grant", "release", "return-release"))
+        self.assertEqual(Decimal(total["paid out"]), moved("pay", "return"))
+        self.assertEqual(total["paid out"], statement["closing"]["cash"])
+
+    def test_a_second_clerk_approves_what_is_above_the_amount(self) -> None:
+        small, large = self.ask_for("SMALL", "100"), self.ask_for("LARGE", "700")
+        self.bank("setPolicy", {"approval_above": "500"})
+        approver = self.bank.hire("approver", "approve")
+        answers = self.bank("acceptPayments", {"ids": [small, large]}, wait=60)["requests"]
+        self.assertEqual([one["status"] for one in answers], ["committed", "awaiting_approval"])
+        held = self.bank("showPayment", id=large)["answer"]
+        self.assertEqual(self.bank.refusal("returnPayments", {"ids": [large]})["code"], "conflict")
+        approver("reject", {"requests": [{"operation": "accept", "ref": held["ref"]}]})
+        wallet(self.bank, "return", large, exits=3)
+        approver("approve", {"requests": [{"operation": "return", "ref": large}]})
+        self.await_status("LARGE", "returned")
+
+        wallet(self.bank, "stop", "S-1", "--to", MILL, exits=3)
+        wallet(self.bank, "cut", "C-1", "600", "--to", MILL, exits=3)
+        self.assertEqual(self.line("stopped", "cut"), [False, "0.00"])
+        approver("approve", {"requests": [{"operation": "stop", "ref": "S-1", "counterparty": MILL}]})
+        eventually(lambda: self.line("stopped") == [True], "the stop")
+
+    def test_a_search_among_many_payments_comes_in_pages(self) -> None:
+        rows = "".join(f"N-{number:04},pay,0.01,bank-01\n" for number in range(1100))
+        self.mill("beginImport", f"ref,operation,amount,to\nD-1,draw,11,\n{rows}".encode())
+        eventually(lambda: self.bank("listPayments")["awaiting"] == 1100, "the payments")
+        self.assertEqual(len(listed(self.bank, "payments")), 1100)
+        for side in (self.bank, self.mill):
+            page = side("listPayments", search="n-00", limit=60)
+            rest = side("listPayments", search="n-00", limit=60, before=page["next_before"])
+            self.assertEqual(sorted(one["ref"] for one in page["payments"] + rest["payments"]),
+                             [f"N-{number:04}" for number in range(100)])
+
+    def test_files_and_events(self) -> None:
+        first, second, third = (self.ask_for(ref, "10") for ref in ("=A", "B-2", "C-3"))
+        page = self.bank("listPayments", limit=2, member=MILL, status="awaiting")
+        rest = self.bank("listPayments", before=page["next_before"])
+        self.assertEqual([one["id"] for one in page["payments"] + rest["payments"]],
+                         [third, second, first])
+        self.assertEqual(rows_in(wallet(self.bank, "payments", "--csv"))[-1]["reference"], "'=A")
+
+        head = "reference,operation,amount,counterparty\n"
+        wrong = self.bank.refusal("beginImport", f"{head}{first},accept,11,{MILL}\n".encode())
+        self.assertIn("a payment of 10.00", wrong["rows"][0]["problem"])
+        wallet(self.bank, "return", third)
+        sheet = (f"{head}{first},accept,10,{MILL}\n{second},return,10,{MILL}\n"
+                 f"{third},accept,10,{MILL}\nS-1,stop,,exporter-0001\nC-1,cut,5,{MILL}\n")
+        begun = self.bank("beginImport", sheet.encode())["id"]
+        eventually(lambda: self.bank("showImport", id=begun)["pending"] == 0, "the import")
+        done = self.bank("showImport", id=begun)
+        self.assertEqual((done["committed"], done["conflicts"]), (4, 1))
+
+        self.await_status("=A", "accepted")
+        for side in (self.bank, self.mill):
+            entry = side("showHistory", operation="accept")["entries"][0]
+            event = json.loads(side("streamEvents", after=entry["sequence"] - 1).split("data:")[1])
+            self.assertEqual((event["payment"], event["amount"]),
+                             ({"id": first, "ref": "=A"}, "10.00"))
+
+
+if __name__ == "__main__":
+    unittest.main()
