@@ -5,6 +5,7 @@
 #include <set>
 
 #include "audit/proof_checks.h"
+#include "ledger/validator_set.h"
 #include "store/filler.h"
 #include "store/stored_ledger.h"
 
@@ -114,17 +115,44 @@ class Auditor {
         return invalid(number, "lets whole copies go that the rules would keep");
       }
     }
+    PLEDGER_TRY(record_validators(seal));
     ledger_.carry(seal.evidence.aborts);
     report_.carried_aborts += seal.evidence.aborts.size();
     ledger_.seal(seal.header.closed_at, seal.header.unix_time_ms, true);
     return {};
   }
 
+  // The validators write two fields about themselves, with no act.
+  Result<> record_validators(const Seal& seal) {
+    for (const ledger::FieldChange& change : seal.scan.changes) {
+      if (change.key.contract != ledger::kSystem || !change.value) continue;
+      if (change.key.field == ledger::kVotersField) ledger_.record(change);
+      if (change.key.field != ledger::kSetUpdatesField) continue;
+      const auto update = decode<ledger::SignedUpdate>(*change.value);
+      const ledger::SharedSet before = validators_;
+      if (update && is_ordered(update->update)) validators_ = advanced(before, std::array{*update});
+      if (validators_ == before) {
+        return invalid(seal.header.number,
+                       "changes the validators with no act or too few signatures");
+      }
+      ledger_.record(change_of(*update));
+    }
+    return {};
+  }
+
+  bool is_ordered(const ledger::SetUpdate& update) const {
+    const ledger::Fields& fields = ledger_.sealed_fields();
+    const auto next = next_update(*validators_, ledger::WantedValidators(genesis_.charter, fields),
+                                  voters_of(fields, validators_->founders()));
+    return next && hash_of(id_, *next) == hash_of(id_, update);
+  }
+
   bool has_enough_holders(const ledger::CodedHistory& coded) const {
-    const size_t validators = genesis_.charter.validators.size();
+    const size_t validators = validators_->voters().size();
     std::set<ledger::HolderId> holders;
     for (const ledger::Holding& holding : coded.holdings) {
-      if (holding.holder < validators) holders.insert(holding.holder);
+      if (validators_->phase_of(holding.holder) == ledger::Phase::voting)
+        holders.insert(holding.holder);
     }
     return holders.size() >= ledger::holders_needed(validators, ledger::shards_needed(validators));
   }
@@ -142,6 +170,7 @@ class Auditor {
   store::NullifierStore& nullifiers_;
   ledger::Ledger ledger_;
   ProofChecks proofs_;
+  ledger::SharedSet validators_ = ledger::ValidatorSet::of_founders(genesis_.charter);
   bool has_replayed_ = false;
   Report report_;
 };

@@ -30,8 +30,8 @@ Result<> check(const Config& config) {
   return validator::load_member(config).map([](const validator::Member& member) {
     const ledger::Charter& charter = member.setup.genesis->charter;
     fmt::print("The configuration is good: {} is validator {} of {} in {}{}.\n",
-               charter.validators[member.setup.self].name, member.setup.self,
-               charter.validators.size(), charter.name,
+               member.setup.validators->ever()[member.setup.self].info.name, member.setup.self,
+               member.setup.validators->members().size(), charter.name,
                charter.test ? ", a test ledger on which nothing is private" : "");
   });
 }

@@ -76,12 +76,12 @@ class Ledger::State {
   void raise_format(Format raised) {
     PLEDGER_CHECK(is_known(raised));
     if (raised <= format_of(fields.current())) return;
-    set_system_field(kFormatField, encode(raised));
+    write_system(Assign{kFormatField, encode(raised)});
   }
 
-  void set_system_field(const char* field, Bytes value) {
+  void write_system(Query write) {
     std::span<const crypto::Ciphertext> no_addends;
-    fields.run(kSystem, {Assign{field, std::move(value)}}, no_addends);
+    fields.run(kSystem, {std::move(write)}, no_addends);
     fields.keep();
   }
 
@@ -313,9 +313,16 @@ bool Ledger::record(CodedHistory coded) {
   }
   Checkpoint present = checkpoint();
   coded.snapshot = hash_of(present);
-  state_->set_system_field(kCodedField, encode(coded));
+  state_->write_system(Assign{kCodedField, encode(coded)});
   state_->snapshot = {std::move(present), std::move(coded)};
   return true;
+}
+
+void Ledger::record(const FieldChange& change) {
+  const auto& [contract, field, item] = change.key;
+  PLEDGER_CHECK(contract == kSystem && change.value);
+  state_->write_system(item ? Query(Insert{field, *item, *change.value})
+                            : Assign{field, *change.value});
 }
 
 std::optional<Snapshot> Ledger::take_snapshot() { return std::exchange(state_->snapshot, {}); }

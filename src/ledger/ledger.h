@@ -80,6 +80,8 @@ class Ledger {
   // Makes the next seal record that more history is coded, and the hash of the present checkpoint.
   // Returns false, and does nothing, unless it goes beyond the last record and not beyond the head.
   bool record(CodedHistory coded);
+  // Makes the next seal record a field of the validators' own: see validator_set.h.
+  void record(const FieldChange& change);
   // Of the newest seal that recorded coded history, made here or absorbed. It is given only once.
   std::optional<Snapshot> take_snapshot();
 

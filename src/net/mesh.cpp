@@ -16,21 +16,25 @@ using namespace std::chrono_literals;
 constexpr Duration kFirstRedial = 20ms;
 constexpr Duration kSlowestRedial = 250ms;
 constexpr Duration kRedialAfterRefusal = 1s;  // Each such attempt costs both ends a handshake.
+constexpr Duration kLastWords = 500ms;
 constexpr size_t kSpareStrangers = 64;
 
 using Link = std::shared_ptr<MeshLink>;
 using Roots = std::map<Fingerprint, PeerId>;
 
-Result<Roots> index_roots(const std::vector<MeshPeer>& peers) {
-  Roots roots;
-  for (PeerId peer = 0; peer < peers.size(); ++peer) {
-    const auto root = parse_certificates(peers[peer].authority_pem);
-    PLEDGER_TRY(root);
-    if (!roots.emplace(fingerprint_of(root->front().get()), peer).second) {
-      return fail("shared_authority", fmt::format("peer {} has another's authority", peer));
-    }
-  }
-  return roots;
+Result<> add_root(const std::vector<MeshPeer>& peers, PeerId peer, Roots& roots) {
+  if (peers[peer].authority_pem.empty()) return {};
+  const auto root = parse_certificates(peers[peer].authority_pem);
+  PLEDGER_TRY(root);
+  if (roots.emplace(fingerprint_of(root->front().get()), peer).second) return {};
+  return fail("shared_authority", fmt::format("peer {} has another's authority", peer));
+}
+
+Result<Tls> tls_of(const MeshOptions& options, const Roots& roots) {
+  TlsOptions trust{.identity = options.identity, .admits_strangers = true};
+  for (const auto& [root, peer] : roots)
+    trust.roots_pem.push_back(options.peers[peer].authority_pem);
+  return Tls::make(trust);
 }
 
 class TlsMesh final : public Mesh, MeshLink::Owner {
@@ -58,7 +62,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
                                    [this](Descriptor socket) { accept(std::move(socket)); });
     PLEDGER_TRY(listener);
     listener_.emplace(std::move(*listener));
-    for (PeerId peer = options_.self + 1; peer < peers_.size(); ++peer) dial(peer);
+    for (PeerId peer = 0; peer < options_.self; ++peer) dial(peer);
     tick();
     return {};
   }
@@ -80,6 +84,27 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     return is_connected(peer) ? peers_[peer].link->queued_bytes() : 0;
   }
 
+  uint32_t version_for(PeerId peer) const override {
+    return is_connected(peer) ? peers_[peer].link->version() : 0;
+  }
+
+  void set_peers(std::vector<MeshPeer> peers, Bytes introduction) override {
+    PLEDGER_CHECK(peers.size() >= peers_.size());
+    options_.introduction = std::move(introduction);
+    if (peers == options_.peers) return;
+    options_.peers = std::move(peers);
+    peers_.resize(options_.peers.size());
+    roots_.clear();
+    for (PeerId peer = 0; peer < peers_.size(); ++peer) {
+      const Result<> added = add_root(options_.peers, peer, roots_);
+      if (!added)
+        spdlog::warn("{}: peer {} is left out: {}", options_.name, peer, added.error().message);
+    }
+    tls_ = tls_of(options_, roots_).value();
+    loop_.after(kLastWords, lifetime_->guard([this] { drop_those_gone(); }));
+    for (PeerId peer = 0; peer < options_.self; ++peer) dial(peer);
+  }
+
  private:
   struct Peer {
     Link link;
@@ -91,7 +116,17 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     return std::make_shared<MeshLink>(loop_, tls_, options_, static_cast<Owner&>(*this));
   }
 
+  bool is_gone(PeerId peer) const { return options_.peers[peer].authority_pem.empty(); }
+
+  void drop_those_gone() {
+    for (PeerId peer = 0; peer < peers_.size(); ++peer) {
+      if (is_gone(peer) && peers_[peer].link)
+        peers_[peer].link->abort({"closed", "it is no longer a peer"});
+    }
+  }
+
   void dial(PeerId peer) {
+    if (peers_[peer].link || is_gone(peer)) return;
     peers_[peer].link = make_link();
     peers_[peer].link->dial(peer);
   }
@@ -143,6 +178,10 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
     if (handlers_.on_frame) handlers_.on_frame(from, frame);
   }
 
+  void on_introduction(ByteView introduction) override {
+    if (handlers_.on_introduction) handlers_.on_introduction(introduction);
+  }
+
   void on_lost(MeshLink& link, const Error& reason) override {
     const bool refused = reason.code != "closed" && reason.code != "silent";
     if (take_stranger(link)) {
@@ -161,7 +200,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
       spdlog::log(level, "{}: no connection to peer {} at {}: {}", options_.name, id,
                   to_string(options_.peers[id].address), reason.message);
     }
-    if (id > options_.self) {
+    if (id < options_.self) {
       loop_.after(refused ? kRedialAfterRefusal : peer.redial,
                   lifetime_->guard([this, id] { dial(id); }));
       peer.redial = std::min(2 * peer.redial, kSlowestRedial);
@@ -178,10 +217,10 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
   }
 
   EventLoop& loop_;
-  const MeshOptions options_;
+  MeshOptions options_;
   MeshHandlers handlers_;
-  const Tls tls_;
-  const Roots roots_;
+  Tls tls_;
+  Roots roots_;
   std::vector<Peer> peers_;
   std::deque<Link> strangers_;  // Accepted, and not yet greeted.
   std::string strangers_complaint_;
@@ -194,15 +233,14 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
 Result<std::unique_ptr<Mesh>> Mesh::open(EventLoop& loop, MeshOptions options,
                                          MeshHandlers handlers) {
   PLEDGER_CHECK(options.self < options.peers.size());
-  auto roots = index_roots(options.peers);
-  PLEDGER_TRY(roots);
-  TlsOptions trust{options.identity, {}};
-  for (const MeshPeer& peer : options.peers) trust.roots_pem.push_back(peer.authority_pem);
-  const auto tls = Tls::make(trust);
+  Roots roots;
+  for (PeerId peer = 0; peer < options.peers.size(); ++peer)
+    PLEDGER_TRY(add_root(options.peers, peer, roots));
+  const auto tls = tls_of(options, roots);
   PLEDGER_TRY(tls);
 
   auto mesh = std::make_unique<TlsMesh>(loop, std::move(options), std::move(handlers), *tls,
-                                        std::move(*roots));
+                                        std::move(roots));
   Result<> started;
   loop.call([&] { started = mesh->start(); });
   PLEDGER_TRY(started);

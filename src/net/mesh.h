@@ -11,7 +11,10 @@ using PeerId = uint32_t;
 
 struct MeshPeer {
   Address address;
-  std::string authority_pem;  // Whoever shows a certificate from this root is this peer.
+  // Whoever shows a certificate from this root is this peer. With none, there is no such peer.
+  std::string authority_pem;
+
+  bool operator==(const MeshPeer&) const = default;
 };
 
 struct MeshOptions {
@@ -20,8 +23,15 @@ struct MeshOptions {
   std::vector<MeshPeer> peers;  // By id, this one included.
   Address listen;
   Identity identity;
-  uint32_t version = 1;  // Peers that differ in `version` or `digest` refuse each other.
+  // The newest and the oldest version of the frames that this peer speaks. Two peers use the newest
+  // that both do, and refuse each other if there is none or if they differ in `digest`.
+  uint32_t version = 1;
+  std::optional<uint32_t> oldest_version;  // By default, `version`.
   Bytes digest;
+  // When one end does not know the other, they exchange these and hang up. It may show anyone who
+  // the peers are now, so it must be public and prove itself. The longer one is taken for the
+  // newer.
+  Bytes introduction;
   size_t max_frame_bytes = 16 << 20;
   size_t max_queue_bytes = 32 << 20;                 // For each peer.
   Duration silence_limit = std::chrono::seconds(3);  // Then the connection is made anew.
@@ -33,6 +43,7 @@ struct MeshHandlers {
   Callback<PeerId, ByteView> on_frame;  // The view lasts until the handler returns.
   Callback<PeerId> on_connected;
   Callback<PeerId> on_closed;  // At once if the peer's process dies, else after `silence_limit`.
+  Callback<ByteView> on_introduction;  // From anyone at all.
 };
 
 // One mutual-TLS connection to each peer, remade whenever it breaks. Frames arrive whole and in
@@ -50,6 +61,12 @@ class Mesh {
 
   virtual bool is_connected(PeerId peer) const = 0;
   virtual size_t queued_bytes(PeerId peer) const = 0;
+  virtual uint32_t version_for(PeerId peer) const = 0;  // The agreed one, or 0 if not connected.
+
+  // Replaces those two options. The list only grows, and a peer that is in both keeps its
+  // connection. One that has gone keeps it just long enough for what is queued to leave. A root
+  // that cannot be used is logged and left out.
+  virtual void set_peers(std::vector<MeshPeer> peers, Bytes introduction) = 0;
 };
 
 }  // namespace pledger::net

@@ -21,7 +21,8 @@ class Member {
                 {.on_frame = [this](PeerId from,
                                     ByteView frame) { frames_[from].push_back(to_bytes(frame)); },
                  .on_connected = [this](PeerId) { ++connections; },
-                 .on_closed = [this](PeerId) { ++closings; }})
+                 .on_closed = [this](PeerId) { ++closings; },
+                 .on_introduction = [this](ByteView told) { introduction_ = to_bytes(told); }})
                 .value();
   }
 
@@ -44,6 +45,16 @@ class Member {
     return ask([&] { return frames_[peer]; });
   }
 
+  Bytes introduction() {
+    return ask([&] { return introduction_; });
+  }
+  uint32_t version_for(PeerId peer) {
+    return ask([&] { return mesh_->version_for(peer); });
+  }
+  void set_peers(const std::vector<MeshPeer>& peers) {
+    loop.call([&] { mesh_->set_peers(peers, {}); });
+  }
+
   // The loop stands still until the promise is destroyed.
   std::promise<void> pause() {
     std::promise<void> resume;
@@ -57,6 +68,7 @@ class Member {
 
  private:
   std::vector<std::vector<Bytes>> frames_;
+  Bytes introduction_;
   std::unique_ptr<Mesh> mesh_;
 };
 
@@ -82,7 +94,7 @@ class MeshTest : public ::testing::Test {
     }
   }
 
-  // Peers 1 and 2 are sound. Peer 0 dials both.
+  // Peers 1 and 2 are sound. Both dial peer 0.
   void expect_only_the_sound_connect(const MeshOptions& unsound) {
     Member one(options[1]);
     Member two(options[2]);
@@ -182,6 +194,34 @@ TEST_F(MeshTest, RefusesACertificateFromAnUnknownRoot) {
 TEST_F(MeshTest, RefusesAPeerThatAnswersAtAnothersAddress) {
   std::swap(options[0].peers[1].address, options[0].peers[2].address);
   expect_only_the_sound_connect(options[0]);
+}
+
+TEST_F(MeshTest, TwoReleasesSpeakTheNewestVersionThatBothKnow) {
+  options[1].version = options[2].version = 2;
+  options[1].oldest_version = options[2].oldest_version = 1;
+  Member old(options[0]);
+  Member upgraded(options[1]);
+  Member also_upgraded(options[2]);
+  ASSERT_TRUE(
+      eventually([&] { return old.reaches(1) && upgraded.reaches(0) && upgraded.reaches(2); }));
+  EXPECT_EQ(old.version_for(1), 1);
+  EXPECT_EQ(upgraded.version_for(0), 1);
+  EXPECT_EQ(upgraded.version_for(2), 2);
+}
+
+TEST_F(MeshTest, ANewcomerIntroducesItselfAndIsAPeerOnlyWhileItIsListed) {
+  const std::vector<MeshPeer> all = options[0].peers;
+  options[0].peers[2].authority_pem.clear();
+  options[2].introduction = Bytes(1 << 20, 7);
+  Member old(options[0]);
+  Member newcomer(options[2]);
+  ASSERT_TRUE(eventually([&] { return old.introduction() == options[2].introduction; }));
+  EXPECT_EQ(old.connections + newcomer.connections, 0);
+
+  old.set_peers(all);
+  ASSERT_TRUE(eventually([&] { return old.reaches(2) && newcomer.reaches(0); }));
+  old.set_peers(options[0].peers);
+  EXPECT_TRUE(eventually([&] { return !old.reaches(2) && !newcomer.reaches(0); }));
 }
 
 TEST_F(MeshTest, SaysWhenItsPortIsTaken) {

@@ -28,6 +28,13 @@ Result<> trust(SSL_CTX* context, const std::string& roots_pem) {
   return {};
 }
 
+// The session keeps the error all the same, and so knows the peer for a stranger.
+int admit_stranger(int is_verified, X509_STORE_CTX* check) {
+  const int error = X509_STORE_CTX_get_error(check);
+  return is_verified == 1 ||
+         (error != X509_V_ERR_CERT_HAS_EXPIRED && error != X509_V_ERR_CERT_NOT_YET_VALID);
+}
+
 // A client gets HTTP/2 only if it offers nothing else, so browsers and curl keep to HTTP/1.1.
 int choose_protocol(SSL*, const uint8_t** chosen, uint8_t* size, const uint8_t* offered,
                     unsigned offered_size, void*) {
@@ -58,6 +65,9 @@ Result<Tls> Tls::make(const TlsOptions& options) {
 
   if (options.identity) PLEDGER_TRY(show(context, *options.identity));
   for (const std::string& roots : options.roots_pem) PLEDGER_TRY(trust(context, roots));
+  if (options.admits_strangers) {
+    SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, admit_stranger);
+  }
   return tls;
 }
 

@@ -19,6 +19,9 @@ struct TlsOptions {
   std::vector<std::string> roots_pem;
   // A client then accepts a server under any name. For roots that each vouch for one server only.
   bool any_host = false;
+  // The handshake then succeeds with a peer whom no root vouches for. Use it only to exchange what
+  // proves itself.
+  bool admits_strangers = false;
 };
 
 // TLS 1.3 settings for either end of a connection. Copies are cheap, and any thread may use them.

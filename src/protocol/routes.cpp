@@ -11,6 +11,7 @@ namespace pledger::protocol {
 namespace {
 
 constexpr std::string_view kCallPrefix = "/v1/call/";
+constexpr std::string_view kUpdatesPrefix = "/v1/validators/";
 constexpr std::string_view kFeedPrefix = "/v1/seals/";
 constexpr std::array<std::string_view, ledger::kParts.size()> kPartNames{"scan", "detail",
                                                                          "evidence"};
@@ -30,6 +31,13 @@ std::string call_path(uint32_t validator) { return fmt::format("{}{}", kCallPref
 std::optional<uint32_t> parse_call_path(std::string_view path) {
   if (!path.starts_with(kCallPrefix)) return std::nullopt;
   return parse_number<uint32_t>(path.substr(kCallPrefix.size()));
+}
+
+std::string updates_path(uint64_t first) { return fmt::format("{}{}", kUpdatesPrefix, first); }
+
+std::optional<uint64_t> parse_updates_path(std::string_view path) {
+  if (!path.starts_with(kUpdatesPrefix)) return std::nullopt;
+  return parse_number<uint64_t>(path.substr(kUpdatesPrefix.size()));
 }
 
 std::string feed_path(const FeedRange& range) {

@@ -35,6 +35,11 @@ inline constexpr int kFeedBusyStatus = 425;
 std::string feed_path(const FeedRange& range);
 std::optional<FeedRange> parse_feed_path(std::string_view path);
 
+// GET /v1/validators/FIRST. Status 200 carries the updates of the validators' set from number FIRST
+// on, as ledger::encode_updates gives them. The feed has them too, but its signer may be a joiner.
+std::string updates_path(uint64_t first);
+std::optional<uint64_t> parse_updates_path(std::string_view path);
+
 // A feed reply is files one after another, each behind its 32-bit length.
 void append_feed_file(Bytes& body, ByteView file);
 Result<std::vector<ByteView>> split_feed_files(ByteView body);

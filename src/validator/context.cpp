@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/check.h"
 #include "crypto/random.h"
 
 namespace pledger::validator {
@@ -14,9 +15,45 @@ Context::Context(Setup given, const Ports& ports)
       verifier(ports.verifier),
       rules(setup.genesis->charter),
       signer(setup.secrets.signer),
-      pair_keys(setup.genesis->charter, setup.self, setup.secrets.envelope) {}
+      pair_keys(setup.genesis->charter, setup.self, setup.secrets.envelope),
+      validators_(setup.validators ? setup.validators
+                                   : ledger::ValidatorSet::of_founders(setup.genesis->charter)) {
+  PLEDGER_CHECK(self() < validators_->ever().size());
+  take_keys();
+}
 
-ValidatorId Context::size() const { return setup.genesis->charter.validators.size(); }
+void Context::take_keys() {
+  voter_count_ = validators_->voters().size();
+  rules.learn(*validators_);
+  pair_keys.learn(*validators_);
+}
+
+void Context::adopt(ledger::SharedSet validators) {
+  if (validators->version() <= validators_->version()) return;
+  const ledger::SharedSet before = std::exchange(validators_, std::move(validators));
+  take_keys();
+  // Nobody will speak to them again, so this is their last chance to hear why.
+  for (const ValidatorId id : before->members()) {
+    if (id != self() && !validators_->is_member(id)) send(id, news_since(before->version()));
+  }
+  transport.follow(validators_);
+  spdlog::info("the validators are now {}, of whom {} vote",
+               fmt::join(validators_->members(), ", "), size());
+  if (!validators_->is_member(self())) {
+    spdlog::warn("this validator has been removed; stop it, and destroy its keys and its disk");
+  }
+}
+
+SetNews Context::news_since(uint64_t version) const {
+  const auto updates = validators_->updates_from(version);
+  return {validators_->version(), {updates.begin(), updates.end()}};
+}
+
+ValidatorId Context::member_after(ValidatorId id) const {
+  const ledger::ValidatorIds& members = validators_->members();
+  const auto next = std::ranges::upper_bound(members, id);
+  return next == members.end() ? members.front() : *next;
+}
 
 void Context::send(ValidatorId to, const Message& message) const {
   transport.send(to, encode_message(message));
@@ -24,15 +61,17 @@ void Context::send(ValidatorId to, const Message& message) const {
 
 void Context::broadcast(const Message& message) const {
   const SharedBytes bytes = encode_message(message);
-  for (ValidatorId peer = 0; peer < size(); ++peer) {
+  for (const ValidatorId peer : validators_->members()) {
     if (peer != self()) transport.send(peer, bytes);
   }
 }
 
 std::vector<ValidatorId> Context::reachable_peers() const {
   std::vector<ValidatorId> peers;
-  for (ValidatorId peer = 0; peer < size(); ++peer) {
-    if (peer != self() && transport.reaches(peer)) peers.push_back(peer);
+  for (const ValidatorId peer : validators_->members()) {
+    if (peer != self() && phase_of(peer) != ledger::Phase::joining && transport.reaches(peer)) {
+      peers.push_back(peer);
+    }
   }
   return peers;
 }

@@ -13,12 +13,21 @@ struct Context {
   Context(Setup setup, const Ports& ports);
 
   ValidatorId self() const { return setup.self; }
-  ValidatorId size() const;
+  ValidatorId size() const { return voter_count_; }
+  size_t id_limit() const { return id_limit_of(setup.genesis->charter); }
   Instant now() const { return threads.loop.now(); }
 
   // The rest are for the node's loop.
+  // The newest set that this node has heard of, which may be ahead of its ledger.
+  const ledger::SharedSet& validators() const { return validators_; }
+  void adopt(ledger::SharedSet validators);  // Unless it is no newer.
+  SetNews news_since(uint64_t version) const;
+  ledger::Phase phase_of(ValidatorId id) const { return validators_->phase_of(id); }
+  ValidatorId member_after(ValidatorId id) const;  // After the last comes the first.
+
   void send(ValidatorId to, const Message& message) const;
   void broadcast(const Message& message) const;
+  // Those who have the ledger, so no joiners.
   std::vector<ValidatorId> reachable_peers() const;
   void refuse(ValidatorId from, const Error& error);
 
@@ -27,12 +36,16 @@ struct Context {
   Transport& transport;
   store::FileSystem& disk;
   const proof::Verifier& verifier;
-  const BodyRules rules;
+  BodyRules rules;
   const crypto::Signer signer;
-  const PairKeys pair_keys;
+  PairKeys pair_keys;
   Metrics metrics;
 
  private:
+  void take_keys();
+
+  ledger::SharedSet validators_;
+  std::atomic<ValidatorId> voter_count_;
   Instant next_complaint_;
 };
 

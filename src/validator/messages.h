@@ -5,6 +5,7 @@
 #include "order/message.h"
 #include "validator/batches/batch.h"
 #include "validator/history/history_messages.h"
+#include "validator/membership/membership_messages.h"
 
 namespace pledger::validator {
 
@@ -107,7 +108,8 @@ using Message =
     std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted, Proposal,
                  SealsWanted, SealCopies, SealClaim, Piece, Mark, MarkWanted, CheckDeclined, Ping,
                  Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted, SegmentCopies,
-                 BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted, SpentCopy>;
+                 BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted, SpentCopy,
+                 SetNews, ChangeReport>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);
@@ -132,7 +134,13 @@ struct RecordSegment {
   ledger::CodedHistory coded;
 };
 
-using Command = std::variant<OrderBodies, CloseSeal, SwitchFormat, RecordSegment>;
+// Closes a seal, even an empty one, that records the next update of the validators' set.
+struct RecordUpdate {
+  uint64_t unix_time_ms = 0;
+  ledger::SignedUpdate update;
+};
+
+using Command = std::variant<OrderBodies, CloseSeal, SwitchFormat, RecordSegment, RecordUpdate>;
 
 Bytes encode_command(const Command& command);
 // Bytes that are no command order nothing, on every validator alike.

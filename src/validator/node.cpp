@@ -4,6 +4,7 @@
 
 #include "crypto/random.h"
 #include "validator/intake/calls.h"
+#include "validator/membership/set_gossip.h"
 #include "validator/operator_command.h"
 
 namespace pledger::validator {
@@ -33,12 +34,19 @@ struct Node::Parts {
   Status status() const {
     Status status = supervisor.status();
     status.challenge = challenge;
+    status.validators = context.validators();
     return status;
   }
 
   net::HttpReply status_reply() const {
     return net::make_reply(200, "application/json",
                            to_json(status(), context.setup, context.rules.ledger()));
+  }
+
+  net::HttpReply updates_reply(uint64_t first) const {
+    return {200,
+            {{"Content-Type", "application/octet-stream"}, {"Cache-Control", "no-store"}},
+            {net::share(ledger::encode_updates(context.validators()->updates_from(first)))}};
   }
 
   net::HttpReply readiness() const {
@@ -77,6 +85,8 @@ struct Node::Parts {
   void get(std::string_view path, HttpRespond respond) {
     if (const auto range = protocol::parse_feed_path(path)) {
       feed.get(*range, std::move(respond));
+    } else if (const auto first = protocol::parse_updates_path(path)) {
+      reply_from_loop(std::move(respond), [this, first] { return updates_reply(*first); });
     } else if (path == "/livez") {
       reply_from_loop(std::move(respond), [] { return text_reply("live\n"); });
     } else if (path == "/readyz") {
@@ -102,6 +112,7 @@ struct Node::Parts {
 
   Context context;
   Feed feed;
+  SetGossip gossip{context};
   uint64_t challenge = crypto::random<uint64_t>();
   Calls calls{context, supervisor};
   Supervisor supervisor;  // Last, since it starts at once.
@@ -121,10 +132,22 @@ void Node::handle(const net::HttpRequest& request, Callback<net::HttpReply> resp
 
 void Node::receive(ValidatorId from, ByteView message) {
   Context& context = parts_->context;
-  if (from >= context.size() || from == context.self()) return;
+  if (from == context.self()) return;
   auto decoded = decode_message(message);
   if (!decoded) return context.refuse(from, decoded.error());
-  parts_->supervisor.receive(from, std::move(*decoded));
+  if (const auto* news = std::get_if<SetNews>(&*decoded))
+    return parts_->gossip.receive(from, *news);
+  const ledger::ValidatorSet& validators = *context.validators();
+  if (validators.is_member(from) && validators.is_member(context.self())) {
+    parts_->supervisor.receive(from, std::move(*decoded));
+  }
+}
+
+void Node::receive_updates(ByteView updates) {
+  Context& context = parts_->context;
+  if (const auto decoded = ledger::decode_updates(updates)) {
+    context.adopt(ledger::advanced(context.validators(), *decoded));
+  }
 }
 
 void Node::connection_closed(ValidatorId peer) {

@@ -19,8 +19,10 @@ class Node {
   // most once, on any of the node's threads or from inside this call.
   void handle(const net::HttpRequest& request, Callback<net::HttpReply> respond);
 
-  // These three are for the node's loop.
+  // These are for the node's loop.
   void receive(ValidatorId from, ByteView message);
+  // From a stranger, or a peer for whom this node is one: see ledger::encode_updates.
+  void receive_updates(ByteView updates);
   void connection_closed(ValidatorId peer);
   Status status() const;
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/loop.h"
+#include "ledger/validator_set.h"
 #include "net/shared_bytes.h"
 #include "order/types.h"
 #include "proof/proof.h"
@@ -9,7 +10,7 @@
 
 namespace pledger::validator {
 
-using ValidatorId = order::NodeId;  // An index into the charter's validators.
+using ValidatorId = order::NodeId;  // As in ledger/validator_change.h.
 using net::SharedBytes;
 
 // Carries messages to the other validators, which learn truly who sent them. It may drop, delay,
@@ -21,6 +22,9 @@ class Transport {
   // Two hints, which may be wrong: whether there is a connection, and how much waits to leave.
   virtual bool reaches(ValidatorId peer) const = 0;
   virtual size_t queued_bytes(ValidatorId peer) const = 0;
+
+  // The set is newer than the one that the node started with, and its members are the peers now.
+  virtual void follow(const ledger::SharedSet& validators) = 0;
 };
 
 // A simulator may pass one virtual loop for all of these. None may run a task of a node that has

@@ -40,7 +40,9 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, ShardServer& sha
       ordering_(context, pace_, bodies_, exchange_, replay_, storage.log,
                 std::move(storage.log_contents), ordering_events()),
       proposer_(context, pace_, bodies_, exchange_, ordering_),
-      sealing_(context, ordering_, replay_, std::bind_front(&OldSeals::due_record, &old_seals_)),
+      sealing_(context, ordering_, replay_,
+               {.segment = std::bind_front(&OldSeals::due_record, &old_seals_),
+                .update = std::bind_front(&Reconfiguration::due_update, &reconfiguration_)}),
       clock_check_(context),
       signer_choice_(context),
       signing_(context, checks_, signer_choice_, known_leader()),
@@ -66,7 +68,7 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, ShardServer& sha
                  .passed = std::bind_front(&Intake::submit, &intake_)}),
       upkeep_(context, storage.ledger, ordering_, std::bind_front(&Replica::fault, this)),
       old_seals_(context, storage.ledger, ordering_, head(), shard_server,
-                 {.is_ready = std::bind_front(&Replica::is_ready, this),
+                 {.is_ready = std::bind_front(&Replica::is_current, this),
                   .record_due = std::bind_front(&Sealing::record_is_due, &sealing_),
                   .seal_damaged = std::bind_front(&SealRepair::report, &repair_)}),
       piece_sender_(context),
@@ -75,6 +77,12 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, ShardServer& sha
       joiner_(context),
       repair_(context, storage.archive(), std::bind_front(&Replica::repaired, this)),
       agreement_(context, replay_, old_seals_.reader(), std::bind_front(&Replica::fault, this)),
+      reconfiguration_(
+          context, ordering_, head(),
+          {.is_current = std::bind_front(&Replica::is_current, this),
+           .holds_all_shards = [this] { return old_seals_.status().holds_all_shards; },
+           .has_replayed_all_seals = std::bind_front(&Sealing::has_replayed_all_seals, &sealing_)},
+          std::bind_front(&Sealing::record_is_due, &sealing_)),
       ticker_(context.threads.loop, [this] { tick(); }) {
   feed_.reset(storage.archive(), head().seal.number);
   if (awaited_seal_) repair_.report(*awaited_seal_);
@@ -124,6 +132,8 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](BlocksCopy& copy) { old_seals_.receive(from, std::move(copy)); },
           [&](const SnapshotWanted& wanted) { snapshot_server_.serve(from, wanted); },
           [&](const SpentWanted& wanted) { snapshot_server_.serve(from, wanted); },
+          [&](const ChangeReport& report) { reconfiguration_.receive(from, report); },
+          [](const SetNews&) {},  // The node has taken it.
           // The supervisor answers the first two, and the others come too late for its snapshot.
           [](const BlocksWanted&) {},
           [](const SegmentsWanted&) {},
@@ -195,18 +205,21 @@ void Replica::confirm(const protocol::Confirm& call, Respond respond) {
 
 Status Replica::status() const {
   const HistoryStatus history = old_seals_.status();
-  return {.id = context_.self(),
-          .order = ordering_.core().status(context_.now()),
-          .history = history,
-          .serving = is_ready(),
-          .ready = is_ready() && history.holds_all_shards,
-          .catching_up = catch_up_.is_behind(),
-          .has_disk_space = upkeep_.has_disk_space(),
-          .disk_free_bytes = upkeep_.disk_free_bytes(),
-          .clock_error_ms = clock_check_.error_ms(),
-          .seal = head().seal.number,
-          .seal_hash = head().seal_hash,
-          .position = head().end};
+  return {
+      .id = context_.self(),
+      .order = ordering_.core().status(context_.now()),
+      .history = history,
+      .serving = is_ready(),
+      .ready = is_ready() && history.holds_all_shards &&
+               std::ranges::binary_search(ordering_.core().membership().voters, context_.self()),
+      .catching_up = catch_up_.is_behind(),
+      .has_disk_space = upkeep_.has_disk_space(),
+      .disk_free_bytes = upkeep_.disk_free_bytes(),
+      .clock_error_ms = clock_check_.error_ms(),
+      .seal = head().seal.number,
+      .seal_hash = head().seal_hash,
+      .position = head().end,
+      .change = reconfiguration_.obstacle()};
 }
 
 // The core trusts this node once its rejoin has committed, which is cross-checked a little later.
@@ -214,7 +227,12 @@ bool Replica::is_trusted() const {
   return !has_ended_ && commit_when_trusted_ && cross_check_.through() >= *commit_when_trusted_;
 }
 
+// A joiner takes no calls yet, and a leaver no more.
 bool Replica::is_ready() const {
+  return context_.phase_of(context_.self()) == ledger::Phase::voting && is_current();
+}
+
+bool Replica::is_current() const {
   return is_trusted() && ordering_.core().available(context_.now()) && !catch_up_.is_behind() &&
          !cross_check_.is_stuck();
 }
@@ -237,6 +255,7 @@ void Replica::progressed(Result<Progress> progress) {
     spreading_.give_up();
     confirmations_.forget_ends();
   }
+  context_.adopt(head().validators->set);
   old_seals_.progressed();
   sealing_.progressed(*progress);
   upkeep_.progressed(*progress);
@@ -267,7 +286,8 @@ void Replica::update_state() {
     cross_check_.want(*commit_when_trusted_);
   }
   Feed::State state = Feed::State::closed;
-  if (is_trusted()) state = is_ready() ? Feed::State::live : Feed::State::cut_off;
+  if (is_trusted() && context_.phase_of(context_.self()) == ledger::Phase::voting)
+    state = is_ready() ? Feed::State::live : Feed::State::cut_off;
   if (is_ready() && ordering_.leads()) state = Feed::State::leading;
   if (std::exchange(feed_state_, state) == state) return;
   feed_.set_state(state);
@@ -303,6 +323,7 @@ void Replica::tick() {
   old_seals_.tick();
   repair_.tick();
   agreement_.tick();
+  reconfiguration_.tick();
 }
 
 }  // namespace pledger::validator

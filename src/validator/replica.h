@@ -12,6 +12,7 @@
 #include "validator/intake/confirmations.h"
 #include "validator/intake/intake.h"
 #include "validator/intake/precheck.h"
+#include "validator/membership/reconfiguration.h"
 #include "validator/repair/agreement.h"
 #include "validator/repair/catch_up.h"
 #include "validator/repair/seal_repair.h"
@@ -53,6 +54,7 @@ class Replica {
   KnownLeader known_leader() const;
   Ordering::Events ordering_events();
   bool is_trusted() const;
+  bool is_current() const;
   bool is_ready() const;
   bool wants_bodies() const;
   void join(ValidatorId from, const Piece& piece);
@@ -108,6 +110,7 @@ class Replica {
   PieceJoiner joiner_;
   SealRepair repair_;
   Agreement agreement_;
+  Reconfiguration reconfiguration_;
   Alarm ticker_;
 };
 

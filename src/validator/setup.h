@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/genesis.h"
+#include "ledger/validator_set.h"
 #include "order/config.h"
 #include "store/coded/history_sizes.h"
 #include "store/stored_ledger.h"
@@ -47,6 +48,8 @@ struct Setup {
   Secrets secrets;
   Policy policy;
   std::chrono::sys_seconds certificate_expiry;  // Only shown.
+  // The newest that this machine knows of. Null stands for the founders, so a joiner needs one.
+  ledger::SharedSet validators;
 };
 
 }  // namespace pledger::validator

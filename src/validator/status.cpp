@@ -6,6 +6,7 @@ namespace pledger::validator {
 namespace {
 
 constexpr std::array kRoleNames{"follower", "candidate", "leader"};
+constexpr std::array kPhaseNames{"joining", "voting", "leaving", "removed"};
 constexpr std::array kStandingNames{"trusted", "recovering", "blank"};
 
 template <class T>
@@ -16,13 +17,16 @@ nlohmann::ordered_json or_null(const std::optional<T>& value) {
 }  // namespace
 
 std::string to_json(const Status& status, const Setup& setup, const ledger::LedgerId& ledger) {
-  const ledger::Charter& charter = setup.genesis->charter;
+  const ledger::ValidatorSet& validators = *status.validators;
   const order::Status& order = status.order;
   const nlohmann::ordered_json json{
       {"id", status.id},
-      {"name", charter.validators[status.id].name},
+      {"name", validators.ever()[status.id].info.name},
       {"ledger", to_hex(ledger)},
-      {"validators", charter.validators.size()},
+      {"validators", validators.voters().size()},
+      {"phase", kPhaseNames[static_cast<size_t>(validators.phase_of(status.id))]},
+      {"set_version", validators.version()},
+      {"change", or_null(status.change)},
       {"role", kRoleNames[static_cast<size_t>(order.role)]},
       {"leader", or_null(order.leader)},
       {"term", order.term},

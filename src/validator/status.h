@@ -28,6 +28,8 @@ struct Status {
   ledger::SealNumber seal = 0;
   ledger::SealHash seal_hash;
   ledger::Position position = 0;
+  ledger::SharedSet validators;
+  std::optional<std::string> change;  // What a change of the validators waits for, if there is one.
   std::optional<std::string> problem;  // Why its storage is not open, if an error is the reason.
   uint64_t challenge = 0;              // For the operator's next command to sign.
 

@@ -7,21 +7,32 @@
 namespace pledger::net {
 namespace {
 
-constexpr uint8_t kHelloVersion = 1;
+constexpr uint8_t kHelloVersion = 2;
 constexpr size_t kMaxHelloBytes = 1024;
+constexpr size_t kMaxIntroductionBytes = 2 << 20;
 constexpr size_t kReadBytes = 64 << 10;
 
+// Every later release must still send and read this, or it could not agree on anything else.
 struct Hello {
   std::string mesh;
   uint32_t version = 0;
+  uint32_t oldest_version = 0;
   Bytes digest;
+  bool knows_peer = false;
 };
+
+Error unknown_peer() {
+  return {
+      "mismatch",
+      "one end does not know the other's certificate; it may have missed a change of the peers"};
+}
 
 Result<> check(const Hello& hello, const MeshOptions& ours) {
   if (hello.digest != ours.digest) {
     return fail("mismatch", "it belongs to another ledger; compare the two genesis files");
   }
-  if (hello.version != ours.version) {
+  if (std::min(hello.version, ours.version) <
+      std::max(hello.oldest_version, ours.oldest_version.value_or(ours.version))) {
     return fail("mismatch", fmt::format("it speaks version {}, and this release speaks {}",
                                         hello.version, ours.version));
   }
@@ -32,7 +43,7 @@ Result<> check(const Hello& hello, const MeshOptions& ours) {
 }
 
 size_t largest_frame(const MeshOptions& options) {
-  return std::max(options.max_frame_bytes, kMaxHelloBytes);
+  return std::max(options.max_frame_bytes, kMaxIntroductionBytes);
 }
 
 }  // namespace
@@ -61,15 +72,19 @@ void MeshLink::tick() {
 }
 
 void MeshLink::on_established() {
-  const std::optional<PeerId> shown = owner_.peer_with_root(tls().peer_root());
-  // The lower id dials, so that two peers have one connection.
-  const bool expected = shown && (peer_ ? shown == peer_ : *shown < options_.self);
-  if (!expected) {
+  const std::optional<Fingerprint> root = tls().peer_root();
+  const std::optional<PeerId> shown = root ? owner_.peer_with_root(*root) : std::nullopt;
+  // One end dials, so that two peers have one connection. It is the higher id, since a newcomer
+  // knows those before it, and they may not know it.
+  if (shown && (peer_ ? shown != peer_ : *shown <= options_.self)) {
     return abort({"mismatch", "another validator answers there; check the peers' addresses"});
   }
-  peer_ = shown;
-  send_frame(share(
-      encode_versioned(kHelloVersion, Hello{options_.name, options_.version, options_.digest})));
+  knows_peer_ = shown.has_value();
+  if (shown) peer_ = shown;
+  send_frame(share(encode_versioned(
+      kHelloVersion,
+      Hello{options_.name, options_.version, options_.oldest_version.value_or(options_.version),
+            options_.digest, knows_peer_})));
   flush();  // Before we can refuse its hello, so that both ends can log the reason.
 }
 
@@ -77,14 +92,16 @@ size_t MeshLink::on_data(ByteView bytes) {
   ByteView rest = bytes;
   uint32_t size = 0;
   while (!is_closed() && Decoder(rest).read(size)) {
-    if (size > (greeted_ ? options_.max_frame_bytes : kMaxHelloBytes)) {
+    if (size > frame_limit()) {
       abort({"too_large", fmt::format("it sent a frame of {} bytes, past the limit", size)});
       break;
     }
     if (rest.size() < sizeof size + size) break;
     const ByteView frame = rest.subspan(sizeof size, size);
     rest = rest.subspan(sizeof size + size);
-    if (!greeted_) {
+    if (introducing_) {
+      receive_introduction(frame);
+    } else if (!greeted_) {
       receive_hello(frame);
     } else if (size > 0) {
       owner_.on_frame(*peer_, frame);
@@ -93,16 +110,35 @@ size_t MeshLink::on_data(ByteView bytes) {
   return bytes.size() - rest.size();
 }
 
+size_t MeshLink::frame_limit() const {
+  if (greeted_) return options_.max_frame_bytes;
+  return introducing_ ? kMaxIntroductionBytes : kMaxHelloBytes;
+}
+
 void MeshLink::receive_hello(ByteView frame) {
+  const auto hello = decode_versioned<Hello>(kHelloVersion, frame);
   const Result<> agreed =
-      decode_versioned<Hello>(kHelloVersion, frame).and_then([&](const Hello& hello) {
-        return check(hello, options_);
-      });
+      hello.and_then([&](const Hello& theirs) { return check(theirs, options_); });
   if (!agreed) return abort(agreed.error());
+  if (!knows_peer_ || !hello->knows_peer) {
+    introducing_ = true;
+    send_frame(options_.introduction.empty() ? nullptr : share(options_.introduction));
+    return flush();
+  }
+  version_ = std::min(hello->version, options_.version);
   greeted_ = true;
   owner_.on_greeted(*this);
 }
 
-void MeshLink::on_closed(const Error& reason) { owner_.on_lost(*this, reason); }
+// The end with more to tell waits for the other to hang up, so that all of it arrives.
+void MeshLink::receive_introduction(ByteView frame) {
+  if (frame.size() < options_.introduction.size()) return;
+  if (!frame.empty()) owner_.on_introduction(frame);
+  abort(unknown_peer());
+}
+
+void MeshLink::on_closed(const Error& reason) {
+  owner_.on_lost(*this, introducing_ ? unknown_peer() : reason);
+}
 
 }  // namespace pledger::net

@@ -6,7 +6,8 @@
 namespace pledger::net {
 
 // A connection of a mesh: a hello each way, then frames, each behind its 32-bit length. An empty
-// frame only shows that the sender is alive.
+// frame only shows that the sender is alive. If either hello says that its sender does not know the
+// other, one introduction each way follows in place of frames.
 class MeshLink final : public Channel {
  public:
   static constexpr int kTicksOfSilence = 6;
@@ -17,6 +18,7 @@ class MeshLink final : public Channel {
     virtual std::optional<PeerId> peer_with_root(const Fingerprint& root) const = 0;
     virtual void on_greeted(MeshLink& link) = 0;
     virtual void on_frame(PeerId from, ByteView frame) = 0;
+    virtual void on_introduction(ByteView introduction) = 0;
     virtual void on_lost(MeshLink& link, const Error& reason) = 0;
   };
 
@@ -29,17 +31,23 @@ class MeshLink final : public Channel {
 
   std::optional<PeerId> peer() const { return peer_; }
   bool is_greeted() const { return greeted_; }
+  uint32_t version() const { return version_; }
 
  private:
   void on_established() override;
   size_t on_data(ByteView bytes) override;
   void on_closed(const Error& reason) override;
+  size_t frame_limit() const;
   void receive_hello(ByteView frame);
+  void receive_introduction(ByteView frame);
 
   const MeshOptions& options_;
   Owner& owner_;
   std::optional<PeerId> peer_;
+  bool knows_peer_ = false;
+  bool introducing_ = false;  // The next frame is the last.
   bool greeted_ = false;
+  uint32_t version_ = 0;
   bool sent_since_tick_ = false;
   uint64_t received_at_tick_ = 0;
   int silent_ticks_ = 0;

@@ -112,9 +112,9 @@ Error TlsSession::describe_failure() const {
   }
 }
 
-Fingerprint TlsSession::peer_root() const {
+std::optional<Fingerprint> TlsSession::peer_root() const {
   const STACK_OF(X509)* chain = SSL_get0_verified_chain(ssl_.get());
-  PLEDGER_CHECK(chain != nullptr && SSL_get_verify_result(ssl_.get()) == X509_V_OK);
+  if (chain == nullptr || SSL_get_verify_result(ssl_.get()) != X509_V_OK) return std::nullopt;
   return fingerprint_of(sk_X509_value(chain, sk_X509_num(chain) - 1));
 }
 

@@ -31,7 +31,7 @@ class TlsSession {
   // What is ready for the wire. The caller empties it.
   Bytes& outgoing() { return outgoing_; }
 
-  Fingerprint peer_root() const;
+  std::optional<Fingerprint> peer_root() const;  // None for a stranger.
   std::string peer_name() const;
 
  private:

@@ -47,7 +47,7 @@ Result<> CodedFolders::open(Segment segment) {
     if (!label || *label != label_of(segment_, label->holder)) continue;
     const auto number = segment_.plan.shard_of(label->holder);
     if (number && !std::ranges::count(holders_, *number, &Holder::number)) {
-      holders_.push_back({disk, *number});
+      holders_.push_back({disk, *number, label->holder});
     }
   }
   std::ranges::sort(holders_, {}, &Holder::number);  // The first k shards need no decoding.
@@ -62,9 +62,9 @@ Result<Bytes> CodedFolders::read_extent(const Extent& extent) const {
   std::vector<Chunk> chunks;
   for (const Stripes& stripes : chunks_of(segment_.stripes_of(extent))) {
     Chunk& chunk = chunks.emplace_back(stripes);
-    for (const auto& [disk, number] : holders_) {
+    for (const auto& [disk, number, id] : holders_) {
       if (chunk.numbers.size() == plan.needed) break;
-      label.holder = plan.holders[number];
+      label.holder = id;
       auto blocks = read_shard(*disk, label, stripes);
       if (!blocks) continue;
       chunk.numbers.push_back(number);

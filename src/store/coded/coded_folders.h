@@ -20,6 +20,7 @@ class CodedFolders {
   struct Holder {
     FileSystem* disk = nullptr;
     ShardNumber number = 0;
+    ledger::HolderId id = 0;
   };
 
   Result<> open_segment_of(ledger::SealNumber number);

@@ -9,12 +9,6 @@
 namespace pledger::store {
 namespace {
 
-std::vector<Bytes> recode(const SegmentPlan& plan, const Chunk& chunk,
-                          std::span<const ShardNumber> wanted) {
-  const std::vector<ByteView> given(chunk.blocks.begin(), chunk.blocks.end());
-  return Recoder(plan.holders.size(), chunk.numbers, wanted).run(given);
-}
-
 // Appends those bytes of the chunk's stripes that lie in the extent.
 void append_content(const SegmentPlan& plan, const Chunk& chunk, const Extent& extent, Bytes& out) {
   std::vector<ByteView> data(plan.needed);
@@ -52,21 +46,28 @@ bool SegmentPlan::is_valid() const {
 }
 
 std::optional<ShardNumber> SegmentPlan::shard_of(ledger::HolderId holder) const {
-  const auto found = std::ranges::find(holders, holder);
-  if (found == holders.end()) return std::nullopt;
-  return found - holders.begin();
+  const size_t place = std::ranges::lower_bound(holders, holder) - holders.begin();
+  if (place < holders.size() && holders[place] == holder) return place;
+  const size_t number = holders.size() + (holder - place);
+  return number < ledger::kMostHolders ? std::optional<ShardNumber>(number) : std::nullopt;
 }
 
 SegmentPlan plan_after(const ledger::CodedHistory& coded, ledger::SealNumber last,
                        size_t validators, uint32_t block_bytes) {
+  std::vector<ledger::HolderId> holders(validators);
+  std::iota(holders.begin(), holders.end(), 0);
+  return plan_after(coded, last, std::move(holders), block_bytes);
+}
+
+SegmentPlan plan_after(const ledger::CodedHistory& coded, ledger::SealNumber last,
+                       std::vector<ledger::HolderId> holders, uint32_t block_bytes) {
   SegmentPlan plan{.index = coded.segments,
                    .previous = coded.last,
                    .first = coded.through + 1,
                    .last = last,
                    .block_bytes = block_bytes,
-                   .needed = static_cast<uint16_t>(ledger::shards_needed(validators)),
-                   .holders = std::vector<ledger::HolderId>(validators)};
-  std::iota(plan.holders.begin(), plan.holders.end(), 0);
+                   .needed = static_cast<uint16_t>(ledger::shards_needed(holders.size())),
+                   .holders = std::move(holders)};
   PLEDGER_CHECK(plan.is_valid());
   return plan;
 }
@@ -88,6 +89,14 @@ std::vector<Stripes> chunks_of(const Stripes& stripes) {
         {stripes.first + done, std::min<uint64_t>(kStripesInChunk, stripes.count - done)});
   }
   return chunks;
+}
+
+std::vector<Bytes> recode(const SegmentPlan& plan, const Chunk& chunk,
+                          std::span<const ShardNumber> wanted) {
+  size_t shards = std::max<size_t>(plan.holders.size(), std::ranges::max(chunk.numbers) + 1);
+  for (const ShardNumber number : wanted) shards = std::max<size_t>(shards, number + 1);
+  const std::vector<ByteView> given(chunk.blocks.begin(), chunk.blocks.end());
+  return Recoder(shards, chunk.numbers, wanted).run(given);
 }
 
 Bytes rebuild_blocks(const SegmentPlan& plan, const Chunk& chunk, ShardNumber number) {

@@ -34,10 +34,15 @@ struct SegmentPlan {
   bool is_valid() const;
   size_t seals() const { return last - first + 1; }
   size_t stripe_bytes() const { return size_t{block_bytes} * needed; }
+  // A validator that joined later gets a number beyond those of the holders, which no other has.
+  // The code has such a shard too, though the segment's description has no hash of it.
   std::optional<ShardNumber> shard_of(ledger::HolderId holder) const;
 };
 
-// The plan for the seals up to `last` that follow `coded`, among validators 0 to `validators` - 1.
+// The plan for the seals up to `last` that follow `coded`.
+SegmentPlan plan_after(const ledger::CodedHistory& coded, ledger::SealNumber last,
+                       std::vector<ledger::HolderId> holders, uint32_t block_bytes);
+// Among validators 0 to `validators` - 1.
 SegmentPlan plan_after(const ledger::CodedHistory& coded, ledger::SealNumber last,
                        size_t validators, uint32_t block_bytes);
 
@@ -77,7 +82,9 @@ struct Chunk {
   std::vector<Bytes> blocks;  // Of each shard in `numbers`.
 };
 
-// One shard's blocks for the chunk's stripes.
+// The blocks of each wanted shard for the chunk's stripes.
+std::vector<Bytes> recode(const SegmentPlan& plan, const Chunk& chunk,
+                          std::span<const ShardNumber> wanted);
 Bytes rebuild_blocks(const SegmentPlan& plan, const Chunk& chunk, ShardNumber number);
 // The chunks are those of the extent's stripes, in order.
 Bytes decode_extent(const SegmentPlan& plan, std::span<const Chunk> chunks, const Extent& extent);

@@ -14,6 +14,14 @@ Recoder parity_of(const SegmentPlan& plan) {
   return {all.size(), std::span(all).first(plan.needed), std::span(all).subspan(plan.needed)};
 }
 
+Bytes joiners_blocks(const SegmentPlan& plan, const std::vector<Bytes>& shards,
+                     ShardNumber number) {
+  Chunk data{.numbers = std::vector<ShardNumber>(plan.needed),
+             .blocks = {shards.begin(), shards.begin() + plan.needed}};
+  std::iota(data.numbers.begin(), data.numbers.end(), 0);
+  return rebuild_blocks(plan, data, number);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<SegmentCoder>> SegmentCoder::start(const Archive& archive, SegmentPlan plan,
@@ -87,7 +95,12 @@ Result<> SegmentCoder::code(ByteView stripes) {
   std::ranges::move(parity_.run(std::vector<ByteView>(shards.begin(), shards.end())),
                     std::back_inserter(shards));
   for (size_t number = 0; number < shards.size(); ++number) hashers_[number].add(shards[number]);
-  for (Output& output : outputs_) PLEDGER_TRY(output.writer.append(shards[output.number]));
+  for (Output& output : outputs_) {
+    const ShardNumber number = output.number;
+    PLEDGER_TRY(number < shards.size()
+                    ? output.writer.append(shards[number])
+                    : output.writer.append(joiners_blocks(plan, shards, number)));
+  }
   return {};
 }
 

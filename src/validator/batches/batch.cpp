@@ -15,11 +15,6 @@ Digest<struct TaggedTag> tagged_of(const BatchHash& batch, const Attestation& at
   return crypto::hash<Digest<TaggedTag>>("pledger.tagged", batch, attestation);
 }
 
-bool fits(const ledger::Charter& charter, const Attestation& attestation) {
-  return attestation.signer < charter.validators.size() &&
-         attestation.bad.size() <= kMaxBatchRecords;
-}
-
 }  // namespace
 
 std::vector<PairTag> SignedBody::tags_for(ValidatorId receiver) const {
@@ -32,7 +27,19 @@ std::vector<PairTag> SignedBody::tags_for(ValidatorId receiver) const {
 }
 
 BodyRules::BodyRules(const ledger::Charter& charter)
-    : charter_(charter), ledger_(ledger::id_of(charter)) {}
+    : charter_(charter), ledger_(ledger::id_of(charter)), validators_(charter) {
+  for (const ledger::ValidatorInfo& founder : charter.validators) validators_.add(founder);
+}
+
+void BodyRules::learn(const ledger::ValidatorSet& validators) {
+  while (validators_.size() < validators.ever().size()) {
+    validators_.add(validators.ever()[validators_.size()].info);
+  }
+}
+
+bool BodyRules::fits(const Attestation& attestation) const {
+  return attestation.signer < validators_.size() && attestation.bad.size() <= kMaxBatchRecords;
+}
 
 bool BodyRules::everyone_verifies() const {
   return charter_.verifiers == ledger::kEveryValidatorVerifies;
@@ -41,7 +48,7 @@ bool BodyRules::everyone_verifies() const {
 size_t BodyRules::signers_needed() const { return everyone_verifies() ? 1 : charter_.verifiers; }
 
 bool BodyRules::same_operator(ValidatorId first, ValidatorId second) const {
-  return charter_.validators[first].operator_name == charter_.validators[second].operator_name;
+  return validators_[first].operator_name == validators_[second].operator_name;
 }
 
 BatchHash BodyRules::hash_of(ByteView batch) const {
@@ -55,8 +62,8 @@ Attestation BodyRules::attest(const BatchHash& batch, Places bad, ValidatorId se
 }
 
 bool BodyRules::holds(const BatchHash& batch, const Attestation& attestation) const {
-  return fits(charter_, attestation) &&
-         crypto::is_signed_by(charter_.validators[attestation.signer].signer,
+  return fits(attestation) &&
+         crypto::is_signed_by(validators_[attestation.signer].signer,
                               message_of(batch, attestation.bad), attestation.signature);
 }
 
@@ -88,7 +95,7 @@ Result<> BodyRules::check(const BodyCopy& copy, Bringer sender, const PairKeys& 
 Result<> BodyRules::check_signers(const std::vector<Attestation>& all) const {
   if (all.size() != signers_needed()) return fail("bad_body", "it has too few or too many signers");
   for (auto next = all.begin(); next != all.end(); ++next) {
-    if (!fits(charter_, *next)) return fail("bad_body", "an attestation is out of bounds");
+    if (!fits(*next)) return fail("bad_body", "an attestation is out of bounds");
     const auto is_colleague = [&](const Attestation& earlier) {
       return same_operator(earlier.signer, next->signer);
     };

@@ -68,6 +68,10 @@ class BodyRules {
  public:
   explicit BodyRules(const ledger::Charter& charter);
 
+  // Of joiners. From one thread only. Those who were removed stay known, since the log may still
+  // name their bodies. It is replay that passes over a body whose signer has gone.
+  void learn(const ledger::ValidatorSet& validators);
+
   const ledger::LedgerId& ledger() const { return ledger_; }
   bool everyone_verifies() const;
   size_t signers_needed() const;
@@ -85,10 +89,12 @@ class BodyRules {
   std::vector<ledger::Prepared> prepare(Records records) const;
 
  private:
+  bool fits(const Attestation& attestation) const;
   Result<> check_signers(const std::vector<Attestation>& all) const;
 
   const ledger::Charter& charter_;
   ledger::LedgerId ledger_;
+  ByValidator<ledger::ValidatorInfo> validators_;
 };
 
 // A co-signer's tags cover its signature too, so the origin cannot spoil that for others.

@@ -33,7 +33,7 @@ void BodyExchange::spread(const SignedBody& own, std::optional<ValidatorId> lead
     context_.send(peer, copy);
   };
   if (leader) send_to(*leader);
-  for (ValidatorId peer = 0; peer < context_.size(); ++peer) {
+  for (const ValidatorId peer : context_.validators()->members()) {
     if (peer != leader) send_to(peer);
   }
   receive({context_.self()}, std::move(copy));

@@ -11,7 +11,7 @@ namespace pledger::validator {
 class Cosigning {
  public:
   Cosigning(Context& context, ProofChecks& checks)
-      : context_(context), checks_(checks), open_(context.size()) {}
+      : context_(context), checks_(checks), open_(context.id_limit()) {}
 
   void receive(ValidatorId from, CheckRequest request);
 

@@ -7,12 +7,18 @@
 namespace pledger::validator {
 
 PairKeys::PairKeys(const ledger::Charter& charter, ValidatorId self, const crypto::Key& envelope)
-    : self_(self) {
-  for (const ledger::ValidatorInfo& peer : charter.validators) {
-    // With a peer that published a weak key, no tag ever holds, and signatures do the work.
-    const crypto::Key shared = crypto::shared_key(envelope, peer.envelope).value_or(envelope);
-    keys_.emplace_back(crypto::hash<crypto::KeyBytes>("pledger.pair", shared.reveal()));
-  }
+    : self_(self), envelope_(envelope), keys_(charter) {
+  for (const ledger::ValidatorInfo& founder : charter.validators) add(founder);
+}
+
+void PairKeys::learn(const ledger::ValidatorSet& validators) {
+  while (keys_.size() < validators.ever().size()) add(validators.ever()[keys_.size()].info);
+}
+
+// With a peer that published a weak key, no tag ever holds, and signatures do the work.
+void PairKeys::add(const ledger::ValidatorInfo& peer) {
+  const crypto::Key shared = crypto::shared_key(envelope_, peer.envelope).value_or(envelope_);
+  keys_.add(crypto::Key(crypto::hash<crypto::KeyBytes>("pledger.pair", shared.reveal())));
 }
 
 PairTags PairKeys::tags_for(ByteView digest) const {
@@ -22,6 +28,7 @@ PairTags PairKeys::tags_for(ByteView digest) const {
 }
 
 bool PairKeys::is_tagged_by(ValidatorId peer, ByteView digest, const PairTag& tag) const {
+  if (peer >= keys_.size()) return false;
   const PairTag expected = tag_of(peer, peer, digest);
   return CRYPTO_memcmp(expected.bytes.data(), tag.bytes.data(), PairTag::kSize) == 0;
 }

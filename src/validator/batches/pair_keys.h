@@ -2,6 +2,7 @@
 
 #include "crypto/cipher.h"
 #include "ledger/genesis.h"
+#include "validator/batches/by_validator.h"
 #include "validator/ports.h"
 
 namespace pledger::validator {
@@ -16,15 +17,19 @@ class PairKeys {
  public:
   PairKeys(const ledger::Charter& charter, ValidatorId self, const crypto::Key& envelope);
 
+  void learn(const ledger::ValidatorSet& validators);  // Of joiners. From one thread only.
+
   ValidatorId self() const { return self_; }
   PairTags tags_for(ByteView digest) const;
   bool is_tagged_by(ValidatorId peer, ByteView digest, const PairTag& tag) const;
 
  private:
+  void add(const ledger::ValidatorInfo& peer);
   PairTag tag_of(ValidatorId from, ValidatorId peer, ByteView digest) const;
 
   ValidatorId self_;
-  std::vector<crypto::Key> keys_;
+  crypto::Key envelope_;
+  ByValidator<crypto::Key> keys_;
 };
 
 }  // namespace pledger::validator

@@ -8,7 +8,7 @@ namespace pledger::validator {
 // far or silent peer is tried again.
 class SignerChoice {
  public:
-  explicit SignerChoice(const Context& context) : context_(context), peers_(context.size()) {}
+  explicit SignerChoice(const Context& context) : context_(context), peers_(context.id_limit()) {}
 
   // At least one of `candidates`, which must not be empty.
   std::vector<ValidatorId> nearest(std::vector<ValidatorId> candidates) const;

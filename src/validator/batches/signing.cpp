@@ -110,7 +110,10 @@ void Signing::hedge_after(Duration delay, uint64_t salt) {
 // Sends the batch so far to `count` more peers. The last that is worth trying may not decline.
 void Signing::ask(Round& round, size_t count) {
   std::vector<ValidatorId> eligible = context_.reachable_peers();
-  std::erase_if(eligible, [&](ValidatorId peer) { return !could_sign(round, peer); });
+  // A leaver may be gone by the time that the batch is ordered, and its signature with it.
+  std::erase_if(eligible, [&](ValidatorId peer) {
+    return context_.phase_of(peer) != ledger::Phase::voting || !could_sign(round, peer);
+  });
   if (eligible.size() > kEnoughToSpareLeader) std::erase(eligible, leader_());
   for (; count > 0 && !eligible.empty(); --count) {
     std::vector<ValidatorId> unasked = eligible;

@@ -11,7 +11,7 @@ namespace {
 order::Config config_of(const Context& context) {
   order::Config config = context.setup.policy.order;
   config.self = context.self();
-  config.voters = context.size();
+  config.voters = context.validators()->founders();
   return config;
 }
 
@@ -48,7 +48,7 @@ Ordering::Ordering(Context& context, const Pace& pace, BodyStore& bodies, BodyEx
       drain_alarm_(context.threads.loop, [this] { drain(); }),
       wake_alarm_(context.threads.loop, [this] { drain(); }),
       fetch_alarm_(context.threads.loop, [this] { fetch_missing_bodies(); }) {
-  core_.restore(point_of(replay.head().seal));
+  core_.restore(point_of(replay.head().seal), replay.head().validators->membership);
 }
 
 void Ordering::start() {
@@ -57,6 +57,10 @@ void Ordering::start() {
 }
 
 order::Core& Ordering::tell() {
+  const ledger::ValidatorSet& validators = *context_.validators();
+  if (std::exchange(set_version_, validators.version()) != validators.version()) {
+    core_.set_learners(validators.members());
+  }
   if (started_) drain_alarm_.ring_soon();
   return core_;
 }
@@ -122,7 +126,9 @@ void Ordering::hand_to_replay(const std::vector<order::Committed>& committed) {
                                return bodies;
                              },
                              [](const auto& command) -> CommittedEntry::Work { return command; }};
-    entries.push_back({point, std::visit(work_of, command_of(payload))});
+    const auto* membership = std::get_if<order::Membership>(&payload);
+    entries.push_back(
+        {point, membership != nullptr ? *membership : std::visit(work_of, command_of(payload))});
   }
   replay_.apply(std::move(entries));
   events_.committed(committed.back().point.index);

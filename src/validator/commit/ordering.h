@@ -61,6 +61,7 @@ class Ordering {
   Alarm wake_alarm_;  // Apart from the last, or each message would set a new timer.
   Alarm fetch_alarm_;
   bool started_ = false;
+  uint64_t set_version_ = 0;              // Of the members that the core was last told.
   std::optional<Instant> waiting_since_;  // For bodies.
   std::pair<order::Term, std::optional<ValidatorId>> known_leader_;
 };

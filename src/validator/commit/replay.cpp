@@ -36,7 +36,17 @@ class Replay::Runner {
       : context_(context),
         stored_(std::move(stored)),
         ledger_(stored_->ledger()),
-        hash_{ledger_.head_hash().bytes} {}
+        hash_{ledger_.head_hash().bytes} {
+    read_validators();
+  }
+
+  Head head() const {
+    Head head = head_of(ledger_, applied_);
+    head.unsealed_bytes = unsealed_bytes_;
+    head.validators = validators_;
+    head.has_unsealed_voters = has_unsealed_voters_;
+    return head;
+  }
 
   template <class Items>
   Result<Progress> run(Items& items) {
@@ -46,8 +56,7 @@ class Replay::Runner {
       health_ = fail(store::kDamaged, error.what());
     }
     PLEDGER_TRY(health_);
-    progress_.head = head_of(ledger_, applied_);
-    progress_.head.unsealed_bytes = unsealed_bytes_;
+    progress_.head = head();
     return std::exchange(progress_, {});
   }
 
@@ -60,20 +69,48 @@ class Replay::Runner {
     PLEDGER_CHECK(entry.point.index > applied_);  // No entry is replayed twice.
     applied_ = entry.point.index;
     progress_.marks.push_back({{applied_, hash_}});
-    const Overloaded apply{[&](std::vector<CommittedBody>& bodies) {
-                             for (CommittedBody& body : bodies) judge(body);
-                             return Result<>{};
-                           },
-                           [&](const CloseSeal& command) { return close(entry.point, command); },
-                           [&](const SwitchFormat& command) {
-                             ledger_.raise_format(ledger::Format::v2);
-                             return close(entry.point, {command.unix_time_ms});
-                           },
-                           [&](const RecordSegment& command) {
-                             return close(entry.point,
-                                          {command.unix_time_ms, ledger_.record(command.coded)});
-                           }};
+    const Overloaded apply{
+        [&](std::vector<CommittedBody>& bodies) {
+          for (CommittedBody& body : bodies) judge(body);
+          return Result<>{};
+        },
+        [&](const CloseSeal& command) { return close(entry.point, command); },
+        [&](const SwitchFormat& command) {
+          ledger_.raise_format(ledger::Format::v2);
+          return close(entry.point, {command.unix_time_ms});
+        },
+        [&](const RecordUpdate& command) { return record(entry.point, command); },
+        [&](const order::Membership& membership) {
+          ledger_.record(change_of(ledger::Voters{membership.voters, membership.next}));
+          has_unsealed_voters_ = true;
+          return Result<>{};
+        },
+        [&](const RecordSegment& command) {
+          return close(entry.point, {command.unix_time_ms, ledger_.record(command.coded)});
+        }};
     return std::visit(apply, entry.work);
+  }
+
+  Result<> record(order::Point point, const RecordUpdate& command) {
+    const bool holds = advanced(validators_->set, std::array{command.update}) != validators_->set;
+    if (holds) ledger_.record(change_of(command.update));
+    return close(point, {command.unix_time_ms, holds});
+  }
+
+  void read_validators() {
+    validators_ =
+        read_sealed_set(context_.setup.genesis->charter, ledger_.sealed_fields(), validators_);
+    has_unsealed_voters_ = false;
+  }
+
+  // The key of a validator that has been removed may be a thief's, so it vouches for no proof.
+  PreparedRecords records_to_judge(CommittedBody& committed) const {
+    const auto is_present = [&](const Attestation& one) {
+      return validators_->set->is_member(one.signer);
+    };
+    if (!std::ranges::all_of(committed.body->attestations, is_present)) return {};
+    return committed.records ? std::move(*committed.records)
+                             : prepare_again(context_, *committed.body);
   }
 
   Result<> close(order::Point point, const CloseSeal& command) {
@@ -97,8 +134,7 @@ class Replay::Runner {
   void judge(CommittedBody& committed) {
     const Body& body = *committed.body;
     unsealed_bytes_ += body.batch.size();
-    auto receipts = ledger_.apply(committed.records ? std::move(*committed.records)
-                                                    : prepare_again(context_, body));
+    auto receipts = ledger_.apply(records_to_judge(committed));
     mark(crypto::hash<ReplayHash>("pledger.replay", hash_, committed.id, receipts));
     progress_.marks.back().origins.push_back(body.origin());
     if (body.origin() == context_.self()) {
@@ -112,6 +148,7 @@ class Replay::Runner {
     const auto shared = std::make_shared<const ledger::Sealed>(std::move(sealed));
     PLEDGER_TRY(stored_->hold({shared, &shared->files}));
     unsealed_bytes_ = 0;
+    read_validators();
     Mark& closing = progress_.marks.back().mark;
     closing.before_seal = closing.hash;
     mark({ledger::hash_of(shared->header).bytes});
@@ -125,6 +162,8 @@ class Replay::Runner {
   ReplayHash hash_;
   order::Index applied_ = 0;
   size_t unsealed_bytes_ = 0;
+  SharedSealedSet validators_;
+  bool has_unsealed_voters_ = false;
   Progress progress_;
   Result<> health_;
 };
@@ -135,7 +174,7 @@ Replay::Replay(Context& context, std::shared_ptr<store::StoredLedger> stored,
       stored_(std::move(stored)),
       runner_(std::make_shared<Runner>(context, stored_)),
       on_progress_(std::move(on_progress)),
-      head_(head_of(stored_->ledger(), 0)) {}
+      head_(runner_->head()) {}
 
 template <class Work>
 void Replay::run(size_t bytes, Work work) {

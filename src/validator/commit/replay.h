@@ -2,13 +2,15 @@
 
 #include "validator/batches/body_store.h"
 #include "validator/context.h"
+#include "validator/membership/sealed_set.h"
 
 namespace pledger::validator {
 
 using SharedSealed = std::shared_ptr<const ledger::Sealed>;
 
 struct CommittedEntry {
-  using Work = std::variant<std::vector<CommittedBody>, CloseSeal, SwitchFormat, RecordSegment>;
+  using Work = std::variant<std::vector<CommittedBody>, CloseSeal, SwitchFormat, RecordSegment,
+                            RecordUpdate, order::Membership>;
   order::Point point;
   Work work;
 };
@@ -29,6 +31,8 @@ struct Head {
   ledger::CodedHistory coded;
   ledger::SealNumber state_seal = 0;  // The newest that holds a ledger::PublicState.
   size_t unsealed_bytes = 0;          // Of the bodies replayed since that seal.
+  SharedSealedSet validators;
+  bool has_unsealed_voters = false;  // An entry since that seal has changed the membership.
 };
 
 struct Judged {

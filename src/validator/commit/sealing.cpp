@@ -8,11 +8,11 @@ constexpr Duration kRetryDelay = 20ms;
 }  // namespace
 
 // The last seal may have closed just before this start.
-Sealing::Sealing(Context& context, Ordering& ordering, const Replay& replay, DueRecord due_record)
+Sealing::Sealing(Context& context, Ordering& ordering, const Replay& replay, DueRecords due)
     : context_(context),
       ordering_(ordering),
       replay_(replay),
-      due_record_(std::move(due_record)),
+      due_(std::move(due)),
       next_(context.now() + kSealGap),
       alarm_(context.threads.loop, [this] { propose(); }) {}
 
@@ -36,10 +36,14 @@ void Sealing::receive(const EmptySealWanted& wanted) {
   alarm_.ring_by(next_);
 }
 
+bool Sealing::has_replayed_all_seals() const {
+  return ordering_.leads() && replay_.head().applied >= last_seal_bound_;
+}
+
 bool Sealing::has_work() const {
   const Head& head = replay_.head();
-  return ordering_.leads() && head.applied >= last_seal_bound_ &&
-         (head.end > head.seal.end || seals_even_if_empty() || awaits_switch() || due_record_());
+  return has_replayed_all_seals() && (head.end > head.seal.end || seals_even_if_empty() ||
+                                      awaits_switch() || due_.update() || due_.segment());
 }
 
 // Wallets of this release can prove nothing in format 1, so the switch does not wait for an act.
@@ -49,13 +53,14 @@ bool Sealing::awaits_switch() const { return replay_.head().format == ledger::Fo
 // and disk.
 bool Sealing::seals_even_if_empty() const {
   const Head& head = replay_.head();
-  return wanted_ > head.seal.number ||
+  return wanted_ > head.seal.number || head.has_unsealed_voters ||
          head.unsealed_bytes > context_.setup.policy.max_unsealed_bytes;
 }
 
 Command Sealing::command_at(uint64_t time_ms) const {
   if (awaits_switch()) return SwitchFormat{time_ms};
-  if (auto coded = due_record_()) return RecordSegment{time_ms, std::move(*coded)};
+  if (auto update = due_.update()) return RecordUpdate{time_ms, std::move(*update)};
+  if (auto coded = due_.segment()) return RecordSegment{time_ms, std::move(*coded)};
   return CloseSeal{time_ms, seals_even_if_empty()};
 }
 

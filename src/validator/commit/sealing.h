@@ -12,13 +12,18 @@ class Sealing {
  public:
   static constexpr Duration kSealGap = 250ms;
 
-  // Gives what the next seal should record of coded history, if anything.
-  using DueRecord = std::function<std::optional<ledger::CodedHistory>()>;
+  // Each gives what the next seal should record, if anything.
+  struct DueRecords {
+    std::function<std::optional<ledger::CodedHistory>()> segment;
+    std::function<std::optional<ledger::SignedUpdate>()> update;
+  };
 
-  Sealing(Context& context, Ordering& ordering, const Replay& replay, DueRecord due_record);
+  Sealing(Context& context, Ordering& ordering, const Replay& replay, DueRecords due);
 
   void progressed(const Progress& progress);
   void leader_changed();
+  bool has_replayed_all_seals()
+      const;  // It leads, and no seal is still on its way through the log.
   void record_is_due() { alarm_.ring_by(next_); }
   // Has the leader close this seal, if it is the next, even with nothing in it.
   void want(ledger::SealNumber number);
@@ -34,7 +39,7 @@ class Sealing {
   Context& context_;
   Ordering& ordering_;
   const Replay& replay_;
-  DueRecord due_record_;
+  DueRecords due_;
   order::Index last_seal_bound_ = 0;  // No seal in the log comes after this entry.
   ledger::SealNumber wanted_ = 0;
   Instant next_;

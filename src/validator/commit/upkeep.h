@@ -23,6 +23,11 @@ class Upkeep {
   bool has_disk_space() const;
 
  private:
+  struct LoggedSeal {
+    order::Point point;
+    SharedSealedSet validators;
+  };
+
   void work();
   template <class Job, class Done>
   void run(Job job, Done done);
@@ -37,7 +42,7 @@ class Upkeep {
   std::shared_ptr<store::StoredLedger> stored_;
   Ordering& ordering_;
   Callback<Error> on_fault_;
-  std::deque<order::Point> seals_in_log_;
+  std::deque<LoggedSeal> seals_in_log_;
   bool core_awaits_seals_ = false;
   bool working_ = false;
   std::optional<uint64_t> free_bytes_;

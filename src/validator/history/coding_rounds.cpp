@@ -26,12 +26,18 @@ void CodingRounds::leader_changed() {
 }
 
 bool CodingRounds::is_active() const {
-  return ledger::is_coded_among(context_.size()) && ordering_.leads() &&
+  return (codes_more() || head_.coded.segments > 0) && ordering_.leads() &&
          led_term_ == ordering_.core().term();
 }
 
+// A set that has shrunk may keep old shards and code no new ones.
+bool CodingRounds::codes_more() const {
+  return ledger::is_coded_among(head_.validators->set->voters().size());
+}
+
 bool CodingRounds::has_work() const {
-  return is_active() && (plan_ || cutter_.due() || cutter_.measured() < head_.seal.number);
+  return is_active() && codes_more() &&
+         (plan_ || cutter_.due() || cutter_.measured() < head_.seal.number);
 }
 
 void CodingRounds::progressed() {
@@ -70,8 +76,8 @@ void CodingRounds::measure() {
 
 void CodingRounds::plan_if_due() {
   const auto last = cutter_.due();
-  if (plan_ || !last || head_.applied < earlier_entries_) return;
-  plan_ = store::plan_after(head_.coded, *last, context_.size(),
+  if (plan_ || !last || !codes_more() || head_.applied < earlier_entries_) return;
+  plan_ = store::plan_after(head_.coded, *last, head_.validators->set->voters(),
                             context_.setup.policy.history.sizes.block_bytes);
   ask_at_ = {};
 }
@@ -85,12 +91,18 @@ void CodingRounds::ask() {
 
 // The core learns a new nonce before it logs that start's rejoin.
 bool CodingRounds::is_current(ValidatorId id, const Heard& heard) const {
-  return heard.report.term == ordering_.core().term() && context_.now() - heard.at < kReportLife &&
+  return head_.validators->set->phase_of(id) == ledger::Phase::voting &&
+         heard.report.term == ordering_.core().term() && context_.now() - heard.at < kReportLife &&
          ordering_.core().trusted_nonce(id, context_.now()) == heard.report.nonce;
 }
 
 std::optional<ledger::CodedHistory> CodingRounds::due_record() const {
-  if (!plan_) return std::nullopt;
+  // While the voters change, holdings would have to be enough in both sets.
+  const order::NodeIds& voters = head_.validators->set->voters();
+  const order::Membership& membership = ordering_.core().membership();
+  if (!plan_ || membership.is_joint() || membership.voters != voters) return std::nullopt;
+  // The plan may be older than the set.
+  const size_t shards = std::max<size_t>(plan_->needed, ledger::shards_needed(voters.size()));
   std::map<ledger::SegmentHash, std::vector<ledger::Holding>> by_hash;
   for (const auto& [id, heard] : heard_) {
     const auto& planned = heard.report.planned;
@@ -98,7 +110,7 @@ std::optional<ledger::CodedHistory> CodingRounds::due_record() const {
     by_hash[planned->hash].push_back({id, heard.report.nonce});
   }
   for (auto& [hash, holdings] : by_hash) {
-    if (holdings.size() < ledger::holders_needed(plan_->holders.size(), plan_->needed)) continue;
+    if (holdings.size() < ledger::holders_needed(voters.size(), shards)) continue;
     return ledger::CodedHistory{plan_->index + 1, plan_->last, hash, std::move(holdings)};
   }
   return std::nullopt;

@@ -41,6 +41,7 @@ class CodingRounds {
   };
 
   bool is_active() const;
+  bool codes_more() const;
   bool is_current(ValidatorId id, const Heard& heard) const;
   void measure();
   void plan_if_due();

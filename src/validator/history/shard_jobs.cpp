@@ -51,6 +51,17 @@ Result<std::shared_ptr<RebuildJob>> RebuildJob::start(store::HolderDisk own,
   return std::make_shared<RebuildJob>(own, std::move(*segment), std::move(*writer));
 }
 
+RebuildJob::RebuildJob(store::HolderDisk own, store::Segment segment, store::ShardWriter writer)
+    : own_(own),
+      segment_(std::move(segment)),
+      writer_(std::move(writer)),
+      numbers_{segment_.plan.shard_of(own.holder).value()} {
+  if (numbers_.front() >= segment_.shards.size()) {
+    for (store::ShardNumber data = 0; data < segment_.plan.needed; ++data) numbers_.push_back(data);
+  }
+  hashers_.resize(numbers_.size());
+}
+
 store::Stripes RebuildJob::wanted() const {
   const size_t chunks =
       std::max<size_t>(1, kBytesInStep / (store::kStripesInChunk * segment_.plan.stripe_bytes()));
@@ -59,15 +70,17 @@ store::Stripes RebuildJob::wanted() const {
 }
 
 Result<bool> RebuildJob::step(std::span<const store::Chunk> chunks) {
-  const store::ShardNumber number = segment_.plan.shard_of(own_.holder).value();
   for (const store::Chunk& chunk : chunks) {
-    const Bytes blocks = rebuild_blocks(segment_.plan, chunk, number);
-    PLEDGER_TRY(writer_.append(blocks));
-    hasher_.add(blocks);
+    const std::vector<Bytes> shards = recode(segment_.plan, chunk, numbers_);
+    PLEDGER_TRY(writer_.append(shards.front()));
+    for (size_t at = 0; at < shards.size(); ++at) hashers_[at].add(shards[at]);
     stripes_done_ += chunk.stripes.count;
   }
   if (stripes_done_ < segment_.stripes()) return false;
-  if (hasher_.finish() != segment_.shards[number]) {
+  for (size_t at = 0; at < numbers_.size(); ++at) {
+    const store::ShardNumber number = numbers_[at];
+    if (number >= segment_.shards.size() || hashers_[at].finish() == segment_.shards[number])
+      continue;
     return fail("wrong_shard",
                 fmt::format("a peer gave wrong blocks of segment {}", segment_.plan.index));
   }

@@ -2,6 +2,7 @@
 // block, so that the keeper can pace them.
 #pragma once
 
+#include <deque>
 #include "store/coded/segment_coder.h"
 
 namespace pledger::validator {
@@ -38,8 +39,7 @@ class RebuildJob {
  public:
   static Result<std::shared_ptr<RebuildJob>> start(store::HolderDisk own,
                                                    store::SegmentIndex index);
-  RebuildJob(store::HolderDisk own, store::Segment segment, store::ShardWriter writer)
-      : own_(own), segment_(std::move(segment)), writer_(std::move(writer)) {}
+  RebuildJob(store::HolderDisk own, store::Segment segment, store::ShardWriter writer);
 
   const store::Segment& segment() const { return segment_; }
   store::Stripes wanted() const;
@@ -51,7 +51,10 @@ class RebuildJob {
   const store::HolderDisk own_;
   const store::Segment segment_;
   store::ShardWriter writer_;
-  store::ShardHasher hasher_;
+  // Its own shard comes first. The description has no hash of a joiner's, so that is followed by
+  // the shards that hold the data itself, which are made from the same blocks and do have hashes.
+  std::vector<store::ShardNumber> numbers_;
+  std::deque<store::ShardHasher> hashers_;  // One for each of those.
   uint64_t stripes_done_ = 0;
 };
 

@@ -41,7 +41,7 @@ void Agreement::receive(ValidatorId from, const SealClaim& claim) {
 void Agreement::tick() {
   if (context_.now() < tell_at_) return;
   tell_at_ = context_.now() + kTellGap;
-  last_told_ = (last_told_ + 1) % context_.size();
+  last_told_ = context_.member_after(last_told_);
   if (last_told_ == context_.self()) return;
   context_.send(last_told_, SealClaim{replay_.head().seal.number, replay_.head().seal_hash});
 }
@@ -56,8 +56,9 @@ void Agreement::poll(ledger::SealNumber number, const ledger::SealHash& own) {
 void Agreement::count(ValidatorId from, const SealClaim& claim) {
   if (!poll_.own.wants_reply || claim.number != poll_.own.number) return;
   poll_.replies[from] = claim.hash;
-  const auto same = std::ranges::count_if(
-      poll_.replies, [&](const auto& reply) { return reply.second == claim.hash; });
+  const auto same = std::ranges::count_if(poll_.replies, [&](const auto& reply) {
+    return reply.second == claim.hash && context_.phase_of(reply.first) == ledger::Phase::voting;
+  });
   if (claim.hash != poll_.own.hash && same > context_.size() / 2) {
     on_diverged_({kDiverged, fmt::format("a majority has another seal {}", claim.number)});
   }

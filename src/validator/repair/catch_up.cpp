@@ -24,7 +24,7 @@ CatchUp::CatchUp(Context& context, Sink sink, const History& history, KnownLeade
       leader_(std::move(leader)),
       patience_(kLeastPatience),
       absorbed_at_(context.now()),
-      shunned_until_(context.size()) {}
+      shunned_until_(context.id_limit()) {}
 
 // An aged ledger has seals from before the log began, which no entry would bring.
 bool CatchUp::has_whole_history() const {

@@ -38,7 +38,7 @@ class PieceSender {
 // Joins one message at a time from each peer. After a lost piece, the message is lost.
 class PieceJoiner {
  public:
-  explicit PieceJoiner(Context& context) : context_(context), partial_(context.size()) {}
+  explicit PieceJoiner(Context& context) : context_(context), partial_(context.id_limit()) {}
 
   // Gives the message that this piece completes. It is never another Piece.
   std::optional<Message> add(ValidatorId from, const Piece& piece);

@@ -10,8 +10,12 @@ config::Settings settings_of(Config& config) {
       {"peer_listen", &config.peer_listen, "Where other validators connect."},
       {"client_listen", &config.client_listen, "HTTPS for relays, feed readers and monitoring."},
       {"peers", &config.peers,
-       "Every validator's peer address, this one's too, in the order of the genesis.",
+       "Every founder's peer address, this one's too, in the order of the genesis. The ledger has "
+       "those of validators that joined later.",
        config::kRequired},
+      {"join", &config.join,
+       "Only for a validator that is not in the genesis: the HTTPS addresses of some others, to "
+       "ask who the validators are when its disk is empty."},
       {"cores", &config.cores, "The cores to plan for. With 0, all that the process may use."},
       {"validators_on_machine", &config.validators_on_machine,
        "Above 1 only in a test cluster. They then share the cores, and batch more slowly."},

@@ -7,6 +7,7 @@
 
 #include "base/cores.h"
 #include "base/files.h"
+#include "discovery/discovery.h"
 #include "validator/server/keys.h"
 
 namespace pledger::validator {
@@ -24,14 +25,18 @@ Result<ledger::Genesis> read_genesis(const std::filesystem::path& file) {
   });
 }
 
-Result<order::NodeId> find_self(const ledger::Charter& charter, const Secrets& secrets) {
-  const auto& validators = charter.validators;
-  const auto self = std::ranges::find(validators, crypto::Signer(secrets.signer).key(),
-                                      &ledger::ValidatorInfo::signer);
-  if (self == validators.end() || self->envelope != crypto::exchange_key(secrets.envelope)) {
-    return fail("not_a_validator", "the genesis names no validator with these keys");
+Result<order::NodeId> find_self(const Config& config, const Secrets& secrets,
+                                ledger::SharedSet& validators) {
+  const crypto::SignerKey signer = crypto::Signer(secrets.signer).key();
+  if (!validators->find(signer)) validators = discovery::ask_for_updates(validators, config.join);
+  const auto self = validators->find(signer);
+  if (!self || validators->ever()[*self].info.envelope != crypto::exchange_key(secrets.envelope)) {
+    return fail("not_a_validator",
+                "the genesis names no validator with these keys, and none in `join` knows of an "
+                "act that admitted one");
   }
-  return self - validators.begin();
+  if (validators->is_member(*self)) return *self;
+  return fail("not_a_validator", "this validator has been removed; destroy its keys and its disk");
 }
 
 // A machine with several validators is a local cluster, whose relays and wallets need cores too.
@@ -64,9 +69,10 @@ Result<Member> load_member(const Config& config) {
   PLEDGER_TRY(genesis);
   const auto keys = read_keys(config.keys);
   PLEDGER_TRY(keys);
-  const auto self = find_self(genesis->charter, keys->secrets);
+  ledger::SharedSet validators = discovery::load_set(genesis->charter, config.data / kSetFile);
+  const auto self = find_self(config, keys->secrets, validators);
   PLEDGER_TRY(self);
-  if (const size_t count = genesis->charter.validators.size(); config.peers.size() != count) {
+  if (const size_t count = genesis->charter.validators.size(); config.peers.size() < count) {
     return fail("bad_config",
                 fmt::format("`peers` has {} addresses, but the genesis has {} validators",
                             config.peers.size(), count));
@@ -76,7 +82,7 @@ Result<Member> load_member(const Config& config) {
   PLEDGER_TRY(net::check_current(keys->certificate.certificate_pem,
                                  (config.keys / kCertificateFile).string()));
   Member member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
-                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20}, *expiry},
+                 Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20}, *expiry, validators},
                 keys->certificate};
   plan_cores(config, member);
   if (member.setup.genesis->charter.test) {

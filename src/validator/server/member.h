@@ -15,6 +15,9 @@ struct Member {
   Duration rest{};  // Of the thread that votes, between spells of work.
 };
 
+// In the data folder: the updates of the validators' set, so that a start knows its peers.
+inline constexpr const char* kSetFile = "validator-set";
+
 // Checks that the genesis, the keys and the addresses belong together, and changes nothing.
 Result<Member> load_member(const Config& config);
 

@@ -38,7 +38,7 @@ Result<> lower_max_old_disks(const Config& config, uint16_t count) {
   const Setup& setup = member->setup;
   const ledger::Charter& charter = setup.genesis->charter;
   const auto tls = net::Tls::make(
-      {.roots_pem = {charter.validators[setup.self].authority_pem}, .any_host = true});
+      {.roots_pem = {setup.validators->ever()[setup.self].info.authority_pem}, .any_host = true});
   PLEDGER_TRY(tls);
   const auto ask = [&](const net::HttpRequest& request) {
     return body_of(net::fetch(own_address(config.client_listen), *tls, request));

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "discovery/discovery.h"
 #include "net/http_server.h"
 #include "net/mesh.h"
 #include "net/worker_pool.h"
@@ -53,6 +54,17 @@ struct RealThreads {
   net::WorkerPool replay{"replay", 1};
 };
 
+std::vector<net::MeshPeer> peers_of(const ledger::ValidatorSet& set,
+                                    std::span<const net::Address> configured, ValidatorId self) {
+  std::vector<net::MeshPeer> peers(set.ever().size());
+  if (!set.is_member(self)) return peers;
+  for (const ValidatorId id : set.members()) {
+    peers[id] = {discovery::address_of(set, configured, id, &ledger::Joiner::peer_address),
+                 set.ever()[id].info.authority_pem};
+  }
+  return peers;
+}
+
 net::MeshOptions mesh_options(const Config& config, const Member& member) {
   const ledger::Charter& charter = member.setup.genesis->charter;
   net::MeshOptions options{.name = "validators",
@@ -61,9 +73,10 @@ net::MeshOptions mesh_options(const Config& config, const Member& member) {
                            .identity = member.certificate,
                            .version = kWireVersion,
                            .digest = to_bytes(ledger::id_of(charter))};
-  for (size_t id = 0; id < config.peers.size(); ++id) {
-    options.peers.push_back({config.peers[id], charter.validators[id].authority_pem});
-  }
+  // The joiners come later, by way of `set_peers`, since a fault in one's root must stop nobody.
+  options.peers = peers_of(*member.setup.validators, config.peers, member.setup.self);
+  for (size_t id = charter.validators.size(); id < options.peers.size(); ++id)
+    options.peers[id] = {};
   return options;
 }
 
@@ -75,8 +88,8 @@ void note_address(store::FileSystem& disk, net::Address listen) {
 
 class RunningServer final : public Server, public Transport {
  public:
-  RunningServer(std::unique_ptr<store::FileSystem> disk, const Member& member)
-      : disk_(std::move(disk)), threads_(member) {}
+  RunningServer(std::unique_ptr<store::FileSystem> disk, const Config& config, const Member& member)
+      : config_(config), self_(member.setup.self), disk_(std::move(disk)), threads_(member) {}
 
   ~RunningServer() override {
     https_.reset();
@@ -89,10 +102,12 @@ class RunningServer final : public Server, public Transport {
     threads_.loop.call([&] {
       net::MeshHandlers handlers{
           .on_frame = [this](net::PeerId from, ByteView frame) { node_->receive(from, frame); },
-          .on_closed = [this](net::PeerId peer) { node_->connection_closed(peer); }};
+          .on_closed = [this](net::PeerId peer) { node_->connection_closed(peer); },
+          .on_introduction = [this](ByteView updates) { node_->receive_updates(updates); }};
       joined = net::Mesh::open(threads_.loop, mesh_options(config, member), std::move(handlers))
                    .map([&](std::unique_ptr<net::Mesh>&& mesh) {
                      mesh_ = std::move(mesh);
+                     if (member.setup.validators->version() > 0) follow(member.setup.validators);
                      node_.emplace(member.setup, Ports{threads_.ports(), *this, *disk_, verifier_});
                    });
     });
@@ -120,7 +135,18 @@ class RunningServer final : public Server, public Transport {
   bool reaches(ValidatorId peer) const override { return mesh_->is_connected(peer); }
   size_t queued_bytes(ValidatorId peer) const override { return mesh_->queued_bytes(peer); }
 
+  // If the file is not written, the ledger, the peers or `join` say the same at the next start.
+  void follow(const ledger::SharedSet& validators) override {
+    mesh_->set_peers(peers_of(*validators, config_.peers, self_),
+                     ledger::encode_updates(validators->updates_from(0)));
+    threads_.archive.run([validators, file = config_.data / kSetFile] {
+      std::ignore = discovery::save_set(*validators, file);
+    });
+  }
+
  private:
+  const Config config_;
+  const ValidatorId self_;
   std::unique_ptr<store::FileSystem> disk_;
   proof::MockVerifier verifier_;
   RealThreads threads_;
@@ -134,6 +160,9 @@ class RunningServer final : public Server, public Transport {
 Result<> init(const Config& config) {
   const auto member = load_member(config);
   PLEDGER_TRY(member);
+  if (member->setup.self >= member->setup.validators->founders()) {
+    return fail("not_a_founder", "a validator that joins has no first disk to make; just run it");
+  }
   const auto disk = store::open_folder(config.data);
   PLEDGER_TRY(disk);
   return init_storage(**disk, *member->setup.genesis, proof::MockVerifier());
@@ -150,11 +179,11 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   if (!identity && identity.error().code != store::kDiskFull) return fail(identity.error());
   note_address(**disk, config.client_listen);
 
-  auto server = std::make_unique<RunningServer>(std::move(*disk), *member);
+  auto server = std::make_unique<RunningServer>(std::move(*disk), config, *member);
   PLEDGER_TRY(server->join(config, *member));
   PLEDGER_TRY(server->listen(config, *member));
-  spdlog::info("validator {} of {} listens on {}", member->setup.self, charter.validators.size(),
-               net::to_string(config.client_listen));
+  spdlog::info("validator {} of {} listens on {}", member->setup.self,
+               member->setup.validators->members().size(), net::to_string(config.client_listen));
   return server;
 }
 

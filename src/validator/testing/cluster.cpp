@@ -60,6 +60,11 @@ void Cluster::deliver(ValidatorId to, Duration delay, Callback<Node&> event) {
                              [this, to, event = std::move(event)]() mutable { event(node(to)); });
 }
 
+ValidatorId Cluster::add_joiner(const Secrets& secrets) {
+  hosts_.push_back(std::make_unique<Host>());
+  return add_machine(secrets);
+}
+
 void Cluster::start(ValidatorId id) {
   PLEDGER_CHECK(!is_up(id));
   auto& one = hosts_[id]->process.emplace(loop_);
@@ -118,7 +123,7 @@ void Cluster::request(ValidatorId id, net::HttpRequest request, Callback<net::Ht
 }
 
 void Cluster::call(ValidatorId id, const protocol::Call& call, Callback<protocol::Reply> done) {
-  auto sealed = protocol::encrypt_call(ledger_, genesis().charter.validators[id].envelope, call);
+  auto sealed = protocol::encrypt_call(ledger_, crypto::exchange_key(secrets(id).envelope), call);
   request(
       id, {.method = "POST", .target = protocol::call_path(id), .body = sealed.envelope},
       [key = sealed.reply_key, done = std::move(done)](const net::HttpResponse& response) mutable {

@@ -22,6 +22,8 @@ class Cluster final : public Machines {
 
   const ledger::LedgerId& ledger() const { return ledger_; }
 
+  ValidatorId add_joiner(const Secrets& secrets);
+  using Machines::can_start;
   void start(ValidatorId id);
   // Peers notice at once. For a power cut, follow it with `disk(id).cut_power`.
   void kill(ValidatorId id);

@@ -8,15 +8,20 @@
 
 namespace pledger::validator::testing {
 
+std::pair<ledger::ValidatorInfo, Secrets> make_validator(size_t number) {
+  const Secrets secrets{crypto::random_key(), crypto::random_key()};
+  return {{"validator-" + std::to_string(number), "operator-" + std::to_string(number),
+           crypto::Signer(secrets.signer).key(), crypto::exchange_key(secrets.envelope)},
+          secrets};
+}
+
 Operators make_operators(size_t validators, uint32_t verifiers) {
   Operators operators{{.name = "test", .test = true, .verifiers = verifiers}};
   operators.charter.nonce = crypto::random<decltype(operators.charter.nonce)>();
   for (size_t id = 0; id < validators; ++id) {
-    const Secrets secrets{crypto::random_key(), crypto::random_key()};
+    const auto [info, secrets] = make_validator(id);
     operators.secrets.push_back(secrets);
-    operators.charter.validators.push_back(
-        {"validator-" + std::to_string(id), "operator-" + std::to_string(id),
-         crypto::Signer(secrets.signer).key(), crypto::exchange_key(secrets.envelope)});
+    operators.charter.validators.push_back(info);
   }
   return operators;
 }
@@ -30,6 +35,8 @@ class Machines::Link final : public Transport {
   }
   bool reaches(ValidatorId peer) const override { return machines_.reaches(self_, peer); }
   size_t queued_bytes(ValidatorId) const override { return 0; }
+  // Nothing is kept, which is the worst that can happen to a real machine's file.
+  void follow(const ledger::SharedSet&) override {}
 
  private:
   Machines& machines_;
@@ -76,11 +83,26 @@ std::optional<ValidatorId> Machines::newest_leader() const {
   return newest;
 }
 
+ValidatorId Machines::add_machine(const Secrets& secrets) {
+  secrets_.push_back(secrets);
+  machines_.push_back({{}, &verifier_, std::make_unique<Link>(*this, size())});
+  return size() - 1;
+}
+
+bool Machines::can_start(ValidatorId id) {
+  ledger::SharedSet& own = machines_[id].validators;
+  for (const ValidatorId peer : all()) {
+    if (id < genesis_->charter.validators.size() || own) return true;
+    if (is_up(peer) && id < status(peer).validators->ever().size()) own = status(peer).validators;
+  }
+  return own != nullptr;
+}
+
 void Machines::start_node(ValidatorId id, const Threads& threads) {
-  PLEDGER_CHECK(!is_up(id));
+  PLEDGER_CHECK(!is_up(id) && can_start(id));
   Parts& machine = machines_[id];
   machine.node =
-      std::make_unique<Node>(Setup{genesis_, id, secrets_[id], policy_},
+      std::make_unique<Node>(Setup{genesis_, id, secrets_[id], policy_, {}, machine.validators},
                              Ports{threads, *machine.link, machine.disk, *machine.verifier});
 }
 

@@ -19,6 +19,9 @@ struct Operators {
 };
 Operators make_operators(size_t validators, uint32_t verifiers = 2);
 
+// Keys for a validator that is named after this number.
+std::pair<ledger::ValidatorInfo, Secrets> make_validator(size_t number);
+
 class Machines {
  public:
   ValidatorId size() const { return machines_.size(); }
@@ -42,6 +45,9 @@ class Machines {
            const Policy& policy);
   virtual ~Machines();
 
+  // A machine with an empty disk for the next joiner. It can start once a node that is up knows it.
+  ValidatorId add_machine(const Secrets& secrets);
+  bool can_start(ValidatorId id);
   void start_node(ValidatorId id, const Threads& threads);
   void stop_node(ValidatorId id) { machines_[id].node.reset(); }
 
@@ -55,6 +61,7 @@ class Machines {
     const proof::Verifier* verifier = nullptr;
     std::unique_ptr<Transport> link;
     std::unique_ptr<Node> node;
+    ledger::SharedSet validators;  // A joiner keeps this beside its keys.
   };
 
   std::shared_ptr<const ledger::Genesis> genesis_;

@@ -1,0 +1,1 @@
+pledger_part(discovery DEPS pledger_net pledger_protocol)

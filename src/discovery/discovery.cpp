@@ -1,0 +1,68 @@
+#include "discovery/discovery.h"
+
+#include <fmt/format.h>
+
+#include <future>
+
+#include "base/files.h"
+#include "net/http_client.h"
+#include "protocol/routes.h"
+
+namespace pledger::discovery {
+namespace {
+
+constexpr Duration kPatience = std::chrono::seconds(2);
+
+ledger::SharedSet advanced_by(const ledger::SharedSet& set, ByteView encoded) {
+  const auto updates = ledger::decode_updates(encoded);
+  return updates ? ledger::advanced(set, *updates) : set;
+}
+
+}  // namespace
+
+Result<> check_count(const ledger::Charter& charter, std::span<const net::Address> configured) {
+  if (configured.size() >= charter.validators.size()) return {};
+  return fail("bad_config", fmt::format("the charter has {} validators, but {} addresses are given",
+                                        charter.validators.size(), configured.size()));
+}
+
+net::Address address_of(const ledger::ValidatorSet& set, std::span<const net::Address> configured,
+                        size_t id, std::string ledger::Joiner::* which) {
+  if (id < configured.size()) return configured[id];
+  return net::parse_address(set.ever().at(id).*which).value_or(net::Address{"invalid", 0});
+}
+
+Result<net::Tls> trust_members(const ledger::ValidatorSet& set) {
+  net::TlsOptions options{.any_host = true};
+  for (const ledger::ValidatorId id : set.members()) {
+    // One joiner's unreadable root must not cut off the others.
+    const std::string& root = set.ever()[id].info.authority_pem;
+    if (id < set.founders() || net::expiry_of(root)) options.roots_pem.push_back(root);
+  }
+  return net::Tls::make(options);
+}
+
+ledger::SharedSet ask_for_updates(ledger::SharedSet set, std::span<const net::Address> addresses) {
+  static const net::Tls kAnyone =
+      net::Tls::make({.any_host = true, .admits_strangers = true}).value();
+  const net::HttpRequest request{.target = protocol::updates_path(set->version())};
+  std::vector<std::future<Result<net::HttpResponse>>> responses;
+  for (const net::Address& address : addresses) {
+    responses.push_back(std::async(
+        std::launch::async, [&] { return net::fetch(address, kAnyone, request, kPatience); }));
+  }
+  for (auto& awaited : responses) {
+    if (const auto response = awaited.get()) set = advanced_by(set, response->body);
+  }
+  return set;
+}
+
+ledger::SharedSet load_set(const ledger::Charter& charter, const std::filesystem::path& file) {
+  return advanced_by(ledger::ValidatorSet::of_founders(charter), read_file(file).value_or(Bytes{}));
+}
+
+Result<> save_set(const ledger::ValidatorSet& set, const std::filesystem::path& file) {
+  return write_file(file, ledger::encode_updates(set.updates_from(0)));
+}
+
+}  // namespace pledger::discovery

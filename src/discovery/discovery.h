@@ -1,0 +1,31 @@
+// Finds the present validators, for a program that has only the charter and some addresses.
+#pragma once
+
+#include <filesystem>
+
+#include "ledger/validator_set.h"
+#include "net/address.h"
+#include "net/tls.h"
+
+namespace pledger::discovery {
+
+// A configured list is by id. It has every founder, and may go on to joiners.
+Result<> check_count(const ledger::Charter& charter, std::span<const net::Address> configured);
+
+// The configured address, or else the ledger's. `which` is one of a Joiner's two.
+net::Address address_of(const ledger::ValidatorSet& set, std::span<const net::Address> configured,
+                        size_t id,
+                        std::string ledger::Joiner::* which = &ledger::Joiner::client_address);
+
+// Trusts each member by its root, wherever it runs.
+Result<net::Tls> trust_members(const ledger::ValidatorSet& set);
+
+// Asks these HTTPS addresses at once, and blocks for two seconds at most. Updates prove themselves,
+// so it does not matter who answers.
+ledger::SharedSet ask_for_updates(ledger::SharedSet set, std::span<const net::Address> addresses);
+
+// The founders, advanced by what the file holds, if it is there.
+ledger::SharedSet load_set(const ledger::Charter& charter, const std::filesystem::path& file);
+Result<> save_set(const ledger::ValidatorSet& set, const std::filesystem::path& file);
+
+}  // namespace pledger::discovery

@@ -1,0 +1,211 @@
+#include <gmock/gmock.h>
+
+#include "ledger/sample.h"
+#include "validator/testing/coded_story.h"
+
+namespace pledger::validator::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+// The governors of a story.
+class Changes {
+ public:
+  explicit Changes(Story& story) : story_(story) {}
+
+  // Returns the joiners, which have not started.
+  std::vector<ValidatorId> order(size_t joiners, const std::vector<ValidatorId>& leavers) {
+    ledger::ValidatorChange change;
+    std::vector<ValidatorId> ids;
+    while (ids.size() < joiners) {
+      const auto [info, secrets] = make_validator(story_.cluster.size());
+      ids.push_back(story_.cluster.add_joiner(secrets));
+      change.add.push_back({info, "host:1", "host:2"});
+    }
+    for (const ValidatorId id : leavers) change.remove.push_back("validator-" + std::to_string(id));
+    const ledger::Script script = script_of(change, fields_);
+    const auto& insert = std::get<ledger::Insert>(script.transcript.back());
+    fields_.apply({{ledger::kSystem, insert.field, insert.item}, insert.value});
+    ledger::Act act{{.sequence = ++acts_, .steps = {script}}};
+    for (const uint32_t governor : {0, 1}) {
+      act.endorsements.push_back(
+          endorse(story_.cluster.ledger(), act.motion, ledger::sample::governor(governor)));
+    }
+    EXPECT_TRUE(is_committed(story_.call(story_.leader(), act)));
+    story_.loop.run_for(1s);
+    return ids;
+  }
+
+  // Waits until just these vote, and the leavers are dropped. Then it stops the leavers.
+  bool end_with(const order::NodeIds& voters) {
+    Cluster& cluster = story_.cluster;
+    const auto is_done = [&] {
+      return std::ranges::all_of(voters, [&](ValidatorId id) {
+        if (!cluster.is_up(id)) return true;
+        const Status status = cluster.status(id);
+        return status.ready && !status.change && status.validators->members() == voters &&
+               status.order.membership == order::Membership{voters};
+      });
+    };
+    for (int tries = 0; tries < 600 && !is_done(); ++tries) story_.loop.run_for(100ms);
+    for (const ValidatorId id : cluster.all()) {
+      if (cluster.is_up(id) && !std::ranges::count(voters, id)) cluster.kill(id);
+    }
+    return is_done() && story_.settle();
+  }
+
+  void start(const std::vector<ValidatorId>& ids) {
+    for (const ValidatorId id : ids) story_.cluster.start(id);
+  }
+
+ private:
+  Story& story_;
+  ledger::Fields fields_;
+  uint64_t acts_ = 0;
+};
+
+TEST(ChangingValidators, TwoJoinAndThenAnyTwoOfFiveMayFail) {
+  Story story(3);
+  Changes changes(story);
+  ASSERT_TRUE(story.fill_seals(0, 10));
+  changes.start(changes.order(2, {}));
+  ASSERT_TRUE(changes.end_with({0, 1, 2, 3, 4}));
+  EXPECT_EQ(story.status(story.leader()).may_fail(), 2);
+
+  story.cluster.kill(0);
+  story.cluster.kill(1);
+  ASSERT_TRUE(story.settle());
+  EXPECT_TRUE(story.fill_seals(4, 2));
+}
+
+TEST(ChangingValidators, ADeadOneAndTheLeaderLeave) {
+  Story story(5);
+  Changes changes(story);
+  const ValidatorId leader = story.leader();
+  const ValidatorId dead = story.follower();
+  story.cluster.kill(dead);
+  order::NodeIds rest = story.cluster.all();
+  std::erase_if(rest, [&](ValidatorId id) { return id == leader || id == dead; });
+
+  changes.order(0, {leader, dead});
+  story.loop.run_for(2s);
+  EXPECT_EQ(story.status(leader).validators->phase_of(leader), ledger::Phase::removed);
+  EXPECT_EQ(story.call(leader, story.transaction()).answer, protocol::Answer::unavailable);
+  ASSERT_TRUE(changes.end_with(rest));
+
+  story.cluster.kill(story.leader());
+  ASSERT_TRUE(story.settle());
+  EXPECT_TRUE(story.fill_seals(story.leader(), 2));
+}
+
+TEST(ChangingValidators, AJoinerThatNeverComesHoldsUpNothingAndCanBeRemoved) {
+  Story story(3);
+  Changes changes(story);
+  const std::vector<ValidatorId> absent = changes.order(3, {});
+  EXPECT_TRUE(story.fill_seals(0, 5));
+  const Status waiting = story.status(story.leader());
+  EXPECT_THAT(waiting.order.membership.all(), ElementsAre(0, 1, 2));
+  EXPECT_THAT(waiting.change.value(), HasSubstr("validator-3 has yet to catch up"));
+
+  changes.order(0, absent);
+  EXPECT_TRUE(changes.end_with({0, 1, 2}));
+}
+
+TEST(ChangingValidators, TheVotersStayWhileMostOfTheNewSetIsDown) {
+  Story story(5);
+  Changes changes(story);
+  const std::vector<ValidatorId> dead{story.follower(0), story.follower(1)};
+  for (const ValidatorId id : dead) story.cluster.kill(id);
+  changes.order(0, {story.follower(2), story.follower(3)});
+  EXPECT_TRUE(story.fill_seals(story.leader(), 5));
+  EXPECT_THAT(story.status(story.leader()).change.value(), HasSubstr("only 1 of the new set of 3"));
+}
+
+TEST(ChangingValidators, AFounderThatWasDownFindsThatAllItsPeersAreNew) {
+  Story story(3);
+  Changes changes(story);
+  story.cluster.kill(0);
+  ASSERT_TRUE(story.settle());
+  changes.start(changes.order(2, {1, 2}));
+  ASSERT_TRUE(changes.end_with({0, 3, 4}));
+  ASSERT_TRUE(story.fill_seals(3, 10));
+
+  story.cluster.start(0);
+  ASSERT_TRUE(changes.end_with({0, 3, 4}));
+  EXPECT_TRUE(story.fill_seals(0, 1));
+}
+
+TEST(ChangingValidators, WithEveryFounderGoneTheClusterRestartsAndTakesAnEmptyDisk) {
+  Story story(3);
+  Changes changes(story);
+  const ledger::Transaction early = story.transaction();
+  const protocol::Reply first = story.call(0, early);
+  changes.start(changes.order(3, {0, 1, 2}));
+  ASSERT_TRUE(changes.end_with({3, 4, 5}));
+  ASSERT_TRUE(story.fill_seals(3, 10));
+
+  for (const ValidatorId id : {3, 4, 5}) story.cluster.kill(id);
+  story.cluster.disk(5) = {};
+  changes.start({3, 4, 5});
+  ASSERT_TRUE(changes.end_with({3, 4, 5}));
+  EXPECT_EQ(story.call(5, early).receipt, first.receipt);
+}
+
+TEST(ChangingValidators, ABatchCountsForNothingOnceItsSignerHasBeenRemoved) {
+  Story story(4);
+  Changes changes(story);
+  const ValidatorId origin = story.follower(0);
+  const ValidatorId leaver = story.follower(1);
+  const BodyRules rules(story.cluster.genesis().charter);
+  // Gives the leader a body that was signed by those two, and says whether its record committed.
+  const auto commits = [&] {
+    Body body{encode(Batch{1, {story.transaction()}})};
+    const BatchHash hash = rules.hash_of(body.batch);
+    for (const ValidatorId id : {origin, leaver}) {
+      body.attestations.push_back(
+          rules.attest(hash, {}, id, crypto::Signer(story.cluster.secrets(id).signer)));
+    }
+    const ledger::Position before = story.status(origin).position;
+    const BodyCopy copy{id_of(hash, body.attestations), std::make_shared<const Body>(body)};
+    story.cluster.node(story.leader()).receive(origin, *encode_message(copy));
+    story.loop.run_for(1s);
+    return story.status(origin).position > before;
+  };
+  EXPECT_TRUE(commits());
+
+  order::NodeIds rest = story.cluster.all();
+  std::erase(rest, leaver);
+  changes.order(0, {leaver});
+  ASSERT_TRUE(changes.end_with(rest));
+  EXPECT_FALSE(commits());
+}
+
+TEST(ChangingValidators, JoinersHoldShardsOfHistoryFromBeforeTheyJoined) {
+  CodedStory story;
+  Changes changes(story);
+  ASSERT_TRUE(story.grow_old());
+  const ledger::SealNumber last = story.status(0).seal;
+  const std::vector<ledger::SealFiles> history = story.read_feed(0, last);
+  const size_t segments = story.shards(0).size();
+
+  const std::vector<ValidatorId> joiners = changes.order(7, story.cluster.all());
+  changes.start(joiners);
+  for (int tries = 0; tries < 6000 && !story.status(7).order.membership.has(7); ++tries) {
+    story.loop.run_for(10ms);
+  }
+  EXPECT_GE(story.shards(7).size(), segments);
+  ASSERT_TRUE(changes.end_with(joiners));
+
+  const ledger::SealNumber coded = story.status(7).history.coded_through;
+  ASSERT_TRUE(story.fill_seals(7, 20) && story.settle_coding());
+  EXPECT_GT(story.status(7).history.coded_through, coded);
+  EXPECT_EQ(story.status(story.leader()).may_fail(), 3);
+  for (const ValidatorId id : {7, 9, 11}) story.cluster.kill(id);
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.read_feed(13, last), history);
+}
+
+}  // namespace
+}  // namespace pledger::validator::testing

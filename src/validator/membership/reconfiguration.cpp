@@ -1,0 +1,142 @@
+#include "validator/membership/reconfiguration.h"
+
+#include <fmt/format.h>
+
+#include <spdlog/spdlog.h>
+#include <set>
+
+namespace pledger::validator {
+namespace {
+
+constexpr Duration kReportGap = 250ms;
+constexpr Duration kReportLife = 4 * kReportGap;
+
+}  // namespace
+
+Reconfiguration::Reconfiguration(Context& context, Ordering& ordering, const Head& head,
+                                 Conditions conditions, Task update_due)
+    : context_(context),
+      ordering_(ordering),
+      head_(head),
+      conditions_(std::move(conditions)),
+      update_due_(std::move(update_due)) {
+  follow_head();
+}
+
+void Reconfiguration::tick() {
+  follow_head();
+  if (!sealed_->is_changing()) return;
+  if (context_.now() >= report_at_) report();
+  change_voters_if_due();
+  if (due_update()) update_due_();
+}
+
+void Reconfiguration::follow_head() {
+  if (std::exchange(sealed_, head_.validators) == head_.validators) return;
+  context_.adopt(sealed_->set);
+  signatures_.clear();
+  report_at_ = {};
+  next_hash_.reset();
+  own_signature_.reset();
+  if (!sealed_->next) return;
+  next_hash_ = hash_of(context_.rules.ledger(), *sealed_->next);
+  own_signature_ = context_.signer.sign(*next_hash_);
+}
+
+void Reconfiguration::report() {
+  const std::optional<ValidatorId> leader = ordering_.core().leader();
+  if (!leader) return;
+  report_at_ = context_.now() + kReportGap;
+  const ChangeReport report{ordering_.core().nonce(), conditions_.is_current(),
+                            conditions_.holds_all_shards(), own_signature_};
+  ordering_.leads() ? receive(*leader, report) : context_.send(*leader, report);
+}
+
+// A signature that does not hold is most likely of the update before or after, so it is no fault.
+void Reconfiguration::receive(ValidatorId from, const ChangeReport& report) {
+  if (!ordering_.leads()) return;
+  follow_head();
+  heard_[from] = {report, context_.now()};
+  const ledger::ValidatorSet& set = *sealed_->set;
+  if (next_hash_ && report.signature && set.phase_of(from) == ledger::Phase::voting &&
+      !signatures_.contains(from) &&
+      crypto::is_signed_by(set.ever()[from].info.signer, *next_hash_, *report.signature)) {
+    signatures_[from] = *report.signature;
+  }
+}
+
+// An update drops members that the sealed membership lacks, so no later one may be in the log.
+std::optional<ledger::SignedUpdate> Reconfiguration::due_update() const {
+  const order::NodeIds& voters = sealed_->set->voters();
+  if (sealed_ != head_.validators || !sealed_->next ||
+      !ledger::is_majority(signatures_.size(), voters.size()) ||
+      ordering_.core().membership() != sealed_->membership) {
+    return std::nullopt;
+  }
+  if (sealed_->next->voters != voters && objection_to(sealed_->next->voters)) return std::nullopt;
+  ledger::SignedUpdate update{*sealed_->next};
+  for (const auto& [signer, signature] : signatures_) {
+    if (ledger::is_majority(update.signatures.size(), voters.size())) break;
+    update.signatures.push_back({signer, signature});
+  }
+  return update;
+}
+
+void Reconfiguration::change_voters_if_due() {
+  const order::NodeIds& voters = sealed_->set->voters();
+  if (!conditions_.has_replayed_all_seals() || ordering_.core().membership().voters == voters ||
+      objection_to(voters)) {
+    return;
+  }
+  if (ordering_.tell().change_voters(voters, context_.now())) {
+    spdlog::info("changing the voters to {}", fmt::join(voters, ", "));
+  }
+}
+
+// A later start of that validator may have lost its disk.
+const ChangeReport* Reconfiguration::current_report(ValidatorId id) const {
+  const auto heard = heard_.find(id);
+  if (heard == heard_.end() || context_.now() - heard->second.at > kReportLife) return nullptr;
+  const ChangeReport& report = heard->second.report;
+  const bool counts =
+      report.is_current && ordering_.core().trusted_nonce(id, context_.now()) == report.nonce;
+  return counts ? &report : nullptr;
+}
+
+// Nothing is asked of a validator that leaves, since it may be dead.
+std::optional<std::string> Reconfiguration::objection_to(const order::NodeIds& voters) const {
+  const ledger::ValidatorSet& set = *sealed_->set;
+  size_t answering = 0;
+  size_t holders = 0;
+  std::set<std::string_view> operators;
+  for (const ValidatorId id : voters) {
+    const ledger::ValidatorInfo& info = set.ever()[id].info;
+    const ChangeReport* report = current_report(id);
+    const bool holds = report != nullptr && report->holds_all_shards;
+    if (!holds && !ordering_.core().membership().has(id)) {
+      return info.name + " has yet to catch up and make its shards";
+    }
+    if (report == nullptr) continue;
+    ++answering;
+    holders += holds;
+    operators.insert(info.operator_name);
+  }
+  if (!ledger::is_majority(answering, voters.size())) {
+    return fmt::format("only {} of the new set of {} answer", answering, voters.size());
+  }
+  if (operators.size() < context_.rules.signers_needed()) {
+    return "too few operators of the new set answer to sign batches";
+  }
+  const size_t needed = ledger::holders_needed(
+      voters.size(), ledger::shards_needed(std::min(set.most_voters(), ledger::kMostHolders)));
+  if (head_.coded.segments == 0 || holders >= needed) return std::nullopt;
+  return fmt::format("{} of the new set hold all their shards, and {} must", holders, needed);
+}
+
+std::optional<std::string> Reconfiguration::obstacle() const {
+  if (!sealed_->is_changing()) return std::nullopt;
+  const order::NodeIds& voters = sealed_->next ? sealed_->next->voters : sealed_->set->voters();
+  return (ordering_.leads() ? objection_to(voters) : std::nullopt).value_or("it is under way");
+}
+
+}  // namespace pledger::validator

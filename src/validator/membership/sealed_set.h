@@ -1,0 +1,25 @@
+#pragma once
+
+#include "ledger/validator_set.h"
+#include "order/types.h"
+
+namespace pledger::validator {
+
+// What the ledger's last seal says about the validators. Every validator has the same at one seal,
+// so verdicts may depend on it, unlike Context::validators, which may be ahead.
+struct SealedSet {
+  ledger::SharedSet set;
+  order::Membership membership;           // Of the log, at the entry that closed that seal.
+  std::optional<ledger::SetUpdate> next;  // The update to sign now.
+  size_t changes = 0;                     // That the governors have ordered.
+
+  bool is_changing() const { return next || membership != order::Membership{set->voters()}; }
+};
+
+using SharedSealedSet = std::shared_ptr<const SealedSet>;
+
+// `last` is that of an earlier seal, or null. It is returned if nothing has changed since.
+SharedSealedSet read_sealed_set(const ledger::Charter& charter, const ledger::Fields& fields,
+                                const SharedSealedSet& last);
+
+}  // namespace pledger::validator
