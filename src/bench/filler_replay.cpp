@@ -26,7 +26,7 @@ FillerReplay::FillerReplay(Loop& loop, Workers& workers, wallet::Transport& tran
       filler_(std::move(filler)),
       scans_(
           loop, transport, ledger::Part::scan, wallet::FileStream::AtEnd::stop, [this] { pump(); },
-          client.validators().signers) {}
+          &client.validators()) {}
 
 void FillerReplay::start(const SharedSeal& from, Receiver receiver) {
   receiver_ = std::move(receiver);

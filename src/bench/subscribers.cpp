@@ -31,7 +31,7 @@ class Subscriber {
         client_(loop, *transport_, validators),
         scans_(
             loop, *transport_, ledger::Part::scan, wallet::FileStream::AtEnd::poll,
-            [this] { take(); }, validators->signers) {
+            [this] { take(); }, validators.get()) {
     loop.post([this, delay] { loop_.after(delay, [this] { keep_asking(); }); });
   }
 

@@ -5,6 +5,7 @@
 #include "cluster/cluster.h"
 #include "cluster/files.h"
 #include "cluster/sample.h"
+#include "cluster/validator_changes.h"
 #include "service/folder/folder.h"
 
 namespace pledger::cli {
@@ -23,6 +24,7 @@ struct ClusterOptions {
   uint32_t wallets = 10;
   uint32_t proving_ms = 1000;
   std::vector<std::string> only;
+  std::string leaver;
   bool json = false;
 };
 
@@ -125,6 +127,22 @@ Result<> stop(const ClusterOptions& options) {
   return {};
 }
 
+Result<> add_validator(const ClusterOptions& options) {
+  return cluster::add_validator(options.folder).map([](Part part) {
+    fmt::print("validators/{:02} has joined, and votes.\n", part.index);
+  });
+}
+
+Result<> remove_validator(const ClusterOptions& options) {
+  const auto parts = Layout::open(options.folder).and_then([&](const Layout& layout) {
+    return find_parts(layout, {options.leaver});
+  });
+  PLEDGER_TRY(parts);
+  PLEDGER_TRY(cluster::remove_validator(options.folder, parts->front()));
+  fmt::print("{} has left. Its keys and its disk are destroyed.\n", options.leaver);
+  return {};
+}
+
 CLI::App* add_plan_options(CLI::App& verb, ClusterOptions& options) {
   CLI::App* group = verb.add_option_group("A new cluster");
   group->option_defaults()->always_capture_default();
@@ -170,6 +188,12 @@ void add_cluster_verb(CLI::App& app) {
 
   CLI::App* stopping = add("stop", "Stop the cluster, and keep its folder");
   on_run(*stopping, [options] { return stop(*options); });
+
+  on_run(*add("add-validator", "Make one more validator, and have the banks admit it"),
+         [options] { return add_validator(*options); });
+  CLI::App* removing = add("remove-validator", "Have the banks remove a validator, and stop it");
+  removing->add_option("validator", options->leaver, "Such as validators/02")->required();
+  on_run(*removing, [options] { return remove_validator(*options); });
 
   CLI::App* laying = add("lay-out", "Only make the folders, which may run on other machines");
   add_plan_options(*laying, *options);

@@ -30,8 +30,10 @@ void add_relay_verb(CLI::App& app) {
   CLI::App* show = verb->add_subcommand("show", "Print the configuration that HAProxy is given");
   show->add_option("--config", options->config, "relay.toml")->required();
   on_run(*show, [options] {
-    return config::load<relay::Config>(options->config).map([](const relay::Config& config) {
-      fmt::print("{}", relay::haproxy_text(config));
+    return config::load<relay::Config>(options->config).and_then([](const relay::Config& config) {
+      return relay::load_validators(config).map([&](const ledger::SharedSet& validators) {
+        fmt::print("{}", haproxy_text(with_addresses_of(*validators, config), *validators));
+      });
     });
   });
   on_run(*run, [options] { return run_relay(*options); });

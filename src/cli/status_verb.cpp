@@ -2,9 +2,10 @@
 
 #include <thread>
 
+#include <ranges>
 #include "base/files.h"
 #include "cli/verbs.h"
-#include "relay/config.h"
+#include "discovery/discovery.h"
 #include "status/config.h"
 #include "status/survey.h"
 
@@ -16,19 +17,35 @@ struct StatusOptions {
   uint32_t may_fail = 0;
   std::string ready;
   uint32_t wait_s = 0;
+  bool settled = false;
   bool json = false;
 };
 
-Result<std::optional<size_t>> find_validator(const ledger::Charter& charter,
-                                             const std::string& name) {
-  if (name.empty()) return std::nullopt;
-  const auto found = std::ranges::find(charter.validators, name, &ledger::ValidatorInfo::name);
-  if (found != charter.validators.end()) return found - charter.validators.begin();
-  return fail("no_validator", fmt::format("the charter has no validator named '{}'", name));
+std::optional<size_t> find_member(const ledger::ValidatorSet& set, const std::string& name) {
+  // From the end, since a validator may take the name of one that is still leaving.
+  for (const size_t id : set.members() | std::views::reverse) {
+    if (set.ever()[id].info.name == name) return id;
+  }
+  return std::nullopt;
 }
 
-Result<> judge(const status::Survey& survey, const StatusOptions& options,
-               std::optional<size_t> awaited) {
+// The survey of the validators that there are now.
+Result<status::Survey> survey_newest(const status::Config& config, ledger::SharedSet& set) {
+  std::vector<net::Address> addresses = config.validators;
+  for (const size_t id : set->members()) {
+    if (id >= config.validators.size()) addresses.push_back(discovery::address_of(*set, {}, id));
+  }
+  set = discovery::ask_for_updates(set, addresses);
+  return discovery::trust_members(*set).map(
+      [&](const net::Tls& tls) { return status::take_survey(set, config.validators, tls); });
+}
+
+Result<> judge(const status::Survey& survey, const StatusOptions& options) {
+  const std::optional<size_t> awaited = find_member(*survey.set, options.ready);
+  if (!options.ready.empty() && !awaited) {
+    return fail("no_validator",
+                fmt::format("the ledger has no validator named '{}'", options.ready));
+  }
   if (survey.leader() == nullptr) return fail("no_quorum", "the cluster cannot commit");
   if (survey.may_fail() < options.may_fail) {
     return fail("no_margin",
@@ -36,6 +53,9 @@ Result<> judge(const status::Survey& survey, const StatusOptions& options,
   }
   if (awaited && !(survey.validators[*awaited] && survey.validators[*awaited]->ready)) {
     return fail("not_ready", fmt::format("{} is not ready", options.ready));
+  }
+  if (options.settled && !survey.leader()->change.empty()) {
+    return fail("changing", "a change of the validators is not complete");
   }
   return {};
 }
@@ -45,18 +65,16 @@ Result<> run_status(const StatusOptions& options) {
   PLEDGER_TRY(config);
   const auto charter = read_file(config->charter).and_then(ledger::decode_charter);
   PLEDGER_TRY(charter);
-  PLEDGER_TRY(relay::check_count(*charter, config->validators));
-  const auto tls = status::trust_validators(*charter);
-  PLEDGER_TRY(tls);
-  const auto awaited = find_validator(*charter, options.ready);
-  PLEDGER_TRY(awaited);
+  PLEDGER_TRY(discovery::check_count(*charter, config->validators));
+  ledger::SharedSet set = ledger::ValidatorSet::of_founders(*charter);
 
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(options.wait_s);
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(250))) {
-    const status::Survey survey = status::take_survey(config->validators, *tls);
-    Result<> verdict = judge(survey, options, *awaited);
+    const auto survey = survey_newest(*config, set);
+    PLEDGER_TRY(survey);
+    Result<> verdict = judge(*survey, options);
     if (!verdict && std::chrono::steady_clock::now() < deadline) continue;
-    fmt::print("{}", options.json ? to_json(survey).dump(2) + "\n" : to_text(survey));
+    fmt::print("{}", options.json ? to_json(*survey).dump(2) + "\n" : to_text(*survey));
     return verdict;
   }
 }
@@ -71,6 +89,7 @@ void add_status_verb(CLI::App& app) {
   verb->add_option("--config", options->config, "Names the validators")->capture_default_str();
   verb->add_option("--may-fail", options->may_fail, "At least this many more may fail");
   verb->add_option("--ready", options->ready, "The validator of this name is ready");
+  verb->add_flag("--settled", options->settled, "No change of the validators is under way");
   verb->add_option("--wait", options->wait_s, "Wait up to this many seconds for it to hold");
   verb->add_flag("--json", options->json, "Print JSON");
   on_run(*verb, [options] { return run_status(*options); });

@@ -109,6 +109,7 @@ class Builder {
       charter.validators.push_back(*info);
     }
     PLEDGER_TRY(ledger::check(charter));
+    layout_.validators_ = ledger::ValidatorSet::of_founders(charter);
     PLEDGER_TRY(write_charter(layout_.folder()));
     return status::trust_validators(charter).map(
         [&](const net::Tls& tls) { layout_.validator_tls_ = tls; });

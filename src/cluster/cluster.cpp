@@ -121,7 +121,8 @@ std::optional<int> Cluster::pid_of(Part part) const {
 }
 
 status::Survey Cluster::survey() const {
-  return status::take_survey(layout_.addresses().validators, layout_.validator_tls());
+  return status::take_survey(layout_.validators(), layout_.addresses().validators,
+                             layout_.validator_tls());
 }
 
 Result<Part> Cluster::leader(std::chrono::seconds limit) const {

@@ -5,8 +5,8 @@
 
 #include "base/files.h"
 #include "cluster/files.h"
+#include "discovery/discovery.h"
 #include "net/http.h"
-#include "status/survey.h"
 
 namespace pledger::cluster {
 
@@ -35,7 +35,12 @@ Result<Layout> Layout::open(const fs::path& folder) {
   PLEDGER_TRY(charter);
   const auto office = layout.read_office().and_then(net::ClientIssuer::make);
   PLEDGER_TRY(office);
-  const auto tls = status::trust_validators(*charter);
+  layout.validators_ = discovery::load_set(*charter, folder / kSetFile);
+  for (auto& known = layout.addresses_.validators;
+       known.size() < layout.validators_->ever().size();) {
+    known.push_back(discovery::address_of(*layout.validators_, {}, known.size()));
+  }
+  const auto tls = discovery::trust_members(*layout.validators_);
   PLEDGER_TRY(tls);
   if (layout.addresses_.wallets.size() != layout.addresses_.wallet_names.size()) {
     return fail("bad_config", fmt::format("{}: give one address for each wallet", kAddressesFile));
@@ -59,6 +64,8 @@ std::vector<Part> Layout::parts() const {
 std::vector<Part> Layout::parts(Kind kind) const {
   std::vector<Part> parts(addresses_.of(kind).size());
   for (uint32_t index = 0; index < parts.size(); ++index) parts[index] = {kind, index};
+  if (kind == Kind::validator)
+    std::erase_if(parts, [&](Part part) { return !validators_->is_member(part.index); });
   return parts;
 }
 

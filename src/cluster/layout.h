@@ -11,6 +11,7 @@
 
 #include "cluster/hoard_values.h"
 #include "consortium/test_genesis.h"
+#include "ledger/validator_set.h"
 #include "net/address.h"
 #include "net/ports.h"
 #include "net/tls.h"
@@ -79,6 +80,7 @@ class Layout {
 
   const std::filesystem::path& folder() const { return folder_; }
   const ledger::Charter& charter() const { return charter_; }
+  const ledger::SharedSet& validators() const { return validators_; }  // When it was opened.
   const Addresses& addresses() const { return addresses_; }
 
   std::vector<Part> parts() const;
@@ -109,6 +111,7 @@ class Layout {
 
   std::filesystem::path folder_;
   ledger::Charter charter_;
+  ledger::SharedSet validators_;
   Addresses addresses_;
   std::shared_ptr<net::ClientIssuer> office_;
   net::Tls validator_tls_;

@@ -46,14 +46,15 @@ ledger::SharedSet ask_for_updates(ledger::SharedSet set, std::span<const net::Ad
   static const net::Tls kAnyone =
       net::Tls::make({.any_host = true, .admits_strangers = true}).value();
   const net::HttpRequest request{.target = protocol::updates_path(set->version())};
-  std::vector<std::future<Result<net::HttpResponse>>> responses;
+  std::vector<std::future<Bytes>> bodies;
+  bodies.reserve(addresses.size());
   for (const net::Address& address : addresses) {
-    responses.push_back(std::async(
-        std::launch::async, [&] { return net::fetch(address, kAnyone, request, kPatience); }));
+    bodies.push_back(std::async(std::launch::async, [&] {
+      const auto response = net::fetch(address, kAnyone, request, kPatience);
+      return response ? response->body : Bytes{};
+    }));
   }
-  for (auto& awaited : responses) {
-    if (const auto response = awaited.get()) set = advanced_by(set, response->body);
-  }
+  for (std::future<Bytes>& body : bodies) set = advanced_by(set, body.get());
   return set;
 }
 

@@ -294,7 +294,7 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
   std::optional<PublicState> state_before;
   if (draft.has_acts() && draft.format() != Format::v1 && head().number > 0) {
     state_before = {head(), state_->frontier, sealed_fields().entries()};
-    state_->set_system_field(kStateSealField, encode(header.number));
+    state_->write_system(Assign{kStateSealField, encode(header.number)});
   }
   const std::vector<FieldChange> changes = state_->fields.unsealed_changes();
   SealFiles files = draft.close(header, changes, state_before);

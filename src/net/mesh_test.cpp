@@ -192,8 +192,14 @@ TEST_F(MeshTest, RefusesACertificateFromAnUnknownRoot) {
 }
 
 TEST_F(MeshTest, RefusesAPeerThatAnswersAtAnothersAddress) {
-  std::swap(options[0].peers[1].address, options[0].peers[2].address);
-  expect_only_the_sound_connect(options[0]);
+  std::swap(options[2].peers[0].address, options[2].peers[1].address);
+  Member zero(options[0]);
+  Member one(options[1]);
+  Member misled(options[2]);
+  ASSERT_TRUE(eventually([&] { return zero.reaches(1); }));
+  std::this_thread::sleep_for(300ms);
+  EXPECT_EQ(misled.connections, 0);
+  EXPECT_EQ(zero.connections, 1);
 }
 
 TEST_F(MeshTest, TwoReleasesSpeakTheNewestVersionThatBothKnow) {

@@ -35,14 +35,14 @@ std::string sign_feed(uint32_t validator, const crypto::Signer& signer,
   return to_hex(encode_versioned(kFeedSignatureVersion, made));
 }
 
-bool is_signed_feed(std::span<const crypto::SignerKey> validators,
-                    std::span<const ByteView> scan_files, std::string_view signature) {
+bool is_signed_feed(const ledger::ValidatorSet& validators, std::span<const ByteView> scan_files,
+                    std::string_view signature) {
   const auto given =
       decode_versioned<FeedSignature>(kFeedSignatureVersion, from_hex(signature).value_or(Bytes{}));
-  if (!given || given->validator >= validators.size()) return false;
+  if (!given || !validators.is_member(given->validator)) return false;
   const auto last = end_of_chain(scan_files);
-  return last &&
-         crypto::is_signed_by(validators[given->validator], message_of(*last), given->signature);
+  return last && crypto::is_signed_by(validators.ever()[given->validator].info.signer,
+                                      message_of(*last), given->signature);
 }
 
 }  // namespace pledger::protocol

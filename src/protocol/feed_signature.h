@@ -5,6 +5,7 @@
 
 #include "crypto/signature.h"
 #include "ledger/seal.h"
+#include "ledger/validator_set.h"
 
 namespace pledger::protocol {
 
@@ -14,8 +15,9 @@ inline constexpr const char* kFeedSignatureHeader = "Seal-Signature";
 std::string sign_feed(uint32_t validator, const crypto::Signer& signer,
                       const ledger::SealHeader& last);
 
-// Whether the files' headers form a chain, and one of `validators` signed the last.
-bool is_signed_feed(std::span<const crypto::SignerKey> validators,
-                    std::span<const ByteView> scan_files, std::string_view signature);
+// Whether the files' headers form a chain, and a present member signed the last. One that has been
+// removed counts for nothing, even for old seals, since its key may have leaked.
+bool is_signed_feed(const ledger::ValidatorSet& validators, std::span<const ByteView> scan_files,
+                    std::string_view signature);
 
 }  // namespace pledger::protocol

@@ -33,7 +33,8 @@ TEST(FeedSignature, CoversEverySealOfTheReplyAndOnlyAValidatorCanMakeIt) {
   chain.submit(ledger::sample::transaction(1, chain.anchor()));
   chain.seal();
   const crypto::Signer validator(crypto::random_key());
-  const std::array keys{crypto::SignerKey{}, validator.key()};
+  const ledger::ValidatorSet keys =
+      *ledger::ValidatorSet::of_founders({.validators = {{}, {.signer = validator.key()}}});
   const ledger::SealHeader& last = chain.seals.back().header;
   std::array<ByteView, 2> files{chain.seals.front().files[0], chain.seals.back().files[0]};
   const std::string signature = sign_feed(1, validator, last);

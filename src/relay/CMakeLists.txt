@@ -1,1 +1,1 @@
-pledger_part(relay DEPS pledger_config pledger_process pledger_protocol pledger_net)
+pledger_part(relay DEPS pledger_config pledger_discovery pledger_process pledger_protocol pledger_net)

@@ -11,12 +11,12 @@ namespace pledger::relay {
 
 inline constexpr const char* kAdminSocket = "admin.sock";  // In the scratch folder.
 
+// Returns once HAProxy has run the command.
+Result<> tell_haproxy(const Config& config, std::string command);
+
 using LookUp = std::function<std::optional<std::string>(const std::string& host)>;
 
 // Points HAProxy at the present address of every validator whose name is found.
 Result<> refresh_addresses(const Config& config, const LookUp& look_up);
-
-// Does that every few seconds, in a child process that ends with this one.
-Result<> keep_addresses_fresh(const Config& config);
 
 }  // namespace pledger::relay

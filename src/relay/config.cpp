@@ -1,6 +1,8 @@
 #include "relay/config.h"
 
 #include <fmt/format.h>
+#include "base/files.h"
+#include "discovery/discovery.h"
 
 namespace pledger::relay {
 
@@ -18,7 +20,9 @@ config::Settings settings_of(Config& config) {
       {"charter", &config.charter, "The ledger's charter, which vouches for each validator.",
        kRequired},
       {"validators", &config.validators,
-       "Each validator's HTTPS address, in the charter's order, as \"HOST:PORT\".", kRequired},
+       "Each founder's HTTPS address, in the charter's order, as \"HOST:PORT\". Those who joined "
+       "later are found through these, and may be listed after them.",
+       kRequired},
       {"scratch", &config.scratch, "A folder for the files that are written for HAProxy."},
       {"calls_per_second", &config.calls_per_second,
        "The most that one member may send to validators. More get status 429. A wallet sends about "
@@ -31,10 +35,20 @@ config::Settings settings_of(Config& config) {
       {"threads", &config.threads, "0 is one for each core."}};
 }
 
-Result<> check_count(const ledger::Charter& charter, const std::vector<net::Address>& validators) {
-  if (charter.validators.size() == validators.size()) return {};
-  return fail("bad_config", fmt::format("the charter has {} validators, but {} addresses are given",
-                                        charter.validators.size(), validators.size()));
+Result<ledger::SharedSet> load_validators(const Config& config) {
+  const auto charter = read_file(config.charter).and_then(ledger::decode_charter);
+  PLEDGER_TRY(charter);
+  PLEDGER_TRY(discovery::check_count(*charter, config.validators));
+  return discovery::load_set(*charter, config.scratch / kSetFile);
+}
+
+Config with_addresses_of(const ledger::ValidatorSet& validators, Config config) {
+  std::vector<net::Address>& addresses = config.validators;
+  while (addresses.size() < validators.ever().size()) {
+    addresses.push_back(discovery::address_of(validators, addresses, addresses.size()));
+  }
+  addresses.resize(validators.ever().size());
+  return config;
 }
 
 }  // namespace pledger::relay

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/settings.h"
-#include "ledger/genesis.h"
+#include "ledger/validator_set.h"
 
 namespace pledger::relay {
 
@@ -22,7 +22,11 @@ struct Config {
 
 config::Settings settings_of(Config& config);
 
-// There must be one address for each validator.
-Result<> check_count(const ledger::Charter& charter, const std::vector<net::Address>& validators);
+inline constexpr const char* kSetFile = "validator-set";  // In the scratch folder.
+
+// As this relay last knew them.
+Result<ledger::SharedSet> load_validators(const Config& config);
+// Its `validators` then has one address for every id that there has been.
+Config with_addresses_of(const ledger::ValidatorSet& validators, Config config);
 
 }  // namespace pledger::relay

@@ -6,23 +6,17 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
+#include "discovery/discovery.h"
 #include "net/http_client.h"
 #include "net/lookup.h"
 #include "process/process.h"
-#include "relay/addresses.h"
+#include "relay/following.h"
 #include "relay/haproxy_text.h"
 
 namespace pledger::relay {
 namespace {
 
 namespace fs = std::filesystem;
-
-Result<ledger::Charter> read_charter(const Config& config) {
-  auto charter = read_file(config.charter).and_then(ledger::decode_charter);
-  PLEDGER_TRY(charter);
-  PLEDGER_TRY(check_count(*charter, config.validators));
-  return charter;
-}
 
 Result<> check_certificates(const Config& config) {
   const auto identity = net::read_identity(config.certificate);
@@ -47,24 +41,24 @@ Result<> check_validator(const net::Address& address, const ledger::ValidatorInf
 }
 
 Result<> check_validators(const Config& config) {
-  const auto charter = read_charter(config);
-  PLEDGER_TRY(charter);
+  const auto known = load_validators(config);
+  PLEDGER_TRY(known);
+  const ledger::SharedSet set = discovery::ask_for_updates(*known, config.validators);
   std::vector<std::future<Result<>>> checks;
-  checks.reserve(config.validators.size());
-  for (size_t id = 0; id < config.validators.size(); ++id) {
-    checks.push_back(std::async(std::launch::async, check_validator, config.validators[id],
-                                charter->validators[id]));
+  checks.reserve(set->members().size());
+  for (const size_t id : set->members()) {
+    checks.push_back(std::async(std::launch::async, check_validator,
+                                discovery::address_of(*set, config.validators, id),
+                                set->ever()[id].info));
   }
   for (auto& one : checks) PLEDGER_TRY(one.get());
   return {};
 }
 
-Result<> write_authorities(const Config& config) {
-  const auto charter = read_charter(config);
-  PLEDGER_TRY(charter);
-  for (size_t id = 0; id < charter->validators.size(); ++id) {
+Result<> write_authorities(const Config& config, const ledger::ValidatorSet& validators) {
+  for (const size_t id : validators.members()) {
     PLEDGER_TRY(write_file(config.scratch / authority_file(id),
-                           as_bytes(charter->validators[id].authority_pem)));
+                           as_bytes(validators.ever()[id].info.authority_pem)));
   }
   return {};
 }
@@ -80,10 +74,15 @@ Config with_validators_looked_up(Config config) {
 Result<std::vector<std::string>> prepare(const Config& config) {
   const auto program = process::find_program("haproxy");
   PLEDGER_TRY(program);
-  PLEDGER_TRY(write_authorities(config));
+  const auto validators = load_validators(config);
+  PLEDGER_TRY(validators);
+  PLEDGER_TRY(write_authorities(config, **validators));
   PLEDGER_TRY(check_certificates(config));
   const fs::path file = config.scratch / "haproxy.cfg";
-  PLEDGER_TRY(write_file(file, as_bytes(haproxy_text(with_validators_looked_up(config)))));
+  PLEDGER_TRY(write_file(
+      file,
+      as_bytes(haproxy_text(with_validators_looked_up(with_addresses_of(**validators, config)),
+                            **validators))));
   // Without -dR, a second relay would share the port in silence. Without -C, it would need the
   // right to enter the current folder.
   return std::vector<std::string>{*program, "-db", "-dR", "-C", config.scratch, "-f", file};
@@ -102,7 +101,7 @@ Result<> check(Config config) {
 Result<> run(const Config& config) {
   const auto command = prepare(config);
   PLEDGER_TRY(command);
-  PLEDGER_TRY(keep_addresses_fresh(config));
+  PLEDGER_TRY(load_validators(config).and_then(std::bind_front(keep_following, config)));
   return fail(process::become(*command));
 }
 

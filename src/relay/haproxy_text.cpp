@@ -20,7 +20,7 @@ global
   {threads}
   ssl-default-bind-options ssl-min-ver TLSv1.3 no-tls-tickets
   ssl-default-bind-curves X25519:P-256
-  ssl-default-server-options ssl-min-ver TLSv1.3 no-tls-tickets
+  ssl-default-server-options {server_tls}
   ssl-default-server-ciphersuites TLS_AES_128_GCM_SHA256
   tune.ssl.cachesize 0
   tune.pattern.cache-size 0
@@ -41,7 +41,7 @@ defaults
   # All members share the connections to a validator, so a connection says nothing of the sender.
   http-reuse always
   # A name that is not found yet gets an address that fails at once. With none, it could not be set.
-  default-server ssl verify required tcp-ut 5s pool-purge-delay 2m init-addr libc,255.255.255.255
+  default-server {server_options} tcp-ut 5s init-addr libc,255.255.255.255
 
 # It logs only members that break a limit: a record of who called when is what the relay exists to avoid.
 frontend members
@@ -51,7 +51,7 @@ frontend members
   option http-buffer-request
 {connection_rules}
   acl is_call path_reg ^/v1/call/[0-9]+$
-  acl is_feed path_reg ^/v1/seals/[0-9]+/[0-9]+/[a-z]+$
+  acl is_feed path_reg ^/v1/seals/[0-9]+/[0-9]+/[a-z]+$ ^/v1/validators/[0-9]+$
 {barred}{readiness}
   http-request return {not_found} unless is_call METH_POST or is_feed METH_GET
   http-request return {too_large} if {{ req.body_size gt {max_body} }} or is_call !{{ req.hdr(content-length) -m found }}
@@ -88,7 +88,7 @@ backend feed
   timeout server {feed_timeout_ms}ms
   timeout connect 1s
   timeout check 1s
-  default-server check inter 3s fastinter 500ms downinter 500ms fall 3 rise 1 observe layer7 error-limit 1 on-error mark-down
+  default-server {feed_options}
 {feed_servers}
 # Calls share a few HTTP/2 connections, so a burst or a stall starts no handshakes. The feed does
 # not, since one member who read a long reply slowly would hold up the others.
@@ -134,15 +134,18 @@ std::string barring_rules(const std::vector<std::string>& names) {
 
 std::string authority_file(size_t validator) { return fmt::format("validator-{}.pem", validator); }
 
-std::string haproxy_text(const Config& config) {
+std::string haproxy_text(const Config& config, const ledger::ValidatorSet& validators) {
   using fmt::arg;
   std::string feed_servers;
   std::string call_backends;
-  for (size_t id = 0; id < config.validators.size(); ++id) {
+  for (const size_t id : validators.members()) {
     feed_servers += server_line(config, id);
+    call_backends += fmt::format("backend call-{}\n  retries 0\n  default-server {}\n{}", id,
+                                 kCallOptions, server_line(config, id));
+  }
+  for (size_t spare = 0; spare < kSpareBackends; ++spare) {
     call_backends +=
-        fmt::format("backend call-{}\n  retries 0\n  default-server proto h2 alpn h2\n{}", id,
-                    server_line(config, id));
+        fmt::format("backend call-{}\n  retries 0\n", validators.ever().size() + spare);
   }
   const MemberLimits limits = member_limits(config);
   return fmt::format(
@@ -160,7 +163,8 @@ std::string haproxy_text(const Config& config) {
       arg("too_large",
           error_reply(413, "body_too_large", "a call must state a length within the limit")),
       arg("feed_timeout_ms", 2 * protocol::kFeedHoldMs), arg("feed_servers", feed_servers),
-      arg("call_backends", call_backends));
+      arg("server_tls", kServerTls), arg("server_options", kServerOptions),
+      arg("feed_options", kFeedOptions), arg("call_backends", call_backends));
 }
 
 }  // namespace pledger::relay

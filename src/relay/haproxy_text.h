@@ -4,10 +4,21 @@
 
 namespace pledger::relay {
 
+// A running HAProxy can add servers but no backends, so there are this many for joiners to come.
+inline constexpr size_t kSpareBackends = 64;
+
+// A server that is added later takes no defaults, so it is given these too.
+inline constexpr std::string_view kServerTls = "ssl-min-ver TLSv1.3 no-tls-tickets";
+inline constexpr std::string_view kServerOptions = "ssl verify required pool-purge-delay 2m";
+inline constexpr std::string_view kCallOptions = "proto h2 alpn h2";
+inline constexpr std::string_view kFeedOptions =
+    "check inter 3s fastinter 500ms downinter 500ms fall 3 rise 1 observe layer7 error-limit 1 "
+    "on-error mark-down";
+
 // The file in the scratch folder that holds this validator's authority.
 std::string authority_file(size_t validator);
 
 // The text of haproxy.cfg. The paths in `config` must be absolute.
-std::string haproxy_text(const Config& config);
+std::string haproxy_text(const Config& config, const ledger::ValidatorSet& validators);
 
 }  // namespace pledger::relay

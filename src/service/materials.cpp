@@ -11,7 +11,7 @@ namespace {
 
 Result<net::Tls> read_client_tls(const Config& config, const ledger::Charter& charter) {
   if (config.relays.empty()) {
-    if (config.validators.size() != charter.validators.size()) {
+    if (config.validators.size() < charter.validators.size()) {
       return fail("bad_config", fmt::format("set `relays`, or all {} of the charter's `validators`",
                                             charter.validators.size()));
     }

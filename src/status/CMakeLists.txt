@@ -1,1 +1,1 @@
-pledger_part(status DEPS nlohmann_json::nlohmann_json pledger_config pledger_ledger)
+pledger_part(status DEPS nlohmann_json::nlohmann_json pledger_config pledger_discovery pledger_ledger)

@@ -13,7 +13,8 @@ struct Config {
 inline config::Settings settings_of(Config& config) {
   return {{"charter", &config.charter, "The ledger's charter, which vouches for each validator."},
           {"validators", &config.validators,
-           "Each validator's HTTPS address, in the charter's order, as \"HOST:PORT\".",
+           "Each founder's HTTPS address, in the charter's order, as \"HOST:PORT\". Those who "
+           "joined later are found through these, and may be listed after them.",
            config::kRequired}};
 }
 

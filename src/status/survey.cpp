@@ -4,6 +4,7 @@
 
 #include <latch>
 
+#include "discovery/discovery.h"
 #include "net/http_client.h"
 
 namespace pledger::status {
@@ -11,7 +12,7 @@ namespace pledger::status {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, serving, seal,
                                    position, coded_through, holds_all_shards, shards_missing,
                                    coding, may_fail, waiting_for, disk_low, clock_error_ms,
-                                   certificate_expiry, problem)
+                                   certificate_expiry, problem, phase, change)
 
 namespace {
 
@@ -21,7 +22,9 @@ Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t
   PLEDGER_TRY(response);
   try {
     auto json = nlohmann::json::parse(response->body);
-    if (json["problem"].is_null()) json["problem"] = "";
+    for (const char* words : {"problem", "change"}) {
+      if (json[words].is_null()) json[words] = "";
+    }
     auto standing = json.get<Standing>();
     if (standing.id == id) return standing;
     return fail("wrong_validator",
@@ -32,6 +35,7 @@ Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t
 }
 
 std::string state_of(const Standing& standing) {
+  if (standing.phase != "voting") return standing.phase;
   if (!standing.trusted) return "recovering";
   if (!standing.holds_all_shards) return "rebuilding";
   return standing.ready ? standing.role : "no leader";
@@ -58,7 +62,7 @@ std::string warnings_of(const Standing& standing) {
 std::string verdict(const Survey& survey) {
   const auto answering = std::ranges::count_if(survey.validators, [](auto& one) { return !!one; });
   const std::string count =
-      fmt::format("{} of {} validators answer", answering, survey.validators.size());
+      fmt::format("{} of {} validators answer", answering, survey.set->members().size());
   if (survey.leader() != nullptr) {
     return fmt::format("The cluster can commit. {}, and {} more may fail.", count,
                        survey.may_fail());
@@ -85,9 +89,10 @@ const Standing* Survey::leader() const {
 // The leader takes a moment to miss a validator, so one that did not answer us counts as failed.
 uint32_t Survey::may_fail() const {
   const Standing* leading = leader();
-  const size_t majority = validators.size() / 2 + 1;
-  const size_t trusted = std::ranges::count_if(
-      validators, [](auto& one) { return one && one->trusted && one->holds_all_shards; });
+  const size_t majority = set->voters().size() / 2 + 1;
+  const size_t trusted = std::ranges::count_if(validators, [](auto& one) {
+    return one && one->phase == "voting" && one->trusted && one->holds_all_shards;
+  });
   if (leading == nullptr || trusted < majority) return 0;
   return std::min(leading->may_fail, static_cast<uint32_t>(trusted - majority));
 }
@@ -99,14 +104,19 @@ Result<net::Tls> trust_validators(const ledger::Charter& charter) {
   return net::Tls::make(options);
 }
 
-Survey take_survey(const std::vector<net::Address>& addresses, const net::Tls& tls) {
-  Survey survey{addresses, std::vector<Result<Standing>>(addresses.size())};
-  std::latch unanswered(static_cast<std::ptrdiff_t>(addresses.size()));
+Survey take_survey(const ledger::SharedSet& set, std::span<const net::Address> configured,
+                   const net::Tls& tls) {
+  Survey survey{set};
+  for (size_t id = 0; id < set->ever().size(); ++id) {
+    survey.addresses.push_back(discovery::address_of(*set, configured, id));
+    survey.validators.emplace_back(fail("removed", "it has been removed"));
+  }
+  std::latch unanswered(std::ssize(set->members()));
   net::EventLoop loop("survey");
   std::vector<std::unique_ptr<net::HttpClient>> clients;
   loop.call([&] {
-    for (size_t id = 0; id < addresses.size(); ++id) {
-      clients.emplace_back(net::HttpClient::open(loop, {addresses[id], tls}))
+    for (const size_t id : set->members()) {
+      clients.emplace_back(net::HttpClient::open(loop, {survey.addresses[id], tls}))
           ->request({.target = "/v1/status"}, kPatience, [&, id](const auto& response) {
             survey.validators[id] = read_standing(response, id);
             unanswered.count_down();
@@ -120,12 +130,15 @@ Survey take_survey(const std::vector<net::Address>& addresses, const net::Tls& t
 std::string to_text(const Survey& survey) {
   constexpr std::string_view kRow = "{:>3}  {:<24} {:<11} {:>6} {:>10} {:>12}{}\n";
   std::string text = fmt::format(kRow, "id", "address", "state", "term", "seal", "position", "");
-  for (size_t id = 0; id < survey.validators.size(); ++id) {
+  for (const size_t id : survey.set->members()) {
     const Result<Standing>& one = survey.validators[id];
     const std::string address = to_string(survey.addresses[id]);
     text += one ? fmt::format(kRow, id, address, state_of(*one), one->term, one->seal,
                               one->position, warnings_of(*one))
                 : fmt::format("{:>3}  {:<24} down ({})\n", id, address, one.error().message);
+  }
+  if (const Standing* leader = survey.leader(); leader != nullptr && !leader->change.empty()) {
+    text += fmt::format("The validators are changing: {}.\n", leader->change);
   }
   return text + verdict(survey) + "\n";
 }
@@ -136,8 +149,11 @@ nlohmann::json to_json(const Survey& survey) {
     const Result<Standing>& one = survey.validators[id];
     nlohmann::json entry =
         one ? nlohmann::json(*one)
-            : nlohmann::json{
-                  {"id", id}, {"role", "down"}, {"ready", false}, {"error", one.error().message}};
+            : nlohmann::json{{"id", id},
+                             {"role", survey.set->is_member(id) ? "down" : "removed"},
+                             {"ready", false},
+                             {"error", one.error().message}};
+    entry["name"] = survey.set->ever()[id].info.name;
     entry["address"] = to_string(survey.addresses[id]);
     validators.push_back(std::move(entry));
   }

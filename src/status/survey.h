@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "ledger/genesis.h"
+#include "ledger/validator_set.h"
 #include "net/address.h"
 #include "net/tls.h"
 
@@ -29,11 +29,14 @@ struct Standing {
   int64_t clock_error_ms = 0;
   int64_t certificate_expiry = INT64_MAX;  // In Unix seconds.
   std::string problem;
+  std::string phase;   // joining, voting, leaving or removed.
+  std::string change;  // What a change of the validators waits for, if there is one.
 };
 
 struct Survey {
+  ledger::SharedSet set;
   std::vector<net::Address> addresses;
-  std::vector<Result<Standing>> validators;  // By id.
+  std::vector<Result<Standing>> validators;  // By id. Those who were removed are not asked.
 
   // The validator that can commit. A deposed one may not know yet, so the latest term counts.
   const Standing* leader() const;
@@ -45,7 +48,8 @@ struct Survey {
 Result<net::Tls> trust_validators(const ledger::Charter& charter);
 
 // Asks all at once, and blocks for two seconds at most.
-Survey take_survey(const std::vector<net::Address>& addresses, const net::Tls& tls);
+Survey take_survey(const ledger::SharedSet& set, std::span<const net::Address> configured,
+                   const net::Tls& tls);
 
 std::string to_text(const Survey& survey);
 nlohmann::json to_json(const Survey& survey);

@@ -45,6 +45,7 @@ void Faults::schedule(Duration span) {
       (this->*fault)();
     });
   }
+  if (world_.founding.changes_validators()) await_change(0);
   if (span >= kWindowSpan) schedule_late_proofs();
   back_up();
   for (size_t count = 0; count < kBackups; ++count) {

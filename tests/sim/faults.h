@@ -25,6 +25,7 @@ class Faults {
 
  private:
   using Fault = void (Faults::*)();
+  enum class Spoiling : uint8_t { wipe, roll_back, damage };
   struct DiskImage {
     store::MemoryFileSystem disk;
     bool has_damaged_seals = false;
@@ -57,7 +58,9 @@ class Faults {
   void suspend(Process& process);
   void take_down(ValidatorId id, bool cuts_power);
   void at_next_commit(ledger::Position told_end, Fault fault);
-  void spoil(ValidatorId id);
+  void await_change(uint64_t struck_version);
+  void strike_change(ValidatorId leader, const ValidatorIds& voters);
+  void spoil(ValidatorId id, Spoiling kind);
   bool may_spoil(ValidatorId id);
   void back_up();
   void schedule_late_proofs();

@@ -18,6 +18,11 @@ class Governors {
 
   bool is_idle() const { return enacted_ == wanted_; }
 
+  // What the acts so far have asked for. The first changes no validator.
+  const ledger::ValidatorIds& voters() const {
+    return world_.founding.acts[std::max<size_t>(enacted_, 1) - 1].voters;
+  }
+
   void enact_next() {
     if (wanted_ == world_.founding.acts.size()) return;
     if (wanted_++ == enacted_) submit();

@@ -35,11 +35,16 @@ void HistoryCheck::note_segments(ValidatorId id, ledger::SealNumber through) {
     const store::Segment segment =
         store::load_segment(validators_.disk(id), segments_.size()).value();
     const auto& spoilings = spoilings_before_.lower_bound(coded_through())->second;
-    const size_t lacking = std::ranges::count_if(validators_.all(), [&](ValidatorId holder) {
+    const ValidatorIds& holders = segment.plan.holders;
+    // If the voters have changed since the plan, its holders may not be those who were counted.
+    const bool is_same_set = std::ranges::all_of(validators_.all(), [&](ValidatorId one) {
+      return !validators_.is_up(one) || validators_.status(one).validators->voters() == holders;
+    });
+    const size_t lacking = std::ranges::count_if(holders, [&](ValidatorId holder) {
       return validators_[holder].spoilings == spoilings[holder] &&
              !has_sound_shard(holder, segment);
     });
-    world_.report.require(lacking + segment.plan.needed <= validators_.size() / 2 + 1U,
+    world_.report.require(!is_same_set || lacking + segment.plan.needed <= holders.size() / 2 + 1,
                           Promise::history_survives,
                           "a seal records a segment that some majority could not rebuild");
     segments_.push_back(segment);
@@ -53,11 +58,13 @@ bool HistoryCheck::has_sound_shard(ValidatorId id, const store::Segment& segment
   if (!blocks) return false;
   store::ShardHasher hasher;
   hasher.add(*blocks);
-  return hasher.finish() == segment.shards.at(id);
+  // A joiner's shard has no agreed hash. Reading the ledger at the end tests those.
+  const store::ShardNumber number = segment.plan.shard_of(id).value();
+  return number >= segment.shards.size() || hasher.finish() == segment.shards[number];
 }
 
 bool HistoryCheck::are_shards_sound() const {
-  return std::ranges::all_of(validators_.all(), [&](ValidatorId id) {
+  return std::ranges::all_of(validators_.present(), [&](ValidatorId id) {
     return std::ranges::all_of(segments_, [&](const store::Segment& segment) {
       return has_sound_shard(id, segment) &&
              store::load_segment(validators_.disk(id), segment.plan.index) == segment;
@@ -72,7 +79,8 @@ void keep_sealing(World& world, Validators& validators, Duration span) {
       if (!leader) return;
       validators[*leader].process->post([&validators, id = *leader] {
         const validator::EmptySealWanted wanted{validators.status(id).seal + 1};
-        validators.node(id).receive((id + 1) % validators.size(),
+        const ValidatorIds members = validators.status(id).validators->members();
+        validators.node(id).receive(members.front() == id ? members.back() : members.front(),
                                     *validator::encode_message(wanted));
       });
     });

@@ -53,33 +53,33 @@ bool Faults::may_spoil(ValidatorId id) {
       after_crash.cut_power(0);
       return store::load_identity(after_crash, world_.founding.id);
     };
-    if (ledger::is_coded_among(validators_.size()) && !status.ready) return false;
+    if (ledger::is_coded_among(world_.founding.founders()) && !status.ready) return false;
     return status.trusted() && !identity().value_or(store::Identity{}).blank;
   });
-  return spoiled_.contains(id) || spoiled_.size() < (validators_.size() - 1U) / 2;
+  // An old disk may name any set of voters that there has been.
+  return spoiled_.contains(id) || spoiled_.size() < (world_.founding.fewest_voters() - 1) / 2;
 }
 
 void Faults::spoil_disks() {
   for (const ValidatorId id : victims((validators_.size() - 1) / 2)) {
-    may_spoil(id) ? spoil(id) : take_down(id, true);
+    may_spoil(id) ? spoil(id, Spoiling(dice_.below(3))) : take_down(id, true);
   }
 }
 
-void Faults::spoil(ValidatorId id) {
+void Faults::spoil(ValidatorId id, Spoiling kind) {
   spoiled_.insert(id);
   ++world_.report[Count::spoiled_disks];
   take_down(id, true);
   Machine& machine = validators_[id];
   ++machine.spoilings;
-  const uint64_t kind = dice_.below(3);
-  world_.trace("{} the disk of v{}", std::array{"wipe", "roll back", "damage"}[kind], id);
-  if (kind == 2) {
+  world_.trace("{} the disk of v{}", std::array{"wipe", "roll back", "damage"}[size_t(kind)], id);
+  if (kind == Spoiling::damage) {
     machine.has_damaged_seals = true;
     for (uint64_t bits = 1 + dice_.below(3); bits > 0; --bits)
       validators_.disk(id).damage(dice_.next());
     return;
   }
-  const DiskImage image = kind == 0 ? DiskImage{} : disk_images_.at(id);
+  const DiskImage image = kind == Spoiling::wipe ? DiskImage{} : disk_images_.at(id);
   validators_.disk(id) = image.disk;
   validators_.disk(id).cut_power(dice_.next());
   validators_.disk(id).set_capacity(kAmpleBytes);
@@ -119,7 +119,7 @@ void Faults::slow_link() {
 void Faults::jump_calendar() {
   const ValidatorId id = victim();
   if (!validators_.is_up(id)) return;
-  const bool is_fast = id < (validators_.size() - 1) / 2 && !dice_.one_in(4);
+  const bool is_fast = id < (world_.founding.fewest_voters() - 1) / 2 && !dice_.one_in(4);
   const std::chrono::hours error = dice_.any_of({0h, 30h, 960h, 87'600h});
   world_.trace("set the calendar of v{} {} h {}", id, error.count(), is_fast ? "fast" : "slow");
   validators_[id].process->set_calendar_error(is_fast ? error : -error);

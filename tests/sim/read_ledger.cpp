@@ -40,11 +40,11 @@ void read_part(World& world, Validators& validators, ValidatorId id, ledger::Par
 
 std::vector<ledger::Seal> read_ledger(World& world, Validators& validators) {
   ledger::SealNumber last = UINT64_MAX;
-  for (const ValidatorId id : validators.all()) {
+  for (const ValidatorId id : validators.present()) {
     if (!validators[id].has_damaged_seals) last = std::min(last, validators.status(id).seal);
   }
   std::vector<ledger::SealFiles> agreed(last);
-  for (const ValidatorId id : validators.all()) {
+  for (const ValidatorId id : validators.present()) {
     for (const ledger::Part part : ledger::kParts) read_part(world, validators, id, part, agreed);
   }
   std::vector<ledger::Seal> seals;

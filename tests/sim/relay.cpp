@@ -46,7 +46,14 @@ class Relays::Connection final : public wallet::Transport {
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
            Callback<Response> done) override {
     send(source, [&relays = relays_, range, deliver = expect(timeout, std::move(done))] {
-      relays.get(range, deliver);
+      relays.get(protocol::feed_path(range), deliver);
+    });
+  }
+
+  void get_updates(uint32_t source, uint64_t first, Duration timeout,
+                   Callback<Response> done) override {
+    send(source, [&relays = relays_, first, deliver = expect(timeout, std::move(done))] {
+      relays.get(protocol::updates_path(first), deliver);
     });
   }
 
@@ -122,7 +129,7 @@ void Relays::post(ValidatorId to, const net::SharedBytes& envelope, const Delive
   });
 }
 
-void Relays::get(const protocol::FeedRange& range, const Deliver& deliver) {
+void Relays::get(const std::string& path, const Deliver& deliver) {
   // A relay's health checks steer it to validators that are ready, but not always in time.
   ValidatorId from = world_.dice.below(validators_.size());
   for (int tries = 0; tries < 2 && !(validators_.is_up(from) && validators_.status(from).ready);
@@ -130,7 +137,7 @@ void Relays::get(const protocol::FeedRange& range, const Deliver& deliver) {
     from = world_.dice.below(validators_.size());
   }
   on_machine(from, deliver, [=, this](validator::Node& node) {
-    node.handle({.target = protocol::feed_path(range)},
+    node.handle({.target = path},
                 [=, this](const net::HttpReply& reply) { send_back(deliver, response_of(reply)); });
   });
 }

@@ -28,7 +28,7 @@ class Relays {
   using Deliver = std::function<void(wallet::Response)>;
 
   void post(ValidatorId to, const net::SharedBytes& envelope, const Deliver& deliver);
-  void get(const protocol::FeedRange& range, const Deliver& deliver);
+  void get(const std::string& path, const Deliver& deliver);
   void on_machine(ValidatorId id, const Deliver& deliver, Callback<validator::Node&> serve);
   void send_back(const Deliver& deliver, wallet::Response response);
   std::optional<Duration> time_to_know_of_minority(ValidatorId id);

@@ -49,7 +49,7 @@ class Simulation {
     pass(storm_);
     faults_.calm();
     if (group_) group_->calm();
-    if (settle()) check_ledger();
+    if (finish_changes() && settle()) check_ledger();
     report_[Count::virtual_seconds] = world_.now() / 1s;
     report_[Count::steps] = world_.scheduler.steps();
     return report_;
@@ -62,7 +62,9 @@ class Simulation {
   }
 
   void schedule_acts(Duration span) {
-    for (size_t count = world_.dice.any_of({0, 0, 3, 8}); count > 0; --count) {
+    const bool changes = world_.founding.changes_validators();
+    for (size_t count = changes ? world_.dice.any_of({4, 6, 11}) : world_.dice.any_of({0, 0, 3, 8});
+         count > 0; --count) {
       world_.scheduler.after(world_.dice.up_to(span), [this] { governors_.enact_next(); });
     }
   }
@@ -86,9 +88,28 @@ class Simulation {
     return true;
   }
 
+  // The leavers keep running until then, which an operator need not let them do.
+  bool finish_changes() {
+    if (!world_.founding.changes_validators()) return true;
+    const auto has_followed = [&](ValidatorId id) {
+      if (!validators_.is_up(id)) return false;
+      const validator::Status status = validators_.status(id);
+      return status.ready && !status.change && status.validators->members() == governors_.voters();
+    };
+    if (!wait_until([&] { return governors_.is_idle(); }, "an act waits") ||
+        !wait_until([&] { return std::ranges::all_of(governors_.voters(), has_followed); },
+                    "a change of the validators does not end", kLongestScrub)) {
+      return false;
+    }
+    validators_.keep_only(governors_.voters());
+    report_[Count::set_updates] =
+        validators_.status(governors_.voters().front()).validators->version();
+    return true;
+  }
+
   bool settle() {
     const auto is_ready = [&](ValidatorId id) { return validators_.status(id).ready; };
-    const auto all_are_ready = [&] { return std::ranges::all_of(validators_.all(), is_ready); };
+    const auto all_are_ready = [&] { return std::ranges::all_of(validators_.present(), is_ready); };
     const auto all_offices = [&](auto is_done) {
       return [=, this] { return std::ranges::all_of(offices_, is_done); };
     };
@@ -113,8 +134,8 @@ class Simulation {
   }
 
   bool validators_agree() const {
-    const ledger::SealHash first = validators_.status(0).seal_hash;
-    return std::ranges::all_of(validators_.all(), [&](ValidatorId id) {
+    const ledger::SealHash first = validators_.status(validators_.present().front()).seal_hash;
+    return std::ranges::all_of(validators_.present(), [&](ValidatorId id) {
       const validator::Status status = validators_.status(id);
       return status.ready && status.seal_hash == first;
     });
@@ -122,13 +143,17 @@ class Simulation {
 
   std::string describe() const {
     std::string text;
-    for (const ValidatorId id : validators_.all()) {
+    for (const ValidatorId id : validators_.present()) {
+      if (!validators_.is_up(id)) continue;
       const validator::Status status = validators_.status(id);
       text += fmt::format(
-          "\n  v{} ready {} trusted {} role {} term {} log {}/{}/{} seal {} coded {} lacks {} {}",
+          "\n  v{} ready {} trusted {} role {} term {} log {}/{}/{} seal {} coded {} lacks {} "
+          "voters {} set {} {}{}",
           id, status.ready, status.trusted(), int(status.order.role), status.order.term,
           status.order.base, status.order.commit, status.order.last, status.seal,
-          status.history.coded_through, status.history.shards_missing, status.problem.value_or(""));
+          status.history.coded_through, status.history.shards_missing,
+          fmt::join(status.order.membership.all(), ","), status.validators->version(),
+          status.change.value_or(""), status.problem.value_or(""));
     }
     for (const Office& office : offices_) text += "\n  " + office.describe_wait();
     return text;
@@ -150,15 +175,15 @@ class Simulation {
     calls_.check_against(seals, final);
     books_.check_against(final);
     auctions_.check_against(seals);
-    world_.leaks.scan_disk(validators_.disk(world_.dice.below(validators_.size())));
+    world_.leaks.scan_disk(validators_.disk(world_.dice.pick(validators_.present())));
     report_[Count::seals] = seals.size();
     report_[Count::transactions] = seals.back().header.end - seals.front().header.end;
-    report_[Count::terms] = validators_.status(0).order.term;
+    report_[Count::terms] = validators_.status(validators_.present().front()).order.term;
   }
 
   World world_;
   Report& report_ = world_.report;
-  const bool codes_history_ = ledger::is_coded_among(world_.founding.validators.size());
+  const bool codes_history_ = ledger::is_coded_among(world_.founding.founders());
   const Duration storm_ =
       codes_history_ ? kStormWithCoding
                      : world_.dice.any_of<Duration>({2s, 3s, 4s, 6s, 6s, 8s, 12s, 30s, 30s});
@@ -183,10 +208,13 @@ Report simulate(size_t validators, uint64_t seed, bool is_traced) {
   Dice dice(~seed);
   const bool everyone_verifies = dice.one_in(4) || validators < 2;
   const ledger::Format format = dice.one_in(3) ? ledger::Format::v1 : ledger::Format::v2;
-  const Founding& founding =
-      founding_for(validators, everyone_verifies, dice.any_of({1, 8}), format);
-  const testing::SeededRandom seeded(dice.next());
-  return Simulation(founding, seed, dice.one_in(3), is_traced).run();
+  const uint16_t pieces = dice.any_of({1, 8});
+  const uint64_t random_seed = dice.next();
+  const bool has_group = dice.one_in(3);
+  const size_t changes = validators >= 3 && dice.one_in(2) ? dice.below(kWaysToChange) : 0;
+  const Founding& founding = founding_for(validators, everyone_verifies, pieces, format, changes);
+  const testing::SeededRandom seeded(random_seed);
+  return Simulation(founding, seed, has_group, is_traced).run();
 }
 
 }  // namespace pledger::sim

@@ -43,11 +43,15 @@ bool is_leaders_word(ByteView bytes) {
 }  // namespace
 
 Validators::Validators(World& world)
-    : Machines(world.founding.genesis, world.founding.validators,
-               draw_policy(world.dice, world.founding.validators.size())),
+    : Machines(world.founding.genesis,
+               {world.founding.validators.begin(),
+                world.founding.validators.begin() + world.founding.founders()},
+               draw_policy(world.dice, world.founding.founders())),
       world_(world),
       cuts_are_seen_(world.dice.one_in(2)),
-      machines_(size()) {
+      machines_(world.founding.validators.size()) {
+  while (size() < machines_.size()) add_machine(world.founding.validators[size()]);
+  present_ = all();
   heal();
   for (const ValidatorId id : all()) start(id);
 }
@@ -64,8 +68,14 @@ bool Validators::reaches(ValidatorId from, ValidatorId to) const {
 
 void Validators::start(ValidatorId id) {
   if (is_up(id)) return;
-  world_.trace("start v{}", id);
   Machine& machine = machines_[id];
+  if (!can_start(id)) {
+    if (std::exchange(machine.awaits_admission, true)) return;
+    return world_.scheduler.after(world_.dice.up_to(1s), [this, id] {
+      if (std::exchange(machines_[id].awaits_admission, false)) start(id);
+    });
+  }
+  world_.trace("start v{}", id);
   Process& process = world_.start_process(fmt::format("v{}", id));
   const Duration* work = &machine.slowest_work;
   const Duration* sync = &machine.slowest_sync;
@@ -81,7 +91,14 @@ void Validators::start(ValidatorId id) {
   start_node(id, threads);
 }
 
+void Validators::keep_only(const ValidatorIds& voters) {
+  for (const ValidatorId id : std::exchange(present_, voters)) {
+    if (std::ranges::count(voters, id) == 0) stop(id, false);
+  }
+}
+
 void Validators::stop(ValidatorId id, bool cuts_power) {
+  machines_[id].awaits_admission = false;
   if (is_up(id)) {
     world_.trace("{} v{}", cuts_power ? "cut the power of" : "kill", id);
     machines_[id].process->kill();
@@ -143,7 +160,11 @@ void Validators::split(const ValidatorIds& side) {
   cut(side, rest);
   cut(rest, side);
   for (const ValidatorIds& part : {side, rest}) {
-    if (part.size() > size() / 2U) continue;
+    const auto has_majority_of = [&](const ValidatorIds& voters) {
+      const auto is_voter = [&](ValidatorId id) { return std::ranges::binary_search(voters, id); };
+      return ledger::is_majority(std::ranges::count_if(part, is_voter), voters.size());
+    };
+    if (std::ranges::any_of(world_.founding.voter_sets, has_majority_of)) continue;
     for (const ValidatorId id : part) {
       minority_since_[id] = minority_since_[id].value_or(world_.now());
     }

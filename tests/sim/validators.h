@@ -18,7 +18,8 @@ struct Machine {
   Duration misled_until{};         // Late messages may have hidden a split from it until then.
   size_t spoilings = 0;            // Times that its disk was wiped, rolled back or damaged.
   bool has_damaged_seals = false;  // Perhaps: nothing notices until they are read.
-  Process* process = nullptr;      // While it is up.
+  bool awaits_admission = false;
+  Process* process = nullptr;  // While it is up.
 };
 
 class Validators final : public validator::testing::Machines {
@@ -28,7 +29,11 @@ class Validators final : public validator::testing::Machines {
 
   Machine& operator[](ValidatorId id) { return machines_[id]; }
 
-  void start(ValidatorId id);
+  // All the machines, until `keep_only`. Those of joiners and leavers may not vote.
+  const ValidatorIds& present() const { return present_; }
+  void keep_only(const ValidatorIds& voters);
+
+  void start(ValidatorId id);  // A joiner's start waits for its admission.
   // With the power goes whatever was not synced, and peers see no connection close.
   void stop(ValidatorId id, bool cuts_power);
 
@@ -47,6 +52,7 @@ class Validators final : public validator::testing::Machines {
 
   World& world_;
   bool cuts_are_seen_;  // Whether connections close, or only fall silent.
+  ValidatorIds present_;
   std::deque<Machine> machines_;
   std::vector<bool> cuts_;
   std::vector<std::optional<Duration>> minority_since_;

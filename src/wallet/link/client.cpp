@@ -27,24 +27,17 @@ CallKind kind_of(const protocol::Call& call) {
 
 }  // namespace
 
-std::shared_ptr<const Client::Validators> Client::Validators::of(const ledger::Charter& charter) {
-  auto validators = std::make_shared<Validators>(Validators{.ledger = ledger::id_of(charter)});
-  for (const auto& validator : charter.validators) {
-    validators->keys.push_back(validator.envelope);
-    validators->signers.push_back(validator.signer);
-  }
-  return validators;
-}
-
 Client::Client(Loop& loop, Transport& transport, std::shared_ptr<const Validators> validators,
                Workers* workers)
     : loop_(loop),
       transport_(transport),
       workers_(workers),
       validators_(std::move(validators)),
-      picker_(validators_->keys.size()),
+      picker_(validators_->set()->ever().size()),
       routes_(loop, transport, [this](uint32_t route) { leave_route(route); }),
-      budget_(loop.now()) {}
+      budget_(loop.now()) {
+  follow_validators();
+}
 
 Client::CallId Client::submit(ledger::Record record, Done done, size_t requests) {
   const CallId id = begin(std::move(record), std::move(done));
@@ -149,8 +142,20 @@ void Client::send_overdue() {
   }));
 }
 
+void Client::follow_validators() {
+  const ledger::SharedSet newest = validators_->set();
+  if (std::exchange(set_, newest) == newest) return;
+  picker_.choose_among(set_->voters());
+  transport_.follow(set_);
+}
+
 void Client::send_copy(CallId id, OpenCall& open) {
   const Instant now = loop_.now();
+  follow_validators();
+  // Every validator that it knows may have left.
+  if (now - std::max(open.began, answered_at_) > kOutageShowsAfter) {
+    validators_->ask(transport_, counts_.envelopes % transport_.sources(), now);
+  }
   const CallKind kind = kind_of(*open.call);
   const uint32_t route = next_route(open);
   const bool explores = kind == CallKind::confirm && open.copies == 0;
@@ -188,9 +193,8 @@ Duration Client::hedge_delay(const OpenCall& open) const {
 }
 
 void Client::encrypt_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call) {
-  auto encrypt = [validators = validators_, to = copy.validator, call = std::move(call)] {
-    return protocol::encrypt_call(validators->ledger, validators->keys[to], *call);
-  };
+  auto encrypt = [ledger = validators_->ledger, key = set_->ever()[copy.validator].info.envelope,
+                  call = std::move(call)] { return protocol::encrypt_call(ledger, key, *call); };
   auto post = [this, copy](protocol::EncryptedCall encrypted) {
     transport_.post(
         copy.route, copy.validator, std::move(encrypted.envelope), kCopyTimeout,

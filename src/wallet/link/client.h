@@ -6,6 +6,7 @@
 
 #include "ledger/genesis.h"
 #include "protocol/call.h"
+#include "wallet/link/known_validators.h"
 #include "wallet/link/obstacles.h"
 #include "wallet/link/pace.h"
 #include "wallet/link/routes.h"
@@ -24,14 +25,7 @@ class Client {
   using CallId = uint64_t;
   using Done = Callback<const protocol::Reply&>;
 
-  // Who can be called. Wallets in one process share it.
-  struct Validators {
-    ledger::LedgerId ledger;
-    std::vector<crypto::ExchangeKey> keys;
-    std::vector<crypto::SignerKey> signers;
-
-    static std::shared_ptr<const Validators> of(const ledger::Charter& charter);
-  };
+  using Validators = KnownValidators;  // Wallets in one process share it.
 
   struct Counts {
     uint64_t calls = 0;
@@ -98,6 +92,7 @@ class Client {
   bool may_hedge(CallId id, const OpenCall& open);
   void leave_route(uint32_t route);
   void send_overdue();
+  void follow_validators();
   void send_copy(CallId id, OpenCall& open);
   uint32_t next_route(const OpenCall& open) const;
   Duration hedge_delay(const OpenCall& open) const;
@@ -112,6 +107,7 @@ class Client {
   Transport& transport_;
   Workers* workers_;
   std::shared_ptr<const Validators> validators_;
+  ledger::SharedSet set_;  // As the picker and the transport know it.
   ValidatorPicker picker_;
   Routes routes_;
   Obstacles obstacles_;

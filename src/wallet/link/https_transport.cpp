@@ -1,5 +1,6 @@
 #include "wallet/link/https_transport.h"
 
+#include "discovery/discovery.h"
 #include "protocol/feed_signature.h"
 
 namespace pledger::wallet {
@@ -37,7 +38,18 @@ class HttpsTransport final : public Transport {
 
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
            Callback<Response> done) override {
-    send(source, {.target = protocol::feed_path(range)}, timeout, std::move(done));
+    send(server_of(source), {.target = protocol::feed_path(range)}, timeout, std::move(done));
+  }
+
+  void get_updates(uint32_t source, uint64_t first, Duration timeout,
+                   Callback<Response> done) override {
+    send(server_of(source), {.target = protocol::updates_path(first)}, timeout, std::move(done));
+  }
+
+  void follow(const ledger::SharedSet& validators) override {
+    if (!is_direct() || validators->version() == 0) return;
+    validators_ = validators;
+    clients_.resize(std::max(clients_.size(), validators->ever().size()));
   }
 
  private:
@@ -46,11 +58,27 @@ class HttpsTransport final : public Transport {
     return is_direct() ? endpoints_->validators : endpoints_->relays;
   }
 
+  // The number of sources never changes, so each stands for one of the present voters.
+  uint32_t server_of(uint32_t source) const {
+    return validators_ ? validators_->voters()[source % validators_->voters().size()] : source;
+  }
+
+  net::Address address_of(uint32_t server) const {
+    return validators_ ? discovery::address_of(*validators_, servers(), server) : servers()[server];
+  }
+
+  net::Tls tls_for(uint32_t server) const {
+    if (!validators_ || server < validators_->founders()) return endpoints_->tls;
+    return net::Tls::make(
+               {.roots_pem = {validators_->ever()[server].info.authority_pem}, .any_host = true})
+        .value_or(endpoints_->tls);
+  }
+
   net::HttpClient& client(uint32_t server) {
     auto& client = clients_.at(server);
     if (!client) {
-      client = net::HttpClient::open(loop_, {.server = servers()[server],
-                                             .tls = endpoints_->tls,
+      client = net::HttpClient::open(loop_, {.server = address_of(server),
+                                             .tls = tls_for(server),
                                              .max_body_bytes = kMaxBodyBytes,
                                              .posts_are_idempotent = true,
                                              .idle_limit = kIdleLimit,
@@ -70,6 +98,7 @@ class HttpsTransport final : public Transport {
 
   net::EventLoop& loop_;
   std::shared_ptr<const Endpoints> endpoints_;
+  ledger::SharedSet validators_;  // Null with relays, and until the validators first change.
   std::vector<std::unique_ptr<net::HttpClient>> clients_;
 };
 

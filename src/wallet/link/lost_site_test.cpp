@@ -53,6 +53,11 @@ class SiteView final : public Transport {
     network_.get(source, range, timeout, std::move(done));
   }
 
+  void get_updates(uint32_t source, uint64_t first, Duration timeout,
+                   Callback<Response> done) override {
+    network_.get_updates(source, first, timeout, std::move(done));
+  }
+
  private:
   Duration between(uint32_t from, uint32_t to) const { return from == to ? 0ms : distance_; }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/loop.h"
+#include "ledger/validator_set.h"
 #include "protocol/routes.h"
 
 namespace pledger::wallet {
@@ -36,6 +37,12 @@ class Transport {
   virtual uint32_t sources() const = 0;
   virtual void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
                    Callback<Response> done) = 0;
+  // The updates of the validators' set, from number `first` on.
+  virtual void get_updates(uint32_t source, uint64_t first, Duration timeout,
+                           Callback<Response> done) = 0;
+
+  // Only a transport that reaches validators with no relay needs to know who they are.
+  virtual void follow(const ledger::SharedSet&) {}
 };
 
 }  // namespace pledger::wallet

@@ -1,6 +1,7 @@
 #include "wallet/link/validator_picker.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.h"
 #include "crypto/random.h"
@@ -27,11 +28,11 @@ enum class Rank : uint8_t { quick, other, avoided };
 using Place = std::pair<Rank, Instant>;
 
 template <class PlaceOf>
-uint32_t draw_from_best(size_t validators, PlaceOf place_of) {
+uint32_t draw_from_best(std::span<const uint32_t> validators, PlaceOf place_of) {
   Place best{Rank::avoided, Instant::max()};
   std::vector<uint32_t> candidates;
-  candidates.reserve(validators);
-  for (uint32_t validator = 0; validator < validators; ++validator) {
+  candidates.reserve(validators.size());
+  for (const uint32_t validator : validators) {
     const Place place = place_of(validator);
     if (place < best) candidates.clear();
     best = std::min(best, place);
@@ -51,8 +52,17 @@ Duration slow_above(Duration usual) { return usual + usual / 3 + 3ms; }
 
 }  // namespace
 
+ValidatorPicker::ValidatorPicker(size_t validators) : choices_(validators), standings_(validators) {
+  std::iota(choices_.begin(), choices_.end(), 0);
+}
+
+void ValidatorPicker::choose_among(std::span<const uint16_t> ids) {
+  choices_.assign(ids.begin(), ids.end());
+  standings_.resize(std::max<size_t>(standings_.size(), ids.back() + 1));
+}
+
 uint32_t ValidatorPicker::explore(Instant now) const {
-  return draw_from_best(standings_.size(), [&](uint32_t validator) -> Place {
+  return draw_from_best(choices_, [&](uint32_t validator) -> Place {
     const Instant until = standings_[validator].avoided_until;
     return now < until ? Place{Rank::avoided, until} : Place{Rank::other, {}};
   });
@@ -60,7 +70,7 @@ uint32_t ValidatorPicker::explore(Instant now) const {
 
 uint32_t ValidatorPicker::choose(Instant now, std::span<const uint32_t> taken) const {
   const Duration slow = slow_above(lower_tercile(expected_waits(kTrustLasts, now)));
-  return draw_from_best(standings_.size(), [&](uint32_t validator) -> Place {
+  return draw_from_best(choices_, [&](uint32_t validator) -> Place {
     const Standing& standing = standings_[validator];
     if (std::ranges::count(taken, validator) > 0) return {Rank::avoided, Instant::max()};
     if (now < standing.avoided_until) return {Rank::avoided, standing.avoided_until};
@@ -82,7 +92,7 @@ bool ValidatorPicker::trusts_any(Instant now) const {
 
 bool ValidatorPicker::trusts_only_slow(Instant now) const {
   const std::vector<Duration> trusted = expected_waits(kTrustLasts, now);
-  return !trusted.empty() && trusted.size() < std::min(kEnoughToCompare, standings_.size()) &&
+  return !trusted.empty() && trusted.size() < std::min(kEnoughToCompare, choices_.size()) &&
          std::ranges::min(trusted) > slow_above(lower_tercile(expected_waits(kMemoryLasts, now)));
 }
 

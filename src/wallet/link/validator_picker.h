@@ -15,7 +15,10 @@ namespace pledger::wallet {
 // claiming to be the quickest.
 class ValidatorPicker {
  public:
-  explicit ValidatorPicker(size_t validators) : standings_(validators) {}
+  explicit ValidatorPicker(size_t validators);  // All are chosen among, at first.
+
+  // Sorted, and not empty. Copies that are out with others are still counted when they return.
+  void choose_among(std::span<const uint16_t> ids);
 
   // Any validator that has not failed lately.
   uint32_t explore(Instant now) const;
@@ -56,7 +59,8 @@ class ValidatorPicker {
 
   std::vector<Duration> expected_waits(Duration answered_within, Instant now) const;
 
-  std::vector<Standing> standings_;
+  std::vector<uint32_t> choices_;
+  std::vector<Standing> standings_;  // By id.
 };
 
 }  // namespace pledger::wallet

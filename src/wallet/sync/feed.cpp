@@ -24,12 +24,13 @@ Feed::Feed(Loop& loop, Workers& workers, Transport& transport, Client& client,
       newcomer_(newcomer),
       scans_(
           loop, transport, ledger::Part::scan, FileStream::AtEnd::poll, [this] { pump(); },
-          client.validators().signers),
+          &client.validators()),
       genesis_details_(loop, transport, ledger::Part::detail, FileStream::AtEnd::stop,
                        [this] { pump(); }) {}
 
 void Feed::start(const SharedSeal& from, Receiver receiver) {
   receiver_ = std::move(receiver);
+  if (from) client_.validators().learn(from->fields);
   chain_.emplace(client_.validators().ledger, from, check_acts_);
   scans_.seek(chain_->needs_genesis() ? 1 : chain_->next());
   if (!from) {
@@ -146,6 +147,7 @@ void Feed::link_next() {
   if (!fetched) return reject(fetched.error());
   const auto seal = chain_->extend(std::move(*fetched));
   if (!seal) return seal.error().code == "bad_seal" ? reject(seal.error()) : stop(seal.error());
+  client_.validators().learn((*seal)->fields);
   backlog_.add(**seal);
   give(seal);
 }

@@ -33,7 +33,7 @@ Duration pause_after(uint32_t failures) { return 5ms * std::min(failures, 50U); 
 }  // namespace
 
 FileStream::FileStream(Loop& loop, Transport& transport, ledger::Part part, AtEnd at_end,
-                       Task on_ready, std::span<const crypto::SignerKey> signers)
+                       Task on_ready, const KnownValidators* signers)
     : loop_(loop),
       transport_(transport),
       part_(part),
@@ -156,7 +156,8 @@ bool FileStream::accept(const Ask& asked, Response& response) {
   const uint32_t count = requests_.at(first).count;
   if (!files || files->empty() || files->size() > count) return false;
   if (part_ == ledger::Part::scan &&
-      !protocol::is_signed_feed(signers_, *files, response.feed_signature)) {
+      !protocol::is_signed_feed(*signers_->set(), *files, response.feed_signature)) {
+    signers_->ask(transport_, asked.source, loop_.now());  // The signer may be a joiner.
     return false;
   }
   requests_.erase(first);

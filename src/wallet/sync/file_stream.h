@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "wallet/link/transport.h"
+#include "wallet/link/known_validators.h"
 
 namespace pledger::wallet {
 
@@ -23,7 +23,7 @@ class FileStream {
   // `on_ready` runs when `take` may have something new. Scan files count only if one of `signers`
   // has signed them. The caller checks other files against those.
   FileStream(Loop& loop, Transport& transport, ledger::Part part, AtEnd at_end, Task on_ready,
-             std::span<const crypto::SignerKey> signers = {});
+             const KnownValidators* signers = nullptr);
 
   // Drops all that was fetched, and goes on from `seal`.
   void seek(ledger::SealNumber seal);
@@ -71,7 +71,7 @@ class FileStream {
   ledger::Part part_;
   AtEnd at_end_;
   Task on_ready_;
-  std::span<const crypto::SignerKey> signers_;
+  const KnownValidators* signers_;
   std::array<uint32_t, 2> sources_{};
   size_t first_lane_ = 0;
   ledger::SealNumber next_ = 0;  // Zero until the first `seek`.

@@ -25,7 +25,7 @@ SealFetch::SealFetch(Loop& loop, Workers& workers, Transport& transport,
       done_(std::move(done)),
       scans_(
           loop, transport, ledger::Part::scan, FileStream::AtEnd::stop, [this] { on_file(); },
-          validators.signers),
+          &validators),
       details_(loop, transport, ledger::Part::detail, FileStream::AtEnd::stop,
                [this] { on_file(); }) {
   for (FileStream* stream : {&scans_, &details_}) {

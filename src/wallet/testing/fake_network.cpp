@@ -18,11 +18,14 @@ constexpr Duration kLookInterval = 5ms;
 FakeNetwork::FakeNetwork(testing::VirtualLoop& loop, consortium::TestLedger& ledger,
                          uint32_t validator_count, uint32_t relay_count)
     : validators(validator_count), relays(relay_count), loop_(loop), ledger_(ledger) {
-  Client::Validators directory{.ledger = ledger.id(), .signers = {signer_.key()}};
+  ledger::Charter charter;
   while (keys_.size() < validator_count) {
-    directory.keys.push_back(crypto::exchange_key(keys_.emplace_back(crypto::random_key())));
+    charter.validators.push_back(
+        {.signer = signer_.key(),
+         .envelope = crypto::exchange_key(keys_.emplace_back(crypto::random_key()))});
   }
-  directory_ = std::make_shared<Client::Validators>(std::move(directory));
+  directory_ =
+      std::make_shared<Client::Validators>(ledger.id(), ledger::ValidatorSet::of_founders(charter));
   keep_sealing();
 }
 
@@ -60,6 +63,11 @@ void FakeNetwork::post(uint32_t route, uint32_t validator, Bytes envelope, Durat
   loop_.after(delay, [=, this, envelope = std::move(envelope)] {
     take_call(validator, envelope, pending);
   });
+}
+
+// These validators never change, so it is left to time out.
+void FakeNetwork::get_updates(uint32_t, uint64_t, Duration timeout, Callback<Response> done) {
+  expect(timeout, std::move(done));
 }
 
 void FakeNetwork::ping(uint32_t route, Duration timeout, Callback<Response> done) {

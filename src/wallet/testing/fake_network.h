@@ -45,6 +45,8 @@ class FakeNetwork final : public Transport {
   uint32_t sources() const override { return relays.size(); }
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<Response> done) override;
+  void get_updates(uint32_t source, uint64_t first, Duration timeout,
+                   Callback<Response> done) override;
   void ping(uint32_t route, Duration timeout, Callback<Response> done) override;
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
            Callback<Response> done) override;

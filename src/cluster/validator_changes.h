@@ -1,0 +1,17 @@
+// Changes the validators of a running test cluster. Its folder has every bank's seed, so one
+// process can do what the banks and the operators would do between them.
+#pragma once
+
+#include "cluster/cluster.h"
+
+namespace pledger::cluster {
+
+// Makes its keys and its folder, enacts its admission, starts it, and waits until it votes. It goes
+// on running after this process.
+Result<Part> add_validator(const std::filesystem::path& folder);
+
+// Enacts its removal, waits until the others have dropped it, stops it if it runs, and destroys its
+// keys and its disk.
+Result<> remove_validator(const std::filesystem::path& folder, Part part);
+
+}  // namespace pledger::cluster

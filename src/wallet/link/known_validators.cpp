@@ -1,0 +1,41 @@
+#include "wallet/link/known_validators.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr Duration kAskGap = std::chrono::seconds(1);
+constexpr Duration kAskTimeout = std::chrono::seconds(4);
+
+}  // namespace
+
+std::shared_ptr<const KnownValidators> KnownValidators::of(const ledger::Charter& charter) {
+  return std::make_shared<KnownValidators>(ledger::id_of(charter),
+                                           ledger::ValidatorSet::of_founders(charter));
+}
+
+ledger::SharedSet KnownValidators::set() const {
+  const std::scoped_lock lock(mutex_);
+  return set_;
+}
+
+void KnownValidators::adopt(ledger::SharedSet newer) const {
+  const std::scoped_lock lock(mutex_);
+  if (newer->version() > set_->version()) set_ = std::move(newer);
+}
+
+void KnownValidators::learn(const ledger::Fields& fields) const { adopt(advanced(set(), fields)); }
+
+void KnownValidators::ask(Transport& transport, uint32_t source, Instant now) const {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (now < next_ask_) return;
+    next_ask_ = now + kAskGap;
+  }
+  transport.get_updates(source, set()->version(), kAskTimeout,
+                        [self = shared_from_this()](const Response& response) {
+                          if (const auto updates = ledger::decode_updates(response.body))
+                            self->adopt(advanced(self->set(), *updates));
+                        });
+}
+
+}  // namespace pledger::wallet

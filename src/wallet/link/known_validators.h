@@ -1,0 +1,37 @@
+// Who can be called, and whose signature makes the feed genuine.
+#pragma once
+
+#include <mutex>
+
+#include "ledger/validator_set.h"
+#include "wallet/link/transport.h"
+
+namespace pledger::wallet {
+
+// The newest set of validators that anyone who shares this has seen proof of. It only remembers
+// public facts that prove themselves, so any holder may add to it, from any thread.
+class KnownValidators : public std::enable_shared_from_this<KnownValidators> {
+ public:
+  static std::shared_ptr<const KnownValidators> of(const ledger::Charter& charter);
+  KnownValidators(const ledger::LedgerId& id, ledger::SharedSet set)
+      : ledger(id), set_(std::move(set)) {}
+
+  ledger::SharedSet set() const;
+
+  // From a seal's public fields, which is the usual way.
+  void learn(const ledger::Fields& fields) const;
+  // For when the feed cannot tell, since its signer is unknown or nobody that is known answers. It
+  // does nothing if somebody has just asked.
+  void ask(Transport& transport, uint32_t source, Instant now) const;
+
+  const ledger::LedgerId ledger;
+
+ private:
+  void adopt(ledger::SharedSet newer) const;
+
+  mutable std::mutex mutex_;
+  mutable ledger::SharedSet set_;
+  mutable Instant next_ask_ = Instant::min();
+};
+
+}  // namespace pledger::wallet

@@ -1,0 +1,3 @@
+if(PLEDGER_TESTS)
+  pledger_python_test(changing_validators_test)
+endif()

@@ -1,0 +1,136 @@
+"""Real validators join and leave under load, with no relay or wallet restarted or edited."""
+
+import json
+import shutil
+import threading
+import unittest
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+from itertools import count
+from typing import Any
+
+from local_cluster import LocalCluster, eventually, pledger
+
+CLERK, RESTORED = "exporter-0001", "exporter-0002"
+
+
+def name_of(validator: int) -> str:
+    return f"validators/{validator:02}"
+
+
+class ChangingValidatorsTest(unittest.TestCase):
+    def start(self, validators: int, options: Sequence[str] = ()) -> None:
+        self.cluster = self.enterContext(
+            closing(LocalCluster(exporters=2, banks=3, validators=validators, options=options)))
+        self.cluster.run("start")
+        self.ask(RESTORED, "draw", "OLD-1", "123.45")
+        self.old_history = self.history()
+
+    def ask(self, party: str, *arguments: str) -> Any:
+        login = self.cluster.login_file(party)
+        return json.loads(pledger("wallet", *arguments, "--login", login, "--json").stdout)
+
+    def history(self) -> Any:
+        return [(one["ref"], one["balances"]) for one in self.ask(RESTORED, "history")["entries"]]
+
+    @contextmanager
+    def load(self) -> Iterator[None]:
+        """Every draw must be answered, and take effect once."""
+        stop = threading.Event()
+        outcomes: list[str] = []
+
+        def draw() -> None:
+            for serial in count():
+                if stop.is_set():
+                    return
+                outcomes.append("unanswered")
+                outcomes[-1] = self.ask(CLERK, "draw", f"LOAD-{serial}", "1.00")["status"]
+
+        clerk = threading.Thread(target=draw)
+        clerk.start()
+        try:
+            yield
+        finally:
+            stop.set()
+            clerk.join()
+        self.assertEqual(set(outcomes), {"committed"})
+        self.assertEqual(self.ask(CLERK, "balances")["drawn"], f"{len(outcomes)}.00")
+
+    def members(self) -> list[int]:
+        return [one["id"] for one in self.cluster.status()["validators"]
+                if one["role"] != "removed"]
+
+    def remove(self, validator: int) -> None:
+        self.cluster.run("remove-validator", name_of(validator))
+        self.assertNotIn(validator, self.members())
+
+    def await_margin(self, may_fail: int) -> None:
+        eventually(lambda: self.cluster.status()["may_fail"] == may_fail, f"a margin of {may_fail}")
+
+    def check_restore(self) -> None:
+        folder = self.cluster.login_file(RESTORED).parent
+        self.cluster.run("stop", "--only", f"wallets/{RESTORED}")
+        for file in folder.glob("data/wallet.db*"):
+            file.unlink()
+        pledger("wallet", "reset-admin", "--config", folder / "wallet.toml")
+        self.cluster.run("start", "--only", f"wallets/{RESTORED}")
+        self.assertEqual(self.history(), self.old_history)
+
+    def check_audit(self, validators: Sequence[int]) -> None:
+        folders = [self.cluster.folder / name_of(one) / "data" for one in validators]
+        audit = pledger("audit", *folders, "--genesis", self.cluster.folder / "genesis")
+        self.assertIn("is sound", audit.stdout)
+
+    def test_a_dead_one_and_the_leader_leave_and_then_a_minority_may_fail(self) -> None:
+        self.start(7, ["--history-notes=60000", "--whole-history-mib=1"])
+        with self.load():
+            self.cluster.run("add-validator")
+            self.cluster.run("add-validator")
+            dead = 1 if self.cluster.status()["leader"] == 0 else 0
+            self.cluster.run("stop", "--only", name_of(dead))
+            self.remove(dead)
+            eventually(lambda: self.cluster.status()["can_commit"], "a leader")
+            self.remove(self.cluster.status()["leader"])
+
+            members = self.members()
+            self.assertEqual(len(members), 7)
+            for minority in (members[:3], members[-3:]):
+                self.await_margin(3)
+                self.cluster.run("stop", "--only", *map(name_of, minority))
+                self.check_restore()
+                self.cluster.run("start", "--only", *map(name_of, minority))
+            self.await_margin(3)
+
+        # The joiners' shards alone rebuild the history from before they came.
+        self.cluster.run("stop")
+        self.check_audit(members[-2:])
+
+    def test_wallets_and_relays_outlive_every_founder(self) -> None:
+        self.start(3)
+        with self.load():
+            for founder in range(3):
+                self.cluster.run("add-validator")
+                self.remove(founder)
+        self.assertEqual(self.members(), [3, 4, 5])
+        self.check_restore()
+
+        self.cluster.run("stop")
+        shutil.rmtree(self.cluster.folder / name_of(5) / "data")
+        self.cluster.run("start")
+        self.assertEqual(self.ask(CLERK, "draw", "AFTER-1", "1.00")["status"], "committed")
+        self.cluster.run("stop")
+        self.check_audit([3, 4, 5])
+
+    def test_a_founder_that_was_down_accepts_peers_that_it_has_never_heard_of(self) -> None:
+        self.start(3, ["--relays=0"])
+        self.cluster.run("stop", "--only", name_of(0))
+        with self.load():
+            for founder in (1, 2):
+                self.cluster.run("add-validator")
+                self.remove(founder)
+        self.cluster.run("start", "--only", name_of(0))
+        self.await_margin(1)
+
+
+if __name__ == "__main__":
+    unittest.main()
