@@ -16,6 +16,7 @@ struct StatusOptions {
   std::filesystem::path config = "/etc/pledger/status.toml";
   uint32_t may_fail = 0;
   std::string ready;
+  std::string gone;
   uint32_t wait_s = 0;
   bool settled = false;
   bool json = false;
@@ -54,6 +55,9 @@ Result<> judge(const status::Survey& survey, const StatusOptions& options) {
   if (awaited && !(survey.validators[*awaited] && survey.validators[*awaited]->ready)) {
     return fail("not_ready", fmt::format("{} is not ready", options.ready));
   }
+  if (!options.gone.empty() && find_member(*survey.set, options.gone)) {
+    return fail("not_gone", fmt::format("{} has not been removed yet", options.gone));
+  }
   if (options.settled && !survey.leader()->change.empty()) {
     return fail("changing", "a change of the validators is not complete");
   }
@@ -89,6 +93,7 @@ void add_status_verb(CLI::App& app) {
   verb->add_option("--config", options->config, "Names the validators")->capture_default_str();
   verb->add_option("--may-fail", options->may_fail, "At least this many more may fail");
   verb->add_option("--ready", options->ready, "The validator of this name is ready");
+  verb->add_option("--gone", options->gone, "No validator has this name any more");
   verb->add_flag("--settled", options->settled, "No change of the validators is under way");
   verb->add_option("--wait", options->wait_s, "Wait up to this many seconds for it to hold");
   verb->add_flag("--json", options->json, "Print JSON");

@@ -20,11 +20,7 @@ class Deployment:
         self.folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="pledger-")))
         self.public = self.folder / "public"
         self.public.mkdir()
-        self.validators = [
-            self.add_machine(f"validator-{index}", OPERATOR=f"operator-{index}",
-                             PEER_LISTEN=self.reserve_address(),
-                             CLIENT_LISTEN=self.reserve_address())
-            for index in range(validators)]
+        self.validators = [self.add_validator(index) for index in range(validators)]
         self.relays = [self.add_machine(f"relay-{index}", LISTEN=self.reserve_address(),
                                         METRICS_LISTEN=self.reserve_address())
                        for index in range(2)]
@@ -40,6 +36,11 @@ class Deployment:
                           **variables | {"NAME": name, "HOST": HOST})
         self.cleanup.callback(machine.switch_off)
         return machine
+
+    def add_validator(self, index: int) -> Machine:
+        return self.add_machine(f"validator-{index}", OPERATOR=f"operator-{index}",
+                                PEER_LISTEN=self.reserve_address(),
+                                CLIENT_LISTEN=self.reserve_address())
 
     def set_up(self) -> None:
         for validator in self.validators:

@@ -19,6 +19,7 @@ from threading import Event
 from deployment import Deployment
 from local_cluster import eventually
 from machine import Machine
+from validator_changes import ValidatorChanges
 from wallet_group import WalletGroup
 
 CLERKS = 4
@@ -40,6 +41,7 @@ class RunbookTest(unittest.TestCase):
         with self.clerks_at_work():
             for procedure in (self.restart_in_turn, self.lose_a_site, self.replace_a_machine,
                               self.bar_a_flooder, self.renew_certificates,
+                              ValidatorChanges(self.site).follow_all,
                               self.restart_without_a_site):
                 procedure()
                 self.await_commits()

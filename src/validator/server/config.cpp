@@ -14,8 +14,8 @@ config::Settings settings_of(Config& config) {
        "those of validators that joined later.",
        config::kRequired},
       {"join", &config.join,
-       "Only for a validator that is not in the genesis: the HTTPS addresses of some others, to "
-       "ask who the validators are when its disk is empty."},
+       "The HTTPS addresses of some validators. One that is not in the genesis asks them who the "
+       "validators are, when its disk is empty."},
       {"cores", &config.cores, "The cores to plan for. With 0, all that the process may use."},
       {"validators_on_machine", &config.validators_on_machine,
        "Above 1 only in a test cluster. They then share the cores, and batch more slowly."},

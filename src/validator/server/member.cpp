@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include <thread>
 #include "base/cores.h"
 #include "base/files.h"
 #include "discovery/discovery.h"
@@ -17,6 +18,9 @@ namespace {
 constexpr double kCrowd = 16;
 constexpr Duration kRestInCrowd = std::chrono::milliseconds(8);
 
+constexpr int kTriesToJoin = 10;
+constexpr Duration kBetweenTries = std::chrono::milliseconds(500);
+
 Result<ledger::Genesis> read_genesis(const std::filesystem::path& file) {
   const auto bytes = read_file(file);
   PLEDGER_TRY(bytes);
@@ -28,7 +32,12 @@ Result<ledger::Genesis> read_genesis(const std::filesystem::path& file) {
 Result<order::NodeId> find_self(const Config& config, const Secrets& secrets,
                                 ledger::SharedSet& validators) {
   const crypto::SignerKey signer = crypto::Signer(secrets.signer).key();
-  if (!validators->find(signer)) validators = discovery::ask_for_updates(validators, config.join);
+  // An act that has only just committed takes a moment to admit its joiners.
+  for (int tries = 0; tries < kTriesToJoin && !config.join.empty() && !validators->find(signer);
+       ++tries) {
+    if (tries > 0) std::this_thread::sleep_for(kBetweenTries);
+    validators = discovery::ask_for_updates(validators, config.join);
+  }
   const auto self = validators->find(signer);
   if (!self || validators->ever()[*self].info.envelope != crypto::exchange_key(secrets.envelope)) {
     return fail("not_a_validator",
