@@ -12,7 +12,8 @@ inline constexpr std::string_view kServerTls = "ssl-min-ver TLSv1.3 no-tls-ticke
 inline constexpr std::string_view kServerOptions = "ssl verify required pool-purge-delay 2m";
 inline constexpr std::string_view kCallOptions = "proto h2 alpn h2";
 inline constexpr std::string_view kFeedOptions =
-    "check inter 3s fastinter 500ms downinter 500ms fall 3 rise 1 observe layer7 error-limit 1 "
+    "check check-ssl inter 3s fastinter 500ms downinter 500ms fall 3 rise 1 observe layer7 "
+    "error-limit 1 "
     "on-error mark-down";
 
 // The file in the scratch folder that holds this validator's authority.
