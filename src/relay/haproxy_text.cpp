@@ -145,7 +145,9 @@ std::string haproxy_text(const Config& config, const ledger::ValidatorSet& valid
   }
   for (size_t spare = 0; spare < kSpareBackends; ++spare) {
     call_backends +=
-        fmt::format("backend call-{}\n  retries 0\n", validators.ever().size() + spare);
+        fmt::format("backend call-{}\n  retries 0\n  http-request return {} if {{ nbsrv eq 0 }}\n",
+                    validators.ever().size() + spare,
+                    error_reply(404, "not_found", "this relay reaches no such validator"));
   }
   const MemberLimits limits = member_limits(config);
   return fmt::format(
