@@ -14,8 +14,14 @@ constexpr size_t kSegmentsKept = 4;
 constexpr size_t kGrowthForCopy = 16;
 
 order::Config config_of(NodeId self) {
-  // The wallet proposes one batch at a time, so its entries need no other bound.
-  return {.self = self, .voters = kMembers, .max_in_flight = 64, .max_uncommitted = SIZE_MAX};
+  // A member that is cut off keeps its clerks waiting for `quorum_timeout`, so that only just
+  // covers an election. The wallet proposes one batch at a time, so its entries need no other
+  // bound.
+  return {.self = self,
+          .voters = kMembers,
+          .quorum_timeout = std::chrono::milliseconds(700),
+          .max_in_flight = 64,
+          .max_uncommitted = SIZE_MAX};
 }
 
 }  // namespace

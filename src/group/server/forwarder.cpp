@@ -8,9 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Longer than an election. A member that has found no leader by then may be cut off, and its clerks
-// are better served by another.
-constexpr Duration kPatience = 500ms;
 constexpr Duration kLookAgain = 10ms;
 constexpr unsigned kMostTries = 5;
 constexpr size_t kMostHeldBytes = 256 << 20;
@@ -24,9 +21,10 @@ const Error kNoLeader{"no_leader",
 
 }  // namespace
 
-Forwarder::Forwarder(Loop& loop, FindLeader find_leader, Send send)
+Forwarder::Forwarder(Loop& loop, FindLeader find_leader, ExpectsLeader expects_leader, Send send)
     : loop_(loop),
       find_leader_(std::move(find_leader)),
+      expects_leader_(std::move(expects_leader)),
       send_(std::move(send)),
       next_id_(crypto::random<CallId>()),
       alarm_(loop, [this] { on_new_leader(); }) {}
@@ -51,11 +49,7 @@ void Forwarder::wait(Call call) {
 
 void Forwarder::send_waiting() {
   const std::optional<Leader> leader = find_leader_();
-  leaderless_since_ =
-      leader ? std::nullopt : std::optional(leaderless_since_.value_or(loop_.now()));
-  if (!leader && loop_.now() - *leaderless_since_ < kPatience) {
-    return alarm_.ring_by(loop_.now() + kLookAgain);
-  }
+  if (!leader && expects_leader_()) return alarm_.ring_by(loop_.now() + kLookAgain);
   for (Call& call : std::exchange(waiting_, {})) {
     if (!leader) {
       held_bytes_ -= call.body->size();
@@ -72,12 +66,12 @@ void Forwarder::send_waiting() {
   }
 }
 
-// A leader that is only late keeps its calls, until another leads or patience ends.
+// A leader that is only late keeps its calls, until another leads or none is expected.
 void Forwarder::on_new_leader() {
   send_waiting();
   if (const std::optional<Leader> leader = find_leader_()) {
     lose_if([&](const Leader& asked) { return asked != *leader; });
-  } else if (loop_.now() - *leaderless_since_ >= kPatience) {
+  } else if (!expects_leader_()) {
     lose_if([](const Leader&) { return true; });
   }
 }

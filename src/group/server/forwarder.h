@@ -17,11 +17,14 @@ struct Leader {
 // reads, and otherwise gets `no_answer`, since it may have taken effect. Used from one loop.
 class Forwarder {
  public:
-  // Neither may call back.
+  // None of these may call back.
   using FindLeader = std::function<std::optional<Leader>()>;  // One that can be reached.
+  // Whether this member was in touch with a leader so lately that an election may explain its
+  // having none. Otherwise it may be cut off, and its clerks are better served by another.
+  using ExpectsLeader = std::function<bool()>;
   using Send = std::function<void(NodeId, Parcel)>;
 
-  Forwarder(Loop& loop, FindLeader find_leader, Send send);
+  Forwarder(Loop& loop, FindLeader find_leader, ExpectsLeader expects_leader, Send send);
 
   void take(net::HttpRequest request, std::unique_ptr<service::Channel> channel);
   void receive(NodeId from, Parcel parcel);
@@ -48,12 +51,12 @@ class Forwarder {
 
   Loop& loop_;
   FindLeader find_leader_;
+  ExpectsLeader expects_leader_;
   Send send_;
   CallId next_id_;
   std::deque<Call> waiting_;
   Calls sent_;
   size_t held_bytes_ = 0;
-  std::optional<Instant> leaderless_since_;
   Alarm alarm_;
 };
 

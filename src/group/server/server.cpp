@@ -19,8 +19,10 @@ class Process final : public service::Server {
         make_plugins_(std::move(make_plugins)),
         plugins_(make_plugins_()),
         router_(plugins_),
-        forwarder_(loop_, std::bind_front(&Process::find_leader, this),
-                   std::bind_front(&Process::send_parcel, this)) {}
+        forwarder_(
+            loop_, std::bind_front(&Process::find_leader, this),
+            [this] { return replica_->status().in_quorum; },
+            std::bind_front(&Process::send_parcel, this)) {}
 
   ~Process() override {
     http_.reset();

@@ -11,7 +11,8 @@ constexpr Duration kBetweenProbes = 100ms;
 // It doubles whenever all the members miss it, since the fault may then be a slow network.
 constexpr Duration kFirstPatience = 500ms;
 constexpr Duration kLongestPatience = 8s;
-constexpr size_t kRounds = 3;
+constexpr Duration kBetweenRounds = 250ms;
+constexpr size_t kRounds = 5;
 constexpr unsigned kUnavailable = 503;
 
 bool had_no_effect(const Result<net::HttpResponse>& response) {
@@ -61,8 +62,13 @@ void FailoverClient::on_response(uint64_t id, Result<net::HttpResponse> response
     return call.done(std::move(response));
   }
   call.sent_to.reset();
-  calls_[waiting_.emplace_back(next_id_++)] = std::move(call);
-  send_waiting();
+  // If no member has a leader, an election is the likely cause.
+  const bool ends_round = call.tries % members_.size() == 0;
+  loop_.after(ends_round ? kBetweenRounds : Duration{},
+              lifetime_.guard([this, call = std::move(call)]() mutable {
+                calls_[waiting_.emplace_back(next_id_++)] = std::move(call);
+                send_waiting();
+              }));
 }
 
 void FailoverClient::leave(size_t member) {

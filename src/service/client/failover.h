@@ -52,6 +52,7 @@ class FailoverClient {
   uint64_t next_id_ = 0;
   Duration patience_;
   Alarm alarm_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pledger::service
