@@ -380,7 +380,7 @@ paths:
         - *format
       responses:
         "200":
-          description: One page. CSV has every page, and takes no `search`.
+          description: One page, which with `search` may be short though more follow. CSV has every page, and takes no `search`.
           content:
             application/json:
               schema:

@@ -31,10 +31,11 @@ def pay(payer: Client, count: int) -> None:
         assert progress["committed"] == progress["rows"], progress
 
 
-def accept(bank: Bench, count: int) -> None:
+def accept(bank: Bench, payer: str, count: int) -> None:
     before = ""
     for _ in range(count // 1000):
-        page = json.loads(bank.fetch(f"/v1/payments?status=awaiting&limit=1000{before}"))
+        page = json.loads(
+            bank.fetch(f"/v1/payments?status=awaiting&member={payer}&limit=1000{before}"))
         ids = json.dumps({"ids": [payment["id"] for payment in page["payments"]]}).encode()
         answers = json.loads(bank.fetch("/v1/payments/accept?wait=60", ids))["requests"]
         assert all(answer["status"] == "committed" for answer in answers)
@@ -46,7 +47,8 @@ def run(cluster: LocalCluster, payments: int, accepted: int) -> None:
     with ThreadPoolExecutor(len(PAYERS)) as payers:
         report(f"{payments} payments", [timed_ms(lambda: list(payers.map(
             lambda name: pay(Client(cluster.login_file(name)), payments // len(PAYERS)), PAYERS)))])
-    report(f"{accepted} acceptances", [timed_ms(lambda: accept(bank, accepted))])
+        report(f"{accepted} acceptances", [timed_ms(lambda: list(payers.map(
+            lambda name: accept(bank, name, accepted // len(PAYERS)), PAYERS)))])
     cluster.run("stop", f"--only=wallets/{BANK}")
     report("starting again", [timed_ms(lambda: cluster.run("start"))])
     newest = bank.client("listPayments")
@@ -59,7 +61,8 @@ def run(cluster: LocalCluster, payments: int, accepted: int) -> None:
                    "payments?status=awaiting", "payments?status=accepted",
                    "payments?status=returned", f"payments?member={PAYERS[2]}&status=accepted",
                    "payments?member=exporter-2999", "payments?search=6180339",
-                   "payments?search=inv-", "payments?search=xyz", "payments?search=inv-&status=awaiting",
+                   "payments?search=inv-", "payments?search=xyz",
+                   "payments?search=inv-&status=awaiting", "payments?search=999&status=awaiting",
                    "payments?search=inv-&status=returned"):
         bank.measure(f"/v1/{target}", 20)
     bank.measure("/v1/payments?format=csv", 1)
@@ -68,6 +71,7 @@ def run(cluster: LocalCluster, payments: int, accepted: int) -> None:
 
 if __name__ == "__main__":
     counts = [int(count) for count in sys.argv[1:]] or [1_000_000]
-    with closing(LocalCluster(3000, proving_ms=0, options=[f"--wallets={1 + len(PAYERS)}"])) as local:
+    wallets = f"--wallets={1 + len(PAYERS)}"
+    with closing(LocalCluster(3000, proving_ms=0, options=[wallets])) as local:
         local.run("start")
         run(local, counts[0], counts[1] if len(counts) > 1 else counts[0] * 9 // 10)

@@ -48,8 +48,8 @@ class LinesTest(unittest.TestCase):
 
     def await_status(self, ref: str, status: str) -> None:
         for side in (self.bank, self.mill):
-            eventually(lambda: [one["status"] for one in side("listPayments", search=ref)["payments"]]
-                       == [status], f"{ref} to be {status}")
+            eventually(lambda: side("listPayments", search=ref, status=status)["payments"],
+                       f"{ref} to be {status}")
 
     def third_parties_views(self) -> list[Any]:
         return [party(question) for party in (self.rival, self.other)

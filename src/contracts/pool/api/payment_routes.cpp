@@ -13,6 +13,7 @@ using pool::PaymentStatus;
 using pool::Place;
 
 constexpr size_t kMaxListed = 1'000;
+constexpr size_t kMostEntriesSearched = 4'000;
 constexpr size_t kMaxSearchBytes = 256;
 
 json payment_json(const Context& context, const Payment& payment) {
@@ -80,75 +81,69 @@ Result<Query> read_query(const Context& context, Input input) {
   });
 }
 
-// `found` has one more than the limit if there is a next page.
-void reply_with_page(Context& context, Call& call, const Query& query, std::vector<Payment> found) {
-  const bool has_more = found.size() > query.limit;
-  found.resize(std::min(found.size(), query.limit));
+// `found` has one more than the limit if there is a next page, unless a search gave up at a place.
+void reply_with_page(Context& context, Call& call, const Query& query, std::vector<Payment> found,
+                     std::optional<Place> next = std::nullopt) {
+  if (found.size() > query.limit) {
+    found.resize(query.limit);
+    next = found.back().place;
+  }
   json payments = json::array();
   for (const Payment& payment : found) payments.push_back(payment_json(context, payment));
   call.reply({{"payments", std::move(payments)},
               {"awaiting", engine_of(context).book().count_awaiting(query.filter.is_received)},
-              {"next_before", has_more ? json(to_string(found.back().place)) : json()}});
+              {"next_before", next ? json(to_string(*next)) : json()}});
 }
 
-// History has the index of references, and names each payment since the switch by its id.
-struct Search {
-  Context& context;
-  Call::Ptr call;
-  Query query;
-  Slots::Slot slot;
-  std::vector<Payment> found{};
-
-  void read(uint64_t until_sequence) && {
-    const uint32_t way = query.filter.is_received ? wallet::kReceivedLabel : 0;
-    wallet::Wallet& wallet = context.wallet;
-    const wallet::HistoryQuery page{
-        .until_sequence = until_sequence,
-        .with_labels = wallet::label_of(to_wallet(pool::Operation::pay)) | way,
-        .containing = query.search,
-        .limit = std::max<size_t>(query.limit + 1, 200)};
-    wallet.history(page, [search = std::move(*this), most = page.limit](auto entries) mutable {
-      const Result<> taken = entries.and_then([&](const auto& all) { return search.take(all); });
-      if (!taken) return search.call->refuse(taken.error());
-      if (entries->size() == most && search.found.size() <= search.query.limit) {
-        return std::move(search).read(entries->back().sequence);
-      }
-      reply_with_page(search.context, *search.call, search.query, std::move(search.found));
-    });
+// Adds the payments from before `query.before` that the entries name.
+Result<> reply_with_entries(Context& context, Call& call, const Query& query,
+                            std::vector<Payment> found,
+                            const std::vector<wallet::HistoryEntry>& entries) {
+  std::optional<Place> last;
+  for (const wallet::HistoryEntry& entry : entries) {
+    const std::optional<Place> place = pool::parse_place(entry.about);
+    if (!place || *place >= *query.before || found.size() > query.limit) continue;
+    last = place;
+    const auto payment = engine_of(context).book().payments().find(*place);
+    PLEDGER_TRY(payment);
+    if (*payment && query.filter.accepts(**payment)) found.push_back(**payment);
   }
+  reply_with_page(context, call, query, std::move(found),
+                  entries.size() == kMostEntriesSearched ? last : std::nullopt);
+  return {};
+}
 
-  Result<> take(const std::vector<wallet::HistoryEntry>& entries) {
-    for (const wallet::HistoryEntry& entry : entries) {
-      const std::optional<Place> place = pool::parse_place(entry.about);
-      if (!place || (query.before && *place >= *query.before)) continue;
-      const auto payment = engine_of(context).book().payments().find(*place);
-      PLEDGER_TRY(payment);
-      if (*payment && query.filter.accepts(**payment)) found.push_back(**payment);
-    }
-    return {};
-  }
-};
-
-// If few payments pass the filter, it is quicker to read them all than to find them in history.
+// The book has an index for the filter, and history has one for the text. A search reads a bounded
+// number by each in turn, so it is quick unless both match many payments and few are in both.
 Result<> search(Context& context, const Call::Ptr& call, Query query) {
-  query.search = notes::normalise_ref(query.search).value_or(query.search);
-  auto few = engine_of(context).book().payments().list(query.filter, query.before, kMaxListed);
-  PLEDGER_TRY(few);
-  if (few->size() == kMaxListed) {
-    return context.search_slots.take().map([&](const Slots::Slot& slot) {
-      Search{context, call, query, slot}.read(query.before
-                                                  ? wallet::sequence_after(query.before->position)
-                                                  : wallet::HistoryQuery::kNoEnd);
-    });
-  }
+  const wallet::HistoryQuery text{.containing =
+                                      notes::normalise_ref(query.search).value_or(query.search)};
+  auto found = engine_of(context).book().payments().list(query.filter, query.before, kMaxListed);
+  const auto slot = context.search_slots.take();
+  PLEDGER_TRY(found);
+  PLEDGER_TRY(slot);
+  const bool has_older = found->size() == kMaxListed;
+  if (has_older) query.before = found->back().place;
   const auto members = context.wallet.follower().head()->registry().members();
-  const wallet::HistoryQuery text{.containing = query.search};
-  std::erase_if(*few, [&](const Payment& payment) {
+  std::erase_if(*found, [&](const Payment& payment) {
     return payment.predates_lines() ||
            !text.accepts(0, payment.ref + '\n' + members.at(payment.counterparty()).name + '\n' +
                                 to_string(payment.place));
   });
-  reply_with_page(context, *call, query, std::move(*few));
+  if (!has_older || found->size() > query.limit) {
+    reply_with_page(context, *call, query, std::move(*found));
+    return {};
+  }
+  wallet::HistoryQuery older = text;
+  older.until_sequence = wallet::sequence_after(query.before->position);
+  older.with_labels = wallet::label_of(to_wallet(pool::Operation::pay)) |
+                      (query.filter.is_received ? wallet::kReceivedLabel : 0);
+  older.limit = kMostEntriesSearched;
+  context.wallet.history(older, [&context, call, query, slot, found](const auto& entries) {
+    const Result<> replied = entries.and_then(
+        [&](const auto& read) { return reply_with_entries(context, *call, query, *found, read); });
+    if (!replied) call->refuse(replied.error());
+  });
   return {};
 }
 

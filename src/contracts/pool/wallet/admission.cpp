@@ -11,7 +11,7 @@ Operation operation_of(const wallet::Record& record) {
 
 bool changes_line(Operation operation) {
   using enum Operation;
-  return operation == grant || operation == cut || operation == write_off;
+  return operation == grant || operation == stop || operation == cut || operation == write_off;
 }
 
 bool must_fit_line(Operation operation) {
@@ -67,7 +67,7 @@ std::optional<Outcome> Admission::refusal_of(const wallet::Record& record) const
   const Request request = from_wallet(record.request());
   std::vector<Request> earlier;
   const auto same_line = on_lines_.find(request.to.value());
-  if (same_line != on_lines_.end() && request.operation != Operation::accept) {
+  if (same_line != on_lines_.end()) {
     for (const auto& [ticket, other] : same_line->second) {
       const bool goes_ahead = !other->saved.ruling && !other->state().is_held;
       if (ticket < record.ticket() && goes_ahead) earlier.push_back(from_wallet(other->request()));

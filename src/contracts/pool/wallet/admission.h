@@ -30,7 +30,7 @@ class Admission {
   const LineBook& book_;
   Callback<const wallet::RecordView&> admit_;
   std::map<wallet::Ticket, wallet::RecordView> behind_draws_;  // By the draw's ticket.
-  // The unsettled grants, cuts and write-offs, by borrower and ticket.
+  // The unsettled grants, stops, cuts and write-offs, by borrower and ticket.
   std::map<MemberId, std::map<wallet::Ticket, wallet::RecordView>> on_lines_;
   Lifetime lifetime_;
 };

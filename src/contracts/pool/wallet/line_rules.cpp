@@ -56,11 +56,13 @@ std::optional<Outcome> refusal_on_line(const LineBook& book, const Request& requ
   if (request.operation == Operation::write_off) {
     return with_earlier > line.exposure() ? std::optional(Outcome::no_debt) : std::nullopt;
   }
-  const bool is_refused =
-      request.operation == Operation::cut
-          ? with_earlier > line.cuttable() + sum_of(earlier, Operation::grant)
-          : book.payments_to_return().contains(parse_place(request.ref).value());
-  return is_refused ? std::optional(Outcome::no_room) : std::nullopt;
+  if (request.operation == Operation::cut) {
+    const Amount most = line.cuttable() + sum_of(earlier, Operation::grant);
+    return with_earlier > most ? std::optional(Outcome::no_room) : std::nullopt;
+  }
+  const bool is_barred = book.payments_to_return().contains(parse_place(request.ref).value()) ||
+                         std::ranges::count(earlier, Operation::stop, &Request::operation) > 0;
+  return is_barred ? std::optional(Outcome::no_room) : std::nullopt;
 }
 
 Balances reserved_for(const LineBook& book, const Request& request) {

@@ -144,6 +144,13 @@ TEST_F(Lines, AStopReturnsWhatAwaitsAndWithdrawsAHeldAcceptance) {
   EXPECT_THAT(statuses(), ElementsAre(returned, awaiting));
 }
 
+TEST_F(Lines, AnAcceptanceThatIsEnteredAfterAStopIsRefused) {
+  const Payment payment = paid("A", 5'000);
+  alder.enter(send(stop, "S", 0, kMill));
+  EXPECT_EQ(alder.ask(answer(accept, payment)).outcome(), Outcome::no_room);
+  EXPECT_THAT(statuses(), ElementsAre(returned));
+}
+
 TEST_F(Lines, ACutIsKeptFromDrawsAndReleasedOnlyWhole) {
   commit(mill, pool::draw("D", 50'000));
   commit(alder, send(cut, "C", 40'000, kMill));
