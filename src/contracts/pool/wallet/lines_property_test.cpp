@@ -11,6 +11,7 @@ namespace {
 
 using consortium::kAlder;
 using consortium::kBirch;
+using consortium::kCedar;
 using consortium::kMill;
 using consortium::kPress;
 using enum Operation;
@@ -27,13 +28,18 @@ struct Sent {
 
 class LinesProperty : public ::testing::TestWithParam<uint64_t> {
  protected:
+  // The borrowers start with room and cash from a third bank, to try on the other two.
   LinesProperty() {
+    for (const MemberId member : {kMill, kPress}) {
+      world.ledger.commit(kCedar, {grant, next_ref(), {125'000}, member});
+      world.ledger.commit(member, {Operation::draw, next_ref(), {90'000}});
+    }
     for (const MemberId member : kStock) parties.emplace_back(std::in_place, world, member);
   }
 
   size_t below(size_t bound) { return dice() % bound; }
   auto any_of(const auto& values) { return values[below(values.size())]; }
-  Amount any_amount() { return {int64_t(1 + below(any_of(std::array{5'000, 60'000})))}; }
+  Amount any_amount() { return {int64_t(1 + below(any_of(std::array{5'000, 20'000})))}; }
   std::string next_ref() { return "R" + std::to_string(++refs); }
 
   void borrow(TestParty& party) {
@@ -47,11 +53,11 @@ class LinesProperty : public ::testing::TestWithParam<uint64_t> {
   // The clerks try to accept even what their wallet is about to return.
   void lend(TestParty& bank) {
     for (const auto& [place, payment] : std::map(book_of(bank).payments().open())) {
-      if (!payment.is_received || below(2) == 0) continue;
+      if (!payment.is_received || below(3) != 0) continue;
       std::ignore = bank->enter(answer(below(4) == 0 ? return_payment : accept, payment), {});
     }
-    const Operation operation =
-        any_of(std::array{grant, grant, pay, stop, resume, resume, resume, cut, write_off});
+    const Operation operation = any_of(std::array{grant, grant, grant, pay, pay, stop, resume,
+                                                  resume, resume, resume, cut, write_off});
     const int64_t cents = has_amount(operation) ? any_amount().cents : 0;
     std::ignore = bank->enter(send(operation, next_ref(), cents, any_of(kBorrowers)), {});
   }
@@ -59,7 +65,15 @@ class LinesProperty : public ::testing::TestWithParam<uint64_t> {
   void act_altered() {
     const Operation operation = any_of(std::array{Operation::draw, pay, release});
     Request request{operation, next_ref(), any_amount()};
-    if (has_counterparty(operation)) request.to = any_of(kBanks);
+    if (has_counterparty(operation)) {
+      // It tries the edges of what the bank will take.
+      const size_t bank = below(3);
+      const CreditLine line = book_of(*parties[bank]).lent_to(kPress);
+      request.to = kStock[bank];
+      request.amount = any_of(std::array{request.amount, line.available(),
+                                         line.limit - line.paid_out, line.limit}) +
+                       Amount{int64_t(below(2))};
+    }
     const auto proved = world.ledger.prove(kPress, world.ledger.plan(kPress, {{request}}));
     if (proved) std::ignore = world.ledger.submit(*proved);
   }
@@ -93,7 +107,7 @@ class LinesProperty : public ::testing::TestWithParam<uint64_t> {
   // Every committed request between two members, from its sender's own box.
   std::map<Place, Sent> read_ledger() const {
     std::map<Place, Sent> all;
-    for (const MemberId member : kBorrowers) {
+    for (const MemberId member : {kAlder, kBirch, kCedar, kMill, kPress}) {
       const notes::ViewingKey key = notes::viewing_key(world.ledger.key(member));
       for (const auto& [position, sender, row, detail] : world.ledger.scan(member)) {
         if (sender != member) continue;

@@ -83,6 +83,8 @@ TEST(RelayView, TimesSizesAndRootAgesShowNoPartyOperationAmountOrOutcome) {
   EXPECT_EQ(traffic_of(kMill, send(Operation::pay, "A", 7, kAlder), committed), usual);
   EXPECT_EQ(traffic_of(kMill, send(Operation::release, "A", 70'000, kAlder), committed), usual);
   EXPECT_EQ(traffic_of(kBirch, send(Operation::grant, "A", 400'000, kPress), committed), usual);
+  EXPECT_EQ(traffic_of(kAlder, send(Operation::stop, "A", 0, kMill), committed), usual);
+  EXPECT_EQ(traffic_of(kAlder, send(Operation::cut, "A", 7, kMill), committed), usual);
   EXPECT_EQ(traffic_of(kMill, draw("A", 70'001), no_room), usual);
   EXPECT_EQ(traffic_of(kPress, repay("A", 1), no_debt), usual);
 }
