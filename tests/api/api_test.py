@@ -30,8 +30,8 @@ class ApiTest(unittest.TestCase):
     def test_every_described_operation_answers_as_described(self) -> None:
         Client.succeeded.clear()
         admin = self.admin("exporter-0001")
-        for part in (self.enter_requests, self.deal_with_a_bank, self.import_and_approve, self.read_reports,
-                     self.manage_clerks):
+        for part in (self.enter_requests, self.deal_with_a_bank, self.import_and_approve,
+                     self.read_reports, self.manage_clerks):
             part(admin)
         for operation_id in ("showLive", "showReady", "showMetrics", "backUp"):
             admin(operation_id)

@@ -94,8 +94,9 @@ class LinesTest(unittest.TestCase):
         statement = self.bank("showStatement")
 
         def moved(*operations: str) -> Decimal:
-            return sum((Decimal(one["change"]["limit"]) + Decimal(one["change"]["cash"])
-                        for one in statement["entries"] if one["operation"] in operations), Decimal())
+            changes = [one["change"] for one in statement["entries"]
+                       if one["operation"] in operations]
+            return sum((Decimal(one["limit"]) + Decimal(one["cash"]) for one in changes), Decimal())
 
         total = rows_in(wallet(self.bank, "lines", "--csv"))[-1]
         self.assertEqual(Decimal(total["limit"]) - Decimal(total["opening limit"]),
@@ -119,7 +120,8 @@ class LinesTest(unittest.TestCase):
         wallet(self.bank, "stop", "S-1", "--to", MILL, exits=3)
         wallet(self.bank, "cut", "C-1", "600", "--to", MILL, exits=3)
         self.assertEqual(self.line("stopped", "cut"), [False, "0.00"])
-        approver("approve", {"requests": [{"operation": "stop", "ref": "S-1", "counterparty": MILL}]})
+        stop = {"operation": "stop", "ref": "S-1", "counterparty": MILL}
+        approver("approve", {"requests": [stop]})
         eventually(lambda: self.line("stopped") == [True], "the stop")
 
     def test_a_search_among_many_payments_comes_in_pages(self) -> None:

@@ -123,8 +123,9 @@ class Wallet(Part):
             to_cents(view["available"]), view["pending"], is_last))
 
     def has_returned_all(self) -> bool:
-        return (self.ask("GET", "/v1/balances")[1].get("reserved_room") == "0.00"
-                and self.ask("GET", "/v1/payments?status=returning")[1].get("payments") == [])
+        room = self.ask("GET", "/v1/balances")[1].get("reserved_room")
+        payments = self.ask("GET", "/v1/payments?status=returning")[1].get("payments")
+        return (room, payments) == ("0.00", [])
 
     def read_history(self, is_last: bool = False) -> HistoryRead | None:
         sent = time.monotonic()

@@ -218,6 +218,9 @@ std::vector<ledger::Transaction> assorted_transactions(const TestLedger& ledger)
       {kAlder, {{{grant, "H", {900'000}, kPress}}}},
       {kCedar, {{{draw, "I", {77}}}}},
       {kAlder, {{{stop, "J", {}, kMill}}}},
+      {kAlder, {{{accept, "P7-0", {}, kMill}}, {{Operation::cut, "K", {5}, kMill}}}},
+      {kAlder, {{{return_release, "P7-1", {5}, kMill}}}},
+      {kAlder, {{{write_off, "L", {5}, kMill}}}},
       {kPress, fill(ledger, 12, {draw, "", {7}})},
       {kPress, fill(ledger, 64, {draw, "", notes::kMaxAmount}, Outcome::rejected)},
       {kMill, fill(ledger, 36, {pay, "", {7}, kAlder})}};
