@@ -9,6 +9,7 @@ import sys
 import tomllib
 import unittest
 from contextlib import closing
+from functools import partial
 from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
@@ -21,6 +22,11 @@ from taps import Taps
 PARTY = "exporter-0001"
 PASSWORD = "a long enough password"
 REF = "kq7zvx3planted"
+
+
+def has_stopped(pid: int) -> bool:
+    return all(thread.read_text().rpartition(") ")[2].startswith("T")
+               for thread in Path(f"/proc/{pid}/task").glob("*/stat"))
 
 
 class WalletGroupTest(unittest.TestCase):
@@ -135,6 +141,21 @@ class WalletGroupTest(unittest.TestCase):
         self.assertEqual(example.stdout, "committed\ndrawn: 3.00\n")
         self.strike(0, signal.SIGCONT)
         self.assertEqual(self.call(0, "GET", "/v1/balances")[1]["drawn"], "3.00")
+
+    def test_a_leader_that_hears_from_nobody_answers_no_read(self) -> None:
+        """For all it knows, a successor has removed the clerk or answered the request."""
+        self.start()
+        leader = self.leader()
+        tls = ssl.create_default_context(cafile=self.authority)
+        headers = {"Authorization": f"Bearer {self.cluster.login(PARTY)['token']}"}
+        pids = [wallet["pid"] for wallet in self.cluster.status()["wallets"]]
+        with closing(HTTPSConnection(self.addresses[leader], context=tls)) as connection:
+            connection.connect()
+            for pid in pids[:leader] + pids[leader + 1:]:
+                os.kill(pid, signal.SIGSTOP)
+                eventually(partial(has_stopped, pid), "a follower to stop")
+            connection.request("GET", "/v1/session", headers=headers)
+            self.assertEqual(json.load(connection.getresponse())["error"]["code"], "no_leader")
 
     def test_a_relay_hears_only_from_the_leader(self) -> None:
         taps = self.enterContext(closing(Taps()))

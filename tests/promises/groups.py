@@ -49,6 +49,7 @@ class Group(Wallet):
         self.servers = [Server(str(place), authority) for place in places]
         self.server = AnyMember(self.servers)
         self.passers_by = (f"passer-by-{number}" for number in itertools.count())
+        self.hired: list[tuple[str, str]] = []
         self.ended_tokens: list[str] = []
 
     def stop(self) -> None:
@@ -73,11 +74,16 @@ class Group(Wallet):
         return self.is_whole() and super().is_ready()
 
     def hire_and_remove(self) -> None:
+        """Each stays a while, so that a new leader removes clerks whom the old one knew."""
         name = next(self.passers_by)
         self.ask("POST", "/v1/clerks", {"name": name, "roles": ["view"]})
-        hired, issued = self.ask("POST", f"/v1/clerks/{name}/token")
-        if self.ask("DELETE", f"/v1/clerks/{name}")[0] == 200 and hired == 200:
-            self.ended_tokens.append(issued["token"])
+        status, issued = self.ask("POST", f"/v1/clerks/{name}/token")
+        if status == 200:
+            self.hired.append((name, issued["token"]))
+        if len(self.hired) > TOKENS_TRIED:
+            name, token = self.hired.pop(0)
+            if self.ask("DELETE", f"/v1/clerks/{name}")[0] == 200:
+                self.ended_tokens.append(token)
 
     def try_ended_tokens(self, server: Server) -> None:
         """At every member, and so at a leader that does not yet know that it has been replaced."""
