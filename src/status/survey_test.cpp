@@ -8,7 +8,8 @@ namespace {
 using ::testing::HasSubstr;
 
 Survey five_healthy() {
-  Survey survey;
+  Survey survey{
+      ledger::ValidatorSet::of_founders({.validators = std::vector<ledger::ValidatorInfo>(5)})};
   for (uint32_t id = 0; id < 5; ++id) {
     survey.addresses.push_back({"localhost", 1});
     survey.validators.emplace_back(Standing{.id = id,
@@ -17,7 +18,8 @@ Survey five_healthy() {
                                             .trusted = true,
                                             .ready = true,
                                             .serving = true,
-                                            .may_fail = 2});
+                                            .may_fail = 2,
+                                            .phase = "voting"});
   }
   return survey;
 }
@@ -39,6 +41,15 @@ TEST(Survey, AValidatorThatLacksShardsCountsAsALostDiskEvenIfItLeads) {
   survey.validators[0]->shards_missing = 7;
   EXPECT_THAT(to_text(survey), HasSubstr("it lacks 7 shards"));
   EXPECT_THAT(to_text(survey), HasSubstr("can commit. 5 of 5 validators answer, and 1 more may"));
+}
+
+TEST(Survey, AJoinerAddsNoMarginAndTheLeaderSaysWhatItsChangeWaitsFor) {
+  Survey survey = five_healthy();
+  survey.validators[4]->phase = "joining";
+  survey.validators[0]->change = "mill-1 has yet to catch up";
+  EXPECT_EQ(survey.may_fail(), 1);
+  EXPECT_THAT(to_text(survey), HasSubstr("joining"));
+  EXPECT_THAT(to_text(survey), HasSubstr("changing: mill-1 has yet to catch up."));
 }
 
 TEST(Survey, ADeposedLeaderDoesNotCount) {
