@@ -3,20 +3,17 @@
 VALIDATORS and HISTORY_NOTES in the environment make the cluster larger.
 """
 
-import json
 import os
 import shutil
 import sys
-import threading
 import time
 import unittest
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
-from itertools import count
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 from local_cluster import LocalCluster, eventually, pledger
+from steady_load import ask, steady_load
 
 VALIDATORS = int(os.environ.get("VALIDATORS", "7"))
 HISTORY_NOTES = int(os.environ.get("HISTORY_NOTES", "60000"))
@@ -38,33 +35,6 @@ class LostDisksTest(unittest.TestCase):
 
     def data(self, validator: int) -> Path:
         return self.cluster.folder / name_of(validator) / "data"
-
-    def ask(self, party: str, *arguments: str) -> Any:
-        login = self.cluster.login_file(party)
-        return json.loads(pledger("wallet", *arguments, "--login", login, "--json").stdout)
-
-    @contextmanager
-    def load(self) -> Iterator[list[str]]:
-        """Every draw must be answered, and take effect once."""
-        stop = threading.Event()
-        outcomes: list[str] = []
-
-        def draw() -> None:
-            for serial in count():
-                if stop.is_set():
-                    return
-                outcomes.append("unanswered")
-                outcomes[-1] = self.ask(CLERK, "draw", f"LOAD-{serial}", "1.00")["status"]
-
-        clerk = threading.Thread(target=draw)
-        clerk.start()
-        try:
-            yield outcomes
-        finally:
-            stop.set()
-            clerk.join()
-        self.assertEqual(set(outcomes), {"committed"})
-        self.assertEqual(self.ask(CLERK, "balances")["drawn"], f"{len(outcomes)}.00")
 
     def first_whole_seal(self) -> int:
         return min(int(file.name.removeprefix("seals-"))
@@ -90,7 +60,8 @@ class LostDisksTest(unittest.TestCase):
         self.assertEqual(self.history(), history)
 
     def history(self) -> Any:
-        return [(one["ref"], one["balances"]) for one in self.ask(RESTORED, "history")["entries"]]
+        entries = ask(self.cluster, RESTORED, "history")["entries"]
+        return [(one["ref"], one["balances"]) for one in entries]
 
     def audit(self, *validators: int, exits: int = 0) -> str:
         done = pledger("audit", *map(self.data, validators),
@@ -109,10 +80,10 @@ class LostDisksTest(unittest.TestCase):
                                for file, content in sound.items()), "the scrub")
 
     def test_history_outlives_two_minorities_of_disks(self) -> None:
-        self.ask(RESTORED, "draw", "OLD-1", "123.45")
+        ask(self.cluster, RESTORED, "draw", "OLD-1", "123.45")
         history = self.history()
         sealed_by = max(one["seal"] for one in self.cluster.status()["validators"]) + 1
-        with self.load() as outcomes:
+        with steady_load(self.cluster, CLERK) as outcomes:
             while self.first_whole_seal() <= sealed_by:
                 self.assertLess(draws := len(outcomes), MOST_DRAWS, "the old draw is still whole")
                 eventually(lambda: len(outcomes) > draws, "another draw")

@@ -1,15 +1,13 @@
 """Real validators join and leave under load, with no relay or wallet restarted or edited."""
 
-import json
 import shutil
-import threading
 import unittest
-from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager
-from itertools import count
+from collections.abc import Sequence
+from contextlib import closing
 from typing import Any
 
 from local_cluster import LocalCluster, eventually, pledger
+from steady_load import ask, steady_load
 
 CLERK, RESTORED = "exporter-0001", "exporter-0002"
 
@@ -23,38 +21,12 @@ class ChangingValidatorsTest(unittest.TestCase):
         self.cluster = self.enterContext(
             closing(LocalCluster(exporters=2, banks=3, validators=validators, options=options)))
         self.cluster.run("start")
-        self.ask(RESTORED, "draw", "OLD-1", "123.45")
+        ask(self.cluster, RESTORED, "draw", "OLD-1", "123.45")
         self.old_history = self.history()
 
-    def ask(self, party: str, *arguments: str) -> Any:
-        login = self.cluster.login_file(party)
-        return json.loads(pledger("wallet", *arguments, "--login", login, "--json").stdout)
-
     def history(self) -> Any:
-        return [(one["ref"], one["balances"]) for one in self.ask(RESTORED, "history")["entries"]]
-
-    @contextmanager
-    def load(self) -> Iterator[None]:
-        """Every draw must be answered, and take effect once."""
-        stop = threading.Event()
-        outcomes: list[str] = []
-
-        def draw() -> None:
-            for serial in count():
-                if stop.is_set():
-                    return
-                outcomes.append("unanswered")
-                outcomes[-1] = self.ask(CLERK, "draw", f"LOAD-{serial}", "1.00")["status"]
-
-        clerk = threading.Thread(target=draw)
-        clerk.start()
-        try:
-            yield
-        finally:
-            stop.set()
-            clerk.join()
-        self.assertEqual(set(outcomes), {"committed"})
-        self.assertEqual(self.ask(CLERK, "balances")["drawn"], f"{len(outcomes)}.00")
+        entries = ask(self.cluster, RESTORED, "history")["entries"]
+        return [(one["ref"], one["balances"]) for one in entries]
 
     def members(self) -> list[int]:
         return [one["id"] for one in self.cluster.status()["validators"]
@@ -83,7 +55,7 @@ class ChangingValidatorsTest(unittest.TestCase):
 
     def test_a_dead_one_and_the_leader_leave_and_then_a_minority_may_fail(self) -> None:
         self.start(7, ["--history-notes=60000", "--whole-history-mib=1"])
-        with self.load():
+        with steady_load(self.cluster, CLERK):
             self.cluster.run("add-validator")
             self.cluster.run("add-validator")
             dead = 1 if self.cluster.status()["leader"] == 0 else 0
@@ -107,7 +79,7 @@ class ChangingValidatorsTest(unittest.TestCase):
 
     def test_wallets_and_relays_outlive_every_founder(self) -> None:
         self.start(3)
-        with self.load():
+        with steady_load(self.cluster, CLERK):
             for founder in range(3):
                 self.cluster.run("add-validator")
                 self.remove(founder)
@@ -117,14 +89,15 @@ class ChangingValidatorsTest(unittest.TestCase):
         self.cluster.run("stop")
         shutil.rmtree(self.cluster.folder / name_of(5) / "data")
         self.cluster.run("start")
-        self.assertEqual(self.ask(CLERK, "draw", "AFTER-1", "1.00")["status"], "committed")
+        answer = ask(self.cluster, CLERK, "draw", "AFTER-1", "1.00")
+        self.assertEqual(answer["status"], "committed")
         self.cluster.run("stop")
         self.check_audit([3, 4, 5])
 
     def test_a_founder_that_was_down_accepts_peers_that_it_has_never_heard_of(self) -> None:
         self.start(3, ["--relays=0"])
         self.cluster.run("stop", "--only", name_of(0))
-        with self.load():
+        with steady_load(self.cluster, CLERK):
             for founder in (1, 2):
                 self.cluster.run("add-validator")
                 self.remove(founder)

@@ -10,9 +10,9 @@
 #include "protocol/envelope.h"
 #include "store/identity.h"
 #include "store/names.h"
-#include "validator/messages.h"
 #include "validator/node.h"
 #include "validator/server/member.h"
+#include "validator/server/wire.h"
 #include "validator/storage.h"
 
 namespace pledger::validator {
@@ -71,7 +71,8 @@ net::MeshOptions mesh_options(const Config& config, const Member& member) {
                            .self = member.setup.self,
                            .listen = config.peer_listen,
                            .identity = member.certificate,
-                           .version = kWireVersion,
+                           .version = wire_versions().newest,
+                           .oldest_version = wire_versions().oldest,
                            .digest = to_bytes(ledger::id_of(charter))};
   // The joiners come later, by way of `set_peers`, since a fault in one's root must stop nobody.
   options.peers = peers_of(*member.setup.validators, config.peers, member.setup.self);
@@ -101,7 +102,10 @@ class RunningServer final : public Server, public Transport {
     Result<> joined;
     threads_.loop.call([&] {
       net::MeshHandlers handlers{
-          .on_frame = [this](net::PeerId from, ByteView frame) { node_->receive(from, frame); },
+          .on_frame =
+              [this](net::PeerId from, ByteView frame) {
+                node_->receive(from, message_in(frame, mesh_->version_for(from)));
+              },
           .on_closed = [this](net::PeerId peer) { node_->connection_closed(peer); },
           .on_introduction = [this](ByteView updates) { node_->receive_updates(updates); }};
       joined = net::Mesh::open(threads_.loop, mesh_options(config, member), std::move(handlers))
@@ -131,7 +135,10 @@ class RunningServer final : public Server, public Transport {
     return {};
   }
 
-  void send(ValidatorId to, SharedBytes message) override { mesh_->send(to, std::move(message)); }
+  void send(ValidatorId to, SharedBytes message) override {
+    if (mesh_->is_connected(to))
+      mesh_->send(to, frame_of(std::move(message), mesh_->version_for(to)));
+  }
   bool reaches(ValidatorId peer) const override { return mesh_->is_connected(peer); }
   size_t queued_bytes(ValidatorId peer) const override { return mesh_->queued_bytes(peer); }
 
