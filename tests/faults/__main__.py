@@ -35,6 +35,8 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--rate", type=int, default=0, help="tx/s that `pledger bench` adds")
     parser.add_argument("--history-notes", type=int, default=0,
                         help="age the ledger first, so that disks have checkpoints and runs")
+    parser.add_argument("--whole-history-mib", type=int,
+                        help="with 7 or more validators: a small number makes them code history")
     parser.add_argument("--verifiers", type=int, default=2, help="of each proof; 0 is everyone")
     parser.add_argument("--only", nargs="+", default=[], help="a tour's faults, or their lanes")
     parser.add_argument("--groups", nargs="+", default=[], choices=[one.name for one in PARTIES],
@@ -52,6 +54,7 @@ def soak(options: argparse.Namespace) -> bool:
                  f"--history-notes={400_000 if seed % 2 else 0}",
                  f"--verifiers={2 if seed % 3 else 0}"]
         storm += ["--groups", *options.groups] if options.groups else []
+        storm += ["--whole-history-mib=1"] if 3 + seed % 5 == 7 else []
         print("== scripts/faults", *storm, flush=True)
         if subprocess.run([sys.executable, "-B", "-m", "faults", *storm]).returncode != 0:
             failed.append(seed)
@@ -63,8 +66,10 @@ def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     crowd = Crowd(folder, options.rate, options.seconds, options.seed) if options.rate else None
     members = (crowd.members() if crowd else "") + workload_lines()
     history = f"--history-notes={options.history_notes}"
+    mib = options.whole_history_mib
+    coding = [] if mib is None else [f"--whole-history-mib={mib}"]
     rig = Rig(Network(), folder, options.validators, options.seed, members,
-              [history, f"--verifiers={options.verifiers}"])
+              [history, f"--verifiers={options.verifiers}", *coding])
     rig.start_servers()
     rig.start_clients(options.groups)
     schedule = {"tour": partial(schedules.tour, rig, options.seed, options.only),

@@ -10,6 +10,7 @@ from faults import harms
 from faults.fault import Chance, fault
 from faults.harms import Lasting, killed
 from faults.rig import Rig
+from promises.crew import wait_until
 from promises.processes import Part
 
 FAULTS = faults.FAULTS
@@ -17,8 +18,11 @@ FAULTS = faults.FAULTS
 
 def await_trust(rig: Rig, victims: list[Part]) -> None:
     """Only one lane loses disks, and it waits here, so no more than a minority is ever old."""
-    rig.recorder.expect(lambda: all(rig.status_of(victim).get("trusted") for victim in victims),
-                        "the validators with old disks to be trusted")
+    def counts_again(victim: Part) -> object:
+        status = rig.status_of(victim)
+        return status.get("trusted") and status["holds_all_shards"]
+    rig.recorder.expect(lambda: all(map(counts_again, victims)),
+                        "the validators with old disks to be trusted and hold their shards")
 
 
 def lose_disks(rig: Rig, victims: list[Part], lose: Callable[[Part], None]) -> Lasting:
@@ -209,6 +213,19 @@ def cut_off_a_relay_and_a_wallet(chance: Chance) -> Lasting:
         yield
 
 
+@fault("clocks")
+def set_clocks_wrong(chance: Chance) -> Lasting:
+    """The leader is then killed, in the hope that one of the minority takes over."""
+    rig = chance.rig
+    victims = chance.minority()
+    offset_s = chance.dice.choice([-3600, 30, 3600, 24 * 3600])
+    with harms.wrong_clocks(rig, [*victims, *chance.some(rig.wallets, 2)], offset_s):
+        wait_until(lambda: all(rig.status_of(one).get("trusted") for one in victims), 3)
+        with killed(chance.some([one for one in rig.validators if one is rig.leader()], 1)):
+            pass
+        yield
+
+
 @fault("clients")
 def kill_a_relay(chance: Chance) -> Lasting:
     with killed(chance.some(chance.rig.relays, 1)):
@@ -235,6 +252,28 @@ def roll_back_wallets(chance: Chance) -> Lasting:
         for victim in victims:
             harms.roll_back(chance.rig, victim)
     yield
+
+
+@fault("clients")
+def roll_back_a_wallet_unannounced(chance: Chance) -> Lasting:
+    """Its old disk has a clerk who has left since. It must notice that by itself."""
+    rig = chance.rig
+    chosen = chance.some(rig.wallets, 1)
+    for wallet in chosen:
+        wallet.hire_passer_by()
+        harms.take_image(rig, wallet)
+    victims = [wallet for wallet in chosen if wallet.remove_passer_by()]
+    with killed(victims):
+        for victim in victims:
+            victim.store += 1
+            rig.disks[victim].roll_back()
+    yield
+    for victim in victims:
+        rig.recorder.expect(lambda: victim.server.ask("GET", "/v1/session")[0] == 401,
+                            f"{victim.name} to serve")
+        victim.try_ended_tokens(victim.server)
+        with killed([victim]):
+            victim.declare_restored()
 
 
 @fault("clients")

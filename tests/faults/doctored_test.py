@@ -1,6 +1,7 @@
 """Each check finds its fault, once that is written into the record of a sound run."""
 
 import copy
+import pickle
 import subprocess
 import sys
 import tempfile
@@ -12,13 +13,15 @@ from typing import Any, TypeVar
 
 from promises.chain import WINDOW, Ledger, Row
 from promises.clerks import FINAL, REF_MARK
-from promises.evidence import Evidence, key_of
+from promises.evidence import Evidence, entries_in, key_of
 from promises.ledger_checks import wallets_rows
 from promises.parties import to_cents, to_text
-from promises.record import (Audit, BalanceRead, Call, EventsRead, FeedRead, HistoryRead, Minority,
-                             Mishap, Request, Search, Start, StatementRead, StatusRead, Upload)
+from promises.record import (Audit, BalanceRead, Call, EventsRead, FeedRead, HistoryRead, Knock,
+                             Minority, Mishap, Request, Search, Start, StatementRead, StatusRead,
+                             Upload)
 from promises.recorder import RESTORED, search
 from promises.report import CHECKS, examine
+from promises.time_checks import statements_given
 
 Event = TypeVar("Event")
 Doctor = Callable[[Evidence], None]
@@ -53,6 +56,11 @@ def draw(seen: Evidence) -> dict[str, Any]:
     """The first, which had ample room."""
     return next(entry for entry in history(seen)
                 if (entry["operation"], entry["status"]) == ("draw", "committed"))
+
+
+def filed(seen: Evidence) -> StatementRead:
+    return next(read for read in statements_given(seen)
+                if read.is_filed and entries_in(read.statement["entries"]))
 
 
 @breaks("commits_last")
@@ -94,6 +102,18 @@ def vouch_for_a_fork(seen: Evidence) -> None:
 def spend_twice(seen: Evidence) -> None:
     earlier = seen.ledger.rows[seen.answered("committed")[0].position]
     row(seen).nullifiers = row(seen).nullifiers[:-32] + earlier.nullifiers[:32]
+
+
+@breaks("no_request_key_twice")
+def take_a_live_key_again(seen: Evidence) -> None:
+    row(seen).keys = seen.ledger.rows[seen.answered("committed")[0].position].keys
+    row(seen).anchor = seen.ledger.first - 1
+
+
+@breaks("no_request_key_twice")
+def send_a_request_again_once_its_key_has_expired(seen: Evidence) -> None:
+    first, *_, newest = wallets_rows(seen)
+    newest.keys = first.keys
 
 
 @breaks("spent_is_true")
@@ -186,6 +206,13 @@ def elect_two_leaders(seen: Evidence) -> None:
 @breaks("validators_recover")
 def leave_a_validator_behind(seen: Evidence) -> None:
     last(seen, StatusRead, is_last=True).ready = False
+
+
+@breaks("coded_history_is_served")
+def lose_a_coded_seal(seen: Evidence) -> None:
+    last(seen, StatusRead, is_last=True).coded_through = seen.ledger.first
+    reads = seen.record.of(FeedRead)
+    reads[:] = [read for read in reads if read.seal != seen.ledger.first]
 
 
 @breaks("audits_agree")
@@ -343,6 +370,74 @@ def send_without_approval(seen: Evidence) -> None:
         request.verb = request.verb.replace("approve", "reject")
 
 
+@breaks("approvals_come_first")
+def send_after_an_approval_that_failed(seen: Evidence) -> None:
+    for request in seen.record.of(Request):
+        if request.verb == "approve":
+            request.status = "not_awaiting_approval"
+
+
+@breaks("refusals_stay_shown")
+def put_a_rejected_request_before_the_approvers_again(seen: Evidence) -> None:
+    shown = next(one for one in seen.record.of(Request) if one.status == "declined" and all(
+        other.verb != "try_again" for other in seen.requests_of[key_of(one)]))
+    seen.record.of(Request).append(replace(shown, sent=shown.done + 1, status="awaiting_approval"))
+
+
+@breaks("expired_keys_change_nothing")
+def answer_a_late_repeat_afresh(seen: Evidence) -> None:
+    repeat = last(seen, Request, verb="enter", status="committed", clerk="admin")
+    seal = seen.ledger.seal_of(repeat.position)
+    assert seal is not None
+    seal.header.number -= WINDOW + 1
+    repeat.position = seen.ledger.ends[-1]
+
+
+@breaks("rejections_are_asked_for")
+def call_a_rejection_a_withdrawal(seen: Evidence) -> None:
+    for request in seen.record.of(Request):
+        request.verb = request.verb.replace("withdraw", "reject")
+
+
+@breaks("rejections_are_on_the_ledger")
+def call_a_rejection_final_that_lost_to_an_approval(seen: Evidence) -> None:
+    last(seen, Request, party="check-exporter-3", status="committed").status = "declined"
+
+
+@breaks("files_run_in_order")
+def let_a_later_row_overtake(seen: Evidence) -> None:
+    for upload in seen.record.of(Upload):
+        upload.store = 0
+        upload.rows.sort()
+
+
+@breaks("clerks_are_named_truly")
+def name_another_clerk(seen: Evidence) -> None:
+    draw(seen)["entered_by"] = "another"
+
+
+@breaks("ended_tokens_stay_ended")
+def admit_a_token_from_before_a_restore(seen: Evidence) -> None:
+    last(seen, Knock, what="ended_token").status = 200
+
+
+@breaks("restores_await_confirmation")
+def take_a_request_before_the_confirmation(seen: Evidence) -> None:
+    last(seen, Knock, what="unconfirmed").status = 202
+
+
+@breaks("time_never_runs_ahead")
+def follow_a_fast_clock(seen: Evidence) -> None:
+    for seal in seen.ledger.seals[len(seen.ledger.seals) // 2:]:
+        seal.header.time_ms += 3_600_000
+
+
+@breaks("nothing_is_backdated")
+def follow_a_slow_clock(seen: Evidence) -> None:
+    for seal in seen.ledger.seals:
+        seal.header.time_ms -= 30_000
+
+
 @breaks("rejected_means_not_sent")
 def reject_what_committed(seen: Evidence) -> None:
     shown = last(seen, Request, status="committed")
@@ -381,17 +476,41 @@ def date_a_restored_entry_today(seen: Evidence) -> None:
 
 @breaks("statements_add_up")
 def drop_a_statements_entry(seen: Evidence) -> None:
-    del last(seen, StatementRead, party="check-exporter-3").statement["entries"][-1]
+    del filed(seen).statement["entries"][-1]
+
+
+@breaks("statements_add_up")
+def close_a_period_that_the_wallet_has_not_read(seen: Evidence) -> None:
+    read = next(read for read in statements_given(seen) if read.party == "check-exporter-3")
+    read.statement["until"] = "2999-01-01T00:00:00.000Z"
+
+
+@breaks("statements_cover_what_was_asked")
+def call_an_open_period_complete(seen: Evidence) -> None:
+    next(read for read in statements_given(seen) if not read.until).statement["complete"] = True
+
+
+@breaks("statements_partition")
+def put_an_entry_in_two_statements(seen: Evidence) -> None:
+    entries = filed(seen).statement["entries"]
+    entries.append(entries[-1])
+
+
+@breaks("statements_never_change")
+def give_a_period_another_entry_later(seen: Evidence) -> None:
+    again = copy.deepcopy(filed(seen))
+    del again.statement["entries"][-1]
+    seen.record.of(StatementRead).append(again)
 
 
 class Doctored(unittest.TestCase):
     def test_each_check_finds_its_fault(self) -> None:
         checks = {check.__name__: check for check in CHECKS}
         self.assertEqual({name for name, _ in DOCTORS}, set(checks))
-        sound = Evidence.load(Path(SCRATCH.name) / "record")
+        sound = pickle.dumps(Evidence.load(Path(SCRATCH.name) / "record"))
         for name, doctor in DOCTORS:
             with self.subTest(doctor.__name__):
-                doctored = copy.deepcopy(sound)
+                doctored = pickle.loads(sound)  # Several times as fast as deepcopy.
                 doctor(doctored)
                 seen = Evidence(doctored.record, Ledger(doctored.ledger.seals))
                 self.assertTrue(examine(checks[name], seen).broken)
@@ -401,7 +520,8 @@ if __name__ == "__main__":
     with SCRATCH:
         status = subprocess.run(
             [sys.executable, "-B", "-m", "faults", "tour", "--validators=3", "--keep", SCRATCH.name,
-             "--only", "cut_off_a_minority", "kill_validators", "kill_wallets"]).returncode
+             "--only", "cut_off_a_minority", "kill_validators", "kill_wallets",
+             "roll_back_wallets"]).returncode
         if status != 0:
             sys.exit(status)
         unittest.main()

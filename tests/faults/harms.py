@@ -10,7 +10,7 @@ from itertools import permutations, product
 from faults.rig import Rig
 from promises.crew import Crew
 from promises.processes import Part
-from promises.record import Minority
+from promises.record import Minority, WrongClock
 from promises.wallets import Wallet
 
 Parts = Sequence[Part]
@@ -108,6 +108,19 @@ def full_and_restarted(rig: Rig, parts: Parts) -> Lasting:
     time.sleep(1)
     with killed([part for part in parts if part.has_ended()], may_have_ended=True):
         pass
+
+
+@contextmanager
+def wrong_clocks(rig: Rig, parts: Parts, offset_s: int) -> Lasting:
+    start = time.monotonic()
+    for offset in [offset_s, 0]:
+        with killed(parts):
+            for part in parts:
+                part.clock_offset_s = offset
+        if offset:
+            yield
+    if any(part in rig.validators for part in parts):
+        rig.tape.add(WrongClock(offset_s, start, time.monotonic()))
 
 
 def take_image(rig: Rig, part: Part) -> None:

@@ -103,6 +103,14 @@ class Rig:
         self.await_validators()
         for wallet in [*self.wallets, *self.groups]:
             self.recorder.expect(wallet.is_ready, f"{wallet.name} to be ready")
+        for wallet in self.wallets:
+            # With a new store it had forgotten the other copy, and was restarted before they met.
+            if wallet.party.wallets > 1 and wallet.store > 0 and wallet.takes_itself_for_restored():
+                self.recorder.note(f"  {wallet.name} took the other copy for a restore")
+                wallet.stop()
+                wallet.declare_restored()
+                wallet.start()
+                self.recorder.expect(wallet.is_ready, f"{wallet.name} to be ready")
 
     def await_progress(self, during: str) -> None:
         """Seals go on closing, and clerks go on getting answers."""
@@ -140,20 +148,30 @@ class Rig:
 
     def read_all_seals(self, validator: int) -> None:
         """A damaged seal is repaired when someone asks for it."""
-        last = self.recorder.last_seal
+        link, first, last = (self.recorder.validators, self.recorder.first_seal,
+                             self.recorder.last_seal)
+
+        def fetch(seal: int, part: int) -> list[bytes]:
+            if seal < first:
+                return link.fetch(validator, seal, min(first - seal, 1024), part, 30)
+            return link.feed(validator, seal, min(last + 1 - seal, 1024), part, 30)
         for part in range(len(PARTS)):
             seal = 1
 
             def read_on() -> bool:
                 nonlocal seal
-                while seal <= last and (
-                        files := self.recorder.validators.fetch(validator, seal, 1024, part, 30)):
+                while seal <= last and (files := fetch(seal, part)):
                     seal += len(files)
                 return seal > last
             self.recorder.expect(read_on, f"validator {validator} to serve every seal")
 
     def audit(self, validator: Part) -> None:
+        """Coded history takes a third of the folders. Each serves in turn, with the next ones."""
+        at, count = self.validators.index(validator), len(self.validators)
+        is_coded = any(validator.data.glob("shard-*"))
+        folders = [self.validators[(at + step) % count].data
+                   for step in range(count // 3 if is_coded else 1)]
         done = subprocess.run(
-            [PLEDGER, "audit", validator.data, "--genesis", self.layout / "genesis"],
+            [PLEDGER, "audit", *folders, "--genesis", self.layout / "genesis"],
             capture_output=True, text=True)
         self.tape.add(Audit(validator.name, done.stdout if done.returncode == 0 else done.stderr))

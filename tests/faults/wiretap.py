@@ -9,7 +9,7 @@ from promises.crew import Crew
 from promises.record import Mishap, Search, Tape
 from promises.recorder import PLANTED
 
-EVERY_PROTOCOL = socket.htons(3)
+EVERY_PROTOCOL = 3
 
 
 class Wiretap:
@@ -18,8 +18,8 @@ class Wiretap:
         self.heard = dict.fromkeys(devices, 0)
         self.found: set[bytes] = set()
         for device in devices:
-            tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, EVERY_PROTOCOL)
-            tap.bind((device, 0))
+            tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)  # It hears nothing until bound.
+            tap.bind((device, EVERY_PROTOCOL))
             tap.settimeout(0.1)
             self.crew.repeat(partial(self.listen, tap), 0)
 

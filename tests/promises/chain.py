@@ -53,9 +53,14 @@ class Row:
     root: str = ""
     size: int = 0
     samples: bytes = b""  # Eight bytes of each value that should look random.
+    keys: bytes = b""
 
     def spends(self) -> list[bytes]:
         return [self.nullifiers[at:at + 32] for at in range(0, len(self.nullifiers), 32)]
+
+    def request_keys(self) -> list[bytes]:
+        size = wire.KEY_BYTES
+        return [self.keys[at:at + size] for at in range(0, len(self.keys), size)]
 
 
 @dataclass
@@ -100,7 +105,7 @@ def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator
             keys = records.take(wire.REQUEST_KEYS * wire.KEY_BYTES)
             yield Row(position, contract, nullifiers,
                       digest("pledger.transaction", *statement, keys).hex(), anchor, root.hex(),
-                      sum(map(len, statement)) + len(keys), samples_of(*statement[2:]))
+                      sum(map(len, statement)) + len(keys), samples_of(*statement[2:]), keys)
         position += 1
 
 

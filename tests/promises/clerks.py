@@ -4,17 +4,21 @@ import itertools
 import math
 import random
 import time
+from collections.abc import Sequence
 from dataclasses import replace
 
 from promises.orders import Order, exchange, upload
-from promises.parties import PARTIES, PLANTED_AMOUNT, Party
+from promises.parties import OUTCOMES, PARTIES, PLANTED_AMOUNT, Party
 from promises.record import EventsRead
+from promises.statements import Accountant
 from promises.wallets import Wallet
 
-FINAL = ["committed", "refused", "rejected", "conflict"]
+FINAL = [*OUTCOMES, "conflict"]
+DECISIONS = (*["approve"] * 4, "reject", "withdraw")
 REF_MARK = "kq7zvx3planted"
 WAIT_S = 2
 EVENTS_A_CONNECTION = 20
+LATE_REPEATS = 10
 
 
 class Office:
@@ -25,6 +29,8 @@ class Office:
         self.serials = itertools.count()
         self.orders: list[Order] = []
         self.left_alone: list[tuple[Wallet, Order]] = []
+        self.answered: list[Order] = []
+        self.accountant = Accountant(wallets, self.dice)
         self.give_up_at = math.inf
         self.last_event = 0
         self.answers = 0  # That were final, and came from the ledger.
@@ -36,7 +42,7 @@ class Office:
         own = ["release", "repay", "draw"] if self.party.bank else ["grant", "grant"]
         operation = self.dice.choice(["draw", "draw", "repay", "repay", "pay", *own])
         others = [one.name for one in PARTIES
-                  if one != self.party and not (one.bank and self.party.bank)]
+                  if one != self.party and not (one.bank and self.party.bank or one.only_files)]
         amount = self.dice.choice([1, 10_000, self.dice.randint(1, 40_000)])
         if operation in ["draw", "repay"]:
             return Order(operation, self.next_ref(), amount)
@@ -52,12 +58,15 @@ class Office:
             return replace(order, amount=order.amount + 1)
         return replace(order, ref=self.dice.choice([order.ref, f" {order.ref.upper()}"]))
 
-    def settle(self, clerk: str, order: Order, verb: str = "enter") -> str:
+    def settle(self, clerk: str, order: Order, verb: str = "enter",
+               decisions: Sequence[str] = DECISIONS) -> str:
         """Keeps at it until the answer is final."""
         wallet = self.dice.choice(self.wallets)
         while True:
             status = exchange(wallet, clerk, verb, order, self.dice.choice([0, WAIT_S])).status
             self.answers += status in ["committed", "refused"]
+            if status in OUTCOMES:
+                self.answered.append(order)
             if status in FINAL or time.monotonic() > self.give_up_at:
                 return status
             verb = "ask" if status in ["pending", "awaiting_approval"] else "enter"
@@ -65,15 +74,22 @@ class Office:
                 time.sleep(0.2)
                 wallet = self.dice.choice(self.wallets)
             if status == "awaiting_approval":
-                decision = self.dice.choice(["approve", "approve", "reject"])
-                exchange(wallet, clerk, decision, order, 0)
+                exchange(wallet, clerk, self.dice.choice(decisions), order, 0)
 
     def settle_file(self, clerk: str) -> None:
         """Some of its rows may have been entered before, singly or in another file."""
         rows = {(order.operation, order.ref.strip().lower()): order
                 for order in [self.next_order() for _ in range(self.dice.randint(5, 30))]
                 if order.counterparty is None}
-        orders = list(rows.values()) or [Order("draw", self.next_ref(), 1)]
+        self.settle_rows(clerk, list(rows.values()) or [Order("draw", self.next_ref(), 1)])
+
+    def settle_new_file(self, clerk: str) -> None:
+        """Its rows run into the limit and out of debt, so their order decides their outcomes."""
+        self.settle_rows(clerk, [Order(self.dice.choice(["draw", "repay"]), self.next_ref(),
+                                       self.dice.randint(1, self.party.room // 2))
+                                 for _ in range(self.dice.randint(5, 15))])
+
+    def settle_rows(self, clerk: str, orders: list[Order]) -> None:
         status = known_as = ""
         while status != "finished" and time.monotonic() < self.give_up_at:
             if not known_as:
@@ -84,10 +100,12 @@ class Office:
             self.settle(clerk, order, "ask")
 
     def work(self, clerk: str) -> None:
+        if self.party.only_files:
+            return self.settle_new_file(clerk)
         if self.party.approval_above is None and self.dice.random() < 0.03:
             return self.settle_file(clerk)
         order = self.next_order()
-        if self.settle(clerk, order) == "refused" and self.dice.random() < 0.2:
+        if self.settle(clerk, order) in ["refused", "rejected"] and self.dice.random() < 0.2:
             self.settle(clerk, replace(order, amount=order.amount // 2 + 1), "try_again")
         time.sleep(self.dice.expovariate(5))
 
@@ -102,6 +120,12 @@ class Office:
         for wallet, order in self.left_alone:
             if exchange(wallet, self.clerks[0], "come_back", order, 0).status not in FINAL:
                 self.settle(self.clerks[0], order)
+
+    def repeat_the_oldest(self, wallet: Wallet) -> None:
+        """At a wallet that has only the seed, long after the ledger has forgotten their keys."""
+        for order in self.answered[:LATE_REPEATS]:
+            exchange(wallet, "admin", "enter", order, WAIT_S)
+            self.accountant.ask_again(wallet)
 
     def read(self) -> None:
         wallet = self.dice.choice(self.wallets)
@@ -121,8 +145,16 @@ class Office:
             pass
         return self.last_event >= sequence
 
+    def meet(self) -> bool:
+        """Whether each copy of the wallet has seen the other at work. Until then, it would take
+        the other's requests for a sign of a restore at its next start."""
+        for number, wallet in enumerate(self.wallets):
+            exchange(wallet, self.clerks[0], "enter", Order("draw", f"{REF_MARK}-c{number}", 1), 0)
+        reads = [wallet.read_history() for wallet in self.wallets]
+        return all(read and len(read.entries) > len(self.wallets) for read in reads)
+
     def begin(self) -> None:
-        """What even the shortest run must have: the planted amount, an approval and a file."""
+        """What even the shortest run must have: the planted amount, a file and each decision."""
         for operation in ["draw", "repay"]:
             status = "rejected"
             while status == "rejected":  # A repeat would get the same answer, so take a new ref.
@@ -130,6 +162,10 @@ class Office:
                 status = self.settle(self.clerks[0], order)
         if self.party.approval_above is None:
             self.settle_file(self.clerks[0])
+        else:
+            for decision in ["reject", "withdraw"]:
+                order = Order("draw", self.next_ref(), PLANTED_AMOUNT)
+                self.settle(self.clerks[0], order, decisions=[decision])
 
     def draw_everything(self) -> None:
         """A note that some abandoned attempt still holds would leave this without an answer."""

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from promises.chain import Ledger, read_seal, seals_in
-from promises.parties import PARTIES, RETURNS, Balances, after, to_cents
+from promises.parties import OUTCOMES, PARTIES, RETURNS, Balances, after, to_cents
 from promises.record import Call, HistoryRead, Made, Record, Request
 from promises.recorder import LEDGER_FILE, RECORD_FILE, RESTORED
 from promises.validators import VERDICTS
@@ -125,7 +125,7 @@ class Evidence:
 
     @cached_property
     def outcomes(self) -> list[Request]:
-        return [one for one in self.record.of(Request) if one.status in ["committed", "refused"]]
+        return [one for one in self.record.of(Request) if one.status in OUTCOMES]
 
     @cached_property
     def taken(self) -> Floor:

@@ -20,6 +20,10 @@ def fresh_nullifiers() -> list[str]:
     return [os.urandom(32).hex() for _ in range(wire.NULLIFIERS)]
 
 
+def fresh_key() -> str:
+    return os.urandom(wire.KEY_BYTES).hex()
+
+
 def transcript_of(made: Made) -> bytes:
     if made.counter:
         query = BOUNDED_ADD + counted(made.counter.encode()) + number(1) + number(made.cap)
@@ -29,14 +33,15 @@ def transcript_of(made: Made) -> bytes:
 
 
 def forge(genesis: Genesis, draft: Made) -> Forged:
+    keys = [draft.key or fresh_key(), *(fresh_key() for _ in range(wire.REQUEST_KEYS - 1))]
     statement = b"".join([
         wire.MARK, genesis.pool, number(draft.anchor), bytes.fromhex(draft.root),
         transcript_of(draft), *map(bytes.fromhex, draft.nullifiers),
         os.urandom(wire.NOTES_BYTES + wire.DELIVERY_BYTES + wire.OWN_BOX_BYTES),
-        *sorted(os.urandom(wire.KEY_BYTES) for _ in range(wire.REQUEST_KEYS))])
+        *sorted(map(bytes.fromhex, keys))])
     identity = digest("pledger.transaction", statement)
     proof = b"".join(digest("pledger.mock-proving-key", genesis.ledger, identity, number(at))
                      for at in range(0, wire.PROOF_BYTES, 32))
     if draft.flaw == "proof":
         proof = proof[:-1] + bytes([proof[-1] ^ 1])
-    return Forged(replace(draft, id=identity.hex()), statement + proof)
+    return Forged(replace(draft, id=identity.hex(), key=keys[0]), statement + proof)

@@ -1,19 +1,14 @@
 """A party's wallet as a group of three. The checks take it for one wallet that loses no store."""
 
-import itertools
 import json
 import random
-import time
 from collections.abc import Iterator, Sequence
 from typing import Any
 
 from promises.https import Server
 from promises.processes import Part, Place
 from promises.program import PLEDGER, run
-from promises.record import Mishap
 from promises.wallets import Wallet
-
-TOKENS_TRIED = 3
 
 
 class AnyMember(Server):
@@ -34,7 +29,7 @@ class Group(Wallet):
     def __init__(self, wallet: Wallet, places: Sequence[Place]) -> None:
         """Forms it from a wallet that has been running, with two more machines."""
         super().__init__(wallet.party, wallet.folder, wallet.place, wallet.tape)
-        self.tokens = wallet.tokens
+        self.tokens, self.ended_tokens = wallet.tokens, wallet.ended_tokens
         wallet.stop()
         places = [wallet.place, *places]
         into = wallet.folder.with_name(f"{wallet.folder.name}-group")
@@ -48,9 +43,6 @@ class Group(Wallet):
         authority = (wallet.folder / "authority.pem").read_text()
         self.servers = [Server(str(place), authority) for place in places]
         self.server = AnyMember(self.servers)
-        self.passers_by = (f"passer-by-{number}" for number in itertools.count())
-        self.hired: list[tuple[str, str]] = []
-        self.ended_tokens: list[str] = []
 
     def stop(self) -> None:
         for member in self.members:
@@ -72,22 +64,3 @@ class Group(Wallet):
 
     def is_ready(self) -> bool:
         return self.is_whole() and super().is_ready()
-
-    def hire_and_remove(self) -> None:
-        """Each stays a while, so that a new leader removes clerks whom the old one knew."""
-        name = next(self.passers_by)
-        self.ask("POST", "/v1/clerks", {"name": name, "roles": ["view"]})
-        status, issued = self.ask("POST", f"/v1/clerks/{name}/token")
-        if status == 200:
-            self.hired.append((name, issued["token"]))
-        if len(self.hired) > TOKENS_TRIED:
-            name, token = self.hired.pop(0)
-            if self.ask("DELETE", f"/v1/clerks/{name}")[0] == 200:
-                self.ended_tokens.append(token)
-
-    def try_ended_tokens(self, server: Server) -> None:
-        """At every member, and so at a leader that does not yet know that it has been replaced."""
-        for token in self.ended_tokens[-TOKENS_TRIED:]:
-            headers = {"Authorization": f"Bearer {token}"}
-            if server.ask("GET", "/v1/session", None, 0.5, headers)[0] == 200:
-                self.tape.add(Mishap(f"{self.name} admitted a removed clerk at {time.monotonic()}"))

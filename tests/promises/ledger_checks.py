@@ -4,14 +4,12 @@ import re
 from collections import defaultdict
 from itertools import pairwise
 
-from promises.chain import WINDOW, Row
+from promises.chain import PARTS, WINDOW, Row
 from promises.evidence import Cases, Evidence, group
 from promises.record import Audit, Call, FeedRead, Minority, Mishap, Note, Search, StatusRead
 from promises.validators import VERDICTS
 
 REFUSALS = VERDICTS[1:]
-SEAL_GAP_MS = 250
-CLOCK_SKEW_MS = 1000  # Between one leader and the next.
 
 
 def commits_last(seen: Evidence) -> Cases:
@@ -58,12 +56,32 @@ def no_nullifier_twice(seen: Evidence) -> Cases:
             yield len(of_contract) == before + len(spends), row
 
 
+def no_request_key_twice(seen: Evidence) -> Cases:
+    """The raw client's may come again under a root that covers the first. A wallet's never do."""
+    seal_with: dict[bytes, int] = {}
+    for seal in seen.ledger.seals:
+        for row in seal.rows:
+            keys = row.request_keys()
+            yield all(row.id in seen.made and seal_with[key] <= row.anchor
+                      for key in keys if key in seal_with), row
+            seal_with.update(dict.fromkeys(keys, seal.header.number))
+
+
 def spent_is_true(seen: Evidence) -> Cases:
+    """A request key counts only while some root of the window is older than its seal."""
+    def has_live_key(call: Call) -> bool:
+        oldest = seen.ledger.heads_at(call.position)[0] - WINDOW + 1
+        return any(position < call.position and (seal := seen.ledger.seal_of(position))
+                   and seal.header.number > oldest
+                   for rival in with_key[seen.made[call.transaction].key]
+                   if (position := seen.ledger.position_of.get(rival.id)) is not None)
+    with_key = group(seen.made.values(), lambda made: made.key)
     spent_at = {nullifier: seen.ledger.position_of[made.id] for made in seen.made.values()
                 if made.id in seen.ledger.position_of for nullifier in made.nullifiers}
     for call in seen.answered("spent"):
-        yield any(spent_at.get(nullifier, call.position) < call.position
-                  for nullifier in seen.made[call.transaction].nullifiers), call
+        yield has_live_key(call) or any(
+            spent_at.get(nullifier, call.position) < call.position
+            for nullifier in seen.made[call.transaction].nullifiers), call
 
 
 def only_recent_roots_commit(seen: Evidence) -> Cases:
@@ -78,14 +96,6 @@ def recent_roots_are_accepted(seen: Evidence) -> Cases:
         made = seen.made[call.transaction]
         yield any(not seen.ledger.is_recent(made.anchor, made.root, head)
                   for head in seen.ledger.heads_at(call.position)), (call, made)
-
-
-def seals_do_not_bunch(seen: Evidence) -> Cases:
-    """Or 64 roots would not outlast a slow proof."""
-    earliest_ms = 0
-    for seal in seen.ledger.seals:
-        yield seal.header.time_ms >= earliest_ms - CLOCK_SKEW_MS, seal.header
-        earliest_ms = max(earliest_ms, seal.header.time_ms) + SEAL_GAP_MS
 
 
 def transcripts_decide(seen: Evidence) -> Cases:
@@ -155,6 +165,18 @@ def validators_recover(seen: Evidence) -> Cases:
             yield read.ready, read
 
 
+def coded_history_is_served(seen: Evidence) -> Cases:
+    """By each validator that was asked for everything in the end, and so has an audit."""
+    served = {(read.validator, read.seal, read.part): read.fingerprint
+              for read in seen.record.of(FeedRead)}
+    audited = {audit.name for audit in seen.record.of(Audit)}
+    for read in seen.record.of(StatusRead):
+        if read.is_last and f"validator {read.validator:02}" in audited:
+            for seal in seen.ledger.seals[:max(read.coded_through + 1 - seen.ledger.first, 0)]:
+                yield seal.fingerprints == [served.get((read.validator, seal.header.number, part))
+                                            for part in range(len(PARTS))], (read, seal.header)
+
+
 def audits_agree(seen: Evidence) -> Cases:
     """Another load may have made seals beyond the copy, and those can only match each other."""
     hashes = {seal.header.number: seal.header.hash for seal in seen.ledger.seals}
@@ -206,8 +228,8 @@ def edge_of_the_window(seen: Evidence) -> tuple[int, int]:
 
 CHECKS = [
     commits_last, refusals_are_final, one_chain, reads_are_a_prefix, no_nullifier_twice,
-    spent_is_true, only_recent_roots_commit, recent_roots_are_accepted, seals_do_not_bunch,
+    spent_is_true, only_recent_roots_commit, recent_roots_are_accepted, no_request_key_twice,
     transcripts_decide, invalid_means_invalid, nothing_is_dropped, not_taken_means_not_taken,
     confirms_are_current, order_follows_time, minorities_refuse, one_leader_a_term,
-    validators_recover, audits_agree, nothing_private_shows, transactions_are_alike,
-    no_value_repeats, nothing_crashes_or_hangs]
+    validators_recover, coded_history_is_served, audits_agree, nothing_private_shows,
+    transactions_are_alike, no_value_repeats, nothing_crashes_or_hangs]

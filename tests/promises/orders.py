@@ -24,6 +24,8 @@ class Order:
 def status_in(code: int, view: Any) -> str:
     if code == LOST or code >= 500:
         return "lost"
+    if view.get("final"):
+        return "declined"
     return str(view["error"]["code"] if code >= 400 else view.get("status", "done"))
 
 
@@ -35,6 +37,8 @@ def exchange(wallet: Wallet, clerk: str, verb: str, order: Order, wait_s: int) -
         code, view = wallet.ask("GET", f"/v1/requests?{query}", clerk=clerk)
     elif verb in ["approve", "reject"]:
         code, view = wallet.ask("POST", f"/v1/approvals/{verb}", {"requests": [content]})
+    elif verb == "withdraw":
+        code, view = wallet.ask("POST", "/v1/approvals/reject", {"requests": [content]}, clerk)
     else:
         code, view = wallet.ask("POST", f"/v1/requests?wait={wait_s}",
                                 content | {"try_again": verb == "try_again"}, clerk)

@@ -10,6 +10,7 @@ SENDER = {"draw": (-1, 1, 1), "repay": (1, -1, -1), "grant": (-1, 0, 0), "releas
           "pay": (0, 0, -1), "return": (0, 0, -1), "return-release": (-1, 0, 0)}
 # What a bank's wallet makes unasked, and what each answers. No clerk here answers a payment.
 RETURNS = {"return": "pay", "return-release": "release"}
+OUTCOMES = ["committed", "refused", "rejected"]
 SHORTFALLS = ["no_room", "no_debt", "no_cash"]
 # So long that it never occurs in a file by chance.
 PLANTED_AMOUNT = 7_318_264_950_173
@@ -24,6 +25,7 @@ class Party:
     wallets: int = 1
     clerks: int = 3
     approval_above: int | None = None
+    only_files: bool = False  # It sends one file at a time, and nobody sends it anything.
 
     def opening(self) -> Balances:
         return self.room, self.drawn, self.drawn
@@ -37,6 +39,7 @@ PARTIES = [
     Party("check-exporter-2", 30_000, 50_000, "check-bank-1", clerks=8, approval_above=20_000),
     Party("check-exporter-3", 5_000_000, 1_000_000, "check-bank-2", wallets=2),
     Party("check-exporter-4", 1, 0, "check-bank-2"),
+    Party("check-exporter-5", 100_000, 0, "check-bank-2", clerks=1, only_files=True),
 ]
 
 

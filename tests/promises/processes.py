@@ -12,6 +12,13 @@ from promises.record import Mishap, Tape
 TIME_TO_STOP_S = 60
 
 
+def wrong_clock(offset_s: int) -> list[str]:
+    """A command that runs another with a wrong calendar. Its timers stay right."""
+    library, = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    return ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset_s:+}", "DONT_FAKE_MONOTONIC=1",
+            "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
+
+
 @dataclass(frozen=True)
 class Place:
     """Where a part runs: its address, and a command that runs another there."""
@@ -36,11 +43,13 @@ class Part:
         self.name = f"{kind} {folder.name}"
         self.config, self.data, self.log = folder / f"{kind}.toml", folder / "data", folder / "log"
         self.process: subprocess.Popen[bytes] | None = None
+        self.clock_offset_s = 0  # From its next start on.
         self.store = 0  # Rises when `data` is wiped or rolled back.
 
     def start(self) -> None:
         if self.process is None:
-            self.process = serve(self.kind, self.config, self.log, self.place.prefix,
+            clock = wrong_clock(self.clock_offset_s) if self.clock_offset_s else []
+            self.process = serve(self.kind, self.config, self.log, [*self.place.prefix, *clock],
                                  ["--log-level=trace"])
 
     def signal(self, number: int) -> None:

@@ -4,11 +4,12 @@ import os
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 
 from promises.chain import PARTS, WINDOW, Header
 from promises.crew import Crew, wait_until
-from promises.forge import Forged, forge, fresh_nullifiers
+from promises.forge import Forged, forge, fresh_key, fresh_nullifiers
 from promises.record import Made
 from promises.validators import VERDICTS, Validators
 
@@ -96,7 +97,7 @@ class RawClient:
         self.dice.choice([
             self.send_once, self.send_once, self.send_copies, self.race_for_a_nullifier,
             self.race_for_a_counter, self.use_an_old_root, self.use_an_old_root, self.send_flawed,
-            self.spend_again, self.resend])()
+            self.spend_again, self.resend, self.race_for_a_key, self.use_a_key_again])()
         self.send(None)
         for identity in list(self.unsettled)[:RESENDS_A_MOVE]:
             if forged := self.unsettled.pop(identity, None):
@@ -125,6 +126,18 @@ class RawClient:
         for draft in [self.draft() for _ in range(3)]:
             draft.counter, draft.cap = counter, 2
             self.submit(draft)
+
+    def race_for_a_key(self) -> None:
+        key = fresh_key()
+        for _ in range(2):
+            self.submit(replace(self.draft(self.dice.randrange(3)), key=key))
+
+    def use_a_key_again(self) -> None:
+        """One that is about to expire, under the oldest roots, or else one of any age."""
+        expiring = [one for one in self.earlier if abs(self.head() - one.made.anchor - WINDOW) <= 2]
+        if earlier := self.dice.choice([expiring, self.earlier]):
+            draft = self.draft(self.dice.choice([0, WINDOW - 2, WINDOW - 1]))
+            self.submit(replace(draft, key=self.dice.choice(earlier).made.key))
 
     def use_an_old_root(self) -> None:
         self.submit(self.draft(self.dice.randint(WINDOW - 3, WINDOW)))

@@ -19,6 +19,7 @@ class Made:
     counter: str = ""  # A public field to which it adds one, up to `cap`.
     cap: int = 0
     is_resent: bool = True  # Until it has a final answer.
+    key: str = ""  # One of its request keys. The others are random.
 
 
 @dataclass
@@ -51,6 +52,7 @@ class StatusRead:
     seal_hash: str
     is_last: bool = False
     leads_term: int = 0  # Zero unless it says that it leads.
+    coded_through: int = 0
 
 
 @dataclass
@@ -67,8 +69,8 @@ class Request:
     wallet: str
     store: int  # Rises when the wallet's store is wiped or rolled back.
     clerk: str
-    # `enter`, `try_again`, `ask`, `approve` or `reject`; `upload` for a file's row; or `come_back`
-    # to ask, at the very end, after a request that got no call but its first.
+    # `enter`, `try_again`, `ask`, `approve`, `reject` or `withdraw`; `upload` for a file's row; or
+    # `come_back` to ask, at the very end, after a request that got no call but its first.
     verb: str
     operation: str
     ref: str
@@ -126,7 +128,33 @@ class EventsRead:
 @dataclass
 class StatementRead:
     party: str
-    statement: dict[str, Any]
+    wallet: str
+    start: str  # As asked, like `until`. Either may be empty.
+    until: str
+    is_filed: bool  # It is the next of the party's back-to-back statements.
+    statement: dict[str, Any]  # Or an error below 500.
+
+
+@dataclass
+class Knock:
+    """A call that the wallet must not take."""
+    wallet: str
+    what: str  # `ended_token`, or `unconfirmed` for a new request after a restore.
+    done: float
+    status: int
+
+
+@dataclass
+class Calendar:
+    origin: float  # The Unix time at which the recorder's clock read zero.
+
+
+@dataclass
+class WrongClock:
+    """A validator's clock was wrong for some of this time."""
+    offset_s: int
+    start: float
+    end: float
 
 
 @dataclass
@@ -165,7 +193,7 @@ class Mishap:
 
 KINDS = {kind.__name__: kind for kind in [
     Made, Call, FeedRead, StatusRead, Start, Request, BalanceRead, HistoryRead, Upload, EventsRead,
-    StatementRead, Minority, Audit, Search, Note, Mishap]}
+    StatementRead, Knock, Calendar, WrongClock, Minority, Audit, Search, Note, Mishap]}
 Event = TypeVar("Event")
 
 

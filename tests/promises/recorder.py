@@ -14,7 +14,7 @@ from promises.groups import Group
 from promises.parties import PARTIES, PLANTED_AMOUNT, Party, to_text
 from promises.processes import Place
 from promises.raw_client import RawClient
-from promises.record import Mishap, Note, Search, Tape
+from promises.record import Calendar, Mishap, Note, Search, Tape
 from promises.validators import Validators
 from promises.wallets import Wallet
 from promises.wire import counted, number
@@ -47,6 +47,7 @@ class Recorder:
         self.wallets: list[Wallet] = []
         self.clerks = Crew(self.tape)
         self.began = time.monotonic()
+        self.tape.add(Calendar(time.time() - time.monotonic()))
 
     def note(self, text: str) -> None:
         note = self.tape.add(Note(time.monotonic(), text))
@@ -91,6 +92,8 @@ class Recorder:
         self.together(partial(wallet.hire, clerk) for office in self.offices
                       for wallet in office.wallets for clerk in office.clerks)
         self.together(wallet.set_policy for wallet in wallets)
+        self.together(partial(self.expect, office.meet, f"{office.party.name}'s copies to meet")
+                      for office in self.offices if len(office.wallets) > 1)
 
     def form_group(self, party: str) -> Group:
         """Its members are left for the caller to start."""
@@ -104,16 +107,20 @@ class Recorder:
         self.raw_client = RawClient(self.validators, self.first_seal, self.seed)
         self.raw_client.start(moves_a_second)
         for office in self.offices:
-            self.clerks.start(office.begin)
+            if not office.party.only_files:
+                self.clerks.start(office.begin)
+                self.clerks.repeat(office.enter_and_leave, 0.4)
             self.clerks.repeat(office.read, 0.05)
             self.clerks.repeat(office.follow_events, 0.2)
-            self.clerks.repeat(office.enter_and_leave, 0.4)
+            self.clerks.repeat(office.accountant.work, 0.5)
             for clerk in office.clerks:
                 self.clerks.repeat(partial(office.work, clerk), 0)
-        for group in (wallet for wallet in self.wallets if isinstance(wallet, Group)):
-            self.clerks.repeat(group.hire_and_remove, 0.2)
-            for server in group.servers:
-                self.clerks.repeat(partial(group.try_ended_tokens, server), 0.05)
+        for wallet in self.wallets:
+            if is_group := isinstance(wallet, Group):
+                self.clerks.repeat(wallet.hire_and_remove, 0.2)
+            for server in wallet.servers:
+                self.clerks.repeat(partial(wallet.try_ended_tokens, server),
+                                   0.05 if is_group else 0.3)
         self.note("recording")
 
     def finish(self) -> None:
@@ -131,7 +138,9 @@ class Recorder:
         time.sleep(QUIET_S)
         self.together(office.draw_everything for office in self.offices)
         self.note("restoring each wallet from its seed")
-        self.open_wallets([(party, RESTORED) for party in PARTIES])
+        restored = self.open_wallets([(party, RESTORED) for party in PARTIES])
+        self.together(partial(office.repeat_the_oldest, wallet)
+                      for office, wallet in zip(self.offices, restored))
         self.read_wallets()
         self.close()
         self.copy_ledger()
@@ -151,14 +160,19 @@ class Recorder:
             return read and (wallet.party, read.entries[-1]["receipt"]["position"])
         self.expect(lambda: len({newest(wallet) for wallet in self.wallets}) == len(PARTIES),
                     "the copies of each wallet to reach the same entry")
-        for wallet in self.wallets:
-            self.expect(partial(wallet.read_history, True), f"the history of {wallet.name}")
-            self.expect(partial(wallet.read_balances, True), f"the balances of {wallet.name}")
-            self.expect(wallet.read_statement, f"the statement of {wallet.name}")
-        for office in self.offices:
-            if read := office.wallets[0].read_history():
-                self.expect(partial(office.has_followed_to, read.entries[-1]["sequence"]),
-                            f"the last event of {office.party.name}")
+        self.together(partial(self.read_wallet, wallet) for wallet in self.wallets)
+        self.together(partial(self.close_books, office) for office in self.offices)
+
+    def read_wallet(self, wallet: Wallet) -> None:
+        self.expect(partial(wallet.read_history, True), f"the history of {wallet.name}")
+        self.expect(partial(wallet.read_balances, True), f"the balances of {wallet.name}")
+        self.expect(wallet.read_statement, f"the statement of {wallet.name}")
+
+    def close_books(self, office: Office) -> None:
+        self.expect(office.accountant.file_next, f"the last statement of {office.party.name}")
+        if read := office.wallets[0].read_history():
+            self.expect(partial(office.has_followed_to, read.entries[-1]["sequence"]),
+                        f"the last event of {office.party.name}")
 
     def copy_ledger(self) -> None:
         everyone = self.validators.ids

@@ -5,11 +5,11 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from promises import ledger_checks, service_checks, wallet_checks
+from promises import ledger_checks, service_checks, time_checks, wallet_checks
 from promises.evidence import Cases, Evidence
 from promises.record import Call, Request
 
-CHECKS = ledger_checks.CHECKS + wallet_checks.CHECKS + service_checks.CHECKS
+CHECKS = ledger_checks.CHECKS + wallet_checks.CHECKS + service_checks.CHECKS + time_checks.CHECKS
 EXAMPLES = 3
 
 
@@ -49,7 +49,7 @@ def report(seen: Evidence) -> bool:
         finding = examine(check, seen)
         broken += bool(finding.broken)
         verdict = "BROKEN" if finding.broken else "kept" if finding.cases else "untried"
-        print(f"{verdict:8}{check.__name__:30}{len(finding.broken)} wrong of {finding.cases}")
+        print(f"{verdict:8}{check.__name__:33}{len(finding.broken)} wrong of {finding.cases}")
         for case in finding.broken[:EXAMPLES]:
             print(f"    {str(case)[:2000]}")
     print(f"BROKEN: {broken} of the promises." if broken else "No promise was broken.", flush=True)

@@ -1,24 +1,49 @@
-"""What approvals, files, events and statements promise. README.md has each by its name."""
+"""What approvals, files, events and restores promise. README.md has each by its name."""
 
 import math
 from collections import Counter
 from collections.abc import Iterator
-from datetime import datetime
 from typing import Any
 
-from promises.evidence import Cases, Evidence, entries_in, group, key_of
-from promises.parties import PARTIES, balances_in
-from promises.record import EventsRead, HistoryRead, Request, StatementRead, Upload
+from promises.evidence import Cases, Entry, Evidence, entries_in, group, key_of
+from promises.parties import PARTIES, after
+from promises.record import EventsRead, HistoryRead, Knock, Request, Upload
+
+
+def decisions_before(seen: Evidence, requests: list[Request], verbs: list[str],
+                     entry: Entry) -> list[Request]:
+    """The calls that may have decided it. One that got an error below 500 changed nothing."""
+    return [call for call in requests
+            if call.verb in verbs and call.status in ["done", "declined", "lost"]
+            and call.amount == entry.amount and seen.taken.before(call.sent) <= entry.position]
 
 
 def approvals_come_first(seen: Evidence) -> Cases:
+    """Each attempt needs one of its own."""
     thresholds = {party.name: party.approval_above or math.inf for party in PARTIES}
     for key, entries in seen.entries_of.items():
+        used: Counter[int] = Counter()
         for entry in entries:
             if entry.amount > thresholds[key[0]] and entry.status != "rejected":
-                yield any(call.verb == "approve" and call.amount == entry.amount
-                          and seen.taken.before(call.sent) <= entry.position
-                          for call in seen.requests_of[key]), (key, entry)
+                used[entry.amount] += 1
+                approvals = decisions_before(seen, seen.requests_of[key], ["approve"], entry)
+                yield len(approvals) >= used[entry.amount], (key, entry)
+
+
+def rejections_are_asked_for(seen: Evidence) -> Cases:
+    for key, entries in seen.entries_of.items():
+        requests = seen.requests_of[key]
+        for entry in entries:
+            if entry.status == "rejected":
+                verb = {"rejected": "reject", "withdrawn": "withdraw"}.get(entry.reason, "")
+                yield bool(decisions_before(seen, requests, [verb], entry)), (key, entry)
+
+
+def rejections_are_on_the_ledger(seen: Evidence) -> Cases:
+    for request in seen.record.of(Request):
+        if request.status == "declined":
+            yield any((entry.status, entry.amount) == ("rejected", request.amount)
+                      for entry in seen.entries_of.get(key_of(request), [])), request
 
 
 def rejected_means_not_sent(seen: Evidence) -> Cases:
@@ -41,6 +66,24 @@ def files_add_up(seen: Evidence) -> Cases:
                 possible["conflicts"] += any(one.amount != amount for one in seen.requests_of[key])
             yield (sum(upload.tally.values()) == len(upload.rows)
                    and Counter(upload.tally) <= possible), (upload, possible)
+
+
+def files_run_in_order(seen: Evidence) -> Cases:
+    """For the party with nothing else going on, unless its store was lost during the file."""
+    alone = {party.name for party in PARTIES if party.only_files}
+    uploads = [upload for upload in seen.record.of(Upload) if upload.party in alone]
+    for first, *later in group(uploads, lambda upload: str(upload.rows)).values():
+        if first.store >= 0 and all(upload.store == first.store for upload in later):
+            book = seen.books[first.party]
+            entries = [entry for operation, ref, _ in first.rows
+                       for entry in seen.entries_of.get((first.party, operation, ref), [])]
+            state = book.states[book.count_below(min((one.position for one in entries), default=0))]
+            expected = []
+            for operation, _, amount in first.rows:
+                is_covered = min(after(state, operation, amount)) >= 0
+                expected.append("committed" if is_covered else "refused")
+                state = after(state, operation, amount * is_covered)
+            yield [entry.status for entry in entries] == expected, (expected, entries)
 
 
 def saved_files_are_finished(seen: Evidence) -> Cases:
@@ -68,33 +111,44 @@ def views_shown(seen: Evidence) -> Iterator[tuple[str, dict[str, Any]]]:
     return ((read.party, view) for read in reads for view in read.entries)
 
 
+def lasting_part(view: dict[str, Any]) -> dict[str, Any]:
+    """An entry without the clerks' names, which are not on the ledger."""
+    lasting = view | {"entered_by": None, "approved_by": None}
+    if view["status"] == "rejected":  # Its message names whoever rejected it.
+        lasting["reason"] = view["reason"]["code"]
+    return lasting
+
+
 def entries_never_change(seen: Evidence) -> Cases:
-    """But for the clerks' names, which are not on the ledger."""
     first: dict[tuple[str, int], dict[str, Any]] = {}
     for party, view in views_shown(seen):
-        lasting = view | {"entered_by": None, "approved_by": None}
-        if view["status"] == "rejected":  # Its message names whoever rejected it.
-            lasting["reason"] = view["reason"]["code"]
-        earlier = first.setdefault((party, view["sequence"]), lasting)
-        yield lasting == earlier, (party, view, earlier)
+        earlier = first.setdefault((party, view["sequence"]), lasting_part(view))
+        yield lasting_part(view) == earlier, (party, view, earlier)
 
 
-def entries_are_dated_by_seals(seen: Evidence) -> Cases:
+def clerks_are_named_truly(seen: Evidence) -> Cases:
+    """A name may be lost with a store. Clerks who were lost use the administrator's token."""
     for party, view in views_shown(seen):
-        if view["operation"] != "opening":
-            seal = seen.ledger.seal_of(view["receipt"]["position"])
-            time_ms = round(1000 * datetime.fromisoformat(view["time"]).timestamp())
-            yield seal is not None and seal.header.time_ms == time_ms, (party, view)
+        if view["entered_by"] and view["operation"] in ["draw", "repay"]:
+            requests = seen.requests_of[party, view["operation"], view["ref"].lower()]
+            names = {"admin" if one.store != 0 else one.clerk for one in requests}
+            yield (view["entered_by"] in names | {one.clerk for one in requests}
+                   and view["approved_by"] != view["entered_by"]), (party, view)
 
 
-def statements_add_up(seen: Evidence) -> Cases:
-    for read in seen.record.of(StatementRead):
-        book, entries = seen.books[read.party], read.statement["entries"]
-        amounts = [read.statement["opening"], *(entry["change"] for entry in entries)]
-        total = tuple(map(sum, zip(*map(balances_in, amounts))))
-        yield (entries_in(entries) == [one for one in book.entries if one.status == "committed"]
-               and total == balances_in(read.statement["closing"]) == book.states[-1]), read.party
+def ended_tokens_stay_ended(seen: Evidence) -> Cases:
+    for knock in seen.record.of(Knock):
+        if knock.what == "ended_token":
+            yield knock.status == 401, knock
 
 
-CHECKS = [approvals_come_first, rejected_means_not_sent, files_add_up, saved_files_are_finished,
-          events_resume, entries_never_change, entries_are_dated_by_seals, statements_add_up]
+def restores_await_confirmation(seen: Evidence) -> Cases:
+    for knock in seen.record.of(Knock):
+        if knock.what == "unconfirmed":
+            yield knock.status in [401, 409], knock
+
+
+CHECKS = [approvals_come_first, rejections_are_asked_for, rejections_are_on_the_ledger,
+          rejected_means_not_sent, files_add_up, files_run_in_order, saved_files_are_finished,
+          events_resume, entries_never_change, clerks_are_named_truly, ended_tokens_stay_ended,
+          restores_await_confirmation]

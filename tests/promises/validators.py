@@ -48,7 +48,8 @@ class Validators:
         if status or is_last:
             self.tape.add(StatusRead(validator, time.monotonic(), status.get("ready", False),
                                      status.get("seal", 0), status.get("seal_hash", ""), is_last,
-                                     status["term"] if status.get("role") == "leader" else 0))
+                                     status["term"] if status.get("role") == "leader" else 0,
+                                     status.get("coded_through", 0)))
         return status
 
     def likely_ready(self) -> list[int]:

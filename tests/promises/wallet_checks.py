@@ -2,16 +2,17 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterator
 
+from promises.chain import WINDOW
 from promises.clerks import FINAL
 from promises.evidence import Cases, Evidence, Floor, entries_in, group, key_of, place_in
-from promises.parties import PARTIES, RETURNS, SHORTFALLS, after, balances_in
+from promises.parties import OUTCOMES, PARTIES, RETURNS, SHORTFALLS, after, balances_in
 from promises.record import BalanceRead, HistoryRead, Request, Start
 
 SAVED = ["pending", "awaiting_approval"]
 # After these the call may be made again. Any other would show a clerk a failure.
-UNDECIDED = [*SAVED, "in_a_file", "done", "not_awaiting_approval", "lost", "not_found"]
-OUTCOMES = ["committed", "refused"]
+UNDECIDED = [*SAVED, "in_a_file", "done", "declined", "not_awaiting_approval", "lost", "not_found"]
 
 
 def may_have_entered(request: Request) -> bool:
@@ -27,7 +28,7 @@ def exactly_once(seen: Evidence) -> Cases:
         requests = seen.requests_of[key]
         entered = {(one.amount, one.counterparty) for one in requests if may_have_entered(one)}
         rounds = 1 + sum(request.verb == "try_again" for request in requests)
-        yield (len(entries) <= rounds and all(entry.status == "refused" for entry in entries[:-1])
+        yield (len(entries) <= rounds and all(one.status != "committed" for one in entries[:-1])
                and all((entry.amount, entry.counterparty) in entered for entry in entries)
                ), (key, entries)
     for party, book in seen.books.items():
@@ -51,17 +52,41 @@ def answers_are_the_ledgers(seen: Evidence) -> Cases:
                ), (request, entries)
 
 
+def calls_since(seen: Evidence, shown: list[Request], requests: list[Request]) -> Iterator[Request]:
+    """Those to a wallet that had shown the answer, or had started since any copy did."""
+    anywhere = min((one.done for one in shown), default=math.inf)
+    for wallet, calls in group(requests, lambda request: request.wallet).items():
+        since = min([math.inf, *(one.done for one in shown if one.wallet == wallet),
+                     *(start for start in starts_of(seen, wallet) if start > anywhere)])
+        yield from (call for call in calls if call.sent > since)
+
+
 def commits_stay_shown(seen: Evidence) -> Cases:
-    """Also after a restore, and by any other copy of the wallet that has started since."""
     for requests in seen.requests_of.values():
         shown = [one for one in requests if one.status == "committed"]
-        anywhere = min((one.done for one in shown), default=math.inf)
-        for wallet, calls in group(requests, lambda request: request.wallet).items():
-            since = min([math.inf, *(one.done for one in shown if one.wallet == wallet),
-                         *(start for start in starts_of(seen, wallet) if start > anywhere)])
-            for call in calls:
-                if call.sent > since:
-                    yield call.status not in [*SAVED, "refused", "rejected", "not_found"], call
+        for call in calls_since(seen, shown, requests):
+            yield call.status not in [*SAVED, "refused", "rejected", "declined", "not_found"], call
+
+
+def refusals_stay_shown(seen: Evidence) -> Cases:
+    """So do rejections and withdrawals, until a clerk tries again."""
+    for requests in seen.requests_of.values():
+        shown = [one for one in requests if one.status in ["refused", "rejected", "declined"]]
+        tried = min((one.sent for one in requests if one.verb == "try_again"), default=math.inf)
+        for call in calls_since(seen, shown, requests):
+            if call.done < tried:
+                yield call.status not in [*SAVED, "committed", "not_found", "done"], call
+
+
+def expired_keys_change_nothing(seen: Evidence) -> Cases:
+    """A repeat gets the old answer, though the ledger no longer knows the request's key."""
+    for request in seen.outcomes:
+        entries = seen.entries_of.get(key_of(request))
+        seal = seen.ledger.seal_of(entries[0].position) if entries else None
+        head = min(seen.ledger.heads_at(seen.taken.before(request.sent)), default=0)
+        if entries and seal and request.verb == "enter" and seal.header.number + WINDOW < head:
+            rounds = 1 + sum(one.verb == "try_again" for one in seen.requests_of[key_of(request)])
+            yield request.position in [one.position for one in entries[:rounds]], (request, entries)
 
 
 def receipts_name_transactions(seen: Evidence) -> Cases:
@@ -101,8 +126,10 @@ def every_request_is_answered(seen: Evidence) -> Cases:
             yield any(request.status in FINAL and request.done >= by_clerk[-1].sent
                       for request in requests), by_clerk[-1]
     for request in seen.record.of(Request):
-        lost_its_clerks = request.status == "not_signed_in" and request.store != 0
-        yield request.status in FINAL + UNDECIDED or lost_its_clerks, request
+        lost_its_clerks = request.status in ["not_signed_in", "restored"] and request.store != 0
+        is_anothers = (request.verb, request.status) == ("withdraw", "forbidden") and any(
+            one.clerk != request.clerk for one in seen.requests_of[key_of(request)])
+        yield request.status in FINAL + UNDECIDED or lost_its_clerks or is_anothers, request
 
 
 def saved_requests_are_kept(seen: Evidence) -> Cases:
@@ -205,7 +232,8 @@ def copies_agree(seen: Evidence) -> Cases:
 
 
 CHECKS = [
-    exactly_once, answers_are_the_ledgers, commits_stay_shown, receipts_name_transactions,
-    conflicts_are_real, repeats_are_flagged, every_request_is_answered, saved_requests_are_kept,
+    exactly_once, answers_are_the_ledgers, commits_stay_shown, refusals_stay_shown,
+    expired_keys_change_nothing, receipts_name_transactions, conflicts_are_real,
+    repeats_are_flagged, every_request_is_answered, saved_requests_are_kept,
     saved_requests_finish_alone, limits_hold, refusals_are_deserved, what_is_sent_arrives,
     balances_are_a_prefix, history_is_a_prefix, copies_agree]

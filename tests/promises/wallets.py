@@ -1,5 +1,6 @@
 """A party's `pledger wallet`, made from its seed, and the calls that clerks make on it."""
 
+import itertools
 import json
 import threading
 import time
@@ -7,14 +8,16 @@ import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlencode
 
-from promises.https import Server
+from promises.https import LOST, Server
 from promises.parties import PARTIES, Party, balances_in, to_cents, to_text
 from promises.processes import Part, Place
 from promises.program import PLEDGER, configure, run
-from promises.record import BalanceRead, HistoryRead, Start, StatementRead, Tape
+from promises.record import BalanceRead, HistoryRead, Knock, Start, StatementRead, Tape
 
 NEWEST_PAGE = 12
+TOKENS_TRIED = 3
 
 
 def issue_certificate(office: Path, name: str, file: Path) -> None:
@@ -30,7 +33,11 @@ class Wallet(Part):
         super().__init__("wallet", folder, place, tape)
         self.party = party
         self.tokens: dict[str, str] = {}
+        self.ended_tokens: list[str] = []
+        self.passers_by = (f"passer-by-{number}" for number in itertools.count())
+        self.hired: list[tuple[str, str]] = []  # Passers-by, with their tokens.
         self.is_restored = False
+        self.must_refuse = False  # Restored, and no confirmation has been sent.
         self.confirming = threading.Lock()
 
     def make(self, layout: Path, proving_ms: int) -> None:
@@ -46,12 +53,14 @@ class Wallet(Part):
             "--relay-authority", office, "--relay-certificate", member, "--listen", str(self.place))
         configure(self.config, provers=2, proving_ms=proving_ms)
         self.server = Server(str(self.place), (self.folder / "authority.pem").read_text())
+        self.servers = [self.server]
         self.take_new_token()
 
     def take_new_token(self) -> None:
         token = tomllib.loads((self.folder / "admin.toml").read_text())["token"]
+        self.ended_tokens += dict.fromkeys(self.tokens.values())
         self.tokens = dict.fromkeys(["admin", *self.tokens], token)
-        self.is_restored = True
+        self.is_restored = self.must_refuse = True
 
     def declare_restored(self) -> None:
         """The operator's part of a restore, while the wallet is stopped."""
@@ -63,6 +72,9 @@ class Wallet(Part):
         status, listed = self.send("GET", "/v1/clerks")
         if status != 200:
             return False
+        if self.must_refuse:
+            draw = {"operation": "draw", "ref": "unconfirmed", "amount": "0.01"}
+            self.knocked("unconfirmed", self.send("POST", "/v1/requests", draw)[0])
         clerks = [{"name": one["name"], "roles": one["roles"]} for one in listed["clerks"]]
         for name in {clerk["name"] for clerk in clerks} - {"admin"}:
             status, issued = self.send("POST", f"/v1/clerks/{name}/token")
@@ -70,7 +82,38 @@ class Wallet(Part):
                 return False
             self.tokens[name] = issued["token"]
         stated = {"clerks": clerks, **self.send("GET", "/v1/policy")[1]}
+        self.must_refuse = False
         return self.send("POST", "/v1/restore/confirm", stated)[0] == 200
+
+    def knocked(self, what: str, status: int) -> None:
+        if status != LOST and status < 500:
+            self.tape.add(Knock(self.name, what, time.monotonic(), status))
+
+    def hire_passer_by(self) -> None:
+        name = next(self.passers_by)
+        self.ask("POST", "/v1/clerks", {"name": name, "roles": ["view"]})
+        status, issued = self.ask("POST", f"/v1/clerks/{name}/token")
+        if status == 200:
+            self.hired.append((name, issued["token"]))
+
+    def remove_passer_by(self, sparing: int = 0) -> bool:
+        if len(self.hired) <= sparing:
+            return False
+        name, token = self.hired.pop(0)
+        is_removed = self.ask("DELETE", f"/v1/clerks/{name}")[0] == 200
+        self.ended_tokens += [token] * is_removed
+        return is_removed
+
+    def hire_and_remove(self) -> None:
+        """Each stays a while, so that a group's new leader removes clerks whom the old one knew."""
+        self.hire_passer_by()
+        self.remove_passer_by(sparing=TOKENS_TRIED)
+
+    def try_ended_tokens(self, server: Server) -> None:
+        """In a group, at every member, and so at a leader that has been replaced unawares."""
+        for token in self.ended_tokens[-TOKENS_TRIED:]:
+            headers = {"Authorization": f"Bearer {token}"}
+            self.knocked("ended_token", server.ask("GET", "/v1/session", None, 0.5, headers)[0])
 
     def start(self) -> None:
         if self.process is None:
@@ -84,6 +127,9 @@ class Wallet(Part):
     def is_ready(self) -> bool:
         return self.server.ask("GET", "/readyz")[0] == 200 and (
             not self.is_restored or self.ask("GET", "/v1/policy")[0] == 200)
+
+    def takes_itself_for_restored(self) -> bool:
+        return not self.is_restored and self.server.ask("GET", "/readyz")[1] == b"restored\n"
 
     def hire(self, clerk: str) -> None:
         self.ask("POST", "/v1/clerks", {"name": clerk, "roles": ["enter"]}, timeout_s=60)
@@ -140,9 +186,15 @@ class Wallet(Part):
         return self.tape.add(HistoryRead(self.party.name, self.name, sent, time.monotonic(),
                                          (entries + page["entries"])[::-1], is_last))
 
-    def read_statement(self) -> StatementRead | None:
-        status, statement = self.ask("GET", "/v1/statement")
-        return self.tape.add(StatementRead(self.party.name, statement)) if status == 200 else None
+    def read_statement(self, start: str = "", until: str = "",
+                       is_filed: bool = False) -> StatementRead | None:
+        period = {name: text for name, text in [("from", start), ("until", until)] if text}
+        status, statement = self.ask("GET", f"/v1/statement?{urlencode(period)}")
+        if status == LOST or status >= 500:
+            return None
+        read = self.tape.add(
+            StatementRead(self.party.name, self.name, start, until, is_filed, statement))
+        return read if status == 200 else None
 
     def events(self, after: int) -> Iterator[Any]:
         for line in self.server.lines(f"/v1/events?after={after}", self.credentials("admin"), 1):
