@@ -344,6 +344,35 @@ TEST(Recovery, AValidatorThatDiffersFromTheMajorityStopsAndTakesTheirLedger) {
   EXPECT_EQ(story.metric(story.leader(), "restarts_total"), 0);
 }
 
+// It commits nothing more, so its peers leave its last seal behind, and forget it when they
+// restart.
+TEST(Recovery, AValidatorThatDiffersIsFoundOutThoughItsPeersHaveMovedOn) {
+  const FixedVerdict faulty(false);
+  Story story(3, ledger::kEveryValidatorVerifies);
+  const ValidatorId odd = story.follower();
+  story.restart_with(odd, faulty);
+  story.cluster.set_network([](ValidatorId, ValidatorId, ByteView bytes) {
+    return is_a<SealClaim>(bytes) ? std::nullopt : std::optional(1ms);
+  });
+  story.cluster.call(story.leader(), story.transaction(), [](protocol::Reply) {});
+  ASSERT_TRUE(is_committed(story.call(story.leader(), sample_act(story))));
+  for (int seal = 0; seal < 3; ++seal) {
+    story.loop.run_for(500ms);
+    story.cluster.call(story.leader(), story.transaction(), [](protocol::Reply) {});
+  }
+  for (const ValidatorId sound : {(odd + 1) % 3, (odd + 2) % 3}) {
+    story.loop.run_for(2s);
+    story.cluster.kill(sound);
+    story.cluster.start(sound);
+  }
+  story.loop.run_for(2s);
+  ASSERT_LT(story.status(odd).seal, story.status((odd + 1) % 3).seal);
+
+  story.cluster.set_network([](ValidatorId, ValidatorId, ByteView) { return std::optional(1ms); });
+  EXPECT_TRUE(story.settle());
+  EXPECT_EQ(story.metric(odd, "restarts_total"), 1);
+}
+
 TEST(Recovery, AValidatorThatDiffersGivesNoReceiptSealOrConfirmationOfItsOwn) {
   const FixedVerdict credulous(true);
   for (const bool odd_leads : {false, true}) {

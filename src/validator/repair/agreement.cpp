@@ -29,6 +29,7 @@ void Agreement::progressed(const Progress& progress) {
 }
 
 void Agreement::receive(ValidatorId from, const SealClaim& claim) {
+  newest_claimed_ = std::max(newest_claimed_, claim.number);
   if (const auto own = recent_.find(claim.number); own != recent_.end()) {
     if (claim.wants_reply) context_.send(from, SealClaim{claim.number, own->second});
     if (claim.hash != own->second) poll(claim.number, own->second);
@@ -43,7 +44,12 @@ void Agreement::tick() {
   tell_at_ = context_.now() + kTellGap;
   last_told_ = context_.member_after(last_told_);
   if (last_told_ == context_.self()) return;
-  context_.send(last_told_, SealClaim{replay_.head().seal.number, replay_.head().seal_hash});
+  // Peers compare only their recent seals unasked. A validator that differs finds every new root
+  // false, so it stands still and would soon be too far behind to be compared at all.
+  const Head& head = replay_.head();
+  const bool stands_still = std::exchange(told_seal_, head.seal.number) == head.seal.number;
+  const bool is_left_behind = stands_still && newest_claimed_ > head.seal.number;
+  context_.send(last_told_, SealClaim{head.seal.number, head.seal_hash, is_left_behind});
 }
 
 void Agreement::poll(ledger::SealNumber number, const ledger::SealHash& own) {

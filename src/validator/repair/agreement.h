@@ -39,6 +39,8 @@ class Agreement {
   Poll poll_;
   ValidatorId last_told_;
   Instant tell_at_;
+  ledger::SealNumber told_seal_ = 0;
+  ledger::SealNumber newest_claimed_ = 0;  // By any peer.
   bool reading_ = false;
   Lifetime lifetime_;
 };
