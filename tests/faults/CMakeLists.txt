@@ -6,8 +6,7 @@ endfunction()
 
 if(PLEDGER_TESTS)
   pledger_fault_test(faults_of_validators faults tour --only validators stalls)
-  pledger_fault_test(faults_of_networks_and_clients faults tour --only network clients clocks
-                     --validators 4)
+  pledger_fault_test(faults_of_networks_and_clients faults tour --only network clients --validators 4)
   pledger_fault_test(faults_of_wallet_groups faults tour --only groups --validators 3
                      --groups check-exporter-2 check-bank-2)
   pledger_fault_test(staged_faults faults.staged_test -v)

@@ -213,7 +213,7 @@ def cut_off_a_relay_and_a_wallet(chance: Chance) -> Lasting:
         yield
 
 
-@fault("clocks")
+@fault("stalls")
 def set_clocks_wrong(chance: Chance) -> Lasting:
     """The leader is then killed, in the hope that one of the minority takes over."""
     rig = chance.rig
