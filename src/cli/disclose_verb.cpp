@@ -1,4 +1,4 @@
-// `pledger disclose`: viewing keys, full statements and receipts.
+// `pledger disclose`: viewing keys, full statements, extracts and receipts.
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
@@ -20,6 +20,7 @@ struct Options {
   std::optional<uint64_t> seal;
   std::string operation;
   std::string ref;
+  std::map<std::string, std::optional<std::string>> selection;  // By the API's names.
 };
 
 Result<> give_key(const Caller& caller, const Options& options) {
@@ -114,6 +115,42 @@ Result<> check_receipt(const Caller& caller, const Options& options) {
   return print_receipt(caller, answer, "The receipt is true");
 }
 
+Result<> print_extract(const Caller& caller, const Result<json>& answer, const char* lead) {
+  return caller.print(answer, [&](const json& body) {
+    fmt::print("{}. These are entries of {}, which may have others:\n", lead,
+               text_of(body["extract"], "member"));
+    for (const json& transaction : body["extract"]["transactions"]) {
+      for (const char* side : {"requests", "received"}) {
+        for (const json& entry : transaction[side]) {
+          fmt::print("{} {} {:?} {}{}{}, {}\n", text_of(transaction, "time"),
+                     text_of(entry, "operation"), text_of(entry, "ref"), text_of(entry, "amount"),
+                     entry.contains("to") ? " to " + text_of(entry, "to") : "",
+                     entry.contains("from") ? " from " + text_of(entry, "from") : "",
+                     entry.value("outcome", "committed"));
+        }
+      }
+    }
+  });
+}
+
+Result<> make_extract(const Caller& caller, const Options& options) {
+  json body = json::object();
+  for (const auto& [name, value] : options.selection) {
+    if (value) body[name] = *value;
+  }
+  const auto answer = caller.api.call("POST", "/v1/disclosure/extracts", body);
+  PLEDGER_TRY(answer);
+  PLEDGER_TRY(write_json(options.file, answer->at("extract"), Access::owner_only));
+  return print_extract(caller, answer, "Wrote the extract");
+}
+
+Result<> check_extract(const Caller& caller, const Options& options) {
+  const auto answer = read_json(options.file).and_then([&](const json& extract) {
+    return caller.api.call("POST", "/v1/disclosure/extract-checks", extract);
+  });
+  return print_extract(caller, answer, "The extract is true");
+}
+
 }  // namespace
 
 void add_disclose_verb(CLI::App& app) {
@@ -138,6 +175,12 @@ void add_disclose_verb(CLI::App& app) {
   add("check-statement", "Check that a statement is true and complete", "statement",
       check_statement)
       .add_option("--viewing-key", options->viewing_key, key_help);
+  CLI::App& extract = add("extract", "Write a proof of one period, or of dealings with one member",
+                          "--out", make_extract);
+  extract.add_option("--from", options->selection["from"], "A date or time at which to begin");
+  extract.add_option("--until", options->selection["until"], "One before which to end");
+  extract.add_option("--with", options->selection["counterparty"], "Only dealings with this member");
+  add("check-extract", "Check that each entry of an extract is true", "extract", check_extract);
   CLI::App& receipt =
       add("receipt", "Write a proof of one request and its outcome", "--out", make_receipt);
   receipt.add_option("operation", options->operation, "Such as draw")->required();

@@ -5,41 +5,49 @@
 
 namespace pledger::disclosure {
 
+Result<std::vector<Located>> locate_all(LedgerReader& reader, const notes::ViewingKey& key,
+                                        std::span<const ledger::Position> positions) {
+  std::vector<Located> found;
+  std::vector<std::pair<size_t, ledger::SealHeader>> lacking_detail;
+  const auto take = [&](const wallet::SharedSeal& seal, std::span<const wallet::Finding> findings) {
+    while (found.size() < positions.size() && positions[found.size()] < seal->header.end) {
+      const ledger::Position position = positions[found.size()];
+      pool::Rows rows{seal->rows.at(position - seal->tree.first()), {}};
+      const auto own = std::ranges::find(findings, position, &wallet::Finding::position);
+      if (own != findings.end() && own->detail) {
+        rows.detail = *own->detail;
+      } else if (pool::needs_detail(rows.scan)) {
+        lacking_detail.emplace_back(found.size(), seal->header);
+      }
+      found.push_back({position, rows, seal->header.unix_time_ms, pool::state_of(*seal)});
+    }
+  };
+  PLEDGER_TRY(reader.read(key, take, /*hides_member=*/false));
+  if (found.size() < positions.size()) {
+    return fail("false_receipt", "the ledger has no record at this position");
+  }
+  // Asking for one file shows which seal it is about, so only an old receipt's reader does.
+  for (const auto& [index, header] : lacking_detail) {
+    const auto fetched = reader.fetch(header.number);
+    PLEDGER_TRY(fetched);
+    if (fetched->header != header) return fail(wallet::contradiction(header.number));
+    const auto& details = fetched->detail.rows;
+    found[index].rows.detail = details.at(details.size() - (header.end - positions[index]));
+  }
+  return found;
+}
+
 Result<Located> locate(LedgerReader& reader, const notes::ViewingKey& key,
                        ledger::Position position) {
-  wallet::SharedSeal found;
-  std::optional<ledger::DetailRow> own_detail;
-  PLEDGER_TRY(reader.read(
-      key,
-      [&](const wallet::SharedSeal& seal, std::span<const wallet::Finding> findings) {
-        if (position < seal->tree.first() || position >= seal->header.end) return;
-        found = seal;
-        for (const wallet::Finding& finding : findings) {
-          if (finding.position == position && finding.detail) own_detail = *finding.detail;
-        }
-      },
-      /*hides_member=*/false));
-  if (!found) return fail("false_receipt", "the ledger has no record at this position");
-  const size_t row = position - found->tree.first();
-  const auto with = [&](const ledger::DetailRow& detail) {
-    return Located{position,
-                   {found->rows.at(row), detail},
-                   found->header.unix_time_ms,
-                   pool::state_of(*found)};
-  };
-  // Asking for one file shows which seal it is about, so only an old receipt's reader does.
-  if (own_detail) return with(*own_detail);
-  if (!pool::needs_detail(found->rows.at(row))) return with({});
-  const auto fetched = reader.fetch(found->header.number);
-  PLEDGER_TRY(fetched);
-  if (fetched->header != found->header) return fail(wallet::contradiction(found->header.number));
-  return with(fetched->detail.rows.at(row));
+  return locate_all(reader, key, {&position, 1}).map([](const auto& all) { return all.front(); });
+}
+
+notes::ViewingKey nobodys_key() {
+  return notes::viewing_key(notes::spending_key(notes::random_seed()));
 }
 
 Locate locate_as_stranger(LedgerReader& reader) {
-  return [&reader](ledger::Position position) {
-    return locate(reader, notes::viewing_key(notes::spending_key(notes::random_seed())), position);
-  };
+  return [&reader](ledger::Position position) { return locate(reader, nobodys_key(), position); };
 }
 
 }  // namespace pledger::disclosure

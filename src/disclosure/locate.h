@@ -18,6 +18,12 @@ struct Located {
 Result<Located> locate(LedgerReader& reader, const notes::ViewingKey& key,
                        ledger::Position position);
 
+// The same for several, in one reading. `positions` rise.
+Result<std::vector<Located>> locate_all(LedgerReader& reader, const notes::ViewingKey& key,
+                                        std::span<const ledger::Position> positions);
+
+notes::ViewingKey nobodys_key();
+
 using Locate = std::function<Result<Located>(ledger::Position)>;
 // Under a key that is nobody's.
 Locate locate_as_stranger(LedgerReader& reader);

@@ -199,6 +199,34 @@ class ConsortiumTest(unittest.TestCase):
             self.assertIn("does not hold", world.refusal(
                 "auditor", "disclose", "check-receipt", altered(receipt, **lie)))
 
+    def test_6_and_then_extracts_of_one_period_and_of_one_bank(self) -> None:
+        world = self.world
+        file = world.public / "extract"
+
+        def disclosed(*selection: str) -> list[str]:
+            world.ask("press", "disclose", "extract", *selection, "--out", file)
+            shown = world.ask("auditor", "disclose", "check-extract", file)["extract"]
+            return [f"{entry['operation']} {entry['amount']}" for part in shown["transactions"]
+                    for entry in part["requests"] + part["received"]]
+
+        self.assertEqual([entry.split()[0] for entry in disclosed()],
+                         ["grant", "draw", "repay", "draw"])
+        grant, draw, repay, _ = json.loads(file.read_text())["transactions"]
+        received = grant["received"][0]
+        for lie in ([{**grant, "received": [received, received]}],
+                    [{**grant, "received": [{**received, "from": "mill"}]}],
+                    [{**draw, "requests": [{**draw["requests"][0], "amount": "7.00"}]}],
+                    [{**draw, "time": "2020-01-01T00:00:00Z"}]):
+            self.assertIn("does not hold", world.refusal(
+                "auditor", "disclose", "check-extract", altered(file, transactions=lie)))
+        self.assertIn("each once", world.refusal(
+            "auditor", "disclose", "check-extract", altered(file, transactions=[draw, draw])))
+        self.assertEqual(disclosed("--with", received["from"]), [f"grant {received['amount']}"])
+        self.assertEqual(disclosed("--from", draw["time"], "--until", repay["time"]),
+                         ["draw 700.00"])
+        self.assertIn("no such entries", world.refusal(
+            "press", "disclose", "extract", "--until=2020-01-01", "--out", file))
+
     def test_7_an_auction_is_deployed_and_takes_exactly_its_cap_of_bids(self) -> None:
         world = self.world
         sell = ("auction", "sell", "inv-9", "80000", "--max-bids=2")

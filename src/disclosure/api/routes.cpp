@@ -4,9 +4,11 @@
 #include "contracts/list.h"
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/state_of.h"
+#include "disclosure/extract.h"
 #include "disclosure/full_statement.h"
 #include "disclosure/receipt.h"
 #include "proof/mock.h"
+#include "service/api/member_names.h"
 #include "service/api/orders.h"
 #include "wallet/history/own_rows.h"
 
@@ -19,6 +21,7 @@ using Entries = std::vector<wallet::HistoryEntry>;
 using Promise = std::shared_ptr<std::promise<Result<Entries>>>;
 
 constexpr Duration kPatienceForSeal = std::chrono::seconds(10);
+constexpr size_t kMaxExtractBytes = 32 << 20;
 
 notes::ViewingKey own_key(const Context& context) {
   return notes::viewing_key(notes::spending_key(context.setup.seed));
@@ -158,13 +161,44 @@ Result<> check_receipt(Context& context, const Call::Ptr& call) {
   });
 }
 
+Result<> make_extract(Context& context, const Call::Ptr& call) {
+  Input input = body_of(*call);
+  disclosure::Selection selection{input.time_ms("from").value_or(0),
+                                  input.time_ms("until").value_or(UINT64_MAX), std::nullopt};
+  const std::optional<std::string> counterparty = input.optional_text("counterparty");
+  PLEDGER_TRY(input.check());
+  if (selection.from_ms > selection.until_ms) return fail("bad_request", "`from` is after `until`");
+  if (counterparty) {
+    PLEDGER_TRY(current_seal(context)
+                    .and_then([&](const wallet::SharedSeal& head) {
+                      return MemberNames(head->registry()).find(*counterparty);
+                    })
+                    .map([&](notes::MemberId id) { selection.counterparty = id; }));
+  }
+  return read_ledger(context, call, [selection, key = own_key(context)](LedgerReader& reader) {
+    return disclosure::make_extract(reader, proof::MockProver(), key, selection)
+        .map([](const Json& extract) { return json_reply({{"extract", extract}}); });
+  });
+}
+
+Result<> check_extract(Context& context, const Call::Ptr& call) {
+  return read_ledger(context, call, [call](LedgerReader& reader) {
+    const Json extract = json_in(*call);
+    return disclosure::check_extract(reader, proof::MockVerifier(), extract).map([&] {
+      return json_reply({{"extract", extract}});
+    });
+  });
+}
+
 class Disclosure final : public Plugin {
  public:
   Routes routes() const override {
     return {{"POST", "/v1/disclosure/viewing-key", Role::administer, give_viewing_key},
             {"POST", "/v1/disclosure/statements", Role::view, make_statement},
             {"POST", "/v1/disclosure/receipts", Role::view, make_receipt},
-            {"POST", "/v1/disclosure/receipt-checks", Role::view, check_receipt}};
+            {"POST", "/v1/disclosure/receipt-checks", Role::view, check_receipt},
+ {"POST", "/v1/disclosure/extracts", Role::view, make_extract},
+ {"POST", "/v1/disclosure/extract-checks", Role::view, check_extract, kMaxExtractBytes}};
   }
 };
 

@@ -3,17 +3,47 @@
 #include <algorithm>
 
 #include "notes/frame.h"
+#include "notes/scanner.h"
 
 namespace pledger::pool {
 namespace {
 
-// A relation of its own, which is never deployed: these statements do not go on the ledger.
-ledger::ContractId receipt_relation() { return proof::contract_id("pool-receipt/1"); }
+// Relations of their own, which are never deployed: these statements do not go on the ledger.
+ledger::ContractId relation_of(const Claim&) { return proof::contract_id("pool-receipt/1"); }
+ledger::ContractId relation_of(const Excerpt&) { return proof::contract_id("pool-excerpt/1"); }
 
-ledger::Statement statement_of(const notes::PublicKeys& keys, const Rows& rows,
-                               const Claim& claim) {
+// In the same order, so that nothing can be claimed twice.
+template <class T>
+bool is_part_of(const std::vector<T>& part, const std::vector<T>& whole) {
+  auto next = part.begin();
+  for (const T& item : whole) {
+    if (next != part.end() && *next == item) ++next;
+  }
+  return next == part.end();
+}
+
+bool is_recorded(const State& state, const notes::ViewingKey& key, const Rows& rows,
+                 const Claim& claim) {
+  const auto effects = read_own(state, key, claim.member, rows.scan, rows.detail);
+  return effects && is_part_of({claim.decision}, effects->decisions);
+}
+
+// The tags say who sent the transaction, as they do for a wallet.
+bool is_recorded(const State& state, const notes::ViewingKey& key, const Rows& rows,
+                 const Excerpt& claim) {
+  const auto found = notes::Scanner(key, claim.member).find(notes::tags_of({&rows.scan, 1}));
+  if (found.empty()) return false;
+  const auto& [row, sender] = found.front();
+  const auto effects = sender == claim.member
+                           ? read_own(state, key, claim.member, rows.scan, rows.detail)
+                           : read_received(state, key, claim.member, sender, rows.scan);
+  return effects && is_part_of(claim.decisions, effects->decisions) &&
+         is_part_of(claim.received, effects->received);
+}
+
+ledger::Statement statement_of(const notes::PublicKeys& keys, const Rows& rows, const auto& claim) {
   ledger::Statement statement{
-      .contract = receipt_relation(),
+      .contract = relation_of(claim),
       .transcript = {ledger::Equals{"claim", encode(claim, keys, rows.scan.leaf)}},
       .delivery = rows.scan.delivery,
       .format = rows.scan.format};
@@ -24,13 +54,14 @@ ledger::Statement statement_of(const notes::PublicKeys& keys, const Rows& rows,
   return statement;
 }
 
+template <class Claimed>
 class ReceiptWitness final : public proof::Witness {
  public:
   ReceiptWitness(const State& state, const notes::ViewingKey& key, const Rows& rows,
-                 const Claim& claim)
+                 const Claimed& claim)
       : state_(state), key_(key), rows_(rows), claim_(claim) {}
 
-  ledger::ContractId contract() const override { return receipt_relation(); }
+  ledger::ContractId contract() const override { return relation_of(claim_); }
 
   Result<> satisfies(const ledger::LedgerId& ledger,
                      const ledger::Statement& statement) const override {
@@ -40,35 +71,54 @@ class ReceiptWitness final : public proof::Witness {
     PLEDGER_TRY(notes::require(ledger == state_.scope().ledger &&
                                    statement == statement_of(public_keys(key_), rows_, claim_),
                                "the statement is that of the claim and the rows"));
-    const auto effects = read_own(state_, key_, member->id, rows_.scan, rows_.detail);
-    return notes::require(effects && std::ranges::count(effects->decisions, claim_.decision) > 0,
-                          "the own box records the request with this outcome");
+    return notes::require(is_recorded(state_, key_, rows_, claim_), "the box records the claim");
   }
 
  private:
   const State& state_;
   const notes::ViewingKey& key_;
   const Rows& rows_;
-  const Claim& claim_;
+  const Claimed& claim_;
 };
 
-}  // namespace
-
-Result<ledger::Proof> prove_receipt(const proof::Prover& prover, const State& state,
-                                    const notes::ViewingKey& key, const Rows& rows,
-                                    const Claim& claim) {
+Result<ledger::Proof> prove(const proof::Prover& prover, const State& state,
+                            const notes::ViewingKey& key, const Rows& rows, const auto& claim) {
   return prover.prove(state.scope().ledger, statement_of(public_keys(key), rows, claim),
                       ReceiptWitness(state, key, rows, claim));
 }
 
-bool verify_receipt(const proof::Verifier& verifier, const State& state, const Rows& rows,
-                    const Claim& claim, const ledger::Proof& proof) {
+bool verify(const proof::Verifier& verifier, const State& state, const Rows& rows,
+            const auto& claim, const ledger::Proof& proof) {
   const notes::Member* member = state.registry().find(claim.member);
   if (member == nullptr) return false;
   const auto holds_under = [&](const notes::PublicKeys& keys) {
     return verifier.verify(state.scope().ledger, {statement_of(keys, rows, claim), proof});
   };
   return holds_under(member->keys) || std::ranges::any_of(member->earlier_keys, holds_under);
+}
+
+}  // namespace
+
+Result<ledger::Proof> prove_receipt(const proof::Prover& prover, const State& state,
+                                    const notes::ViewingKey& key, const Rows& rows,
+                                    const Claim& claim) {
+  return prove(prover, state, key, rows, claim);
+}
+
+bool verify_receipt(const proof::Verifier& verifier, const State& state, const Rows& rows,
+                    const Claim& claim, const ledger::Proof& proof) {
+  return verify(verifier, state, rows, claim, proof);
+}
+
+Result<ledger::Proof> prove_receipt(const proof::Prover& prover, const State& state,
+                                    const notes::ViewingKey& key, const Rows& rows,
+                                    const Excerpt& claim) {
+  return prove(prover, state, key, rows, claim);
+}
+
+bool verify_receipt(const proof::Verifier& verifier, const State& state, const Rows& rows,
+                    const Excerpt& claim, const ledger::Proof& proof) {
+  return verify(verifier, state, rows, claim, proof);
 }
 
 }  // namespace pledger::pool

@@ -1,5 +1,5 @@
-// A proof that a member's request had a certain outcome in one transaction. It shows nothing else
-// of the member, not even the requests that shared that transaction.
+// Proofs of what one transaction did for a member. They show nothing else of the member, not even
+// the other requests that shared that transaction.
 #pragma once
 
 #include "contracts/pool/rules/reader.h"
@@ -10,6 +10,14 @@ namespace pledger::pool {
 struct Claim {
   MemberId member = 0;
   Decision decision;
+};
+
+// Some of what a transaction did, in its order: the member's own requests, or else what another
+// member sent to it.
+struct Excerpt {
+  MemberId member = 0;
+  std::vector<Decision> decisions;
+  std::vector<Transfer> received;
 };
 
 // A transaction as the ledger holds it.
@@ -29,5 +37,13 @@ Result<ledger::Proof> prove_receipt(const proof::Prover& prover, const State& st
 
 bool verify_receipt(const proof::Verifier& verifier, const State& state, const Rows& rows,
                     const Claim& claim, const ledger::Proof& proof);
+
+// The same for an excerpt. One of what was received leaves `rows.detail` empty.
+Result<ledger::Proof> prove_receipt(const proof::Prover& prover, const State& state,
+                                    const notes::ViewingKey& key, const Rows& rows,
+                                    const Excerpt& claim);
+
+bool verify_receipt(const proof::Verifier& verifier, const State& state, const Rows& rows,
+                    const Excerpt& claim, const ledger::Proof& proof);
 
 }  // namespace pledger::pool

@@ -1,0 +1,154 @@
+#include "disclosure/extract.h"
+
+#include "contracts/pool/wallet/state_of.h"
+#include "disclosure/entries.h"
+#include "disclosure/locate.h"
+
+namespace pledger::disclosure {
+namespace {
+
+using namespace consortium;
+
+constexpr const char* kKind = "extract";
+
+// One transaction of an extract.
+struct Part {
+  Located found;
+  pool::Excerpt excerpt;
+  ledger::Proof proof{};
+};
+
+Json part_json(const Part& part) {
+  const notes::Registry& registry = part.found.pool->registry();
+  Json view{{"position", part.found.position},
+            {"time", format_time(part.found.unix_time_ms)},
+            {"requests", Json::array()},
+            {"received", Json::array()},
+            {"proof", to_hex(part.proof)}};
+  for (const pool::Decision& decision : part.excerpt.decisions) {
+    view["requests"].push_back(decision_json(decision, registry));
+  }
+  for (const pool::Transfer& received : part.excerpt.received) {
+    view["received"].push_back({{"from", registry.members().at(received.from).name},
+                                {"operation", to_string(received.operation)},
+                                {"amount", to_string(received.amount)},
+                                {"ref", received.ref}});
+  }
+  return view;
+}
+
+Json document_of(std::span<const Part> parts) {
+  const pool::State& pool = *parts.back().found.pool;
+  Json transactions = Json::array();
+  for (const Part& part : parts) transactions.push_back(part_json(part));
+  return new_document(kKind,
+                      {{"ledger", to_hex(pool.scope().ledger)},
+                       {"member", pool.registry().members().at(parts.back().excerpt.member).name},
+                       {"transactions", std::move(transactions)}});
+}
+
+std::optional<Part> select(const wallet::SealView& seal, const wallet::Finding& finding,
+                           const notes::ViewingKey& key, const Selection& selection) {
+  std::optional<pool::Effects> effects = read_effects(seal, finding, key);
+  if (!effects) return std::nullopt;
+  const auto is_other = [&](std::optional<notes::MemberId> member) {
+    return selection.counterparty && member != selection.counterparty;
+  };
+  std::erase_if(effects->decisions, [&](const pool::Decision& decision) {
+    return decision.outcome != pool::Outcome::committed || is_other(decision.request.to);
+  });
+  std::erase_if(effects->received,
+                [&](const pool::Transfer& received) { return is_other(received.from); });
+  if (effects->decisions.empty() && effects->received.empty()) return std::nullopt;
+  const pool::Rows rows{*finding.scan,
+                        effects->decisions.empty() ? ledger::DetailRow{} : *finding.detail};
+  return Part{{finding.position, rows, seal.header.unix_time_ms, pool::state_of(seal)},
+              {seal.registry().find(address_of(key))->id, effects->decisions, effects->received}};
+}
+
+Result<Part> read_part(const Json& stated, Located found, notes::MemberId member) {
+  const notes::Registry& registry = found.pool->registry();
+  const auto read_decision = [&](const Json& item) {
+    return read_object(item, [&](Reader& in) { return decision_in(in, registry); });
+  };
+  const auto read_received = [&](const Json& item) {
+    return read_object(item, [&](Reader& in) {
+      return pool::Transfer{member_in(in, "from", registry),
+                            in.parsed("operation", pool::parse_operation),
+                            in.parsed("amount", notes::parse_amount), in.text("ref")};
+    });
+  };
+  return read_object(stated, [&](Reader& in) {
+    Part part{found,
+              {member, in.items("requests", read_decision), in.items("received", read_received)},
+              in.hex<ledger::Proof>("proof")};
+    if (part.excerpt.decisions.empty()) part.found.rows.detail = {};
+    return part;
+  });
+}
+
+Result<std::vector<ledger::Position>> read_positions(const Json& document) {
+  auto positions = read_document(document, kKind, [](Reader& in) {
+    return in.items("transactions", [](const Json& item) {
+      return read_object(item, [](Reader& part) -> ledger::Position { return part.integer("position"); });
+    });
+  });
+  PLEDGER_TRY(positions);
+  if (positions->empty() || positions->size() > kMaxExtractTransactions ||
+      std::ranges::adjacent_find(*positions, std::greater_equal()) != positions->end()) {
+    return fail("bad_document", "an extract has 1 to 1,000 transactions, each once and in order");
+  }
+  return positions;
+}
+
+}  // namespace
+
+Result<Json> make_extract(LedgerReader& reader, const proof::Prover& prover,
+                          const notes::ViewingKey& key, const Selection& selection) {
+  std::vector<Part> parts;
+  const auto take = [&](const wallet::SharedSeal& seal, std::span<const wallet::Finding> findings) {
+    const uint64_t time_ms = seal->header.unix_time_ms;
+    if (time_ms < selection.from_ms || time_ms >= selection.until_ms) return;
+    for (const wallet::Finding& finding : findings) {
+      if (parts.size() > kMaxExtractTransactions) return;
+      if (auto part = select(*seal, finding, key, selection)) parts.push_back(std::move(*part));
+    }
+  };
+  PLEDGER_TRY(reader.read(key, take, /*hides_member=*/false));
+  if (parts.empty()) return fail("not_found", "the party has no such entries");
+  if (parts.size() > kMaxExtractTransactions) {
+    return fail("too_large", "the extract would have over 1,000 transactions: ask for it in parts");
+  }
+  for (Part& part : parts) {
+    if (reader.stop_token().stop_requested()) return fail("busy", "the wallet is stopping");
+    const auto proof = prove_receipt(prover, *part.found.pool, key, part.found.rows, part.excerpt);
+    PLEDGER_TRY(proof);
+    part.proof = *proof;
+  }
+  return document_of(parts);
+}
+
+Result<> check_extract(LedgerReader& reader, const proof::Verifier& verifier,
+                       const Json& document) {
+  const Error untrue{"false_receipt", "the ledger does not hold what this extract says"};
+  const auto found = read_positions(document).and_then(
+      [&](const auto& positions) { return locate_all(reader, nobodys_key(), positions); });
+  PLEDGER_TRY(found);
+  const auto member = read_object(
+      document, [&](Reader& in) { return member_in(in, "member", found->back().pool->registry()); });
+  PLEDGER_TRY(member);
+  std::vector<Part> parts;
+  for (const Located& located : *found) {
+    auto part = read_part(document["transactions"][parts.size()], located, *member);
+    PLEDGER_TRY(part);
+    if (!verify_receipt(verifier, *located.pool, part->found.rows, part->excerpt, part->proof)) {
+      return fail(untrue);
+    }
+    parts.push_back(std::move(*part));
+  }
+  // The comparison covers what the proofs do not: the ledger, the times, and anything added.
+  if (document != document_of(parts)) return fail(untrue);
+  return {};
+}
+
+}  // namespace pledger::disclosure

@@ -1,0 +1,29 @@
+// An extract as a file: a member's entries of one period, or with one counterparty, and a proof for
+// each transaction that they come from. It shows that each entry is true, and not that none is
+// missing.
+#pragma once
+
+#include "consortium/json.h"
+#include "disclosure/ledger_reader.h"
+#include "proof/proof.h"
+
+namespace pledger::disclosure {
+
+inline constexpr size_t kMaxExtractTransactions = 1'000;  // Each takes a proof.
+
+struct Selection {
+  uint64_t from_ms = 0;
+  uint64_t until_ms = UINT64_MAX;  // Not included.
+  std::optional<notes::MemberId> counterparty;
+};
+
+// Of the member's committed requests, and what others sent to it. Fails with `not_found` if there
+// is none, or with `too_large`.
+Result<consortium::Json> make_extract(LedgerReader& reader, const proof::Prover& prover,
+                                      const notes::ViewingKey& key, const Selection& selection);
+
+// Needs no key. Fails with `false_receipt` or `bad_document`.
+Result<> check_extract(LedgerReader& reader, const proof::Verifier& verifier,
+                       const consortium::Json& document);
+
+}  // namespace pledger::disclosure
