@@ -149,6 +149,15 @@ paths:
       responses:
         "200": *done
         default: *error
+  /v1/consents/decline:
+    post:
+      operationId: decline
+      x-role: approve
+      summary: Decline a change, or take back an unused consent. The administrator's next try is told so.
+      requestBody: {required: true, content: {application/json: {schema: *change}}}
+      responses:
+        "200": *done
+        default: *error
   /v1/policy:
     get:
       operationId: showPolicy
@@ -241,6 +250,11 @@ paths:
           in: query
           description: Part of a reference, a clerk's name or a counterparty's name.
           schema: {type: string}
+        - name: clerk
+          in: query
+          description: The whole name of who entered, approved or rejected it.
+          schema: {type: string}
+        - {name: counterparty, in: query, description: A member's whole name., schema: {type: string}}
         - {name: operation, in: query, schema: {$ref: "#/components/schemas/Operation"}}
         - {name: status, in: query, schema: {enum: [committed, refused, rejected]}}
         - $ref: "#/components/parameters/from"
@@ -562,10 +576,10 @@ paths:
       operationId: listSetbacks
       x-role: view
       summary: The rows that now stand refused, rejected or in conflict.
-      parameters:
+      parameters: &page-of-rows
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200000}}
         - {name: after, in: query, description: The last row of a page., schema: {type: integer}}
-      responses:
+      responses: &listed-rows
         "200":
           description: In the file's order.
           content:
@@ -575,6 +589,14 @@ paths:
                 properties:
                   rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         default: *error
+  /v1/imports/{id}/approvals:
+    parameters: *import
+    get:
+      operationId: listImportApprovals
+      x-role: view
+      summary: The rows that await approval, to approve or reject a file's rows together.
+      parameters: *page-of-rows
+      responses: *listed-rows
   /v1/imports/{id}/result:
     parameters: *import
     get:
@@ -1065,6 +1087,48 @@ paths:
                 required: [receipt]
                 properties:
                   receipt: {$ref: "#/components/schemas/Document"}
+        default: *error
+  /v1/disclosure/extracts:
+    post:
+      operationId: makeExtract
+      tags: [consortium]
+      x-role: view
+      summary: A proof of the entries of one period, or with one member, which shows nothing else.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              properties:
+                from: {type: string, description: A date or an RFC 3339 time.}
+                until: {type: string, description: The same. It is not included.}
+                counterparty: {type: string}
+      responses:
+        "200":
+          description: The extract.
+          content: &extract
+            application/json:
+              schema:
+                required: [extract]
+                properties:
+                  extract: {$ref: "#/components/schemas/Document"}
+        default: *error
+  /v1/disclosure/extract-checks:
+    post:
+      operationId: checkExtract
+      tags: [consortium]
+      x-role: view
+      summary: Check any member's extract against the ledger.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Document"
+      responses:
+        "200":
+          description: Each entry is true. Others may have been left out.
+          content: *extract
         default: *error
   /v1/auctions:
     get:

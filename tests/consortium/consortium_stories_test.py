@@ -117,10 +117,12 @@ class ConsortiumTest(unittest.TestCase):
                 barring.result()
             refused = world.ask("mill", "wallet", "draw", reason, "5", exits=2)
             self.assertEqual(refused["reason"]["code"], reason)
+            self.assertEqual(self.balance("mill", "available"), 0)
             world.ask("mill", "wallet", "pay", reason, "1", "--to", "alder")
             world.ask("mill", "wallet", "release", reason, "1", "--to", "alder")
             world.carry(world.propose(*lift))
             world.ask("mill", "wallet", "draw", reason, "5", "--try-again")
+            self.assertGreater(self.balance("mill", "available"), 0)
             self.assertEqual(self.balance("mill", "drawn"), debt + 5 - Decimal(repaid) / 100)
 
     def take_up(self, shares: dict[str, str]) -> Path:

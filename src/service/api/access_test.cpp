@@ -79,6 +79,20 @@ TEST_F(Access, ASessionFollowsItsClerksRolesAndEndsWithThePasswordOrTheClerk) {
   EXPECT_EQ(call("enterer", "GET /v1/session").code(), "not_signed_in");
 }
 
+TEST_F(Access, ASessionThatIsNotUsedEndsAndSaysWhy) {
+  set_password(kPassword);
+  const Response session = sign_in("enterer", kPassword);
+  for (int visit = 0; visit < 2; ++visit) {
+    loop.run_for(Sessions::kIdleLimit - 1min);
+    EXPECT_EQ(call_in(session, "GET /v1/balances").status, 200);
+  }
+  loop.run_for(Sessions::kIdleLimit + 1min);
+  const Response late = call_in(session, "POST /v1/requests", draw("a", "1"), session.json()["csrf_token"]);
+  EXPECT_EQ(late.code(), "not_signed_in");
+  EXPECT_THAT(late.text, ::testing::HasSubstr("not in use for 30 minutes"));
+  EXPECT_EQ(drawn(), "300.00");
+}
+
 TEST_F(Access, GuessingIsSlowedForKnownAndUnknownNamesAlike) {
   set_password(kPassword);
   for (const char* name : {"enterer", "stranger"}) {

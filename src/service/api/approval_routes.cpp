@@ -103,20 +103,21 @@ Result<> set_policy(Context& context, const Call::Ptr& call) {
 Result<> list_changes(Context& context, const Call::Ptr& call) {
   json changes = json::array();
   for (const Consents::Asked& asked : context.consents.asked()) {
-    if (asked.has_consent) continue;
+    if (!asked.is_open()) continue;
     changes.push_back({{"administrator", asked.administrator}, {"change", asked.change}});
   }
   call->reply({{"changes", std::move(changes)}});
   return {};
 }
 
-Result<> consent(Context& context, const Call::Ptr& call) {
+template <auto kDecide>
+Result<> decide_change(Context& context, const Call::Ptr& call) {
   Input body = body_of(*call);
   const std::string administrator = body.text("administrator");
   const std::string change = body.text("change");
   PLEDGER_TRY(body.check());
-  PLEDGER_TRY(context.consents.give(call->clerk.name, administrator, change));
-  context.reply_when_handed_over(call, json::object());
+  PLEDGER_TRY((context.consents.*kDecide)(call->clerk.name, administrator, change));
+  context.reply_when_durable(call, json::object());
   return {};
 }
 
@@ -136,7 +137,8 @@ Routes approval_routes() {
           {"POST", "/v1/approvals/approve", Role::approve, approve},
           {"POST", "/v1/approvals/reject", Role::view, reject},
           {"GET", "/v1/consents", Role::approve, list_changes},
-          {"POST", "/v1/consents", Role::approve, consent},
+          {"POST", "/v1/consents", Role::approve, decide_change<&Consents::give>},
+          {"POST", "/v1/consents/decline", Role::approve, decide_change<&Consents::decline>},
           {"GET", "/v1/policy", AnyClerk{}, show_policy},
           {"PUT", "/v1/policy", Role::administer, set_policy}};
 }

@@ -176,6 +176,35 @@ TEST_F(Approval, AConsentHoldsOnceAndForOneChange) {
   EXPECT_EQ(call("administrator", "POST /v1/clerks/enterer/token").status, 200);
 }
 
+TEST_F(Approval, AQuestionItsConsentAndItsUseEachOutlastARestart) {
+  const auto restart = [&] {
+    loop.run_for(1s);
+    cut_power_and_restart();
+    wait_until_ready();
+  };
+  const char* change = "POST /v1/clerks/enterer/token";
+  ASSERT_EQ(call("administrator", change).code(), "needs_consent");
+  restart();
+  const json asked = call("approver", "GET /v1/consents").json()["changes"].at(0);
+  ASSERT_EQ(call("approver", "POST /v1/consents", asked).status, 200);
+  restart();
+  EXPECT_EQ(call("administrator", change).status, 200);
+  restart();
+  EXPECT_EQ(call("administrator", change).code(), "needs_consent");
+}
+
+TEST_F(Approval, DecliningTakesAConsentBackAndTellsTheAdministrator) {
+  const char* change = "POST /v1/clerks/enterer/token";
+  ASSERT_EQ(call("administrator", change).code(), "needs_consent");
+  const json asked = call("approver", "GET /v1/consents").json()["changes"].at(0);
+  ASSERT_EQ(call("both", "POST /v1/consents", asked).status, 200);
+  ASSERT_EQ(call("approver", "POST /v1/consents/decline", asked).status, 200);
+  EXPECT_EQ(call("both", "POST /v1/consents", asked).code(), "not_awaiting_approval");
+  EXPECT_EQ(call("approver", "GET /v1/consents").json()["changes"], json::array());
+  EXPECT_THAT(call("administrator", change).text, ::testing::HasSubstr("approver declined"));
+  EXPECT_EQ(call("administrator", change).code(), "needs_consent");
+}
+
 TEST_F(Approval, TighteningAndViewingNeedNoConsent) {
   require_approval_above("50");
   EXPECT_EQ(call("administrator", "DELETE /v1/clerks/enterer").status, 200);

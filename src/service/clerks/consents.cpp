@@ -30,7 +30,10 @@ struct SavedAsked {
   std::string change;
   int64_t at_ms = 0;
   bool has_consent = false;
+  std::string declined_by;
 };
+
+const Error kNotAsked{"not_awaiting_approval", "nobody is asking for this"};
 
 }  // namespace
 
@@ -44,6 +47,10 @@ Result<> Consents::require(const std::string& administrator, const std::string& 
   } else if (found->has_consent) {
     asked_.erase(found);
     return {};
+  } else if (const std::string approver = found->declined_by; !approver.empty()) {
+    asked_.erase(found);
+    return fail("needs_consent",
+                fmt::format("{} declined to let you {}: doing it again asks afresh", approver, change));
   }
   return fail("needs_consent",
               fmt::format("an approver must consent before you {}: it is now among their "
@@ -69,11 +76,21 @@ Result<> Consents::require(const std::string& administrator, const Clerk& before
 Result<> Consents::give(const std::string& approver, const std::string& administrator,
                         const std::string& change) {
   const auto found = find(administrator, change);
-  if (found == asked_.end()) return fail("not_awaiting_approval", "nobody has asked for this");
+  if (found == asked_.end() || !found->declined_by.empty()) return fail(kNotAsked);
   if (approver == administrator) {
     return fail("own_request", "you asked for this change, so another clerk must consent");
   }
   found->has_consent = true;
+  note_change();
+  return {};
+}
+
+Result<> Consents::decline(const std::string& approver, const std::string& administrator,
+                           const std::string& change) {
+  const auto found = find(administrator, change);
+  if (found == asked_.end()) return fail(kNotAsked);
+  found->has_consent = false;
+  found->declined_by = approver;
   note_change();
   return {};
 }
@@ -106,7 +123,7 @@ Handed::Rows Consents::rows(const Calendar& calendar) {
   for (const Asked& one : asked_) {
     rows.emplace(wallet::ordered_key(rows.size()),
                  encode(SavedAsked{one.administrator, one.change, calendar.to_unix_ms(one.at),
-                                   one.has_consent}));
+                                   one.has_consent, one.declined_by}));
   }
   return rows;
 }
@@ -114,7 +131,7 @@ Handed::Rows Consents::rows(const Calendar& calendar) {
 Result<> Consents::take_row(ByteView, ByteView value, const Calendar& calendar) {
   return decode<SavedAsked>(value).map([&](const SavedAsked& saved) {
     asked_.push_back(
-        {saved.administrator, saved.change, calendar.to_instant(saved.at_ms), saved.has_consent});
+        {saved.administrator, saved.change, calendar.to_instant(saved.at_ms), saved.has_consent, saved.declined_by});
   });
 }
 

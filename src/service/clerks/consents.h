@@ -10,7 +10,7 @@
 namespace pledger::service {
 
 // An administrator's call is refused and noted, an approver consents, and the same call then
-// succeeds once. After a restart of a wallet on one machine, the administrator asks again.
+// succeeds once. If the approver declines, the next such call is told so.
 class Consents final : public Handed {
  public:
   static constexpr size_t kMaxAsked = 100;  // One more drops the oldest.
@@ -21,6 +21,9 @@ class Consents final : public Handed {
     std::string change;  // In words. A consent holds for these words and no others.
     Instant at;
     bool has_consent = false;
+    std::string declined_by{};
+
+    bool is_open() const { return !has_consent && declined_by.empty(); }
   };
 
   Consents(const Loop& loop, const Staff& staff) : loop_(loop), staff_(staff) {}
@@ -33,6 +36,9 @@ class Consents final : public Handed {
 
   Result<> give(const std::string& approver, const std::string& administrator,
                 const std::string& change);
+  // It also takes back a consent that has not been used.
+  Result<> decline(const std::string& approver, const std::string& administrator,
+                   const std::string& change);
   const std::deque<Asked>& asked();
 
   Rows rows(const Calendar& calendar) override;

@@ -6,14 +6,14 @@ Handover::Handover(const Loop& loop, wallet::Store& store, Sessions& sessions, T
                    Consents& consents)
     : store_(store),
       calendar_(loop),
-      tables_{{{"sessions.1", sessions}, {"throttle.1", throttle}, {"consents.1", consents}}} {}
+      tables_{{{"sessions.1", sessions, store.is_replicated()}, {"throttle.1", throttle, store.is_replicated()}, {"consents.1", consents, true}}} {}
 
 Result<> Handover::load(bool is_trusted) {
   for (Table& table : tables_) {
     const auto rows = store_.list(table.name);
     PLEDGER_TRY(rows);
     for (const wallet::Row& row : *rows) {
-      if (is_trusted && store_.is_replicated()) {
+      if (is_trusted && table.is_kept) {
         PLEDGER_TRY(table.owner.take_row(row.key, row.value, calendar_));
         table.saved.emplace(row.key, row.value);
       } else {
@@ -25,9 +25,8 @@ Result<> Handover::load(bool is_trusted) {
 }
 
 void Handover::save() {
-  if (!store_.is_replicated()) return;
   for (Table& table : tables_) {
-    if (!table.owner.take_news()) continue;
+    if (!table.is_kept || !table.owner.take_news()) continue;
     Handed::Rows rows = table.owner.rows(calendar_);
     for (const auto& [key, value] : rows) {
       const auto before = table.saved.extract(key);

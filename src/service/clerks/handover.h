@@ -1,5 +1,5 @@
 // Sessions, password throttles and consents live in memory. In a group they are also kept in the
-// store, so that the next leader carries on with them.
+// store, so that the next leader carries on with them. Consents are kept on one machine too.
 #pragma once
 
 #include "service/clerks/consents.h"
@@ -15,7 +15,7 @@ class Handover {
   Handover(const Loop& loop, wallet::Store& store, Sessions& sessions, Throttle& throttle,
            Consents& consents);
 
-  // Unless `is_trusted`, as after a restore, what was saved is erased. So it is on one machine.
+  // Unless `is_trusted`, as after a restore, what was saved is erased.
   Result<> load(bool is_trusted);
   // Writes what has changed, with this task's other writes. It costs nothing if nothing has.
   void save();
@@ -24,7 +24,8 @@ class Handover {
   struct Table {
     std::string_view name;
     Handed& owner;
-    Handed::Rows saved;
+    bool is_kept = false;
+    Handed::Rows saved{};
   };
 
   wallet::Store& store_;

@@ -15,14 +15,17 @@ Result<> reply_with_balances(Context& context, const Call::Ptr& call) {
   const auto standing = pool::standing_of(context.wallet);
   PLEDGER_TRY(standing);
   json view = balances_json(standing->balances);
-  view["available"] = to_string(standing->available);
+  const wallet::Follower& follower = context.wallet.follower();
+  const bool is_frozen = pool::state_of(*follower.head())->terms().frozen;
+  const bool is_barred = pool::bar(is_frozen, *follower.self(), pool::Operation::draw).has_value();
+  view["available"] = to_string(is_barred ? notes::Amount{} : standing->available);
   view["in_flight"] = to_string(standing->in_flight);
   view["reserved_room"] = to_string(standing->reserve.room);
   view["reserved_cash"] = to_string(standing->reserve.cash);
   view["pending"] = context.wallet.pending().size();
   view["awaiting_approval"] = context.wallet.held().size();
   view["ledger_reachable"] = context.health.is_ledger_reachable();
-  view["frozen"] = pool::state_of(*context.wallet.follower().head())->terms().frozen;
+  view["frozen"] = is_frozen;
   call->reply(view);
   return {};
 }

@@ -61,16 +61,24 @@ Result<> show(Context& context, const Call::Ptr& call) {
   });
 }
 
-struct SetbackList {
+bool is_setback(const sheets::Row& row, const Ticket& ticket) {
+  return ending_of(row.request, ticket).value_or(Ending::committed) != Ending::committed;
+}
+
+bool awaits_approval(const sheets::Row& row, const Ticket& ticket) {
+  return ticket.is_held && !ending_of(row.request, ticket);
+}
+
+struct RowList {
   Views views;
+  bool (*is_wanted)(const sheets::Row&, const Ticket&) = nullptr;
   uint64_t after = 0;
   uint64_t limit = 0;
   uint64_t listed = 0;
   std::string text = R"({"rows":[)";  // A JSON tree of every row would be ten times as large.
 
   bool visit(const sheets::Row& row, const MaybeTicket& ticket) {
-    const auto ending = ticket ? ending_of(row.request, *ticket) : std::nullopt;
-    if (row.number <= after || !ending || ending == Ending::committed) return true;
+    if (row.number <= after || !ticket || !is_wanted(row, *ticket)) return true;
     text += (listed++ == 0 ? "" : ",\n") + to_text(row_json(views, row, ticket, "pending"));
     return listed < limit;
   }
@@ -82,9 +90,10 @@ struct SetbackList {
   }
 };
 
-Result<> list_setbacks(Context& context, const Call::Ptr& call) {
+template <auto kIsWanted>
+Result<> list_rows(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
-  SetbackList list{context.views(), query.number("after", 0, UINT32_MAX).value_or(0),
+  RowList list{context.views(), kIsWanted, query.number("after", 0, UINT32_MAX).value_or(0),
                    query.number("limit", 1, sheets::kMaxRows).value_or(sheets::kMaxRows)};
   PLEDGER_TRY(query.check());
   return answer_from_rows(context, call, std::move(list));
@@ -158,7 +167,8 @@ Result<> retry(Context& context, const Call::Ptr& call) {
 Routes import_result_routes() {
   return {{"GET", "/v1/imports", Role::view, list},
           {"GET", "/v1/imports/{id}", Role::view, show},
-          {"GET", "/v1/imports/{id}/setbacks", Role::view, list_setbacks},
+          {"GET", "/v1/imports/{id}/setbacks", Role::view, list_rows<is_setback>},
+          {"GET", "/v1/imports/{id}/approvals", Role::view, list_rows<awaits_approval>},
           {"GET", "/v1/imports/{id}/result", Role::view, download},
           {"POST", "/v1/imports/{id}/retry", Role::enter, retry}};
 }

@@ -52,6 +52,27 @@ TEST_F(Reports, OpeningPlusEntriesIsClosingForEveryPeriod) {
   EXPECT_EQ(statement(0, times[4])["closing"], balances_json(on_ledger()));
 }
 
+TEST_F(Reports, AStatementOfSomeDaysOpensWithWhatTheEarlierDaysLeft) {
+  const auto today = [&] { return time_text(loop.unix_time_ms()).substr(0, 10); };
+  std::vector<std::string> days;
+  for (const char* amount : {"1", "20", "40", "300"}) {
+    ASSERT_EQ(enter(draw(fmt::format("d{}", days.size()), amount)).status, 200);
+    loop.run_for(2s);
+    days.push_back(today());
+    loop.run_for(24h);
+  }
+  const std::string line = fmt::format("GET /v1/statement?from={}&until={}", days[1], days[3]);
+  const json period = call("viewer", line).json();
+  EXPECT_EQ(period["opening"]["drawn"], "301.00");
+  EXPECT_THAT(refs_in(period.dump()), ElementsAre("D1", "D2"));
+  EXPECT_EQ(period["closing"]["drawn"], "361.00");
+  EXPECT_EQ(period["complete"], true);
+  const Response file = call("viewer", line + "&format=csv");
+  EXPECT_THAT(file.text, ::testing::ContainsRegex("opening balance[^\n]*301.00"));
+  EXPECT_EQ(net::find_header(file.headers, "Content-Disposition"),
+            fmt::format("attachment; filename=statement-mill-{}-to-{}.csv", days[1], days[2]));
+}
+
 TEST_F(Reports, StatementsTakenBackToBackHoldEveryEntryOnce) {
   std::vector<std::string> seen;
   std::vector<std::string> entered;
@@ -121,6 +142,22 @@ TEST_F(Reports, TheHistoryIsSearchedAndPaged) {
   EXPECT_EQ(rest["next_before"], nullptr);
   EXPECT_EQ(get("/v1/history?search=m%C3%BC")["entries"].size(), 1);
   EXPECT_EQ(get("/v1/history?operation=repay")["entries"].size(), 0);
+}
+
+TEST_F(Reports, AClerkAndACounterpartyAreMatchedWholeAndWithOtherFilters) {
+  enter(draw("x1", "1"), "both");
+  enter(draw("x2", "1"), "both");
+  for (const char* ref : {"x-both-1", "x-both-2", "x-alder"}) enter(draw(ref, "1"));
+  enter({{"operation", "release"}, {"ref", "r"}, {"amount", "7"}, {"counterparty", "alder"}});
+  const json page = get("/v1/history?clerk=Both&limit=1");
+  EXPECT_THAT(refs_in(page.dump()), ElementsAre("X2"));
+  const json rest = get("/v1/history?clerk=both&limit=1&before=" + page["next_before"].dump());
+  EXPECT_THAT(refs_in(rest.dump()), ElementsAre("X1"));
+  EXPECT_EQ(rest["next_before"], nullptr);
+  EXPECT_EQ(get("/v1/history?clerk=bot")["entries"].size(), 0);
+  EXPECT_THAT(refs_in(get("/v1/history?clerk=both&search=1").dump()), ElementsAre("X1"));
+  EXPECT_EQ(get("/v1/history?counterparty=alder&clerk=enterer")["entries"].size(), 1);
+  EXPECT_EQ(call("viewer", "GET /v1/history?from=2027-02-01&until=2027-01-01").status, 400);
 }
 
 TEST_F(Reports, TooManySearchesAtOnceAreRefusedAndOtherCallsAreNot) {

@@ -1,4 +1,6 @@
 // Statements, as JSON and as CSV.
+#include <fmt/format.h>
+
 #include "contracts/pool/api/csv_reply.h"
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/api/statement.h"
@@ -8,9 +10,20 @@ namespace {
 
 using nlohmann::json;
 
-net::HttpReply write_json(const Statement& statement, const Views& views) {
+// With the first and the last day that it covers, in UTC.
+std::string file_name(std::string_view party, Period period, bool is_csv) {
+  const auto day = [](uint64_t unix_ms) {
+    const std::string time = time_text(unix_ms);
+    return time.substr(0, time.find('T'));
+  };
+  return fmt::format("statement-{}-{}-to-{}.{}", party,
+                     period.from_ms == 0 ? "start" : day(period.from_ms),
+                     day(std::max(period.until_ms, period.from_ms + 1) - 1), is_csv ? "csv" : "json");
+}
+
+net::HttpReply write_json(const Statement& statement, const Views& views, const std::string& name) {
   net::HttpReply reply{.headers = {{"Content-Type", "application/json"},
-                                   {"Content-Disposition", "attachment; filename=statement.json"}}};
+                                   {"Content-Disposition", "attachment; filename=" + name}}};
   std::string text = to_text({{"from", time_text(statement.period.from_ms)},
                               {"until", time_text(statement.period.until_ms)},
                               {"complete", statement.is_complete},
@@ -47,7 +60,7 @@ json balance_line(const char* name, uint64_t time_ms, const pool::Balances& bala
   return {{"time", time_text(time_ms)}, {"operation", name}, {"balances", balances_json(balances)}};
 }
 
-net::HttpReply write_csv(const Statement& statement, const Views& views) {
+net::HttpReply write_csv(const Statement& statement, const Views& views, const std::string& name) {
   CsvReply csv(columns());
   csv.add(balance_line("opening balance", statement.period.from_ms, statement.opening));
   for (const wallet::HistoryEntry& entry : statement.entries) {
@@ -56,7 +69,7 @@ net::HttpReply write_csv(const Statement& statement, const Views& views) {
     csv.add(line);
   }
   csv.add(balance_line("closing balance", statement.period.until_ms, statement.closing));
-  return std::move(csv).finish("statement.csv");
+  return std::move(csv).finish(name);
 }
 
 void send(Context& context, const Call::Ptr& call, Period closed, bool is_complete, bool is_csv,
@@ -64,9 +77,11 @@ void send(Context& context, const Call::Ptr& call, Period closed, bool is_comple
   read_statement(context.wallet, closed, [=, &context](Result<Statement> statement) {
     if (!statement) return call->refuse(statement.error());
     statement->is_complete = is_complete;
+    const notes::Member* self = context.wallet.follower().self();
+    const std::string name = file_name(net::percent_encode(self ? self->name : "no-member"), closed, is_csv);
     context.setup.workers.run(
-        [call, is_csv, slot, views = context.views(), statement = std::move(*statement)] {
-          call->send(is_csv ? write_csv(statement, views) : write_json(statement, views));
+        [call, is_csv, slot, name, views = context.views(), statement = std::move(*statement)] {
+          call->send(is_csv ? write_csv(statement, views, name) : write_json(statement, views, name));
         });
   });
 }
