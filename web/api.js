@@ -72,14 +72,16 @@ export async function call(method, target, body) {
   return answer;
 }
 
-// Saves the answer under the name that the wallet gives it. A plain link would fail in silence.
-export async function download(target) {
+// Saves the answer, by default under the name that the wallet gives it. A plain link would fail in
+// silence.
+export async function download(target, name) {
   const { disposition, content } = await exchange(target, {}, async (response) => ({
     disposition: response.headers.get("Content-Disposition"),
     content: await response.blob(),
   }));
   const link = document.createElement("a");
-  link.download = decodeURIComponent(disposition.match(/.*filename\*?=(?:UTF-8'')?"?([^";]+)/)[1]);
+  const [, given] = disposition.match(/.*filename\*?=(?:UTF-8'')?"?([^";]+)/);
+  link.download = name ?? decodeURIComponent(given);
   link.href = URL.createObjectURL(content);
   link.click();
   setTimeout(() => URL.revokeObjectURL(link.href), 60000);
@@ -93,9 +95,9 @@ export function pause(ms) {
   return new Promise((resolve) => setTimeout(resolve, ms));
 }
 
-// Runs `refresh` now and every two seconds until `signal` aborts, but not in a hidden tab, whose
+// Runs `refresh` now and every `periodMs` until `signal` aborts, but not in a hidden tab, whose
 // session should lapse. Returns a function that runs it at once.
-export function keepFresh(signal, refresh) {
+export function keepFresh(signal, refresh, periodMs = 2000) {
   let last = Promise.resolve();
   const once = async () => {
     if (signal.aborted) return;
@@ -113,7 +115,7 @@ export function keepFresh(signal, refresh) {
   (async () => {
     await run();
     while (!signal.aborted) {
-      await pause(2000);
+      await pause(periodMs);
       if (!document.hidden) await run();
     }
   })();

@@ -3,19 +3,33 @@ import { accountScreen, signInScreen } from "./account.js";
 import { call, forgetSession, get, hooks, keepFresh } from "./api.js";
 import { approvalsScreen } from "./approvals.js";
 import { clerksScreen } from "./clerks.js";
+import { changesFor } from "./consents.js";
 import { button, h, problemBox, show } from "./dom.js";
 import { enteredBy, unsentBy } from "./entered.js";
 import { count, sentence } from "./format.js";
 import { historyScreen } from "./history.js";
+import { linesScreen } from "./lines.js";
 import { overviewScreen } from "./overview.js";
+import { paymentsScreen } from "./payments.js";
 import { retryHooks } from "./retry.js";
 import { statementsScreen } from "./statements.js";
 import { uploadScreen } from "./upload.js";
 
+async function approvalsDue(session) {
+  return (await get("/v1/approvals", { limit: 1 })).count + (await changesFor(session)).length;
+}
+
+async function paymentsDue({ party }) {
+  return party?.role === "bank" && (await get("/v1/payments", { limit: 1 })).awaiting;
+}
+
+// `due(session)` counts what waits for a decision on a screen.
 // `draw(session, signal)` returns a screen's content. The signal aborts when the clerk leaves it.
 const screens = [
   { id: "overview", title: "Overview", role: "view", draw: overviewScreen },
-  { id: "approvals", title: "Approvals", role: "view", draw: approvalsScreen },
+  { id: "lines", title: "Lines", role: "view", draw: linesScreen },
+  { id: "payments", title: "Payments", role: "view", draw: paymentsScreen, due: paymentsDue },
+  { id: "approvals", title: "Approvals", role: "view", draw: approvalsScreen, due: approvalsDue },
   { id: "upload", title: "Upload", role: "enter", draw: uploadScreen },
   { id: "history", title: "History", role: "view", draw: historyScreen },
   { id: "statements", title: "Statements", role: "view", draw: statementsScreen },
@@ -33,11 +47,11 @@ function beginVisit() {
   return visit.signal;
 }
 
-function waitingCount(signal) {
+function dueCount(due, signal) {
   const badge = h("span", { class: "count" });
   keepFresh(signal, async () => {
-    const waiting = await get("/v1/approvals", { limit: 1 });
-    show(badge, waiting.count > 0 && count(waiting.count));
+    const waiting = await due(session);
+    show(badge, waiting > 0 && count(waiting));
   });
   return badge;
 }
@@ -48,7 +62,7 @@ function header(allowed, current, signal) {
       "a",
       { href: `#${screen.id}`, "aria-current": screen === current && "page" },
       screen.title,
-      screen.id === "approvals" && waitingCount(signal),
+      screen.due && dueCount(screen.due, signal),
     );
   const problem = problemBox();
   const signOut = () => problem.attempt(() => call("DELETE", "/v1/session").then(() => leave()));
@@ -116,8 +130,9 @@ hooks.onSignedOut = ({ code, message }) =>
   session &&
   leave(code === "bad_csrf_token" ? "Someone signed in again in another tab." : sentence(message));
 retryHooks.enter = (order) => {
-  enteredBy(session.name).add(order);
-  if (!document.querySelector("#entry")) location.hash = "#overview";
+  const entered = enteredBy(session.name);
+  entered.add(order);
+  if (!entered.element.isConnected) location.hash = "#overview";
 };
 hooks.onTrouble = (message) =>
   session && show(trouble, message && `What is shown may be out of date. ${message}`);

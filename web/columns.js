@@ -1,11 +1,31 @@
-// The columns that lists of requests share.
+// The words, columns and figures that screens share.
 import { h } from "./dom.js";
 import { capitalise, money, when } from "./format.js";
+
+// What comes before the counterparty's name: in the party's own request, and in one that it received.
+const phrases = {
+  accept: ["Accept payment from", "Payment accepted by"],
+  return: ["Return payment to", "Payment returned by"],
+  "return-release": ["Return release to", "Release returned by"],
+  stop: ["Stop the line of", "Line stopped by"],
+  resume: ["Resume the line of", "Line resumed by"],
+  cut: ["Cut the line of", "Line cut by"],
+  "write-off": ["Write off debt of", "Debt written off by"],
+};
+
+export function hasAmount({ operation }) {
+  return !["stop", "resume"].includes(operation);
+}
+
+export function isOpen({ status }) {
+  return ["pending", "awaiting_approval"].includes(status);
+}
 
 export function describe(request) {
   const name = request.operation === "opening" ? "Opening limit" : capitalise(request.operation);
   if (!request.counterparty) return name;
-  return `${name} ${request.received ? "from" : "to"} ${request.counterparty}`;
+  const [own, received] = phrases[request.operation] ?? [`${name} to`, `${name} from`];
+  return `${request.received ? received : own} ${request.counterparty}`;
 }
 
 // What another contract than the pool adds to a request.
@@ -28,6 +48,11 @@ function clerks(request) {
     : request.entered_by;
 }
 
+// A payment and its answers go by the payer's reference, with the payment's id below.
+function reference({ ref, payment }) {
+  return [h("bdi", {}, payment?.ref ?? ref), payment && h("div", { class: "detail" }, payment.id)];
+}
+
 export function moneyColumn(title, amountOf) {
   return { title, class: "number", cell: (row) => amountOf(row) && money(amountOf(row)) };
 }
@@ -40,11 +65,21 @@ export const column = {
     class: "words",
     cell: (row) => [describe(row), particulars(row)],
   },
-  ref: { title: "Reference", class: "ref", cell: (row) => h("bdi", {}, row.ref) },
-  amount: moneyColumn("Amount", (row) => row.amount),
+  ref: { title: "Reference", class: "ref", cell: reference },
+  amount: moneyColumn("Amount", (row) => hasAmount(row) && row.amount),
   status: { title: "Status", cell: status },
   clerk: { title: "Entered by", cell: clerks },
 };
+
+export function tile(id, label, amount, remark) {
+  return h(
+    "div",
+    { class: "card tile", id },
+    h("dt", {}, label),
+    h("dd", {}, amount ? money(amount) : "…"),
+    h("dd", { class: "hint" }, remark),
+  );
+}
 
 // What identifies a request's content to the API.
 export function contentOf({ operation, ref, amount, counterparty, details }) {

@@ -1,18 +1,32 @@
 // Administrators' changes that wait for an approver.
 import { call, get, keepFresh } from "./api.js";
+import { ask } from "./dialog.js";
 import { button, card, h, hint, live, problemBox, table } from "./dom.js";
+
+// Those that this clerk may decide on.
+export async function changesFor(session) {
+  if (!session.roles.includes("approve")) return [];
+  const { changes } = await get("/v1/consents");
+  return changes.filter((asked) => asked.administrator !== session.name);
+}
 
 export function consentsCard(session, signal) {
   const problem = problemBox();
-  const consent = (asked) => async () => {
-    if (!confirm(`Let ${asked.administrator} ${asked.change}?`)) return;
-    await problem.attempt(() => call("POST", "/v1/consents", asked));
+  const send = async (path, asked) => {
+    await problem.attempt(() => call("POST", path, asked));
     refresh();
+  };
+  const actions = (asked) => {
+    const question = `Let ${asked.administrator} ${asked.change}?`;
+    return [
+      button("Consent", () => ask(question, "Consent", () => send("/v1/consents", asked))),
+      button("Decline", () => send("/v1/consents/decline", asked)),
+    ];
   };
   const columns = [
     { title: "Administrator", cell: (asked) => asked.administrator },
     { title: "Asks to", cell: (asked) => asked.change },
-    { title: "Decision", class: "actions", cell: (asked) => button("Consent", consent(asked)) },
+    { title: "Decision", class: "actions", cell: actions },
   ];
   const list = live(
     (changes) =>
@@ -24,9 +38,6 @@ export function consentsCard(session, signal) {
       ),
     { id: "consents" },
   );
-  const refresh = keepFresh(signal, async () => {
-    const { changes } = await get("/v1/consents");
-    list.update(changes.filter((asked) => asked.administrator !== session.name));
-  });
-  return h("div", {}, list.element, problem.element);
+  const refresh = keepFresh(signal, async () => list.update(await changesFor(session)));
+  return [list.element, problem.element];
 }

@@ -1,7 +1,7 @@
 // What a clerk entered on this page, each followed to its final answer. A list outlasts changes
 // of screen, and rests while its clerk is signed out.
-import { call, get, isSignedInAs, pause } from "./api.js";
-import { column, describe, status } from "./columns.js";
+import { call, get, isSignedInAs, pause, withQuery } from "./api.js";
+import { column, describe, hasAmount, isOpen, status } from "./columns.js";
 import { button, h, show } from "./dom.js";
 import { money, parseAmount, requireAmount, sentence, when } from "./format.js";
 import { canBeRetried, retryButton } from "./retry.js";
@@ -13,13 +13,33 @@ let undelivered = 0;
 // The wallet finishes whatever it has taken, so only what it has not confirmed needs this page.
 addEventListener("beforeunload", (event) => undelivered > 0 && event.preventDefault());
 
+// A draw with its payment is shown as one request. It stands as the draw does until that has
+// committed, and then as the payment does.
+function asOne({ draw, pay }, { operation, counterparty }) {
+  const part = draw.status === "committed" && pay ? pay : draw;
+  return { ...part, operation, counterparty: pay?.counterparty ?? counterparty, repeat: draw.repeat };
+}
+
+async function send({ operation, ...content }) {
+  if (operation !== "draw-and-pay") return call("POST", "/v1/requests", { operation, ...content });
+  return asOne(await call("POST", "/v1/draw-and-pay", content), { operation, ...content });
+}
+
+async function readAgain(request) {
+  const wait = request.status === "pending" ? 10 : 0;
+  const read = (operation) => get("/v1/requests", { operation, ref: request.ref, wait });
+  if (request.operation !== "draw-and-pay") return read(request.operation);
+  const draw = await read("draw");
+  return asOne({ draw, pay: draw.status === "committed" && (await read("pay")) }, request);
+}
+
 // Sending an order twice enters it once, so it is sent until the wallet answers.
 async function deliver(clerk, order, onLost) {
   ++undelivered;
   try {
     for (; ; await pause(1000)) {
       try {
-        if (isSignedInAs(clerk)) return await call("POST", "/v1/requests", order);
+        if (isSignedInAs(clerk)) return await send(order);
       } catch (error) {
         if (!error.passes) throw error;
         if (error.code === "unreachable") onLost();
@@ -31,13 +51,11 @@ async function deliver(clerk, order, onLost) {
 }
 
 async function follow(clerk, request, onState) {
-  const { operation, ref } = request;
   onState(request);
-  while (["pending", "awaiting_approval"].includes(request.status)) {
+  while (isOpen(request)) {
     await pause(request.status === "pending" ? 200 : 2000);
     if (document.hidden || !isSignedInAs(clerk)) continue;
-    const wait = request.status === "pending" ? 10 : 0;
-    const newer = await get("/v1/requests", { operation, ref, wait }).catch(() => request);
+    const newer = await readAgain(request).catch(() => request);
     if (newer.status !== request.status) onState(newer);
     request = newer;
   }
@@ -49,6 +67,12 @@ function explainRepeat(request) {
     : "Entered before, so it counts once.";
 }
 
+// Committed is not yet paid out.
+function paymentLink({ operation, status, ref }) {
+  const href = withQuery("#payments", { search: ref });
+  return operation === "draw-and-pay" && status === "committed" && h("a", { href }, "See the bank's answer");
+}
+
 function explainConflict(holder) {
   const what = `${describe(holder)} ${money(holder.amount)}`;
   return canBeRetried(holder)
@@ -57,7 +81,7 @@ function explainConflict(holder) {
 }
 
 // `typed` is an order with its amount as the clerk wrote it.
-function lineFor(clerk, typed, list) {
+function lineFor(clerk, typed, list, isFromForm) {
   const line = h("li");
   const draw = (request, remark, action) => {
     const amount = parseAmount(request.amount);
@@ -67,7 +91,7 @@ function lineFor(clerk, typed, list) {
     show(
       line,
       h("div", {}, h("strong", {}, describe(request)), " ", column.ref.cell(request)),
-      h("div", { class: "number" }, amount ? money(amount) : request.amount),
+      h("div", { class: "number" }, hasAmount(request) && (amount ? money(amount) : request.amount)),
       h(
         "div",
         { class: "outcome" },
@@ -80,6 +104,8 @@ function lineFor(clerk, typed, list) {
   };
   const correct = () => {
     line.remove();
+    list.draft = typed;
+    location.hash = "#overview";
     list.onCorrect(typed);
   };
   const run = async () => {
@@ -90,7 +116,7 @@ function lineFor(clerk, typed, list) {
       const first = await deliver(clerk, order, () => (mayBeSaved = true));
       await follow(clerk, first, (request) => {
         const remark = first.repeat && !mayBeSaved && explainRepeat(request);
-        draw(request, remark, canBeRetried(request) && retryButton(request));
+        draw(request, remark, canBeRetried(request) ? retryButton(request) : paymentLink(request));
         list.onAnswer();
       });
     } catch (error) {
@@ -101,7 +127,7 @@ function lineFor(clerk, typed, list) {
         holder ? explainConflict(holder) : sentence(error.message) + doubt,
         holder && canBeRetried(holder)
           ? retryButton({ ...typed, ref: holder.ref, amount: parseAmount(typed.amount) })
-          : button("Correct", correct, { class: "link" }),
+          : isFromForm && button("Correct", correct, { class: "link" }),
       );
     }
   };
@@ -111,8 +137,8 @@ function lineFor(clerk, typed, list) {
 
 function newList(clerk) {
   const element = h("ul", { class: "entered", "aria-live": "polite" });
-  const add = (typed) => {
-    const line = lineFor(clerk, typed, list);
+  const add = (typed, { isFromForm = false } = {}) => {
+    const line = lineFor(clerk, typed, list, isFromForm);
     // A failure stays until it is dealt with, so that none goes unseen.
     for (const [index, old] of [...element.children].entries()) {
       const isRetried = typed.try_again && old.dataset.key === line.dataset.key;
@@ -121,6 +147,7 @@ function newList(clerk) {
     }
     element.prepend(line);
     element.scrollTop = 0;
+    element.scrollIntoView({ block: "nearest" });
   };
   // `draft` is what the entry form holds.
   const list = { element, add, draft: {}, onAnswer() {}, onCorrect(_typed) {} };

@@ -1,7 +1,7 @@
 // The form for one request.
-import { get } from "./api.js";
 import { card, field, form, h, input, show, submitButton } from "./dom.js";
 import { enteredBy } from "./entered.js";
+import { memberField } from "./filters.js";
 import { capitalise, money, parseAmount } from "./format.js";
 
 function operationChoice(operations) {
@@ -15,27 +15,12 @@ function operationChoice(operations) {
   return h("fieldset", { class: "segments", "aria-label": "Operation" }, operations.map(choice));
 }
 
-function counterpartyField(party) {
-  const names = h("datalist", { id: "members" });
-  const mayDeal = ({ name, role }) =>
-    name !== party?.name && (party?.role === "bank" || role === "bank");
-  const load = async () => {
-    const { members } = await get("/v1/members");
-    show(
-      names,
-      members.filter(mayDeal).map(({ name }) => h("option", { value: name })),
-    );
-  };
-  const onfocus = () => names.childElementCount || load();
-  return field("To", [input("counterparty", { list: "members", onfocus }), names]);
-}
-
 // `notice` is shown between the form and the answers.
 export function entryCard(session, notice, onAnswer) {
   const isBank = session.party?.role === "bank";
   const entered = enteredBy(session.name);
   entered.onAnswer = onAnswer;
-  const counterparty = counterpartyField(session.party);
+  const counterparty = memberField("To", "counterparty", session.party);
   const submit = submitButton("Draw");
 
   const adjust = () => {
@@ -56,10 +41,9 @@ export function entryCard(session, notice, onAnswer) {
   const enter = (values, { elements }) => {
     if (!values.ref && !values.amount) return elements.ref.focus();
     if (!values.amount && document.activeElement === elements.ref) return elements.amount.focus();
-    entered.add(values);
+    entered.add(values, { isFromForm: true });
     load({ ref: "", amount: "" });
     elements.ref.focus();
-    entered.element.scrollIntoView({ block: "nearest" });
   };
   entered.onCorrect = (typed) => {
     load(typed);
@@ -69,7 +53,7 @@ export function entryCard(session, notice, onAnswer) {
   const entry = form(
     { class: "stack", id: "entry", oninput: adjust },
     enter,
-    operationChoice(["draw", "repay", ...(isBank ? ["grant"] : []), "release", "pay"]),
+    operationChoice(["draw", "repay", isBank ? "grant" : "draw-and-pay", "release", "pay"]),
     counterparty,
     h(
       "div",

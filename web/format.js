@@ -5,6 +5,15 @@ export function money(amount) {
   return `${sign && "−"}$${BigInt(whole).toLocaleString("en-US")}.${cents}`;
 }
 
+export function cents(amount) {
+  return BigInt(amount.replace(".", ""));
+}
+
+export function totalOf(requests) {
+  const sum = requests.reduce((before, { amount }) => before + cents(amount), 0n);
+  return money(`${sum / 100n}.${String(sum % 100n).padStart(2, "0")}`);
+}
+
 const amountShape = /^(\d*|[1-9]\d{0,2}(?:(?:,\d{3})+|(?: \d{3})+|(?:['’]\d{3})+))(?:\.(\d\d?)?)?$/;
 // The first that matches says why an amount has another shape.
 const amountFaults = [
@@ -48,11 +57,12 @@ export function sentence(message) {
 }
 
 export function capitalise(word) {
-  return word.charAt(0).toUpperCase() + word.slice(1).replaceAll("_", " ");
+  return word.charAt(0).toUpperCase() + word.slice(1).replace(/[_-]/g, " ");
 }
 
 // The API's period for two days of the clerk's own calendar, both included. Either may be empty.
 export function periodOf(firstDay, lastDay) {
+  if (firstDay && lastDay && firstDay > lastDay) throw new Error("The first day is after the last.");
   const midnight = (day, daysLater) => {
     if (!day) return undefined;
     const time = new Date(`${day}T00:00`);

@@ -1,10 +1,17 @@
-// Searching the history.
-import { get, withQuery } from "./api.js";
+// Searching the history, and the requests that have no answer yet.
+import { get } from "./api.js";
 import { column, moneyColumn } from "./columns.js";
-import { button, field, h, input, problemBox, select, show, table } from "./dom.js";
-import { capitalise, periodOf } from "./format.js";
+import { button, field, h, hint, input, problemBox, show, table } from "./dom.js";
+import { anyOf, filterForm, memberField } from "./filters.js";
+import { count, periodOf } from "./format.js";
 import { statusColumn } from "./retry.js";
 
+const maxOpen = 1000;
+const openLists = { awaiting_approval: "/v1/approvals", pending: "/v1/requests/pending" };
+const operations = [
+  ...["draw", "repay", "grant", "release", "pay", "accept", "return", "return-release"],
+  ...["stop", "resume", "cut", "write-off"],
+];
 const columns = [
   column.time,
   column.operation,
@@ -12,55 +19,78 @@ const columns = [
   column.amount,
   statusColumn,
   column.clerk,
-  moneyColumn("Drawn after", (entry) => entry.balances.drawn),
+  moneyColumn("Drawn after", (entry) => entry.balances?.drawn),
 ];
 
-function anyOf(name, values) {
-  return select(name, [["", "Any"], ...values.map((value) => [value, capitalise(value)])]);
+// As the wallet filters the history.
+function matches(request, { search, operation, clerk, counterparty, from, until }) {
+  const fold = (text) => (text ?? "").normalize("NFKC").trim().toUpperCase();
+  const isAmong = (name, ...names) => !name || names.map(fold).includes(fold(name));
+  const { ref, entered_by, approved_by, entered_at: time } = request;
+  return (
+    fold([ref, entered_by, approved_by, request.counterparty].join("\n")).includes(fold(search)) &&
+    isAmong(operation, request.operation) &&
+    isAmong(clerk, entered_by, approved_by) &&
+    isAmong(counterparty, request.counterparty) &&
+    (!from || time >= from) &&
+    (!until || time < until)
+  );
 }
 
-export function historyScreen() {
+async function findOpen(query) {
+  const lists = await Promise.all(
+    Object.entries(openLists)
+      .filter(([status]) => !query.status || query.status === status)
+      .map(([, path]) => get(path, { limit: maxOpen, order: "newest" })),
+  );
+  return {
+    entries: lists.flatMap((list) => list.requests).filter((request) => matches(request, query)),
+    unsearched: lists.reduce((sum, list) => sum + list.count - list.requests.length, 0),
+  };
+}
+
+export function historyScreen(session) {
   const results = h("div", { id: "history" });
   const problem = problemBox();
   let searches = 0;
-  let timer;
 
-  const load = (query, earlier = []) =>
+  const load = (query, earlier) =>
     problem.attempt(async () => {
       const search = ++searches;
-      const page = await get("/v1/history", query);
+      // The open ones come first, so one that is answered meanwhile is never missed.
+      const above = earlier ?? (await findOpen(query));
+      const page =
+        query.status in openLists
+          ? { entries: [], next_before: null }
+          : await get("/v1/history", query);
       if (search !== searches) return;
-      const entries = [...earlier, ...page.entries];
-      const more = () => load({ ...query, before: page.next_before }, entries);
+      const found = { ...above, entries: [...above.entries, ...page.entries] };
+      const more = () => load({ ...query, before: page.next_before }, found);
       show(
         results,
-        table(columns, entries, "Nothing matches."),
+        found.unsearched > 0 &&
+          hint(`${count(found.unsearched)} older requests with no answer yet were not searched.`),
+        table(columns, found.entries, "Nothing matches."),
         page.next_before !== null && button("Show older", more),
       );
     });
-  const search = () => {
-    const values = Object.fromEntries(new FormData(filters));
-    // The filters are kept in the address, so that they outlast a reload.
-    if (filters.isConnected) history.replaceState(null, "", withQuery("#history", values));
-    const { first, last, ...rest } = values;
-    load({ ...rest, ...periodOf(first, last) });
-  };
-  const oninput = () => {
-    clearTimeout(timer);
-    timer = setTimeout(search, 200);
-  };
-  const filters = h(
-    "form",
-    { class: "fields", role: "search", oninput, onsubmit: (event) => event.preventDefault() },
-    field("Reference, clerk or member", input("search", { type: "search", "data-first": true })),
-    field("Request", anyOf("operation", ["draw", "repay", "grant", "release", "pay"])),
-    field("Status", anyOf("status", ["committed", "refused"])),
+  const search = () =>
+    problem.attempt(() => {
+      ++searches;
+      show(results);
+      const { first, last, ...rest } = filters.values();
+      load({ ...rest, ...periodOf(first, last) });
+    });
+  const filters = filterForm(
+    search,
+    field("Search", input("search", { type: "search", placeholder: "Part of a reference", "data-first": true })),
+    field("Clerk", input("clerk")),
+    memberField("Counterparty", "counterparty", session.party),
+    field("Request", anyOf("operation", operations)),
+    field("Status", anyOf("status", [...Object.keys(openLists), "committed", "refused", "rejected"])),
     field("From", input("first", { type: "date" })),
     field("To", input("last", { type: "date" })),
   );
-  for (const [name, value] of new URLSearchParams(location.hash.split("?")[1])) {
-    if (filters.elements[name]) filters.elements[name].value = value;
-  }
   search();
-  return h("section", { class: "card" }, filters, problem.element, results);
+  return h("section", { class: "card" }, filters.element, problem.element, results);
 }

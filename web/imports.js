@@ -1,6 +1,7 @@
 // The progress and results of uploaded files.
 import { call, download, get, keepFresh } from "./api.js";
 import { column } from "./columns.js";
+import { ask } from "./dialog.js";
 import { button, card, h, live, problemBox, table } from "./dom.js";
 import { count } from "./format.js";
 import { statusColumn } from "./retry.js";
@@ -74,11 +75,11 @@ export function importsCard(signal) {
   const setbacks = setbacksPanel(problem);
   let pages = 1;
 
-  const retry = async ({ id, name, refused }) => {
-    if (!confirm(`Try the ${count(refused, "refused row")} of ${name} again?`)) return;
-    await problem.attempt(() => call("POST", `/v1/imports/${id}/retry`));
-    refresh();
-  };
+  const retry = ({ id, name, refused }) =>
+    ask(`Try the ${count(refused, "refused row")} of ${name} again?`, "Try again", async () => {
+      await problem.attempt(() => call("POST", `/v1/imports/${id}/retry`));
+      refresh();
+    });
   const actions = (upload) => {
     const link = (label, action) => button(label, action, { class: "link" });
     return [

@@ -1,21 +1,11 @@
 // Balances, the entry form and the latest requests.
 import { get, keepFresh } from "./api.js";
 import { chartCard } from "./chart.js";
-import { column } from "./columns.js";
+import { column, tile } from "./columns.js";
 import { card, h, live, table } from "./dom.js";
 import { entryCard } from "./entry.js";
 import { count, money } from "./format.js";
 import { statusColumn } from "./retry.js";
-
-function tile(id, label, amount, remark) {
-  return h(
-    "div",
-    { class: "card tile", id },
-    h("dt", {}, label),
-    h("dd", {}, amount ? money(amount) : "…"),
-    h("dd", { class: "hint" }, remark),
-  );
-}
 
 function drawTiles(balances) {
   return [

@@ -68,19 +68,22 @@ function drawStatement({ opening, entries, closing, isWhole, stop }) {
   ];
 }
 
-export function statementsScreen() {
+export function statementsScreen(session) {
   const result = h("div", { id: "statement" });
   const [first, last] = ["first", "last"].map((name) => input(name, { type: "date" }));
   const problem = problemBox();
-  const period = () => {
-    if (first.value && last.value && first.value > last.value) {
-      throw new Error("The first day is after the last.");
-    }
-    return periodOf(first.value, last.value);
+  const period = () => periodOf(first.value, last.value);
+  // The wallet would name it by days in UTC, which may not be the clerk's.
+  const fileName = (format) => {
+    const today = dayOf(new Date());
+    const end = last.value && last.value < today ? last.value : today;
+    return `statement-${session.party?.name}-${first.value || "start"}-to-${end}.${format}`;
   };
   const save = (format) =>
     button(`Download ${format.toUpperCase()}`, () =>
-      problem.attempt(() => download(withQuery("/v1/statement", { ...period(), format }))),
+      problem.attempt(() =>
+        download(withQuery("/v1/statement", { ...period(), format }), fileName(format)),
+      ),
     );
   const onPeriod = () => show(result);
   const choose = (months, back) => {

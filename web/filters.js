@@ -1,0 +1,50 @@
+// A screen's filters. They are kept in the address, so that they outlast a reload.
+import { get, withQuery } from "./api.js";
+import { field, h, input, select, show } from "./dom.js";
+import { capitalise } from "./format.js";
+
+// `onChange` runs once the clerk pauses.
+export function filterForm(onChange, ...fields) {
+  const [screen, kept] = location.hash.split("?");
+  let timer;
+  const apply = () => {
+    if (!element.isConnected) return;
+    history.replaceState(null, "", withQuery(screen, values()));
+    onChange();
+  };
+  const oninput = () => {
+    clearTimeout(timer);
+    timer = setTimeout(apply, 200);
+  };
+  const onsubmit = (event) => event.preventDefault();
+  const element = h(
+    "form",
+    { class: "fields", role: "search", oninput, onchange: oninput, onsubmit },
+    fields,
+  );
+  const values = () => Object.fromEntries(new FormData(element));
+  for (const [name, value] of new URLSearchParams(kept)) {
+    if (element.elements[name]) element.elements[name].value = value;
+  }
+  return { element, values };
+}
+
+export function anyOf(name, values) {
+  return select(name, [["", "Any"], ...values.map((value) => [value, capitalise(value)])]);
+}
+
+// It suggests the members with which `party` may deal.
+export function memberField(label, name, party) {
+  const names = h("datalist", { id: "members" });
+  const mayDeal = (member) =>
+    member.name !== party?.name && (party?.role === "bank" || member.role === "bank");
+  const load = async () => {
+    const { members } = await get("/v1/members");
+    show(
+      names,
+      members.filter(mayDeal).map((member) => h("option", { value: member.name })),
+    );
+  };
+  const onfocus = () => names.childElementCount || load();
+  return field(label, [input(name, { list: "members", onfocus }), names]);
+}

@@ -1,0 +1,130 @@
+// Payments to banks: where each stands, and the bank's decision on those that await it.
+import { call, download, get, keepFresh, withQuery } from "./api.js";
+import { column } from "./columns.js";
+import { ask } from "./dialog.js";
+import { button, field, h, hint, input, live, problemBox, reveal, select, show, table } from "./dom.js";
+import { anyOf, filterForm, memberField } from "./filters.js";
+import { capitalise, count, money, sentence, totalOf, when } from "./format.js";
+import { outcomesCard } from "./outcomes.js";
+import { selection } from "./selection.js";
+
+const pageSize = 50;
+const maxShown = 1000;
+const reasons = { over_line: "Over the line", stopped: "The line was stopped" };
+const effects = {
+  accept: "The bank then owes the money. Wire it only once the payment shows as accepted.",
+  return: "The borrower gets its cash back, and no money is wired.",
+};
+
+function standing({ status, reason, answer, decided_at: decided }) {
+  const underWay =
+    answer &&
+    `${answer.operation === "accept" ? "Acceptance" : "Return"} ${answer.status.replace("_", " ")}`;
+  const remarks = [reasons[reason], underWay, decided && when(decided)];
+  return [
+    h("span", { class: `badge ${status}` }, capitalise(status)),
+    h("span", { class: "detail" }, remarks.filter((remark) => remark).join(" · ")),
+  ];
+}
+
+function columnsOf(isReceived) {
+  const [title, side] = isReceived ? ["From", "from"] : ["To", "to"];
+  return [
+    column.time,
+    { title, class: "words", cell: (payment) => payment[side] },
+    { ...column.ref, cell: (payment) => column.ref.cell({ payment }) },
+    column.amount,
+    { title: "Status", cell: standing },
+  ];
+}
+
+function summarise(payments) {
+  const [{ ref, id, from, amount }] = payments;
+  if (payments.length === 1) return `${ref ?? id} from ${from} for ${money(amount)}`;
+  const borrowers = new Set(payments.map((payment) => payment.from)).size;
+  const payers = borrowers === 1 ? from : count(borrowers, "borrower");
+  return `${count(payments.length, "payment")} from ${payers} for ${totalOf(payments)}`;
+}
+
+export function paymentsScreen(session, signal) {
+  const isBank = session.party?.role === "bank";
+  const problem = problemBox();
+  const done = h("p", { class: "done", role: "status" });
+  const outcomes = outcomesCard("Decided by you");
+  let wanted = pageSize;
+
+  const send = async (decision, payments) => {
+    show(done);
+    await problem.attempt(async () => {
+      // An earlier decision that an approver rejected must not stand in for this one.
+      const body = { ids: payments.map(({ id }) => id), try_again: true };
+      const { requests } = await call("POST", `/v1/payments/${decision}`, body);
+      outcomes.add(requests.map((request, index) => ({ ...request, payment: payments[index] })));
+      chosen.untick(payments);
+      reveal(done, `Entered: ${decision} ${summarise(payments)}. The outcome is below.`);
+    });
+    refresh();
+  };
+  const buttonsFor = (payments, which, name = which) =>
+    Object.keys(effects).map((decision) => {
+      const verb = capitalise(decision);
+      const question = `${verb} ${summarise(payments)}?`;
+      const onclick = () => ask(question, verb, () => send(decision, payments), hint(effects[decision]));
+      return button(`${verb} ${which}`.trim(), onclick, { "aria-label": `${verb} ${name}` });
+    });
+  const nameOf = ({ ref, id }) => ref ?? id;
+  const chosen = selection(
+    ({ id }) => id,
+    nameOf,
+    (payments) => buttonsFor(payments, `the ${payments.length} chosen`),
+  );
+  const showUpTo = (most) => {
+    wanted = Math.min(most, maxShown);
+    refresh();
+  };
+  const list = live(
+    ({ payments, next_before: next, isReceived, error }) => {
+      const mayDecide = isReceived && session.roles.includes("enter");
+      const open = payments.filter(({ status, answer }) => mayDecide && status === "awaiting" && !answer);
+      const cell = (payment) => open.includes(payment) && buttonsFor([payment], "", nameOf(payment));
+      const decision = mayDecide ? [{ title: "Decision", class: "actions", cell }] : [];
+      const columns = [...chosen.columnsFor(open), ...columnsOf(isReceived), ...decision];
+      return [
+        table(columns, payments, error ?? "No payment matches."),
+        next &&
+          (payments.length < maxShown
+            ? button("Show older", () => showUpTo(wanted * 2))
+            : hint(`These are the newest ${count(maxShown)}. The file has them all.`)),
+      ];
+    },
+    { id: "payments" },
+  );
+  // The file has every payment that passes the other filters, so that it can be added up.
+  const save = () =>
+    problem.attempt(() => {
+      if (filters.values().search) throw new Error("Clear the search to download a file.");
+      return download(withQuery("/v1/payments", { ...filters.values(), format: "csv" }));
+    });
+  const filters = filterForm(
+    () => showUpTo(pageSize),
+    field("Search", input("search", { type: "search", placeholder: "Part of a reference", "data-first": true })),
+    memberField(isBank ? "Member" : "Bank", "member", session.party),
+    field("Status", anyOf("status", ["awaiting", "returning", "accepted", "returned"])),
+    isBank && field("Direction", select("direction", [["received", "Received"], ["sent", "Sent"]])),
+    button("Download CSV", save),
+  );
+  const refresh = keepFresh(signal, async () => {
+    const query = { ...filters.values(), limit: wanted };
+    // A name that is half typed is no trouble with the wallet.
+    const page = await get("/v1/payments", query).catch((error) => {
+      if (error.passes) throw error;
+      return { payments: [], error: sentence(error.message) };
+    });
+    list.update({ ...page, isReceived: query.direction === "received" });
+    await outcomes.follow();
+  });
+  return [
+    h("section", { class: "card" }, filters.element, list.element, chosen.element, problem.element, done),
+    outcomes.element,
+  ];
+}
