@@ -73,13 +73,14 @@ export function approvalsScreen(session, signal) {
   const outcomes = outcomesCard("Approved by you");
   const isApprover = session.roles.includes("approve");
   const isOwn = (entered) => entered.entered_by === session.name;
-  const verbsFor = (entered) => (isOwn(entered) ? ["Withdraw"] : isApprover ? ["Approve", "Reject"] : []);
+  const verbsFor = (entered) =>
+    isOwn(entered) ? ["Withdraw"] : isApprover ? ["Approve", "Reject"] : [];
 
   // Sends back exactly what the clerk was asked about, so that nothing else is approved instead.
   const send = async (verb, requests) => {
     show(done);
     await problem.attempt(async () => {
-      for (let end = 0; end < requests.length; ) {
+      for (let end = 0; end < requests.length;) {
         const some = requests.slice(end, (end += maxAtOnce));
         await call("POST", decisions[verb].path, { requests: some.map(contentOf) });
         chosen.untick(some);
@@ -109,7 +110,14 @@ export function approvalsScreen(session, signal) {
       const others = isApprover ? requests.filter((request) => !isOwn(request)) : [];
       const { time, operation, ref, amount, clerk } = column;
       const cell = (request) => verbsFor(request).map(action(request));
-      const columns = [time, operation, ref, amount, clerk, { title: "Decision", class: "actions", cell }];
+      const columns = [
+        time,
+        operation,
+        ref,
+        amount,
+        clerk,
+        { title: "Decision", class: "actions", cell },
+      ];
       return [
         hint(policyText(policy)),
         table([...chosen.columnsFor(others), ...columns], requests, "Nothing awaits approval."),

@@ -1,7 +1,7 @@
 // Administrators' changes that wait for an approver.
 import { call, get, keepFresh } from "./api.js";
 import { ask } from "./dialog.js";
-import { button, card, h, hint, live, problemBox, table } from "./dom.js";
+import { button, card, hint, live, problemBox, table } from "./dom.js";
 
 // Those that this clerk may decide on.
 export async function changesFor(session) {

@@ -17,12 +17,18 @@ addEventListener("beforeunload", (event) => undelivered > 0 && event.preventDefa
 // committed, and then as the payment does.
 function asOne({ draw, pay }, { operation, counterparty }) {
   const part = draw.status === "committed" && pay ? pay : draw;
-  return { ...part, operation, counterparty: pay?.counterparty ?? counterparty, repeat: draw.repeat };
+  return {
+    ...part,
+    operation,
+    counterparty: pay?.counterparty ?? counterparty,
+    repeat: draw.repeat,
+  };
 }
 
-async function send({ operation, ...content }) {
-  if (operation !== "draw-and-pay") return call("POST", "/v1/requests", { operation, ...content });
-  return asOne(await call("POST", "/v1/draw-and-pay", content), { operation, ...content });
+async function send(order) {
+  const { operation, ...content } = order;
+  if (operation !== "draw-and-pay") return call("POST", "/v1/requests", order);
+  return asOne(await call("POST", "/v1/draw-and-pay", content), order);
 }
 
 async function readAgain(request) {
@@ -70,7 +76,11 @@ function explainRepeat(request) {
 // Committed is not yet paid out.
 function paymentLink({ operation, status, ref }) {
   const href = withQuery("#payments", { search: ref });
-  return operation === "draw-and-pay" && status === "committed" && h("a", { href }, "See the bank's answer");
+  return (
+    operation === "draw-and-pay" &&
+    status === "committed" &&
+    h("a", { href }, "See the bank's answer")
+  );
 }
 
 function explainConflict(holder) {
@@ -91,7 +101,11 @@ function lineFor(clerk, typed, list, isFromForm) {
     show(
       line,
       h("div", {}, h("strong", {}, describe(request)), " ", column.ref.cell(request)),
-      h("div", { class: "number" }, hasAmount(request) && (amount ? money(amount) : request.amount)),
+      h(
+        "div",
+        { class: "number" },
+        hasAmount(request) && (amount ? money(amount) : request.amount),
+      ),
       h(
         "div",
         { class: "outcome" },

@@ -83,11 +83,14 @@ export function historyScreen(session) {
     });
   const filters = filterForm(
     search,
-    field("Search", input("search", { type: "search", placeholder: "Part of a reference", "data-first": true })),
+    field("Reference or name", input("search", { type: "search", "data-first": true })),
     field("Clerk", input("clerk")),
     memberField("Counterparty", "counterparty", session.party),
     field("Request", anyOf("operation", operations)),
-    field("Status", anyOf("status", [...Object.keys(openLists), "committed", "refused", "rejected"])),
+    field(
+      "Status",
+      anyOf("status", [...Object.keys(openLists), "committed", "refused", "rejected"]),
+    ),
     field("From", input("first", { type: "date" })),
     field("To", input("last", { type: "date" })),
   );

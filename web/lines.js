@@ -9,14 +9,31 @@ import { capitalise, cents, count, money, requireAmount } from "./format.js";
 
 const pageSize = 50;
 const refreshMs = 10000; // A large bank's lines are a long answer.
-const lentAmounts = ["limit", "paid_out", "awaiting", "cut", "available", "written_off", "exposure"];
+const lentAmounts = [
+  "limit",
+  "paid_out",
+  "awaiting",
+  "cut",
+  "available",
+  "written_off",
+  "exposure",
+];
 const borrowedAmounts = lentAmounts.slice(0, 5);
 const actions = {
   stop: { label: "Stop", effect: "The payments that await, and all later ones, are returned." },
   resume: { label: "Resume", effect: "Later payments are taken again." },
-  cut: { label: "Cut", effect: "The line takes this much less. Payments that no longer fit are returned." },
-  "write-off": { label: "Write off", effect: "This lowers the exposure. The borrower still owes it." },
-  "draw-and-pay": { label: "Draw and pay", effect: "This draws the amount, and asks the bank to pay it out." },
+  cut: {
+    label: "Cut",
+    effect: "The line takes this much less. Payments that no longer fit are returned.",
+  },
+  "write-off": {
+    label: "Write off",
+    effect: "This lowers the exposure. The borrower still owes it.",
+  },
+  "draw-and-pay": {
+    label: "Draw and pay",
+    effect: "This draws the amount, and asks the bank to pay it out.",
+  },
 };
 
 function askFor(operation, line, enter) {
@@ -25,14 +42,23 @@ function askFor(operation, line, enter) {
   const amount = input("amount", { inputmode: "decimal", placeholder: "0.00" });
   const send = () => {
     if (!ref.value.trim()) throw new Error("Give it a reference of your own.");
-    enter({ ...order, ref: ref.value, amount: hasAmount(order) ? requireAmount(amount.value) : "0" });
+    enter({
+      ...order,
+      ref: ref.value,
+      amount: hasAmount(order) ? requireAmount(amount.value) : "0",
+    });
   };
-  const figure = (name) => line[name] && [h("dt", {}, capitalise(name)), h("dd", {}, money(line[name]))];
+  const figure = (name) =>
+    line[name] && [h("dt", {}, capitalise(name)), h("dd", {}, money(line[name]))];
   ask(
     describe(order),
     actions[operation].label,
     send,
-    h("dl", { class: "figures" }, ["limit", "paid_out", "awaiting", "available", "exposure"].map(figure)),
+    h(
+      "dl",
+      { class: "figures" },
+      ["limit", "paid_out", "awaiting", "available", "exposure"].map(figure),
+    ),
     hint(actions[operation].effect),
     field("Reference", ref),
     hasAmount(order) && field("Amount", amount),
@@ -63,7 +89,7 @@ function drawTotals(totals) {
   );
 }
 
-function choose(lines, { search, only, order }) {
+function choose(lines, { search = "", only = "", order = "" }) {
   const isWanted = (line) =>
     line.member.toLowerCase().includes(search.trim().toLowerCase()) &&
     (!only || ![false, "0.00"].includes(line[only]));
@@ -72,7 +98,7 @@ function choose(lines, { search, only, order }) {
   return lines.filter(isWanted).sort(order ? byAmount : byName);
 }
 
-function lentCard(actionColumn) {
+function lentCard(actionColumn, saveButton) {
   let lines = [];
   let wanted = pageSize;
   const draw = (most = wanted) => {
@@ -93,10 +119,22 @@ function lentCard(actionColumn) {
         ["written_off", "Written off"],
       ]),
     ),
-    field("Order", select("order", [["", "By name"], ["exposure", "Largest exposure"], ["limit", "Largest limit"]])),
+    field(
+      "Order",
+      select("order", [
+        ["", "By name"],
+        ["exposure", "Largest exposure"],
+        ["limit", "Largest limit"],
+      ]),
+    ),
+    saveButton,
   );
   const operationsOn = (line) => [line.stopped ? "resume" : "stop", "cut", "write-off"];
-  const columns = [memberColumn("Borrower"), ...amountColumns(lentAmounts), ...actionColumn(operationsOn)];
+  const columns = [
+    memberColumn("Borrower"),
+    ...amountColumns(lentAmounts),
+    ...actionColumn(operationsOn),
+  ];
   const list = live(
     ({ shown, all }) => [
       table(columns, shown, lines.length ? "No line matches." : "A grant opens a line."),
@@ -124,7 +162,13 @@ export function linesScreen(session, signal) {
     });
   const actionColumn = (operationsOn) =>
     session.roles.includes("enter")
-      ? [{ title: "Action", class: "actions", cell: (line) => operationsOn(line).map(action(line)) }]
+      ? [
+          {
+            title: "Action",
+            class: "actions",
+            cell: (line) => operationsOn(line).map(action(line)),
+          },
+        ]
       : [];
   const borrowedColumns = [
     memberColumn("Bank"),
@@ -138,7 +182,8 @@ export function linesScreen(session, signal) {
     { id: "borrowed" },
   );
   const totals = live(drawTotals);
-  const lent = lentCard(actionColumn);
+  const save = () => problem.attempt(() => download("/v1/lines?format=csv"));
+  const lent = lentCard(actionColumn, button("Download CSV", save));
   const refresh = async () => {
     const book = await get("/v1/lines");
     totals.update(book.totals);
@@ -146,12 +191,12 @@ export function linesScreen(session, signal) {
     borrowed.update(book.borrowed);
   };
   entered.onAnswer = keepFresh(signal, refresh, isBank ? refreshMs : undefined);
-  const save = () => problem.attempt(() => download("/v1/lines?format=csv"));
   return [
     isBank && totals.element,
     h("section", { class: "card answers" }, entered.element),
     isBank && lent.element,
     borrowed.element,
-    h("div", {}, button("Download CSV", save), problem.element),
+    !isBank && h("div", {}, button("Download CSV", save)),
+    problem.element,
   ];
 }

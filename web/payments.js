@@ -2,7 +2,19 @@
 import { call, download, get, keepFresh, withQuery } from "./api.js";
 import { column } from "./columns.js";
 import { ask } from "./dialog.js";
-import { button, field, h, hint, input, live, problemBox, reveal, select, show, table } from "./dom.js";
+import {
+  button,
+  field,
+  h,
+  hint,
+  input,
+  live,
+  problemBox,
+  reveal,
+  select,
+  show,
+  table,
+} from "./dom.js";
 import { anyOf, filterForm, memberField } from "./filters.js";
 import { capitalise, count, money, sentence, totalOf, when } from "./format.js";
 import { outcomesCard } from "./outcomes.js";
@@ -32,7 +44,7 @@ function columnsOf(isReceived) {
   return [
     column.time,
     { title, class: "words", cell: (payment) => payment[side] },
-    { ...column.ref, cell: (payment) => column.ref.cell({ payment }) },
+    { ...column.ref, cell: (payment) => column.ref.cell({ ref: payment.ref, payment }) },
     column.amount,
     { title: "Status", cell: standing },
   ];
@@ -69,7 +81,8 @@ export function paymentsScreen(session, signal) {
     Object.keys(effects).map((decision) => {
       const verb = capitalise(decision);
       const question = `${verb} ${summarise(payments)}?`;
-      const onclick = () => ask(question, verb, () => send(decision, payments), hint(effects[decision]));
+      const onclick = () =>
+        ask(question, verb, () => send(decision, payments), hint(effects[decision]));
       return button(`${verb} ${which}`.trim(), onclick, { "aria-label": `${verb} ${name}` });
     });
   const nameOf = ({ ref, id }) => ref ?? id;
@@ -85,8 +98,11 @@ export function paymentsScreen(session, signal) {
   const list = live(
     ({ payments, next_before: next, isReceived, error }) => {
       const mayDecide = isReceived && session.roles.includes("enter");
-      const open = payments.filter(({ status, answer }) => mayDecide && status === "awaiting" && !answer);
-      const cell = (payment) => open.includes(payment) && buttonsFor([payment], "", nameOf(payment));
+      const open = payments.filter(
+        ({ status, answer }) => mayDecide && status === "awaiting" && !answer,
+      );
+      const cell = (payment) =>
+        open.includes(payment) && buttonsFor([payment], "", nameOf(payment));
       const decision = mayDecide ? [{ title: "Decision", class: "actions", cell }] : [];
       const columns = [...chosen.columnsFor(open), ...columnsOf(isReceived), ...decision];
       return [
@@ -107,16 +123,23 @@ export function paymentsScreen(session, signal) {
     });
   const filters = filterForm(
     () => showUpTo(pageSize),
-    field("Search", input("search", { type: "search", placeholder: "Part of a reference", "data-first": true })),
+    field("Reference or name", input("search", { type: "search", "data-first": true })),
     memberField(isBank ? "Member" : "Bank", "member", session.party),
     field("Status", anyOf("status", ["awaiting", "returning", "accepted", "returned"])),
-    isBank && field("Direction", select("direction", [["received", "Received"], ["sent", "Sent"]])),
+    isBank &&
+      field(
+        "Direction",
+        select("direction", [
+          ["received", "Received"],
+          ["sent", "Sent"],
+        ]),
+      ),
     button("Download CSV", save),
   );
   const refresh = keepFresh(signal, async () => {
-    const query = { ...filters.values(), limit: wanted };
+    const query = filters.values();
     // A name that is half typed is no trouble with the wallet.
-    const page = await get("/v1/payments", query).catch((error) => {
+    const page = await get("/v1/payments", { ...query, limit: wanted }).catch((error) => {
       if (error.passes) throw error;
       return { payments: [], error: sentence(error.message) };
     });
@@ -124,7 +147,15 @@ export function paymentsScreen(session, signal) {
     await outcomes.follow();
   });
   return [
-    h("section", { class: "card" }, filters.element, list.element, chosen.element, problem.element, done),
+    h(
+      "section",
+      { class: "card" },
+      filters.element,
+      list.element,
+      chosen.element,
+      problem.element,
+      done,
+    ),
     outcomes.element,
   ];
 }

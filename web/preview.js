@@ -29,7 +29,7 @@ function drawDoubt({ ref_to_check: ref }, confirmEncoding) {
 }
 
 function drawSum([plural, { count: number, total }]) {
-  const label = count(number, plural.slice(0, -1));
+  const label = count(number, plural.slice(0, -1).replace("_", " "));
   return h("div", { class: "tile" }, h("dt", {}, label), h("dd", {}, money(total)));
 }
 

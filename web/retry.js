@@ -11,7 +11,11 @@ export const retryHooks = { enter(_order) {} };
 function openDialog(request) {
   const amount = input("amount", { value: money(request.amount), inputmode: "decimal" });
   const send = () =>
-    retryHooks.enter({ ...contentOf(request), amount: requireAmount(amount.value), try_again: true });
+    retryHooks.enter({
+      ...contentOf(request),
+      amount: requireAmount(amount.value),
+      try_again: true,
+    });
   ask(
     [describe(request), " ", h("bdi", {}, request.ref)],
     "Enter it again",

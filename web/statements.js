@@ -1,7 +1,18 @@
 // A period's statement, on the screen and as a file.
 import { download, get, withQuery } from "./api.js";
 import { column, moneyColumn } from "./columns.js";
-import { button, field, form, h, hint, input, problemBox, show, submitButton, table } from "./dom.js";
+import {
+  button,
+  field,
+  form,
+  h,
+  hint,
+  input,
+  problemBox,
+  show,
+  submitButton,
+  table,
+} from "./dom.js";
 import { periodOf, when } from "./format.js";
 
 const maxShown = 200;

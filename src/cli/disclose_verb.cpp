@@ -179,7 +179,8 @@ void add_disclose_verb(CLI::App& app) {
                           "--out", make_extract);
   extract.add_option("--from", options->selection["from"], "A date or time at which to begin");
   extract.add_option("--until", options->selection["until"], "One before which to end");
-  extract.add_option("--with", options->selection["counterparty"], "Only dealings with this member");
+  extract.add_option("--with", options->selection["counterparty"],
+                     "Only dealings with this member");
   add("check-extract", "Check that each entry of an extract is true", "extract", check_extract);
   CLI::App& receipt =
       add("receipt", "Write a proof of one request and its outcome", "--out", make_receipt);

@@ -93,7 +93,8 @@ void add_consent(CLI::App& wallet) {
   CLI::App* verb =
       wallet.add_subcommand("consent", "List administrators' changes, or consent to one");
   verb->add_option("change", *words, "The administrator and the change, as listed")->expected(2);
-  const CLI::Option* decline = verb->add_flag("--decline")->description("Decline the change")->needs("change");
+  const CLI::Option* decline =
+      verb->add_flag("--decline")->description("Decline the change")->needs("change");
   on_call(*verb, [words, decline](const Caller& caller) {
     if (words->empty()) return caller.print(caller.api.get("/v1/consents"), print_changes);
     const json body = {{"administrator", words->front()}, {"change", words->back()}};

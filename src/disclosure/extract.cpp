@@ -49,7 +49,12 @@ Json document_of(std::span<const Part> parts) {
 
 std::optional<Part> select(const wallet::SealView& seal, const wallet::Finding& finding,
                            const notes::ViewingKey& key, const Selection& selection) {
-  std::optional<pool::Effects> effects = read_effects(seal, finding, key);
+  const notes::MemberId self = seal.registry().find(address_of(key))->id;
+  const pool::State::Ptr& state = pool::state_of(seal);
+  std::optional<pool::Effects> effects =
+      finding.sender == self
+          ? read_own(*state, key, self, *finding.scan, *finding.detail)
+          : read_itemised(*state, key, self, finding.sender, *finding.scan, finding.detail);
   if (!effects) return std::nullopt;
   const auto is_other = [&](std::optional<notes::MemberId> member) {
     return selection.counterparty && member != selection.counterparty;
@@ -60,10 +65,8 @@ std::optional<Part> select(const wallet::SealView& seal, const wallet::Finding& 
   std::erase_if(effects->received,
                 [&](const pool::Transfer& received) { return is_other(received.from); });
   if (effects->decisions.empty() && effects->received.empty()) return std::nullopt;
-  const pool::Rows rows{*finding.scan,
-                        effects->decisions.empty() ? ledger::DetailRow{} : *finding.detail};
-  return Part{{finding.position, rows, seal.header.unix_time_ms, pool::state_of(seal)},
-              {seal.registry().find(address_of(key))->id, effects->decisions, effects->received}};
+  return Part{{finding.position, {*finding.scan, *finding.detail}, seal.header.unix_time_ms, state},
+              {self, effects->decisions, effects->received}};
 }
 
 Result<Part> read_part(const Json& stated, Located found, notes::MemberId member) {
@@ -79,24 +82,23 @@ Result<Part> read_part(const Json& stated, Located found, notes::MemberId member
     });
   };
   return read_object(stated, [&](Reader& in) {
-    Part part{found,
-              {member, in.items("requests", read_decision), in.items("received", read_received)},
-              in.hex<ledger::Proof>("proof")};
-    if (part.excerpt.decisions.empty()) part.found.rows.detail = {};
-    return part;
+    return Part{found,
+                {member, in.items("requests", read_decision), in.items("received", read_received)},
+                in.hex<ledger::Proof>("proof")};
   });
 }
 
 Result<std::vector<ledger::Position>> read_positions(const Json& document) {
   auto positions = read_document(document, kKind, [](Reader& in) {
     return in.items("transactions", [](const Json& item) {
-      return read_object(item, [](Reader& part) -> ledger::Position { return part.integer("position"); });
+      return read_object(item,
+                         [](Reader& part) -> ledger::Position { return part.integer("position"); });
     });
   });
   PLEDGER_TRY(positions);
   if (positions->empty() || positions->size() > kMaxExtractTransactions ||
       std::ranges::adjacent_find(*positions, std::greater_equal()) != positions->end()) {
-    return fail("bad_document", "an extract has 1 to 1,000 transactions, each once and in order");
+    return fail("bad_document", "an extract has 1 to 200 transactions, each once and in order");
   }
   return positions;
 }
@@ -114,10 +116,10 @@ Result<Json> make_extract(LedgerReader& reader, const proof::Prover& prover,
       if (auto part = select(*seal, finding, key, selection)) parts.push_back(std::move(*part));
     }
   };
-  PLEDGER_TRY(reader.read(key, take, /*hides_member=*/false));
+  PLEDGER_TRY(reader.read(key, take));
   if (parts.empty()) return fail("not_found", "the party has no such entries");
   if (parts.size() > kMaxExtractTransactions) {
-    return fail("too_large", "the extract would have over 1,000 transactions: ask for it in parts");
+    return fail("too_large", "the extract would have over 200 transactions: ask for it in parts");
   }
   for (Part& part : parts) {
     if (reader.stop_token().stop_requested()) return fail("busy", "the wallet is stopping");
@@ -134,8 +136,9 @@ Result<> check_extract(LedgerReader& reader, const proof::Verifier& verifier,
   const auto found = read_positions(document).and_then(
       [&](const auto& positions) { return locate_all(reader, nobodys_key(), positions); });
   PLEDGER_TRY(found);
-  const auto member = read_object(
-      document, [&](Reader& in) { return member_in(in, "member", found->back().pool->registry()); });
+  const auto member = read_object(document, [&](Reader& in) {
+    return member_in(in, "member", found->back().pool->registry());
+  });
   PLEDGER_TRY(member);
   std::vector<Part> parts;
   for (const Located& located : *found) {

@@ -9,7 +9,8 @@
 
 namespace pledger::disclosure {
 
-inline constexpr size_t kMaxExtractTransactions = 1'000;  // Each takes a proof.
+// Each takes a proof, and all must be made before the caller stops waiting.
+inline constexpr size_t kMaxExtractTransactions = 200;
 
 struct Selection {
   uint64_t from_ms = 0;

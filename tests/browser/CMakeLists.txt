@@ -1,6 +1,8 @@
 if(PLEDGER_TESTS)
   pledger_python_test(entry_test)
   pledger_python_test(failover_test)
+  pledger_python_test(lines_page_test)
+  pledger_python_test(oversight_test)
   pledger_python_test(page_test)
   pledger_python_test(upload_test)
 endif()

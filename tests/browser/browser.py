@@ -1,8 +1,7 @@
-"""Headless Chromium, driven as a clerk would drive it: by the words on the screen."""
+"""A headless browser, driven as a clerk would drive it: by the words on the screen."""
 
 import os
 import re
-import shutil
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -10,33 +9,20 @@ from typing import Any
 
 from selenium import webdriver
 from selenium.common import exceptions
-from selenium.webdriver.chrome.service import Service
 
+import drivers
 from local_cluster import eventually
 
-FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
-         "--disable-background-networking", "--disable-component-update", "--no-proxy-server",
-         "--disable-dev-shm-usage", "--window-size=1280,960", "--lang=en-US"]
 JARGON = re.compile(r"\b(note|root|nullifier)s?\b", re.IGNORECASE)
 
 
 class Browser:
     """With the environment variable SCREENSHOTS naming a folder, `look` saves each screen there."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, authority: Path | None = None) -> None:
         self.downloads = folder / "downloads"
-        options: Any = webdriver.ChromeOptions()
-        options.binary_location = shutil.which("chromium") or "chromium"
-        options.accept_insecure_certs = True
-        for flag in [*FLAGS, f"--user-data-dir={folder / 'profile'}"]:
-            options.add_argument(flag)
-        if os.geteuid() == 0:
-            options.add_argument("--no-sandbox")  # Chromium does not start as root without it.
-        options.add_experimental_option("prefs", {
-            "download.default_directory": str(self.downloads), "credentials_enable_service": False})
-        options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-        service = Service(shutil.which("chromedriver") or "chromedriver")
-        self.driver: Any = webdriver.Chrome(service=service, options=options)
+        self.driver = drivers.start(folder / "home", self.downloads, authority)
+        self.width = drivers.WINDOW[0]
 
     def persist(self, attempt: Callable[[], object], what: str) -> None:
         """Repeats `attempt` while the element that it wants is absent or being redrawn."""
@@ -60,7 +46,7 @@ class Browser:
         self.persist(lambda: re.search(pattern, self.text(within)), f"{pattern!r} in {within}")
 
     def click(self, words: str, within: str = "body") -> None:
-        path = ("(.//a | .//button | .//label | .//summary)"
+        path = ("(.//a | .//button | .//label | .//summary | .//input)"
                 f"[starts-with(normalize-space(), '{words}') or @aria-label='{words}']")
 
         def attempt() -> bool:
@@ -77,13 +63,28 @@ class Browser:
             return True
         self.persist(attempt, f"the fields {list(values)}")
 
+    def pick(self, **values: str) -> None:
+        """For dates and lists, whose keys differ from one browser to another."""
+        for name, value in values.items():
+            self.driver.execute_script("""
+                arguments[0].value = arguments[1];
+                arguments[0].dispatchEvent(new Event("input", { bubbles: true }))
+                """, self.find(f"main [name={name}]"), value)
+
     def type(self, keys: str) -> None:
         """Types without looking, wherever the focus is."""
         actions: Any = webdriver.ActionChains
         actions(self.driver).send_keys(keys).perform()
 
+    def agree(self) -> str:
+        """Agrees in the page's dialog, and returns what it asked."""
+        self.expect(".", "dialog h2")
+        question = self.text("dialog h2")
+        self.find("dialog .primary").click()
+        return question
+
     def confirm(self) -> str:
-        """Accepts the open dialog, and returns what it asked."""
+        """Accepts the browser's own dialog, and returns what it asked."""
         dialog = self.driver.switch_to.alert
         question = str(dialog.text)
         dialog.accept()
@@ -98,12 +99,9 @@ class Browser:
 
     @contextmanager
     def as_phone(self) -> Iterator[None]:
-        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
-            "width": 375, "height": 667, "deviceScaleFactor": 1, "mobile": True})
-        try:
+        with drivers.narrowed(self.driver) as self.width:
             yield
-        finally:
-            self.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+        self.width = drivers.WINDOW[0]
 
     def is_in_view(self, selector: str) -> bool:
         return bool(self.driver.execute_script("""
@@ -115,8 +113,8 @@ class Browser:
         """The cells and controls that reach past the screen's edge."""
         return list(self.driver.execute_script("""
             return [...document.querySelectorAll("td, button, input, select, dd, .badge")]
-                .filter((each) => each.getBoundingClientRect().right > screen.width)
-                .map((each) => each.textContent)"""))
+                .filter((each) => each.getBoundingClientRect().right > arguments[0])
+                .map((each) => each.textContent)""", self.width))
 
     def look(self, name: str) -> None:
         """Checks what must hold on every screen."""
@@ -127,7 +125,8 @@ class Browser:
         assert self.driver.execute_script("""
             return [...document.querySelectorAll("input, select")]
                 .every((control) => control.labels.length || control.ariaLabel)""")
-        faults = [line for line in self.driver.get_log("browser") if line["source"] != "network"]
+        log = [] if drivers.IS_FIREFOX else self.driver.get_log("browser")  # Firefox gives none.
+        faults = [line for line in log if line["source"] != "network"]
         assert not faults, faults
         if folder := os.environ.get("SCREENSHOTS"):
             self.driver.save_screenshot(f"{folder}/{name}.png")

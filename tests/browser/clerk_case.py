@@ -36,7 +36,18 @@ class ClerkCase(unittest.TestCase):
 
     def start_as(self, party: str) -> None:
         self.visit(party)
+        self.page.driver.delete_all_cookies()
+        self.page.driver.refresh()
         self.sign_in()
+
+    def add_approver(self, above: str) -> None:
+        """Sets the approval amount, and adds the clerk `second`."""
+        self.page.go("Clerks")
+        self.page.fill("#policy", above=above + "\n")
+        self.page.expect(rf"above \${above}.00 needs")
+        self.page.click("Approve", "#add-clerk")
+        self.page.fill("#add-clerk", name="second", password=PASSWORD, again=PASSWORD + "\n")
+        self.page.expect("second", "#staff")
 
     def enter(self, ref: str, amount: str) -> None:
         self.page.fill("#entry", ref=ref, amount=amount + "\n")

@@ -1,4 +1,4 @@
-"""The clerks' page in Chromium, on a real cluster. Each test has a party of its own."""
+"""The clerks' page in a browser, on a real cluster. Each test has a party of its own."""
 
 import csv
 import os
@@ -55,12 +55,7 @@ class PageTest(ClerkCase):
         page = self.page
         self.visit("exporter-0002")
         self.sign_in()
-        page.go("Clerks")
-        page.fill("#policy", above="10,000\n")
-        page.expect(r"above \$10,000.00 needs")
-        page.click("Approve", "#add-clerk")
-        page.fill("#add-clerk", name="second", password=PASSWORD, again=PASSWORD + "\n")
-        page.expect("second", "#staff")
+        self.add_approver(above="10,000")
         page.look("clerks")
         page.fill("#policy", above="20,000\n")
         page.expect("An approver must consent")
@@ -80,13 +75,13 @@ class PageTest(ClerkCase):
         page.look("approvals")
         page.expect("raise the approval amount to 20000.00", "#consents")
         page.click("Consent")
-        page.confirm()
+        page.agree()
         page.persist(lambda: not page.text("#consents"), "the consent to be taken")
         page.click("Approve LARGE")
-        self.assertEqual(page.confirm(), "Approve: Draw LARGE for $40,000.00?")
+        self.assertEqual(page.agree(), "Approve: Draw LARGE for $40,000.00?")
         page.persist(lambda: "LARGE " not in page.text("#approvals"), "the list to shorten")
         page.click("Reject LARGER")
-        page.confirm()
+        page.agree()
         page.expect("Nothing awaits approval")
         page.go("Overview")
         page.expect(r"\$40,000.00", "#drawn")
@@ -145,7 +140,7 @@ class PageTest(ClerkCase):
             page.persist(lambda: ref in page.text("#latest"), ref)
             self.expect_answer("Committed")
         page.go("Statements")
-        page.fill("main", first="01012020", last="12312099")
+        page.pick(first="2020-01-01", last="2099-12-31")
         page.click("Show")
         page.expect(r"Closing balance \$1,000,000.00 \$2.00", "#statement")
         page.expect("The period has not ended. This stops at", "#statement")
@@ -154,9 +149,13 @@ class PageTest(ClerkCase):
         page.look("statement")
 
         page.click("Download CSV")
-        saved = page.downloads / "statement.csv"
-        eventually(lambda: saved.exists() and "closing" in saved.read_text(), "the download")
-        lines = csv.DictReader(saved.read_text("utf-8-sig").splitlines())
+
+        def saved() -> str:
+            files = page.downloads.glob("statement-exporter-0004-2020-01-01-to-20??-??-??.csv")
+            return "".join(file.read_text("utf-8-sig") for file in files)
+
+        eventually(lambda: "closing" in saved(), "the download")
+        lines = csv.DictReader(saved().splitlines())
         self.assertEqual([line["reference"] for line in lines if line["reference"]],
                          [markup, "'=1+1"])
 
@@ -175,12 +174,7 @@ class PageTest(ClerkCase):
     def test_an_approver_chooses_rows_and_sees_what_the_ledger_answered(self) -> None:
         page = self.page
         self.start_as("exporter-0008")
-        page.go("Clerks")
-        page.fill("#policy", above="10\n")
-        page.expect(r"above \$10.00 needs")
-        page.click("Approve", "#add-clerk")
-        page.fill("#add-clerk", name="second", password=PASSWORD, again=PASSWORD + "\n")
-        page.expect("second", "#staff")
+        self.add_approver(above="10")
         for request in ("draw A 20", "repay B 500", "draw C 40", "draw D 50"):
             self.command("wallet", *request.split(), exits=3)
         page.click("Sign out")
@@ -190,12 +184,12 @@ class PageTest(ClerkCase):
         for ref in "AB":
             page.find(f"[aria-label='Choose {ref}']").click()
         page.click("Approve the 2 chosen")
-        self.assertEqual(page.confirm(), "Approve: 1 × draw for $20.00, 1 × repay for $500.00?")
+        self.assertEqual(page.agree(), "Approve: 1 × draw for $20.00, 1 × repay for $500.00?")
         page.expect("(?s)Refused.*more than what is drawn.*Committed", "#outcomes")
         page.click("Choose all")
         page.look("approvals-chosen")
         page.click("Reject the 2 chosen")
-        page.confirm()
+        page.agree()
         page.expect("Nothing awaits approval")
         self.assertEqual(self.balances()["drawn"], "20.00")
 

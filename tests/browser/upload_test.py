@@ -70,7 +70,7 @@ class UploadTest(ClerkCase):
         page.look("upload-setbacks")
         self.command("wallet", "draw", "debt", "100")
         page.click("Retry refused rows")
-        page.confirm()
+        page.agree()
         page.expect("(?s)tried again.*2 committed.*3 committed", "#imports")
         page.expect("none now", "#setbacks")
 

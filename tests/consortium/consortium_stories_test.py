@@ -281,6 +281,7 @@ class ConsortiumTest(unittest.TestCase):
         birch("makeFullStatement", alder("giveViewingKey"))
         birch("checkReceipt", alder("makeReceipt", {"operation": "grant", "ref": "mill-50000"})
               ["receipt"])
+        birch("checkExtract", alder("makeExtract", {"counterparty": "mill"})["extract"])
         lot = cedar("sell", {"invoice": "A", "face_value": "1", "max_bids": 1})["id"]
         alder("bid", {"rate": "1"}, id=lot)
         cedar("closeAuction", {"winner": None}, id=lot)

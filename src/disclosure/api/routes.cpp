@@ -197,8 +197,8 @@ class Disclosure final : public Plugin {
             {"POST", "/v1/disclosure/statements", Role::view, make_statement},
             {"POST", "/v1/disclosure/receipts", Role::view, make_receipt},
             {"POST", "/v1/disclosure/receipt-checks", Role::view, check_receipt},
- {"POST", "/v1/disclosure/extracts", Role::view, make_extract},
- {"POST", "/v1/disclosure/extract-checks", Role::view, check_extract, kMaxExtractBytes}};
+            {"POST", "/v1/disclosure/extracts", Role::view, make_extract},
+            {"POST", "/v1/disclosure/extract-checks", Role::view, check_extract, kMaxExtractBytes}};
   }
 };
 

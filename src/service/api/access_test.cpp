@@ -87,7 +87,8 @@ TEST_F(Access, ASessionThatIsNotUsedEndsAndSaysWhy) {
     EXPECT_EQ(call_in(session, "GET /v1/balances").status, 200);
   }
   loop.run_for(Sessions::kIdleLimit + 1min);
-  const Response late = call_in(session, "POST /v1/requests", draw("a", "1"), session.json()["csrf_token"]);
+  const Response late =
+      call_in(session, "POST /v1/requests", draw("a", "1"), session.json()["csrf_token"]);
   EXPECT_EQ(late.code(), "not_signed_in");
   EXPECT_THAT(late.text, ::testing::HasSubstr("not in use for 30 minutes"));
   EXPECT_EQ(drawn(), "300.00");

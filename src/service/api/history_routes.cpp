@@ -121,7 +121,8 @@ Result<> show_history(Context& context, const Call::Ptr& call) {
   if (clerk && (clerk->empty() || clerk->size() > kMaxSearchBytes)) {
     return fail("bad_request", "`clerk` is a clerk's name");
   }
-  if (query.from_time_ms > query.until_time_ms) return fail("bad_request", "`from` is after `until`");
+  if (query.from_time_ms > query.until_time_ms)
+    return fail("bad_request", "`from` is after `until`");
   Search search{context, call, query, limit};
   PLEDGER_TRY(add_names(search, clerk, member));
   const auto slot = search.query.containing.empty() ? Slots::Slot() : context.search_slots.take();

@@ -49,8 +49,9 @@ Result<> Consents::require(const std::string& administrator, const std::string& 
     return {};
   } else if (const std::string approver = found->declined_by; !approver.empty()) {
     asked_.erase(found);
-    return fail("needs_consent",
-                fmt::format("{} declined to let you {}: doing it again asks afresh", approver, change));
+    return fail(
+        "needs_consent",
+        fmt::format("{} declined to let you {}: doing it again asks afresh", approver, change));
   }
   return fail("needs_consent",
               fmt::format("an approver must consent before you {}: it is now among their "
@@ -130,8 +131,8 @@ Handed::Rows Consents::rows(const Calendar& calendar) {
 
 Result<> Consents::take_row(ByteView, ByteView value, const Calendar& calendar) {
   return decode<SavedAsked>(value).map([&](const SavedAsked& saved) {
-    asked_.push_back(
-        {saved.administrator, saved.change, calendar.to_instant(saved.at_ms), saved.has_consent, saved.declined_by});
+    asked_.push_back({saved.administrator, saved.change, calendar.to_instant(saved.at_ms),
+                      saved.has_consent, saved.declined_by});
   });
 }
 

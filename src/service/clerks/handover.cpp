@@ -6,7 +6,9 @@ Handover::Handover(const Loop& loop, wallet::Store& store, Sessions& sessions, T
                    Consents& consents)
     : store_(store),
       calendar_(loop),
-      tables_{{{"sessions.1", sessions, store.is_replicated()}, {"throttle.1", throttle, store.is_replicated()}, {"consents.1", consents, true}}} {}
+      tables_{{{"sessions.1", sessions, store.is_replicated()},
+               {"throttle.1", throttle, store.is_replicated()},
+               {"consents.1", consents, true}}} {}
 
 Result<> Handover::load(bool is_trusted) {
   for (Table& table : tables_) {

@@ -94,7 +94,7 @@ template <auto kIsWanted>
 Result<> list_rows(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   RowList list{context.views(), kIsWanted, query.number("after", 0, UINT32_MAX).value_or(0),
-                   query.number("limit", 1, sheets::kMaxRows).value_or(sheets::kMaxRows)};
+               query.number("limit", 1, sheets::kMaxRows).value_or(sheets::kMaxRows)};
   PLEDGER_TRY(query.check());
   return answer_from_rows(context, call, std::move(list));
 }

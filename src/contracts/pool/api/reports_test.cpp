@@ -59,7 +59,10 @@ TEST_F(Reports, AStatementOfSomeDaysOpensWithWhatTheEarlierDaysLeft) {
     ASSERT_EQ(enter(draw(fmt::format("d{}", days.size()), amount)).status, 200);
     loop.run_for(2s);
     days.push_back(today());
+    loop.clear();  // With no timers to run, the night passes at once.
     loop.run_for(24h);
+    cut_power_and_restart();
+    wait_until_ready();
   }
   const std::string line = fmt::format("GET /v1/statement?from={}&until={}", days[1], days[3]);
   const json period = call("viewer", line).json();

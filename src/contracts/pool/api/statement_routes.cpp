@@ -16,9 +16,9 @@ std::string file_name(std::string_view party, Period period, bool is_csv) {
     const std::string time = time_text(unix_ms);
     return time.substr(0, time.find('T'));
   };
-  return fmt::format("statement-{}-{}-to-{}.{}", party,
-                     period.from_ms == 0 ? "start" : day(period.from_ms),
-                     day(std::max(period.until_ms, period.from_ms + 1) - 1), is_csv ? "csv" : "json");
+  return fmt::format(
+      "statement-{}-{}-to-{}.{}", party, period.from_ms == 0 ? "start" : day(period.from_ms),
+      day(std::max(period.until_ms, period.from_ms + 1) - 1), is_csv ? "csv" : "json");
 }
 
 net::HttpReply write_json(const Statement& statement, const Views& views, const std::string& name) {
@@ -78,11 +78,12 @@ void send(Context& context, const Call::Ptr& call, Period closed, bool is_comple
     if (!statement) return call->refuse(statement.error());
     statement->is_complete = is_complete;
     const notes::Member* self = context.wallet.follower().self();
-    const std::string name = file_name(net::percent_encode(self ? self->name : "no-member"), closed, is_csv);
-    context.setup.workers.run(
-        [call, is_csv, slot, name, views = context.views(), statement = std::move(*statement)] {
-          call->send(is_csv ? write_csv(statement, views, name) : write_json(statement, views, name));
-        });
+    const std::string name =
+        file_name(net::percent_encode(self ? self->name : "no-member"), closed, is_csv);
+    context.setup.workers.run([call, is_csv, slot, name, views = context.views(),
+                               statement = std::move(*statement)] {
+      call->send(is_csv ? write_csv(statement, views, name) : write_json(statement, views, name));
+    });
   });
 }
 

@@ -31,12 +31,15 @@ bool is_recorded(const State& state, const notes::ViewingKey& key, const Rows& r
 // The tags say who sent the transaction, as they do for a wallet.
 bool is_recorded(const State& state, const notes::ViewingKey& key, const Rows& rows,
                  const Excerpt& claim) {
-  const auto found = notes::Scanner(key, claim.member).find(notes::tags_of({&rows.scan, 1}));
+  notes::Scanner scanner(key, claim.member);
+  scanner.meet(state.registry());
+  const auto found = scanner.find(notes::tags_of({&rows.scan, 1}));
   if (found.empty()) return false;
   const auto& [row, sender] = found.front();
-  const auto effects = sender == claim.member
-                           ? read_own(state, key, claim.member, rows.scan, rows.detail)
-                           : read_received(state, key, claim.member, sender, rows.scan);
+  const auto effects =
+      sender == claim.member
+          ? read_own(state, key, claim.member, rows.scan, rows.detail)
+          : read_itemised(state, key, claim.member, sender, rows.scan, &rows.detail);
   return effects && is_part_of(claim.decisions, effects->decisions) &&
          is_part_of(claim.received, effects->received);
 }

@@ -38,7 +38,7 @@ Result<ledger::Proof> prove_receipt(const proof::Prover& prover, const State& st
 bool verify_receipt(const proof::Verifier& verifier, const State& state, const Rows& rows,
                     const Claim& claim, const ledger::Proof& proof);
 
-// The same for an excerpt. One of what was received leaves `rows.detail` empty.
+// The same for an excerpt.
 Result<ledger::Proof> prove_receipt(const proof::Prover& prover, const State& state,
                                     const notes::ViewingKey& key, const Rows& rows,
                                     const Excerpt& claim);
