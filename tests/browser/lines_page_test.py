@@ -102,7 +102,8 @@ class LinesPageTest(ClerkCase):
             page.look("line-dialog")
             page.agree()
             self.expect_answer(f"^{action}.*{borrower} DEFAULT-7.*Committed")
-        page.expect(r"(?s)Stopped.*\$700.00.*\$400,000.00.*\$200.00 \$500.00", "#lines")
+        # The borrower's wallet gives the cut back unasked.
+        page.expect(r"(?s)Stopped\s\$600,000.00 \$700.00.*\$200.00 \$500.00", "#lines")
         page.expect(r"\$200.00 written off", "#exposure")
         page.look("line-stopped")
         page.click("Download CSV")

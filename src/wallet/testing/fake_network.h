@@ -74,6 +74,9 @@ class FakeNetwork final : public Transport {
   std::vector<protocol::FeedRange> fetched;  // Each request for the feed.
   size_t feed_bytes = 0;                     // In the replies to those.
 
+  // The constructor calls it. Call it again after clearing the loop.
+  void keep_sealing();
+
  private:
   using Pending = std::shared_ptr<Callback<Response>>;
 
@@ -84,7 +87,6 @@ class FakeNetwork final : public Transport {
   void serve(uint32_t source, const protocol::FeedRange& range, Instant hold_until,
              const Pending& pending);
   const Bytes& file(ledger::SealNumber seal, ledger::Part part);
-  void keep_sealing();
 
   testing::VirtualLoop& loop_;
   consortium::TestLedger& ledger_;

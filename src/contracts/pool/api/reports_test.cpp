@@ -61,6 +61,7 @@ TEST_F(Reports, AStatementOfSomeDaysOpensWithWhatTheEarlierDaysLeft) {
     days.push_back(today());
     loop.clear();  // With no timers to run, the night passes at once.
     loop.run_for(24h);
+    network.keep_sealing();
     cut_power_and_restart();
     wait_until_ready();
   }
