@@ -292,6 +292,7 @@ paths:
       operationId: showStatement
       x-role: view
       summary: What committed in a period. `opening` plus each entry's `change` is `closing`.
+      description: The file is named for the party, and the first and last day in UTC.
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/until"

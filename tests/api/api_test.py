@@ -76,6 +76,8 @@ class ApiTest(unittest.TestCase):
         begun = admin("beginImport", sheet, name="today.csv")
         eventually(lambda: admin("listApprovals")["count"] == 2, "rows to be held")
         second = admin.hire("second", "approve")
+        waiting = second("listImportApprovals", id=begun["id"])["rows"]
+        self.assertEqual([row["ref"] for row in waiting], ["B", "C"])
         second("approve", {"requests": [draw("B", "2000")]})
         second("reject", {"requests": [draw("C", "3000")]})
         eventually(lambda: admin("showImport", id=begun["id"])["committed"] == 2, "the import")
@@ -88,6 +90,9 @@ class ApiTest(unittest.TestCase):
                       admin("downloadImportResult", id=begun["id"]))
         no_policy = {"approval_above": None}
         self.assertEqual(admin.refusal("setPolicy", no_policy)["code"], "needs_consent")
+        second("decline", second("listChanges")["changes"][0])
+        for why in ("second declined", "must consent"):
+            self.assertIn(why, admin.refusal("setPolicy", no_policy)["message"])
         second("consent", second("listChanges")["changes"][0])
         admin("setPolicy", no_policy)
 

@@ -82,6 +82,10 @@ class WalletTest(unittest.TestCase):
 
         self.wallet("policy", "--approval-above=200", exits=1)
         asked = shlex.split(pledger("wallet", "consent", "--login", second).stdout)
+        pledger("wallet", "consent", *asked, "--decline", "--login", second)
+        pledger("wallet", "consent", *asked, "--login", second, exits=1)
+        for _ in ("is told so", "asks again"):
+            self.wallet("policy", "--approval-above=200", exits=1)
         pledger("wallet", "consent", *asked, "--login", second)
         self.assertIn("200.00", self.wallet("policy", "--approval-above=200"))
         self.cluster.run("stop", self.only)

@@ -9,10 +9,13 @@ from typing import Any
 
 from selenium import webdriver
 from selenium.common import exceptions
+from selenium.webdriver.common.keys import Keys
 
 import drivers
 from local_cluster import eventually
 
+# Firefox takes these characters as text.
+KEYS = str.maketrans({"\n": Keys.ENTER, "\t": Keys.TAB})
 JARGON = re.compile(r"\b(note|root|nullifier)s?\b", re.IGNORECASE)
 
 
@@ -59,7 +62,7 @@ class Browser:
             for name, value in values.items():
                 field = self.find(f"{within} [name={name}]")
                 field.clear()
-                field.send_keys(value)
+                field.send_keys(value.translate(KEYS))
             return True
         self.persist(attempt, f"the fields {list(values)}")
 
@@ -74,7 +77,7 @@ class Browser:
     def type(self, keys: str) -> None:
         """Types without looking, wherever the focus is."""
         actions: Any = webdriver.ActionChains
-        actions(self.driver).send_keys(keys).perform()
+        actions(self.driver).send_keys(keys.translate(KEYS)).perform()
 
     def agree(self) -> str:
         """Agrees in the page's dialog, and returns what it asked."""

@@ -22,7 +22,8 @@ FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--d
 def trust(authority: Path, store: Path) -> None:
     """Both browsers keep the authorities that their user has added in an NSS database."""
     store.mkdir(parents=True, exist_ok=True)
-    for words in (["-N", "--empty-password"], ["-A", "-n", "wallet", "-t", "C,,", "-i", str(authority)]):
+    add = ["-A", "-n", "wallet", "-t", "C,,", "-i", str(authority)]
+    for words in (["-N", "--empty-password"], add):
         subprocess.run(["certutil", "-d", f"sql:{store}", *words], check=True)
 
 
@@ -63,7 +64,7 @@ def firefox(home: Path, downloads: Path, authority: Path | None) -> Any:
 
 
 def start(home: Path, downloads: Path, authority: Path | None) -> Any:
-    """With an `authority` it checks certificates as a clerk's browser does. Without, it takes any."""
+    """With an `authority` it checks certificates as a clerk's would. Without, it takes any."""
     driver = (firefox if IS_FIREFOX else chromium)(home, downloads, authority)
     driver.set_window_size(*WINDOW)
     return driver

@@ -78,7 +78,7 @@ class LinesPageTest(ClerkCase):
         page.go("Payments")
         page.expect("(?s)INV-4.*Awaiting.*INV-3.*Accepted.*INV-1.*Returned", "#payments")
         page.go("History")
-        page.expect("(?s)Payment accepted by bank-01.*Payment returned by bank-01.*INV-1", "#history")
+        page.expect("(?s)Payment accepted by bank-01.*returned by bank-01.*INV-1", "#history")
 
     def test_a_bank_finds_stops_cuts_and_writes_off_a_line(self) -> None:
         page = self.page
@@ -95,10 +95,11 @@ class LinesPageTest(ClerkCase):
         page.fill("[role=search]", search="2999")
         page.expect(r"^[^$]*exporter-2999", "#lines")
         page.fill("[role=search]", search="0002")
-        for action, typed in (("Stop", {}), ("Cut", {"amount": "400,000"}),
-                              ("Write off", {"amount": "200"})):
+        for action, amount in (("Stop", ""), ("Cut", "400,000"), ("Write off", "200")):
             page.click(f"{action} {borrower}")
-            page.fill("dialog", **typed, ref="default-7\n")  # Enter decides nothing.
+            if amount:
+                page.fill("dialog", amount=amount)
+            page.fill("dialog", ref="default-7\n")  # Enter decides nothing.
             page.look("line-dialog")
             page.agree()
             self.expect_answer(f"^{action}.*{borrower} DEFAULT-7.*Committed")

@@ -20,7 +20,8 @@ class OversightTest(ClerkCase):
         page.go("Upload")
         for name, rows in (("march", 250), ("april", 2)):  # More than the screen lists.
             file = self.folder / f"{name}.csv"
-            file.write_text("Ref,Type,Amount\n" + "".join(f"{name}{row},draw,20\n" for row in range(rows)))
+            draws = "".join(f"{name}{row},draw,20\n" for row in range(rows))
+            file.write_text("Ref,Type,Amount\n" + draws)
             page.choose_file(file)
             page.click(f"Enter {rows} requests")
             page.expect(f"{rows} awaiting approval", "#imports")
