@@ -199,7 +199,7 @@ paths:
                 properties:
                   available:
                     $ref: "#/components/schemas/Amount"
-                    description: The largest draw that would be covered now.
+                    description: The largest draw that would be covered now. Zero while suspended or frozen.
                   in_flight:
                     $ref: "#/components/schemas/Amount"
                     description: The sum of the pending requests that are covered.
