@@ -4,9 +4,9 @@
 
 #include <thread>
 
+#include "discovery/discovery.h"
 #include "net/http_client.h"
 #include "protocol/routes.h"
-#include "status/survey.h"
 
 namespace pledger::cli {
 namespace {
@@ -52,7 +52,9 @@ Result<std::vector<ledger::SealFiles>> fetch(const net::Address& address, const 
 Result<audit::FetchSeals> feed_of(const ledger::Charter& charter, const std::string& address) {
   const auto parsed = net::parse_address(address);
   PLEDGER_TRY(parsed);
-  const auto tls = status::trust_validators(charter);
+  // It may have joined since the genesis.
+  const auto tls = discovery::trust_members(
+      *discovery::ask_for_updates(ledger::ValidatorSet::of_founders(charter), std::array{*parsed}));
   PLEDGER_TRY(tls);
   return std::bind_front(fetch, *parsed, *tls);
 }

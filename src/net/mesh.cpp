@@ -30,8 +30,9 @@ Result<> add_root(const std::vector<MeshPeer>& peers, PeerId peer, Roots& roots)
   return fail("shared_authority", fmt::format("peer {} has another's authority", peer));
 }
 
-Result<Tls> tls_of(const MeshOptions& options, const Roots& roots) {
-  TlsOptions trust{.identity = options.identity, .admits_strangers = true};
+Result<Tls> tls_of(const MeshOptions& options, const Roots& roots, const MeshHandlers& handlers) {
+  TlsOptions trust{.identity = options.identity,
+                   .admits_strangers = handlers.on_introduction != nullptr};
   for (const auto& [root, peer] : roots)
     trust.roots_pem.push_back(options.peers[peer].authority_pem);
   return Tls::make(trust);
@@ -100,7 +101,7 @@ class TlsMesh final : public Mesh, MeshLink::Owner {
       if (!added)
         spdlog::warn("{}: peer {} is left out: {}", options_.name, peer, added.error().message);
     }
-    tls_ = tls_of(options_, roots_).value();
+    tls_ = tls_of(options_, roots_, handlers_).value();
     loop_.after(kLastWords, lifetime_->guard([this] { drop_those_gone(); }));
     for (PeerId peer = 0; peer < options_.self; ++peer) dial(peer);
   }
@@ -236,7 +237,7 @@ Result<std::unique_ptr<Mesh>> Mesh::open(EventLoop& loop, MeshOptions options,
   Roots roots;
   for (PeerId peer = 0; peer < options.peers.size(); ++peer)
     PLEDGER_TRY(add_root(options.peers, peer, roots));
-  const auto tls = tls_of(options, roots);
+  const auto tls = tls_of(options, roots, handlers);
   PLEDGER_TRY(tls);
 
   auto mesh = std::make_unique<TlsMesh>(loop, std::move(options), std::move(handlers), *tls,

@@ -43,7 +43,8 @@ struct MeshHandlers {
   Callback<PeerId, ByteView> on_frame;  // The view lasts until the handler returns.
   Callback<PeerId> on_connected;
   Callback<PeerId> on_closed;  // At once if the peer's process dies, else after `silence_limit`.
-  Callback<ByteView> on_introduction;  // From anyone at all.
+  // From anyone at all. Without this handler a stranger fails the handshake, and learns nothing.
+  Callback<ByteView> on_introduction;
 };
 
 // One mutual-TLS connection to each peer, remade whenever it breaks. Frames arrive whole and in

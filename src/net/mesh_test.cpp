@@ -230,6 +230,18 @@ TEST_F(MeshTest, ANewcomerIntroducesItselfAndIsAPeerOnlyWhileItIsListed) {
   EXPECT_TRUE(eventually([&] { return !old.reaches(2) && !newcomer.reaches(0); }));
 }
 
+TEST_F(MeshTest, AMeshThatTakesNoIntroductionsTellsAStrangerNothing) {
+  options[0].peers[2].authority_pem.clear();
+  options[0].introduction = {1};
+  EventLoop loop("private");
+  const auto closed = Mesh::open(loop, options[0], {}).value();
+  Member stranger(options[2]);
+  Member peer(options[1]);
+  ASSERT_TRUE(eventually([&] { return peer.reaches(0); }));
+  std::this_thread::sleep_for(300ms);
+  EXPECT_THAT(stranger.introduction(), ::testing::IsEmpty());
+}
+
 TEST_F(MeshTest, SaysWhenItsPortIsTaken) {
   Member zero(options[0]);
   EXPECT_EQ(Mesh::open(zero.loop, options[0], {}).error().code, "cannot_listen");

@@ -43,12 +43,6 @@ struct Node::Parts {
                            to_json(status(), context.setup, context.rules.ledger()));
   }
 
-  net::HttpReply updates_reply(uint64_t first) const {
-    return {200,
-            {{"Content-Type", "application/octet-stream"}, {"Cache-Control", "no-store"}},
-            {net::share(ledger::encode_updates(context.validators()->updates_from(first)))}};
-  }
-
   net::HttpReply readiness() const {
     if (status().ready) return text_reply("ready\n");
     return net::error_reply(503, "unavailable", "not ready; /v1/status says why");
@@ -82,11 +76,23 @@ struct Node::Parts {
     });
   }
 
+  // Any member may ask, and the list grows long, so the thread that votes does not encode it.
+  void serve_updates(uint64_t first, HttpRespond respond) {
+    context.threads.loop.post([this, first, respond = std::move(respond)]() mutable {
+      context.threads.feed_loop.post(
+          [set = context.validators(), first, respond = std::move(respond)]() mutable {
+            respond({200,
+                     {{"Content-Type", "application/octet-stream"}, {"Cache-Control", "no-store"}},
+                     {net::share(ledger::encode_updates(set->updates_from(first)))}});
+          });
+    });
+  }
+
   void get(std::string_view path, HttpRespond respond) {
     if (const auto range = protocol::parse_feed_path(path)) {
       feed.get(*range, std::move(respond));
     } else if (const auto first = protocol::parse_updates_path(path)) {
-      reply_from_loop(std::move(respond), [this, first] { return updates_reply(*first); });
+      serve_updates(*first, std::move(respond));
     } else if (path == "/livez") {
       reply_from_loop(std::move(respond), [] { return text_reply("live\n"); });
     } else if (path == "/readyz") {

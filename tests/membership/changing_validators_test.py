@@ -73,6 +73,7 @@ class ChangingValidatorsTest(unittest.TestCase):
                 self.cluster.run("start", "--only", *map(name_of, minority))
             self.await_margin(3)
 
+        self.check_audit(members[-1:])  # That joiner is asked for the coded seals.
         # The joiners' shards alone rebuild the history from before they came.
         self.cluster.run("stop")
         self.check_audit(members[-2:])

@@ -182,6 +182,21 @@ TEST(ChangingValidators, ABatchCountsForNothingOnceItsSignerHasBeenRemoved) {
   EXPECT_FALSE(commits());
 }
 
+TEST(ChangingValidators, TheVotersStayUntilEveryMajorityOfTheNewSetCouldRebuildHistory) {
+  CodedStory story;
+  Changes changes(story);
+  ASSERT_TRUE(story.grow_old());
+  for (const ValidatorId id : {0, 1, 2}) story.cluster.kill(id);
+  ASSERT_TRUE(story.settle());
+  changes.start(changes.order(1, {3}));
+  story.loop.run_for(30s);
+  EXPECT_THAT(story.status(story.leader()).change.value(),
+              HasSubstr("4 of the new set hold all their shards, and 5 must"));
+
+  story.cluster.start(0);
+  EXPECT_TRUE(changes.end_with({0, 1, 2, 4, 5, 6, 7}));
+}
+
 TEST(ChangingValidators, JoinersHoldShardsOfHistoryFromBeforeTheyJoined) {
   CodedStory story;
   Changes changes(story);
