@@ -26,7 +26,7 @@ class ValidatorChanges:
 
     def enact(self, heading: str, **variables: str) -> None:
         wallet = self.site.wallet
-        wallet.follow(heading, **variables)
+        wallet.follow(heading, 0, **variables)
         wallet.follow("Enacting a change")
         wallet.follow("Enacting a change", 1)
         wallet.run("rm proposal.json ./*.signature")
