@@ -1,6 +1,6 @@
 // Requests that wait for a second clerk.
 import { call, get, keepFresh } from "./api.js";
-import { column, contentOf, describe, hasAmount } from "./columns.js";
+import { answersPayment, column, contentOf, describe, hasAmount, refOf } from "./columns.js";
 import { consentsCard } from "./consents.js";
 import { ask } from "./dialog.js";
 import { button, card, h, hint, live, problemBox, reveal, show, table } from "./dom.js";
@@ -10,6 +10,7 @@ import { selection } from "./selection.js";
 
 const pageSize = 200;
 const maxAtOnce = 1000;
+const filesRefreshMs = 10000;
 const decisions = {
   Approve: { path: "/v1/approvals/approve", past: "Approved" },
   Reject: { path: "/v1/approvals/reject", past: "Rejected" },
@@ -26,7 +27,7 @@ export function policyText({ approval_above: above }) {
 function summarise(requests) {
   const worth = (same) => (hasAmount(same[0]) ? ` for ${totalOf(same)}` : "");
   const [first] = requests;
-  if (requests.length === 1) return `${describe(first)} ${first.ref}${worth(requests)}`;
+  if (requests.length === 1) return `${describe(first)} ${refOf(first)}${worth(requests)}`;
   const sumOf = (operation) => {
     const same = requests.filter((request) => request.operation === operation);
     return `${count(same.length)} × ${operation}${worth(same)}`;
@@ -34,8 +35,17 @@ function summarise(requests) {
   return [...new Set(requests.map(({ operation }) => operation))].map(sumOf).join(", ");
 }
 
+// A bank's answer names its payment only by an id, and the approver needs the payer's reference.
+async function addPayments(requests, known) {
+  for (const request of requests.filter(answersPayment)) {
+    const id = request.ref;
+    if (!known.has(id)) known.set(id, { id, ref: (await get(`/v1/payments/${id}`)).ref });
+    request.payment = known.get(id);
+  }
+}
+
 // The uploads that have rows awaiting approval. A decision takes all of those rows, listed or not.
-function filesCard(verbsFor, decide) {
+function filesCard(signal, verbsFor, decide) {
   const problem = problemBox();
   const action = (upload) => (verb) => {
     const onclick = () =>
@@ -57,14 +67,11 @@ function filesCard(verbsFor, decide) {
     (uploads) => uploads.length > 0 && card("By file", table(columns, uploads), problem.element),
     { id: "files" },
   );
-  let followed;
-  const follow = async (waiting) => {
-    if (followed === JSON.stringify(waiting)) return;
+  const read = async () => {
     const { imports } = await get("/v1/imports", { limit: maxAtOnce });
     list.update(imports.filter((upload) => upload.awaiting_approval > 0));
-    followed = JSON.stringify(waiting);
   };
-  return { element: list.element, follow };
+  return { element: list.element, refresh: keepFresh(signal, read, filesRefreshMs) };
 }
 
 export function approvalsScreen(session, signal) {
@@ -89,17 +96,18 @@ export function approvalsScreen(session, signal) {
       }
     });
     refresh();
+    files.refresh();
   };
   const decide = (verb, requests) =>
     ask(`${verb}: ${summarise(requests)}?`, verb, () => send(verb, requests));
   const action = (request) => (verb) =>
     button(verb, () => decide(verb, [request]), {
       class: verb === "Approve" && "primary",
-      "aria-label": `${verb} ${request.ref}`,
+      "aria-label": `${verb} ${refOf(request)}`,
     });
   const chosen = selection(
     (request) => JSON.stringify(contentOf(request)),
-    (request) => request.ref,
+    refOf,
     (ticked) =>
       ["Approve", "Reject"].map((verb) =>
         button(`${verb} the ${ticked.length} chosen`, () => decide(verb, ticked)),
@@ -126,11 +134,12 @@ export function approvalsScreen(session, signal) {
     },
     { id: "approvals" },
   );
-  const files = filesCard(verbsFor, decide);
+  const files = filesCard(signal, verbsFor, decide);
+  const payments = new Map();
   const refresh = keepFresh(signal, async () => {
     const waiting = await get("/v1/approvals", { limit: pageSize });
+    await addPayments(waiting.requests, payments);
     list.update({ policy: await get("/v1/policy"), ...waiting });
-    await files.follow(waiting);
     await outcomes.follow();
   });
   return [

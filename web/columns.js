@@ -17,6 +17,10 @@ export function hasAmount({ operation }) {
   return !["stop", "resume"].includes(operation);
 }
 
+export function answersPayment({ operation }) {
+  return ["accept", "return"].includes(operation);
+}
+
 export function isOpen({ status }) {
   return ["pending", "awaiting_approval"].includes(status);
 }
@@ -48,9 +52,13 @@ function clerks(request) {
     : request.entered_by;
 }
 
-// A payment and its answers go by the payer's reference, with the payment's id below.
-function reference({ ref, payment }) {
-  return [h("bdi", {}, payment?.ref ?? ref), payment && h("div", { class: "detail" }, payment.id)];
+// A payment and its answers go by the payer's reference.
+export function refOf({ ref, payment }) {
+  return payment?.ref ?? ref;
+}
+
+function reference(row) {
+  return [h("bdi", {}, refOf(row)), row.payment && h("div", { class: "detail" }, row.payment.id)];
 }
 
 export function moneyColumn(title, amountOf) {

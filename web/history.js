@@ -57,7 +57,6 @@ export function historyScreen(session) {
   const load = (query, earlier) =>
     problem.attempt(async () => {
       const search = ++searches;
-      // The open ones come first, so one that is answered meanwhile is never missed.
       const above = earlier ?? (await findOpen(query));
       const page =
         query.status in openLists

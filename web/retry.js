@@ -1,6 +1,6 @@
 // Asking afresh for a request that was refused or rejected, perhaps with another amount.
 import { currentSession } from "./api.js";
-import { contentOf, describe, hasAmount, status } from "./columns.js";
+import { answersPayment, contentOf, describe, hasAmount, refOf, status } from "./columns.js";
 import { ask } from "./dialog.js";
 import { button, field, h, hint, input } from "./dom.js";
 import { money, requireAmount } from "./format.js";
@@ -9,7 +9,11 @@ import { money, requireAmount } from "./format.js";
 export const retryHooks = { enter(_order) {} };
 
 function openDialog(request) {
-  const amount = input("amount", { value: money(request.amount), inputmode: "decimal" });
+  const amount = input("amount", {
+    value: money(request.amount),
+    inputmode: "decimal",
+    readonly: answersPayment(request),
+  });
   const send = () =>
     retryHooks.enter({
       ...contentOf(request),
@@ -17,7 +21,7 @@ function openDialog(request) {
       try_again: true,
     });
   ask(
-    [describe(request), " ", h("bdi", {}, request.ref)],
+    [describe(request), " ", h("bdi", {}, refOf(request))],
     "Enter it again",
     send,
     hasAmount(request) && field("Amount", amount),

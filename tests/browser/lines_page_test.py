@@ -17,7 +17,7 @@ BANK = "bank-01"
 class LinesPageTest(ClerkCase):
     @classmethod
     def setUpClass(cls) -> None:
-        cls.cluster = cls.enterClassContext(closing(LocalCluster(3000, options=["--wallets=4"])))
+        cls.cluster = cls.enterClassContext(closing(LocalCluster(3000, options=["--wallets=5"])))
         cls.cluster.run("start")
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         cls.page = Browser(cls.folder)
@@ -79,6 +79,22 @@ class LinesPageTest(ClerkCase):
         page.expect("(?s)INV-4.*Awaiting.*INV-3.*Accepted.*INV-1.*Returned", "#payments")
         page.go("History")
         page.expect("(?s)Payment accepted by bank-01.*returned by bank-01.*INV-1", "#history")
+
+    def test_a_refused_draw_takes_its_payment_with_it_and_both_are_tried_again(self) -> None:
+        page = self.page
+        self.start_as("exporter-0004")
+        self.command("wallet", "draw", "most", "999900")
+        page.click("Draw and pay", ".segments")
+        page.fill("#entry", counterparty=BANK)
+        self.enter("late", "500")
+        self.expect_answer("LATE.*Refused.*unused limit")
+        page.expect(f"(?s)Pay to {BANK}.*LATE.*Rejected", "#latest")
+        page.click("Try again", ".entered")
+        page.fill("dialog", amount="100")
+        page.agree()
+        self.expect_answer(r"LATE.*\$100.00.*Committed")
+        page.click("See the bank")
+        page.expect(r"(?s)LATE.*\$100.00.*Awaiting", "#payments")
 
     def test_a_bank_finds_stops_cuts_and_writes_off_a_line(self) -> None:
         page = self.page
@@ -145,8 +161,8 @@ class LinesPageTest(ClerkCase):
             self.sign_in("second", PASSWORD)
             page.go("Approvals")
             page.expect(rf"(?s)Accept payment from {borrower}.*\$250,000.00", "#approvals")
-            page.click("Approve", "#approvals")
-            page.agree()
+            page.click("Approve LARGE")
+            self.assertIn(f"from {borrower} LARGE for $250,000.00?", page.agree())
             page.expect("Committed", "#outcomes")
             page.click("Approve DOUBT")
             self.assertEqual(page.agree(), f"Approve: Stop the line of {borrower} DOUBT?")
