@@ -1,5 +1,6 @@
 """Running the parts of a cluster."""
 
+import os
 import signal
 import socket
 import subprocess
@@ -16,7 +17,8 @@ def wrong_clock(offset_s: int) -> list[str]:
     """A command that runs another with a wrong calendar. Its timers stay right."""
     library, = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
     return ["env", f"LD_PRELOAD={library}", f"FAKETIME={offset_s:+}", "DONT_FAKE_MONOTONIC=1",
-            "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1"]
+            "FAKETIME_FORCE_MONOTONIC_FIX=0", "NO_FAKE_STAT=1",
+            f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"]
 
 
 @dataclass(frozen=True)
