@@ -41,6 +41,8 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--only", nargs="+", default=[], help="a tour's faults, or their lanes")
     parser.add_argument("--groups", nargs="+", default=[], choices=[one.name for one in PARTIES],
                         help="parties whose wallet is a group of three, which adds their faults")
+    parser.add_argument("--replace-validators", action="store_true",
+                        help="also replace validators by acts")
     parser.add_argument("--storms", type=int, default=20, help="in a soak")
     parser.add_argument("--keep", type=Path, help="work in this new folder, and keep it")
     return parser.parse_args()
@@ -55,6 +57,7 @@ def soak(options: argparse.Namespace) -> bool:
                  f"--verifiers={2 if seed % 3 else 0}"]
         storm += ["--groups", *options.groups] if options.groups else []
         storm += ["--whole-history-mib=1"] if 3 + seed % 5 == 7 else []
+        storm += ["--replace-validators"] * options.replace_validators
         print("== scripts/faults", *storm, flush=True)
         if subprocess.run([sys.executable, "-B", "-m", "faults", *storm]).returncode != 0:
             failed.append(seed)
@@ -63,13 +66,16 @@ def soak(options: argparse.Namespace) -> bool:
 
 
 def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
-    crowd = Crowd(folder, options.rate, options.seconds, options.seed) if options.rate else None
+    banks = 1 if options.replace_validators else 4  # An act needs the check's two to be a majority.
+    crowd = (Crowd(folder, options.rate, options.seconds, options.seed, banks)
+             if options.rate else None)
     members = (crowd.members() if crowd else "") + workload_lines()
     history = f"--history-notes={options.history_notes}"
     mib = options.whole_history_mib
     coding = [] if mib is None else [f"--whole-history-mib={mib}"]
     rig = Rig(Network(), folder, options.validators, options.seed, members,
               [history, f"--verifiers={options.verifiers}", *coding])
+    rig.replaces_validators = options.replace_validators
     rig.start_servers()
     rig.start_clients(options.groups)
     schedule = {"tour": partial(schedules.tour, rig, options.seed, options.only),

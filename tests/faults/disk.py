@@ -47,6 +47,10 @@ class Disk:
         shutil.rmtree(self.image)
         shutil.copytree(self.folder, self.image)
 
+    def forget_image(self) -> None:
+        shutil.rmtree(self.image)
+        self.image.mkdir()
+
     def roll_back(self) -> None:
         self.wipe()
         shutil.copytree(self.image, self.folder, dirs_exist_ok=True)

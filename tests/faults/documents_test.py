@@ -4,7 +4,7 @@ import re
 import unittest
 from pathlib import Path
 
-from faults.catalogue import FAULTS
+from faults.schedules import FAULTS
 from promises.report import CHECKS
 
 SOURCE = Path(__file__).parents[2]

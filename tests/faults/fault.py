@@ -49,6 +49,7 @@ class Fault:
     act: Callable[[Chance], Lasting]
     lane: str  # Faults of one lane never overlap.
     keeps_quorum: bool  # Then, if it comes alone, service must go on throughout.
+    weight: int  # In a storm's choice.
 
     @contextmanager
     def lasting(self, chance: Chance) -> Iterator[None]:
@@ -59,8 +60,8 @@ FAULTS: list[Fault] = []
 Act = Callable[[Chance], Lasting]
 
 
-def fault(lane: str, keeps_quorum: bool = True) -> Callable[[Act], Act]:
+def fault(lane: str, keeps_quorum: bool = True, weight: int = 1) -> Callable[[Act], Act]:
     def enlist(act: Act) -> Act:
-        FAULTS.append(Fault(act.__name__, act, lane, keeps_quorum))
+        FAULTS.append(Fault(act.__name__, act, lane, keeps_quorum, weight))
         return act
     return enlist

@@ -61,10 +61,11 @@ def stuttering(rig: Rig, parts: Parts) -> Lasting:
 def cut(rig: Rig, links: Sequence[tuple[Part, Part]], minorities: Sequence[Parts] = ()) -> Lasting:
     places = [(source.place, to.place) for source, to in links]
     rig.network.set_cut(places, True)
-    start = time.monotonic()
+    start, changes = time.monotonic(), rig.changes
     yield
-    for side in minorities:
-        rig.tape.add(Minority([rig.validators.index(one) for one in side], start, time.monotonic()))
+    # A joiner is on no side, and may give one a majority.
+    for side in minorities if changes == rig.changes and changes % 2 == 0 else []:
+        rig.tape.add(Minority([*map(rig.id_of, side)], start, time.monotonic()))
     rig.network.set_cut(places, False)
 
 

@@ -41,6 +41,10 @@ class Rig:
         self.minority = (validators - 1) // 2
         self.disks: dict[Part, Disk] = {}
         self.groups: list[Group] = []
+        self.replaces_validators = False
+        self.changes = 0  # Of the validators. It rises as one begins, and again as it ends.
+        self.set_version = 0  # After the last of them.
+        self.leavers: list[Part] = []
 
     def parts(self, kind: str, places: list[Place]) -> list[Part]:
         return [Part(kind, self.layout / f"{kind}s/{index:02}", place, self.tape)
@@ -76,19 +80,22 @@ class Rig:
     def members(self) -> list[Part]:
         return [member for group in self.groups for member in group.members]
 
+    @staticmethod
+    def id_of(validator: Part) -> int:
+        return int(validator.folder.name)
+
     def status_of(self, validator: Part) -> dict[str, object]:
-        return dict(self.recorder.validators.status(self.validators.index(validator)))
+        return dict(self.recorder.validators.status(self.id_of(validator)))
 
     def call(self, validator: Part, forged: Forged) -> Call:
-        return self.recorder.validators.call(self.validators.index(validator), forged.made.id,
-                                             forged.body)
+        return self.recorder.validators.call(self.id_of(validator), forged.made.id, forged.body)
 
     def leader(self) -> Part | None:
         """As last seen."""
-        statuses = list(self.recorder.validators.statuses.items())
-        leaders = [(status["term"], one) for one, status in statuses
-                   if status.get("role") == "leader"]
-        return self.validators[max(leaders)[1]] if leaders else None
+        terms = {one: status["term"] for one in self.validators
+                 if (status := self.recorder.validators.statuses.get(self.id_of(one)))
+                 and status["role"] == "leader"}
+        return max(terms, key=terms.__getitem__) if terms else None
 
     def leader_first(self) -> list[Part]:
         self.await_validators()
@@ -125,20 +132,20 @@ class Rig:
     def finish(self) -> None:
         self.recorder.finish()
         self.wiretap.finish()
-        audited = range(min(len(self.validators), MOST_AUDITS))
+        audited = self.validators[:MOST_AUDITS]
         self.recorder.note("auditing")
-        self.recorder.together(partial(self.read_all_seals, one) for one in audited)
+        self.recorder.together(partial(self.read_all_seals, self.id_of(one)) for one in audited)
         self.stop_servers()
-        self.recorder.together(partial(self.audit, self.validators[one]) for one in audited)
-        stored = [file for one in audited for file in self.disks[self.validators[one]].files()]
+        self.recorder.together(partial(self.audit, one) for one in audited)
+        stored = [file for one in audited for file in self.disks[one].files()]
         stored += [file for member in self.members() for file in self.disks[member].files()]
-        for file in stored + [part.log for part in self.validators + self.relays]:
+        for file in stored + [part.log for part in self.validators + self.leavers + self.relays]:
             self.tape.add(search(file))
         self.unmount()
 
     def stop_servers(self) -> None:
         self.recorder.together(part.stop for part in self.validators + self.relays)
-        for part in [*self.validators, *self.relays, *self.recorder.wallets]:
+        for part in [*self.validators, *self.leavers, *self.relays, *self.recorder.wallets]:
             if met_sanitizer(part.log.read_text()):
                 part.complain("met a sanitizer's error")
 

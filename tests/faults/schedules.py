@@ -5,17 +5,18 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from faults import group_faults
-from faults.catalogue import FAULTS
+from faults import catalogue, group_faults, validator_changes
 from faults.fault import Chance, Fault
 from faults.rig import Rig
 from promises.processes import Part
 
+FAULTS = catalogue.FAULTS
 WITHOUT_QUORUM_S = 2.5  # Longer than any validator holds a call.
 
 
 def faults_for(rig: Rig) -> list[Fault]:
-    return [fault for fault in FAULTS if rig.groups or fault.lane != group_faults.LANE]
+    return [fault for fault in FAULTS if (rig.groups or fault.lane != group_faults.LANE)
+            and (rig.replaces_validators or fault.act != validator_changes.replace_a_validator)]
 
 
 def inflict(fault: Fault, chance: Chance, meanwhile: Callable[[], None]) -> None:
@@ -43,10 +44,11 @@ def storm(rig: Rig, seed: int, seconds: float) -> None:
 
     def run_lane(lane: str) -> None:
         dice = random.Random(f"{seed} {lane}")
+        faults = [one for one in faults_for(rig) if one.lane == lane for _ in range(one.weight)]
         while time.monotonic() < end:
             time.sleep(dice.expovariate(1 / 3))
             chance = Chance(rig, dice, set() if lane == "network" else taken)
-            inflict(dice.choice([fault for fault in FAULTS if fault.lane == lane]), chance,
+            inflict(dice.choice(faults), chance,
                     partial(time.sleep, dice.choice([0.05, 0.4, 1, 2, 5])))
             rig.recorder.note(f"  over in {lane}")
             chance.release()

@@ -35,8 +35,8 @@ class RawClient:
             self.follow()
         self.crew.repeat(self.follow, 0.01)
         pause_s = max(0.2, len(self.validators.ids) / STATUS_READS_A_SECOND)
-        for validator in self.validators.ids:
-            self.crew.repeat(partial(self.watch, validator), pause_s)
+        for place in range(len(self.validators.ids)):
+            self.crew.repeat(partial(self.watch, place), pause_s)
         self.crew.repeat(self.move, 1 / moves_a_second)
 
     def finish(self, patience_s: float) -> None:
@@ -58,7 +58,8 @@ class RawClient:
         for scan in self.validators.feed(source, self.head() + 1, 16, 0, timeout_s=1.5):
             self.roots.append(Header.read(scan).root)
 
-    def watch(self, validator: int) -> None:
+    def watch(self, place: int) -> None:
+        validator = self.validators.ids[place]
         newest = self.validators.status(validator).get("seal", 0)
         if newest >= self.first_seal:
             older = self.dice.randint(self.first_seal, newest)

@@ -79,8 +79,8 @@ class Recorder:
     def survey(self) -> list[int]:
         """The newest seal of each validator that is ready."""
         self.together(partial(self.validators.status, one) for one in self.validators.ids)
-        return [status["seal"] for status in self.validators.statuses.values()
-                if status.get("ready")]
+        statuses = [self.validators.statuses.get(one, {}) for one in self.validators.ids]
+        return [status["seal"] for status in statuses if status.get("ready")]
 
     def open_offices(self) -> None:
         self.expect(self.survey, "a validator to be ready")

@@ -29,7 +29,8 @@ class Accountant:
 
     def work(self) -> None:
         """A period that ends about now is the one that a wallet could close too soon."""
-        end = datetime.now(timezone.utc) + timedelta(seconds=self.dice.uniform(-1, 1) * AROUND_NOW_S)
+        from_now = timedelta(seconds=self.dice.uniform(-AROUND_NOW_S, AROUND_NOW_S))
+        end = datetime.now(timezone.utc) + from_now
         until = end.isoformat(timespec="milliseconds").replace("+00:00", "Z")
         self.file_next(self.dice.choice(["", until]))
         self.ask_again(self.dice.choice(self.wallets))

@@ -78,11 +78,10 @@ def heading_of(read: StatementRead) -> object:
 
 def statements_add_up(seen: Evidence) -> Cases:
     """Each has what the final ledger committed in its period, and the balances on either side."""
-    ledger = seen.ledger
-    times = [seal.header.time_ms for seal in ledger.seals]
+    times, ends = [seal.header.time_ms for seal in seen.ledger.seals], [0, *seen.ledger.ends]
     for read in statements_given(seen):
         book, statement = seen.books[read.party], read.statement
-        first, end = (book.count_below([0, *ledger.ends][bisect_left(times, ms_of(statement[edge]))])
+        first, end = (book.count_below(ends[bisect_left(times, ms_of(statement[edge]))])
                       for edge in ["from", "until"])
         amounts = [statement["opening"], *(entry["change"] for entry in statement["entries"])]
         total = tuple(map(sum, zip(*map(balances_in, amounts))))
@@ -109,7 +108,7 @@ def statements_partition(seen: Evidence) -> Cases:
     for party, book in seen.books.items():
         for earlier, read in pairwise(filed[party]):
             yield earlier.statement["closing"] == read.statement["opening"], heading_of(read)
-        entries = [entry for read in filed[party] for entry in entries_in(read.statement["entries"])]
+        entries = [one for read in filed[party] for one in entries_in(read.statement["entries"])]
         yield entries == [one for one in book.entries if one.status == "committed"], party
 
 

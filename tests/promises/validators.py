@@ -23,12 +23,19 @@ class Validators:
         self.genesis = Genesis(layout / "genesis")
         addresses = tomllib.loads((layout / "cluster.toml").read_text())["validators"]
         self.servers = [Server(*pair) for pair in zip(addresses, self.genesis.authorities)]
-        self.ids = range(len(self.servers))
+        self.envelope_keys = [*self.genesis.envelope_keys]
+        self.ids = [*range(len(self.servers))]  # Of the present members.
         self.tape = tape
         self.statuses: dict[int, Any] = {}  # The newest from each that last answered.
 
+    def add(self, address: str, public: dict[str, str]) -> None:
+        """A joiner, by its `validator.json`."""
+        self.envelope_keys.append(bytes.fromhex(public["envelope"]))
+        self.servers.append(Server(address, public["authority"]))
+        self.ids = [*self.ids, len(self.servers) - 1]
+
     def call(self, validator: int, transaction_id: str = "", transaction: bytes = b"") -> Call:
-        envelope = Envelope(self.genesis.ledger, self.genesis.envelope_keys[validator],
+        envelope = Envelope(self.genesis.ledger, self.envelope_keys[validator],
                             TRANSACTION + transaction if transaction else CONFIRM)
         sent = time.monotonic()
         status, body = self.servers[validator].ask("POST", f"/v1/call/{validator}", envelope.body)
