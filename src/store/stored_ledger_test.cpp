@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "ledger/recent_keys.h"
 #include "store/memory_file_system.h"
 #include "store/names.h"
 #include "store/sample_history.h"
@@ -144,8 +145,17 @@ TEST_F(StoredLedgerTest, ARestartReadsNoSealBeforeTheWindow) {
   MemoryFileSystem disk;
   ASSERT_TRUE(history.feed(*open(disk)));
   ASSERT_TRUE(open(disk)->save());
-  ASSERT_TRUE(disk.remove(disk.list(kSealsPrefix)->front()));
-  EXPECT_EQ(open(disk)->ledger().head_hash(), history.ledger.head_hash());
+  const auto first_kept = ledger::RecentKeys::first_kept(history.ledger.head().number);
+  const auto segments = disk.list(kSealsPrefix).value();
+  const auto first_of = [&](size_t at) { return std::stoull(segments.at(at).substr(6)); };
+  size_t removed = 0;
+  for (; first_of(removed + 1) <= first_kept; ++removed) {
+    ASSERT_TRUE(disk.remove(segments[removed]));
+  }
+  ASSERT_GT(removed, 1U);
+  const auto stored = open(disk);
+  EXPECT_EQ(stored->ledger().head_hash(), history.ledger.head_hash());
+  EXPECT_FALSE(stored->ledger().seal_to_recall());
 }
 
 TEST_F(StoredLedgerTest, ADamagedSealWithRequestKeysIsReplacedBeforeAnythingIsJudged) {

@@ -89,7 +89,7 @@ class Consortium:
 
     def is_ready(self, name: str) -> bool:
         assert self.processes[name].poll() is None, self.logs()
-        return is_ready(self.wallets[name], self.folder / name / "wallet")
+        return is_ready(self.wallets[name], self.folder / name / "wallet", may_be_outsider=True)
 
     def spawn(self, name: str, kind: str, config: Path) -> None:
         self.processes[name] = serve(kind, config, self.folder / f"{name}.log")
