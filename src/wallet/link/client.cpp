@@ -44,7 +44,12 @@ Client::CallId Client::submit(ledger::Record record, Done done, size_t requests)
   calls_.at(id).requests = requests;
   ++open_records_;
   limit_.on_submitted(loop_.now());
-  send_copy(id, calls_.at(id));
+  if (is_in_outage()) {  // Even a first copy is then paid for, so new records do not add to it.
+    overdue_.emplace_back(id, calls_.at(id).timer);
+    send_overdue();
+  } else {
+    send_copy(id, calls_.at(id));
+  }
   return id;
 }
 
@@ -61,8 +66,12 @@ Duration Client::longest_wait() const {
   return calls_.empty() ? Duration{} : loop_.now() - calls_.begin()->second.began;
 }
 
+bool Client::is_in_outage() const {
+  return std::min(longest_wait(), loop_.now() - answered_at_) >= kOutageShowsAfter;
+}
+
 std::optional<Error> Client::obstacle() const {
-  if (std::min(longest_wait(), loop_.now() - answered_at_) < kOutageShowsAfter) return std::nullopt;
+  if (!is_in_outage()) return std::nullopt;
   return obstacles_.explain(loop_.now());
 }
 

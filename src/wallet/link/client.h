@@ -92,6 +92,7 @@ class Client {
   bool may_hedge(CallId id, const OpenCall& open);
   void leave_route(uint32_t route);
   void send_overdue();
+  bool is_in_outage() const;
   void follow_validators();
   void send_copy(CallId id, OpenCall& open);
   uint32_t next_route(const OpenCall& open) const;

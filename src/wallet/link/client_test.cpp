@@ -207,14 +207,14 @@ TEST_F(ClientTest, ManyCallsProbeAnOutageAsOneAndResumeTogether) {
   EXPECT_TRUE(loop.run_until([&] { return answers == 500; }, 600ms));
 }
 
-TEST_F(ClientTest, CallsThatComeDuringAnOutageAreSentAboutOnceUntilItsEnd) {
+TEST_F(ClientTest, CallsThatComeDuringAnOutageWaitForItsEnd) {
   set_first(60, {unavailable});
   size_t answers = 0;
   for (int call = 0; call < 500; ++call) {
     loop.after(call * 10ms, [&] { client.submit(draw, [&](const auto&) { ++answers; }); });
   }
   loop.run_for(10s);
-  EXPECT_LT(client.counts().envelopes - 500, 72U);  // Copies after the first of each.
+  EXPECT_LT(client.counts().envelopes, 200U);
   set_first(60, {up});
   EXPECT_TRUE(loop.run_until([&] { return answers == 500; }, 600ms));
 }
