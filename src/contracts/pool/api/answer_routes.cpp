@@ -69,7 +69,7 @@ Result<> answer(Context& context, const Call::Ptr& call) {
     return fail("bad_request", "`ids` lists from 1 to 1,000 payments");
   }
   PLEDGER_TRY(current_seal(context));
-  const Result<> entered = enter_answers(context, call, answers);
+  Result<> entered = enter_answers(context, call, answers);
   if (entered || entered.error().code != "not_found") return entered;
   // The payer may have named a payment that is in no seal yet.
   return with_fresh_seal(context, call, [&context, call, answers](const wallet::SealView&) {

@@ -143,7 +143,7 @@ Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
   if (!pay->to) return fail("bad_counterparty", "name the bank that is to pay out");
   const DrawAndPay asked{
       {to_wallet(Operation::draw), pay->ref, pay->amount}, *pay, try_again, wait};
-  const Result<> entered = enter_pair(context, call, asked);
+  Result<> entered = enter_pair(context, call, asked);
   if (entered || entered.error().code != "over_line") return entered;
   // The bank may have granted more a moment ago.
   return with_fresh_seal(context, call, [&context, call, asked](const wallet::SealView&) {

@@ -182,7 +182,9 @@ Result<> answer(Context& context, const Call::Ptr& call, const Query& query) {
       .book()
       .payments()
       .list(query.filter, query.before, query.limit + 1)
-      .map([&](auto&& found) { reply_with_page(context, *call, query, std::move(found)); });
+      .map([&](std::vector<Payment> found) {
+        reply_with_page(context, *call, query, std::move(found));
+      });
 }
 
 Result<> list(Context& context, const Call::Ptr& call) {
