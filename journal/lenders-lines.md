@@ -35,7 +35,7 @@ filled in from the book on both sides.
 even against a second copy of the wallet. But a bank with 100,000 undecided payments could then merge none of
 them, and a return could carry at most six notes' worth. So the planner judges requests against the balance
 less the reserve, and spends any note. The price is that two copies spending at once can dip into it. No line
-is overdrawn by that: a return is refused, and made again later. The one exception is a released note with
+is overdrawn by that: a return waits until there is cash. The one exception is a released note with
 room to go back. In a freeze the relation wants that very note, so it is always kept apart, frozen or not.
 
 **One return for all of a transaction's excess releases.** Only five requests to an exporter fit a
@@ -65,6 +65,11 @@ what is paid out and a payment that ignores those that await, both survived its 
 made every line roomy. Now the borrowers start with room from a third bank, and the altered one tries the exact
 edges of its line. It catches those two, a release that ignores undecided payments, and separate references
 for accepting and returning.
+
+The simulator then found what the property test had not, in about one seed of some thousands. A bank's payment
+counted on a draw in flight. Before there was a reserve, it would have waited for that draw's notes. Now the
+reserved notes covered it, a freeze refused the draw, and the bank could not make a return. Where there is a
+reserve, a request no longer counts on anything in flight.
 
 Searching payments by text through history's index was quick until a status was added. With 20,000 accepted
 payments ahead of the first that awaited, it took 122 ms, and it grew with their number. A search now reads a

@@ -98,11 +98,11 @@ FinalLedger::FinalLedger(World& world, const std::vector<ledger::Seal>& seals)
     seal_ends_.push_back(seal.header.end);
   }
   report_[Count::acts] = acts_.size();
-  set_reserves_aside();
+  set_reserves_aside(world);
 }
 
 // No clerk of the simulator answers a payment, so every answer is a wallet's unasked return.
-void FinalLedger::set_reserves_aside() {
+void FinalLedger::set_reserves_aside(const World& world) {
   for (Account& account : accounts) account.spendable_before = account.balances_before;
   const auto reserve = [&](MemberId bank, const pool::Place& from, const Balances& amounts) {
     auto& spendable = accounts[bank].spendable_before;
@@ -128,6 +128,13 @@ void FinalLedger::set_reserves_aside() {
     if (!fits) continue;
     reserve(sent.from, place, after_sending({}, request));
     if (!is_cash) reserve(sent.from, original->first, {.room = request.amount});
+  }
+  for (MemberId bank = 0; bank < kBanks; ++bank) {
+    if (world.was_copied[bank]) continue;
+    for (const auto& [position, spendable] : accounts[bank].spendable_before) {
+      report_.require(std::min(spendable.room, spendable.cash).cents >= 0, Promise::books_balance,
+                      "a bank spent what it had reserved");
+    }
   }
 }
 

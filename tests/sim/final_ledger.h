@@ -44,7 +44,7 @@ class FinalLedger {
   void add(const ledger::Statement& statement, ledger::Position position);
   void decide(MemberId member, const pool::Decision& decision, ledger::Position position);
   void take_effect(MemberId member, const pool::Request& request, ledger::Position position);
-  void set_reserves_aside();
+  void set_reserves_aside(const World& world);
 
   // A committed request from one member to another.
   struct Sent {

@@ -2,6 +2,7 @@
 
 #include "consortium/act_check.h"
 #include "contracts/auction/wallet/auctioneer.h"
+#include "contracts/pool/wallet/line_rules.h"
 
 namespace pledger::sim {
 namespace {
@@ -112,6 +113,7 @@ void Office::replace_storage(Storage storage) {
   storage_ = std::move(storage);
   for (auto& [id, ticket] : tickets_) ticket.is_saved = false;
   ++restores_;
+  world_.was_copied[member_] = true;
   ++world_.report[Count::wallet_restores];
 }
 
@@ -229,8 +231,9 @@ void Office::catch_up() {
 }
 
 bool Office::has_returned_all() const {
+  const std::optional<pool::Balances> held = balances();
   const pool::LineBook& book = wallet_->contract<pool::Engine>().book();
-  return has_caught_up_ && book.payments_to_return().empty() && book.room_to_return().empty();
+  return has_caught_up_ && held && unasked_requests(book, *held, 1).empty();
 }
 
 void Office::close_books() {

@@ -46,7 +46,7 @@ class Office {
 
   bool has_answered_all() const;
   void catch_up();
-  // Whether it has since made every return that its lines call for.
+  // Whether it has since made every return that its lines call for and its balances cover.
   bool has_returned_all() const;
   std::string describe_wait() const;
   // Shows the books what the wallet holds once it has caught up.

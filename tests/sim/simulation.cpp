@@ -57,6 +57,7 @@ class Simulation {
 
  private:
   void open_office(MemberId member) {
+    world_.was_copied[member] = offices_.size() >= kMembers;
     offices_.emplace_back(world_, relays_, calls_, books_, member,
                           fmt::format("w{}{}", member, offices_.size() < kMembers ? "" : "b"));
   }

@@ -42,6 +42,8 @@ class World {
 
   const Founding& founding;
   Dice dice;
+  // Whose wallet ran in two copies or was restored, so that it may not have known all in flight.
+  std::array<bool, kMembers> was_copied{};
   Report report;
   LeakCheck leaks{report};
   Scheduler scheduler;

@@ -160,7 +160,7 @@ void Engine::tidy_later() {
 void Engine::enter_unasked() {
   if (!host_->ready()) return;
   for (const wallet::Request& request :
-       unasked_requests(book(), holdings_->total().room, kMostUnaskedAtOnce)) {
+       unasked_requests(book(), holdings_->total(), kMostUnaskedAtOnce)) {
     if (is_answer(from_wallet(request.operation))) admission_->withdraw_held_answer(request.ref);
     if (host_->find_unsealed(request.operation, request.ref)) continue;
     // The wallet is full or cannot write, and the next turn of the timer will try again.

@@ -73,22 +73,26 @@ Balances reserved_for(const LineBook& book, const Request& request) {
                                       : Balances{};
 }
 
-std::vector<wallet::Request> unasked_requests(const LineBook& book, Amount room, size_t most) {
+std::vector<wallet::Request> unasked_requests(const LineBook& book, Balances held, size_t most) {
   std::vector<wallet::Request> requests;
+  const auto add_if_covered = [&](wallet::Request request) {
+    const Operation operation = from_wallet(request.operation);
+    if (shortfall(held, operation, request.amount)) return;
+    held += change_for_sender(operation, request.amount);
+    requests.push_back(std::move(request));
+  };
   for (const auto& [position, excess] : book.room_to_return()) {
-    room -= excess.amount;
-    if (requests.size() < most) requests.push_back(return_of(excess));
+    if (requests.size() < most) add_if_covered(return_of(excess));
   }
   for (const Place& place : book.payments_to_return()) {
     if (requests.size() == most) break;
-    requests.push_back(answer_to(book.payments().open().at(place), Operation::return_payment));
+    add_if_covered(answer_to(book.payments().open().at(place), Operation::return_payment));
   }
+  // A part of a cut would tell the bank how much room is left, and so what is drawn.
   for (const LineId& id : book.cut_lines()) {
     const CreditLine line = book.line(id);
-    // A part would tell the bank how much room is left, and so what is drawn.
-    if (line.cut > room || line.cut > line.releasable()) continue;
-    room -= line.cut;
-    requests.push_back(
+    if (line.cut > line.releasable()) continue;
+    add_if_covered(
         {to_wallet(Operation::release), "CUT " + to_string(line.cut_since), line.cut, id.lender});
   }
   return requests;

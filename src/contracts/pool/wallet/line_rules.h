@@ -23,7 +23,7 @@ std::optional<Outcome> refusal_on_line(const LineBook& book, const Request& requ
 // The part of the book's reserve that the request may take.
 Balances reserved_for(const LineBook& book, const Request& request);
 
-// Up to `most` returns, and the releases of cuts that `room` covers in full and the bank will keep.
-std::vector<wallet::Request> unasked_requests(const LineBook& book, Amount room, size_t most);
+// Up to `most` returns, and the releases of cuts that the bank will keep. `held` covers them all.
+std::vector<wallet::Request> unasked_requests(const LineBook& book, Balances held, size_t most);
 
 }  // namespace pledger::pool

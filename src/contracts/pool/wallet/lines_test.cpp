@@ -69,6 +69,26 @@ TEST_F(Lines, TheCashOfAnUndecidedPaymentIsReserved) {
   EXPECT_EQ(line().paid_out, Amount{3'000});
 }
 
+TEST_F(Lines, ReservedCashDoesNotStandInForADrawThatMayYetFail) {
+  paid("A", 5'000);
+  alder.enter(pool::draw("D", 5'000));
+  world.loop.run_for(300ms);
+  const SharedTold payment = alder.enter(send(pay, "P", 5'000, kPress));
+  world.ledger.enact(consortium::SetFrozen{true});
+  rest();
+  EXPECT_EQ(payment->outcome(), Outcome::no_cash);
+}
+
+TEST_F(Lines, AReturnWaitsQuietlyForCashThatAnAlteredCopySpent) {
+  paid("A", 5'000);
+  world.ledger.commit(kAlder, {pay, "SPENT", {1}, kPress});
+  commit(alder, send(stop, "S", 0, kMill));
+  EXPECT_THAT(statuses(), ElementsAre(returning));
+  EXPECT_EQ(alder->counters().refused, 0U);
+  commit(alder, pool::draw("D", 1));
+  EXPECT_THAT(statuses(), ElementsAre(returned));
+}
+
 TEST_F(Lines, TwoCopiesThatAnswerDifferentlyGetOneOutcome) {
   const Payment payment = paid("A", 5'000);
   TestParty copy(world, kAlder);

@@ -33,6 +33,8 @@ bool Basket::has(const Entry& entry) const {
 bool Basket::allows(const Entry& entry) const {
   if (!entry.commits()) return true;
   if (!(expected_ + change_).can_take(entry.change)) return false;
+  const Sums lack = (least_before_ + change_ + entry.change).losses();
+  if (lack.min(entry.change.losses()).overlaps(reserve_)) return false;
   Sums overtaken = entry.needed_before;
   for (const Entry* other : entries_) {
     if (other->commits() && ticket_of(other) < entry.want.ticket)

@@ -13,11 +13,16 @@ using Entries = std::vector<const Entry*>;
 // they yield. So the first in line is always covered, and nothing waits for ever. A file's row must
 // also not count on what transactions in flight will yield, since a restart may lose those, and
 // its earlier rows would then be judged against less than they had.
+//
+// Where there is a reserve, no request counts on that either. Its notes would cover the request at
+// once, and the reserve would be short if what was in flight then failed.
 class Basket {
  public:
-  Basket(const Backlog& backlog, const Sums& sealed)
+  Basket(const Backlog& backlog, const Sums& sealed, const Sums& reserve)
       : expected_(sealed + backlog.in_flight().change),
-        least_(sealed - backlog.in_flight().losses) {}
+        least_(sealed - backlog.in_flight().losses),
+        least_before_(least_),
+        reserve_(reserve) {}
 
   bool has(const Entry& entry) const;
   bool allows(const Entry& entry) const;
@@ -27,8 +32,10 @@ class Basket {
   Sums change_of_notes() const { return change_ - from_reserve_; }
 
  private:
-  Sums expected_;  // The balance once the transactions in flight commit.
-  Sums least_;     // The balance if they only take, and the same for `entries_`.
+  Sums expected_;      // The balance once the transactions in flight commit.
+  Sums least_;         // The balance if they only take, and the same for `entries_`.
+  Sums least_before_;  // Without `entries_`.
+  Sums reserve_;
   Sums change_;
   Sums from_reserve_;
   Entries entries_;

@@ -118,7 +118,7 @@ std::optional<Job> Planner::spend_note_set_aside() const {
 }
 
 std::optional<Job> Planner::compose(const notes::Registry& registry) const {
-  const Basket basket(backlog_, unreserved());
+  const Basket basket(backlog_, unreserved(), reserve_);
   Supply supply{free_};
   for (const auto& [id, job] : jobs_) {
     for (const Output& output : job.outputs) supply.coming.push_back(output.balances);

@@ -31,6 +31,7 @@ struct Sums {
   Sums& operator-=(const Sums& other) { return *this = *this - other; }
 
   Sums max(const Sums& other) const { return with(other, std::ranges::max); }
+  Sums min(const Sums& other) const { return with(other, std::ranges::min); }
   // Of a change: what it adds, and what it takes away. Neither has a part below zero.
   Sums gains() const { return max({}); }
   Sums losses() const { return gains() - *this; }
@@ -41,9 +42,7 @@ struct Sums {
     return !(*this + change).losses().overlaps(change.losses());
   }
   // Whether some part is above zero in both.
-  bool overlaps(const Sums& other) const {
-    return gains().with(other.gains(), std::ranges::min) != Sums{};
-  }
+  bool overlaps(const Sums& other) const { return gains().min(other.gains()) != Sums{}; }
 
  private:
   Sums with(const Sums& other, auto combine) const {
