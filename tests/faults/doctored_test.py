@@ -17,8 +17,8 @@ from promises.evidence import Evidence, entries_in, key_of
 from promises.ledger_checks import wallets_rows
 from promises.parties import to_cents, to_text
 from promises.record import (Audit, BalanceRead, Call, EventsRead, FeedRead, HistoryRead, Knock,
-                             Minority, Mishap, Request, Search, Start, StatementRead, StatusRead,
-                             Upload)
+                             LinesRead, Minority, Mishap, Request, Search, Start, StatementRead,
+                             StatusRead, Upload)
 from promises.recorder import RESTORED, search
 from promises.report import CHECKS, examine
 from promises.time_checks import statements_given
@@ -501,6 +501,18 @@ def give_a_period_another_entry_later(seen: Evidence) -> None:
     again = copy.deepcopy(filed(seen))
     del again.statement["entries"][-1]
     seen.record.of(StatementRead).append(again)
+
+
+@breaks("payments_are_decided_once")
+def accept_a_payment_that_was_returned(seen: Evidence) -> None:
+    wallet = f"wallet check-bank-1-{RESTORED}"
+    entries = last(seen, HistoryRead, wallet=wallet, is_last=True).entries
+    entries += [draw(seen) | {"operation": verb, "ref": "P7-0"} for verb in ["return", "accept"]]
+
+
+@breaks("lines_agree")
+def show_a_borrower_another_line(seen: Evidence) -> None:
+    last(seen, LinesRead, party="check-exporter-3").book["borrowed"][0]["limit"] += "0"
 
 
 class Doctored(unittest.TestCase):

@@ -30,7 +30,7 @@ def govern(bank: Wallet, *arguments: str | Path) -> bool:
 def make_joiner(rig: Rig, model: Part) -> Part:
     link = rig.recorder.validators
     name = f"{len(link.servers):02}"
-    joiner = Part("validator", rig.layout / "validators" / name, rig.network.add_machine(), rig.tape)
+    joiner = Part("validator", model.folder.with_name(name), rig.network.add_machine(), rig.tape)
     joiner.data.mkdir(parents=True)
     run(PLEDGER, "validator", "keys", "--dir", joiner.folder / "keys", "--name", f"joiner-{name}",
         "--operator", f"operator-of-{name}")

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from promises.chain import Ledger, read_seal, seals_in
-from promises.parties import OUTCOMES, PARTIES, RETURNS, Balances, after, to_cents
+from promises.parties import ANSWERS, OUTCOMES, PARTIES, Balances, after, to_cents
 from promises.record import Call, HistoryRead, Made, Record, Request
 from promises.recorder import LEDGER_FILE, RECORD_FILE, RESTORED
 from promises.validators import VERDICTS
@@ -86,11 +86,11 @@ class Book:
         reserved: Balances = (0, 0, 0)
         states = [self.states[0]]
         for entry, state in zip(self.entries, self.states[1:]):
-            if entry.received and entry.operation in RETURNS.values():
+            if entry.received and entry.operation in ANSWERS.values():
                 amount = entry.amount if entry.operation == "pay" else back.pop(entry.position, 0)
                 reserved = after(reserved, entry.operation, -amount)
-            elif not entry.received and entry.operation in RETURNS and entry.status == "committed":
-                reserved = after(reserved, entry.operation, entry.amount)
+            elif not entry.received and entry.operation in ANSWERS and entry.status == "committed":
+                reserved = after(reserved, ANSWERS[entry.operation], entry.amount)
             states.append(tuple(held - kept for held, kept in zip(state, reserved)))
         return states
 
@@ -147,6 +147,6 @@ class Evidence:
         found = defaultdict(list)
         for party, book in self.books.items():
             for entry in book.entries:
-                if not entry.received and entry.operation not in RETURNS:
+                if not entry.received and entry.operation not in ANSWERS:
                     found[party, entry.operation, entry.ref].append(entry)
         return found

@@ -7,9 +7,10 @@ from decimal import Decimal
 Balances = tuple[int, ...]  # Room, drawn and cash.
 
 SENDER = {"draw": (-1, 1, 1), "repay": (1, -1, -1), "grant": (-1, 0, 0), "release": (-1, 0, 0),
-          "pay": (0, 0, -1), "return": (0, 0, -1), "return-release": (-1, 0, 0)}
-# What a bank's wallet makes unasked, and what each answers. No clerk here answers a payment.
-RETURNS = {"return": "pay", "return-release": "release"}
+          "pay": (0, 0, -1), "return": (0, 0, -1), "return-release": (-1, 0, 0),
+          "accept": (0, 0, 0)}
+# A bank's answers, and what each answers.
+ANSWERS = {"accept": "pay", "return": "pay", "return-release": "release"}
 OUTCOMES = ["committed", "refused", "rejected"]
 SHORTFALLS = ["no_room", "no_debt", "no_cash"]
 # So long that it never occurs in a file by chance.

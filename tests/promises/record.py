@@ -136,6 +136,22 @@ class StatementRead:
 
 
 @dataclass
+class Decision:
+    """A bank's clerk asked to accept or return a payment."""
+    party: str
+    payment: str
+    verb: str
+    has_committed: bool  # As far as the answer said.
+
+
+@dataclass
+class LinesRead:
+    """A party's lines, after every answer."""
+    party: str
+    book: dict[str, Any]
+
+
+@dataclass
 class Knock:
     """A call that the wallet must not take."""
     wallet: str
@@ -193,7 +209,8 @@ class Mishap:
 
 KINDS = {kind.__name__: kind for kind in [
     Made, Call, FeedRead, StatusRead, Start, Request, BalanceRead, HistoryRead, Upload, EventsRead,
-    StatementRead, Knock, Calendar, WrongClock, Minority, Audit, Search, Note, Mishap]}
+    StatementRead, Decision, LinesRead, Knock, Calendar, WrongClock, Minority, Audit, Search, Note,
+    Mishap]}
 Event = TypeVar("Event")
 
 

@@ -12,6 +12,7 @@ from promises.clerks import REF_MARK, Office
 from promises.crew import Crew, wait_until
 from promises.groups import Group
 from promises.parties import PARTIES, PLANTED_AMOUNT, Party, to_text
+from promises.payments import decide_a_payment
 from promises.processes import Place
 from promises.raw_client import RawClient
 from promises.record import Calendar, Mishap, Note, Search, Tape
@@ -113,6 +114,8 @@ class Recorder:
             self.clerks.repeat(office.read, 0.05)
             self.clerks.repeat(office.follow_events, 0.2)
             self.clerks.repeat(office.accountant.work, 0.5)
+            if not office.party.bank:
+                self.clerks.repeat(partial(decide_a_payment, office.wallets, office.dice), 0.3)
             for clerk in office.clerks:
                 self.clerks.repeat(partial(office.work, clerk), 0)
         for wallet in self.wallets:
@@ -166,6 +169,7 @@ class Recorder:
     def read_wallet(self, wallet: Wallet) -> None:
         self.expect(partial(wallet.read_history, True), f"the history of {wallet.name}")
         self.expect(partial(wallet.read_balances, True), f"the balances of {wallet.name}")
+        self.expect(wallet.read_lines, f"the lines of {wallet.name}")
         self.expect(wallet.read_statement, f"the statement of {wallet.name}")
 
     def close_books(self, office: Office) -> None:

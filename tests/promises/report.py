@@ -5,11 +5,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from promises import ledger_checks, service_checks, time_checks, wallet_checks
+from promises import ledger_checks, line_checks, service_checks, time_checks, wallet_checks
 from promises.evidence import Cases, Evidence
 from promises.record import Call, Request
 
-CHECKS = ledger_checks.CHECKS + wallet_checks.CHECKS + service_checks.CHECKS + time_checks.CHECKS
+CHECKS = [check for part in [ledger_checks, wallet_checks, service_checks, time_checks, line_checks]
+          for check in part.CHECKS]
 EXAMPLES = 3
 
 

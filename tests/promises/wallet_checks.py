@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from promises.chain import WINDOW
 from promises.clerks import FINAL
 from promises.evidence import Cases, Evidence, Floor, entries_in, group, key_of, place_in
-from promises.parties import OUTCOMES, PARTIES, RETURNS, SHORTFALLS, after, balances_in
+from promises.parties import ANSWERS, OUTCOMES, PARTIES, SHORTFALLS, after, balances_in
 from promises.record import BalanceRead, HistoryRead, Request, Start
 
 SAVED = ["pending", "awaiting_approval"]
@@ -33,13 +33,13 @@ def exactly_once(seen: Evidence) -> Cases:
                ), (key, entries)
     for party, book in seen.books.items():
         received = group([one for one in book.entries if one.received], lambda one: one.position)
-        returns = [one for one in book.entries if not one.received and one.operation in RETURNS
+        answers = [one for one in book.entries if not one.received and one.operation in ANSWERS
                    and one.status == "committed"]
-        for ref, entries in group(returns, lambda entry: entry.ref).items():
+        for ref, entries in group(answers, lambda entry: entry.ref).items():
             position, index = place_in(ref)
             yield len(entries) == 1 and any(
                 (one.operation, one.counterparty)
-                == (RETURNS[entries[0].operation], entries[0].counterparty)
+                == (ANSWERS[entries[0].operation], entries[0].counterparty)
                 for one in received.get(position, [])[index:index + 1]), (party, entries)
 
 

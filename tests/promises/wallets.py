@@ -14,7 +14,7 @@ from promises.https import LOST, Server
 from promises.parties import PARTIES, Party, balances_in, to_cents, to_text
 from promises.processes import Part, Place
 from promises.program import PLEDGER, configure, run
-from promises.record import BalanceRead, HistoryRead, Knock, Start, StatementRead, Tape
+from promises.record import BalanceRead, HistoryRead, Knock, LinesRead, Start, StatementRead, Tape
 
 NEWEST_PAGE = 12
 TOKENS_TRIED = 3
@@ -185,6 +185,10 @@ class Wallet(Part):
             return None
         return self.tape.add(HistoryRead(self.party.name, self.name, sent, time.monotonic(),
                                          (entries + page["entries"])[::-1], is_last))
+
+    def read_lines(self) -> LinesRead | None:
+        status, book = self.ask("GET", "/v1/lines")
+        return self.tape.add(LinesRead(self.party.name, book)) if status == 200 else None
 
     def read_statement(self, start: str = "", until: str = "",
                        is_filed: bool = False) -> StatementRead | None:
