@@ -41,8 +41,8 @@ Result<> add_server(const Config& config, const ledger::ValidatorSet& set, size_
         "commit ssl ca-file " + root,
         fmt::format("add server call-{}/{} {}", id, server, kCallOptions),
         fmt::format("add server feed/{} {}", server, kFeedOptions),
-        fmt::format("enable health feed/validator-{0}; enable server feed/validator-{0}; enable "
-                    "server call-{0}/validator-{0}",
+        fmt::format("enable health feed/validator-{0}; enable server feed/validator-{0}; "
+                    "enable health call-{0}/validator-{0}; enable server call-{0}/validator-{0}",
                     id)}) {
     PLEDGER_TRY(tell_haproxy(config, command));
   }

@@ -38,10 +38,16 @@ defaults
   # Longer than a wallet keeps an idle connection.
   timeout http-keep-alive 5m
   timeout server 10s
+  # A connection that outlived an outage would stall until the validator's next retransmission,
+  # which can come as long after the outage as that lasted. So a silent one is closed.
+  option srvtcpka
+  srvtcpka-idle 1s
+  srvtcpka-intvl 1s
+  srvtcpka-cnt 2
   # All members share the connections to a validator, so a connection says nothing of the sender.
   http-reuse always
   # A name that is not found yet gets an address that fails at once. With none, it could not be set.
-  default-server {server_options} tcp-ut 5s init-addr libc,255.255.255.255
+  default-server {server_options} tcp-ut 2s init-addr libc,255.255.255.255
 
 # It logs only members that break a limit: a record of who called when is what the relay exists to avoid.
 frontend members
@@ -81,6 +87,7 @@ frontend metrics
 backend feed
   log global
   balance roundrobin
+{feed_draws}
   option httpchk GET /readyz
   option redispatch 1
   retries 3
@@ -93,6 +100,8 @@ backend feed
 # Calls share a few HTTP/2 connections, so a burst or a stall starts no handshakes. The feed does
 # not, since one member who read a long reply slowly would hold up the others.
 # A call is never sent twice: the answer to a second copy could deny that the first was taken.
+# A validator that does not accept a bare connection in time is taken for lost. Its calls then fail
+# at once, so wallets try another without each having to find out by waiting.
 {call_backends})";
 
 constexpr std::string_view kReadiness = R"(  http-request return status 200 if { path /livez }
@@ -130,6 +139,19 @@ std::string barring_rules(const std::vector<std::string>& names) {
                      error_reply(403, "barred", "ask the office for a new certificate"));
 }
 
+// The feed's own checks are slow, since they must outlast an election. So it draws a validator that
+// the quick check for calls has found reachable. If that one is not ready, any ready one is used.
+std::string feed_draws(size_t validators) {
+  constexpr int kDraws = 6;
+  constexpr std::string_view kIsReachable = "{ str(call-),concat(,txn.drawn),nbsrv gt 0 }";
+  std::string rules;
+  for (int draw = 0; draw < kDraws; ++draw) {
+    rules += fmt::format("  http-request set-var(txn.drawn) rand({}) unless {}\n", validators,
+                         kIsReachable);
+  }
+  return fmt::format("{}  use-server validator-%[var(txn.drawn)] if {}", rules, kIsReachable);
+}
+
 }  // namespace
 
 std::string authority_file(size_t validator) { return fmt::format("validator-{}.pem", validator); }
@@ -140,8 +162,9 @@ std::string haproxy_text(const Config& config, const ledger::ValidatorSet& valid
   std::string call_backends;
   for (const size_t id : validators.members()) {
     feed_servers += server_line(config, id);
-    call_backends += fmt::format("backend call-{}\n  retries 0\n  default-server {}\n{}", id,
-                                 kCallOptions, server_line(config, id));
+    call_backends +=
+        fmt::format("backend call-{}\n  retries 0\n  default-server {} no-check-ssl\n{}", id,
+                    kCallOptions, server_line(config, id));
   }
   for (size_t spare = 0; spare < kSpareBackends; ++spare) {
     call_backends +=
@@ -166,7 +189,8 @@ std::string haproxy_text(const Config& config, const ledger::ValidatorSet& valid
           error_reply(413, "body_too_large", "a call must state a length within the limit")),
       arg("feed_timeout_ms", 2 * protocol::kFeedHoldMs), arg("feed_servers", feed_servers),
       arg("server_tls", kServerTls), arg("server_options", kServerOptions),
-      arg("feed_options", kFeedOptions), arg("call_backends", call_backends));
+      arg("feed_options", kFeedOptions), arg("feed_draws", feed_draws(validators.ever().size())),
+      arg("call_backends", call_backends));
 }
 
 }  // namespace pledger::relay

@@ -10,7 +10,10 @@ inline constexpr size_t kSpareBackends = 64;
 // A server that is added later takes no defaults, so it is given these too.
 inline constexpr std::string_view kServerTls = "ssl-min-ver TLSv1.3 no-tls-tickets";
 inline constexpr std::string_view kServerOptions = "ssl verify required pool-purge-delay 2m";
-inline constexpr std::string_view kCallOptions = "proto h2 alpn h2";
+// With `proto h2`, HAProxy 2.6 would share a connection before its handshake has ended. One that
+// fails while no call waits on it then stays in the pool, and swallows calls for good.
+inline constexpr std::string_view kCallOptions =
+    "alpn h2 check inter 300ms fall 1 rise 1 on-marked-down shutdown-sessions";
 inline constexpr std::string_view kFeedOptions =
     "check check-ssl inter 3s fastinter 500ms downinter 500ms fall 3 rise 1 observe layer7 "
     "error-limit 1 "

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 
 #include <future>
 
@@ -39,6 +40,25 @@ class RelayTest : public ::testing::Test, public TestRig {
                       [&](auto response) { outcome.set_value(std::move(response)); });
     });
     return outcome.get_future().get();
+  }
+
+  // While the result lives, attempts to connect get no reply, since its listener's queue is full.
+  std::array<Descriptor, 2> fall_silent(uint32_t id) {
+    validators[id].reset();
+    std::array sockets{Descriptor(::socket(AF_INET, SOCK_STREAM, 0)),
+                       Descriptor(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0))};
+    const sockaddr_in place{AF_INET, htons(config.validators[id].port), {htonl(INADDR_LOOPBACK)}};
+    const auto* address = reinterpret_cast<const sockaddr*>(&place);
+    const int yes = 1;
+    PLEDGER_CHECK(::setsockopt(sockets[0].get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes) == 0 &&
+                  ::bind(sockets[0].get(), address, sizeof place) == 0 &&
+                  ::listen(sockets[0].get(), 0) == 0);
+    (void)::connect(sockets[1].get(), address, sizeof place);
+    return sockets;
+  }
+
+  bool logged(std::string_view text) const {
+    return read_text_file(log).value().find(text) != std::string::npos;
   }
 
   static net::HttpRequest call(const std::string& id, size_t size = 3) {
@@ -107,6 +127,22 @@ TEST_F(RelayTest, TheFeedComesFromWhicheverValidatorIsReady) {
     EXPECT_THAT(std::string(as_text(send(bank, kFeed).value().body)), ::testing::StartsWith("2 "));
   }
   EXPECT_EQ(send(bank, call("0")).value().status, 503);
+}
+
+TEST_F(RelayTest, CallsToAValidatorThatStopsAcceptingFailAtOnceUntilItIsBack) {
+  ASSERT_TRUE(start()) << process::end_of_log(log);
+  const net::Tls bank = member("bank-01");
+  ASSERT_EQ(send(bank, call("0")).value().status, 200);
+  {
+    const auto backlog = fall_silent(0);
+    EXPECT_TRUE(eventually([&] { return logged("call-0/validator-0 is DOWN"); }));
+    EXPECT_EQ(send(bank, call("0")).value().status, 503);
+    EXPECT_EQ(send(bank, call("1")).value().status, 200);
+    EXPECT_THAT(std::string(as_text(send(bank, kFeed).value().body)),
+                Not(::testing::StartsWith("0 ")));
+  }
+  serve(0, authorities[0]);
+  EXPECT_TRUE(eventually([&] { return send(bank, call("0")).value().status == 200; }));
 }
 
 TEST_F(RelayTest, TheFeedGoesRoundAValidatorThatAcceptsAndNeverAnswers) {

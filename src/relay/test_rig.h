@@ -25,7 +25,7 @@ class TestRig {
     validators.resize(count);
     ledger::Charter charter{.name = "test", .verifiers = 1};
     for (uint32_t id = 0; id < count; ++id) {
-      const net::Identity authority = net::make_authority("validator");
+      const net::Identity& authority = authorities.emplace_back(net::make_authority("validator"));
       ledger::ValidatorInfo& info = charter.validators.emplace_back();
       info.name = info.operator_name = std::to_string(id);
       info.signer.bytes[0] = info.envelope.bytes[0] = static_cast<uint8_t>(id);
@@ -94,6 +94,7 @@ class TestRig {
                 .scratch = folder / "scratch",
                 .threads = 2};
   std::vector<std::unique_ptr<net::HttpServer>> validators;
+  std::vector<net::Identity> authorities;
   std::optional<process::Process> haproxy;
 
  private:

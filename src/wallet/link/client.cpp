@@ -119,12 +119,14 @@ void Client::send_again(CallId id, OpenCall& open) {
 }
 
 // Until a later record has been answered, the whole cluster may have stalled, and copies would only
-// slow its recovery. So only the oldest call tries.
+// slow its recovery. So only the oldest record tries.
 bool Client::may_hedge(CallId id, const OpenCall& open) {
   if (limit_.was_cut_lately(loop_.now())) return false;
   const bool is_overtaken = newest_answered_ > open.last_sent;
   if (is_overtaken) picker_.on_overdue(open.waiting_on.back());
-  return (is_overtaken || id == calls_.begin()->first) && budget_.spend(loop_.now());
+  const auto oldest = std::ranges::find_if(
+      calls_, [](const auto& call) { return kind_of(*call.second.call) == CallKind::record; });
+  return (is_overtaken || id == oldest->first) && budget_.spend(loop_.now());
 }
 
 // What a silent relay holds is sent again now, without waiting until each call is overdue.

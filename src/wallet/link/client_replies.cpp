@@ -11,9 +11,7 @@ using protocol::Answer;
 // Further Confirms that a quiet wallet sends in search of a quicker validator.
 constexpr uint32_t kMostScouts = 2;
 
-// The two signs that the ledger, and not just one validator, is busy. A queue this long serves
-// nobody, and a hedge would have got round one slow validator sooner.
-constexpr Duration kLate = std::chrono::milliseconds(750);
+// This many for one call show that the ledger, and not just one validator, is busy.
 constexpr uint32_t kBusyAnswersOfStrain = 2;
 
 bool is_final(CallKind kind, Answer answer) {
@@ -36,6 +34,7 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
   const auto reply = reply_in(response, reply_key);
   if (!reply) {
     obstacles_.on_failure(response, loop_.now());
+    if (response.status == Response::kUnreachable) routes_.on_reply(copy.route);
     const bool is_limited = response.status == Response::kTooManyCalls;
     if (!is_limited && !routes_.is_down(copy.route)) picker_.on_failed(copy.validator, loop_.now());
     return on_setback(copy, is_limited);
@@ -75,7 +74,7 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
   routes_.on_answer(call->first_route, copy.route);
   budget_.on_answer();
   if (copy.kind == CallKind::record) {
-    const bool is_late = loop_.now() - copy.sent > kLate;
+    const bool is_late = loop_.now() - copy.sent > pace_.late_after();
     limit_.on_answer(loop_.now(), !is_late && call->busy_answers == 0);
     if (is_late) limit_.on_strain(loop_.now(), copy.sent, call->requests);
   }
@@ -98,7 +97,7 @@ void Client::on_setback(const Copy& copy, bool is_busy) {
   PLEDGER_CHECK(held != open.waiting_on.end());
   open.waiting_on.erase(held);
   if (!was_newest) return;  // A later copy has already taken its place.
-  if (copy.kind == CallKind::record && now - copy.sent > kLate)
+  if (copy.kind == CallKind::record && now - copy.sent > pace_.late_after())
     limit_.on_strain(now, copy.sent, open.requests);
   if (!is_busy)
     return send_after(copy.call, open, Pace::retry_delay(++open.setbacks, now - open.began));

@@ -19,6 +19,11 @@ constexpr Duration kLeastRecordHedge = 50ms;
 constexpr Duration kLeastConfirmHedge = 60ms;
 // Several tries must fit in the time of a proof.
 constexpr Duration kLongestConfirmHedge = 350ms;
+// A queue this long serves nobody, and a hedge would have got round one slow validator sooner.
+constexpr Duration kLate = 750ms;
+// A Confirm waits in no queue of records, so one that is never quicker than this crosses sites.
+constexpr Duration kQuickestInOneSite = 50ms;
+constexpr Duration kMostForDistance = 500ms;
 constexpr Duration kLeastRetryDelay = 20ms;
 // If half of the validators refuse at once, all of these miss once in 250 calls.
 constexpr uint32_t kImmediateRetries = 7;
@@ -54,6 +59,9 @@ Duration Pace::Latencies::usual(Instant now, Duration life) const {
 
 void Pace::on_answer(CallKind kind, Instant now, Duration latency) {
   (kind == CallKind::record ? records_ : confirms_).add(now, latency);
+  if (kind == CallKind::confirm) {
+    quickest_confirm_ = std::min(quickest_confirm_.value_or(latency), latency);
+  }
 }
 
 // A validator's own word on how slow it is cannot put a copy off for longer than a lost one.
@@ -69,6 +77,12 @@ Duration Pace::confirm_hedge(Instant now, size_t copies) const {
 
 Duration Pace::lost_after(Instant now) const {
   return std::max(4 * records_.usual(now, kRecordSampleLife), kLongestDelay);
+}
+
+// Distance lengthens both a commit and an election, and neither is a queue.
+Duration Pace::late_after() const {
+  const Duration quickest = quickest_confirm_.value_or(Duration{});
+  return kLate + (quickest > kQuickestInOneSite ? std::min(4 * quickest, kMostForDistance) : 0ms);
 }
 
 Duration Pace::search_delay(Instant now, Duration age) const {

@@ -1,6 +1,7 @@
 // When to send a call again.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/loop.h"
@@ -22,6 +23,8 @@ class Pace {
   Duration confirm_hedge(Instant now, size_t copies) const;
   // After this a record's copy is taken for lost, and the next is a retry rather than a hedge.
   Duration lost_after(Instant now) const;
+  // A record that has waited longer than this is a sign that the ledger is busy.
+  Duration late_after() const;
   // For a Confirm that began `age` ago, while no validator is known to answer.
   Duration search_delay(Instant now, Duration age) const;
   // After the call's n-th error, `unknown` or `unavailable`.
@@ -43,6 +46,7 @@ class Pace {
     Instant newest_;
   };
 
+  std::optional<Duration> quickest_confirm_;
   Latencies records_;
   Latencies confirms_;
 };

@@ -15,8 +15,8 @@ constexpr Duration kFirstSurveyGap = 500ms;
 constexpr Duration kLongestSurveyGap = 2min;
 constexpr Duration kPingTimeout = 4s;
 constexpr Duration kPingSlack = 50ms;
-// Relays that were lost together are then all late, so no call moves from one to the next.
-constexpr Duration kWaitForNeighbours = 15ms;
+// A relay that has not been heard for this long may be gone.
+constexpr Duration kQuietAfter = 150ms;
 // Less than the way to another site, and more than a busy moment adds.
 constexpr Duration kAsNear = 25ms;
 // A relay may answer pings and still lose calls.
@@ -94,6 +94,24 @@ void Routes::check(uint32_t route) {
   ping(route);
 }
 
+void Routes::on_sent(uint32_t id) {
+  Route& route = routes_[id];
+  ++route.copies_out;
+  const Instant heard_at = std::max(route.replied_at, route.ping_answered_at);
+  if (route.round_trip && heard_at < loop_.now() - kQuietAfter) ping(id);
+}
+
+// Another relay's answer shows that the fault is not at this end, and where the calls can go.
+void Routes::report_silent() {
+  const Instant answered_at =
+      std::ranges::max(routes_, {}, &Route::ping_answered_at).ping_answered_at;
+  for (uint32_t id = 0; id < routes_.size(); ++id) {
+    Route& route = routes_[id];
+    const bool is_silent = route.pinged_at && *route.pinged_at < answered_at && is_down(id);
+    if (is_silent && !std::exchange(route.was_reported, true)) on_silent_(id);
+  }
+}
+
 void Routes::ping_all() {
   all_pinged_at_ = loop_.now();
   for (uint32_t id = 0; id < routes_.size(); ++id) ping(id);
@@ -103,13 +121,15 @@ void Routes::ping(uint32_t id) {
   Route& route = routes_[id];
   if (routes_.size() == 1 || route.pinged_at) return;
   route.pinged_at = loop_.now();
+  route.was_reported = false;
   transport_.ping(id, kPingTimeout,
                   lifetime_.guard([this, id](const Response& response) { on_ping(id, response); }));
   if (!route.round_trip) return;
-  loop_.after(ping_is_late_after(*route.round_trip) + kWaitForNeighbours,
+  loop_.after(ping_is_late_after(*route.round_trip) + 1ms,
               lifetime_.guard([this, id, sent = loop_.now()] {
-                if (routes_[id].pinged_at == sent && is_down(id) && !is_down(best()))
-                  on_silent_(id);
+                if (routes_[id].pinged_at != sent || !is_down(id)) return;
+                if (all_pinged_at_ < sent) ping_all();
+                report_silent();
               }));
 }
 
@@ -127,6 +147,8 @@ void Routes::on_ping(uint32_t id, const Response& response) {
   route.round_trip = std::min(took, route.round_trip ? 2 * *route.round_trip + 1ms : took);
   // It included a handshake. A quiet wallet would keep that time, and be slow to notice a loss.
   if (was_first) ping(id);
+  route.ping_answered_at = loop_.now();
+  report_silent();
 }
 
 void Routes::on_answer(uint32_t first, uint32_t last) {

@@ -10,7 +10,8 @@
 namespace pledger::wallet {
 
 // A wallet keeps to one near relay while that works. It pings them all now and then, which measures
-// their distance and keeps a connection to each ready, and again at once when one has gone quiet.
+// their distance and keeps a connection to each ready. A relay that has been quiet also gets a ping
+// with each call, since a ping shows its loss much sooner than the call's silence would.
 class Routes {
  public:
   // `on_silent` runs when a relay has left a ping unanswered and another has not.
@@ -29,9 +30,9 @@ class Routes {
   // Pings it, and the others too, since they may have been lost together.
   void check(uint32_t route);
 
-  void on_sent(uint32_t route) { ++routes_[route].copies_out; }
+  void on_sent(uint32_t route);
   void on_returned(uint32_t route) { --routes_[route].copies_out; }
-  // It carried a validator's reply.
+  // It carried a validator's reply, or said that it cannot reach that validator.
   void on_reply(uint32_t route) { routes_[route].replied_at = loop_.now(); }
   // A call that first went by `first` was answered by way of `last`.
   void on_answer(uint32_t first, uint32_t last);
@@ -40,6 +41,8 @@ class Routes {
   struct Route {
     std::optional<Duration> round_trip;
     std::optional<Instant> pinged_at;  // While a ping is out.
+    Instant ping_answered_at = Instant::min();
+    bool was_reported = false;  // As silent, since that ping left.
     bool has_failed = false;
     Instant replied_at = Instant::min();
     Instant shunned_until = Instant::min();
@@ -49,6 +52,7 @@ class Routes {
 
   Duration nearest() const;
   std::vector<uint32_t> ranked() const;
+  void report_silent();
   void ping_all();
   void ping(uint32_t id);
   void on_ping(uint32_t id, const Response& response);

@@ -14,6 +14,7 @@ struct Response {
   static constexpr int kNotForThisLedger = 400;  // The validator cannot open the envelope.
   static constexpr int kBarred = 403;
   static constexpr int kTooManyCalls = 429;
+  static constexpr int kUnreachable = 503;  // The relay cannot reach that validator.
 
   int status = kNone;
   Bytes body;

@@ -19,7 +19,9 @@ class Gathering {
 
   void on_commit(Instant now, Duration wait) {
     quickest_ = std::min(quickest_, wait);
-    const Duration queue = std::clamp(wait - quickest_ - kUsualDelay, Duration{}, kMostOfOne);
+    // Across sites the quickest commit makes one long round trip, and others make up to three.
+    const Duration usual = quickest_ + std::max(kUsualDelay, quickest_ * 5 / 2);
+    const Duration queue = std::clamp(wait - usual, Duration{}, kMostOfOne);
     const double weight = 1 - fading(std::min(now - as_of_, kMostOfOne), kMemory);
     const auto rise = std::chrono::duration_cast<Duration>(kGain * weight * queue);
     for_queue_ = std::min(for_queue(now) + rise, kLongest);

@@ -39,5 +39,13 @@ TEST_F(GatheringTest, NeitherDistanceNorOneStallSlowsAWalletOfEightCores) {
   EXPECT_LT(time(), 125ms);
 }
 
+TEST_F(GatheringTest, CommitsThatCrossBetweenSitesOnceOrThreeTimesAreNoQueue) {
+  commit_for(1s, 90ms);
+  commit_for(10s, 265ms);
+  EXPECT_EQ(time(), 50ms);
+  commit_for(2s, 700ms);
+  EXPECT_TRUE(gathering.is_ledger_busy(now));
+}
+
 }  // namespace
 }  // namespace pledger::wallet

@@ -18,7 +18,8 @@ constexpr Duration kRangeTime = 500ms;
 
 // A busy ledger seals every 250 ms, so a poll that takes this long is probably stuck.
 constexpr Duration kPollHedge = 400ms;
-constexpr int kMostAsksOfPoll = 4;
+constexpr Duration kBetweenFreshAsks = 250ms;
+constexpr int kMostFreshAsks = 6;
 constexpr Duration kKnownSealHedge = 100ms;
 constexpr Duration kRangeHedge = 1500ms;
 constexpr Duration kPauseAfterBadFile = 200ms;
@@ -93,11 +94,16 @@ void FileStream::begin(ledger::SealNumber first, uint32_t count) {
   const uint64_t id = ++requests_made_;
   requests_[first] = {.id = id, .count = count, .lane = first_lane_};
   ask(first, id, first_lane_);
-  const Duration least = count > 1 ? kRangeHedge : kPollHedge;
-  hedge_after(first > known_ ? least : std::max(least, 3 * fetch_time_), first, id);
-  if (first <= known_) return;
-  for (int late = 2; late < kMostAsksOfPoll; ++late) {
-    loop_.after(late * kPollHedge, lifetime_.guard([this, first, id] { ask_afresh(first, id); }));
+  // A range may be twice as long as the last.
+  const Duration least =
+      count > 1 ? std::clamp(6 * fetch_time_, kPollHedge, kRangeHedge) : kPollHedge;
+  const Duration hedge = first > known_ ? least : std::max(least, 3 * fetch_time_);
+  hedge_after(hedge, first, id);
+  // On a slow link, or with a file of unknown size, more copies would only delay the first.
+  if (first <= known_ && (first == 1 || hedge >= kRangeHedge)) return;
+  const Duration gap = std::max(kBetweenFreshAsks, 2 * fetch_time_);
+  for (int late = 1; late <= kMostFreshAsks; ++late) {
+    loop_.after(hedge + late * gap, lifetime_.guard([this, first, id] { ask_afresh(first, id); }));
   }
 }
 
@@ -135,7 +141,9 @@ void FileStream::on_response(const Ask& asked, Response response) {
   const bool is_at_end = response.status == Response::kNotYet && asked.first > known_;
   Request* request = find(asked.first, asked.request);
   if (request != nullptr && response.status == Response::kOk && accept(asked, response)) {
-    first_lane_ = asked.lane;
+    // Its lane may have gone on to other sources meanwhile.
+    first_lane_ = sources_[asked.lane ^ 1] == asked.source ? asked.lane ^ 1 : asked.lane;
+    sources_[first_lane_] = asked.source;
     fill();
     on_ready_();
     return;
@@ -182,14 +190,13 @@ void FileStream::learn_speed(Duration took, size_t seals, size_t bytes) {
   seals_per_range_ = std::clamp<size_t>(std::min(by_size, by_time), 1, most);
 }
 
-// Draws a source other than the one in the other lane, and other than its own if there is a third.
+// Takes the next source that the other lane does not have, so that all are tried in turn.
 void FileStream::replace_source(size_t lane) {
   const uint32_t sources = transport_.sources();
-  const uint32_t old = sources_[lane];
   if (sources == 1) return;
   do {
-    sources_[lane] = crypto::random_below(sources);
-  } while (sources_[lane] == sources_[lane ^ 1] || (sources > 2 && sources_[lane] == old));
+    sources_[lane] = (sources_[lane] + 1) % sources;
+  } while (sources_[lane] == sources_[lane ^ 1]);
 }
 
 FileStream::Request* FileStream::find(ledger::SealNumber first, uint64_t id) {
