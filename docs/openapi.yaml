@@ -776,6 +776,26 @@ paths:
         "200": *done
         default: *error
   /v1/backups:
+    get:
+      operationId: showBackups
+      x-role: administer
+      summary: The newest scheduled backup in the second place.
+      responses:
+        "200":
+          description: As of the last try.
+          content:
+            application/json:
+              schema:
+                required: [folder, newest, age_seconds, problem, shares_disk]
+                properties:
+                  folder: {type: [string, "null"], description: Null if none are scheduled.}
+                  newest:
+                    type: [string, "null"]
+                    description: The backup holds all that was confirmed before this time.
+                  age_seconds: {type: [integer, "null"]}
+                  problem: {type: [string, "null"], description: Why the last try failed.}
+                  shares_disk: {type: boolean, description: Whether it is on the wallet's own disk.}
+        default: *error
     post:
       operationId: backUp
       x-role: administer

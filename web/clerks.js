@@ -2,6 +2,7 @@
 import { newPasswordFields } from "./account.js";
 import { call, get, keepFresh } from "./api.js";
 import { policyText } from "./approvals.js";
+import { backupsCard } from "./backups.js";
 import {
   button,
   card,
@@ -177,5 +178,6 @@ export function clerksScreen(session, signal) {
     session.restored && restoreCard(signal),
     staff.element,
     h("div", { class: "pair" }, addCard(staff.refresh), policyCard(signal)),
+    backupsCard(signal),
   ];
 }

@@ -6,9 +6,15 @@
 
 #include <cstdio>
 #include <memory>
+#include <utility>
+
+#include "base/large_files.h"
 
 namespace pledger {
 namespace {
+
+constexpr size_t kPartBytes = 1 << 16;
+constexpr size_t kMostUnsyncedBytes = 4 << 20;
 
 struct CloseFile {
   void operator()(std::FILE* file) const { std::fclose(file); }
@@ -20,13 +26,27 @@ tl::unexpected<Error> io_error(std::string_view action, const std::filesystem::p
                                 std::generic_category().message(errno)));
 }
 
+Result<> write_parts(const std::filesystem::path& path, std::FILE* file, const NextPart& next) {
+  for (size_t unsynced = 0;;) {
+    const Result<ByteView> part = next();
+    PLEDGER_TRY(part);
+    if (part->empty() || unsynced >= kMostUnsyncedBytes) {
+      if (std::fflush(file) != 0 || ::fsync(::fileno(file)) != 0) return io_error("write", path);
+      unsynced = 0;
+    }
+    if (part->empty()) return {};
+    if (std::fwrite(part->data(), part->size(), 1, file) != 1) return io_error("write", path);
+    unsynced += part->size();
+  }
+}
+
 }  // namespace
 
 Result<Bytes> read_file(const std::filesystem::path& path) {
   const File file(std::fopen(path.c_str(), "rbe"));
   if (!file) return io_error("read", path);
   Bytes content;
-  std::array<uint8_t, 1 << 16> chunk{};
+  std::array<uint8_t, kPartBytes> chunk{};
   while (const size_t size = std::fread(chunk.data(), 1, chunk.size(), file.get())) {
     content.insert(content.end(), chunk.begin(), chunk.begin() + size);
   }
@@ -39,6 +59,11 @@ Result<std::string> read_text_file(const std::filesystem::path& path) {
 }
 
 Result<> write_file(const std::filesystem::path& path, ByteView content, Access access) {
+  return write_file_in_parts(path, [&] { return std::exchange(content, {}); }, access);
+}
+
+Result<> write_file_in_parts(const std::filesystem::path& path, const NextPart& next,
+                             Access access) {
   const auto folder = std::filesystem::absolute(path).parent_path();
   std::error_code reported_by_open;
   std::filesystem::create_directories(folder, reported_by_open);
@@ -48,11 +73,28 @@ Result<> write_file(const std::filesystem::path& path, ByteView content, Access 
   const int descriptor = ::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
   if (descriptor < 0) return io_error("write", path);
   const File file(::fdopen(descriptor, "wb"));
-  if (!file || (!content.empty() && std::fwrite(content.data(), content.size(), 1, &*file) != 1) ||
-      std::fflush(file.get()) != 0 || ::fsync(descriptor) != 0 ||
-      ::rename(draft.c_str(), path.c_str()) != 0) {
-    return io_error("write", path);
-  }
+  if (!file) return io_error("write", path);
+  PLEDGER_TRY(write_parts(path, file.get(), next));
+  return rename_durably(draft, path);
+}
+
+Result<> copy_large_file(const std::filesystem::path& from, const std::filesystem::path& to,
+                         Access access, const std::function<bool()>& should_stop) {
+  const File file(std::fopen(from.c_str(), "rbe"));
+  if (!file) return io_error("read", from);
+  Bytes part(kPartBytes);
+  const auto next = [&]() -> Result<ByteView> {
+    if (should_stop()) return fail("stopped", "the copy of " + from.string() + " was stopped");
+    const size_t size = std::fread(part.data(), 1, part.size(), file.get());
+    if (std::ferror(file.get()) != 0) return io_error("read", from);
+    return ByteView(part).first(size);
+  };
+  return write_file_in_parts(to, next, access);
+}
+
+Result<> rename_durably(const std::filesystem::path& from, const std::filesystem::path& to) {
+  if (::rename(from.c_str(), to.c_str()) != 0) return io_error("write", to);
+  const auto folder = std::filesystem::absolute(to).parent_path();
   const File parent(std::fopen(folder.c_str(), "re"));
   if (!parent || ::fsync(::fileno(parent.get())) != 0) return io_error("sync", folder);
   return {};

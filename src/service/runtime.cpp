@@ -26,8 +26,12 @@ Runtime::Runtime(const Config& config)
       proving_(loop_, provers_, prover_, cores_, config.proving_time) {}
 
 Runtime::~Runtime() {
+  stopping_.request_stop();
   loop_.stop();
-  for (net::WorkerPool* pool : {&provers_, &disk_, &scanning_, &hashing_, &workers_}) pool->stop();
+  for (net::WorkerPool* pool :
+       {&provers_, &disk_, &scanning_, &hashing_, &workers_, &backing_up_}) {
+    pool->stop();
+  }
 }
 
 Result<> Runtime::open(const Materials& materials, Plugins plugins,
@@ -38,9 +42,14 @@ Result<> Runtime::open(const Materials& materials, Plugins plugins,
   ports.replication = replication;
   Result<> opened;
   loop_.call([&] {
-    opened = Service::open({materials.seed, materials.charter,
-                            wallet::Client::Validators::of(materials.charter), config_.data,
-                            hashing_, workers_, endpoints},
+    opened = Service::open({materials.seed,
+                            materials.charter,
+                            wallet::Client::Validators::of(materials.charter),
+                            config_.data,
+                            hashing_,
+                            workers_,
+                            endpoints,
+                            {config_.backups, &backing_up_, stopping_.get_token()}},
                            std::move(plugins), std::move(ports))
                  .map([&](std::unique_ptr<Service> service) { service_ = std::move(service); });
   });

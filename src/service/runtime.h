@@ -33,6 +33,8 @@ class Runtime {
   net::WorkerPool scanning_;
   net::WorkerPool hashing_{"password", 2};
   net::WorkerPool workers_{"sheets", 2};
+  net::WorkerPool backing_up_{"backup", 1};
+  std::stop_source stopping_;
   proof::MockProver prover_;
   wallet::PooledProving proving_;
   std::unique_ptr<wallet::Transport> transport_;

@@ -1,5 +1,6 @@
 if(PLEDGER_TESTS)
   pledger_python_test(api_test)
+  pledger_python_test(backups_test)
   pledger_python_test(bench_command_test)
   pledger_python_test(commands_test)
   pledger_python_test(few_cores_test)

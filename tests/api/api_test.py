@@ -33,7 +33,7 @@ class ApiTest(unittest.TestCase):
         for part in (self.enter_requests, self.deal_with_a_bank, self.import_and_approve,
                      self.read_reports, self.manage_clerks):
             part(admin)
-        for operation_id in ("showLive", "showReady", "showMetrics", "backUp"):
+        for operation_id in ("showLive", "showReady", "showMetrics", "backUp", "showBackups"):
             admin(operation_id)
         # tests/consortium does the same for the operations that have its tag.
         self.assertEqual(Client.succeeded, {name for name, operation in OPERATIONS.items()

@@ -56,6 +56,7 @@ class PageTest(ClerkCase):
         self.visit("exporter-0002")
         self.sign_in()
         self.add_approver(above="10,000")
+        page.expect("No backups are scheduled", "#backups")
         page.look("clerks")
         page.fill("#policy", above="20,000\n")
         page.expect("An approver must consent")

@@ -194,6 +194,11 @@ class RunbookTest(unittest.TestCase):
         site.wallet.follow("A wallet's certificates")
         site.await_wallet()
         site.wallet.follow("Backing up a wallet")
+        site.await_wallet()
+        site.wallet.follow("Backing up a wallet", 1)
+        site.wallet.run('rm -r "$BACKUPS"/*')  # So that a scheduled one is restored below.
+        site.wallet.run("systemctl restart pledger-wallet")
+        site.wallet.run('for _ in {1..1200}; do ls "$BACKUPS"/* && exit; sleep 0.1; done; exit 1')
         with self.clerks_at_work():
             pass
         site.wallet.switch_off()

@@ -17,6 +17,8 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       gate(staff, sessions, this->setup.seed),
       restore(wallet.store(), staff, sessions, this->setup.data),
       health(loop, wallet, restore),
+      backups(loop, wallet, restore, this->setup.workers, this->setup.seed, this->setup.data,
+              this->setup.backups),
       fresh_seal(loop, wallet.client(), wallet.follower()),
       approvals(loop, wallet),
       events(loop, wallet, plugins, gate) {}

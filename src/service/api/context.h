@@ -1,5 +1,6 @@
 #pragma once
 
+#include "service/api/backups.h"
 #include "service/api/errand.h"
 #include "service/api/events.h"
 #include "service/api/health.h"
@@ -22,6 +23,7 @@ struct Setup {
   Workers& workers;            // For spreadsheets and statements.
   // For reading the ledger again on connections of its own. Without it, disclosure is refused.
   std::shared_ptr<const wallet::Endpoints> endpoints;
+  Backups::Setup backups;
 };
 
 // All that routes work with. Used from `loop`.
@@ -69,6 +71,7 @@ struct Context {
   Gate gate;
   Restore restore;
   Health health;
+  Backups backups;
   wallet::FreshSeal fresh_seal;
   Approvals approvals;
   Events events;

@@ -1,10 +1,9 @@
 // Health, metrics and backups.
-#include <absl/time/time.h>
 #include <prometheus/text_serializer.h>
 
-#include "base/files.h"
+#include <limits>
+
 #include "service/api/routes.h"
-#include "service/folder/vault.h"
 
 namespace pledger::service {
 namespace {
@@ -41,6 +40,13 @@ Result<> show_metrics(Context& context, const Call::Ptr& call) {
   add("ready", !context.health.problem(), "Whether /readyz answers 200.");
   add("restored", context.restore.is_unconfirmed(), "Whether a restore awaits confirmation.");
   add("fault", wallet.fault().has_value(), "Whether it needs an operator.");
+  const std::optional<Duration> backup_age = context.backups.age();
+  add("backup_age_seconds",
+      backup_age ? std::chrono::duration<double>(*backup_age).count()
+                 : std::numeric_limits<double>::infinity(),
+      "The age of the newest backup in backup_folder. It is infinite if there is none.");
+  add("backup_failing", context.backups.status().problem.has_value(),
+      "Whether the last scheduled backup failed.");
   add("position", progress.reached, "The ledger records that it has read.");
   add("confirmed_position", progress.confirmed, "The ledger records that a quorum confirmed.");
   add("pending_requests", wallet.pending().size(), "Requests with no answer yet.");
@@ -62,32 +68,27 @@ Result<> show_metrics(Context& context, const Call::Ptr& call) {
   return {};
 }
 
-Result<> copy_sealed_seed(const std::filesystem::path& data, const std::filesystem::path& folder) {
-  return read_file(data / kSeedFile)
-      .and_then([&](const Bytes& sealed) {
-        return write_file(folder / kSeedFile, sealed, Access::owner_only);
-      })
-      .map_error([](const Error& error) { return Error{"storage", error.message}; });
-}
-
 Result<> back_up(Context& context, const Call::Ptr& call) {
   const std::filesystem::path folder =
-      context.setup.data / "backups" /
-      absl::FormatTime("%Y%m%dT%H%M%E3SZ", absl::FromUnixMillis(context.loop.unix_time_ms()),
-                       absl::UTCTimeZone());
+      context.setup.data / "backups" / backup_name(context.loop.unix_time_ms());
   const auto slot = context.backup_slots.take();
   PLEDGER_TRY(slot);
-  PLEDGER_TRY(copy_sealed_seed(context.setup.data, folder));
-  context.wallet.store().back_up(
-      folder / kStoreFile, [&context, call, folder, slot](const Result<>& copied) {
-        context.setup.workers.run([seed = context.setup.seed, call, folder, slot, copied] {
-          const Result<> done = copied.and_then([&] { return mark_as_backup(folder, seed); });
-          if (done) return call->reply({{"folder", folder.string()}}, 201);
-          std::error_code ignored;
-          std::filesystem::remove_all(folder, ignored);  // Half a backup must not pass for one.
-          call->refuse(done.error());
-        });
-      });
+  context.backups.make(folder, [call, folder, slot](const Result<>& made) {
+    made ? call->reply({{"folder", folder.string()}}, 201) : call->refuse(made.error());
+  });
+  return {};
+}
+
+Result<> show_backups(Context& context, const Call::Ptr& call) {
+  using nlohmann::json;
+  const std::filesystem::path& folder = context.backups.schedule().folder;
+  const Backups::Status& status = context.backups.status();
+  const std::optional<Duration> age = context.backups.age();
+  call->reply({{"folder", folder.empty() ? json() : json(folder.string())},
+               {"newest", status.newest_ms ? json(time_text(*status.newest_ms)) : json()},
+               {"age_seconds", age ? json(*age / std::chrono::seconds(1)) : json()},
+               {"problem", status.problem ? json(status.problem->message) : json()},
+               {"shares_disk", status.shares_disk}});
   return {};
 }
 
@@ -98,6 +99,7 @@ Routes operator_routes() {
   return {{"GET", "/livez", Anyone{}, show_live},
           {"GET", "/readyz", Anyone{}, show_ready},
           {"GET", "/metrics", AnyClerk{}, show_metrics},
+          {"GET", "/v1/backups", Role::administer, show_backups},
           {"POST", "/v1/backups", Role::administer, back_up}};
 }
 

@@ -4,12 +4,19 @@
 
 namespace pledger::service {
 
+struct BackupSchedule {
+  std::filesystem::path folder;  // Empty for none.
+  std::chrono::milliseconds interval = std::chrono::minutes(15);
+  uint32_t kept = 8;
+};
+
 // wallet.toml. `settings_of` says what each field means.
 struct Config {
   net::Address listen{"127.0.0.1", 8443};
   std::filesystem::path certificate = "server.pem";
   std::filesystem::path data = "data";
   std::filesystem::path passphrase_file;
+  BackupSchedule backups;
 
   std::filesystem::path charter;
   std::vector<net::Address> relays;

@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "base/files.h"
+#include "base/large_files.h"
 #include "wallet/store/history_table.h"
 
 namespace pledger::wallet {
@@ -108,13 +108,12 @@ class Database final : public Storage {
   // Only a checkpoint changes the main file, so with those paused it is a consistent copy.
   Result<> back_up(const std::filesystem::path& file) override {
     const std::scoped_lock one_at_a_time(backup_mutex_);
-    const auto content =
+    Result<> copied =
         locked_script("PRAGMA wal_checkpoint; PRAGMA wal_autocheckpoint = 0").and_then([&] {
-          return read_main_file();
+          return copy_main_file(file);
         });
     PLEDGER_TRY(locked_script(kCheckpointsOn));
-    PLEDGER_TRY(content);
-    return write_file(file, *content, Access::owner_only);
+    return copied;
   }
 
  private:
@@ -148,20 +147,24 @@ class Database final : public Storage {
     return connection_.run("COMMIT");
   }
 
-  Result<Bytes> read_main_file() {
+  Result<> copy_main_file(const std::filesystem::path& to) {
     constexpr int64_t kChunkBytes = 64 << 10;
     auto lock = take_turn();
     sqlite3_file* file = connection_.main_file();
     sqlite3_int64 size = 0;
     int status = file->pMethods->xFileSize(file, &size);
     lock.unlock();
-    Bytes content(size);
-    for (int64_t at = 0; at < size && status == SQLITE_OK; at += kChunkBytes) {
+    Bytes chunk(kChunkBytes);
+    int64_t at = 0;
+    const auto next = [&]() -> Result<ByteView> {
       const auto length = static_cast<int>(std::min<int64_t>(kChunkBytes, size - at));
-      status = file->pMethods->xRead(file, &content[at], length, at);
-    }
-    if (status != SQLITE_OK) return fail(sql::Connection::error_of(status));
-    return content;
+      if (status == SQLITE_OK && length > 0)
+        status = file->pMethods->xRead(file, chunk.data(), length, at);
+      if (status != SQLITE_OK) return fail(sql::Connection::error_of(status));
+      at += length;
+      return ByteView(chunk).first(length);
+    };
+    return write_file_in_parts(to, next, Access::owner_only);
   }
 
   std::mutex turnstile_;

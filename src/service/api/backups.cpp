@@ -1,0 +1,126 @@
+#include "service/api/backups.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+
+namespace pledger::service {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr Duration kBetweenLooks = 500ms;
+constexpr Duration kBeforeRetry = 1min;
+constexpr const char* kStagingFolder = "backup-under-way";
+
+void discard(const fs::path& folder) {
+  std::error_code ignored;
+  fs::remove_all(folder, ignored);
+}
+
+}  // namespace
+
+Backups::Backups(Loop& loop, wallet::Wallet& wallet, const Restore& restore, Workers& workers,
+                 const notes::Seed& seed, fs::path data, Setup setup)
+    : loop_(loop),
+      wallet_(wallet),
+      restore_(restore),
+      workers_(workers),
+      seed_(seed),
+      data_(std::move(data)),
+      setup_(std::move(setup)) {
+  if (schedule().folder.empty()) return;
+  PLEDGER_CHECK(setup_.worker != nullptr);
+  update_after([](const BackupFolder&) { return Result<>{}; });
+  watch();
+}
+
+void Backups::make(const fs::path& folder, Callback<Result<>> done) {
+  auto finish = [this, folder, done = std::move(done)](const Result<>& copied) mutable {
+    auto mark = [seed = seed_, folder, copied] {
+      Result<> marked = copied.and_then([&] { return mark_as_backup(folder, seed); });
+      if (!marked) discard(folder);  // Half a backup must not pass for one.
+      return marked;
+    };
+    offload(workers_, loop_, std::move(mark), lifetime_.guard(std::move(done)));
+  };
+  auto begin = [data = data_, folder] {
+    discard(folder);
+    return begin_backup(data, folder);
+  };
+  offload(
+      workers_, loop_, std::move(begin),
+      lifetime_.guard([this, folder, finish = std::move(finish)](const Result<>& begun) mutable {
+        if (!begun) return finish(begun);
+        wallet_.store().back_up(folder / kStoreFile, lifetime_.guard(std::move(finish)));
+      }));
+}
+
+std::optional<Duration> Backups::age() const {
+  if (!status_.newest_ms) return std::nullopt;
+  const uint64_t now_ms = loop_.unix_time_ms();
+  return std::chrono::milliseconds(now_ms - std::min(now_ms, *status_.newest_ms));
+}
+
+void Backups::watch() {
+  if (is_due()) make_scheduled();
+  loop_.after(kBetweenLooks, lifetime_.guard([this] { watch(); }));
+}
+
+// A restored wallet makes none until it is confirmed, or its store would become the newest backup
+// and push the good ones out. It may learn that it was restored only as it catches up.
+bool Backups::is_due() const {
+  if (is_working_ || loop_.now() < retry_at_) return false;
+  if (!wallet_.ready() || restore_.is_unconfirmed()) return false;
+  return !age() || *age() >= schedule().interval;
+}
+
+void Backups::make_scheduled() {
+  is_working_ = true;
+  const fs::path staging = data_ / kStagingFolder;
+  make(staging, [this, staging, time_ms = loop_.unix_time_ms()](const Result<>& made) {
+    if (!made) return on_failure(made.error());
+    update_after([=, kept = schedule().kept, stop = setup_.stop](const BackupFolder& place) {
+      Result<> added = place.add(staging, time_ms, kept, stop);
+      discard(staging);
+      return added;
+    });
+  });
+}
+
+// Does `work` in the second place, and then reads the status from what is really there.
+template <class Work>
+void Backups::update_after(Work work) {
+  is_working_ = true;
+  auto look = [place = BackupFolder(schedule().folder, data_), work = std::move(work),
+               now_ms = loop_.unix_time_ms()] {
+    Status status;
+    if (const Result<> worked = work(place); !worked) status.problem = worked.error();
+    const auto times = place.times();
+    if (!times) status.problem = times.error();
+    // One that was dated by a wrong clock must not put off the next.
+    for (const uint64_t time_ms : times.value_or(std::vector<uint64_t>{})) {
+      if (time_ms <= now_ms) status.newest_ms = time_ms;
+    }
+    status.shares_disk = place.shares_the_wallets_disk();
+    return status;
+  };
+  offload(*setup_.worker, loop_, std::move(look), lifetime_.guard([this](Status status) {
+    if (status.shares_disk && !status_.shares_disk) {
+      spdlog::warn("backup_folder is on the wallet's own disk, and would be lost with it");
+    }
+    status_ = std::move(status);
+    is_working_ = false;
+    if (status_.problem) on_failure(*status_.problem);
+  }));
+}
+
+void Backups::on_failure(Error error) {
+  spdlog::warn("the scheduled backup failed: {}", error.message);
+  status_.problem = std::move(error);
+  is_working_ = false;
+  retry_at_ = loop_.now() + std::min<Duration>(schedule().interval, kBeforeRetry);
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,58 @@
+// Makes a wallet's backups: when an administrator asks, and on a schedule to a second place.
+#pragma once
+
+#include "service/clerks/restore.h"
+#include "service/folder/backup_folder.h"
+#include "wallet/wallet.h"
+
+namespace pledger::service {
+
+// A backup is made on the wallet's own disk, and only then copied to the second place. So a place
+// that is slow or hangs holds nothing that clerks need. Used from one loop.
+class Backups {
+ public:
+  struct Setup {
+    BackupSchedule schedule;
+    Workers* worker = nullptr;  // One thread, which may wait for ever on the second place.
+    std::stop_token stop;       // Cuts a copy short, so that the wallet can end.
+  };
+
+  struct Status {
+    std::optional<uint64_t> newest_ms;  // It holds all that was confirmed before this time.
+    std::optional<Error> problem;       // Of the last try.
+    bool shares_disk = false;
+  };
+
+  Backups(Loop& loop, wallet::Wallet& wallet, const Restore& restore, Workers& workers,
+          const notes::Seed& seed, std::filesystem::path data, Setup setup);
+
+  // Makes one in `folder`, on the wallet's disk, or leaves nothing there.
+  void make(const std::filesystem::path& folder, Callback<Result<>> done);
+
+  const BackupSchedule& schedule() const { return setup_.schedule; }
+  const Status& status() const { return status_; }
+  // Of the newest in the second place.
+  std::optional<Duration> age() const;
+
+ private:
+  void watch();
+  bool is_due() const;
+  void make_scheduled();
+  template <class Work>
+  void update_after(Work work);
+  void on_failure(Error error);
+
+  Loop& loop_;
+  wallet::Wallet& wallet_;
+  const Restore& restore_;
+  Workers& workers_;
+  const notes::Seed& seed_;
+  const std::filesystem::path data_;
+  const Setup setup_;
+  Status status_;
+  bool is_working_ = false;
+  Instant retry_at_ = Instant::min();
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::service

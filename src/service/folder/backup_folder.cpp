@@ -1,0 +1,122 @@
+#include "service/folder/backup_folder.h"
+
+#include <absl/time/time.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/large_files.h"
+
+namespace pledger::service {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kNameFormat = "%E4Y%m%dT%H%M%E3SZ";
+// The dot hides it from a shell's `*`, so that nobody restores half a backup.
+constexpr std::string_view kPartialPrefix = ".partial-";
+// Left free for the wallet's own writes while the copy exists.
+constexpr uint64_t kSpareBytes = 64 << 20;
+
+std::optional<uint64_t> time_of(const std::string& name) {
+  absl::Time time;
+  if (!absl::ParseTime(kNameFormat, name, &time, nullptr)) return std::nullopt;
+  const auto unix_time_ms = static_cast<uint64_t>(absl::ToUnixMillis(time));
+  return backup_name(unix_time_ms) == name ? std::optional(unix_time_ms) : std::nullopt;
+}
+
+Result<> remove_folder(const fs::path& folder) {
+  std::error_code error;
+  fs::remove_all(folder, error);
+  if (error)
+    return fail("io", fmt::format("cannot remove {}: {}", folder.string(), error.message()));
+  return {};
+}
+
+Result<> copy_files(const fs::path& from, const fs::path& to, const std::stop_token& stop) {
+  for (const char* file : {kSeedFile, kStoreFile}) {
+    PLEDGER_TRY(copy_large_file(from / file, to / file, Access::owner_only,
+                                [&] { return stop.stop_requested(); }));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string backup_name(uint64_t unix_time_ms) {
+  return absl::FormatTime(kNameFormat, absl::FromUnixMillis(static_cast<int64_t>(unix_time_ms)),
+                          absl::UTCTimeZone());
+}
+
+Result<> begin_backup(const fs::path& data, const fs::path& folder) {
+  std::error_code unknown;
+  const uint64_t size = fs::file_size(data / kStoreFile, unknown);
+  if (!unknown && fs::space(data, unknown).available < size + size / 4 + kSpareBytes) {
+    return fail("storage", "the disk of " + data.string() + " has no room for a copy of the store");
+  }
+  return read_file(data / kSeedFile)
+      .and_then([&](const Bytes& sealed) {
+        return write_file(folder / kSeedFile, sealed, Access::owner_only);
+      })
+      .map_error([](const Error& error) { return Error{"storage", error.message}; });
+}
+
+Result<std::vector<std::string>> BackupFolder::own_names() const {
+  const auto sealed = read_file(data_ / kSeedFile);
+  PLEDGER_TRY(sealed);
+  std::vector<std::string> names;
+  std::error_code error;
+  for (fs::directory_iterator entry(place_, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    const auto other = read_file(entry->path() / kSeedFile);
+    if (other && *other == *sealed) names.push_back(entry->path().filename());
+  }
+  if (error) return fail("io", fmt::format("cannot read {}: {}", place_.string(), error.message()));
+  std::ranges::sort(names);
+  return names;
+}
+
+Result<std::vector<uint64_t>> BackupFolder::times() const {
+  const auto names = own_names();
+  PLEDGER_TRY(names);
+  std::vector<uint64_t> times;
+  for (const std::string& name : *names) {
+    if (const auto time = time_of(name)) times.push_back(*time);
+  }
+  return times;
+}
+
+Result<> BackupFolder::add(const fs::path& source, uint64_t unix_time_ms, size_t kept,
+                           const std::stop_token& stop) const {
+  const auto names = own_names();
+  PLEDGER_TRY(names);
+  std::vector<std::string> others;
+  for (const std::string& name : *names) {
+    if (name.starts_with(kPartialPrefix)) PLEDGER_TRY(remove_folder(place_ / name));
+    if (time_of(name)) others.push_back(name);
+  }
+
+  const std::string name = backup_name(unix_time_ms);
+  const fs::path partial = place_ / fmt::format("{}{}", kPartialPrefix, name);
+  const Result<> added = copy_files(source, partial, stop).and_then([&] {
+    return rename_durably(partial, place_ / name);
+  });
+  if (!added) {
+    (void)remove_folder(partial);  // Otherwise the next backup does.
+    return added;
+  }
+  for (size_t oldest = 0; oldest < others.size() && others.size() - oldest >= kept; ++oldest) {
+    PLEDGER_TRY(remove_folder(place_ / others[oldest]));
+  }
+  return {};
+}
+
+bool BackupFolder::shares_the_wallets_disk() const {
+  struct stat place{};
+  struct stat data{};
+  return ::stat(place_.c_str(), &place) == 0 && ::stat(data_.c_str(), &data) == 0 &&
+         place.st_dev == data.st_dev;
+}
+
+}  // namespace pledger::service

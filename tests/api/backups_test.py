@@ -1,0 +1,107 @@
+"""Scheduled backups to a second place, as an operator and an administrator meet them."""
+
+import re
+import shutil
+import unittest
+from pathlib import Path
+from typing import Any
+
+from described import Client
+from local_cluster import LocalCluster, eventually, pledger, running_cluster
+
+
+class BackupsTest(unittest.TestCase):
+    cluster: LocalCluster
+    unused: list[Path]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = cls.enterClassContext(running_cluster(exporters=2))
+        cls.unused = sorted((cls.cluster.folder / "wallets").iterdir())
+
+    def setUp(self) -> None:
+        self.folder = self.unused.pop()
+        self.config = self.folder / "wallet.toml"
+        self.login = self.cluster.login_file(self.folder.name)
+        self.admin = Client(self.login)
+        self.place = self.folder / "elsewhere"
+
+    def act(self, verb: str) -> None:
+        self.cluster.run(verb, f"--only=wallets/{self.folder.name}")
+
+    def schedule(self, interval_ms: int) -> None:
+        self.act("stop")
+        others = re.sub(r"(?m)^backup.*\n", "", self.config.read_text())
+        self.config.write_text(f'backup_folder = "elsewhere"\nbackup_interval_ms = {interval_ms}\n'
+                               f"backups_kept = 2\n{others}")
+        self.act("start")
+
+    def status(self) -> Any:
+        return self.admin("showBackups")
+
+    def metric(self, name: str) -> float:
+        [value] = re.findall(rf"(?m)^pledger_wallet_{name} (\S+)", self.admin("showMetrics"))
+        return float(value)
+
+    def backups(self) -> list[Path]:
+        return sorted(self.place.glob("[!.]*"))
+
+    def await_backups(self, count: int) -> None:
+        for _ in range(count):
+            last = self.status()["newest"]
+            eventually(lambda: self.status()["newest"] != last, "another backup")
+
+    def test_a_missing_place_is_reported_and_only_the_wallets_own_old_backups_go(self) -> None:
+        self.assertIsNone(self.status()["folder"])
+        self.schedule(200)
+        eventually(lambda: self.status()["problem"], "the problem")
+        self.assertIn("elsewhere", self.status()["problem"])
+        self.assertEqual((self.metric("backup_age_seconds"), self.metric("backup_failing")),
+                         (float("inf"), 1))
+        self.assertFalse(self.place.exists())
+
+        strangers = self.place / "20200101T000000.000Z"
+        strangers.mkdir(parents=True)
+        (strangers / "seed.sealed").write_text("another wallet's")
+        cut_short = self.place / ".partial-20200101T000001.000Z"
+        cut_short.mkdir()
+        shutil.copy(self.folder / "data/seed.sealed", cut_short)
+        self.await_backups(4)
+        self.assertEqual(self.metric("backup_failing"), 0)
+        self.assertLess(self.metric("backup_age_seconds"), 600)
+        self.assertTrue(self.status()["shares_disk"])
+        self.assertFalse(cut_short.exists())
+        self.assertTrue(strangers.exists())
+        self.assertLessEqual(len(self.backups()), 4)  # One more exists just before one is removed.
+
+    def test_the_newest_restores_the_wallet_and_is_not_pushed_out_meanwhile(self) -> None:
+        self.place.mkdir()
+        self.schedule(200)
+        self.admin.hire("kept-in-the-backup", "enter")
+        self.await_backups(2)  # The first may have begun before the clerk was added.
+        self.schedule(3_600_000)
+        eventually(lambda: self.status()["newest"], "the age after a restart")
+        saved = self.backups()
+        draw = {"operation": "draw", "ref": "after-the-backup", "amount": "5"}
+        self.admin("enterRequest", draw, wait=60)
+        self.assertNotIn(b"kept-in-the-backup", (saved[-1] / "wallet.db").read_bytes())
+
+        self.act("stop")
+        shutil.rmtree(self.folder / "data")
+        (self.folder / "data.generation").unlink()
+        shutil.copytree(saved[-1], self.folder / "data")
+        pledger("wallet", "reset-admin", "--config", self.config)
+        self.admin = Client(self.login)
+        self.schedule(200)
+        self.assertTrue(self.admin("showSession")["restored"])
+        self.assertIn("kept-in-the-backup",
+                      [clerk["name"] for clerk in self.admin("listClerks")["clerks"]])
+        self.assertTrue(self.admin("enterRequest", draw, wait=60)["repeat"])
+        eventually(lambda: self.metric("backup_age_seconds") > 5, "some time")
+        self.assertEqual(self.backups(), saved)
+        pledger("wallet", "confirm-restore", "--yes", "--login", self.login)
+        eventually(lambda: self.backups()[-1] > saved[-1], "a new backup")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,27 @@
+// Tells an administrator how much a lost disk would cost just now.
+import { get, keepFresh } from "./api.js";
+import { card, h, hint, live } from "./dom.js";
+import { count, sentence, when } from "./format.js";
+
+function describe({ folder, newest, minutes, problem, shares_disk }) {
+  if (folder === null) {
+    return hint("No backups are scheduled. An operator sets backup_folder in wallet.toml.");
+  }
+  const warning = (text) => h("p", { class: "problem" }, text);
+  return [
+    newest === null
+      ? warning(`There is no backup in ${folder} yet.`)
+      : h("p", {}, `The newest is ${count(minutes, "minute")} old (${when(newest)}), in ${folder}.`),
+    problem && warning(`The last try failed. ${sentence(problem)}`),
+    shares_disk && warning("That folder is on the wallet's own disk, and would be lost with it."),
+  ];
+}
+
+export function backupsCard(signal) {
+  const status = live(describe, { id: "backups" });
+  keepFresh(signal, async () => {
+    const { age_seconds, ...rest } = await get("/v1/backups");
+    status.update({ ...rest, minutes: Math.floor(age_seconds / 60) });
+  });
+  return card("Backups", status.element);
+}
