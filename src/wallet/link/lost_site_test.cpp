@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 constexpr std::array<uint32_t, 4> kSiteOfRelay{0, 1, 2, 2};
 constexpr uint32_t kValidators = 39;
 constexpr Duration kProofTime = 1s;
+// The longest that a relay takes to find that a validator is silent.
+constexpr Duration kRelayNoticesAfter = 600ms;
 
 // The leader is in site 0, and site 2 has nine validators.
 uint32_t site_of(uint32_t validator) { return validator / 15; }
@@ -33,12 +35,17 @@ class SiteView final : public Transport {
             Callback<Response> done) override {
     network_.relays[route].extra_delay = between(site_, kSiteOfRelay[route]);
     network_.validators[validator].extra_delay = between(kSiteOfRelay[route], site_of(validator));
-    auto unless_lost = [=, this, deadline = loop_.now() + timeout,
-                        done = std::move(done)](Response response) mutable {
+    auto once = std::make_shared<Callback<Response>>(std::move(done));
+    const auto reply = [once](Response response) {
+      if (*once) std::exchange(*once, nullptr)(std::move(response));
+    };
+    out_.push_back({route, validator, reply});
+    if (relays_have_noticed_) loop_.post([this] { fail_calls_to_the_silent(); });
+    auto unless_lost = [=, this, deadline = loop_.now() + timeout](Response response) {
       const bool is_lost = network_.relays[route].silent ||
                            network_.validators[validator].health == FakeNetwork::Health::silent;
-      if (!is_lost) return done(std::move(response));
-      loop_.after(deadline - loop_.now(), [done = std::move(done)]() mutable { done({}); });
+      if (!is_lost) return reply(std::move(response));
+      loop_.after(deadline - loop_.now(), [reply] { reply({}); });
     };
     network_.post(route, validator, std::move(envelope), timeout, std::move(unless_lost));
   }
@@ -58,13 +65,34 @@ class SiteView final : public Transport {
     network_.get_updates(source, first, timeout, std::move(done));
   }
 
+  // From now on, a working relay fails each call to a silent validator, those under way too.
+  void fail_calls_to_the_silent() {
+    relays_have_noticed_ = true;
+    for (const auto& [route, validator, reply] : std::exchange(out_, {})) {
+      if (network_.relays[route].silent ||
+          network_.validators[validator].health != FakeNetwork::Health::silent) {
+        continue;
+      }
+      loop_.after(between(site_, kSiteOfRelay[route]),
+                  [reply] { reply({Response::kUnreachable}); });
+    }
+  }
+
  private:
+  struct Call {
+    uint32_t route;
+    uint32_t validator;
+    std::function<void(Response)> reply;  // Only the first counts.
+  };
+
   Duration between(uint32_t from, uint32_t to) const { return from == to ? 0ms : distance_; }
 
   Loop& loop_;
   FakeNetwork& network_;
   uint32_t site_;
   Duration distance_;
+  std::vector<Call> out_;
+  bool relays_have_noticed_ = false;
 };
 
 class LostSiteTest : public ::testing::Test {
@@ -150,6 +178,9 @@ TEST_F(LostSiteTest, ASiteThatFallsSilentWithItsTwoRelaysDelaysFewRecordsAndBrie
     network.validators[id].health = FakeNetwork::Health::silent;
   }
   network.relays[2].silent = network.relays[3].silent = true;
+  loop.after(kRelayNoticesAfter, [&] {
+    for (SiteView& view : views) view.fail_calls_to_the_silent();
+  });
   const std::vector<Duration> at_first = waits_in(5s);
   EXPECT_LE(percentile(at_first, 0.99), 1100ms);
   EXPECT_LE(at_first.back(), 2s);
