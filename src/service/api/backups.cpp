@@ -73,7 +73,8 @@ void Backups::watch() {
 bool Backups::is_due() const {
   if (is_working_ || loop_.now() < retry_at_) return false;
   if (!wallet_.ready() || restore_.is_unconfirmed()) return false;
-  return !age() || *age() >= schedule().interval;
+  const bool was_clock_set_back = status_.newest_ms > loop_.unix_time_ms();
+  return !age() || *age() >= schedule().interval || was_clock_set_back;
 }
 
 void Backups::make_scheduled() {

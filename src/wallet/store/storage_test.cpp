@@ -153,10 +153,13 @@ TEST_F(DatabaseTest, RefusesAnotherKeyAndASecondOpener) {
 
 TEST_F(DatabaseTest, ABackupHoldsWhatWasWrittenBeforeIt) {
   const auto database = open();
+  const std::string large(5'000'000, 'x');  // So that it is copied in many parts.
+  ASSERT_TRUE(database->apply(one_row("large", large)));
   ASSERT_TRUE(database->apply(one_row("a", "1")));
   ASSERT_TRUE(database->back_up(folder.path() / "backup"));
   ASSERT_TRUE(database->apply(one_row("a", "2")));
   EXPECT_EQ(get(*open("backup"), "a"), bytes("1"));
+  EXPECT_TRUE(get(*open("backup"), "large") == bytes(large));
   EXPECT_EQ(get(*database, "a"), bytes("2"));
 }
 

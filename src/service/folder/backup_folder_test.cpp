@@ -1,0 +1,53 @@
+#include "service/folder/backup_folder.h"
+
+#include <gmock/gmock.h>
+
+#include "base/files.h"
+#include "base/temp_dir.h"
+
+namespace pledger::service {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::ElementsAre;
+
+constexpr uint64_t kNoon = 1'800'014'400'123;
+
+class BackupFolderTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    for (size_t at = 0; at < store.size(); ++at) store[at] = at % 251;
+    ASSERT_TRUE(write_file(data / kSeedFile, as_bytes("sealed")));
+    ASSERT_TRUE(write_file(data / kStoreFile, store));
+    fs::create_directory(place);
+  }
+
+  TempDir temp;
+  fs::path data = temp.path() / "data";
+  fs::path place = temp.path() / "place";
+  Bytes store = Bytes(5'000'001);
+  BackupFolder folder{place, data};
+};
+
+TEST_F(BackupFolderTest, KeepsTheNewestAndAlwaysTheOneJustMade) {
+  for (const uint64_t time : {kNoon, kNoon + 1, kNoon + 2})
+    ASSERT_TRUE(folder.add(data, time, 2, {}));
+  EXPECT_THAT(folder.times().value(), ElementsAre(kNoon + 1, kNoon + 2));
+  ASSERT_TRUE(folder.add(data, kNoon - 1, 2, {}));  // The clock was set back.
+  EXPECT_THAT(folder.times().value(), ElementsAre(kNoon - 1, kNoon + 2));
+  EXPECT_TRUE(read_file(place / backup_name(kNoon - 1) / kStoreFile).value() == store);
+}
+
+TEST_F(BackupFolderTest, ACopyThatFailsOrIsStoppedLeavesNothingAndRemovesNothing) {
+  ASSERT_TRUE(folder.add(data, kNoon, 1, {}));
+  std::stop_source stopping;
+  stopping.request_stop();
+  EXPECT_EQ(folder.add(data, kNoon + 1, 1, stopping.get_token()).error().code, "stopped");
+  fs::remove(data / kStoreFile);
+  EXPECT_FALSE(folder.add(data, kNoon + 2, 1, {}));
+  EXPECT_THAT(folder.times().value(), ElementsAre(kNoon));
+  EXPECT_EQ(std::distance(fs::directory_iterator(place), {}), 1);
+}
+
+}  // namespace
+}  // namespace pledger::service
