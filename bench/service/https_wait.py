@@ -70,14 +70,14 @@ async def measure(clerks: list[Clerk], seconds: float, rate: float) -> None:
                            1 + int(dice.lognormvariate(7, 1.5)), due)
 
     async def colleague(start: float) -> list[float]:
-        waits = await asyncio.gather(
+        waits: list[float] = await asyncio.gather(
             *(order(clerks[1], start + 0.2 * turn) for turn in range(1, 11)))
         clerks[1].idle.clear()
         return waits
 
     # The colleague has a thread of its own, or it would wait for this one's 600 handshakes.
     start = time.monotonic()
-    beside = asyncio.get_running_loop().run_in_executor(None, asyncio.run, colleague(start))
+    beside = asyncio.get_running_loop().run_in_executor(None, lambda: asyncio.run(colleague(start)))
     flood = asyncio.gather(*(order(clerks[0], start) for _ in range(FLOOD)))
     report("a colleague beside the flood", await beside)
     report("the flood", await flood)

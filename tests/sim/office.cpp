@@ -238,6 +238,8 @@ bool Office::has_returned_all() const {
 
 void Office::close_books() {
   process_->post([this] {
+    // A disk that was full just now refuses reads until the store has tried its write again.
+    if (wallet_->store().failure()) return process_->after(100ms, [this] { close_books(); });
     wallet_->catch_up([this] {
       read_history([this](const History& history) {
         const pool::Standing standing = pool::standing_of(*wallet_).value();
