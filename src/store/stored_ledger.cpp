@@ -43,7 +43,11 @@ Result<> StoredLedger::restore() {
     auto saved = decode<SavedState>(nullifiers_->saved_state());
     PLEDGER_TRY(saved);
     if (saved->id != id_) return fail("wrong_ledger", "this folder holds another ledger's seals");
-    if (saved->checkpoint.header.number > archive_->last()) return damaged("the archive's end");
+    if (const ledger::SealHeader& saved_head = saved->checkpoint.header;
+        saved_head.number > archive_->last()) {
+      has_lost_filler_ = saved_head.number > 1 && saved_head.closed_at.index == 0;
+      return damaged("the archive's end");
+    }
     checkpoint = std::move(saved->checkpoint);
   }
   saved_seal_ = ledger_.emplace(id_, *nullifiers_, checkpoint).head().number;

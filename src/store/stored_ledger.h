@@ -30,6 +30,10 @@ class StoredLedger {
   NullifierStore& nullifiers() { return *nullifiers_; }  // For what any thread may call.
   Archive& archive() { return *archive_; }
 
+  // Whether the archive had lost seals that aged a test ledger. They precede the log, so replaying
+  // the log on what is left would give another ledger.
+  bool has_lost_filler() const { return has_lost_filler_; }
+
   // Call it with each seal that the ledger has just founded, sealed or absorbed. It does not sync.
   // After a failure, call it again with the same files before the next seal.
   Result<> keep(const ledger::SealFiles& files);
@@ -83,6 +87,7 @@ class StoredLedger {
   std::unique_ptr<NullifierStore> nullifiers_;
   std::optional<ledger::Ledger> ledger_;
   std::shared_ptr<const ledger::Snapshot> new_snapshot_;
+  bool has_lost_filler_ = false;
   Cut cut_;  // The last. It changes only while the nullifiers have nothing frozen.
   std::atomic<ledger::SealNumber> saved_seal_ = 0;
   std::atomic<ledger::Position> snapshot_end_ = 0;

@@ -5,6 +5,7 @@
 #include "ledger/sample.h"
 #include "protocol/routes.h"
 #include "store/ageing.h"
+#include "store/names.h"
 #include "validator/messages.h"
 #include "validator/operator_command.h"
 #include "validator/testing/story.h"
@@ -96,6 +97,27 @@ TEST(Recovery, ABlankValidatorFetchesAHistoryThatPrecedesTheLog) {
   ASSERT_TRUE(story.settle());
   EXPECT_GT(story.status(2).position, 100);
   EXPECT_TRUE(is_committed(story.call(2, story.transaction(story.newest_anchor(2)))));
+}
+
+TEST(Recovery, AValidatorThatLostTheEndOfSuchAHistoryDoesNotReplayTheLogOnWhatIsLeft) {
+  Story story(3);
+  for (ValidatorId id = 0; id < 3; ++id) {
+    story.cluster.kill(id);
+    ASSERT_TRUE(store::age(story.cluster.disk(id), story.cluster.genesis(), 300));
+  }
+  for (ValidatorId id = 0; id < 3; ++id) story.cluster.start(id);
+  ASSERT_TRUE(story.settle());
+  const ValidatorId damaged = story.follower();
+  story.cluster.kill(damaged);
+  auto& disk = story.cluster.disk(damaged);
+  ASSERT_TRUE(disk.remove(disk.list(store::kIndexPrefix)->back()));
+  const ValidatorId writer = story.leader();
+  ASSERT_TRUE(is_committed(story.call(writer, story.transaction(story.newest_anchor(writer)))));
+  story.cluster.start(damaged);
+
+  ASSERT_TRUE(story.settle());
+  EXPECT_EQ(story.status(damaged).seal_hash, story.status(writer).seal_hash);
+  EXPECT_EQ(story.metric(damaged, "restarts_total"), 0);
 }
 
 TEST(Recovery, ATransferOverASlowLinkOutlastsARestartAndAChangeOfLeader) {

@@ -57,7 +57,10 @@ Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
   auto stored = open_founded(disk, genesis, setup.policy.sizes, verifier);
   PLEDGER_TRY(stored);
   storage.ledger = std::move(*stored);
-  return storage;
+  if (!storage.ledger->has_lost_filler()) return storage;
+  storage = {};
+  PLEDGER_TRY(erase_storage(disk, ledger::id_of(genesis.charter)));
+  return open_storage(disk, setup, verifier);
 }
 
 // Marked first, so that a crash midway leaves nothing that passes for a whole disk.
