@@ -821,7 +821,7 @@ paths:
           content:
             application/json:
               schema:
-                required: [next_act, capacity, frozen, members, banks, suspended, contracts]
+                required: [next_act, capacity, frozen, members, banks, suspended, locked, contracts]
                 properties:
                   next_act: {type: integer}
                   capacity: {$ref: "#/components/schemas/Amount"}
@@ -829,6 +829,7 @@ paths:
                   members: {type: integer}
                   banks: {type: array, items: {type: string}}
                   suspended: {type: array, items: {type: string}}
+                  locked: {type: array, items: {type: string}}
                   contracts: {type: array, items: {type: string}}
         default: *error
   /v1/governance/proposals:
@@ -844,9 +845,10 @@ paths:
             schema:
               required: [action]
               properties:
-                action: {enum: [admit, suspend, reinstate, freeze, reopen, raise, deploy, validators, end-period]}
+                action: {enum: [admit, suspend, reinstate, freeze, reopen, lock, new-key, raise, deploy, validators, end-period]}
                 members: {type: array, items: {$ref: "#/components/schemas/Document"}, description: For admit.}
-                member: {type: string, description: For suspend and reinstate.}
+                member: {type: string, description: "For suspend, reinstate and lock."}
+                key: {$ref: "#/components/schemas/Document", description: For new-key.}
                 amount: {$ref: "#/components/schemas/Amount", description: For raise.}
                 banks: {type: array, items: {type: string}, description: Who takes a raise up.}
                 contract: {type: string, description: For deploy.}
@@ -911,6 +913,47 @@ paths:
                 required: [opening]
                 properties:
                   opening: {$ref: "#/components/schemas/Document"}
+        default: *error
+  /v1/governance/lock:
+    post:
+      operationId: lockSelf
+      tags: [consortium]
+      x-role: administer
+      summary: Lock this member. Its seed can then do nothing, and only a new key ends that.
+      responses:
+        "200":
+          description: The ledger has the lock.
+          content:
+            application/json:
+              schema:
+                required: [locked]
+                properties:
+                  locked: {type: string, description: The member's name.}
+        default: *error
+  /v1/governance/consents:
+    post:
+      operationId: consent
+      tags: [consortium]
+      x-role: administer
+      summary: Consent, with this wallet's key, to the new key that is to replace it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [proposal]
+              properties:
+                proposal: {$ref: "#/components/schemas/Document"}
+      responses:
+        "200":
+          description: The proposal with the consent in it, for the banks to sign.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Act"}]
+                required: [proposal]
+                properties:
+                  proposal: {$ref: "#/components/schemas/Document"}
         default: *error
   /v1/governance/signatures:
     post:
@@ -1621,6 +1664,7 @@ components:
     ErrorCode:
       enum:
         - bad_amount # 400
+        - bad_consent # 400
         - bad_counterparty # 400
         - bad_document # 400
         - bad_key # 400
@@ -1634,6 +1678,7 @@ components:
         - not_signed_in # 401
         - bad_csrf_token # 403
         - forbidden # 403
+        - locked # 403
         - not_a_member # 403
         - not_allowed # 403
         - own_request # 403

@@ -99,6 +99,16 @@ void add_measures(CLI::App& propose) {
   add_measure(propose, "reinstate", "End a member's suspension", as("member"))
       .add_option("member", options->text, "Its name")
       ->required();
+  add_measure(propose, "lock", "Bar a member from everything until it has a new key", as("member"))
+      .add_option("member", options->text, "Its name")
+      ->required();
+  add_measure(
+      propose, "new-key", "Give a member a new key",
+      [options] {
+        return read_json(options->text).map([](const json& key) { return json{{"key", key}}; });
+      })
+      .add_option("key", options->text, "Its new-key.json")
+      ->required();
   add_measure(propose, "freeze", "Bar every member from drawing and granting");
   add_measure(propose, "reopen", "End the freeze");
   CLI::App& raise = add_measure(propose, "raise", "Raise the capacity", [options] {
@@ -172,6 +182,12 @@ void add_steps(CLI::App& govern) {
   on_call(add_step(govern, *options, "review", "Say what a proposal would do"),
           [options](const Caller& caller) {
             return post(caller, "reviews", body_with_proposal(options->proposal), "This would be");
+          });
+
+  on_call(add_step(govern, *options, "consent", "With the old key, add its consent to a new key"),
+          [options](const Caller& caller) {
+            return post(caller, "consents", body_with_proposal(options->proposal), "Consented to",
+                        "proposal", options->proposal);
           });
 
   CLI::App& sign = add_step(govern, *options, "sign", "As a bank, sign a proposal");

@@ -7,6 +7,8 @@
 namespace pledger::cli {
 
 inline constexpr const char* kSeedFile = "seed";
+inline constexpr const char* kViewingKeyFile = "viewing-key";
+inline constexpr const char* kNewKeyFile = "new-key.json";
 inline constexpr const char* kMemberFile = "member.json";
 
 inline Result<notes::Seed> read_seed(const std::filesystem::path& file) {

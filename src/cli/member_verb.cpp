@@ -1,10 +1,12 @@
-// `pledger member keys`: what a party makes before it founds or joins a consortium.
+// `pledger member`: a party's keys, before it joins a consortium and after they have leaked.
 #include <fmt/format.h>
 
 #include "cli/member_files.h"
 #include "cli/verbs.h"
 #include "consortium/documents.h"
+#include "consortium/member_keys.h"
 #include "service/cli/document_files.h"
+#include "service/cli/wallet_calls.h"
 
 namespace pledger::cli {
 namespace {
@@ -15,39 +17,80 @@ struct KeysOptions {
   fs::path folder;
   std::string name;
   std::string role;
+  fs::path replaced;
 };
 
-Result<> make_keys(const KeysOptions& options) {
+struct PublicFile {
+  const char* name;
+  nlohmann::json document;
+  std::string fingerprint;
+};
+
+Result<PublicFile> public_file_of(const KeysOptions& options, const notes::SpendingKey& key) {
   const Result<notes::Role> role = notes::parse_role(options.role);
   PLEDGER_TRY(role);
-  PLEDGER_TRY(notes::check_new_names({&options.name, 1}));
-  const fs::path seed_file = options.folder / kSeedFile;
-  if (std::error_code ignored; fs::exists(seed_file, ignored)) {
-    return fail("exists",
-                seed_file.string() + " exists, and is never overwritten; choose another --dir");
+  if (options.replaced.empty()) {
+    PLEDGER_TRY(notes::check_new_names({&options.name, 1}));
+    const auto enrolment = consortium::enrolment_of(options.name, *role, key);
+    return PublicFile{kMemberFile, to_document(enrolment), fingerprint_of(enrolment)};
   }
+  return read_file(options.replaced)
+      .and_then([](const Bytes& text) { return notes::import_viewing_key(as_text(text)); })
+      .map([&](const notes::ViewingKey& replaced) {
+        const auto change = consortium::new_key_of(options.name, *role, key, replaced);
+        return PublicFile{kNewKeyFile, to_document(change), fingerprint_of(change)};
+      });
+}
+
+Result<> make_keys(const KeysOptions& options) {
   const notes::Seed seed = notes::random_seed();
+  const notes::SpendingKey key = notes::spending_key(seed);
+  const Result<PublicFile> published = public_file_of(options, key);
+  PLEDGER_TRY(published);
+  const fs::path seed_file = options.folder / kSeedFile;
+  const fs::path viewing_file = options.folder / kViewingKeyFile;
+  for (const fs::path& file : {seed_file, viewing_file}) {
+    if (std::error_code ignored; fs::exists(file, ignored)) {
+      return fail("exists",
+                  file.string() + " exists, and is never overwritten; choose another --dir");
+    }
+  }
   PLEDGER_TRY(write_file(seed_file, as_bytes(notes::export_seed(seed) + "\n"), Access::owner_only));
-  const auto enrolment = consortium::enrolment_of(options.name, *role, notes::spending_key(seed));
-  PLEDGER_TRY(write_json(options.folder / kMemberFile, to_document(enrolment)));
+  PLEDGER_TRY(write_file(viewing_file, as_bytes(export_viewing_key(notes::viewing_key(key)) + "\n"),
+                         Access::owner_only));
+  PLEDGER_TRY(write_json(options.folder / published->name, published->document));
   fmt::print("Publish {}. Keep {} secret and safe: it spends and restores everything.\n",
-             (options.folder / kMemberFile).string(), seed_file.string());
+             (options.folder / published->name).string(), seed_file.string());
+  fmt::print(
+      "Keep {} secret too, in another place: if the seed is lost, only it saves the balances.\n",
+      viewing_file.string());
   fmt::print("Its fingerprint is {}. Tell the banks that by another channel.\n",
-             fingerprint_of(enrolment));
+             published->fingerprint);
   return {};
+}
+
+Result<> lock(const Caller& caller) {
+  return caller.print(
+      caller.api.call("POST", "/v1/governance/lock", {}), [](const nlohmann::json& answer) {
+        fmt::print("{} is locked until the banks give it a new key.\n", text_of(answer, "locked"));
+      });
 }
 
 }  // namespace
 
 void add_member_verb(CLI::App& app) {
   auto options = std::make_shared<KeysOptions>();
-  CLI::App* verb = app.add_subcommand("member", "Prepare to found or join a consortium")
-                       ->require_subcommand(1)
-                       ->add_subcommand("keys", "Make a member's seed and its public file");
+  CLI::App& member =
+      *app.add_subcommand("member", "Make a member's keys, or lock them")->require_subcommand(1);
+  CLI::App* verb = member.add_subcommand("keys", "Make a member's seed and its public file");
   verb->add_option("--dir", options->folder, "A new folder for them")->required();
   verb->add_option("--name", options->name, "The member's name")->required();
   verb->add_option("--role", options->role, "bank or exporter")->required();
+  verb->add_option("--replaces", options->replaced,
+                   "For a member's new key, the file with its present viewing key");
   on_run(*verb, [options] { return make_keys(*options); });
+  on_call(*member.add_subcommand("lock", "Stop this member's seed from doing anything, for good"),
+          lock);
 }
 
 }  // namespace pledger::cli

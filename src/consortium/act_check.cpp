@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "consortium/governance.h"
+#include "consortium/member_keys.h"
+#include "ledger/act_times.h"
 
 namespace pledger::consortium {
 namespace {
@@ -26,11 +27,15 @@ Bytes guards_of_the_sum(const ledger::Fields& fields) {
 
 // A bank signs only on a sealed ledger that has the act before, so a second act in one seal is
 // never an honest one, and fails here as out of turn.
-Result<> rebuild(const PublicView& view, const ledger::ActNotice& act) {
-  const auto motion = decode_proposal(act.proposal).and_then([&](const Proposal& proposal) {
-    return motion_of(view, proposal);
-  });
+Result<> rebuild(const PublicView& view, const ledger::Fields& after,
+                 const ledger::ActNotice& act) {
+  const Result<Proposal> proposal = decode_proposal(act.proposal);
+  PLEDGER_TRY(proposal);
+  const auto motion = motion_of(view, *proposal);
   PLEDGER_TRY(motion);
+  if (const NewKey* change = std::get_if<NewKey>(&proposal->measure)) {
+    PLEDGER_TRY(check_notice(view, *change, time_of_act(after, proposal->sequence).value_or(0)));
+  }
   if (ledger::id_of(view.pool->scope().ledger, *motion) == act.id) return {};
   return fail("bad_act",
               fmt::format("it does not do what it says, which is \"{}\"", motion->title));
@@ -52,7 +57,7 @@ Result<> check_acts(const ledger::LedgerId& ledger, const ledger::Fields& before
   const Result<pool::State::Ptr> state = pool::State::read(ledger, before);
   PLEDGER_TRY(state);
   for (const ledger::ActNotice& act : acts) {
-    if (const Result<> rebuilt = rebuild({before, *state}, act); !rebuilt) {
+    if (const Result<> rebuilt = rebuild({before, *state}, after, act); !rebuilt) {
       return bad_act(
           fmt::format("the act at position {} cannot be made again from its proposal: {}",
                       act.position, rebuilt.error().message));

@@ -75,6 +75,12 @@ Json measure_json(const Measure& measure) {
                 {"add", list_of(change.add, joiner_json)},
                 {"remove", change.remove}};
       },
+      [](const Lock& lock) -> Json { return {{"action", "lock"}, {"member", lock.member}}; },
+      [](const NewKey& change) -> Json {
+        Json object{{"action", "new-key"}, {"key", to_document(change)}};
+        if (change.consent) object["consent"] = hex_of(*change.consent);
+        return object;
+      },
       [](const EndPeriod& end) -> Json {
         Json object{{"action", "end-period"}};
         if (end.unix_time_ms > 0) object["time"] = format_time(end.unix_time_ms);
@@ -94,12 +100,27 @@ Raise raise_in(Reader& in) {
   return raise;
 }
 
+Result<NewKey> read_new_key(const Json& document) {
+  return read_document(document, "new-key", [](Reader& in) {
+    return NewKey{in.value_of("member", read_enrolment(in.object("member"))),
+                  in.hex<notes::Address>("replaces"), in.hex<Bytes>("wrapped_key")};
+  });
+}
+
+NewKey new_key_in(Reader& in) {
+  NewKey change = in.value_of("key", read_new_key(in.object("key")));
+  if (in.has("consent")) change.consent = in.hex<ledger::Transaction>("consent");
+  return change;
+}
+
 Measure measure_in(Reader& in) {
   const std::string action = in.text("action");
   if (action == "admit") return Admit{in.items("members", read_enrolment)};
   if (action == "suspend" || action == "reinstate")
     return SetSuspended{in.text("member"), action == "suspend"};
   if (action == "freeze" || action == "reopen") return SetFrozen{action == "freeze"};
+  if (action == "lock") return Lock{in.text("member")};
+  if (action == "new-key") return new_key_in(in);
   if (action == "raise") return raise_in(in);
   if (action == "deploy") return Deploy{in.text("contract")};
   if (action == "validators") {
@@ -108,9 +129,10 @@ Measure measure_in(Reader& in) {
   if (action == "end-period") {
     return EndPeriod{in.has("time") ? in.parsed("time", parse_time) : 0};
   }
-  return in.value_of<Measure>("action", fail("bad_document",
-                                             "it is admit, suspend, reinstate, freeze, reopen, "
-                                             "raise, deploy, validators or end-period"));
+  return in.value_of<Measure>("action",
+                              fail("bad_document",
+                                   "it is admit, suspend, reinstate, freeze, reopen, "
+                                   "lock, new-key, raise, deploy, validators or end-period"));
 }
 
 }  // namespace
@@ -164,6 +186,12 @@ Result<Founding> read_founding(const Json& document) {
                     in.integer("opening_interval_ms"),
                     in.items("members", read_enrolment)};
   });
+}
+
+Json to_document(const NewKey& change) {
+  return new_document("new-key", {{"member", to_document(change.member)},
+                                  {"replaces", hex_of(change.replaces)},
+                                  {"wrapped_key", hex_of(change.wrapped_key)}});
 }
 
 Json to_document(const OpeningFile& opening) {

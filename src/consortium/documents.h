@@ -20,6 +20,7 @@ struct Signature {
 
 Json to_document(const Enrolment& enrolment);
 Json to_document(const Founding& founding);
+Json to_document(const NewKey& change);  // Without its consent.
 Json to_document(const OpeningFile& opening);
 Json to_document(const Proposal& proposal);
 Json to_document(const Signature& signature);

@@ -62,10 +62,13 @@ Result<> check_new_names(std::span<const Enrolment> newcomers,
 }
 
 std::string fingerprint_of(const Enrolment& enrolment) {
-  constexpr size_t kBytes = 16;
   const BankKeys bank = enrolment.bank.value_or(BankKeys{});
-  const auto hash = crypto::hash<Digest<struct FingerprintTag>>("fingerprint", enrolment.keys,
-                                                                bank.governor, bank.opener);
+  return fingerprint_of(encode(enrolment.keys, bank.governor, bank.opener));
+}
+
+std::string fingerprint_of(ByteView keys) {
+  constexpr size_t kBytes = 16;
+  const auto hash = crypto::hash<Digest<struct FingerprintTag>>("fingerprint", keys);
   return absl::StrJoin(absl::StrSplit(to_hex(ByteView(hash).first(kBytes)), absl::ByLength(4)),
                        "-");
 }

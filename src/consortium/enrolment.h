@@ -34,6 +34,7 @@ Result<> check_new_names(std::span<const Enrolment> newcomers,
                          std::span<const notes::Member> members);
 // Stands for all its public keys, in a form that two people can compare by telephone.
 std::string fingerprint_of(const Enrolment& enrolment);
+std::string fingerprint_of(ByteView keys);
 notes::Member member_of(const Enrolment& enrolment, notes::MemberId id);
 
 }  // namespace pledger::consortium

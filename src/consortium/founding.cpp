@@ -11,7 +11,8 @@ namespace {
 ledger::Script system_script(const Founding& founding) {
   ledger::Script script{ledger::kSystem, {deploy(pool::contract(), pool::kRelation)}};
   for (const Enrolment& member : founding.members) {
-    if (member.bank) script.transcript.push_back(appoint_governor(member.name, *member.bank));
+    if (member.bank)
+      script.transcript.push_back(appoint_governor(member.name, member.bank->governor));
   }
   return script;
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "consortium/measures.h"
+#include "consortium/member_keys.h"
 #include "crypto/random.h"
 
 namespace pledger::consortium {
@@ -32,7 +33,8 @@ Result<> check_turn(const PublicView& view, const Proposal& proposal) {
 std::vector<std::string> active_banks(const notes::Registry& registry) {
   std::vector<std::string> names;
   for (const notes::Member& member : registry.members()) {
-    if (member.role == notes::Role::bank && !member.suspended) names.push_back(member.name);
+    if (member.role == notes::Role::bank && !member.suspended && !member.locked)
+      names.push_back(member.name);
   }
   return names;
 }
@@ -90,6 +92,8 @@ Result<Proposal> propose(const PublicView& view, Measure measure) {
     raise->nonce = crypto::random<decltype(raise->nonce)>();
     if (raise->takers.empty()) raise->takers = active_banks(view.pool->registry());
     PLEDGER_TRY(takers_of(*view.pool, *raise));
+  } else if (const NewKey* change = std::get_if<NewKey>(&measure)) {
+    PLEDGER_TRY(check_change(view, *change));
   } else {
     PLEDGER_TRY(check_names(view, measure));
     PLEDGER_TRY(steps_of(view, measure));
@@ -110,6 +114,9 @@ Result<Review> review(const PublicView& view, const Proposal& proposal,
   Result<ledger::Motion> motion = motion_of(view, proposal);
   PLEDGER_TRY(motion);
   PLEDGER_TRY(check_names(view, proposal.measure));
+  if (const NewKey* change = std::get_if<NewKey>(&proposal.measure)) {
+    PLEDGER_TRY(check_notice(view, *change, view.unix_time_ms));
+  }
   const Raise* raise = std::get_if<Raise>(&proposal.measure);
   if (raise == nullptr) return Review{std::move(*motion)};
   return share_in(*raise, *view.pool, key).map([&](const std::optional<notes::Amount>& share) {

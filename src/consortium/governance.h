@@ -9,6 +9,8 @@ namespace pledger::consortium {
 struct PublicView {
   const ledger::Fields& fields;
   const pool::State::Ptr& pool;
+  // A time that the ledger has reached, and that is not ahead of the reader's own clock.
+  uint64_t unix_time_ms = 0;
 };
 
 struct Governor {
@@ -33,7 +35,8 @@ struct Review {
 };
 
 // What one member checks before it signs. Beyond motion_of, it refuses new names that could be
-// taken for others, and an opening in the member's name that the member cannot read.
+// taken for others, a new key whose notice has not run out, and an opening in the member's name
+// that the member cannot read.
 Result<Review> review(const PublicView& view, const Proposal& proposal,
                       const notes::ViewingKey& key);
 

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "consortium/member_keys.h"
 #include "consortium/scripts.h"
 #include "consortium/total.h"
 #include "crypto/hash.h"
@@ -20,10 +21,6 @@ Steps on_pool(ledger::Transcript transcript) {
 
 ledger::Transcript replace(const char* field, Bytes before, Bytes after) {
   return {ledger::Equals{field, std::move(before)}, ledger::Assign{field, std::move(after)}};
-}
-
-ledger::Query require_newest_registry(const pool::State& pool) {
-  return ledger::Equals{notes::kRegistriesField, encode(pool.registry().root())};
 }
 
 // `new_governors` gathers the voting keys that this act admits.
@@ -52,7 +49,7 @@ Steps carry_out(const PublicView& view, const Admit& admit) {
     members.push_back(member_of(enrolment, static_cast<notes::MemberId>(members.size())));
     records.transcript.push_back(record_member(members.back()));
     if (enrolment.bank)
-      votes.transcript.push_back(appoint_governor(enrolment.name, *enrolment.bank));
+      votes.transcript.push_back(appoint_governor(enrolment.name, enrolment.bank->governor));
   }
   const Result<notes::Registry> registry = notes::Registry::of(std::move(members));
   PLEDGER_TRY(registry);
@@ -62,21 +59,15 @@ Steps carry_out(const PublicView& view, const Admit& admit) {
 
 // Reinstating drops the old roots too, or a refusal for being suspended could commit after it.
 Steps carry_out(const PublicView& view, const SetSuspended& set) {
-  const notes::Member* member = view.pool->registry().find(set.member);
-  if (member == nullptr) return fail("unknown_member", "no member is named " + set.member);
-  if (member->suspended == set.suspended) {
+  Result<notes::Member> member = member_named(view, set.member);
+  PLEDGER_TRY(member);
+  if (std::exchange(member->suspended, set.suspended) == set.suspended) {
     return fail("no_change",
                 set.member + (set.suspended ? " is suspended already" : " is not suspended"));
   }
-  std::vector<notes::Member> members = view.pool->registry().members();
-  members[member->id].suspended = set.suspended;
-  ledger::Transcript transcript{require_newest_registry(*view.pool),
-                                record_member(members[member->id]),
-                                ledger::Clear{notes::kRegistriesField}};
-  const Result<notes::Registry> registry = notes::Registry::of(std::move(members));
-  PLEDGER_TRY(registry);
-  notes::add_registry_root(transcript, registry->root());
-  return on_pool(std::move(transcript));
+  return replace_member(view, *member).map([](ledger::Script&& script) {
+    return std::vector<ledger::Step>{std::move(script)};
+  });
 }
 
 Steps carry_out(const PublicView& view, const SetFrozen& set) {

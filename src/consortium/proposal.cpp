@@ -52,6 +52,11 @@ std::string describe(const Measure& measure) {
       },
       [](const Deploy& deploy) { return "Deploy the contract " + deploy.relation; },
       [](const ledger::ValidatorChange& change) { return words_for(change); },
+      [](const Lock& lock) { return "Lock " + lock.member; },
+      [](const NewKey& change) {
+        return fmt::format("Give {} a new key, {} the old key's consent", change.member.name,
+                           change.consent ? "with" : "without");
+      },
       [](const EndPeriod& end) {
         return "Allow the pool's total to be opened at " +
                (end.unix_time_ms == 0 ? "the seal of this act"

@@ -46,8 +46,22 @@ struct EndPeriod {
   uint64_t unix_time_ms = 0;
 };
 
-using Measure =
-    std::variant<Admit, SetSuspended, SetFrozen, Raise, Deploy, EndPeriod, ledger::ValidatorChange>;
+// Locks a member, or one that has locked itself, and starts the notice that a new key needs if it
+// has no consent. A bank loses its vote until then. Proofs in flight get `retry`.
+struct Lock {
+  std::string member;
+};
+
+// Replaces a member's keys, and ends its lock. Proofs in flight get `retry`.
+struct NewKey {
+  Enrolment member;         // With the new keys.
+  notes::Address replaces;  // The address of the present ones.
+  Bytes wrapped_key;        // The present viewing key: see notes::wrap_key.
+  std::optional<ledger::Transaction> consent;
+};
+
+using Measure = std::variant<Admit, SetSuspended, SetFrozen, Raise, Deploy, EndPeriod,
+                             ledger::ValidatorChange, Lock, NewKey>;
 
 struct Proposal {
   ledger::LedgerId ledger;

@@ -17,8 +17,8 @@ Result<pool::Outcome> parse_outcome(const std::string& text) {
 }  // namespace
 
 std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
-                                          const wallet::Finding& finding,
-                                          const notes::ViewingKey& key) {
+                                          const wallet::Finding& finding) {
+  const notes::ViewingKey& key = *finding.key;
   const notes::MemberId self = seal.registry().find(address_of(key))->id;
   return finding.sender == self
              ? read_own(*pool::state_of(seal), key, self, *finding.scan, *finding.detail)

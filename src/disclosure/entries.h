@@ -9,8 +9,7 @@ namespace pledger::disclosure {
 
 // For a finding of a LedgerReader under `key`.
 std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
-                                          const wallet::Finding& finding,
-                                          const notes::ViewingKey& key);
+                                          const wallet::Finding& finding);
 
 consortium::Json balances_json(const pool::Balances& balances);
 

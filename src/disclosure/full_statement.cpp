@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "contracts/pool/wallet/codes.h"
 #include "disclosure/entries.h"
+#include "notes/earlier_keys.h"
 
 namespace pledger::disclosure {
 namespace {
@@ -86,9 +87,8 @@ bool is_pools(const wallet::HistoryEntry& entry) {
 std::vector<wallet::HistoryEntry> entries_of(const wallet::SealView& members,
                                              const ledger::SealHeader& header,
                                              const wallet::Finding& finding,
-                                             const notes::ViewingKey& key,
                                              wallet::Chronicle& chronicle) {
-  if (const auto effects = read_effects(members, finding, key)) {
+  if (const auto effects = read_effects(members, finding)) {
     for (wallet::Line& line : pool::lines_of(*effects))
       chronicle.add(header, finding.position, std::move(line));
   }
@@ -103,12 +103,15 @@ Result<ledger::Position> add_genesis(LedgerReader& reader, const wallet::SealVie
   if (member == nullptr) return 0;
   const auto genesis = reader.fetch(1);
   PLEDGER_TRY(genesis);
+  const auto earlier = earlier_keys_of(head.fields, head.registry(), key);
+  PLEDGER_TRY(earlier);
+  const notes::ViewingKey& first_key = earlier->empty() ? key : earlier->at(0);
   wallet::Chronicle chronicle;
   for (const auto& [row, sender] :
-       notes::Scanner(key, member->id).find(notes::tags_of(genesis->scan.rows))) {
-    const wallet::Finding finding{row, sender, &genesis->scan.rows[row],
-                                  &genesis->detail.rows[row]};
-    for (const auto& entry : entries_of(head, genesis->header, finding, key, chronicle))
+       notes::Scanner(first_key, member->id).find(notes::tags_of(genesis->scan.rows))) {
+    const wallet::Finding finding{row, sender, &genesis->scan.rows[row], &genesis->detail.rows[row],
+                                  &first_key};
+    for (const auto& entry : entries_of(head, genesis->header, finding, chronicle))
       draft.add(entry, true, head.registry());
   }
   return genesis->header.end;
@@ -194,7 +197,7 @@ Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingK
     const bool is_covered = !through || seal->header.number <= *through;
     if (is_covered) last = seal->header;
     for (const wallet::Finding& finding : findings) {
-      for (const auto& entry : entries_of(*seal, seal->header, finding, key, chronicle)) {
+      for (const auto& entry : entries_of(*seal, seal->header, finding, chronicle)) {
         draft.add(entry, is_covered, seal->registry());
       }
     }

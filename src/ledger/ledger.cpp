@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "ledger/act_times.h"
 #include "ledger/draft.h"
 #include "ledger/recent_keys.h"
 #include "ledger/replay.h"
@@ -83,6 +84,14 @@ class Ledger::State {
     std::span<const crypto::Ciphertext> no_addends;
     fields.run(kSystem, {std::move(write)}, no_addends);
     fields.keep();
+  }
+
+  void date_unsealed_acts(uint64_t unix_time_ms) {
+    for (const FieldChange& change : fields.unsealed_changes()) {
+      if (change.key.contract == kSystem && change.key.field == kActsField && change.key.item) {
+        write_system(Insert{kActTimesField, *change.key.item, encode(unix_time_ms)});
+      }
+    }
   }
 
   void add_keys(const Evidence& evidence, SealNumber seal) {
@@ -295,6 +304,7 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
   if (draft.has_acts() && draft.format() != Format::v1 && head().number > 0) {
     state_before = {head(), state_->frontier, sealed_fields().entries()};
     state_->write_system(Assign{kStateSealField, encode(header.number)});
+    state_->date_unsealed_acts(header.unix_time_ms);
   }
   const std::vector<FieldChange> changes = state_->fields.unsealed_changes();
   SealFiles files = draft.close(header, changes, state_before);

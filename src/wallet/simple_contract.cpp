@@ -4,6 +4,7 @@
 
 #include "crypto/random.h"
 #include "notes/decline.h"
+#include "notes/earlier_keys.h"
 
 namespace pledger::wallet {
 namespace {
@@ -61,11 +62,14 @@ Result<Built> SimpleContract::build_with_outcome(const SealView& head,
   const Request& request = decision.request;
   const auto sender = head.registry().membership(host_->key());
   PLEDGER_TRY(sender);
+  const auto earlier_keys = earlier_keys_of(head.fields, head.registry(), viewing_key_);
+  PLEDGER_TRY(earlier_keys);
   notes::Frame frame{.key = host_->key(),
                      .sender = *sender,
                      .salt = crypto::random<ledger::Salt>(),
                      .requests = {encode(request.operation, request.ref, request.round)},
-                     .memo = encode_versioned(kMemoVersion, decision)};
+                     .memo = encode_versioned(kMemoVersion, decision),
+                     .earlier_keys = *earlier_keys};
   if (decision.outcome == Outcome::committed) return build(head, request, std::move(frame));
   auto witness = std::make_shared<notes::DeclineWitness>(vocabulary().id, std::move(frame));
   return notes::assemble({head.ledger, witness->id}, witness->frame, head.anchor(),
@@ -95,13 +99,13 @@ std::optional<std::vector<Line>> SimpleContract::read(const SealView& seal, cons
   if (finding.sender != self) {
     // Without the detail row, since a restore has it where a running wallet does not.
     const auto note =
-        open_received(scope, seal.registry(), viewing_key_, self, finding.sender, *finding.scan);
+        open_received(scope, seal.registry(), *finding.key, self, finding.sender, *finding.scan);
     if (!note) return std::nullopt;
     if (auto transfer = on_received(seal, finding, *note)) lines.push_back({std::move(*transfer)});
     return lines;
   }
   const auto own =
-      open_own(scope, seal.registry(), viewing_key_, self, *finding.scan, *finding.detail);
+      open_own(scope, seal.registry(), *finding.key, self, *finding.scan, *finding.detail);
   if (!own) return std::nullopt;
   // A transaction with no memo answers no request.
   if (!own->record.memo.empty()) {

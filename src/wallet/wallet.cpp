@@ -45,8 +45,14 @@ class RunningWallet final : public Wallet, Host {
     std::vector<Listener*> listeners = ports_.listeners;
     listeners.push_back(&reader_);
     auto follower =
-        Follower::open({ports_.loop, ports_.scanning, ports_.transport, client_, store_,
-                        ports_.check_acts, ports_.source},
+        Follower::open({.loop = ports_.loop,
+                        .workers = ports_.scanning,
+                        .transport = ports_.transport,
+                        .client = client_,
+                        .store = store_,
+                        .check_acts = ports_.check_acts,
+                        .source = ports_.source,
+                        .on_starting_over = [this] { on_starting_over(); }},
                        client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);
     follower_ = std::move(*follower);
@@ -136,6 +142,10 @@ class RunningWallet final : public Wallet, Host {
   std::optional<Error> fault() const override {
     if (follower_->failure()) return follower_->failure();
     if (store_.failure()) return store_.failure();
+    if (const Result<> usable = follower_->check_key();
+        is_ready_ && !usable && usable.error().code == "locked") {
+      return usable.error();
+    }
     return reader_.fault() ? reader_.fault() : outbox_->fault();
   }
 
@@ -173,12 +183,15 @@ class RunningWallet final : public Wallet, Host {
     for (Task& task : std::exchange(awaiting_ready_, {})) task();
   }
 
+  void on_starting_over() {
+    if (std::exchange(is_ready_, false)) follower_->catch_up([this] { on_ready(); });
+  }
+
   Result<> check_can_enter() const {
     if (follower_->failure()) return fail(*follower_->failure());
     if (reader_.fault()) return fail(*reader_.fault());
     if (!is_ready_) return catching_up();
-    if (follower_->self() != nullptr) return {};
-    return fail("not_a_member", "the consortium has not admitted this wallet's key");
+    return follower_->check_key();
   }
 
   Result<> check(const Request& request) const {

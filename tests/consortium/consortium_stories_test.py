@@ -287,6 +287,14 @@ class ConsortiumTest(unittest.TestCase):
         cedar("closeAuction", {"winner": None}, id=lot)
         self.assertIn(alder("showAuction", id=lot), alder("listAuctions")["auctions"])
 
+        keys = self.world.folder / "mill"
+        pledger("member", "keys", "--dir", keys / "new", "--name=mill", "--role=exporter",
+                "--replaces", keys / "keys/viewing-key")
+        mill = Client(self.world.login("mill"))
+        mill("lockSelf")
+        change = {"action": "new-key", "key": json.loads((keys / "new/new-key.json").read_text())}
+        mill("consent", {"proposal": mill("propose", change)["proposal"]})
+
         ours = {name: operation for name, operation in OPERATIONS.items() if "tags" in operation}
         self.assertLessEqual(set(ours), Client.succeeded)
         viewer = alder.hire("viewer", "view")
@@ -295,7 +303,8 @@ class ConsortiumTest(unittest.TestCase):
             body = b'{"proposal": [[]], "x": 1}' if "requestBody" in operation else None
             self.assertEqual(viewer.refusal(name, body, **path)["code"] == "forbidden",
                              operation["x-role"] != "view", name)
-            self.assertNotEqual(alder.refusal(name, body, **path)["code"], "internal", name)
+            if name != "lockSelf":  # It has no input that could be wrong.
+                self.assertNotEqual(alder.refusal(name, body, **path)["code"], "internal", name)
 
     def test_9_no_share_is_in_a_public_file_or_a_log(self) -> None:
         world = self.world

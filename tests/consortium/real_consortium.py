@@ -99,6 +99,9 @@ class Consortium:
         self.processes[name].wait()
         self.start_wallet(name)
 
+    def confirm_restore(self, name: str) -> None:
+        pledger("wallet", "confirm-restore", "--yes", "--login", self.login(name))
+
     def login(self, party: str) -> Path:
         return self.folder / party / "wallet/admin.toml"
 

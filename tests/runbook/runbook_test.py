@@ -46,6 +46,7 @@ class RunbookTest(unittest.TestCase):
                 procedure()
                 self.await_commits()
         self.restore_the_wallet()
+        self.replace_a_leaked_seed()
         self.run_the_wallet_as_a_group()
         missed = {heading for heading, _ in set(Machine.blocks) - Machine.followed}
         self.assertEqual(missed - {"A full disk"}, set())
@@ -186,6 +187,25 @@ class RunbookTest(unittest.TestCase):
             validator.follow("Restarting after every validator stopped", OLD_DISKS="0")
         self.await_commits()
         self.bring_back(validators[::3])
+
+    def enact_the_proposal(self) -> None:
+        self.site.wallet.follow("Signing and enacting a proposal")
+        self.site.wallet.follow("Signing and enacting a proposal", 1)
+
+    def replace_a_leaked_seed(self) -> None:
+        site = self.site
+        site.wallet.follow("A leaked seed")
+        site.wallet.follow("A leaked seed", 1, ROLE="bank")
+        self.enact_the_proposal()
+        site.wallet.follow("Moving to the new seed")
+        site.wallet.switch_off()
+        site.wallet = site.add_machine("alder", **site.wallet.variables)
+        site.configure_wallet()
+        site.wallet.follow("Start a wallet")
+        site.await_wallet()
+        site.wallet.follow("Confirming a restore", 1)
+        self.assertTrue(json.loads(site.ask_wallet(f"draw {self.drawn[0]} 1.00"))["repeat"])
+        self.expect_each_draw_once()
 
     def restore_the_wallet(self) -> None:
         """A command gives up on a wallet that it never reached, so the clerks rest meanwhile."""

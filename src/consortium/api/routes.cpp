@@ -1,6 +1,8 @@
 // Proposing, signing and enacting the banks' decisions.
 #include "consortium/act_check.h"
+#include "consortium/api/lock.h"
 #include "consortium/api/public_view.h"
+#include "consortium/member_keys.h"
 #include "contracts/list.h"
 
 namespace pledger::service {
@@ -42,6 +44,10 @@ Result<> check_validators(const Context& context, const PublicView& view, const 
   return ledger::WantedValidators(context.setup.charter, view.fields).apply(*change);
 }
 
+Json newcomers_json(const NewKey& change) {
+  return Json::array({{{"name", change.member.name}, {"fingerprint", fingerprint_of(change)}}});
+}
+
 // What the description leaves out, and a bank should see before it signs.
 Result<Json> review_of(const Context& context, const PublicView& view, const Proposal& proposal) {
   const auto reviewed = consortium::review(
@@ -56,6 +62,9 @@ Result<Json> review_of(const Context& context, const PublicView& view, const Pro
           {{"name", member.name}, {"fingerprint", fingerprint_of(member)}});
     }
   }
+  if (const NewKey* change = std::get_if<NewKey>(&proposal.measure)) {
+    answer["newcomers"] = newcomers_json(*change);
+  }
   return answer;
 }
 
@@ -67,8 +76,10 @@ Json governance_json(const PublicView& view) {
   Json& banks = answer["banks"] = Json::array();
   for (const Governor& governor : governors_of(view.fields)) banks.push_back(governor.name);
   Json& suspended = answer["suspended"] = Json::array();
+  Json& locked = answer["locked"] = Json::array();
   for (const notes::Member& member : view.pool->registry().members()) {
     if (member.suspended) suspended.push_back(member.name);
+    if (member.locked) locked.push_back(member.name);
   }
   Json& contracts = answer["contracts"] = Json::array();
   for (const auto& [key, relation] :
@@ -100,7 +111,7 @@ Result<> draft(Context& context, const Call::Ptr& call) {
 Result<> review(Context& context, const Call::Ptr& call) {
   const Result<Proposal> proposal = proposal_in(json_in(*call));
   PLEDGER_TRY(proposal);
-  return with_fresh_view(context, call, [&context, call, proposal](const PublicView& view) {
+  return with_present_view(context, call, [&context, call, proposal](const PublicView& view) {
     return review_of(context, view, *proposal).map([&](const Json& answer) {
       call->reply(answer);
     });
@@ -149,10 +160,36 @@ Result<> make_opening(Context& context, const Call::Ptr& call) {
       });
 }
 
+Result<> consent(Context& context, const Call::Ptr& call) {
+  const Result<Proposal> proposal = proposal_in(json_in(*call));
+  PLEDGER_TRY(proposal);
+  const NewKey* change = std::get_if<NewKey>(&proposal->measure);
+  if (change == nullptr) return fail("bad_proposal", "this proposal gives no member a new key");
+  const auto slot = context.ledger_slots.take();
+  PLEDGER_TRY(slot);
+  auto on_proved =
+      context.lifetime.guard([call, slot, proposal](const Result<ledger::Transaction>& proved) {
+        if (!proved) return call->refuse(proved.error());
+        Proposal agreed = *proposal;
+        NewKey& agreed_change = std::get<NewKey>(agreed.measure);
+        agreed_change.consent = *proved;
+        call->reply(with(with(summary_of(agreed), "newcomers", newcomers_json(agreed_change)),
+                         "proposal", to_document(agreed)));
+      });
+  return with_fresh_view(context, call,
+                         [&context, change = *change, on_proved](const PublicView& view) {
+                           return consent_to(view, change, notes::spending_key(context.setup.seed))
+                               .map([&](const pool::Built& built) {
+                                 context.proving.prove(view.pool->scope().ledger,
+                                                       {built.statement, built.witness}, on_proved);
+                               });
+                         });
+}
+
 Result<> sign(Context& context, const Call::Ptr& call) {
   const Result<Proposal> proposal = proposal_in(json_in(*call));
   PLEDGER_TRY(proposal);
-  return with_fresh_view(context, call, [&context, call, proposal](const PublicView& view) {
+  return with_present_view(context, call, [&context, call, proposal](const PublicView& view) {
     const auto endorsement = endorse(view, *proposal, notes::spending_key(context.setup.seed));
     if (!endorsement) return Result<>(fail(endorsement.error()));
     return review_of(context, view, *proposal).map([&](const Json& answer) {
@@ -213,6 +250,8 @@ class Governance final : public Plugin {
             {"POST", "/v1/governance/proposals", Role::view, draft, kMaxProposalBytes},
             {"POST", "/v1/governance/reviews", Role::view, review, kMaxProposalBytes},
             {"POST", "/v1/governance/openings", Role::approve, make_opening, kMaxProposalBytes},
+            {"POST", "/v1/governance/consents", Role::administer, consent, kMaxProposalBytes},
+            {"POST", "/v1/governance/lock", Role::administer, lock_self},
             {"POST", "/v1/governance/signatures", Role::approve, sign, kMaxProposalBytes},
             {"POST", "/v1/governance/acts", Role::enter, enact, kMaxProposalBytes}};
   }

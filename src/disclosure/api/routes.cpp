@@ -7,6 +7,7 @@
 #include "disclosure/extract.h"
 #include "disclosure/full_statement.h"
 #include "disclosure/receipt.h"
+#include "notes/earlier_keys.h"
 #include "proof/mock.h"
 #include "service/api/member_names.h"
 #include "service/api/orders.h"
@@ -113,10 +114,23 @@ Result<> make_statement(Context& context, const Call::Ptr& call) {
   });
 }
 
+// The key that the member had when it made this row.
+const notes::ViewingKey& key_of_row(const ledger::ScanRow& row, const notes::ViewingKey& key,
+                                    const notes::EarlierKeys& earlier_keys) {
+  for (const auto& [number, earlier] : earlier_keys) {
+    const notes::TagKey tag_key = notes::Channel::own(earlier).tag_key();
+    if (notes::tag_of(tag_key, row.delivery.salt) == row.delivery.own_tag) return earlier;
+  }
+  return key;
+}
+
 Result<> prove_receipt(Context& context, const Call::Ptr& call, const wallet::RequestState& state) {
-  const auto reply = [key = own_key(context), state](const disclosure::Located& located) {
+  const wallet::SealView& head = *context.wallet.follower().head();
+  const auto earlier = earlier_keys_of(head.fields, head.registry(), own_key(context));
+  PLEDGER_TRY(earlier);
+  const auto reply = [key = own_key(context), earlier, state](const disclosure::Located& located) {
     return disclosure::make_receipt(
-               located, proof::MockProver(), key,
+               located, proof::MockProver(), key_of_row(located.rows.scan, key, *earlier),
                pool::from_wallet(wallet::Decision{state.request, *state.outcome}))
         .map([](const Json& receipt) { return json_reply({{"receipt", receipt}}); });
   };

@@ -5,6 +5,7 @@ namespace pledger::service {
 const std::map<std::string, unsigned, std::less<>>& error_statuses() {
   static const std::map<std::string, unsigned, std::less<>> kStatuses = {
       {"bad_amount", 400},
+      {"bad_consent", 400},
       {"bad_counterparty", 400},
       {"bad_document", 400},
       {"bad_key", 400},
@@ -18,6 +19,7 @@ const std::map<std::string, unsigned, std::less<>>& error_statuses() {
       {"not_signed_in", 401},
       {"bad_csrf_token", 403},
       {"forbidden", 403},
+      {"locked", 403},
       {"not_a_member", 403},
       {"not_allowed", 403},
       {"own_request", 403},

@@ -58,7 +58,7 @@ void Outbox::dispatch() {
 bool Outbox::start_next() {
   const SealView& head = *parts_.follower.head();
   // A root from before the ledger's switch of formats is no good to a transaction of this format.
-  if (is_stopped_ || parts_.follower.self() == nullptr ||
+  if (is_stopped_ || !parts_.follower.check_key() ||
       ledger::format_of(head.fields) != ledger::kCurrentFormat) {
     return false;
   }

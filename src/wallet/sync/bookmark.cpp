@@ -67,6 +67,15 @@ void Bookmark::skip(const ledger::Fields& from, const ledger::Fields& to) {
     unsaved_fields_[entry.key] = std::move(entry.value);
 }
 
+Result<> Bookmark::start_over() {
+  const auto entries = store_.list_as<ledger::FieldChange>(kFields);
+  PLEDGER_TRY(entries);
+  for (const ledger::FieldChange& entry : *entries) store_.erase(kFields, encode(entry.key));
+  unsaved_fields_.clear();
+  saved_ = {.ledger = saved_.ledger, .details_for_others = saved_.details_for_others};
+  return {};
+}
+
 bool Bookmark::is_due(const SealView& seal) const {
   return !saved_.has_fields || stretch_of(seal.header) != stretch_of(saved_.waypoint);
 }

@@ -30,6 +30,8 @@ class Bookmark {
   void skip(const ledger::Fields& from, const ledger::Fields& to);
   // The seals after the waypoint will be taken again.
   void rewind() { unsaved_fields_.clear(); }
+  // Forgets the cursor and the waypoint, so that reading begins at the genesis.
+  Result<> start_over();
   // Whether the schedule makes this seal the next waypoint.
   bool is_due(const SealView& seal) const;
   // Without the public fields, a restart has to read them again from the genesis.

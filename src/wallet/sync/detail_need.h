@@ -42,6 +42,8 @@ class DetailNeed {
     if (for_others_ == kOpen) for_others_ = newest + ledger::kWindowSeals + kValidatorsLag;
   }
 
+  // The member's earlier keys may have made transactions up to this seal.
+  void on_new_key(ledger::SealNumber seal) { for_others_ = std::max(for_others_, seal); }
   // The store was an old copy. Call `on_confirmed` again.
   void on_old_store() { for_others_ = kOpen; }
   // A second copy of the wallet is at work. Reading never stops again, since each new beginning

@@ -6,6 +6,7 @@
 #include "wallet/sync/bookmark.h"
 #include "wallet/sync/detail_need.h"
 #include "wallet/sync/feed.h"
+#include "wallet/sync/keyring.h"
 #include "wallet/sync/seal_scanner.h"
 #include "wallet/sync/sparse_tree.h"
 
@@ -15,15 +16,16 @@ namespace {
 // A running wallet that meets a second copy turns back only at a multiple of this since its start.
 constexpr Duration kTurningInterval = std::chrono::seconds(3);
 
-std::vector<Finding> findings_in(const SealScanner::Sifted& sifted) {
+std::vector<Finding> findings_in(const SealScanner::Sifted& sifted, const Keyring& keyring) {
   const SealView& seal = *sifted.seal;
   const auto& details = sifted.detail ? sifted.detail->rows : seal.details;
   std::vector<Finding> findings;
-  for (const notes::Match& match : *sifted.matches) {
+  for (const SealScanner::Match& match : *sifted.matches) {
     findings.push_back({.position = seal.tree.first() + match.row,
                         .sender = match.sender,
                         .scan = &seal.rows[match.row],
-                        .detail = details.empty() ? nullptr : &details[match.row]});
+                        .detail = details.empty() ? nullptr : &details[match.row],
+                        .key = &keyring.keys().at(match.key_number)});
   }
   return findings;
 }
@@ -33,8 +35,7 @@ class FeedFollower final : public Follower {
   FeedFollower(const FollowerPorts& ports, const notes::ViewingKey& key,
                std::vector<Listener*> listeners)
       : ports_(ports),
-        key_(key),
-        address_(notes::address_of(key)),
+        keyring_(ports.store, key),
         started_at_(ports.loop.now()),
         listeners_(std::move(listeners)),
         bookmark_(ports.store),
@@ -44,6 +45,7 @@ class FeedFollower final : public Follower {
     const auto waypoint = bookmark_.load(ledger);
     PLEDGER_TRY(waypoint);
     PLEDGER_TRY(tree_.load());
+    PLEDGER_TRY(keyring_.load());
     head_ = waypoint_ = *waypoint;
     if (has_schedule()) details_ = DetailNeed(bookmark_.details_for_others());
     if (ports_.reads_all_details) details_.read_all();
@@ -54,6 +56,7 @@ class FeedFollower final : public Follower {
   const SharedSeal& head() const override { return head_; }
   bool has_applied_head() const override { return is_at_cursor() && !is_telling_findings_; }
   const notes::Member* self() const override { return head_ ? member_in(*head_) : nullptr; }
+  Result<> check_key() const override { return keyring_.check(self()); }
 
   void keep(ledger::Position position) override {
     PLEDGER_CHECK(is_telling_findings_ && position >= head_->tree.first() && position < reached());
@@ -99,7 +102,7 @@ class FeedFollower final : public Follower {
     return seal.header.number <= bookmark_.cursor().number;
   }
   const notes::Member* member_in(const SealView& seal) const {
-    return seal.registry().find(address_);
+    return seal.registry().find(keyring_.first_address());
   }
 
   bool has_schedule() const { return !ports_.source || ports_.source->can_resume(); }
@@ -109,13 +112,14 @@ class FeedFollower final : public Follower {
 
   void read_from_waypoint() {
     const bool may_skip = ports_.may_skip && !ports_.hides_member;
-    source_ = ports_.source
-                  ? ports_.source
-                  : std::make_shared<Feed>(ports_.loop, ports_.workers, ports_.transport,
-                                           ports_.client, ports_.check_acts,
-                                           may_skip ? std::optional(address_) : std::nullopt);
-    scanner_.emplace(ports_.loop, ports_.workers, ports_.transport, key_, ports_.hides_member,
-                     [this] { read_ready_seals(); });
+    source_ =
+        ports_.source
+            ? ports_.source
+            : std::make_shared<Feed>(
+                  ports_.loop, ports_.workers, ports_.transport, ports_.client, ports_.check_acts,
+                  may_skip ? std::optional(keyring_.first_address()) : std::nullopt);
+    scanner_.emplace(ports_.loop, ports_.workers, ports_.transport, keyring_.keys(),
+                     ports_.hides_member, [this] { read_ready_seals(); });
     scanner_->read_details_to(details_.last());
     taken_ = waypoint_;
     source_->start(waypoint_,
@@ -164,8 +168,9 @@ class FeedFollower final : public Follower {
   void read_ready_seals() {
     while (const SealScanner::Sifted* sifted = failure_ ? nullptr : scanner_->front()) {
       const SharedSeal seal = sifted->seal;
+      if (mode_ == Mode::applying && keyring_.lacks_keys(*seal)) start_over(seal);
       if (mode_ == Mode::applying) {
-        const std::vector<Finding> findings = findings_in(*sifted);
+        const std::vector<Finding> findings = findings_in(*sifted, keyring_);
         if (!is_applied(*seal) && needs_details(*seal, findings)) {
           on_unknown_transaction(*seal);
           continue;
@@ -193,6 +198,24 @@ class FeedFollower final : public Follower {
     }
     turn_back_after(kTurningInterval - (ports_.loop.now() - started_at_) % kTurningInterval,
                     [this] { details_.on_other_copy(); });
+  }
+
+  // The key is an old member's new one. Its history is before this seal, under the earlier keys.
+  void start_over(const SharedSeal& seal) {
+    PLEDGER_CHECK(!ports_.source);
+    turn_back_after({}, [this, seal] {
+      const Result<> learnt =
+          keyring_.learn(*seal).and_then([&] { return bookmark_.start_over(); });
+      if (!learnt) {
+        failure_ = learnt.error();
+        return;
+      }
+      details_.on_new_key(seal->header.number);
+      bookmark_.set_details_for_others(details_.for_others());
+      waypoint_ = nullptr;
+      save_at_once();
+      if (ports_.on_starting_over) ports_.on_starting_over();
+    });
   }
 
   void turn_back_if_at_head() {
@@ -237,7 +260,7 @@ class FeedFollower final : public Follower {
     if (skipped) bookmark_.skip(taken_->fields, skipped->fields);
     bookmark_.advance(*seal);
     taken_ = seal;
-    if (seal->header.number > head_number()) head_ = seal;
+    if (is_new || seal->header.number > head_number()) head_ = seal;
     if (is_new) apply(*seal, findings);
     if (skipped || is_waypoint(*seal)) return save_waypoint(seal);
     if (is_new && !findings.empty()) save();
@@ -291,8 +314,7 @@ class FeedFollower final : public Follower {
   }
 
   const FollowerPorts ports_;
-  const notes::ViewingKey key_;
-  const notes::Address address_;
+  Keyring keyring_;
   const Instant started_at_;
   const std::vector<Listener*> listeners_;
   Lifetime lifetime_;

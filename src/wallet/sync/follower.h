@@ -17,6 +17,7 @@ struct Finding {
   // Set for every transaction under the member's key that no listener made. With a Feed of its own,
   // a bank has it for every finding.
   const ledger::DetailRow* detail = nullptr;
+  const notes::ViewingKey* key = nullptr;  // The one that the member had when the row was made.
 };
 
 // A wallet's reader, or a viewer.
@@ -51,6 +52,9 @@ struct FollowerPorts {
   bool may_skip = true;
   // For a wallet whose member has other copies at work. A bank's reads them all anyway.
   bool reads_all_details = false;
+  // The key has turned out to replace an earlier one, so listeners will see the seals again from
+  // the genesis, with the findings of all the member's keys. They had none until now.
+  std::function<void()> on_starting_over = {};
 };
 
 struct Progress {
@@ -77,6 +81,8 @@ class Follower {
   virtual bool has_applied_head() const = 0;
   // The member's record as of head(). Null until it is admitted.
   virtual const notes::Member* self() const = 0;
+  // Fails with `not_a_member` or `locked` unless the key can prove transactions as of head().
+  virtual Result<> check_key() const = 0;
 
   // Starts keeping the path of a finding in the seal at hand. Only from `on_seal`.
   virtual void keep(ledger::Position position) = 0;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <shared_mutex>
 
 #include "wallet/sync/chain.h"
@@ -12,33 +13,51 @@ namespace pledger::wallet {
 // loop.
 class SealScanner::TagSearch {
  public:
-  explicit TagSearch(const notes::ViewingKey& key) : key_(key), address_(notes::address_of(key)) {}
+  explicit TagSearch(std::vector<notes::ViewingKey> keys)
+      : keys_(std::move(keys)), address_(notes::address_of(keys_.front())) {}
 
   const notes::Member* self_in(const SealView& seal) const {
     return seal.registry().find(address_);
   }
 
   // None unless it takes less time than handing it to another thread would.
-  std::optional<std::vector<notes::Match>> find_if_quick(const SealView& seal) {
+  std::optional<std::vector<Match>> find_if_quick(const SealView& seal) {
     constexpr size_t kQuickPairs = 50'000;
     const std::shared_lock lock(mutex_, std::try_to_lock);
     if (!lock || keys_met_ < seal.registry().key_count() ||
-        scanner_->work_for(seal.tags) > kQuickPairs) {
+        scanners_.back().work_for(seal.tags) > kQuickPairs) {
       return std::nullopt;
     }
-    return scanner_->find(seal.tags);
+    return search(seal);
   }
 
-  std::vector<notes::Match> find(const SealView& seal) {
+  std::vector<Match> find(const SealView& seal) {
     const notes::Registry& registry = seal.registry();
     const notes::Member* self = self_in(seal);
     if (self == nullptr) return {};
     if (!has_met(registry)) meet(registry, self->id);
     const std::shared_lock lock(mutex_);
-    return scanner_->find(seal.tags);
+    return search(seal);
   }
 
  private:
+  // A key has rows only while it is the member's, which includes the seal that replaces it.
+  std::vector<Match> search(const SealView& seal) const {
+    std::vector<Match> matches;
+    const notes::Member* self = self_in(seal);
+    if (self == nullptr) return matches;
+    const notes::KeyNumber present = self->key_number();
+    const bool may_be_new = present > 0 && notes::Registry::is_outdated_by(seal.changes);
+    for (notes::KeyNumber number = may_be_new ? 0 : present;
+         number <= present && number < scanners_.size(); ++number) {
+      for (const notes::Match& match : scanners_[number].find(seal.tags)) {
+        matches.push_back({match, number});
+      }
+    }
+    if (may_be_new) std::ranges::stable_sort(matches, {}, &Match::row);
+    return matches;
+  }
+
   bool has_met(const notes::Registry& registry) {
     const std::shared_lock lock(mutex_);
     return keys_met_ >= registry.key_count();
@@ -47,26 +66,26 @@ class SealScanner::TagSearch {
   void meet(const notes::Registry& registry, notes::MemberId self) {
     const std::unique_lock lock(mutex_);
     if (keys_met_ >= registry.key_count()) return;
-    if (!scanner_) scanner_.emplace(key_, self);
-    scanner_->meet(registry);
+    while (scanners_.size() < keys_.size()) scanners_.emplace_back(keys_[scanners_.size()], self);
+    for (notes::Scanner& scanner : scanners_) scanner.meet(registry);
     keys_met_ = registry.key_count();
   }
 
-  const notes::ViewingKey key_;
+  const std::vector<notes::ViewingKey> keys_;
   const notes::Address address_;
   std::shared_mutex mutex_;
-  std::optional<notes::Scanner> scanner_;
+  std::vector<notes::Scanner> scanners_;  // By key number.
   size_t keys_met_ = 0;
 };
 
 SealScanner::SealScanner(Loop& loop, Workers& workers, Transport& transport,
-                         const notes::ViewingKey& key, bool hides_member, Task on_ready)
+                         std::vector<notes::ViewingKey> keys, bool hides_member, Task on_ready)
     : loop_(loop),
       workers_(workers),
       transport_(transport),
       hides_member_(hides_member),
       on_ready_(std::move(on_ready)),
-      search_(std::make_shared<TagSearch>(key)) {}
+      search_(std::make_shared<TagSearch>(std::move(keys))) {}
 
 void SealScanner::push(SharedSeal seal) {
   const auto sifted =
@@ -75,7 +94,7 @@ void SealScanner::push(SharedSeal seal) {
   if (sifted->matches) return on_ready_();
   offload(
       workers_, loop_, [search = search_, seal = std::move(seal)] { return search->find(*seal); },
-      lifetime_.guard([this, sifted](std::vector<notes::Match> matches) {
+      lifetime_.guard([this, sifted](std::vector<Match> matches) {
         sifted->matches = std::move(matches);
         on_ready_();
       }));

@@ -12,15 +12,19 @@ namespace pledger::wallet {
 // Many seals are searched at once, on the workers. Used from one loop.
 class SealScanner {
  public:
+  struct Match : notes::Match {
+    notes::KeyNumber key_number = 0;
+  };
   struct Sifted {
     SharedSeal seal;
-    std::optional<std::vector<notes::Match>> matches;
+    std::optional<std::vector<Match>> matches;
     std::optional<ledger::Detail> detail;
   };
 
-  // `on_ready` runs when `front` may have become ready. See FollowerPorts for `hides_member`.
-  SealScanner(Loop& loop, Workers& workers, Transport& transport, const notes::ViewingKey& key,
-              bool hides_member, Task on_ready);
+  // `keys` are the member's, by number. `on_ready` runs when `front` may have become ready. See
+  // FollowerPorts for `hides_member`.
+  SealScanner(Loop& loop, Workers& workers, Transport& transport,
+              std::vector<notes::ViewingKey> keys, bool hides_member, Task on_ready);
 
   void push(SharedSeal seal);
   // The oldest seal, once it has been searched and has its detail file if those are being read.

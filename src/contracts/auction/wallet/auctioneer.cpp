@@ -61,6 +61,7 @@ Result<wallet::Built> Auctioneer::build(const SealView& head, const Request& req
   PLEDGER_TRY(witness);
   witness->requests = std::move(frame.requests);
   witness->memo = std::move(frame.memo);
+  witness->earlier_keys = std::move(frame.earlier_keys);
   return witness->statement(head.ledger, head.anchor()).map([&](ledger::Statement&& statement) {
     return wallet::Built{std::move(statement), std::make_shared<MoveWitness>(std::move(*witness))};
   });

@@ -26,8 +26,11 @@ class KeyWitness final : public proof::Witness {
  public:
   KeyWitness(const notes::SpendingKey& key, const notes::Membership& sender)
       : frame_(frame_of(key, sender)), transcript_(lock_transcript(sender)) {}
-  KeyWitness(const notes::SpendingKey& key, const Succession& succession)
-      : frame_(frame_of(key, {{.id = succession.member, .keys = succession.from}})),
+  KeyWitness(const notes::SpendingKey& key, const Succession& succession,
+             std::vector<notes::PublicKeys> earlier_keys)
+      : frame_(frame_of(key, {{.id = succession.member,
+                               .keys = succession.from,
+                               .earlier_keys = std::move(earlier_keys)}})),
         transcript_(consent_transcript(succession)) {}
 
   ledger::ContractId contract() const override { return pool::contract(); }
@@ -66,7 +69,10 @@ Result<Built> build_lock(const State::Ptr& state, const notes::SpendingKey& key,
 
 Result<Built> build_consent(const State::Ptr& state, const notes::SpendingKey& key,
                             const Succession& succession) {
-  return KeyWitness(key, succession).build(*state, ledger::Anchor{});
+  const notes::Member* member = state->registry().find(succession.member);
+  if (member == nullptr) return fail("unknown_member", "no member has this id");
+  // Its wallets read this row too, and need the key's true number for that.
+  return KeyWitness(key, succession, member->earlier_keys).build(*state, ledger::Anchor{});
 }
 
 Result<std::vector<ledger::Step>> consent_steps(const Succession& succession,

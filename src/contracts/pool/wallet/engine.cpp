@@ -3,6 +3,7 @@
 #include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "crypto/random.h"
+#include "notes/earlier_keys.h"
 
 namespace pledger::pool {
 
@@ -106,7 +107,9 @@ void Engine::on_settled(const wallet::Record& record) {
 }
 
 std::optional<wallet::Draft> Engine::next(const wallet::SealView& head) {
-  std::optional<Job> job = planner().next(head.registry());
+  const notes::KeyNumber key_number = host_->follower().self()->key_number();
+  std::optional<Job> job = planner().renew(holdings_->under_keys_before(key_number));
+  if (!job) job = planner_.next(head.registry());
   if (!job && std::exchange(is_time_to_tidy_, false) && !host_->is_ledger_busy()) {
     job = planner_.tidy(crypto::random<uint64_t>());
   }
@@ -138,6 +141,8 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) con
   for (const Piece& piece : job.inputs) {
     plan.inputs.push_back(holdings_->input(piece.id, host_->follower()));
   }
+  // The follower stops at a seal whose keys it cannot read, so it never becomes the head.
+  plan.earlier_keys = earlier_keys_of(head.fields, head.registry(), viewing_key_).value();
   draft.build = [state = state_of(head), key = host_->key(), plan = std::move(plan)] {
     return build(state, key, plan).map([](Built&& built) {
       return wallet::Built{std::move(built.statement), std::move(built.witness)};
@@ -182,8 +187,8 @@ std::optional<std::vector<wallet::Line>> Engine::read(const wallet::SealView& se
   const MemberId self = host_->follower().self()->id;
   const auto effects =
       finding.sender == self
-          ? read_own(*state_of(seal), viewing_key_, self, *finding.scan, *finding.detail)
-          : read_itemised(*state_of(seal), viewing_key_, self, finding.sender, *finding.scan,
+          ? read_own(*state_of(seal), *finding.key, self, *finding.scan, *finding.detail)
+          : read_itemised(*state_of(seal), *finding.key, self, finding.sender, *finding.scan,
                           finding.detail);
   if (!effects) return std::nullopt;
   if (draft) planner_.finish(*draft);

@@ -66,6 +66,18 @@ std::optional<plan::Piece> Holdings::spend(const notes::PieceId& id, wallet::Fol
   return spent;
 }
 
+// A new key replaces the registry's roots, so these all come before its first note.
+std::vector<plan::Piece> Holdings::under_keys_before(notes::KeyNumber number) const {
+  std::vector<plan::Piece> pieces;
+  for (const auto& [id, kept] : notes_) {
+    if (kept.held.note.owner.key_number >= number) break;
+    for (uint16_t index = 0; index < kept.held.note.content.count; ++index) {
+      if (is_set(kept.unspent, index)) pieces.push_back(piece({id.first, id.second, index}));
+    }
+  }
+  return pieces;
+}
+
 plan::Piece Holdings::piece(const notes::PieceId& id) const {
   return {id, balances_of(notes_.at({id.position, id.slot}).held.note, id.index)};
 }

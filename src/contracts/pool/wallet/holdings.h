@@ -22,6 +22,9 @@ class Holdings {
   // Returns nothing for a piece that is worth nothing, since those are not kept.
   std::optional<plan::Piece> spend(const notes::PieceId& id, wallet::Follower& follower);
 
+  // The unspent pieces that were made for the member's keys before this one.
+  std::vector<plan::Piece> under_keys_before(notes::KeyNumber number) const;
+
   // Both need an unspent piece.
   plan::Piece piece(const notes::PieceId& id) const;
   notes::Input input(const notes::PieceId& id, const wallet::Follower& follower) const;

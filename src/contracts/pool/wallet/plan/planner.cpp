@@ -148,6 +148,18 @@ std::optional<Job> Planner::tidy(uint64_t dice) {
   return job ? std::optional(start(std::move(*job))) : std::nullopt;
 }
 
+std::optional<Job> Planner::renew(std::span<const Piece> pieces) {
+  Job job{.is_full = true};
+  for (const Piece& piece : pieces) {
+    if (job.inputs.size() == kInputs) break;
+    if (!free_.contains(piece)) continue;
+    if (job.outputs.size() < ledger::kNotesPerTx) job.outputs.emplace_back();
+    job.outputs[job.inputs.size() % ledger::kNotesPerTx].balances += piece.balances;
+    job.inputs.push_back(piece);
+  }
+  return job.inputs.empty() ? std::nullopt : std::optional(start(std::move(job)));
+}
+
 Job Planner::start(Job job) {
   job.id = next_job_++;
   for (const Piece& input : job.inputs) {

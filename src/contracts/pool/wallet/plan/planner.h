@@ -47,6 +47,8 @@ class Planner {
   // A job that only merges notes, if no request is waiting and there are too many. Unless they are
   // so scattered that large requests would be slow, most calls pass, as the random `dice` decide.
   std::optional<Job> tidy(uint64_t dice);
+  // A job that only turns some of these notes into new ones, if any is free.
+  std::optional<Job> renew(std::span<const Piece> pieces);
   // Whether a job that has been proved may be sent. One with a refusal may have to wait for a seal.
   // After `drop` the job is forgotten.
   Review review(JobId id);

@@ -14,15 +14,23 @@ std::optional<Piece> first_not_taken(auto begin, auto end, std::span<const Piece
   return begin != end ? std::optional(begin->piece) : std::nullopt;
 }
 
+Amount size_of(const Piece& piece) {
+  const auto& [room, drawn, cash] = piece.balances;
+  return room + std::max(drawn, cash);
+}
+
 }  // namespace
 
 void Stock::for_each_order(const Piece& piece, auto change) {
-  const auto& [room, drawn, cash] = piece.balances;
-  change(by_size_, Ranked{room + std::max(drawn, cash), piece});
+  change(by_size_, Ranked{size_of(piece), piece});
   for (size_t part = 0; part < Sums::kParts; ++part) {
     const Amount amount = piece.balances.values()[part];
     if (amount > Amount{}) change(by_part_[part], Ranked{amount, piece});
   }
+}
+
+bool Stock::contains(const Piece& piece) const {
+  return by_size_.contains({size_of(piece), piece});
 }
 
 void Stock::add(const Piece& piece) {

@@ -16,6 +16,7 @@ class Stock {
  public:
   void add(const Piece& piece);
   void remove(const Piece& piece);  // It must be here.
+  bool contains(const Piece& piece) const;
   size_t size() const { return by_size_.size(); }
 
   // Neither returns one of `taken`, nor a note with nothing in this part.

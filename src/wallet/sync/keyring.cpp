@@ -1,0 +1,54 @@
+#include "wallet/sync/keyring.h"
+
+#include "notes/earlier_keys.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr std::string_view kTable = "sync.earlier_keys";
+
+}  // namespace
+
+Keyring::Keyring(Store& store, const notes::ViewingKey& key)
+    : store_(store), keys_{key}, own_address_(address_of(key)), first_address_(own_address_) {}
+
+Result<> Keyring::load() {
+  const auto wrapped = store_.get_as<std::vector<Bytes>>(kTable, {});
+  PLEDGER_TRY(wrapped);
+  return add_earlier(wrapped->value_or(std::vector<Bytes>{}));
+}
+
+bool Keyring::lacks_keys(const SealView& seal) const {
+  if (keys_.size() > 1) return false;
+  const notes::Member* member = seal.registry().find(own_address_);
+  return member != nullptr && member->keys_at(0).address != own_address_;
+}
+
+Result<> Keyring::learn(const SealView& seal) {
+  PLEDGER_TRY(earlier_keys_of(seal.fields, seal.registry(), keys_.back()));
+  const notes::Member& member = *seal.registry().find(own_address_);
+  const std::vector<Bytes> wrapped =
+      notes::wrapped_keys(seal.fields, member.id, member.number_of(own_address_).value());
+  store_.put(kTable, {}, encode(wrapped));
+  return add_earlier(wrapped);
+}
+
+Result<> Keyring::check(const notes::Member* member) const {
+  const std::optional<notes::KeyNumber> number =
+      member != nullptr ? member->number_of(own_address_) : std::nullopt;
+  if (!number) return fail("not_a_member", "the consortium has not admitted this wallet's key");
+  if (*number != member->key_number()) {
+    return fail("locked", "this member has a new key; make a wallet from the new seed");
+  }
+  if (member->locked) return fail("locked", "this member is locked until it is given a new key");
+  return {};
+}
+
+Result<> Keyring::add_earlier(std::span<const Bytes> wrapped) {
+  return unwrap_keys(wrapped, keys_.back()).map([&](const notes::EarlierKeys& earlier) {
+    for (const auto& [number, key] : earlier) keys_.insert(keys_.begin() + number, key);
+    first_address_ = address_of(keys_.front());
+  });
+}
+
+}  // namespace pledger::wallet

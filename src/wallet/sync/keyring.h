@@ -1,0 +1,33 @@
+// The viewing keys that a follower reads with: its own, and those that its member had before.
+#pragma once
+
+#include "wallet/store/store.h"
+#include "wallet/sync/seal_view.h"
+
+namespace pledger::wallet {
+
+class Keyring {
+ public:
+  Keyring(Store& store, const notes::ViewingKey& key);
+
+  Result<> load();
+  // Whether this seal shows the key to have predecessors that are not here yet.
+  bool lacks_keys(const SealView& seal) const;
+  // Takes them from the seal, and saves them as the ledger has them, encrypted.
+  Result<> learn(const SealView& seal);
+
+  const std::vector<notes::ViewingKey>& keys() const { return keys_; }  // By number.
+  const notes::Address& first_address() const { return first_address_; }
+  // As Follower::check_key. `member` is null for a stranger.
+  Result<> check(const notes::Member* member) const;
+
+ private:
+  Result<> add_earlier(std::span<const Bytes> wrapped);
+
+  Store& store_;
+  std::vector<notes::ViewingKey> keys_;
+  const notes::Address own_address_;
+  notes::Address first_address_;
+};
+
+}  // namespace pledger::wallet
