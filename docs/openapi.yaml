@@ -821,15 +821,16 @@ paths:
           content:
             application/json:
               schema:
-                required: [next_act, capacity, frozen, members, banks, suspended, locked, contracts]
+                required: [next_act, capacity, frozen, members, banks, suspended, locked, retired, contracts]
                 properties:
-                  next_act: {type: integer}
+                  next_act: {type: integer, description: "How many acts there have been, with the genesis."}
                   capacity: {$ref: "#/components/schemas/Amount"}
                   frozen: {type: boolean}
                   members: {type: integer}
                   banks: {type: array, items: {type: string}}
                   suspended: {type: array, items: {type: string}}
                   locked: {type: array, items: {type: string}}
+                  retired: {type: array, items: {type: string}}
                   contracts: {type: array, items: {type: string}}
         default: *error
   /v1/governance/proposals:
@@ -837,7 +838,7 @@ paths:
       operationId: propose
       tags: [consortium]
       x-role: view
-      summary: Write a proposal for the next act. It changes nothing.
+      summary: Write a proposal. It changes nothing.
       requestBody:
         required: true
         content:
@@ -845,9 +846,10 @@ paths:
             schema:
               required: [action]
               properties:
-                action: {enum: [admit, suspend, reinstate, freeze, reopen, lock, new-key, raise, deploy, validators, end-period]}
+                action: {enum: [admit, suspend, reinstate, freeze, reopen, lock, new-key, retire, new-sum, raise, deploy, validators, end-period]}
                 members: {type: array, items: {$ref: "#/components/schemas/Document"}, description: For admit.}
-                member: {type: string, description: "For suspend, reinstate and lock."}
+                member: {type: string, description: "For suspend, reinstate, lock and retire."}
+                expires: {type: string, description: "In RFC 3339; in two weeks by default."}
                 key: {$ref: "#/components/schemas/Document", description: For new-key.}
                 amount: {$ref: "#/components/schemas/Amount", description: For raise.}
                 banks: {type: array, items: {type: string}, description: Who takes a raise up.}
@@ -935,7 +937,7 @@ paths:
       operationId: consent
       tags: [consortium]
       x-role: administer
-      summary: Consent, with this wallet's key, to the new key that is to replace it.
+      summary: Consent, with this wallet's key, to the new key that is to replace it, or to its bank's retirement.
       requestBody:
         required: true
         content:
@@ -1044,7 +1046,7 @@ paths:
       operationId: openTotal
       tags: [consortium]
       x-role: view
-      summary: Check every founding bank's share, and find the total.
+      summary: Check every bank's share, with the last shares of earlier sums, and find the total.
       requestBody:
         required: true
         content:
@@ -1060,8 +1062,9 @@ paths:
             application/json:
               schema:
                 allOf: [{$ref: "#/components/schemas/Period"}]
-                required: [outstanding]
                 properties:
+                  change: {type: string, description: "In place of `outstanding`, if an earlier sum's shares were not given. It may be negative."}
+                  since: {type: string, description: When that earlier sum was closed.}
                   outstanding: {$ref: "#/components/schemas/Amount"}
         default: *error
   /v1/disclosure/viewing-key:
@@ -1618,9 +1621,10 @@ components:
       properties:
         format: {type: string, pattern: '^pledger-[a-z]+/1$'}
     Act:
-      required: [act, description]
+      required: [act, description, expires]
       properties:
-        act: {type: integer, description: Its number.}
+        act: {type: integer, description: "Its id, which is random and is used once."}
+        expires: {type: string}
         description: {type: string}
         own_share:
           type: string

@@ -22,6 +22,7 @@ Result<> post(const Caller& caller, const std::string& route, const Result<json>
   if (document != nullptr) PLEDGER_TRY(write_json(out, answer->at(document)));
   return caller.print(answer, [&](const json& act) {
     fmt::print("{} act {}: {}\n", lead, text_of(act, "act"), text_of(act, "description"));
+    if (route != "acts") fmt::print("It expires at {}.\n", text_of(act, "expires"));
     for (const json& member : act.value("newcomers", json::array())) {
       fmt::print("  {}  {}\n", text_of(member, "fingerprint"), text_of(member, "name"));
     }
@@ -42,10 +43,13 @@ CLI::App& add_measure(
     std::function<Result<json>()> fields = [] { return json::object(); }) {
   auto out = std::make_shared<fs::path>();
   CLI::App& verb = *propose.add_subcommand(action, help);
+  auto expires = std::make_shared<std::string>();
   verb.add_option("--out", *out, "The proposal to write")->required();
+  verb.add_option("--expires", *expires, "When it lapses, in RFC 3339; in two weeks by default");
   on_call(verb, [=](const Caller& caller) {
     Result<json> body = fields();
     if (body) (*body)["action"] = action;
+    if (body && !expires->empty()) (*body)["expires"] = *expires;
     return post(caller, "proposals", body, "Proposed", "proposal", *out);
   });
   return verb;
@@ -109,6 +113,11 @@ void add_measures(CLI::App& propose) {
       })
       .add_option("key", options->text, "Its new-key.json")
       ->required();
+  add_measure(propose, "retire", "End a bank's vote, draws and grants, for good", as("member"))
+      .add_option("member", options->text, "Its name")
+      ->required();
+  add_measure(propose, "new-sum",
+              "End the period, and put the total under the present banks' keys");
   add_measure(propose, "freeze", "Bar every member from drawing and granting");
   add_measure(propose, "reopen", "End the freeze");
   CLI::App& raise = add_measure(propose, "raise", "Raise the capacity", [options] {
@@ -184,7 +193,8 @@ void add_steps(CLI::App& govern) {
             return post(caller, "reviews", body_with_proposal(options->proposal), "This would be");
           });
 
-  on_call(add_step(govern, *options, "consent", "With the old key, add its consent to a new key"),
+  on_call(add_step(govern, *options, "consent",
+                   "Add this member's consent to its new key or its retirement"),
           [options](const Caller& caller) {
             return post(caller, "consents", body_with_proposal(options->proposal), "Consented to",
                         "proposal", options->proposal);
@@ -226,8 +236,7 @@ void add_govern_verb(CLI::App& app) {
           [](const Caller& caller) {
             return caller.print(caller.api.get("/v1/governance"), print_standing);
           });
-  add_measures(*govern.add_subcommand("propose", "Write a proposal for the next act")
-                    ->require_subcommand(1));
+  add_measures(*govern.add_subcommand("propose", "Write a proposal")->require_subcommand(1));
   add_steps(govern);
 }
 

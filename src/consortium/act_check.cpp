@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "consortium/member_keys.h"
+#include "consortium/measures.h"
+#include "consortium/sums.h"
 #include "ledger/act_times.h"
 
 namespace pledger::consortium {
@@ -22,20 +23,18 @@ Bytes guards_of_the_sum(const ledger::Fields& fields) {
   const pool::Terms terms =
       pool::decode_terms(fields.value(pool, pool::kTermsField)).value_or(pool::Terms{});
   return encode(terms.sum_key, terms.sum_field, fields.entries(pool, pool::kOpenersField),
-                fields.entries(pool, pool::kOpeningIntervalField));
+                fields.entries(pool, pool::kOpeningIntervalField),
+                fields.entries(pool, kClosedSumsField), fields.entries(pool, kDeparturesField));
 }
 
-// A bank signs only on a sealed ledger that has the act before, so a second act in one seal is
-// never an honest one, and fails here as out of turn.
+// Acts that share a seal change different things, so each is made again from the seal before.
 Result<> rebuild(const PublicView& view, const ledger::Fields& after,
                  const ledger::ActNotice& act) {
   const Result<Proposal> proposal = decode_proposal(act.proposal);
   PLEDGER_TRY(proposal);
   const auto motion = motion_of(view, *proposal);
   PLEDGER_TRY(motion);
-  if (const NewKey* change = std::get_if<NewKey>(&proposal->measure)) {
-    PLEDGER_TRY(check_notice(view, *change, time_of_act(after, proposal->sequence).value_or(0)));
-  }
+  PLEDGER_TRY(check_notices(view, proposal->measure, time_of_act(after, proposal->id).value_or(0)));
   if (ledger::id_of(view.pool->scope().ledger, *motion) == act.id) return {};
   return fail("bad_act",
               fmt::format("it does not do what it says, which is \"{}\"", motion->title));
@@ -45,7 +44,8 @@ Result<> rebuild(const PublicView& view, const ledger::Fields& after,
 
 Result<> check_acts(const ledger::LedgerId& ledger, const ledger::Fields& before,
                     const ledger::Fields& after, std::span<const ledger::ActNotice> acts) {
-  if (guards_of_the_sum(before) != guards_of_the_sum(after)) {
+  // An act that is made again below changes them only as a new sum may.
+  if (acts.empty() && guards_of_the_sum(before) != guards_of_the_sum(after)) {
     return bad_act(
         "an act has changed the key of the pool's total, its openers or its interval, so single "
         "amounts could be read");

@@ -6,9 +6,9 @@
 
 namespace pledger::consortium {
 
-// A ledger::ActCheck. Each act must be exactly what its proposal gives on the earlier fields. Acts
-// of format 1 have no proposal, so it also requires the sum's key and field, its openers and its
-// interval to be unchanged. Fails with `bad_act`.
+// A ledger::ActCheck. Each act must be exactly what its proposal gives on the earlier fields. Where
+// it is given no acts, as in format 1 or over skipped seals, it requires all that guards the sum to
+// be unchanged. Fails with `bad_act`.
 Result<> check_acts(const ledger::LedgerId& ledger, const ledger::Fields& before,
                     const ledger::Fields& after, std::span<const ledger::ActNotice> acts);
 

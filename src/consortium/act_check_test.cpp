@@ -23,10 +23,17 @@ class ActCheck : public testing::Test {
   }
   // An act that claims to deploy a contract, and runs one more query.
   void smuggle(const ledger::ContractId& contract, const ledger::Query& query) {
-    const Deploy cover{"cover/" + std::to_string(next_sequence(ledger.fields()))};
+    const Deploy cover{"cover/" + std::to_string(act_count(ledger.fields()))};
     ledger::Motion motion = motion_of(ledger.view(), propose(ledger.view(), cover).value()).value();
     motion.steps.emplace_back(ledger::Script{contract, {query}});
     ASSERT_EQ(ledger.force(motion), Verdict::committed);
+  }
+  ledger::Act signed_act(const Measure& measure) const {
+    const Proposal proposal = propose(ledger.view(), measure).value();
+    return act_of(ledger.view(), proposal,
+                  {endorse(ledger.view(), proposal, ledger.key(kAlder)).value(),
+                   endorse(ledger.view(), proposal, ledger.key(kBirch)).value()})
+        .value();
   }
   std::vector<ledger::Query> attacks_on_the_sum() const {
     pool::Terms own_key = ledger.state()->terms();
@@ -69,6 +76,26 @@ TEST_F(ActCheck, PassesEveryMeasureAndALock) {
       proved(take_up(ledger.view(), raise, ledger.key(kAlder), {9}))};
   ledger.enact(raise);
   EXPECT_EQ(verdict(), "none");
+}
+
+TEST_F(ActCheck, PassesUnrelatedActsThatWereSignedTogetherAndShareASeal) {
+  std::vector<ledger::Act> acts;
+  for (const Measure& measure : std::vector<Measure>{SetSuspended{"mill"}, SetFrozen{},
+                                                     Deploy{"a/1"}, Deploy{"b/1"}, EndPeriod{}}) {
+    acts.push_back(signed_act(measure));
+  }
+  for (const ledger::Act& act : acts) EXPECT_EQ(ledger.submit(act)->verdict, Verdict::committed);
+  ledger.seal();
+  ASSERT_EQ(ledger.seals().back().scan.acts.size(), acts.size());
+  EXPECT_EQ(verdict(), "none");
+}
+
+TEST_F(ActCheck, AKeptReinstatementCannotUndoALaterSuspension) {
+  ledger.enact(SetSuspended{"mill"});
+  const ledger::Act kept = signed_act(SetSuspended{"mill", false});
+  ledger.enact(SetSuspended{"mill", false});
+  ledger.enact(SetSuspended{"mill"});
+  EXPECT_EQ(ledger.submit(kept)->verdict, Verdict::transcript_failed);
 }
 
 TEST_F(ActCheck, StopsOnAnyScriptThatItsProposalDoesNotGive) {

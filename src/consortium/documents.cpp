@@ -81,6 +81,12 @@ Json measure_json(const Measure& measure) {
         if (change.consent) object["consent"] = hex_of(*change.consent);
         return object;
       },
+      [](const Retire& retire) -> Json {
+        Json object{{"action", "retire"}, {"member", retire.bank}};
+        if (retire.consent) object["consent"] = hex_of(*retire.consent);
+        return object;
+      },
+      [](const NewSum&) -> Json { return {{"action", "new-sum"}}; },
       [](const EndPeriod& end) -> Json {
         Json object{{"action", "end-period"}};
         if (end.unix_time_ms > 0) object["time"] = format_time(end.unix_time_ms);
@@ -121,6 +127,11 @@ Measure measure_in(Reader& in) {
   if (action == "freeze" || action == "reopen") return SetFrozen{action == "freeze"};
   if (action == "lock") return Lock{in.text("member")};
   if (action == "new-key") return new_key_in(in);
+  if (action == "retire") {
+    return Retire{in.text("member"),
+                  in.has("consent") ? std::optional(in.hex<EqualLogs>("consent")) : std::nullopt};
+  }
+  if (action == "new-sum") return NewSum{};
   if (action == "raise") return raise_in(in);
   if (action == "deploy") return Deploy{in.text("contract")};
   if (action == "validators") {
@@ -129,10 +140,10 @@ Measure measure_in(Reader& in) {
   if (action == "end-period") {
     return EndPeriod{in.has("time") ? in.parsed("time", parse_time) : 0};
   }
-  return in.value_of<Measure>("action",
-                              fail("bad_document",
-                                   "it is admit, suspend, reinstate, freeze, reopen, "
-                                   "lock, new-key, raise, deploy, validators or end-period"));
+  return in.value_of<Measure>("action", fail("bad_document",
+                                             "it is admit, suspend, reinstate, freeze, reopen, "
+                                             "lock, new-key, retire, new-sum, "
+                                             "raise, deploy, validators or end-period"));
 }
 
 }  // namespace
@@ -206,13 +217,17 @@ Result<OpeningFile> read_opening(const Json& document) {
 
 Json to_document(const Proposal& proposal) {
   Json fields = measure_json(proposal.measure);
-  fields.update({{"ledger", hex_of(proposal.ledger)}, {"act", proposal.sequence}});
+  fields.update({{"ledger", hex_of(proposal.ledger)},
+                 {"act", proposal.id},
+                 {"version", proposal.version},
+                 {"expires", format_time(proposal.expires_unix_ms)}});
   return new_document("proposal", fields);
 }
 
 Result<Proposal> read_proposal(const Json& document) {
   return read_document(document, "proposal", [](Reader& in) {
-    return Proposal{in.hex<ledger::LedgerId>("ledger"), in.integer("act"), measure_in(in)};
+    return Proposal{in.hex<ledger::LedgerId>("ledger"), in.integer("act"), measure_in(in),
+                    in.integer("version"), in.parsed("expires", parse_time)};
   });
 }
 
@@ -236,6 +251,7 @@ Result<Signature> read_signature(const Json& document) {
 
 Json to_document(const Share& share) {
   return new_document("share", {{"seal", share.seal},
+                                {"sum", share.sum},
                                 {"bank", share.bank},
                                 {"share", hex_of(share.point)},
                                 {"proof", hex_of(share.proof)}});
@@ -244,7 +260,7 @@ Json to_document(const Share& share) {
 Result<Share> read_share(const Json& document) {
   return read_document(document, "share", [](Reader& in) {
     return Share{in.integer("seal"), in.text("bank"), in.hex<crypto::PointBytes>("share"),
-                 in.hex<EqualLogs>("proof")};
+                 in.hex<EqualLogs>("proof"), in.has("sum") ? in.integer("sum") : 0};
   });
 }
 

@@ -4,36 +4,22 @@
 
 #include <set>
 
+#include "consortium/json.h"
 #include "consortium/measures.h"
 #include "consortium/member_keys.h"
+#include "consortium/versions.h"
 #include "crypto/random.h"
 
 namespace pledger::consortium {
 namespace {
 
-Result<> check_turn(const PublicView& view, const Proposal& proposal) {
-  if (proposal.ledger != view.pool->scope().ledger) {
-    return fail("wrong_ledger", "this proposal is for another ledger");
-  }
-  const uint64_t next = next_sequence(view.fields);
-  if (proposal.sequence < next) {
-    return fail(
-        "out_of_turn",
-        fmt::format("the ledger has its act {} already, and an act counts only once. If that "
-                    "was another measure, propose this one again",
-                    proposal.sequence));
-  }
-  if (proposal.sequence > next) {
-    return fail("out_of_turn",
-                fmt::format("this would be act {}, but the next is {}", proposal.sequence, next));
-  }
-  return {};
-}
+// JSON readers keep this many bits of a number.
+constexpr uint64_t kMaxId = (uint64_t{1} << 53) - 1;
 
 std::vector<std::string> active_banks(const notes::Registry& registry) {
   std::vector<std::string> names;
   for (const notes::Member& member : registry.members()) {
-    if (member.role == notes::Role::bank && !member.suspended && !member.locked)
+    if (member.role == notes::Role::bank && !member.suspended && !member.locked && !member.retired)
       names.push_back(member.name);
   }
   return names;
@@ -73,7 +59,7 @@ std::vector<Governor> governors_of(const ledger::Fields& fields) {
   return governors;
 }
 
-uint64_t next_sequence(const ledger::Fields& fields) {
+uint64_t act_count(const ledger::Fields& fields) {
   return fields.entries(ledger::kSystem, ledger::kActsField).size();
 }
 
@@ -87,7 +73,27 @@ bool is_deployed(const ledger::Fields& fields, const ledger::ContractId& contrac
   return fields.contains(ledger::kSystem, ledger::kContractsField, contract);
 }
 
-Result<Proposal> propose(const PublicView& view, Measure measure) {
+Result<> check_open(const PublicView& view, const Proposal& proposal) {
+  if (proposal.ledger != view.pool->scope().ledger) {
+    return fail("wrong_ledger", "this proposal is for another ledger");
+  }
+  if (view.fields.contains(ledger::kSystem, ledger::kActsField, encode(proposal.id))) {
+    return fail(
+        "out_of_turn",
+        fmt::format("the ledger has its act {} already, and an act counts only once", proposal.id));
+  }
+  if (proposal.version != version_of(view.fields, proposal.measure)) {
+    return fail("out_of_turn",
+                "another act has changed what this proposal changes; propose it again");
+  }
+  if (proposal.expires_unix_ms < view.unix_time_ms) {
+    return fail("out_of_turn", "this proposal expired at " + format_time(proposal.expires_unix_ms));
+  }
+  return {};
+}
+
+Result<Proposal> propose(const PublicView& view, Measure measure, uint64_t expires_unix_ms) {
+  const uint64_t id = 1 + crypto::random<uint64_t>() % kMaxId;
   if (Raise* raise = std::get_if<Raise>(&measure)) {
     raise->nonce = crypto::random<decltype(raise->nonce)>();
     if (raise->takers.empty()) raise->takers = active_banks(view.pool->registry());
@@ -96,16 +102,23 @@ Result<Proposal> propose(const PublicView& view, Measure measure) {
     PLEDGER_TRY(check_change(view, *change));
   } else {
     PLEDGER_TRY(check_names(view, measure));
-    PLEDGER_TRY(steps_of(view, measure));
+    PLEDGER_TRY(steps_of(view, measure, id));
   }
-  return Proposal{view.pool->scope().ledger, next_sequence(view.fields), std::move(measure)};
+  const uint64_t version = version_of(view.fields, measure);
+  Proposal proposal{view.pool->scope().ledger, id, std::move(measure), version, expires_unix_ms};
+  return check_open(view, proposal).map([&] { return std::move(proposal); });
 }
 
 Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposal) {
-  PLEDGER_TRY(check_turn(view, proposal));
-  return steps_of(view, proposal.measure).map([&](std::vector<ledger::Step>&& steps) {
-    return ledger::Motion{proposal.sequence, describe(proposal.measure), std::move(steps),
-                          encode_proposal(proposal)};
+  PLEDGER_TRY(check_open(view, proposal));
+  return steps_of(view, proposal.measure, proposal.id).map([&](std::vector<ledger::Step>&& steps) {
+    steps.emplace_back(raise_versions(view.fields, proposal.measure));
+    return ledger::Motion{proposal.id,
+                          describe(proposal.measure),
+                          std::move(steps),
+                          encode_proposal(proposal),
+                          ledger::kCurrentFormat,
+                          proposal.expires_unix_ms};
   });
 }
 
@@ -114,9 +127,7 @@ Result<Review> review(const PublicView& view, const Proposal& proposal,
   Result<ledger::Motion> motion = motion_of(view, proposal);
   PLEDGER_TRY(motion);
   PLEDGER_TRY(check_names(view, proposal.measure));
-  if (const NewKey* change = std::get_if<NewKey>(&proposal.measure)) {
-    PLEDGER_TRY(check_notice(view, *change, view.unix_time_ms));
-  }
+  PLEDGER_TRY(check_notices(view, proposal.measure, view.unix_time_ms));
   const Raise* raise = std::get_if<Raise>(&proposal.measure);
   if (raise == nullptr) return Review{std::move(*motion)};
   return share_in(*raise, *view.pool, key).map([&](const std::optional<notes::Amount>& share) {
@@ -126,7 +137,7 @@ Result<Review> review(const PublicView& view, const Proposal& proposal,
 
 Result<pool::Built> take_up(const PublicView& view, const Proposal& proposal,
                             const notes::SpendingKey& key, notes::Amount share) {
-  PLEDGER_TRY(check_turn(view, proposal));
+  PLEDGER_TRY(check_open(view, proposal));
   const Raise* raise = std::get_if<Raise>(&proposal.measure);
   if (raise == nullptr) return fail("bad_proposal", "this proposal does not raise the capacity");
   return takers_of(*view.pool, *raise).and_then([&](const std::vector<notes::MemberId>& takers) {

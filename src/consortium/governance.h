@@ -19,12 +19,17 @@ struct Governor {
 };
 
 std::vector<Governor> governors_of(const ledger::Fields& fields);
-uint64_t next_sequence(const ledger::Fields& fields);
+uint64_t act_count(const ledger::Fields& fields);  // With the genesis.
 bool is_enacted(const PublicView& view, const ledger::Motion& motion);
 bool is_deployed(const ledger::Fields& fields, const ledger::ContractId& contract);
 
-// For the next act. A raise gets a fresh nonce and, if it names no takers, every active bank.
-Result<Proposal> propose(const PublicView& view, Measure measure);
+// A raise gets a fresh nonce and, if it names no takers, every active bank.
+Result<Proposal> propose(const PublicView& view, Measure measure,
+                         uint64_t expires_unix_ms = kLastTimeMs);
+
+// Fails with `wrong_ledger` or `out_of_turn` if the proposal can never be enacted: its id is used,
+// what it changes has changed, or it has expired by the view's time.
+Result<> check_open(const PublicView& view, const Proposal& proposal);
 
 // Fails with `wrong_ledger`, `out_of_turn`, `no_change`, or the fault in the measure.
 Result<ledger::Motion> motion_of(const PublicView& view, const Proposal& proposal);
@@ -35,8 +40,8 @@ struct Review {
 };
 
 // What one member checks before it signs. Beyond motion_of, it refuses new names that could be
-// taken for others, a new key whose notice has not run out, and an opening in the member's name
-// that the member cannot read.
+// taken for others, a change of keys whose notice has not run out, and an opening in the member's
+// name that the member cannot read.
 Result<Review> review(const PublicView& view, const Proposal& proposal,
                       const notes::ViewingKey& key);
 

@@ -7,6 +7,7 @@
 
 #include "consortium/member_keys.h"
 #include "consortium/scripts.h"
+#include "consortium/sums.h"
 #include "consortium/total.h"
 #include "crypto/hash.h"
 
@@ -48,8 +49,9 @@ Steps carry_out(const PublicView& view, const Admit& admit) {
     PLEDGER_TRY(check_admission(view, enrolment, new_governors));
     members.push_back(member_of(enrolment, static_cast<notes::MemberId>(members.size())));
     records.transcript.push_back(record_member(members.back()));
-    if (enrolment.bank)
-      votes.transcript.push_back(appoint_governor(enrolment.name, enrolment.bank->governor));
+    if (!enrolment.bank) continue;
+    votes.transcript.push_back(appoint_governor(enrolment.name, enrolment.bank->governor));
+    records.transcript.push_back(record_next_opener(members.back().id, enrolment.bank->opener));
   }
   const Result<notes::Registry> registry = notes::Registry::of(std::move(members));
   PLEDGER_TRY(registry);
@@ -111,15 +113,29 @@ Steps carry_out(const PublicView& view, const ledger::ValidatorChange& change) {
   return std::vector<ledger::Step>{ledger::script_of(change, view.fields)};
 }
 
-Steps carry_out(const PublicView& view, const EndPeriod& end) {
-  const Naming naming{next_sequence(view.fields), end.unix_time_ms};
+Steps carry_out(const PublicView&, const EndPeriod& end, uint64_t act) {
+  const Naming naming{act, end.unix_time_ms};
   return on_pool({ledger::Assign{pool::kPeriodEndField, encode(naming)}});
 }
 
 }  // namespace
 
-Steps steps_of(const PublicView& view, const Measure& measure) {
-  return std::visit([&](const auto& chosen) { return carry_out(view, chosen); }, measure);
+Steps steps_of(const PublicView& view, const Measure& measure, uint64_t act) {
+  const auto steps = [&](const auto& chosen) {
+    if constexpr (requires { carry_out(view, chosen, act); }) {
+      return carry_out(view, chosen, act);
+    } else {
+      return carry_out(view, chosen);
+    }
+  };
+  return std::visit(steps, measure);
+}
+
+Result<> check_notices(const PublicView& view, const Measure& measure, uint64_t unix_time_ms) {
+  if (const auto* change = std::get_if<NewKey>(&measure))
+    return check_notice(view, *change, unix_time_ms);
+  return std::holds_alternative<NewSum>(measure) ? check_departures(view, unix_time_ms)
+                                                 : Result<>{};
 }
 
 pool::Intake intake_of(const Raise& raise) {
@@ -141,7 +157,7 @@ Result<std::vector<notes::MemberId>> takers_of(const pool::State& pool, const Ra
   std::vector<notes::MemberId> takers;
   for (const std::string& name : raise.takers) {
     const notes::Member* bank = pool.registry().find(name);
-    if (bank == nullptr || bank->role != notes::Role::bank ||
+    if (bank == nullptr || bank->role != notes::Role::bank || bank->retired ||
         std::ranges::count(takers, bank->id) > 0) {
       return fail("bad_proposal", name + " is not a bank, or is named twice");
     }

@@ -4,6 +4,7 @@
 
 #include "consortium/json.h"
 #include "consortium/scripts.h"
+#include "consortium/sums.h"
 #include "contracts/pool/rules/key_control.h"
 #include "ledger/act_times.h"
 #include "notes/earlier_keys.h"
@@ -95,7 +96,7 @@ Result<pool::Built> consent_to(const PublicView& view, const NewKey& change,
                        succession_of(member_named(view, change.member.name).value(), change));
 }
 
-Steps carry_out(const PublicView& view, const Lock& lock) {
+Steps carry_out(const PublicView& view, const Lock& lock, uint64_t act) {
   Result<notes::Member> member = member_named(view, lock.member);
   PLEDGER_TRY(member);
   if (find_lock(view, *member) != nullptr) {
@@ -105,7 +106,7 @@ Steps carry_out(const PublicView& view, const Lock& lock) {
   Result<ledger::Script> record = replace_member(view, *member);
   PLEDGER_TRY(record);
   record->transcript.emplace_back(
-      ledger::Insert{kLocksField, encode(owner_of(*member)), encode(next_sequence(view.fields))});
+      ledger::Insert{kLocksField, encode(owner_of(*member)), encode(act)});
   // With no governor left, no act could ever end the lock.
   if (member->role != notes::Role::bank || governors_of(view.fields).size() == 1) {
     return std::vector<ledger::Step>{*record};
@@ -113,7 +114,7 @@ Steps carry_out(const PublicView& view, const Lock& lock) {
   return std::vector<ledger::Step>{*record, governors_without(view, lock.member)};
 }
 
-Steps carry_out(const PublicView& view, const NewKey& change) {
+Steps carry_out(const PublicView& view, const NewKey& change, uint64_t act) {
   PLEDGER_TRY(check_change(view, change));
   const notes::Member member = member_named(view, change.member.name).value();
   Steps steps = std::vector<ledger::Step>{};
@@ -126,6 +127,10 @@ Steps carry_out(const PublicView& view, const NewKey& change) {
   ledger::Script record = replace_member(view, with_new_key(member, change)).value();
   record.transcript.emplace_back(
       ledger::Insert{notes::kEarlierKeysField, encode(owner_of(member)), change.wrapped_key});
+  if (change.member.bank) {
+    record.transcript.push_back(record_next_opener(member.id, change.member.bank->opener));
+    note_departure(record.transcript, view, member.id, {act, change.consent.has_value()});
+  }
   steps->emplace_back(std::move(record));
   if (change.member.bank && !member.retired) {
     ledger::Script votes = governors_without(view, member.name);

@@ -25,7 +25,8 @@ Result<> check_notice(const PublicView& view, const NewKey& change, uint64_t uni
 Result<pool::Built> consent_to(const PublicView& view, const NewKey& change,
                                const notes::SpendingKey& key);
 
-Result<std::vector<ledger::Step>> carry_out(const PublicView& view, const Lock& lock);
-Result<std::vector<ledger::Step>> carry_out(const PublicView& view, const NewKey& change);
+Result<std::vector<ledger::Step>> carry_out(const PublicView& view, const Lock& lock, uint64_t act);
+Result<std::vector<ledger::Step>> carry_out(const PublicView& view, const NewKey& change,
+                                            uint64_t act);
 
 }  // namespace pledger::consortium

@@ -57,6 +57,13 @@ std::string describe(const Measure& measure) {
         return fmt::format("Give {} a new key, {} the old key's consent", change.member.name,
                            change.consent ? "with" : "without");
       },
+      [](const Retire& retire) {
+        return fmt::format("Retire {}, {} its consent", retire.bank,
+                           retire.consent ? "with" : "without");
+      },
+      [](const NewSum&) {
+        return std::string("End the period, and start a new sum under the present banks' keys");
+      },
       [](const EndPeriod& end) {
         return "Allow the pool's total to be opened at " +
                (end.unix_time_ms == 0 ? "the seal of this act"

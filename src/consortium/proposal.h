@@ -12,6 +12,8 @@ inline constexpr size_t kMaxAdmissions = 1000;  // In one act.
 // An act holds each opening twice, as a step and in its proposal, and must stay within its size.
 inline constexpr size_t kMaxTakers = 64;
 
+inline constexpr uint64_t kLastTimeMs = 253'402'300'799'000;  // The end of the year 9999.
+
 // Proofs in flight stay valid. A bank also becomes a governor.
 struct Admit {
   std::vector<Enrolment> members;
@@ -60,13 +62,26 @@ struct NewKey {
   std::optional<ledger::Transaction> consent;
 };
 
+// Ends a bank's vote, draws and grants. It is also the public notice after which the bank's key may
+// leave the pool's total, unless the bank has consented to that. Proofs in flight get `retry`.
+struct Retire {
+  std::string bank;
+  std::optional<EqualLogs> consent;
+};
+
+// Ends a period at this act, and starts a new sum under the keys of the banks that there are now.
+// Proofs in flight get `retry`.
+struct NewSum {};
+
 using Measure = std::variant<Admit, SetSuspended, SetFrozen, Raise, Deploy, EndPeriod,
-                             ledger::ValidatorChange, Lock, NewKey>;
+                             ledger::ValidatorChange, Lock, NewKey, Retire, NewSum>;
 
 struct Proposal {
   ledger::LedgerId ledger;
-  uint64_t sequence = 0;
+  uint64_t id = 0;  // The act's number. It is random, and the ledger takes it once.
   Measure measure;
+  uint64_t version = 0;  // Of what the measure changes: see versions.h.
+  uint64_t expires_unix_ms = kLastTimeMs;
 };
 
 // As an act carries it. Wallets make every act again from these bytes, also years later, so what a

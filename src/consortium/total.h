@@ -1,4 +1,5 @@
-// Opening `outstanding`, the sum of all that is drawn, with a share from every founding bank.
+// Opening `outstanding`, the sum of all that is drawn, with a share from each bank that holds a key
+// of it. See sums.h for how those banks change.
 #pragma once
 
 #include "consortium/governance.h"
@@ -33,16 +34,28 @@ struct Share {
   std::string bank;
   crypto::PointBytes point;  // The bank's secret times the ciphertext's ephemeral point.
   EqualLogs proof;
+  uint64_t sum = 0;  // The number of the sum that it opens.
 };
 
-// Fails with `too_soon`, or `not_allowed` for all but a founding bank. `now_ms` is the bank's own
-// clock: seal times are a leader's word, which could be set ahead to shorten the interval.
+// Fails with `too_soon` unless a period that ended now could be opened, and no other end is to
+// come.
+Result<> check_period_may_end(const PublicView& view, std::span<const PeriodEnd> earlier);
+
+// Fails with `too_soon`, or `not_allowed` for a key that is not in the sum. `now_ms` is the bank's
+// own clock: seal times are a leader's word, which could be set ahead to shorten the interval.
 Result<Share> give_share(const PublicView& view, const PeriodEnd& end,
                          const notes::SpendingKey& key, uint64_t now_ms);
 
-// Checks every share, and returns the total times the generator. Fails with `bad_share` or
-// `missing_share`, naming the banks.
-Result<crypto::Point> combine_shares(const PublicView& view, const PeriodEnd& end,
-                                     std::span<const Share> shares);
+struct Combined {
+  crypto::Point point;  // The amount times the generator.
+  // If set, the amount is only the change since this time, when a sum was closed.
+  std::optional<uint64_t> since_unix_ms;
+};
+
+// Checks every share. Beside those for `end`, they may be the last ones of earlier sums, whose
+// amounts it adds, back to the first that has none. Fails with `bad_share` or `missing_share`,
+// naming the banks.
+Result<Combined> combine_shares(const PublicView& view, const PeriodEnd& end,
+                                std::span<const Share> shares);
 
 }  // namespace pledger::consortium

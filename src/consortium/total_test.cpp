@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "consortium/act_check.h"
 #include "consortium/discrete_log.h"
+#include "consortium/sums.h"
 #include "consortium/testing/test_ledger.h"
 
 namespace pledger::consortium {
@@ -30,9 +32,21 @@ class Total : public testing::Test {
   }
   Result<Amount> open(const std::vector<Share>& shares) const {
     return combine_shares(ledger.view(), ends.back(), shares)
-        .and_then([&](const crypto::Point& point) {
-          return find_amount(point, ledger.state()->capacity(), 1);
+        .and_then([&](const Combined& combined) {
+          return find_amount(combined.point, ledger.state()->capacity(), 1);
         });
+  }
+
+  // What a wallet says once every bank has signed it, whatever their own wallets said.
+  Result<> force_on(uint64_t day, const Proposal& proposal) {
+    const ledger::Fields before = ledger.fields();
+    ledger.set_time(day * kDayMs);
+    EXPECT_EQ(ledger.force(motion_of(ledger.view(), proposal).value()), ledger::Verdict::committed);
+    observe();
+    return check_acts(ledger.id(), before, ledger.fields(), ledger.seals().back().scan.acts);
+  }
+  Proposal proposed(const Measure& measure) const {
+    return propose(ledger.view(), measure).value();
   }
 
   TestLedger ledger;
@@ -79,6 +93,46 @@ TEST_F(Total, IsNotOpenedTwiceWithinTheInterval) {
   EXPECT_EQ(share_of(kAlder, 28).error().code, "too_soon");  // The leader's clock is ahead.
   EXPECT_EQ(open(first).error().code, "bad_share");
   EXPECT_EQ(open(all_shares()), Amount{30'001});
+}
+
+TEST_F(Total, OpensAfterABankRetiresWithItsConsent) {
+  Proposal retiring = proposed(Retire{"cedar"});
+  Retire& retire = std::get<Retire>(retiring.measure);
+  EXPECT_FALSE(consent_to(ledger.view(), retire, retiring.id, ledger.key(kAlder)));
+  retire.consent = consent_to(ledger.view(), retire, retiring.id, ledger.key(kCedar)).value();
+  EXPECT_EQ(propose(ledger.view(), retire).error().code, "bad_consent");
+  ASSERT_TRUE(force_on(1, retiring));
+  ASSERT_TRUE(force_on(2, proposed(NewSum{})));
+  std::vector<Share> shares = all_shares();
+
+  ledger.commit(kMill, {repay, "B", {45}});
+  end_period_on(30);
+  EXPECT_EQ(share_of(kCedar).error().code, "not_allowed");
+  const std::vector<Share> later{share_of(kAlder).value(), share_of(kBirch).value()};
+  const Combined change = combine_shares(ledger.view(), ends.back(), later).value();
+  EXPECT_EQ(change.since_unix_ms, 2 * kDayMs);
+  EXPECT_EQ(change.point, crypto::Point::generator_times(crypto::Scalar::of(-45)));
+  shares.insert(shares.end(), later.begin(), later.end());
+  EXPECT_EQ(open(shares), Amount{30'000 - 45});
+}
+
+TEST_F(Total, KeepsAKeyForAnIntervalAfterNoticeUnlessItsBankConsents) {
+  ASSERT_TRUE(force_on(1, proposed(Retire{"cedar"})));
+  EXPECT_TRUE(check_departures(ledger.view(), 29 * kDayMs));
+  EXPECT_THAT(force_on(28, proposed(NewSum{})).error().message,
+              testing::HasSubstr("the key of cedar stays in the sum"));
+}
+
+// Otherwise a sum that was closed too soon to be opened could be followed at once by an end that
+// may be, which would show the few deals between them.
+TEST_F(Total, IsNotOpenedWithinTheIntervalOfANewSumsStart) {
+  ASSERT_TRUE(force_on(1, proposed(Retire{"cedar"})));
+  end_period_on(3);
+  EXPECT_FALSE(check_period_may_end({ledger.fields(), ledger.state(), 30 * kDayMs}, ends));
+  ASSERT_TRUE(force_on(30, proposed(NewSum{})));
+  EXPECT_TRUE(ends.back().too_soon);
+  end_period_on(31);
+  EXPECT_EQ(share_of(kAlder).error().code, "too_soon");
 }
 
 TEST(FindAmount, FindsEveryAmountAroundTheEdgesOfItsTables) {

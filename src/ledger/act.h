@@ -29,18 +29,20 @@ using Step = std::variant<Script, Transaction>;
 // and then the act takes one. The signatures vouch for its transactions' anchors, which are not
 // checked, so collecting them may take days.
 struct Motion {
+  // No two acts have the same. In format 1 they count up, and from format 2 they come in any order.
   uint64_t sequence = 0;
   std::string title;
   std::vector<Step> steps;
   // From format 2: what the steps were made from. The ledger does not read it, but puts it in the
   // scan file, so that a wallet can make the motion again and compare ids.
   Bytes proposal;
-  Format format = kCurrentFormat;  // Its transactions have this format too.
+  Format format = kCurrentFormat;         // Its transactions have this format too.
+  uint64_t expires_unix_ms = UINT64_MAX;  // From format 2: the last time at which it may commit.
   bool operator==(const Motion&) const = default;
 
   static void layout(auto& self, Format format, auto&& fields) {
     fields(self.sequence, self.title, self.steps);
-    if (format != Format::v1) fields(self.proposal);
+    if (format != Format::v1) fields(self.proposal, self.expires_unix_ms);
   }
 };
 

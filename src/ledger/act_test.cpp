@@ -34,15 +34,25 @@ TEST(Acts, NeedAMajorityOfDistinctGovernorsOfThisLedger) {
   EXPECT_EQ(chain.submit(signed_by(chain.id, freeze(1), {0, 2})).verdict, Verdict::committed);
 }
 
-TEST(Acts, RunOnceAndInTurn) {
+TEST(Acts, RunOnceInAnyOrder) {
   Chain chain;
   const auto submit = [&](uint64_t sequence) {
     return chain.submit(signed_by(chain.id, freeze(sequence), {0, 1})).verdict;
   };
   EXPECT_EQ(submit(0), Verdict::out_of_turn);
-  EXPECT_EQ(submit(2), Verdict::out_of_turn);
+  EXPECT_EQ(submit(2), Verdict::committed);
   EXPECT_EQ(submit(1), Verdict::committed);
   EXPECT_EQ(submit(1), Verdict::out_of_turn);
+}
+
+TEST(Acts, ExpireByTheTimeOfTheirOwnLogEntry) {
+  Chain chain;
+  Motion motion = freeze(1);
+  motion.expires_unix_ms = chain.ledger.head().unix_time_ms + 1000;
+  const Prepared act = prepare(chain.id, signed_by(chain.id, motion, {0, 1})).value();
+  EXPECT_EQ(chain.ledger.apply({&act, 1}, motion.expires_unix_ms + 1)[0].verdict,
+            Verdict::out_of_turn);
+  EXPECT_EQ(chain.ledger.apply({&act, 1}, motion.expires_unix_ms)[0].verdict, Verdict::committed);
 }
 
 TEST(Acts, CommitTheirTransactionsAllOrNothing) {

@@ -35,9 +35,9 @@ class Ledger::State {
     }
   }
 
-  Receipt judge(const Prepared& prepared) {
+  Receipt judge(const Prepared& prepared, uint64_t unix_time_ms) {
     const auto* act = std::get_if<Act>(&prepared.record);
-    return act != nullptr ? judge_act(*act, prepared) : judge_transaction(prepared);
+    return act != nullptr ? judge_act(*act, prepared, unix_time_ms) : judge_transaction(prepared);
   }
 
   Receipt enact(const Motion& motion, const Prepared& prepared) {
@@ -106,10 +106,12 @@ class Ledger::State {
     }
   }
 
-  Turn turn_of(const Motion& motion) const {
+  Turn turn_of(const Motion& motion, uint64_t unix_time_ms) const {
     Turn turn{.end = draft.end()};
-    if (is_listed(kActsField, encode(motion.sequence)) ||
-        !is_listed(kActsField, encode(motion.sequence - 1))) {
+    const bool skips_a_number =
+        motion.format == Format::v1 && !is_listed(kActsField, encode(motion.sequence - 1));
+    if (is_listed(kActsField, encode(motion.sequence)) || skips_a_number ||
+        motion.expires_unix_ms < std::max(unix_time_ms, head.unix_time_ms)) {
       turn.objection = Verdict::out_of_turn;
     } else if (motion.format != draft.format()) {
       turn.objection = Verdict::stale_root;
@@ -165,8 +167,8 @@ class Ledger::State {
     return receipt;
   }
 
-  Receipt judge_act(const Act& act, const Prepared& prepared) {
-    const Turn turn = turn_of(act.motion);
+  Receipt judge_act(const Act& act, const Prepared& prepared, uint64_t unix_time_ms) {
+    const Turn turn = turn_of(act.motion, unix_time_ms);
     if (turn.objection) return aborted(*turn.objection);
     const size_t signed_by = std::ranges::count_if(
         prepared.signers, [&](const auto& key) { return is_listed(kGovernorsField, key); });
@@ -272,7 +274,7 @@ Result<Sealed> Ledger::found(const Motion& founding, uint64_t unix_time_ms) {
   return *seal({}, unix_time_ms);
 }
 
-std::vector<Receipt> Ledger::apply(std::span<const Prepared> records) {
+std::vector<Receipt> Ledger::apply(std::span<const Prepared> records, uint64_t unix_time_ms) {
   PLEDGER_CHECK(!seal_to_recall());
   PLEDGER_CHECK(is_known(format()));
   // Each record's lookups are fetched from memory while the one before it is judged and hashed.
@@ -281,7 +283,7 @@ std::vector<Receipt> Ledger::apply(std::span<const Prepared> records) {
   receipts.reserve(records.size());
   for (size_t at = 0; at < records.size(); ++at) {
     if (at + 1 < records.size()) state_->foresee(records[at + 1]);
-    receipts.push_back(state_->judge(records[at]));
+    receipts.push_back(state_->judge(records[at], unix_time_ms));
   }
   return receipts;
 }
@@ -372,7 +374,7 @@ std::optional<Position> Ledger::position_of(const Prepared::Effects& transaction
   return first->position;
 }
 
-Turn Ledger::turn_of(const Motion& motion) const { return state_->turn_of(motion); }
+Turn Ledger::turn_of(const Motion& motion) const { return state_->turn_of(motion, 0); }
 
 Format Ledger::format() const { return state_->format(); }
 

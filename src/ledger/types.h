@@ -33,7 +33,7 @@ enum class Verdict : uint8_t {
   transcript_failed,  // Never commits. Prove again.
   spent,              // Never commits: another transaction used a nullifier or a request key.
   under_signed,       // An act without valid signatures of a majority of the governors.
-  out_of_turn,        // An act whose sequence number is used, or is not the next.
+  out_of_turn,        // An act whose number is used, or that has expired.
 };
 constexpr Verdict last_value(Verdict) { return Verdict::out_of_turn; }
 

@@ -14,7 +14,12 @@ Result<Message> decode_message(ByteView bytes) {
 
 Bytes encode_command(const Command& command) { return encode(command); }
 
-Command decode_command(ByteView bytes) { return decode<Command>(bytes).value_or(OrderBodies{}); }
+Command decode_command(ByteView bytes) {
+  if (Result<Command> command = decode<Command>(bytes)) return std::move(*command);
+  // In a log of version 1, bodies were ordered with no time.
+  using Undated = std::variant<std::vector<BodyId>>;
+  return OrderBodies{std::get<0>(decode<Undated>(bytes).value_or(Undated{}))};
+}
 
 Command command_of(const order::Payload& payload) {
   const auto* command = std::get_if<order::Command>(&payload);

@@ -116,6 +116,7 @@ Result<Message> decode_message(ByteView bytes);
 
 struct OrderBodies {
   std::vector<BodyId> ids;
+  uint64_t unix_time_ms = 0;  // By which the acts among them expire.
 };
 
 struct CloseSeal {

@@ -1,4 +1,5 @@
 if(PLEDGER_TESTS)
   pledger_python_test(consortium_stories_test)
   pledger_python_test(leaked_seed_test)
+  pledger_python_test(changing_banks_test)
 endif()

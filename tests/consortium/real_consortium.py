@@ -42,14 +42,14 @@ class Consortium:
         pledger("validator", "keys", "--dir", keys, "--name", f"{bank}-1", "--operator", bank)
         return self.publish(keys / "validator.json", f"{bank}.validator")
 
-    def found(self) -> None:
+    def found(self, *options: str) -> None:
         members = [self.make_keys(bank, "bank") for bank in BANKS]
         members.append(self.make_keys("mill", "exporter"))
         validators = [self.make_validator_keys(bank) for bank in BANKS]
         draft = self.public / "draft.json"
         capacity = sum(Decimal(share) for share in SHARES.values())
         pledger("genesis", "draft", "--name=tessaly", f"--capacity={capacity}", "--out", draft,
-                "--members", *members, "--validators", *validators)
+                *options, "--members", *members, "--validators", *validators)
         openings = [self.public / f"{bank}.opening" for bank in BANKS]
         for bank, opening in zip(BANKS, openings):
             pledger("genesis", "open", draft, "--keys", self.folder / bank / "keys",

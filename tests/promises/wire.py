@@ -109,6 +109,7 @@ def read_motion(reader: Reader) -> list[Step]:
         reader.take(is_transaction * (NOTES_BYTES + DELIVERY_BYTES + OWN_BOX_BYTES
                                       + REQUEST_KEYS * KEY_BYTES + PROOF_BYTES))
     reader.counted()
+    reader.number()
     return steps
 
 

@@ -82,16 +82,18 @@ class Deployment:
         to.receive(self.office.home / f"{kind}.pem", *self.public.iterdir())
         (self.office.home / f"{kind}.pem").unlink()
 
-    def configure_wallet(self) -> None:
-        self.issue("member", self.wallet)
-        self.wallet.follow("Configure a wallet")
-        self.wallet.run("sed -i 's/^proving_ms.*/proving_ms = 20/' /var/lib/pledger/*/wallet.toml")
+    def configure_wallet(self, wallet: Machine | None = None) -> None:
+        wallet = wallet or self.wallet
+        self.issue("member", wallet)
+        wallet.follow("Configure a wallet")
+        wallet.run("sed -i 's/^proving_ms.*/proving_ms = 20/' /var/lib/pledger/*/wallet.toml")
 
     def ask_wallet(self, arguments: str) -> str:
         login = self.login or self.wallet.state / "wallet/admin.toml"
         return self.wallet.run(f'timeout {PATIENCE_S} "$PLEDGER" wallet {arguments} --json',
                                PLEDGER_LOGIN=str(login))
 
-    def await_wallet(self) -> None:
-        eventually(lambda: is_ready(self.wallet.variables["LISTEN"], self.wallet.state / "wallet"),
+    def await_wallet(self, other: Machine | None = None) -> None:
+        wallet = other or self.wallet
+        eventually(lambda: is_ready(wallet.variables["LISTEN"], wallet.state / "wallet"),
                    "the wallet")

@@ -46,6 +46,7 @@ class RunbookTest(unittest.TestCase):
                 procedure()
                 self.await_commits()
         self.restore_the_wallet()
+        self.change_the_banks()
         self.replace_a_leaked_seed()
         self.run_the_wallet_as_a_group()
         missed = {heading for heading, _ in set(Machine.blocks) - Machine.followed}
@@ -191,6 +192,30 @@ class RunbookTest(unittest.TestCase):
     def enact_the_proposal(self) -> None:
         self.site.wallet.follow("Signing and enacting a proposal")
         self.site.wallet.follow("Signing and enacting a proposal", 1)
+
+    def change_the_banks(self) -> None:
+        """The first bank that joins also retires, and its vote is needed for that."""
+        site, heading = self.site, "A bank leaves or joins"
+        birch = site.add_machine("birch", LISTEN=site.reserve_address())
+        birch.run('pledger member keys --dir "$SAFE" --name birch --role bank')
+        site.wallet.receive(birch.safe / "member.json")
+        site.wallet.follow(heading)
+        self.enact_the_proposal()
+        site.configure_wallet(birch)
+        birch.follow("Start a wallet")
+        site.await_wallet(birch)
+        for place in (2, 1):
+            site.wallet.follow(heading, place, BANK="birch")
+            birch.receive(site.wallet.home / "proposal.json")
+            birch.follow("Signing and enacting a proposal")
+            site.wallet.receive(birch.home / "birch.signature")
+            self.enact_the_proposal()
+        (site.wallet.home / "birch.signature").unlink()
+        birch.switch_off()
+        site.wallet.follow(heading, 3)
+        self.assertIn(f": {len(self.drawn)}.00", site.wallet.run(
+            'export PLEDGER_LOGIN=/var/lib/pledger/wallet/admin.toml\n'
+            'pledger total open "$(pledger total list | cut -d" " -f2)" alder-last.share'))
 
     def replace_a_leaked_seed(self) -> None:
         site = self.site

@@ -3,6 +3,7 @@
 
 #include "consortium/documents.h"
 #include "contracts/pool/wallet/state_of.h"
+#include "contracts/pool/wallet/total/period_ends.h"
 #include "service/api/context.h"
 
 namespace pledger::service {
@@ -12,6 +13,8 @@ inline consortium::PublicView public_view(const Context& context) {
   return {head.fields, pool::state_of(head),
           std::min(head.header.unix_time_ms, context.loop.unix_time_ms())};
 }
+
+const wallet::PeriodEnds& period_ends_of(const Context& context);
 
 // As with_fresh_seal, for `answer(view)`.
 template <class Answer>

@@ -3,6 +3,7 @@
 #include "consortium/api/lock.h"
 #include "consortium/api/public_view.h"
 #include "consortium/member_keys.h"
+#include "consortium/sums.h"
 #include "contracts/list.h"
 
 namespace pledger::service {
@@ -12,6 +13,7 @@ using namespace consortium;
 
 // Room for a proposal that admits kMaxAdmissions banks.
 constexpr size_t kMaxProposalBytes = 1 << 20;
+constexpr uint64_t kDefaultLifeMs = 14 * kDayMs;
 
 Result<Proposal> proposal_in(const Json& body) {
   return read_object(body, [](Reader& in) {
@@ -20,7 +22,9 @@ Result<Proposal> proposal_in(const Json& body) {
 }
 
 Json summary_of(const Proposal& proposal) {
-  return {{"act", proposal.sequence}, {"description", describe(proposal.measure)}};
+  return {{"act", proposal.id},
+          {"description", describe(proposal.measure)},
+          {"expires", format_time(proposal.expires_unix_ms)}};
 }
 
 Json with(Json object, const char* key, Json value) {
@@ -54,6 +58,9 @@ Result<Json> review_of(const Context& context, const PublicView& view, const Pro
       view, proposal, notes::viewing_key(notes::spending_key(context.setup.seed)));
   PLEDGER_TRY(reviewed);
   PLEDGER_TRY(check_validators(context, view, proposal.measure));
+  if (std::holds_alternative<NewSum>(proposal.measure)) {
+    PLEDGER_TRY(check_period_may_end(view, period_ends_of(context).all()));
+  }
   Json answer = summary_of(proposal);
   if (reviewed->own_share) answer["own_share"] = to_string(*reviewed->own_share);
   if (const Admit* admit = std::get_if<Admit>(&proposal.measure)) {
@@ -69,7 +76,7 @@ Result<Json> review_of(const Context& context, const PublicView& view, const Pro
 }
 
 Json governance_json(const PublicView& view) {
-  Json answer{{"next_act", next_sequence(view.fields)},
+  Json answer{{"next_act", act_count(view.fields)},
               {"capacity", to_string(view.pool->capacity())},
               {"frozen", view.pool->terms().frozen},
               {"members", view.pool->registry().members().size()}};
@@ -77,9 +84,11 @@ Json governance_json(const PublicView& view) {
   for (const Governor& governor : governors_of(view.fields)) banks.push_back(governor.name);
   Json& suspended = answer["suspended"] = Json::array();
   Json& locked = answer["locked"] = Json::array();
+  Json& retired = answer["retired"] = Json::array();
   for (const notes::Member& member : view.pool->registry().members()) {
     if (member.suspended) suspended.push_back(member.name);
     if (member.locked) locked.push_back(member.name);
+    if (member.retired) retired.push_back(member.name);
   }
   Json& contracts = answer["contracts"] = Json::array();
   for (const auto& [key, relation] :
@@ -97,12 +106,18 @@ Result<> show(Context& context, const Call::Ptr& call) {
 }
 
 Result<> draft(Context& context, const Call::Ptr& call) {
-  const Result<Measure> measure = read_measure(json_in(*call));
+  const Json body = json_in(*call);
+  const Result<Measure> measure = read_measure(body);
+  const Result<uint64_t> expires = read_object(body, [&](Reader& in) {
+    return in.has("expires") ? in.parsed("expires", parse_time)
+                             : context.loop.unix_time_ms() + kDefaultLifeMs;
+  });
   PLEDGER_TRY(measure);
+  PLEDGER_TRY(expires);
   return with_fresh_view(
-      context, call, [&context, call, measure](const PublicView& view) -> Result<> {
+      context, call, [&context, call, measure, expires](const PublicView& view) -> Result<> {
         PLEDGER_TRY(check_validators(context, view, *measure));
-        return propose(view, *measure).map([&](const Proposal& proposal) {
+        return propose(view, *measure, *expires).map([&](const Proposal& proposal) {
           call->reply(with(summary_of(proposal), "proposal", to_document(proposal)));
         });
       });
@@ -160,11 +175,25 @@ Result<> make_opening(Context& context, const Call::Ptr& call) {
       });
 }
 
+Result<> consent_to_retire(Context& context, const Call::Ptr& call, Proposal proposal) {
+  return with_fresh_view(context, call, [&context, call, proposal](const PublicView& view) mutable {
+    Retire& retire = std::get<Retire>(proposal.measure);
+    return consent_to(view, retire, proposal.id, notes::spending_key(context.setup.seed))
+        .map([&](const EqualLogs& consent) {
+          retire.consent = consent;
+          call->reply(with(summary_of(proposal), "proposal", to_document(proposal)));
+        });
+  });
+}
+
 Result<> consent(Context& context, const Call::Ptr& call) {
   const Result<Proposal> proposal = proposal_in(json_in(*call));
   PLEDGER_TRY(proposal);
+  if (std::holds_alternative<Retire>(proposal->measure))
+    return consent_to_retire(context, call, *proposal);
   const NewKey* change = std::get_if<NewKey>(&proposal->measure);
-  if (change == nullptr) return fail("bad_proposal", "this proposal gives no member a new key");
+  if (change == nullptr)
+    return fail("bad_proposal", "only a new key or a retirement takes consent");
   const auto slot = context.ledger_slots.take();
   PLEDGER_TRY(slot);
   auto on_proved =
@@ -202,10 +231,11 @@ Result<> sign(Context& context, const Call::Ptr& call) {
 Error refusal_of(const protocol::Reply& reply) {
   if (reply.answer == protocol::Answer::judged &&
       reply.receipt.verdict == ledger::Verdict::out_of_turn) {
-    return {"out_of_turn", "another act took this number first: propose the measure again"};
+    return {"out_of_turn", "the proposal has expired, or its id is used: propose it again"};
   }
   return {"act_refused",
-          "the validators refused the act. For a raise, each bank's opening must be there once, "
+          "the validators refused the act. Another may have changed the same thing first. "
+          "For a raise, each bank's opening must be there once, "
           "and the shares must add up to the amount; to change a share, propose it again"};
 }
 
@@ -244,7 +274,11 @@ Result<> enact(Context& context, const Call::Ptr& call) {
 
 class Governance final : public Plugin {
  public:
-  void add_to(wallet::Ports& ports) override { ports.check_acts = check_acts; }
+  void add_to(wallet::Ports& ports) override {
+    ports.check_acts = check_acts;
+    ports.listeners.push_back(&period_ends);
+  }
+  Result<> open(Context& context) override { return period_ends.attach(context.wallet.store()); }
   Routes routes() const override {
     return {{"GET", "/v1/governance", Role::view, show},
             {"POST", "/v1/governance/proposals", Role::view, draft, kMaxProposalBytes},
@@ -255,9 +289,16 @@ class Governance final : public Plugin {
             {"POST", "/v1/governance/signatures", Role::approve, sign, kMaxProposalBytes},
             {"POST", "/v1/governance/acts", Role::enter, enact, kMaxProposalBytes}};
   }
+
+  wallet::PeriodEnds period_ends;
 };
 
 }  // namespace
+
+const wallet::PeriodEnds& period_ends_of(const Context& context) {
+  return context.plugins.get<Governance>().period_ends;
+}
+
 }  // namespace pledger::service
 
 std::unique_ptr<pledger::service::Plugin> pledger::consortium::make_plugin() {

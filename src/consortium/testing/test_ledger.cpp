@@ -141,8 +141,9 @@ void TestLedger::commit(notes::MemberId member, const pool::Request& request) {
 void TestLedger::enact(const Proposal& proposal) {
   std::vector<ledger::Endorsement> endorsements;
   for (const notes::Member& member : state_->registry().members()) {
-    if (member.role == notes::Role::bank)
-      endorsements.push_back(endorse(view(), proposal, key(member.id)).value());
+    if (member.role == notes::Role::bank && !member.retired)
+      endorsements.push_back(
+          endorse({fields(), state_, unix_time_ms_}, proposal, key(member.id)).value());
   }
   const auto receipt = submit(act_of(view(), proposal, endorsements).value());
   PLEDGER_CHECK(receipt.value().verdict == ledger::Verdict::committed);
@@ -150,7 +151,7 @@ void TestLedger::enact(const Proposal& proposal) {
 }
 
 ledger::Verdict TestLedger::force(ledger::Motion motion) {
-  motion.sequence = next_sequence(fields());
+  if (motion.sequence == 0) motion.sequence = act_count(fields());
   ledger::Act act{std::move(motion)};
   for (const notes::Member& member : state_->registry().members()) {
     if (member.role != notes::Role::bank) continue;

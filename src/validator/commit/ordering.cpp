@@ -118,7 +118,9 @@ void Ordering::hand_to_replay(const std::vector<order::Committed>& committed) {
   if (committed.empty()) return;
   std::vector<CommittedEntry> entries;
   for (const auto& [point, payload] : committed) {
+    uint64_t unix_time_ms = 0;
     const Overloaded work_of{[&](const OrderBodies& command) -> CommittedEntry::Work {
+                               unix_time_ms = command.unix_time_ms;
                                std::vector<CommittedBody> bodies;
                                bodies.reserve(command.ids.size());
                                for (const BodyId& id : command.ids)
@@ -129,6 +131,7 @@ void Ordering::hand_to_replay(const std::vector<order::Committed>& committed) {
     const auto* membership = std::get_if<order::Membership>(&payload);
     entries.push_back(
         {point, membership != nullptr ? *membership : std::visit(work_of, command_of(payload))});
+    entries.back().unix_time_ms = unix_time_ms;
   }
   replay_.apply(std::move(entries));
   events_.committed(committed.back().point.index);

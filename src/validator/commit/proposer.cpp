@@ -62,7 +62,7 @@ void Proposer::propose_if_due(Instant now) {
 
 bool Proposer::propose(const std::vector<BodyId>& ids, Instant now) {
   order::Core& core = ordering_.tell();
-  const auto point = core.propose(encode_command(OrderBodies{ids}));
+  const auto point = core.propose(encode_command(OrderBodies{ids, core.majority_time_ms(now)}));
   if (!point) return false;
   for (const BodyId& id : ids) core.hurry(bodies_.find(id)->origin(), point->index);
   uncommitted_.emplace_back(point->index, now);

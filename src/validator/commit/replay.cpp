@@ -71,7 +71,7 @@ class Replay::Runner {
     progress_.marks.push_back({{applied_, hash_}});
     const Overloaded apply{
         [&](std::vector<CommittedBody>& bodies) {
-          for (CommittedBody& body : bodies) judge(body);
+          for (CommittedBody& body : bodies) judge(body, entry.unix_time_ms);
           return Result<>{};
         },
         [&](const CloseSeal& command) { return close(entry.point, command); },
@@ -131,10 +131,10 @@ class Replay::Runner {
     return keep({fetched.seal.header, std::move(fetched.files)});
   }
 
-  void judge(CommittedBody& committed) {
+  void judge(CommittedBody& committed, uint64_t unix_time_ms) {
     const Body& body = *committed.body;
     unsealed_bytes_ += body.batch.size();
-    auto receipts = ledger_.apply(records_to_judge(committed));
+    auto receipts = ledger_.apply(records_to_judge(committed), unix_time_ms);
     mark(crypto::hash<ReplayHash>("pledger.replay", hash_, committed.id, receipts));
     progress_.marks.back().origins.push_back(body.origin());
     if (body.origin() == context_.self()) {

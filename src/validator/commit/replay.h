@@ -13,6 +13,7 @@ struct CommittedEntry {
                             RecordUpdate, order::Membership>;
   order::Point point;
   Work work;
+  uint64_t unix_time_ms = 0;  // Of an entry that orders bodies.
 };
 
 // A peer's seal, already checked against its own hashes.

@@ -53,7 +53,7 @@ class PrecheckTest : public ::testing::Test {
 };
 
 TEST_F(PrecheckTest, AnActOutOfTurnOrWithoutItsSignersIsAnsweredAndNeverOrdered) {
-  EXPECT_EQ(story.call(0, with_junk(act(7, 2))).receipt.verdict, Verdict::out_of_turn);
+  EXPECT_EQ(story.call(0, with_junk(act(0, 2))).receipt.verdict, Verdict::out_of_turn);
   EXPECT_EQ(story.call(1, with_junk(act(1, 1))).receipt.verdict, Verdict::under_signed);
   ledger::Act forged = act(1, 2);
   forged.endorsements[1].signature = forged.endorsements[0].signature;

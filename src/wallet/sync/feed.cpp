@@ -87,7 +87,11 @@ void Feed::on_state(FetchedSeal seal) {
   const auto before = resume_view(client_.validators().ledger, state->header, state->frontier,
                                   fields_of(state->fields));
   if (!before) return;
-  if ((*before)->registry().find(*newcomer_) != nullptr) {
+  // Only its act shows whether a change to what guards the pool's total was allowed.
+  const bool passes_a_change =
+      !check_acts_(client_.validators().ledger, chain_->last()->fields, (*before)->fields, {});
+  has_cut_skip_short_ |= passes_a_change;
+  if (passes_a_change || (*before)->registry().find(*newcomer_) != nullptr) {
     const ledger::SealNumber earlier = ledger::state_seal_of((*before)->fields);
     if (earlier < number && may_skip_to(earlier)) fetch_state(earlier);
     return;
@@ -98,6 +102,7 @@ void Feed::on_state(FetchedSeal seal) {
   readings_.clear();
   backlog_.add(**view);
   give(view);
+  search_again();
   pump();
 }
 
@@ -150,6 +155,11 @@ void Feed::link_next() {
   client_.validators().learn((*seal)->fields);
   backlog_.add(**seal);
   give(seal);
+  if (ledger::state_seal_of((*seal)->fields) == (*seal)->header.number) search_again();
+}
+
+void Feed::search_again() {
+  if (std::exchange(has_cut_skip_short_, false)) searched_from_ = 0;
 }
 
 void Feed::give(Result<SharedSeal> seal) {

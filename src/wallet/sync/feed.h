@@ -32,6 +32,7 @@ class Feed final : public SealSource {
   void keep_asking();
   bool may_skip_to(ledger::SealNumber seal) const;
   void look_for_state();
+  void search_again();
   void fetch_state(ledger::SealNumber seal);
   void on_state(FetchedSeal seal);
 
@@ -51,6 +52,7 @@ class Feed final : public SealSource {
   // The newest seal with a state, as validators name it, and the newest that a search began at.
   ledger::SealNumber state_seal_ = 0;
   ledger::SealNumber searched_from_ = 0;
+  bool has_cut_skip_short_ = false;  // So it searches again once it is past the next act.
   std::optional<SealFetch> state_fetch_;
   std::optional<Chain> chain_;  // While it runs.
 };

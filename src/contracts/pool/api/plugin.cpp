@@ -10,7 +10,6 @@ std::unique_ptr<wallet::Contract> PoolPlugin::make_contract() {
 }
 
 Result<> PoolPlugin::open(Context& context) {
-  PLEDGER_TRY(period_ends.attach(context.wallet.store()));
   return imports.emplace(context.loop, context.approvals, context.wallet).load();
 }
 

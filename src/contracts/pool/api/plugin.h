@@ -3,7 +3,6 @@
 
 #include "contracts/pool/api/imports.h"
 #include "contracts/pool/wallet/engine.h"
-#include "contracts/pool/wallet/total/period_ends.h"
 #include "disclosure/entries.h"
 #include "service/api/context.h"
 
@@ -14,7 +13,6 @@ using disclosure::balances_json;
 class PoolPlugin final : public Plugin {
  public:
   std::unique_ptr<wallet::Contract> make_contract() override;
-  void add_to(wallet::Ports& ports) override { ports.listeners.push_back(&period_ends); }
   Result<> open(Context& context) override;
   Routes routes() const override;
   bool needs_amount(wallet::Operation operation) const override;
@@ -23,7 +21,6 @@ class PoolPlugin final : public Plugin {
   void add_to_view(const wallet::HistoryEntry& entry, nlohmann::json& view) const override;
   void on_outcome(const wallet::RequestState& state) override { imports->on_final(state); }
 
-  wallet::PeriodEnds period_ends;
   std::optional<Imports> imports;
   const Slots upload_slots{4};
   const Slots import_walk_slots{4};  // For calls that look up each row of a file.

@@ -21,14 +21,13 @@ Result<PeriodEnd> period_of(const Context& context, const Call& call) {
   ledger::SealNumber seal = 0;
   if (!absl::SimpleAtoi(call.parameter, &seal))
     return fail("not_found", "a seal is named by its number");
-  return pool_of(context).period_ends.find(seal);
+  return period_ends_of(context).find(seal);
 }
 
 Result<> list(Context& context, const Call::Ptr& call) {
   return with_fresh_view(context, call, [&context, call](const PublicView&) -> Result<> {
     Json periods = Json::array();
-    for (const PeriodEnd& end : pool_of(context).period_ends.all())
-      periods.push_back(period_json(end));
+    for (const PeriodEnd& end : period_ends_of(context).all()) periods.push_back(period_json(end));
     call->reply({{"periods", periods}});
     return {};
   });
@@ -45,6 +44,20 @@ Result<> share(Context& context, const Call::Ptr& call) {
   });
 }
 
+// A change may be negative, so the search for it starts from minus the capacity.
+Result<Json> amount_json(const Combined& combined, notes::Amount capacity,
+                         const std::stop_token& stop) {
+  const notes::Amount offset = combined.since_unix_ms
+                                   ? std::min(capacity, notes::Amount{kMaxFindable.cents / 2})
+                                   : notes::Amount{};
+  const crypto::Point point =
+      combined.point + crypto::Point::generator_times(crypto::Scalar::of(offset.cents));
+  return find_amount(point, capacity + offset, 0, stop).map([&](notes::Amount found) -> Json {
+    if (!combined.since_unix_ms) return {{"outstanding", to_string(found)}};
+    return {{"change", to_string(found - offset)}, {"since", time_text(*combined.since_unix_ms)}};
+  });
+}
+
 Result<> open(Context& context, const Call::Ptr& call) {
   const auto shares =
       read_object(json_in(*call), [](Reader& in) { return in.items("shares", read_share); });
@@ -53,13 +66,12 @@ Result<> open(Context& context, const Call::Ptr& call) {
       context, call, [&context, call, shares](const PublicView& view) -> Result<> {
         const Result<PeriodEnd> end = period_of(context, *call);
         PLEDGER_TRY(end);
-        const Result<crypto::Point> point = combine_shares(view, *end, *shares);
-        PLEDGER_TRY(point);
+        const Result<Combined> combined = combine_shares(view, *end, *shares);
+        PLEDGER_TRY(combined);
         return context.errand.run(
-            call, [point, end, most = view.pool->capacity()](const std::stop_token& stop) {
-              return find_amount(*point, most, 0, stop).map([&](notes::Amount total) {
-                Json answer = period_json(*end);
-                answer["outstanding"] = to_string(total);
+            call, [combined, end, most = view.pool->capacity()](const std::stop_token& stop) {
+              return amount_json(*combined, most, stop).map([&](Json&& answer) {
+                answer.update(period_json(*end));
                 return json_reply(answer);
               });
             });

@@ -41,6 +41,11 @@ Result<> open(const Caller& caller, const Options& options) {
   return caller.print(caller.api.call("POST", fmt::format("/v1/totals/{}/open", options.seal),
                                       {{"shares", *shares}}),
                       [](const json& total) {
+                        if (total.contains("change")) {
+                          return fmt::print("Change from {} to seal {}, {}: {}\n",
+                                            text_of(total, "since"), text_of(total, "seal"),
+                                            text_of(total, "time"), text_of(total, "change"));
+                        }
                         fmt::print("Outstanding at seal {}, {}: {}\n", text_of(total, "seal"),
                                    text_of(total, "time"), text_of(total, "outstanding"));
                       });
@@ -57,7 +62,7 @@ void add_total_verb(CLI::App& app) {
             return caller.print(caller.api.get("/v1/totals"), print_periods);
           });
 
-  CLI::App& giving = *total.add_subcommand("share", "As a founding bank's officer, give its share");
+  CLI::App& giving = *total.add_subcommand("share", "As a bank's officer, give its share");
   giving.add_option("seal", options->seal, "The seal's number")->required();
   giving.add_option("--out", options->out, "The share to write")->required();
   on_call(giving, [options](const Caller& caller) { return share(caller, *options); });
@@ -65,7 +70,10 @@ void add_total_verb(CLI::App& app) {
   CLI::App& opening =
       *total.add_subcommand("open", "Check every bank's share, and print the total");
   opening.add_option("seal", options->seal, "The seal's number")->required();
-  opening.add_option("shares", options->shares, "Every founding bank's share")->required();
+  opening
+      .add_option("shares", options->shares,
+                  "Every bank's share, and the last shares of earlier sums")
+      ->required();
   on_call(opening, [options](const Caller& caller) { return open(caller, *options); });
 }
 

@@ -39,12 +39,12 @@ class Viewer final : public Listener {
   void on_seal(const SealView& seal, std::span<const Finding> findings) override {
     ++seals_seen;
     if (!findings.empty()) store.when_durable([] {});
-    for (const auto& [position, sender, scan, detail] : findings) {
+    for (const auto& [position, sender, scan, detail, row_key] : findings) {
       const notes::MemberId self = follower->self()->id;
-      const auto effects = made(*scan) ? attempts.at(scan->leaf)
-                           : sender == self
-                               ? read_own(*pool::state_of(seal), key_, self, *scan, *detail)
-                               : read_received(*pool::state_of(seal), key_, self, sender, *scan);
+      const auto effects =
+          made(*scan)      ? attempts.at(scan->leaf)
+          : sender == self ? read_own(*pool::state_of(seal), *row_key, self, *scan, *detail)
+                           : read_received(*pool::state_of(seal), *row_key, self, sender, *scan);
       const Bytes key = ordered_key(position);
       EXPECT_EQ(store.get("lines", key).value(), std::nullopt) << "seen twice";
       store.put("lines", key, encode(Line{position, scan->leaf, effects.value()}));

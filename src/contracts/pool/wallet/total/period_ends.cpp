@@ -19,7 +19,7 @@ Result<> PeriodEnds::attach(Store& store) {
   store_ = &store;
   return store.list_as<PeriodEnd>(kTable).map([&](std::vector<PeriodEnd>&& ends) {
     ends_ = std::move(ends);
-    std::ranges::sort(ends_, {}, &PeriodEnd::act);
+    std::ranges::sort(ends_, {}, &PeriodEnd::seal);
   });
 }
 
@@ -38,6 +38,11 @@ void PeriodEnds::on_skipped(const SealView& last) {
 }
 
 void PeriodEnds::on_seal(const SealView& seal, std::span<const Finding>) {
+  // A wallet with a member's new key reads the ledger a second time, and skips less of it.
+  if (seal.header.number == 1) {
+    for (const PeriodEnd& end : std::exchange(ends_, {})) store_->erase(kTable, encode(end.act));
+    if (std::exchange(missed_act_, {})) store_->erase(kMissedTable, {});
+  }
   const auto end = consortium::period_ended_by(seal.header, seal.fields, ends_);
   if (end && end->act != missed_act_) {
     ends_.push_back(*end);

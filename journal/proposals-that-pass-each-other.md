@@ -1,0 +1,30 @@
+# Proposals that pass each other
+
+A proposal was for the next act's number, so any act voided the signatures on all the others. With 40
+banks and 21 signatures to an act, one urgent suspension would have restarted every collection.
+
+## What the banks sign
+
+- **The proposal alone,** with the steps worked out when it is enacted. Nothing would ever be voided. But
+  validators do not know the measures, so whoever held the signatures could attach any steps, and every
+  wallet would stop. Rejected.
+- **The steps,** as before, with a random id and the version of what they read. Chosen. Its price is that
+  two admissions still void each other, since each writes the root of the whole registry. To end that,
+  the ledger would have to compute the root itself.
+
+Requiring the old value is not enough, since values come back: suspend, reinstate and suspend again gives
+the same registry root, and a kept `reinstate` would hold. So each subject has a counter that only rises.
+
+## Several acts in one seal
+
+Wallets have the fields only at seals, and used to stop at a second act. Replaying scripts in the wallet
+was considered, and is not needed. Banks sign on a sealed state. If the act commits, the versions that it
+names have not moved since then, so they are the same at the seal before it, and it can be made again from
+there. This holds only while a measure names every subject that its steps or its checks read, which is why
+`new-sum` names three.
+
+## The time
+
+The last seal's time can be days old on an idle ledger, so an expired act could commit by it. The next seal's
+time is not known when the verdict is given. So each log entry that orders records now has the majority's
+time, at 8 bytes an entry. An audit has no log, and checks the expiry only against the seal before.
