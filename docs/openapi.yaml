@@ -916,6 +916,55 @@ paths:
                 properties:
                   opening: {$ref: "#/components/schemas/Document"}
         default: *error
+  /v1/governance/agenda:
+    get:
+      operationId: showAgenda
+      tags: [consortium]
+      x-role: view
+      summary: The proposals that banks have posted and that may still be enacted.
+      responses:
+        "200":
+          description: The first to expire comes first.
+          content:
+            application/json:
+              schema:
+                required: [proposals]
+                properties:
+                  proposals: {type: array, items: {$ref: "#/components/schemas/OpenProposal"}}
+        default: *error
+    post:
+      operationId: postProposal
+      tags: [consortium]
+      x-role: enter
+      summary: As a bank, post a proposal on the ledger. This does not sign it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              required: [proposal]
+              properties:
+                proposal: {$ref: "#/components/schemas/Document"}
+      responses:
+        "200": &openProposal
+          description: The proposal as it stands.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/OpenProposal"
+        default: *error
+  /v1/governance/agenda/{id}/signature:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}, description: The proposal's hash.}
+    post:
+      operationId: signPosted
+      tags: [consortium]
+      x-role: approve
+      summary: Post this bank's signature. If that makes a majority, enact the proposal and answer 201.
+      responses:
+        "200": *openProposal
+        "201": *openProposal
+        default: *error
   /v1/governance/lock:
     post:
       operationId: lockSelf
@@ -1638,6 +1687,16 @@ components:
             properties:
               name: {type: string}
               fingerprint: {type: string}
+    OpenProposal:
+      allOf: [{$ref: "#/components/schemas/Act"}]
+      required: [hash, posted_by, signed, needed]
+      properties:
+        hash: {type: string, description: It stands for the whole of the proposal.}
+        posted_by: {type: string}
+        signed: {type: array, items: {type: string}}
+        needed: {type: integer}
+        problem: {type: string, description: Why this wallet would not sign it now.}
+        enacted: {type: boolean, description: Only in the answer to a signature.}
     Period:
       required: [seal, act, time, too_soon]
       properties:

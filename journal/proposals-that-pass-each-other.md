@@ -28,3 +28,11 @@ there. This holds only while a measure names every subject that its steps or its
 The last seal's time can be days old on an idle ledger, so an expired act could commit by it. The next seal's
 time is not known when the verdict is given. So each log entry that orders records now has the majority's
 time, at 8 bytes an entry. An audit has no log, and checks the expiry only against the seal before.
+
+## How they travel
+
+A mailbox at the relays or the validators would need storage, replication and its own answer to floods. The
+ledger has all three, so a proposal or a signature is an ordinary transaction that writes a public field. It
+costs its bank one proof. Fields are copied into every wallet, so each bank has a fixed number of slots: 40 banks
+can hold at most 2.3 MB there. An approver signs by the hash of the whole proposal, so what was on the
+screen cannot be swapped for something else under the same id.

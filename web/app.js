@@ -7,6 +7,7 @@ import { changesFor } from "./consents.js";
 import { button, h, problemBox, show } from "./dom.js";
 import { enteredBy, unsentBy } from "./entered.js";
 import { count, sentence } from "./format.js";
+import { governanceScreen } from "./governance.js";
 import { historyScreen } from "./history.js";
 import { linesScreen } from "./lines.js";
 import { overviewScreen } from "./overview.js";
@@ -33,6 +34,7 @@ const screens = [
   { id: "upload", title: "Upload", role: "enter", draw: uploadScreen },
   { id: "history", title: "History", role: "view", draw: historyScreen },
   { id: "statements", title: "Statements", role: "view", draw: statementsScreen },
+  { id: "governance", title: "Governance", role: "view", ofBanks: true, draw: governanceScreen },
   { id: "clerks", title: "Clerks", role: "administer", draw: clerksScreen },
   { id: "account", title: "Account", draw: accountScreen },
 ];
@@ -86,7 +88,10 @@ function header(allowed, current, signal) {
 function showScreen() {
   if (!session) return;
   const signal = beginVisit();
-  const allowed = screens.filter(({ role }) => !role || session.roles.includes(role));
+  const allowed = screens.filter(
+    ({ role, ofBanks }) =>
+      (!role || session.roles.includes(role)) && (!ofBanks || session.party?.role === "bank"),
+  );
   const screen = allowed.find(({ id }) => location.hash.split("?")[0] === `#${id}`) ?? allowed[0];
   const title = h("h1", { tabindex: "-1" }, screen.title);
   document.title = `${screen.title} · pledger`;

@@ -12,6 +12,21 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
+void print_act(const char* lead, const json& act) {
+  fmt::print("{} act {}: {}\n", lead, text_of(act, "act"), text_of(act, "description"));
+  for (const json& member : act.value("newcomers", json::array())) {
+    fmt::print("  {}  {}\n", text_of(member, "fingerprint"), text_of(member, "name"));
+  }
+  if (act.contains("own_share")) fmt::print("Your share is {}.\n", text_of(act, "own_share"));
+  if (act.contains("problem")) fmt::print("It cannot be signed: {}.\n", text_of(act, "problem"));
+  fmt::print("The proposal holds until {}.\n", text_of(act, "expires"));
+  if (!act.contains("hash")) return;
+  fmt::print("It needs {} signatures, and has those of: {}\nIts hash is {}\n",
+             text_of(act, "needed"), fmt::join(act["signed"].get<std::vector<std::string>>(), ", "),
+             text_of(act, "hash"));
+  if (act.value("enacted", false)) fmt::print("It has been enacted.\n");
+}
+
 // Posts `body`, prints what the act is, and saves the answer's `document` if there is a file for
 // it.
 Result<> post(const Caller& caller, const std::string& route, const Result<json>& body,
@@ -20,14 +35,7 @@ Result<> post(const Caller& caller, const std::string& route, const Result<json>
   const Result<json> answer = caller.api.call("POST", "/v1/governance/" + route, *body);
   PLEDGER_TRY(answer);
   if (document != nullptr) PLEDGER_TRY(write_json(out, answer->at(document)));
-  return caller.print(answer, [&](const json& act) {
-    fmt::print("{} act {}: {}\n", lead, text_of(act, "act"), text_of(act, "description"));
-    if (route != "acts") fmt::print("It expires at {}.\n", text_of(act, "expires"));
-    for (const json& member : act.value("newcomers", json::array())) {
-      fmt::print("  {}  {}\n", text_of(member, "fingerprint"), text_of(member, "name"));
-    }
-    if (act.contains("own_share")) fmt::print("Your share is {}.\n", text_of(act, "own_share"));
-  });
+  return caller.print(answer, [&](const json& act) { print_act(lead, act); });
 }
 
 Result<json> body_with_proposal(const fs::path& file, json body = json::object()) {
@@ -218,6 +226,29 @@ void add_steps(CLI::App& govern) {
   });
 }
 
+void add_agenda(CLI::App& govern) {
+  const auto options = std::make_shared<StepOptions>();
+  on_call(add_step(govern, *options, "post", "As a bank, put a proposal before all the banks"),
+          [options](const Caller& caller) {
+            return post(caller, "agenda", body_with_proposal(options->proposal), "Posted");
+          });
+  on_call(*govern.add_subcommand("agenda", "List the posted proposals, and who has signed them"),
+          [](const Caller& caller) {
+            return caller.print(caller.api.get("/v1/governance/agenda"), [](const json& agenda) {
+              if (agenda["proposals"].empty()) fmt::print("No proposal is open.\n");
+              for (const json& open : agenda["proposals"]) print_act("Proposed", open);
+            });
+          });
+  const auto hash = std::make_shared<std::string>();
+  CLI::App& approve = *govern.add_subcommand(
+      "approve", "Sign a posted proposal, and enact it if that makes a majority");
+  approve.add_option("hash", *hash, "As `govern agenda` shows it")->required();
+  on_call(approve, [hash](const Caller& caller) -> Result<> {
+    if (!from_hex(*hash)) return fail("bad_request", "a proposal's hash is hexadecimal");
+    return post(caller, "agenda/" + *hash + "/signature", json::object(), "Signed");
+  });
+}
+
 void print_standing(const json& standing) {
   for (const auto& [name, value] : standing.items()) {
     fmt::print("{:<11}{}\n", name,
@@ -238,6 +269,7 @@ void add_govern_verb(CLI::App& app) {
           });
   add_measures(*govern.add_subcommand("propose", "Write a proposal")->require_subcommand(1));
   add_steps(govern);
+  add_agenda(govern);
 }
 
 }  // namespace pledger::cli

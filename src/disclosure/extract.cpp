@@ -16,6 +16,7 @@ struct Part {
   Located found;
   pool::Excerpt excerpt;
   ledger::Proof proof{};
+  notes::ViewingKey key{};  // For its maker: the member's key of that time.
 };
 
 Json part_json(const Part& part) {
@@ -48,7 +49,8 @@ Json document_of(std::span<const Part> parts) {
 }
 
 std::optional<Part> select(const wallet::SealView& seal, const wallet::Finding& finding,
-                           const notes::ViewingKey& key, const Selection& selection) {
+                           const Selection& selection) {
+  const notes::ViewingKey& key = *finding.key;
   const notes::MemberId self = seal.registry().find(address_of(key))->id;
   const pool::State::Ptr& state = pool::state_of(seal);
   std::optional<pool::Effects> effects =
@@ -66,7 +68,9 @@ std::optional<Part> select(const wallet::SealView& seal, const wallet::Finding& 
                 [&](const pool::Transfer& received) { return is_other(received.from); });
   if (effects->decisions.empty() && effects->received.empty()) return std::nullopt;
   return Part{{finding.position, {*finding.scan, *finding.detail}, seal.header.unix_time_ms, state},
-              {self, effects->decisions, effects->received}};
+              {self, effects->decisions, effects->received},
+              {},
+              key};
 }
 
 Result<Part> read_part(const Json& stated, Located found, notes::MemberId member) {
@@ -113,7 +117,7 @@ Result<Json> make_extract(LedgerReader& reader, const proof::Prover& prover,
     if (time_ms < selection.from_ms || time_ms >= selection.until_ms) return;
     for (const wallet::Finding& finding : findings) {
       if (parts.size() > kMaxExtractTransactions) return;
-      if (auto part = select(*seal, finding, key, selection)) parts.push_back(std::move(*part));
+      if (auto part = select(*seal, finding, selection)) parts.push_back(std::move(*part));
     }
   };
   PLEDGER_TRY(reader.read(key, take));
@@ -123,7 +127,8 @@ Result<Json> make_extract(LedgerReader& reader, const proof::Prover& prover,
   }
   for (Part& part : parts) {
     if (reader.stop_token().stop_requested()) return fail("busy", "the wallet is stopping");
-    const auto proof = prove_receipt(prover, *part.found.pool, key, part.found.rows, part.excerpt);
+    const auto proof =
+        prove_receipt(prover, *part.found.pool, part.key, part.found.rows, part.excerpt);
     PLEDGER_TRY(proof);
     part.proof = *proof;
   }

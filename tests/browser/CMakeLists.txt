@@ -1,6 +1,7 @@
 if(PLEDGER_TESTS)
   pledger_python_test(entry_test)
   pledger_python_test(failover_test)
+  pledger_python_test(governance_test)
   pledger_python_test(lines_page_test)
   pledger_python_test(oversight_test)
   pledger_python_test(page_test)

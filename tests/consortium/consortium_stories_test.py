@@ -287,6 +287,12 @@ class ConsortiumTest(unittest.TestCase):
         cedar("closeAuction", {"winner": None}, id=lot)
         self.assertIn(alder("showAuction", id=lot), alder("listAuctions")["auctions"])
 
+        posted = alder("postProposal", alder("propose", {"action": "deploy", "contract": "p/1"}))
+        self.assertFalse(birch("signPosted", id=posted["hash"])["enacted"])
+        self.assertEqual(cedar("showAgenda")["proposals"][0]["signed"], ["birch"])
+        self.assertTrue(self.world.ask("cedar", "govern", "approve", posted["hash"])["enacted"])
+        self.assertIn("p/1", alder("showGovernance")["contracts"])
+
         keys = self.world.folder / "mill"
         pledger("member", "keys", "--dir", keys / "new", "--name=mill", "--role=exporter",
                 "--replaces", keys / "keys/viewing-key")

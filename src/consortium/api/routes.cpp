@@ -1,7 +1,8 @@
 // Proposing, signing and enacting the banks' decisions.
+#include "consortium/api/routes.h"
+
 #include "consortium/act_check.h"
 #include "consortium/api/lock.h"
-#include "consortium/api/public_view.h"
 #include "consortium/member_keys.h"
 #include "consortium/sums.h"
 #include "contracts/list.h"
@@ -11,21 +12,7 @@ namespace {
 
 using namespace consortium;
 
-// Room for a proposal that admits kMaxAdmissions banks.
-constexpr size_t kMaxProposalBytes = 1 << 20;
 constexpr uint64_t kDefaultLifeMs = 14 * kDayMs;
-
-Result<Proposal> proposal_in(const Json& body) {
-  return read_object(body, [](Reader& in) {
-    return in.value_of("proposal", read_proposal(in.object("proposal")));
-  });
-}
-
-Json summary_of(const Proposal& proposal) {
-  return {{"act", proposal.id},
-          {"description", describe(proposal.measure)},
-          {"expires", format_time(proposal.expires_unix_ms)}};
-}
 
 Json with(Json object, const char* key, Json value) {
   object[key] = std::move(value);
@@ -50,29 +37,6 @@ Result<> check_validators(const Context& context, const PublicView& view, const 
 
 Json newcomers_json(const NewKey& change) {
   return Json::array({{{"name", change.member.name}, {"fingerprint", fingerprint_of(change)}}});
-}
-
-// What the description leaves out, and a bank should see before it signs.
-Result<Json> review_of(const Context& context, const PublicView& view, const Proposal& proposal) {
-  const auto reviewed = consortium::review(
-      view, proposal, notes::viewing_key(notes::spending_key(context.setup.seed)));
-  PLEDGER_TRY(reviewed);
-  PLEDGER_TRY(check_validators(context, view, proposal.measure));
-  if (std::holds_alternative<NewSum>(proposal.measure)) {
-    PLEDGER_TRY(check_period_may_end(view, period_ends_of(context).all()));
-  }
-  Json answer = summary_of(proposal);
-  if (reviewed->own_share) answer["own_share"] = to_string(*reviewed->own_share);
-  if (const Admit* admit = std::get_if<Admit>(&proposal.measure)) {
-    for (const Enrolment& member : admit->members) {
-      answer["newcomers"].push_back(
-          {{"name", member.name}, {"fingerprint", fingerprint_of(member)}});
-    }
-  }
-  if (const NewKey* change = std::get_if<NewKey>(&proposal.measure)) {
-    answer["newcomers"] = newcomers_json(*change);
-  }
-  return answer;
 }
 
 Json governance_json(const PublicView& view) {
@@ -239,20 +203,6 @@ Error refusal_of(const protocol::Reply& reply) {
           "and the shares must add up to the amount; to change a share, propose it again"};
 }
 
-// A copy that was sent twice is `out_of_turn` though it committed, so the ledger has the last word.
-void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, Json summary,
-            Slots::Slot slot) {
-  auto conclude = [&context, call, motion = act.motion, summary = std::move(summary),
-                   slot](const protocol::Reply& reply) {
-    context.wallet.follower().catch_up(
-        context.lifetime.guard([&context, call, motion, summary, reply, slot] {
-          is_enacted(public_view(context), motion) ? call->reply(summary, 201)
-                                                   : call->refuse(refusal_of(reply));
-        }));
-  };
-  context.wallet.client().submit(act, context.lifetime.guard(std::move(conclude)));
-}
-
 Result<> enact(Context& context, const Call::Ptr& call) {
   const Json body = json_in(*call);
   const Result<Proposal> proposal = proposal_in(body);
@@ -280,20 +230,76 @@ class Governance final : public Plugin {
   }
   Result<> open(Context& context) override { return period_ends.attach(context.wallet.store()); }
   Routes routes() const override {
-    return {{"GET", "/v1/governance", Role::view, show},
-            {"POST", "/v1/governance/proposals", Role::view, draft, kMaxProposalBytes},
-            {"POST", "/v1/governance/reviews", Role::view, review, kMaxProposalBytes},
-            {"POST", "/v1/governance/openings", Role::approve, make_opening, kMaxProposalBytes},
-            {"POST", "/v1/governance/consents", Role::administer, consent, kMaxProposalBytes},
-            {"POST", "/v1/governance/lock", Role::administer, lock_self},
-            {"POST", "/v1/governance/signatures", Role::approve, sign, kMaxProposalBytes},
-            {"POST", "/v1/governance/acts", Role::enter, enact, kMaxProposalBytes}};
+    Routes routes{
+        {"GET", "/v1/governance", Role::view, show},
+        {"POST", "/v1/governance/proposals", Role::view, draft, kMaxProposalBytes},
+        {"POST", "/v1/governance/reviews", Role::view, review, kMaxProposalBytes},
+        {"POST", "/v1/governance/openings", Role::approve, make_opening, kMaxProposalBytes},
+        {"POST", "/v1/governance/consents", Role::administer, consent, kMaxProposalBytes},
+        {"POST", "/v1/governance/lock", Role::administer, lock_self},
+        {"POST", "/v1/governance/signatures", Role::approve, sign, kMaxProposalBytes},
+        {"POST", "/v1/governance/acts", Role::enter, enact, kMaxProposalBytes}};
+    std::ranges::copy(agenda_routes(), std::back_inserter(routes));
+    return routes;
   }
 
   wallet::PeriodEnds period_ends;
+  const Slots posting{1};
 };
 
 }  // namespace
+
+Result<Proposal> proposal_in(const Json& body) {
+  return read_object(body, [](Reader& in) {
+    return in.value_of("proposal", read_proposal(in.object("proposal")));
+  });
+}
+
+Json summary_of(const Proposal& proposal) {
+  return {{"act", proposal.id},
+          {"description", describe(proposal.measure)},
+          {"expires", format_time(proposal.expires_unix_ms)}};
+}
+
+Result<Json> review_of(const Context& context, const PublicView& view, const Proposal& proposal) {
+  const auto reviewed = consortium::review(
+      view, proposal, notes::viewing_key(notes::spending_key(context.setup.seed)));
+  PLEDGER_TRY(reviewed);
+  PLEDGER_TRY(check_validators(context, view, proposal.measure));
+  if (std::holds_alternative<NewSum>(proposal.measure)) {
+    PLEDGER_TRY(check_period_may_end(view, period_ends_of(context).all()));
+  }
+  Json answer = summary_of(proposal);
+  if (reviewed->own_share) answer["own_share"] = to_string(*reviewed->own_share);
+  if (const Admit* admit = std::get_if<Admit>(&proposal.measure)) {
+    for (const Enrolment& member : admit->members) {
+      answer["newcomers"].push_back(
+          {{"name", member.name}, {"fingerprint", fingerprint_of(member)}});
+    }
+  }
+  if (const NewKey* change = std::get_if<NewKey>(&proposal.measure)) {
+    answer["newcomers"] = newcomers_json(*change);
+  }
+  return answer;
+}
+
+// A copy that was sent twice is `out_of_turn` though it committed, so the ledger has the last word.
+void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, Json summary,
+            Slots::Slot slot) {
+  auto conclude = [&context, call, motion = act.motion, summary = std::move(summary),
+                   slot](const protocol::Reply& reply) {
+    context.wallet.follower().catch_up(
+        context.lifetime.guard([&context, call, motion, summary, reply, slot] {
+          is_enacted(public_view(context), motion) ? call->reply(summary, 201)
+                                                   : call->refuse(refusal_of(reply));
+        }));
+  };
+  context.wallet.client().submit(act, context.lifetime.guard(std::move(conclude)));
+}
+
+Result<Slots::Slot> take_turn_to_post(const Context& context) {
+  return context.plugins.get<Governance>().posting.take();
+}
 
 const wallet::PeriodEnds& period_ends_of(const Context& context) {
   return context.plugins.get<Governance>().period_ends;

@@ -1,0 +1,131 @@
+#include "consortium/agenda.h"
+
+#include <map>
+
+#include "crypto/hash.h"
+
+namespace pledger::consortium {
+namespace {
+
+constexpr uint8_t kVersion = 1;
+constexpr size_t kPartBytes = pool::kMaxPostBytes - 48;
+constexpr size_t kMaxParts = 16;
+
+struct Part {
+  uint8_t index = 0;
+  Bytes bytes;
+};
+
+struct Post {
+  ProposalHash proposal;
+  std::variant<Part, ledger::Endorsement> what;
+};
+
+Result<Post> decode_post(ByteView bytes) { return decode_versioned<Post>(kVersion, bytes); }
+
+struct Gathered {
+  std::map<notes::MemberId, std::map<uint8_t, Bytes>> parts;  // By bank, and then by index.
+  std::vector<ledger::Endorsement> endorsements;
+};
+
+std::map<ProposalHash, Gathered> gather(const ledger::Fields& fields) {
+  std::map<ProposalHash, Gathered> gathered;
+  for (const auto& [key, value] : fields.entries(pool::contract(), pool::kPostsField)) {
+    const auto slot = decode<pool::PostSlot>(key.item.value_or(Bytes{}));
+    const Result<Post> post = decode_post(*value);
+    if (!slot || !post) continue;
+    if (const Part* part = std::get_if<Part>(&post->what)) {
+      gathered[post->proposal].parts[slot->bank][part->index] = part->bytes;
+    } else {
+      gathered[post->proposal].endorsements.push_back(std::get<ledger::Endorsement>(post->what));
+    }
+  }
+  return gathered;
+}
+
+std::vector<ledger::Endorsement> valid_among(std::span<const ledger::Endorsement> endorsements,
+                                             const PublicView& view, const Proposal& proposal) {
+  std::vector<ledger::Endorsement> valid;
+  if (endorsements.empty()) return valid;
+  const Result<ledger::Motion> motion = motion_of(view, proposal);
+  if (!motion) return valid;
+  const ledger::RecordId id = ledger::id_of(proposal.ledger, *motion);
+  for (const ledger::Endorsement& one : endorsements) {
+    if (view.fields.contains(ledger::kSystem, ledger::kGovernorsField, one.governor) &&
+        std::ranges::count(valid, one.governor, &ledger::Endorsement::governor) == 0 &&
+        crypto::is_signed_by(one.governor, id, one.signature)) {
+      valid.push_back(one);
+    }
+  }
+  return valid;
+}
+
+}  // namespace
+
+ProposalHash hash_of(const Proposal& proposal) {
+  return crypto::hash<ProposalHash>("proposal", encode_proposal(proposal));
+}
+
+std::vector<OpenProposal> agenda_of(const PublicView& view) {
+  std::vector<OpenProposal> agenda;
+  for (const auto& [hash, gathered] : gather(view.fields)) {
+    for (const auto& [bank, parts] : gathered.parts) {
+      Bytes whole;
+      for (const auto& [index, part] : parts) whole.insert(whole.end(), part.begin(), part.end());
+      const Result<Proposal> proposal = decode_proposal(whole);
+      const notes::Member* poster = view.pool->registry().find(bank);
+      if (poster == nullptr || !proposal || hash_of(*proposal) != hash ||
+          !check_open(view, *proposal))
+        continue;
+      agenda.push_back(
+          {hash, *proposal, poster->name, valid_among(gathered.endorsements, view, *proposal)});
+      break;
+    }
+  }
+  std::ranges::stable_sort(agenda, {},
+                           [](const OpenProposal& open) { return open.proposal.expires_unix_ms; });
+  return agenda;
+}
+
+Result<std::vector<Bytes>> posts_of(const Proposal& proposal) {
+  const Bytes whole = encode_proposal(proposal);
+  if (whole.size() > kMaxParts * kPartBytes) {
+    return fail("too_large", "this proposal is too large to post; pass it to the banks as a file");
+  }
+  std::vector<Bytes> posts;
+  for (size_t at = 0; at < whole.size(); at += kPartBytes) {
+    const ByteView bytes = ByteView(whole).subspan(at, std::min(kPartBytes, whole.size() - at));
+    posts.push_back(encode_versioned(
+        kVersion,
+        Post{hash_of(proposal), Part{static_cast<uint8_t>(posts.size()), to_bytes(bytes)}}));
+  }
+  return posts;
+}
+
+Bytes post_of(const ProposalHash& proposal, const ledger::Endorsement& endorsement) {
+  return encode_versioned(kVersion, Post{proposal, endorsement});
+}
+
+Result<std::optional<NextPost>> next_post(const PublicView& view, notes::MemberId bank,
+                                          std::span<const Bytes> wanted) {
+  const std::vector<OpenProposal> agenda = agenda_of(view);
+  std::vector<Bytes> missing(wanted.begin(), wanted.end());
+  std::vector<uint8_t> free_slots;
+  for (uint8_t slot = 0; slot < pool::kPostSlots; ++slot) {
+    const Bytes* content =
+        view.fields.find({pool::contract(), pool::kPostsField, encode(pool::PostSlot{bank, slot})});
+    if (content != nullptr && std::erase(missing, *content) > 0) continue;
+    const Result<Post> post = decode_post(content != nullptr ? *content : Bytes{});
+    if (!post || std::ranges::count(agenda, post->proposal, &OpenProposal::hash) == 0)
+      free_slots.push_back(slot);
+  }
+  if (missing.empty()) return std::nullopt;
+  if (free_slots.size() < missing.size()) {
+    return fail("too_many_pending",
+                "this bank has posted all that it may until some proposals are "
+                "enacted or expire; pass files meanwhile");
+  }
+  return NextPost{free_slots.front(), missing.front()};
+}
+
+}  // namespace pledger::consortium

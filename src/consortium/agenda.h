@@ -1,0 +1,37 @@
+// The proposals and signatures that banks have posted on the ledger, so that no file need be
+// passed. A post is only a bank's word: each reader checks a proposal, and each signature, for
+// itself.
+#pragma once
+
+#include "consortium/governance.h"
+#include "contracts/pool/rules/post.h"
+
+namespace pledger::consortium {
+
+using ProposalHash = Digest<struct ProposalHashTag>;
+ProposalHash hash_of(const Proposal& proposal);
+
+struct OpenProposal {
+  ProposalHash hash;
+  Proposal proposal;
+  std::string posted_by;
+  std::vector<ledger::Endorsement> endorsements;  // Valid ones, of distinct governors.
+};
+
+// Those that are posted whole and may still be enacted, the first to expire first.
+std::vector<OpenProposal> agenda_of(const PublicView& view);
+
+// What a bank posts to put a proposal on the agenda. Fails with `too_large`.
+Result<std::vector<Bytes>> posts_of(const Proposal& proposal);
+Bytes post_of(const ProposalHash& proposal, const ledger::Endorsement& endorsement);
+
+// The next of `wanted` that the bank has not posted, in a slot that holds nothing that is still of
+// use. None once all are there. Fails with `too_many_pending` if they do not fit.
+struct NextPost {
+  uint8_t slot = 0;
+  Bytes content;
+};
+Result<std::optional<NextPost>> next_post(const PublicView& view, notes::MemberId bank,
+                                          std::span<const Bytes> wanted);
+
+}  // namespace pledger::consortium

@@ -1,0 +1,148 @@
+// Posting proposals and signatures on the ledger, and showing those that are open.
+#include "consortium/agenda.h"
+#include "consortium/api/routes.h"
+
+namespace pledger::service {
+namespace {
+
+using namespace consortium;
+
+struct Posting {
+  Call::Ptr call;
+  std::vector<Bytes> posts;
+  Slots::Slot turn;
+  std::function<Result<>(const PublicView&)> then;  // Answers the call.
+};
+
+// Makes one post after another, until the ledger has them all. So one that failed is made again.
+Result<> post_all(Context& context, const Posting& posting) {
+  auto on_reply = context.lifetime.guard([&context, posting](const protocol::Reply& reply) {
+    const Result<> going = reply.answer == protocol::Answer::invalid
+                               ? fail("internal", "a validator found a post invalid")
+                               : post_all(context, posting);
+    if (!going) posting.call->refuse(going.error());
+  });
+  auto on_proved = context.lifetime.guard(
+      [&context, call = posting.call, on_reply](const Result<ledger::Transaction>& post) {
+        if (!post) return call->refuse(post.error());
+        context.wallet.client().submit(*post, on_reply);
+      });
+  return with_fresh_seal(
+      context, posting.call,
+      [&context, posting, on_proved](const wallet::SealView& head) -> Result<> {
+        PLEDGER_TRY(context.wallet.follower().check_key());
+        const notes::Member& self = *context.wallet.follower().self();
+        if (self.role != notes::Role::bank || self.retired) {
+          return fail("not_allowed", "only a bank can post; give the proposal to one as a file");
+        }
+        const PublicView view = public_view(context);
+        const auto next = next_post(view, self.id, posting.posts);
+        PLEDGER_TRY(next);
+        if (!*next) return posting.then(view);
+        return build_post(view.pool, notes::spending_key(context.setup.seed), head.anchor(),
+                          (*next)->slot, (*next)->content)
+            .map([&](const pool::Built& built) {
+              context.proving.prove(head.ledger, {built.statement, built.witness}, on_proved);
+            });
+      });
+}
+
+Json open_json(const Context& context, const PublicView& view, const OpenProposal& open) {
+  const Result<Json> reviewed = review_of(context, view, open.proposal);
+  Json answer = reviewed.value_or(summary_of(open.proposal));
+  if (!reviewed) answer["problem"] = reviewed.error().message;
+  const std::vector<Governor> governors = governors_of(view.fields);
+  answer.update({{"hash", to_hex(open.hash)},
+                 {"posted_by", open.posted_by},
+                 {"needed", governors.size() / 2 + 1},
+                 {"signed", Json::array()}});
+  for (const Governor& governor : governors) {
+    if (std::ranges::count(open.endorsements, governor.key, &ledger::Endorsement::governor) > 0) {
+      answer["signed"].push_back(governor.name);
+    }
+  }
+  return answer;
+}
+
+Result<OpenProposal> find_open(const PublicView& view, const std::string& hash) {
+  for (OpenProposal& open : agenda_of(view)) {
+    if (to_hex(open.hash) == hash) return std::move(open);
+  }
+  return fail("not_found",
+              "this proposal is not open: it may have been enacted, been voided or expired");
+}
+
+Result<> list(Context& context, const Call::Ptr& call) {
+  return with_fresh_view(context, call, [&context, call](const PublicView& view) -> Result<> {
+    Json proposals = Json::array();
+    for (const OpenProposal& open : agenda_of(view))
+      proposals.push_back(open_json(context, view, open));
+    call->reply({{"proposals", proposals}});
+    return {};
+  });
+}
+
+Result<> post(Context& context, const Call::Ptr& call) {
+  const Result<Proposal> proposal = proposal_in(json_in(*call));
+  PLEDGER_TRY(proposal);
+  const auto posts = posts_of(*proposal);
+  const auto turn = take_turn_to_post(context);
+  PLEDGER_TRY(posts);
+  PLEDGER_TRY(turn);
+  const auto answer = [&context, call, hash = to_hex(hash_of(*proposal))](const PublicView& view) {
+    return find_open(view, hash).map([&](const OpenProposal& open) {
+      call->reply(open_json(context, view, open));
+    });
+  };
+  return with_present_view(context, call, [=, &context](const PublicView& view) {
+    return review_of(context, view, *proposal).and_then([&](const Json&) {
+      return post_all(context, {call, *posts, *turn, answer});
+    });
+  });
+}
+
+// Of two banks that sign at once, the later sees both signatures, so somebody always enacts.
+Result<> enact_if_carried(Context& context, const Call::Ptr& call, const PublicView& view,
+                          const ledger::Motion& motion, Json answer, const Slots::Slot& turn) {
+  if (!is_enacted(view, motion)) {
+    const Result<OpenProposal> open = find_open(view, call->parameter);
+    PLEDGER_TRY(open);
+    answer = open_json(context, view, *open);
+    const Result<ledger::Act> act = act_of(view, open->proposal, open->endorsements);
+    answer["enacted"] = act.has_value();
+    act ? submit(context, call, *act, answer, turn) : call->reply(answer);
+    return {};
+  }
+  answer["enacted"] = true;
+  call->reply(answer, 201);
+  return {};
+}
+
+Result<> sign(Context& context, const Call::Ptr& call) {
+  const auto turn = take_turn_to_post(context);
+  PLEDGER_TRY(turn);
+  return with_present_view(
+      context, call, [&context, call, turn](const PublicView& view) -> Result<> {
+        const Result<OpenProposal> open = find_open(view, call->parameter);
+        PLEDGER_TRY(open);
+        PLEDGER_TRY(review_of(context, view, open->proposal));
+        const auto endorsement =
+            endorse(view, open->proposal, notes::spending_key(context.setup.seed));
+        PLEDGER_TRY(endorsement);
+        const auto then = [&context, call, turn, motion = motion_of(view, open->proposal).value(),
+                           answer = open_json(context, view, *open)](const PublicView& after) {
+          return enact_if_carried(context, call, after, motion, answer, *turn);
+        };
+        return post_all(context, {call, {post_of(open->hash, *endorsement)}, *turn, then});
+      });
+}
+
+}  // namespace
+
+Routes agenda_routes() {
+  return {{"GET", "/v1/governance/agenda", Role::view, list},
+          {"POST", "/v1/governance/agenda", Role::enter, post, kMaxProposalBytes},
+          {"POST", "/v1/governance/agenda/{id}/signature", Role::approve, sign}};
+}
+
+}  // namespace pledger::service

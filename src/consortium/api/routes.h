@@ -1,0 +1,24 @@
+// What the routes of governance share, whether a proposal comes as a file or from the agenda.
+#pragma once
+
+#include "consortium/api/public_view.h"
+
+namespace pledger::service {
+
+// Room for a proposal that admits kMaxAdmissions banks.
+inline constexpr size_t kMaxProposalBytes = 1 << 20;
+
+Result<consortium::Proposal> proposal_in(const nlohmann::json& body);
+nlohmann::json summary_of(const consortium::Proposal& proposal);
+// What the description leaves out, and a bank should see before it signs.
+Result<nlohmann::json> review_of(const Context& context, const consortium::PublicView& view,
+                                 const consortium::Proposal& proposal);
+// Answers the call with 201 and `summary` once the act has committed.
+void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, nlohmann::json summary,
+            Slots::Slot slot);
+
+// A wallet posts for one call at a time, since two would choose the same free slot.
+Result<Slots::Slot> take_turn_to_post(const Context& context);
+Routes agenda_routes();
+
+}  // namespace pledger::service

@@ -1,0 +1,40 @@
+"""The banks admit a customer from their pages, with no signature passed by hand."""
+
+import json
+import unittest
+
+from clerk_case import ClerkCase
+from local_cluster import pledger
+
+
+class GovernanceTest(ClerkCase):
+    exporters = 1
+
+    def test_approvers_see_whose_keys_it_names_and_the_last_signature_enacts_it(self) -> None:
+        page, keys, proposal = self.page, self.folder / "loom", self.folder / "proposal.json"
+        said = pledger("member", "keys", "--dir", keys, "--name=loom", "--role=exporter").stdout
+        fingerprint = said.split("fingerprint is ")[1].split(".")[0]
+        self.party = "exporter-0001"
+        before = json.loads(self.command("govern", "show", "--json"))
+        self.command("govern", "propose", "admit", keys / "member.json", "--out", proposal)
+        self.command("govern", "post", proposal, exits=1)
+        self.party = before["banks"][0]
+        self.command("govern", "post", proposal)
+
+        majority = before["banks"][:len(before["banks"]) // 2 + 1]
+        for count, bank in enumerate(majority):
+            self.start_as(bank)
+            page.go("Governance")
+            signers = ", ".join(majority[:count]) or "nobody yet"
+            page.expect(f"(?s)Admit exporter loom.*{fingerprint}.*Signed by {signers}", "#agenda")
+            page.look("governance")
+            page.click("Sign", "#agenda")
+            page.confirm()
+            page.expect(f"Signed by .*{bank}|No proposal is open", "#agenda")
+        page.expect("No proposal is open", "#agenda")
+        after = json.loads(self.command("govern", "show", "--json"))
+        self.assertEqual(after["members"], before["members"] + 1)
+
+
+if __name__ == "__main__":
+    unittest.main()
