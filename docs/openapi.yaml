@@ -1668,7 +1668,7 @@ components:
       description: A file that members pass on unchanged. docs/governance.md lists the kinds.
       required: [format]
       properties:
-        format: {type: string, pattern: '^pledger-[a-z]+/1$'}
+        format: {type: string, pattern: '^pledger-[a-z-]+/1$'}
     Act:
       required: [act, description, expires]
       properties:

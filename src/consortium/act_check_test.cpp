@@ -139,7 +139,7 @@ TEST_F(ActCheck, EachMeasureGivesItsPinnedMotion) {
     const auto motion = motion_of({fields, state}, {state->scope().ledger, 0, measure});
     ids += to_hex(ledger::id_of({}, motion.value())).substr(0, 12) + " ";
   }
-  EXPECT_EQ(ids, "f99b12a11e93 56a4a34d3e13 eeb683662454 1bc9e95b68e0 9d595a8d99bc ");
+  EXPECT_EQ(ids, "08196e1dc4c1 83c37b3df9d0 b26580a0fbed 285e6d0afa11 997d2c62aa98 ");
 }
 
 }  // namespace

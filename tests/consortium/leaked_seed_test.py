@@ -19,7 +19,7 @@ class LeakedSeedTest(unittest.TestCase):
 
     def history(self, wallet: str) -> list[Any]:
         entries = self.world.ask(wallet, "wallet", "history")["entries"]
-        return [(entry["operation"], entry["amount"], entry["position"]) for entry in entries]
+        return [(entry["operation"], entry["amount"], entry["receipt"]) for entry in entries]
 
     def replace_key(self, old: str, new: str, name: str, role: str, start_first: bool) -> None:
         world = self.world
