@@ -1,5 +1,6 @@
 // The proposals that the banks have posted, for a bank's approvers to read and sign.
 import { call, get, keepFresh } from "./api.js";
+import { ask } from "./dialog.js";
 import { button, card, h, hint, live, problemBox, table } from "./dom.js";
 import { sentence, when } from "./format.js";
 
@@ -30,11 +31,14 @@ export function governanceScreen(session, signal) {
     // A majority's proposal is still open only if the wallet that was to enact it stopped.
     const isCarried = open.signed.length >= open.needed;
     if (!maySign || (open.signed.includes(session.party.name) && !isCarried)) return null;
-    return button(isCarried ? "Enact" : "Sign", async () => {
-      if (!confirm(`${open.description}? A signature cannot be taken back.`)) return;
+    const label = isCarried ? "Enact" : "Sign";
+    const sign = async () => {
       await problem.attempt(() => call("POST", `/v1/governance/agenda/${open.hash}/signature`));
       refresh();
-    });
+    };
+    return button(label, () =>
+      ask(`${open.description}?`, label, sign, hint("A signature cannot be taken back.")),
+    );
   };
   const list = live(
     (proposals) =>

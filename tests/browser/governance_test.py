@@ -29,7 +29,7 @@ class GovernanceTest(ClerkCase):
             page.expect(f"(?s)Admit exporter loom.*{fingerprint}.*Signed by {signers}", "#agenda")
             page.look("governance")
             page.click("Sign", "#agenda")
-            page.confirm()
+            self.assertEqual(page.agree(), "Admit exporter loom?")
             page.expect(f"Signed by .*{bank}|No proposal is open", "#agenda")
         page.expect("No proposal is open", "#agenda")
         after = json.loads(self.command("govern", "show", "--json"))

@@ -197,5 +197,22 @@ TEST(Planner, AnIdleWalletMergesItsNotesAndThenFallsSilent) {
   EXPECT_EQ(party.rehearsal.counts().proofs, proofs);
 }
 
+TEST(Renewing, SpendsEachOfTheNotesOnceAndKeepsTheirSum) {
+  Planner planner;
+  std::vector<Piece> old;
+  for (int64_t cents = 1; cents <= 8; ++cents) {
+    planner.add(old.emplace_back(Piece{{ledger::Position(cents)}, {{cents}}}));
+  }
+  planner.add({{99}, {{1000}}});
+  size_t inputs = 0;
+  Balances made;
+  while (const std::optional<Job> job = planner.renew(old)) {
+    inputs += job->inputs.size();
+    for (const Output& output : job->outputs) made += output.balances;
+  }
+  EXPECT_EQ(inputs, old.size());
+  EXPECT_EQ(made, Balances{{36}});
+}
+
 }  // namespace
 }  // namespace pledger::pool::plan
