@@ -103,3 +103,42 @@ files dropped from the cache), and used at most 0.35 and 1.85 GiB.
   aged ledger. It was not worth turning "exact" into an argument.
 - Filters take 3.4 GB for each billion nullifiers, so 4 GiB lasts about a day of unbroken peak. The
   next step would be to leave the deepest filters on disk, at one read for each probe.
+
+## A fixed budget for filters
+
+The last two points above were later overturned. At 3.4 GB of filters for each billion nullifiers, a machine of 16 GiB
+would have stopped within its first year. Filters now get a fixed budget. Beyond it the fullest ranges lose theirs and
+are merged until no two runs without filters overlap, so a lookup costs one read at any size. The validator starts
+that read when the batch arrives. Entries keep the first 16 bytes of the nullifier: a repeat always has the same 16, so
+none is accepted. [Storage](../docs/storage.md#the-nullifier-set) has the mechanism. These were weighed and not built:
+
+| Option | Why not |
+| --- | --- |
+| A table of pages in memory | 11 GB at 90 billion entries. A page's place follows from the hash instead |
+| Dropping filters without merging | About 1.5 reads for each level of the tree, in place of one in all |
+| Entries without positions | A fifth smaller, but a snapshot needs them to cut the set at a seal |
+
+Measured on a quiet machine of 32 cores with a virtual disk, at bbf32da. Each run was
+`bench/store/under-a-cap 2048 build/replay_bench DIR --replay 400`, in a cgroup of 2 GiB that also holds the page cache, with the
+files first dropped from that cache. There were three runs of each column, in turn.
+
+| | 50 million | A billion, 32 batches ahead | A billion, 2 ahead |
+| --- | --- | --- | --- |
+| Transactions a second | 29,945, 24,441, 25,304 | under 5,700, 6,102, 6,210 | under 5,700 each time |
+| Disk reads a second | none to speak of | 33,000 to 38,000 | 32,000 to 33,000 |
+| CPU of the replay thread, µs a transaction | 22 to 23 | 143, 144 | |
+| Peak memory of the process, MB | 1,061 to 1,128 | 1,922, 1,909 | |
+| Time to open, s | 0.10 | 0.43, 0.43 | |
+| Disk bytes an entry | 33.3 | 31.1 | |
+
+"Under 5,700" means that the run was stopped at 70 s, so it printed nothing. Its count of reads puts it at about 5,400.
+
+So with lookups on disk the ceiling is about 6,000 transactions a second: three times the peak even if no requests
+shared a transaction, but a quarter of the rate from memory. A transaction took 6.2 reads. I had guessed that the benchmark's
+two batches of read-ahead were the limit. Sixteen times as many gained about a tenth, so they are not, though 32 is now its default.
+The replay thread was busy for nine tenths of the run, so the limit is its CPU, at 20 µs more for each lookup. I did not profile
+that. Each lookup opens, reads and closes a file, and the cap leaves the kernel almost no room for pages, so those are the suspects.
+
+The process stayed under 2 GiB, but only just. The benchmark's seals of 5,000 transactions fill the window of
+request keys as 20,000 a second would, and the run at 50 million shows that about 0.9 GB is not filters.
+Filling the billion in bulk took 781 s and 2,285 MB, without the cap and beside other work.

@@ -55,6 +55,23 @@ needed no storage, and would have shown it to the relay. A statement comes from 
 files showed that history merges a member's opening transactions into one entry while a statement lists each, so
 those are read from the genesis.
 
+## Measured
+
+**Coming back**, with `wallet_bench` at 2,000 transactions a second in format 1, whose scan rows are as large as format 2's. After 150 s
+off, an exporter read 105, 108 and 100 MB, and after 45 s 61, 53 and 56 MB. So each further transaction cost about 230 bytes by
+difference, against 241.6 while following; the span of details varies with where the stop fell. That span adds about 33 MB to each start, so the
+average falls under 300 bytes only after about five minutes off, and by arithmetic after about twelve in format 2.
+
+**Over 50 million notes**, with `bench/long-ledger-wallets`, five validators and one relay on one machine of 32 cores, beside the filling of a
+nullifier store. A new member's first draw was committed 1.7, 1.6 and 1.4 s after its wallet started. Its receipt took 1.0 s each time, and its statement
+0.2 to 0.4 s. One restore from the seed took 103.5 s, at 196 MB/s.
+
+**The restore's speed.** I expected to have to work on the HTTP client and the pacing of the feed. Neither was the limit: the 46 MB/s
+was measured under a relay's allowance of 64 MiB/s for one member, and with the allowance at 192 the restore runs at it, on half a core of the wallet's. From coded history,
+at seven validators and 4 million notes, it ran at 201, 196 and 199 MB/s. Both were on loopback, not on a limited link. The relay passed on 20.3 GB where the
+files hold 16, so the useful rate is about 155 MB/s, or 62% of 2 Gbit/s. I have not found where the rest goes. My guess is that ranges which the
+relay refuses or delays are asked for twice.
+
 ## Fetching only one's own boxes
 
 Nothing was built. A restore reads about 2,100 bytes for each transaction, of which a member needs the 240 of the

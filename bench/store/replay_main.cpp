@@ -162,7 +162,7 @@ int main(int argc, char** argv) {
   uint64_t fill_millions = 0;
   uint64_t thousands = 2000;
   size_t filter_mib = pledger::store::NullifierSizes{}.filter_budget_bytes >> 20;
-  size_t batches_ahead = 2;
+  size_t batches_ahead = 32;
   bool bulk = false;
   bool bare = false;
   app.add_option("folder", folder)->required();
