@@ -99,7 +99,7 @@ Result<> BackupFolder::add(const fs::path& source, uint64_t unix_time_ms, size_t
 
   const std::string name = backup_name(unix_time_ms);
   const fs::path partial = place_ / fmt::format("{}{}", kPartialPrefix, name);
-  const Result<> added = copy_files(source, partial, stop).and_then([&] {
+  Result<> added = copy_files(source, partial, stop).and_then([&] {
     return rename_durably(partial, place_ / name);
   });
   if (!added) {
