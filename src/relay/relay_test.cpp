@@ -53,7 +53,7 @@ class RelayTest : public ::testing::Test, public TestRig {
     PLEDGER_CHECK(::setsockopt(sockets[0].get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes) == 0 &&
                   ::bind(sockets[0].get(), address, sizeof place) == 0 &&
                   ::listen(sockets[0].get(), 0) == 0);
-    (void)::connect(sockets[1].get(), address, sizeof place);
+    PLEDGER_CHECK(::connect(sockets[1].get(), address, sizeof place) == 0 || errno == EINPROGRESS);
     return sockets;
   }
 
