@@ -9,8 +9,8 @@
 #include "ledger/act_times.h"
 #include "ledger/draft.h"
 #include "ledger/recent_keys.h"
-#include "ledger/replay.h"
 #include "ledger/spends.h"
+#include "ledger/transcript_runner.h"
 #include "ledger/window.h"
 
 namespace pledger::ledger {
@@ -139,7 +139,7 @@ class Ledger::State {
   Window window;
   RecentKeys keys;
   SealNumber newest_unrecalled = 0;  // `keys` lacks the seals up to this one.
-  Replay fields;
+  TranscriptRunner fields;
   Draft draft{Format::v1, {}};
   std::optional<Snapshot> snapshot;
 

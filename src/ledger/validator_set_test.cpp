@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "crypto/random.h"
-#include "ledger/replay.h"
+#include "ledger/transcript_runner.h"
 
 namespace pledger::ledger {
 namespace {
@@ -57,7 +57,7 @@ class Validators : public ::testing::Test {
 
   Charter charter_;
   std::deque<crypto::Signer> signers_;
-  Replay fields_;
+  TranscriptRunner fields_;
   SharedSet set_;
 };
 

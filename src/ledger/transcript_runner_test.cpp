@@ -1,4 +1,4 @@
-#include "ledger/replay.h"
+#include "ledger/transcript_runner.h"
 
 #include <gtest/gtest.h>
 
@@ -19,7 +19,7 @@ crypto::CiphertextBytes plain(int64_t value) {
   return crypto::Ciphertext{{}, crypto::Point::generator_times(crypto::Scalar::of(value))}.encode();
 }
 
-TEST(Replay, IsAllOrNothing) {
+TEST(TranscriptRunner, IsAllOrNothing) {
   Chain chain;
   run(chain, {Insert{"set", {1}}, AddToSum{"sum", plain(5)}});
   EXPECT_EQ(run(chain, {Assign{"value", {1}}, Clear{"set"}, AddToSum{"sum", plain(7)},
@@ -30,7 +30,7 @@ TEST(Replay, IsAllOrNothing) {
             Verdict::committed);
 }
 
-TEST(Replay, SumsAddAcrossSeals) {
+TEST(TranscriptRunner, SumsAddAcrossSeals) {
   Chain chain;
   run(chain, {AddToSum{"sum", plain(40)}});
   chain.seal();
@@ -39,7 +39,7 @@ TEST(Replay, SumsAddAcrossSeals) {
   EXPECT_EQ(to_bytes(chain.ledger.sealed_fields().value(kContract, "sum")), encode(plain(25)));
 }
 
-TEST(Replay, ACounterStopsAtItsLimitAndNeverWraps) {
+TEST(TranscriptRunner, ACounterStopsAtItsLimitAndNeverWraps) {
   Chain chain;
   EXPECT_EQ(run(chain, {BoundedAdd{"count", 2, 3}}), Verdict::committed);
   EXPECT_EQ(run(chain, {BoundedAdd{"count", 2, 3}}), Verdict::transcript_failed);
@@ -47,7 +47,7 @@ TEST(Replay, ACounterStopsAtItsLimitAndNeverWraps) {
   EXPECT_EQ(run(chain, {BoundedAdd{"count", 1, 3}}), Verdict::committed);
 }
 
-TEST(Replay, AnotherContractsSetCanBeRead) {
+TEST(TranscriptRunner, AnotherContractsSetCanBeRead) {
   Chain chain;
   const Bytes governor = encode(sample::governor(0).key());
   EXPECT_EQ(run(chain, {Contains{kGovernorsField, governor, true, kSystem},

@@ -8,7 +8,7 @@
 namespace pledger::ledger {
 
 // Replays transcripts on the public fields, and knows what changed since the last seal.
-class Replay {
+class TranscriptRunner {
  public:
   // Returns whether every query held, and takes an addend off `addends` for each AddToSum.
   // Either way, its writes stay until keep() or undo().

@@ -1,4 +1,4 @@
-#include "ledger/replay.h"
+#include "ledger/transcript_runner.h"
 
 #include <algorithm>
 
@@ -16,8 +16,8 @@ std::optional<Bytes> entry_in(const Fields& fields, const FieldKey& key) {
 
 }  // namespace
 
-bool Replay::run(const ContractId& contract, const Transcript& transcript,
-                 std::span<const crypto::Ciphertext>& addends) {
+bool TranscriptRunner::run(const ContractId& contract, const Transcript& transcript,
+                           std::span<const crypto::Ciphertext>& addends) {
   const auto key_of = [&](const auto& query) { return FieldKey{contract, query.field, {}}; };
   const Overloaded holds{
       [&](const Equals& query) { return read(key_of(query)).value_or(Bytes{}) == query.value; },
@@ -43,7 +43,7 @@ bool Replay::run(const ContractId& contract, const Transcript& transcript,
   return std::ranges::all_of(transcript, [&](const Query& one) { return std::visit(holds, one); });
 }
 
-void Replay::undo() {
+void TranscriptRunner::undo() {
   for (; !undo_.empty(); undo_.pop_back()) {
     const auto& [entry, sum] = undo_.back();
     current_.apply(entry);
@@ -52,7 +52,7 @@ void Replay::undo() {
   }
 }
 
-std::vector<FieldChange> Replay::unsealed_changes() const {
+std::vector<FieldChange> TranscriptRunner::unsealed_changes() const {
   std::vector<FieldChange> changes;
   for (const FieldKey& key : touched_) {
     if (auto value = read(key); value != entry_in(sealed_, key)) {
@@ -62,7 +62,7 @@ std::vector<FieldChange> Replay::unsealed_changes() const {
   return changes;
 }
 
-void Replay::advance(std::span<const FieldChange> changes) {
+void TranscriptRunner::advance(std::span<const FieldChange> changes) {
   PLEDGER_CHECK(undo_.empty());  // No seal closes in the middle of a record.
   for (const FieldKey& key : touched_) current_.apply({key, entry_in(sealed_, key)});
   touched_.clear();
@@ -73,33 +73,33 @@ void Replay::advance(std::span<const FieldChange> changes) {
   }
 }
 
-std::optional<Bytes> Replay::read(const FieldKey& key) const {
+std::optional<Bytes> TranscriptRunner::read(const FieldKey& key) const {
   const auto sum = sums_.find(key);
   return sum == sums_.end() ? entry_in(current_, key) : encode(sum->second.encode());
 }
 
-void Replay::save(const FieldKey& key) {
+void TranscriptRunner::save(const FieldKey& key) {
   const auto sum = sums_.find(key);
   undo_.push_back({{key, entry_in(current_, key)},
                    sum == sums_.end() ? std::nullopt : std::optional(sum->second)});
   touched_.insert(key);
 }
 
-bool Replay::write(const FieldChange& change) {
+bool TranscriptRunner::write(const FieldChange& change) {
   save(change.key);
   sums_.erase(change.key);
   current_.apply(change);
   return true;
 }
 
-bool Replay::add_bounded(const FieldKey& key, const BoundedAdd& query) {
+bool TranscriptRunner::add_bounded(const FieldKey& key, const BoundedAdd& query) {
   const auto stored = read(key);
   const Result<uint64_t> count = stored ? decode<uint64_t>(*stored) : 0;
   return count && query.amount <= query.limit && *count <= query.limit - query.amount &&
          write({key, encode(*count + query.amount)});
 }
 
-bool Replay::add_to_sum(const FieldKey& key, const crypto::Ciphertext& addend) {
+bool TranscriptRunner::add_to_sum(const FieldKey& key, const crypto::Ciphertext& addend) {
   std::optional<crypto::Ciphertext> before = crypto::Ciphertext{};
   if (const auto sum = sums_.find(key); sum != sums_.end()) {
     before = sum->second;
@@ -113,7 +113,7 @@ bool Replay::add_to_sum(const FieldKey& key, const crypto::Ciphertext& addend) {
   return true;
 }
 
-bool Replay::clear(const FieldKey& key) {
+bool TranscriptRunner::clear(const FieldKey& key) {
   for (const FieldChange& entry : current_.entries(key.contract, key.field)) {
     write({entry.key, std::nullopt});
   }
