@@ -1,7 +1,5 @@
 #include "contracts/pool/api/csv_reply.h"
 
-#include <fmt/format.h>
-
 #include "sheets/csv.h"
 
 namespace pledger::service {
@@ -13,6 +11,13 @@ void pass_on_if_long(std::string& text, net::HttpReply& reply) {
   if (text.size() < kPartBytes) return;
   reply.body.push_back(net::share(text));
   text.clear();
+}
+
+// Some clients, curl among them, read only the plain form.
+std::string as_attachment(std::string_view file_name) {
+  const std::string encoded = net::percent_encode(file_name);
+  return (encoded == file_name ? "attachment; filename=" : "attachment; filename*=UTF-8''") +
+         encoded;
 }
 
 CsvReply::CsvReply(std::vector<Column> columns) : columns_(std::move(columns)) {
@@ -40,7 +45,7 @@ void CsvReply::add(const json& row) {
 net::HttpReply CsvReply::finish(std::string_view file_name) && {
   reply_.body.push_back(net::share(text_));
   reply_.headers = {{"Content-Type", "text/csv; charset=utf-8"},
-                    {"Content-Disposition", fmt::format("attachment; filename={}", file_name)}};
+                    {"Content-Disposition", as_attachment(file_name)}};
   return std::move(reply_);
 }
 

@@ -17,6 +17,9 @@ struct Column {
 // a single string.
 void pass_on_if_long(std::string& text, net::HttpReply& reply);
 
+// The Content-Disposition that saves a reply under this name, which may be a user's text.
+std::string as_attachment(std::string_view file_name);
+
 class CsvReply {
  public:
   explicit CsvReply(std::vector<Column> columns);

@@ -1,8 +1,8 @@
 // The progress and result of uploads, and trying their refused rows again.
+#include "contracts/pool/api/csv_reply.h"
 #include "contracts/pool/api/import_replies.h"
 #include "crypto/hash.h"
 #include "service/api/input.h"
-#include "sheets/csv.h"
 
 namespace pledger::service {
 namespace {
@@ -101,28 +101,23 @@ Result<> list_rows(Context& context, const Call::Ptr& call) {
 
 struct ResultFile {
   Views views;
-  // Without the byte order mark, Excel reads the file in a local code page.
-  std::string text = "\uFEFFrow,operation,reference,counterparty,amount,status,reason,receipt\r\n";
+  CsvReply csv{{{"row", "/row"},
+                {"operation", "/operation"},
+                {"reference", "/ref", true},
+                {"counterparty", "/counterparty", true},
+                {"amount", "/amount"},
+                {"status", "/status"},
+                {"reason", "/reason/message"},
+                {"receipt", "/receipt/position"}}};
 
   bool visit(const sheets::Row& row, const MaybeTicket& ticket) {
-    json view = row_json(views, row, ticket, "pending");
-    std::vector<std::string> cells;
-    for (const json* value :
-         {&view["row"], &view["operation"], &view["ref"], &view["counterparty"], &view["amount"],
-          &view["status"], &view["reason"]["message"], &view["receipt"]["position"]}) {
-      const std::string cell = value->is_string() ? value->get<std::string>() : value->dump();
-      cells.push_back(value->is_null() ? "" : sheets::as_text_cell(cell));
-    }
-    sheets::append_record(text, cells);
+    csv.add(row_json(views, row, ticket, "pending"));
     return true;
   }
 
-  Result<> finish(const Call::Ptr& call, const Import& import) const {
+  Result<> finish(const Call::Ptr& call, const Import& import) {
     const std::string stem = import.name.substr(0, import.name.rfind('.'));
-    const std::string name = net::percent_encode((stem.empty() ? "upload" : stem) + "-result.csv");
-    call->send({.headers = {{"Content-Type", "text/csv; charset=utf-8"},
-                            {"Content-Disposition", "attachment; filename*=UTF-8''" + name}},
-                .body = {net::share(text)}});
+    call->send(std::move(csv).finish((stem.empty() ? "upload" : stem) + "-result.csv"));
     return {};
   }
 };

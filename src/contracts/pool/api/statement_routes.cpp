@@ -23,7 +23,7 @@ std::string file_name(std::string_view party, Period period, bool is_csv) {
 
 net::HttpReply write_json(const Statement& statement, const Views& views, const std::string& name) {
   net::HttpReply reply{.headers = {{"Content-Type", "application/json"},
-                                   {"Content-Disposition", "attachment; filename=" + name}}};
+                                   {"Content-Disposition", as_attachment(name)}}};
   std::string text = to_text({{"from", time_text(statement.period.from_ms)},
                               {"until", time_text(statement.period.until_ms)},
                               {"complete", statement.is_complete},
@@ -78,8 +78,7 @@ void send(Context& context, const Call::Ptr& call, Period closed, bool is_comple
     if (!statement) return call->refuse(statement.error());
     statement->is_complete = is_complete;
     const notes::Member* self = context.wallet.follower().self();
-    const std::string name =
-        file_name(net::percent_encode(self ? self->name : "no-member"), closed, is_csv);
+    const std::string name = file_name(self ? self->name : "no-member", closed, is_csv);
     context.setup.workers.run([call, is_csv, slot, name, views = context.views(),
                                statement = std::move(*statement)] {
       call->send(is_csv ? write_csv(statement, views, name) : write_json(statement, views, name));
