@@ -115,8 +115,8 @@ Result<> make_statement(Context& context, const Call::Ptr& call) {
 }
 
 // The key that the member had when it made this row.
-const notes::ViewingKey& key_of_row(const ledger::ScanRow& row, const notes::ViewingKey& key,
-                                    const notes::EarlierKeys& earlier_keys) {
+notes::ViewingKey key_of_row(const ledger::ScanRow& row, const notes::ViewingKey& key,
+                             const notes::EarlierKeys& earlier_keys) {
   for (const auto& [number, earlier] : earlier_keys) {
     const notes::TagKey tag_key = notes::Channel::own(earlier).tag_key();
     if (notes::tag_of(tag_key, row.delivery.salt) == row.delivery.own_tag) return earlier;
