@@ -45,6 +45,7 @@ struct Member {
   std::vector<PublicKeys> earlier_keys;  // By key number.
   bool operator==(const Member&) const = default;
 
+  bool may_start_business() const { return !suspended && !retired; }
   KeyNumber key_number() const { return static_cast<KeyNumber>(earlier_keys.size()); }
   const PublicKeys& keys_at(KeyNumber number) const;  // Up to key_number().
   std::optional<KeyNumber> number_of(const Address& address) const;

@@ -34,8 +34,7 @@ Result<> check_rules(const MoveWitness& witness) {
   const bool is_seller = sender.id == witness.lot.seller;
   // The other moves require the lot to be listed, and what is on the ledger is not judged again.
   if (std::holds_alternative<List>(witness.move)) PLEDGER_TRY(check(witness.lot));
-  PLEDGER_TRY(
-      allow(!sender.suspended && !sender.retired, "a suspended member takes no part in auctions"));
+  PLEDGER_TRY(allow(sender.may_start_business(), "a suspended member takes no part in auctions"));
   if (const Bid* bid = std::get_if<Bid>(&witness.move)) {
     PLEDGER_TRY(check_bid(sender, witness.lot, bid->rate));
   } else {

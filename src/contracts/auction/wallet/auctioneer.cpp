@@ -26,7 +26,7 @@ std::optional<wallet::Outcome> Auctioneer::refusal(const SealView& head, const n
   if (const auto earlier = made_before(head.fields, lot, self.id, request.operation)) {
     return same_content(*earlier, request) ? kMadeBefore : kOtherMadeBefore;
   }
-  if (self.suspended || self.retired) return kSuspended;
+  if (!self.may_start_business()) return kSuspended;
   if (request.operation != kBid) return std::nullopt;
   const Listing listing = find_listing(head.fields, id_of(lot)).value();
   if (listing.closed) return kClosed;

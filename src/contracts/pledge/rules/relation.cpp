@@ -42,7 +42,8 @@ Result<> PledgeWitness::satisfies(const ledger::LedgerId& ledger,
   const auto& [bank, content, message] = *frame.parcel;
   PLEDGER_TRY(notes::require(frame.markers == std::vector<Bytes>{message.memo},
                              "a pledge spends the marker of the invoice that the bank reads"));
-  PLEDGER_TRY(notes::require(!frame.sender.member.suspended, "a suspended member pledges nothing"));
+  PLEDGER_TRY(notes::require(frame.sender.member.may_start_business(),
+                             "a suspended member pledges nothing"));
   PLEDGER_TRY(check(pledge_in(content, message), frame.sender.member, bank.member));
   return notes::check_frame({ledger, contract()}, frame, transcript_of(frame), statement);
 }

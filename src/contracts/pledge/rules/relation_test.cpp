@@ -55,5 +55,13 @@ TEST_F(Pledging, AnAlteredWalletCannotGetRoundTheMarker) {
   }
 }
 
+TEST_F(Pledging, ARetiredMemberPledgesNothing) {
+  PledgeWitness witness = pledge("INV-1", kBirch);
+  witness.frame.sender.member.retired = true;
+  const Result<> proved = witness.satisfies(ledger.id(), statement_of(witness));
+  ASSERT_FALSE(proved);
+  EXPECT_NE(proved.error().message.find("pledges nothing"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace pledger::pledge

@@ -31,7 +31,7 @@ Result<> Pledges::check_request(const SealView& head, const notes::Member& self,
 
 std::optional<wallet::Outcome> Pledges::refusal(const SealView& /*head*/, const notes::Member& self,
                                                 const Request& /*request*/) const {
-  return self.suspended ? std::optional(kSuspended) : std::nullopt;
+  return self.may_start_business() ? std::nullopt : std::optional(kSuspended);
 }
 
 Result<wallet::Built> Pledges::build(const SealView& head, const Request& request,

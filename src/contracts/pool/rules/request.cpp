@@ -105,7 +105,7 @@ std::optional<Outcome> shortfall(const Balances& balances, Operation operation, 
 
 std::optional<Outcome> bar(bool frozen, const notes::Member& sender, Operation operation) {
   if (operation != Operation::draw && operation != Operation::grant) return std::nullopt;
-  if (sender.suspended || sender.retired) return Outcome::suspended;
+  if (!sender.may_start_business()) return Outcome::suspended;
   if (frozen) return Outcome::frozen;
   return std::nullopt;
 }
