@@ -846,7 +846,7 @@ paths:
             schema:
               required: [action]
               properties:
-                action: {enum: [admit, suspend, reinstate, freeze, reopen, lock, new-key, retire, new-sum, raise, deploy, validators, end-period]}
+                action: {enum: [admit, suspend, reinstate, freeze, reopen, lock, new-key, retire, new-sum, raise, deploy, validators, new-format, end-period]}
                 members: {type: array, items: {$ref: "#/components/schemas/Document"}, description: For admit.}
                 member: {type: string, description: "For suspend, reinstate, lock and retire."}
                 expires: {type: string, description: "In RFC 3339; in two weeks by default."}
@@ -856,6 +856,7 @@ paths:
                 contract: {type: string, description: For deploy.}
                 add: {type: array, items: {type: object}, description: "For validators: each one's validator.json, with peer_address and client_address."}
                 remove: {type: array, items: {type: string}, description: "For validators: their names."}
+                ledger_format: {type: integer, description: For new-format.}
                 time: {type: string, description: "For end-period, in RFC 3339."}
       responses:
         "200":

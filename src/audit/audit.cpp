@@ -6,6 +6,7 @@
 
 #include "audit/proof_checks.h"
 #include "ledger/validator_set.h"
+#include "ledger/wanted_format.h"
 #include "store/filler.h"
 #include "store/stored_ledger.h"
 
@@ -20,11 +21,11 @@ tl::unexpected<Error> invalid(SealNumber seal, std::string_view why) {
   return fail("invalid_seal", fmt::format("seal {} {}", seal, why));
 }
 
-// The one change that needs no act: the first leader that knew format 2 ordered it.
-bool is_the_switch(const Seal& seal) {
-  return std::ranges::count(seal.scan.changes,
-                            ledger::FieldChange{{ledger::kSystem, ledger::kFormatField},
-                                                encode(ledger::Format::v2)}) > 0;
+// Validators raise the format themselves, but only to the one that is wanted.
+bool switches_to(ledger::Format wanted, const Seal& seal) {
+  return std::ranges::count(
+             seal.scan.changes,
+             ledger::FieldChange{{ledger::kSystem, ledger::kFormatField}, encode(wanted)}) > 0;
 }
 
 class Auditor {
@@ -109,7 +110,8 @@ class Auditor {
                                            receipt.position));
       }
     }
-    if (is_the_switch(seal)) ledger_.raise_format(ledger::Format::v2);
+    const ledger::Format wanted = ledger::wanted_format_of(ledger_.sealed_fields());
+    if (switches_to(wanted, seal)) ledger_.raise_format(wanted);
     if (const auto coded = ledger::coded_history_in(seal.scan.changes)) {
       if (!has_enough_holders(*coded) || !ledger_.record(*coded)) {
         return invalid(number, "lets whole copies go that the rules would keep");

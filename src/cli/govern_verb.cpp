@@ -92,6 +92,7 @@ void add_measures(CLI::App& propose) {
     Paths members;
     std::string text;
     std::vector<std::string> banks;
+    unsigned format = 0;
   };
   const auto options = std::make_shared<Options>();
   const auto as = [options](const char* field) {
@@ -137,6 +138,10 @@ void add_measures(CLI::App& propose) {
       .add_option("contract", options->text, "Its relation, such as auction/1")
       ->required();
   add_validator_change(propose);
+  add_measure(propose, "new-format", "Switch the ledger's format once every validator can",
+              [options] { return json{{"ledger_format", options->format}}; })
+      .add_option("format", options->format, "Its number")
+      ->required();
   add_measure(propose, "end-period", "Name a seal at which the pool's total may be opened",
               as("time"))
       .add_option(

@@ -87,6 +87,9 @@ Json measure_json(const Measure& measure) {
         return object;
       },
       [](const NewSum&) -> Json { return {{"action", "new-sum"}}; },
+      [](const NewFormat& next) -> Json {
+        return {{"action", "new-format"}, {"ledger_format", static_cast<int>(next.format)}};
+      },
       [](const EndPeriod& end) -> Json {
         Json object{{"action", "end-period"}};
         if (end.unix_time_ms > 0) object["time"] = format_time(end.unix_time_ms);
@@ -132,6 +135,9 @@ Measure measure_in(Reader& in) {
                   in.has("consent") ? std::optional(in.hex<EqualLogs>("consent")) : std::nullopt};
   }
   if (action == "new-sum") return NewSum{};
+  if (action == "new-format") {
+    return NewFormat{static_cast<ledger::Format>(in.integer("ledger_format", UINT8_MAX))};
+  }
   if (action == "raise") return raise_in(in);
   if (action == "deploy") return Deploy{in.text("contract")};
   if (action == "validators") {
@@ -142,7 +148,7 @@ Measure measure_in(Reader& in) {
   }
   return in.value_of<Measure>("action", fail("bad_document",
                                              "it is admit, suspend, reinstate, freeze, reopen, "
-                                             "lock, new-key, retire, new-sum, "
+                                             "lock, new-key, retire, new-sum, new-format, "
                                              "raise, deploy, validators or end-period"));
 }
 

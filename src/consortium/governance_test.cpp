@@ -3,6 +3,7 @@
 #include "consortium/documents.h"
 #include "consortium/measures.h"
 #include "consortium/testing/test_ledger.h"
+#include "ledger/wanted_format.h"
 
 namespace pledger::consortium {
 namespace {
@@ -52,6 +53,17 @@ TEST_F(Governance, AdmittingMakesNobodyProveAgain) {
 
   const Proposal freeze = propose(ledger.view(), SetFrozen{}).value();
   EXPECT_EQ(refusal(freeze, {signature(kAlder, freeze), signature(6, freeze)}), "under_signed");
+}
+
+TEST_F(Governance, ANewFormatIsOnlyNamedAndCanBeCalledOff) {
+  using ledger::Format;
+  EXPECT_EQ(propose(ledger.view(), NewFormat{Format::v1}).error().code, "bad_proposal");
+  EXPECT_EQ(propose(ledger.view(), NewFormat{Format::v2}).error().code, "no_change");
+  ledger.enact(NewFormat{Format{3}});
+  EXPECT_EQ(ledger::wanted_format_of(ledger.fields()), Format{3});
+  EXPECT_EQ(verdict_of(prove(kMill, {draw, "D", {5}})), Verdict::committed);
+  ledger.enact(NewFormat{Format::v2});
+  EXPECT_EQ(ledger::wanted_format_of(ledger.fields()), Format::v2);
 }
 
 TEST_F(Governance, AdmissionNeedsNewNamesAndKeysThatTheMemberHolds) {
@@ -208,10 +220,10 @@ TEST_F(Governance, ForgedReplayedAndUnderSignedActsAreRefusedByTheToolAndTheLedg
 }
 
 TEST_F(Governance, EveryProposalSurvivesItsFileAndNoDamagedFileIsRead) {
-  for (const Measure& measure :
-       std::vector<Measure>{Admit{{newcomer("dogwood", notes::Role::bank)}},
-                            SetSuspended{"mill", false}, SetFrozen{}, Raise{{5}, {}, {"alder"}},
-                            Deploy{"auction/1"}, EndPeriod{}, EndPeriod{1'806'537'600'001}}) {
+  for (const Measure& measure : std::vector<Measure>{
+           Admit{{newcomer("dogwood", notes::Role::bank)}}, SetSuspended{"mill", false},
+           SetFrozen{}, Raise{{5}, {}, {"alder"}}, NewFormat{ledger::Format{3}},
+           Deploy{"auction/1"}, EndPeriod{}, EndPeriod{1'806'537'600'001}}) {
     const Proposal proposal{ledger.id(), 1, measure};
     const Json document = to_document(proposal);
     EXPECT_EQ(encode(read_proposal(Json::parse(document.dump())).value()), encode(proposal));

@@ -10,6 +10,7 @@
 #include "consortium/sums.h"
 #include "consortium/total.h"
 #include "crypto/hash.h"
+#include "ledger/wanted_format.h"
 
 namespace pledger::consortium {
 namespace {
@@ -111,6 +112,16 @@ Steps carry_out(const PublicView& view, const Deploy& deployment) {
 // Whether it can work depends on the charter too, so the API checks that before a bank signs.
 Steps carry_out(const PublicView& view, const ledger::ValidatorChange& change) {
   return std::vector<ledger::Step>{ledger::script_of(change, view.fields)};
+}
+
+Steps carry_out(const PublicView& view, const NewFormat& next) {
+  if (next.format < ledger::format_of(view.fields)) {
+    return fail("bad_proposal", "a ledger never goes back to an earlier format");
+  }
+  if (next.format == ledger::wanted_format_of(view.fields)) {
+    return fail("no_change", "the ledger has that format, or an act has named it already");
+  }
+  return std::vector<ledger::Step>{ledger::script_wanting(next.format)};
 }
 
 Steps carry_out(const PublicView&, const EndPeriod& end, uint64_t act) {

@@ -64,6 +64,10 @@ std::string describe(const Measure& measure) {
       [](const NewSum&) {
         return std::string("End the period, and start a new sum under the present banks' keys");
       },
+      [](const NewFormat& next) {
+        return fmt::format("Have the ledger use format {} once every validator can",
+                           static_cast<int>(next.format));
+      },
       [](const EndPeriod& end) {
         return "Allow the pool's total to be opened at " +
                (end.unix_time_ms == 0 ? "the seal of this act"

@@ -5,6 +5,7 @@
 #include "consortium/enrolment.h"
 #include "contracts/pool/rules/opening.h"
 #include "ledger/validator_change.h"
+#include "ledger/wanted_format.h"
 
 namespace pledger::consortium {
 
@@ -73,8 +74,14 @@ struct Retire {
 // Proofs in flight get `retry`.
 struct NewSum {};
 
+// Names the ledger's next format, to which the validators switch once all of them can write it.
+// Naming the present one calls that off.
+struct NewFormat {
+  ledger::Format format{};
+};
+
 using Measure = std::variant<Admit, SetSuspended, SetFrozen, Raise, Deploy, EndPeriod,
-                             ledger::ValidatorChange, Lock, NewKey, Retire, NewSum>;
+                             ledger::ValidatorChange, Lock, NewKey, Retire, NewSum, NewFormat>;
 
 struct Proposal {
   ledger::LedgerId ledger;

@@ -18,6 +18,7 @@ Subjects subjects_of(const Measure& measure) {
       [](const Deploy& deploy) { return Subjects{"contract " + deploy.relation}; },
       [](const EndPeriod&) { return Subjects{"period"}; },
       [](const ledger::ValidatorChange&) { return Subjects{"validators"}; },
+      [](const NewFormat&) { return Subjects{"format"}; },
       [](const NewSum&) { return Subjects{"members", "terms", "period"}; },
       [](const Admit&) { return Subjects{"members"}; },
       [](const SetSuspended&) { return Subjects{"members"}; },

@@ -75,7 +75,6 @@ class Ledger::State {
   Format format() const { return format_of(fields.sealed()); }
 
   void raise_format(Format raised) {
-    PLEDGER_CHECK(is_known(raised));
     if (raised <= format_of(fields.current())) return;
     write_system(Assign{kFormatField, encode(raised)});
   }

@@ -12,7 +12,7 @@ namespace pledger::status {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, serving, seal,
                                    position, coded_through, holds_all_shards, shards_missing,
                                    coding, may_fail, waiting_for, disk_low, clock_error_ms,
-                                   certificate_expiry, problem, phase, change)
+                                   certificate_expiry, problem, phase, change, format_awaits)
 
 namespace {
 
@@ -139,6 +139,11 @@ std::string to_text(const Survey& survey) {
   }
   if (const Standing* leader = survey.leader(); leader != nullptr && !leader->change.empty()) {
     text += fmt::format("The validators are changing: {}.\n", leader->change);
+  }
+  if (const Standing* leader = survey.leader();
+      leader != nullptr && !leader->format_awaits.empty()) {
+    text += fmt::format("The ledger's new format waits for {} to run a release that has it.\n",
+                        fmt::join(leader->format_awaits, ", "));
   }
   return text + verdict(survey) + "\n";
 }

@@ -52,6 +52,12 @@ TEST(Survey, AJoinerAddsNoMarginAndTheLeaderSaysWhatItsChangeWaitsFor) {
   EXPECT_THAT(to_text(survey), HasSubstr("changing: mill-1 has yet to catch up."));
 }
 
+TEST(Survey, TheLeaderSaysWhoANewFormatWaitsFor) {
+  Survey survey = five_healthy();
+  survey.validators[0]->format_awaits = {"mill-1", "alder-2"};
+  EXPECT_THAT(to_text(survey), HasSubstr("new format waits for mill-1, alder-2 to run"));
+}
+
 TEST(Survey, ADeposedLeaderDoesNotCount) {
   Survey survey = five_healthy();
   survey.validators[2] = Standing{.id = 2, .role = "leader", .term = 2, .waiting_for = {3, 4}};

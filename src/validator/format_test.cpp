@@ -1,7 +1,8 @@
-// The switch to format 2, and the request keys that follow it, on a cluster.
-#include <gtest/gtest.h>
+// Switches of the format, and the request keys that came with format 2, on a cluster.
+#include <gmock/gmock.h>
 
 #include "ledger/sample.h"
+#include "ledger/wanted_format.h"
 #include "validator/storage.h"
 #include "validator/testing/story.h"
 
@@ -11,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using ledger::Format;
 using ledger::Verdict;
+using ::testing::ElementsAre;
 
 ledger::Transaction transaction(Story& story, Format format, uint64_t serial,
                                 const ledger::Anchor& anchor) {
@@ -40,6 +42,76 @@ TEST(FormatSwitch, TheFirstLeaderOfAnIdleLedgerMakesItAndNoLaterOneDoes) {
             Verdict::stale_root);
   EXPECT_EQ(verdict_of(story, 1, transaction(story, Format::v2, 2, before)), Verdict::stale_root);
   EXPECT_EQ(verdict_of(story, 2, transaction(story, Format::v2, 3, at_switch)), Verdict::committed);
+}
+
+class LaterFormat : public ::testing::Test {
+ protected:
+  static constexpr Format kNext{3};
+
+  void want(Format format) {
+    ledger::Act act{{.sequence = ++acts, .steps = {ledger::script_wanting(format)}}};
+    for (const uint32_t governor : {0, 1}) {
+      act.endorsements.push_back(
+          endorse(story.cluster.ledger(), act.motion, ledger::sample::governor(governor)));
+    }
+    ASSERT_TRUE(is_committed(story.call(story.leader(), act)));
+    ASSERT_TRUE(story.settle());
+  }
+
+  void install(ValidatorId id, Format newest) {
+    if (story.cluster.is_up(id)) story.cluster.kill(id);
+    story.cluster.policy().newest_format = newest;
+    story.cluster.start(id);
+    story.loop.run_for(3s);
+  }
+
+  // These validators only claim to know the format, so they stop at it as any old release would.
+  bool has_switched() {
+    story.call(0, story.transaction());
+    story.loop.run_for(1s);
+    return story.status(0).problem.value_or("").find("newer format") != std::string::npos;
+  }
+
+  std::vector<std::string> awaited() { return story.status(story.leader()).format_awaits; }
+
+  Story story{3};
+  uint64_t acts = 0;
+};
+
+TEST_F(LaterFormat, AnActTurnsItOnOnceEveryValidatorRunsIt) {
+  want(kNext);
+  install(0, kNext);
+  install(1, kNext);
+  EXPECT_THAT(awaited(), ElementsAre("validator-2"));
+  EXPECT_TRUE(story.fill_seals(0, 2));
+  EXPECT_FALSE(has_switched());
+  install(2, kNext);
+  EXPECT_TRUE(has_switched());
+}
+
+TEST_F(LaterFormat, ItWaitsForTheAct) {
+  for (const ValidatorId id : story.cluster.all()) install(id, kNext);
+  EXPECT_FALSE(has_switched());
+}
+
+TEST_F(LaterFormat, AValidatorThatWentBackOrIsDownHoldsItUp) {
+  want(kNext);
+  install(0, kNext);
+  install(1, kNext);
+  const ValidatorId follower = story.leader() == 0 ? 1 : 0;
+  install(follower, Format::v2);
+  install(2, kNext);
+  EXPECT_THAT(awaited(), ElementsAre("validator-" + std::to_string(follower)));
+  story.cluster.kill(follower);
+  story.loop.run_for(3s);
+  EXPECT_THAT(awaited(), ElementsAre("validator-" + std::to_string(follower)));
+}
+
+TEST_F(LaterFormat, AnotherActCallsItOff) {
+  want(kNext);
+  want(Format::v2);
+  for (const ValidatorId id : story.cluster.all()) install(id, kNext);
+  EXPECT_FALSE(has_switched());
 }
 
 TEST(RequestKeys, TheySurviveAPowerCutOfAllAndReachABlankValidator) {

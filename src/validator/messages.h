@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/seal.h"
+#include "ledger/wanted_format.h"
 #include "order/message.h"
 #include "validator/batches/batch.h"
 #include "validator/history/history_messages.h"
@@ -96,6 +97,11 @@ struct EmptySealWanted {
   ledger::SealNumber number = 0;
 };
 
+// From every validator to the leader, while an act has named a format that the ledger lacks.
+struct FormatReport {
+  ledger::Format newest{};  // That the sender's release can write.
+};
+
 // Part of an encoded Message.
 struct Piece {
   uint64_t message = 0;  // The same in all its pieces.
@@ -109,7 +115,7 @@ using Message =
                  SealsWanted, SealCopies, SealClaim, Piece, Mark, MarkWanted, CheckDeclined, Ping,
                  Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted, SegmentCopies,
                  BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted, SpentCopy,
-                 SetNews, ChangeReport>;
+                 SetNews, ChangeReport, FormatReport>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);
@@ -124,9 +130,10 @@ struct CloseSeal {
   bool even_if_empty = false;
 };
 
-// Closes a seal, even an empty one, that raises the ledger to format 2.
+// Closes a seal, even an empty one, that raises the ledger to the format that is wanted.
 struct SwitchFormat {
   uint64_t unix_time_ms = 0;
+  ledger::Format format{};
 };
 
 // Closes a seal, even an empty one, that records one more segment as coded.

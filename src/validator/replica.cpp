@@ -41,8 +41,11 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, ShardServer& sha
                 std::move(storage.log_contents), ordering_events()),
       proposer_(context, pace_, bodies_, exchange_, ordering_),
       sealing_(context, ordering_, replay_,
-               {.segment = std::bind_front(&OldSeals::due_record, &old_seals_),
+               {.format = std::bind_front(&FormatSwitch::due, &format_switch_),
+                .segment = std::bind_front(&OldSeals::due_record, &old_seals_),
                 .update = std::bind_front(&Reconfiguration::due_update, &reconfiguration_)}),
+      format_switch_(context, ordering_, head(),
+                     std::bind_front(&Sealing::record_is_due, &sealing_)),
       clock_check_(context),
       signer_choice_(context),
       signing_(context, checks_, signer_choice_, known_leader()),
@@ -133,6 +136,7 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](const SnapshotWanted& wanted) { snapshot_server_.serve(from, wanted); },
           [&](const SpentWanted& wanted) { snapshot_server_.serve(from, wanted); },
           [&](const ChangeReport& report) { reconfiguration_.receive(from, report); },
+          [&](const FormatReport& report) { format_switch_.receive(from, report); },
           [](const SetNews&) {},  // The node has taken it.
           // The supervisor answers the first two, and the others come too late for its snapshot.
           [](const BlocksWanted&) {},
@@ -219,7 +223,8 @@ Status Replica::status() const {
       .seal = head().seal.number,
       .seal_hash = head().seal_hash,
       .position = head().end,
-      .change = reconfiguration_.obstacle()};
+      .change = reconfiguration_.obstacle(),
+      .format_awaits = format_switch_.awaited()};
 }
 
 // The core trusts this node once its rejoin has committed, which is cross-checked a little later.
@@ -324,6 +329,7 @@ void Replica::tick() {
   repair_.tick();
   agreement_.tick();
   reconfiguration_.tick();
+  format_switch_.tick();
 }
 
 }  // namespace pledger::validator

@@ -3,6 +3,7 @@
 #include "validator/batches/cosigning.h"
 #include "validator/batches/spreading.h"
 #include "validator/commit/clock_check.h"
+#include "validator/commit/format_switch.h"
 #include "validator/commit/held_results.h"
 #include "validator/commit/sealing.h"
 #include "validator/commit/upkeep.h"
@@ -94,6 +95,7 @@ class Replica {
   Ordering ordering_;
   Proposer proposer_;
   Sealing sealing_;
+  FormatSwitch format_switch_;
   ClockCheck clock_check_;
   SignerChoice signer_choice_;
   Signing signing_;

@@ -34,6 +34,8 @@ struct Policy {
   // So many bytes of bodies close a seal even if nothing in them committed.
   size_t max_unsealed_bytes = 32 << 20;
   uint64_t disk_reserve_bytes = 0;
+  ledger::Format newest_format =
+      ledger::kCurrentFormat;  // Tests raise it, to play a later release.
   // For what bodies and entries cost whatever their size. With less, batches wait longer. The
   // ledger's records take their own cost out of the first, down to the second.
   double cores_for_overhead = 2;

@@ -27,6 +27,7 @@ std::string to_json(const Status& status, const Setup& setup, const ledger::Ledg
       {"phase", kPhaseNames[static_cast<size_t>(validators.phase_of(status.id))]},
       {"set_version", validators.version()},
       {"change", or_null(status.change)},
+      {"format_awaits", status.format_awaits},
       {"role", kRoleNames[static_cast<size_t>(order.role)]},
       {"leader", or_null(order.leader)},
       {"term", order.term},

@@ -30,6 +30,7 @@ struct Status {
   ledger::Position position = 0;
   ledger::SharedSet validators;
   std::optional<std::string> change;  // What a change of the validators waits for, if there is one.
+  std::vector<std::string> format_awaits;  // The voters that a new format waits for, if it leads.
   std::optional<std::string> problem;  // Why its storage is not open, if an error is the reason.
   uint64_t challenge = 0;              // For the operator's next command to sign.
 

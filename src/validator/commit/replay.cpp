@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "crypto/hash.h"
+#include "ledger/wanted_format.h"
 #include "validator/batches/body_exchange.h"
 
 namespace pledger::validator {
@@ -15,6 +16,7 @@ Head head_of(const ledger::Ledger& ledger, order::Index applied) {
           ledger.head(),
           ledger.head_hash(),
           ledger.format(),
+          ledger::wanted_format_of(ledger.sealed_fields()),
           ledger::coded_history_of(ledger.sealed_fields()),
           ledger::state_seal_of(ledger.sealed_fields())};
 }
@@ -76,7 +78,7 @@ class Replay::Runner {
         },
         [&](const CloseSeal& command) { return close(entry.point, command); },
         [&](const SwitchFormat& command) {
-          ledger_.raise_format(ledger::Format::v2);
+          ledger_.raise_format(command.format);
           return close(entry.point, {command.unix_time_ms});
         },
         [&](const RecordUpdate& command) { return record(entry.point, command); },

@@ -29,6 +29,7 @@ struct Head {
   ledger::SealHeader seal;
   ledger::SealHash seal_hash;
   ledger::Format format{};  // Of the records that it takes now.
+  ledger::Format wanted_format{};
   ledger::CodedHistory coded;
   ledger::SealNumber state_seal = 0;  // The newest that holds a ledger::PublicState.
   size_t unsealed_bytes = 0;          // Of the bodies replayed since that seal.

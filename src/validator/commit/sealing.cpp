@@ -43,11 +43,8 @@ bool Sealing::has_replayed_all_seals() const {
 bool Sealing::has_work() const {
   const Head& head = replay_.head();
   return has_replayed_all_seals() && (head.end > head.seal.end || seals_even_if_empty() ||
-                                      awaits_switch() || due_.update() || due_.segment());
+                                      due_.format() || due_.update() || due_.segment());
 }
-
-// Wallets of this release can prove nothing in format 1, so the switch does not wait for an act.
-bool Sealing::awaits_switch() const { return replay_.head().format == ledger::Format::v1; }
 
 // Only a seal lets the log go, so aborted transactions and replayed calls alone would fill memory
 // and disk.
@@ -58,7 +55,7 @@ bool Sealing::seals_even_if_empty() const {
 }
 
 Command Sealing::command_at(uint64_t time_ms) const {
-  if (awaits_switch()) return SwitchFormat{time_ms};
+  if (const auto format = due_.format()) return SwitchFormat{time_ms, *format};
   if (auto update = due_.update()) return RecordUpdate{time_ms, std::move(*update)};
   if (auto coded = due_.segment()) return RecordSegment{time_ms, std::move(*coded)};
   return CloseSeal{time_ms, seals_even_if_empty()};

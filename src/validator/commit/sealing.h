@@ -14,6 +14,7 @@ class Sealing {
 
   // Each gives what the next seal should record, if anything.
   struct DueRecords {
+    std::function<std::optional<ledger::Format>()> format;
     std::function<std::optional<ledger::CodedHistory>()> segment;
     std::function<std::optional<ledger::SignedUpdate>()> update;
   };
@@ -32,7 +33,6 @@ class Sealing {
  private:
   bool has_work() const;
   bool seals_even_if_empty() const;
-  bool awaits_switch() const;
   Command command_at(uint64_t time_ms) const;
   void propose();
 

@@ -36,6 +36,8 @@ class Machines {
   // For its next start. Every validator begins with a MockVerifier that costs nothing.
   void set_verifier(ValidatorId id, const proof::Verifier& verifier);
 
+  Policy& policy() { return policy_; }  // For every later start.
+
   // Of those that think they lead, the one in the highest term.
   std::optional<ValidatorId> newest_leader() const;
 
