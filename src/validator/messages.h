@@ -10,7 +10,7 @@
 
 namespace pledger::validator {
 
-inline constexpr uint8_t kWireVersion = 1;
+inline constexpr uint8_t kWireVersion = 2;
 inline constexpr size_t kMaxIdsInMessage = 1024;
 
 // Asks a validator of another operator to verify a batch's proofs. A batch comes in parts as its

@@ -57,7 +57,8 @@ class ChangingBanksTest(unittest.TestCase):
             return [proposal, *(world.sign(bank, proposal).rename(world.public / f"{name}-{bank}")
                                 for bank in BANKS[:2])]
 
-        acts = [signed("a", "freeze"), signed("b", "suspend", "mill"), signed("c", "deploy", "x/1")]
+        acts = [signed("a", "freeze"), signed("b", "suspend", "mill"), signed("c", "deploy", "x/1"),
+                signed("e", "new-format", "3")]
         rival = signed("d", "suspend", "cedar")
         for files in reversed(acts):
             world.ask("alder", "govern", "enact", *files)

@@ -1,14 +1,26 @@
 # NAME_fuzzer.cpp has its first inputs in seeds/NAME. tests/fuzz/run builds it with libFuzzer. Any
 # other build replays the seeds as a test, so an input that once crashed belongs among them.
+# If there is a NAME_seeds.cpp, the build makes the seeds with it. Either way they end up in the
+# build's fuzz-seeds/NAME.
 function(pledger_fuzzer name)
+  set(seeds ${CMAKE_BINARY_DIR}/fuzz-seeds/${name})
   add_executable(${name}_fuzzer ${name}_fuzzer.cpp)
   target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${name}_seeds.cpp)
+    add_executable(${name}_seeds ${name}_seeds.cpp)
+    target_link_libraries(${name}_seeds PRIVATE ${ARGN})
+    add_custom_command(TARGET ${name}_seeds POST_BUILD COMMAND ${name}_seeds ${seeds})
+    add_dependencies(${name}_fuzzer ${name}_seeds)
+  else()
+    file(MAKE_DIRECTORY ${CMAKE_BINARY_DIR}/fuzz-seeds)
+    file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/seeds/${name} ${seeds} SYMBOLIC)
+  endif()
   if(PLEDGER_SANITIZE MATCHES fuzzer)
     target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
     target_compile_definitions(${name}_fuzzer PRIVATE PLEDGER_LIBFUZZER)
   else()
     target_sources(${name}_fuzzer PRIVATE replay_main.cpp)
-    add_test(NAME ${name}_fuzzer COMMAND ${name}_fuzzer ${CMAKE_CURRENT_SOURCE_DIR}/seeds/${name})
+    add_test(NAME ${name}_fuzzer COMMAND ${name}_fuzzer ${seeds})
   endif()
 endfunction()
 
