@@ -799,7 +799,7 @@ paths:
     post:
       operationId: backUp
       x-role: administer
-      summary: Copy the sealed seed and the encrypted store to a new folder on the wallet's machine.
+      summary: Copy the encrypted seed and the encrypted store to a new folder on the wallet's machine.
       responses:
         "201":
           description: The copy is complete.

@@ -10,7 +10,8 @@
 #include "service/check.h"
 #include "service/cli/wallet_calls.h"
 #include "service/folder/folder.h"
-#include "service/folder/vault.h"
+#include "service/folder/seed_file.h"
+#include "service/folder/store_file.h"
 #include "service/server.h"
 
 namespace pledger::cli {
@@ -60,7 +61,7 @@ void add_init(CLI::App& wallet, const char* name, const char* help, bool is_rest
   verb.add_option("--seed-file", options->seed_file, "Holds the party's seed")
       ->required(is_restore);
   add_path(verb, "--passphrase-file", config.passphrase_file,
-           "Holds the passphrase that seals the seed; a random one is written if it is absent")
+           "Holds the passphrase that encrypts the seed; a random one is written if it is absent")
       ->required();
   add_path(verb, "--charter", config.charter, "The ledger's charter")->required();
   add_addresses(verb, "--relay", config.relays, "Each relay");
@@ -97,13 +98,13 @@ Result<> run(const fs::path& file) {
 Result<> end_approvals(const fs::path& file) {
   const auto config = config::load<service::Config>(file);
   PLEDGER_TRY(config);
-  return service::unseal_seed(*config)
+  return service::load_seed(*config)
       .and_then([&](const notes::Seed& seed) { return service::open_storage(config->data, seed); })
       .and_then([](const auto& storage) { return service::Approvals::remove_threshold(*storage); });
 }
 
 Result<> print_seed(const fs::path& file) {
-  return config::load<Config>(file).and_then(service::unseal_seed).map([](const auto& seed) {
+  return config::load<Config>(file).and_then(service::load_seed).map([](const auto& seed) {
     fmt::print("{}\n", notes::export_seed(seed));
   });
 }

@@ -19,11 +19,11 @@ TEST(Hash, IsSha256OfTheDomainAndTheEncodings) {
 
 TEST(Cipher, OpensOnlyWithTheSameKeyNonceAndContext) {
   const Key key = random_key();
-  const Bytes sealed = encrypt(key, 1, as_bytes("plain"), as_bytes("context"));
-  EXPECT_EQ(decrypt(key, 1, sealed, as_bytes("context")), to_bytes(as_bytes("plain")));
-  EXPECT_FALSE(decrypt(key, 2, sealed, as_bytes("context")));
-  EXPECT_FALSE(decrypt(key, 1, sealed));
-  EXPECT_FALSE(decrypt(random_key(), 1, sealed, as_bytes("context")));
+  const Bytes ciphertext = encrypt(key, 1, as_bytes("plain"), as_bytes("context"));
+  EXPECT_EQ(decrypt(key, 1, ciphertext, as_bytes("context")), to_bytes(as_bytes("plain")));
+  EXPECT_FALSE(decrypt(key, 2, ciphertext, as_bytes("context")));
+  EXPECT_FALSE(decrypt(key, 1, ciphertext));
+  EXPECT_FALSE(decrypt(random_key(), 1, ciphertext, as_bytes("context")));
   EXPECT_FALSE(decrypt(key, 1, {}));
 }
 

@@ -5,7 +5,7 @@
 
 namespace pledger::service {
 
-// Reads every file that `config` names, unseals the seed, and calls the ledger once. It changes
+// Reads every file that `config` names, decrypts the seed, and calls the ledger once. It changes
 // nothing, so it may run beside the wallet itself. A ledger that is down is only a warning, and
 // those are what it returns.
 Result<std::vector<std::string>> check(const Config& config);

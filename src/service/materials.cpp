@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/files.h"
-#include "service/folder/vault.h"
+#include "service/folder/seed_file.h"
+#include "service/folder/store_file.h"
 #include "status/survey.h"
 
 namespace pledger::service {
@@ -40,7 +41,7 @@ Result<Materials> read_materials(const Config& config) {
     return net::Tls::make({.identity = identity});
   });
   PLEDGER_TRY(server_tls);
-  const auto seed = unseal_seed(config);
+  const auto seed = load_seed(config);
   PLEDGER_TRY(seed);
   PLEDGER_TRY(check_store_is_there(config.data));
   return Materials{*seed, *charter, *server_tls, {config.relays, config.validators, *client_tls}};

@@ -1,7 +1,7 @@
 #include "service/server.h"
 
 #include "service/check.h"
-#include "service/folder/vault.h"
+#include "service/folder/store_file.h"
 #include "service/listener.h"
 #include "service/runtime.h"
 

@@ -133,7 +133,7 @@ class WalletTest(unittest.TestCase):
         self.assertEqual(self.drawn(), "11.00")
 
         (old / "new-passphrase").write_text("not the passphrase")
-        self.assertIn("does not unseal",
+        self.assertIn("does not decrypt",
                       pledger("wallet", "check", "--config", config, exits=1).stderr)
 
 

@@ -10,7 +10,8 @@
 #include "service/clerks/provenance.h"
 #include "service/client/login.h"
 #include "service/folder/folder.h"
-#include "service/folder/vault.h"
+#include "service/folder/seed_file.h"
+#include "service/folder/store_file.h"
 
 namespace pledger::group {
 namespace {
@@ -26,7 +27,7 @@ struct Source {
   static Result<Source> open(const fs::path& config_file) {
     const auto config = config::load<service::Config>(fs::absolute(config_file));
     PLEDGER_TRY(config);
-    return service::unseal_seed(*config).map([&](const notes::Seed& seed) {
+    return service::load_seed(*config).map([&](const notes::Seed& seed) {
       return Source{fs::absolute(config_file).parent_path(), *config, seed};
     });
   }

@@ -1,7 +1,7 @@
 #include "group/folder/member_disk.h"
 
 #include "service/clerks/provenance.h"
-#include "service/folder/vault.h"
+#include "service/folder/store_file.h"
 
 namespace pledger::group {
 namespace {

@@ -3,7 +3,7 @@
 #include "base/files.h"
 #include "crypto/hash.h"
 #include "group/entries.h"
-#include "service/folder/vault.h"
+#include "service/folder/store_file.h"
 
 namespace pledger::group {
 

@@ -3,6 +3,7 @@
 
 #include "service/clerks/restore.h"
 #include "service/folder/backup_folder.h"
+#include "service/folder/config.h"
 #include "wallet/wallet.h"
 
 namespace pledger::service {

@@ -18,7 +18,7 @@ struct Setup {
   notes::Seed seed;
   ledger::Charter charter;
   std::shared_ptr<const wallet::Client::Validators> validators;
-  std::filesystem::path data;  // Holds the sealed seed, and gets the backups.
+  std::filesystem::path data;  // Holds the encrypted seed, and gets the backups.
   Workers& hashing;            // For passwords. Anyone can keep these busy.
   Workers& workers;            // For spreadsheets and statements.
   // For reading the ledger again on connections of its own. Without it, disclosure is refused.

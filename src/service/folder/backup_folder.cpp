@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/large_files.h"
+#include "service/folder/seed_file.h"
 
 namespace pledger::service {
 namespace {
@@ -56,21 +57,21 @@ Result<> begin_backup(const fs::path& data, const fs::path& folder) {
     return fail("storage", "the disk of " + data.string() + " has no room for a copy of the store");
   }
   return read_file(data / kSeedFile)
-      .and_then([&](const Bytes& sealed) {
-        return write_file(folder / kSeedFile, sealed, Access::owner_only);
+      .and_then([&](const Bytes& seed) {
+        return write_file(folder / kSeedFile, seed, Access::owner_only);
       })
       .map_error([](const Error& error) { return Error{"storage", error.message}; });
 }
 
 Result<std::vector<std::string>> BackupFolder::own_names() const {
-  const auto sealed = read_file(data_ / kSeedFile);
-  PLEDGER_TRY(sealed);
+  const auto seed = read_file(data_ / kSeedFile);
+  PLEDGER_TRY(seed);
   std::vector<std::string> names;
   std::error_code error;
   for (fs::directory_iterator entry(place_, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
     const auto other = read_file(entry->path() / kSeedFile);
-    if (other && *other == *sealed) names.push_back(entry->path().filename());
+    if (other && *other == *seed) names.push_back(entry->path().filename());
   }
   if (error) return fail("io", fmt::format("cannot read {}: {}", place_.string(), error.message()));
   std::ranges::sort(names);

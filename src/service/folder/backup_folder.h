@@ -1,20 +1,20 @@
-// Backups at rest: a folder for each, named by its time, with the sealed seed and the store.
+// Backups at rest: a folder for each, named by its time, with the encrypted seed and the store.
 #pragma once
 
 #include <stop_token>
 
-#include "service/folder/vault.h"
+#include "service/folder/store_file.h"
 
 namespace pledger::service {
 
 std::string backup_name(uint64_t unix_time_ms);
 
-// Starts a backup in `folder` with the sealed seed. Fails with `storage`, also if a copy of the
+// Starts a backup in `folder` with the encrypted seed. Fails with `storage`, also if a copy of the
 // store would leave the wallet's disk nearly full.
 Result<> begin_backup(const std::filesystem::path& data, const std::filesystem::path& folder);
 
 // The place, away from the wallet's disk, to which scheduled backups go. It sees only backups with
-// this wallet's sealed seed, so it never removes another wallet's. Every call blocks.
+// this wallet's encrypted seed, so it never removes another wallet's. Every call blocks.
 class BackupFolder {
  public:
   BackupFolder(std::filesystem::path place, std::filesystem::path data)

@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "base/temp_dir.h"
+#include "service/folder/seed_file.h"
 
 namespace pledger::service {
 namespace {
@@ -17,7 +18,7 @@ class BackupFolderTest : public ::testing::Test {
  protected:
   void SetUp() override {
     for (size_t at = 0; at < store.size(); ++at) store[at] = at % 251;
-    ASSERT_TRUE(write_file(data / kSeedFile, as_bytes("sealed")));
+    ASSERT_TRUE(write_file(data / kSeedFile, as_bytes("encrypted")));
     ASSERT_TRUE(write_file(data / kStoreFile, store));
     fs::create_directory(place);
   }

@@ -8,7 +8,8 @@
 #include "service/clerks/provenance.h"
 #include "service/clerks/staff.h"
 #include "service/client/login.h"
-#include "service/folder/vault.h"
+#include "service/folder/seed_file.h"
+#include "service/folder/store_file.h"
 
 namespace pledger::service {
 namespace {
@@ -83,7 +84,7 @@ Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
     PLEDGER_TRY(write_file(config.passphrase_file, as_bytes(random_token()), Access::owner_only));
   }
   PLEDGER_TRY(make_certificates(folder, wallet.config, wallet.hosts));
-  PLEDGER_TRY(store_seed(config, wallet.seed));
+  PLEDGER_TRY(save_seed(config, wallet.seed));
   PLEDGER_TRY(make_administrator(folder, config, wallet.seed,
                                  wallet.is_restore ? AfterRestore::yes : AfterRestore::no));
   return write_file(folder / kConfigFile, as_bytes(config::to_toml(wallet.config)));
@@ -92,7 +93,7 @@ Result<> create_folder(const fs::path& folder, const NewWallet& wallet) {
 Result<> reset_administrator(const fs::path& config_file, bool is_restore) {
   const auto config = config::load<Config>(config_file);
   PLEDGER_TRY(config);
-  const auto seed = unseal_seed(*config);
+  const auto seed = load_seed(*config);
   PLEDGER_TRY(seed);
   return make_administrator(fs::absolute(config_file).parent_path(), *config, *seed,
                             is_restore ? AfterRestore::yes : AfterRestore::if_store_is_empty);

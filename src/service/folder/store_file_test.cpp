@@ -1,10 +1,11 @@
-#include "service/folder/vault.h"
+#include "service/folder/store_file.h"
 
 #include <gtest/gtest.h>
 
 #include "base/files.h"
 #include "base/temp_dir.h"
 #include "service/clerks/provenance.h"
+#include "service/folder/seed_file.h"
 
 namespace pledger::service {
 namespace {
@@ -15,8 +16,8 @@ namespace fs = std::filesystem;
 class UnmarkedStore : public ::testing::Test {
  protected:
   void SetUp() override {
-    ASSERT_TRUE(write_file(live / kSeedFile, as_bytes("sealed"), Access::owner_only));
-    ASSERT_TRUE(write_file(backup / kSeedFile, as_bytes("sealed"), Access::owner_only));
+    ASSERT_TRUE(write_file(live / kSeedFile, as_bytes("encrypted"), Access::owner_only));
+    ASSERT_TRUE(write_file(backup / kSeedFile, as_bytes("encrypted"), Access::owner_only));
     ASSERT_TRUE(open_storage(live, seed).value()->back_up(backup / kStoreFile));
   }
   bool is_put_back(const fs::path& data) const {

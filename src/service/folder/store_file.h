@@ -1,23 +1,16 @@
-// The secrets in a wallet's data folder. The seed rests encrypted under a passphrase, and the store
-// is encrypted under a key from the seed, so a copy of the folder alone opens nothing.
+// The store in a wallet's data folder, which is encrypted under a key from the seed.
 #pragma once
 
 #include "notes/keys.h"
-#include "service/folder/config.h"
 #include "wallet/store/storage.h"
 
 namespace pledger::service {
 
-inline constexpr const char* kSeedFile = "seed.sealed";
 inline constexpr const char* kStoreFile = "wallet.db";
 inline constexpr const char* kMemberFile = "group.member";
 
 // Whether the wallet is one of a group's three members.
 bool is_in_group(const std::filesystem::path& data);
-
-Result<> store_seed(const Config& config, const notes::Seed& seed);
-// Fails with `wrong_passphrase`, among others.
-Result<notes::Seed> unseal_seed(const Config& config);
 
 // Opens the store in `data`, or makes an empty one, and records in it any sign that it was put
 // back. Fails with `in_use` while the wallet runs, and with `in_group` for a member of a group.

@@ -1,0 +1,16 @@
+// The party's seed in a wallet's data folder. It rests encrypted under a passphrase that is kept
+// elsewhere, so a copy of the folder alone opens nothing.
+#pragma once
+
+#include "notes/keys.h"
+#include "service/folder/config.h"
+
+namespace pledger::service {
+
+inline constexpr const char* kSeedFile = "seed.sealed";
+
+Result<> save_seed(const Config& config, const notes::Seed& seed);
+// Fails with `wrong_passphrase`, among others.
+Result<notes::Seed> load_seed(const Config& config);
+
+}  // namespace pledger::service
