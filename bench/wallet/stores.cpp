@@ -52,7 +52,7 @@ Result<> time_history(const std::filesystem::path& folder, uint64_t entries) {
   auto storage = wallet::open_database(file, crypto::Key());
   PLEDGER_TRY(storage);
   for (uint64_t index = 0; index < entries;) {
-    wallet::Batch batch;
+    wallet::WriteBatch batch;
     while (batch.history.size() < 10'000 && index < entries) batch.history.push_back(line(index++));
     PLEDGER_TRY((*storage)->apply(batch));
   }
@@ -90,7 +90,7 @@ Result<> time_new_references(const std::filesystem::path& folder, uint64_t answe
   const auto key_of = [](uint64_t index) { return encode(uint8_t{0}, reference(index)); };
   uint64_t written = 0;
   const auto write = [&](size_t count) {
-    wallet::Batch batch;
+    wallet::WriteBatch batch;
     for (; count > 0; --count, ++written) {
       batch.tables["answers"][key_of(written)] = Bytes(80);
       batch.history.push_back(line(written));
@@ -134,7 +134,7 @@ Result<> time_many_stores(const std::filesystem::path& folder, size_t stores) {
     all[index] = wallet::open_database(folder / fmt::format("store-{}", index), {}).value();
   });
   in_parallel("synced batches", 10 * stores, [&](size_t index) {
-    wallet::Batch batch{.history = {line(index)}};
+    wallet::WriteBatch batch{.history = {line(index)}};
     for (const char* table : {"notes", "requests", "tree"}) {
       batch.tables[table][encode(index)] = Bytes(300);
     }

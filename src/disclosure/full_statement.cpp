@@ -87,12 +87,12 @@ bool is_pools(const wallet::HistoryEntry& entry) {
 std::vector<wallet::HistoryEntry> entries_of(const wallet::SealView& members,
                                              const ledger::SealHeader& header,
                                              const wallet::Finding& finding,
-                                             wallet::Chronicle& chronicle) {
+                                             wallet::HistoryBuilder& builder) {
   if (const auto effects = read_effects(members, finding)) {
-    for (wallet::Line& line : pool::lines_of(*effects))
-      chronicle.add(header, finding.position, std::move(line));
+    for (wallet::HistoryLine& line : pool::lines_of(*effects))
+      builder.add(header, finding.position, std::move(line));
   }
-  return chronicle.take();
+  return builder.take();
 }
 
 // History has one entry for all that the genesis gave a member, and a statement one for each
@@ -106,12 +106,12 @@ Result<ledger::Position> add_genesis(LedgerReader& reader, const wallet::SealVie
   const auto earlier = earlier_keys_of(head.fields, head.registry(), key);
   PLEDGER_TRY(earlier);
   const notes::ViewingKey& first_key = earlier->empty() ? key : earlier->at(0);
-  wallet::Chronicle chronicle;
+  wallet::HistoryBuilder builder;
   for (const auto& [row, sender] :
        notes::Scanner(first_key, member->id).find(notes::tags_of(genesis->scan.rows))) {
     const wallet::Finding finding{row, sender, &genesis->scan.rows[row], &genesis->detail.rows[row],
                                   &first_key};
-    for (const auto& entry : entries_of(head, genesis->header, finding, chronicle))
+    for (const auto& entry : entries_of(head, genesis->header, finding, builder))
       draft.add(entry, true, head.registry());
   }
   return genesis->header.end;
@@ -191,13 +191,13 @@ std::vector<std::string> FullStatement::into_text() && {
 Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingKey& key,
                                      std::optional<ledger::SealNumber> through) {
   Draft draft;
-  wallet::Chronicle chronicle;
+  wallet::HistoryBuilder builder;
   ledger::SealHeader last;
   const auto newest = reader.read(key, [&](const wallet::SharedSeal& seal, auto findings) {
     const bool is_covered = !through || seal->header.number <= *through;
     if (is_covered) last = seal->header;
     for (const wallet::Finding& finding : findings) {
-      for (const auto& entry : entries_of(*seal, seal->header, finding, chronicle)) {
+      for (const auto& entry : entries_of(*seal, seal->header, finding, builder)) {
         draft.add(entry, is_covered, seal->registry());
       }
     }

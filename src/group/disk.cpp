@@ -30,7 +30,7 @@ Result<> Applied::erase(wallet::Storage& storage) {
 Result<Applied> Applied::advance(wallet::Storage& storage, const crypto::Key& key,
                                  std::span<const Step> steps) const {
   Applied next = *this;
-  wallet::Batch batch;
+  wallet::WriteBatch batch;
   for (const Step& step : steps) {
     const auto made_ms = merge_into(batch, key, step);
     PLEDGER_TRY(made_ms);

@@ -59,7 +59,8 @@ Result<Bytes> decrypt(const crypto::Key& key, ByteView encrypted) {
   return std::move(*plain);
 }
 
-Commands to_commands(const crypto::Key& key, const wallet::Batch& batch, uint64_t unix_time_ms) {
+Commands to_commands(const crypto::Key& key, const wallet::WriteBatch& batch,
+                     uint64_t unix_time_ms) {
   Writes writes{unix_time_ms, {}, batch.history};
   for (const auto& [name, changes] : batch.tables) {
     Table& table = writes.tables.emplace_back(Table{name});
@@ -90,12 +91,12 @@ std::optional<Step> Joiner::add(order::Point point, const order::Payload& payloa
   return Step{point, std::exchange(unfinished_, {})};
 }
 
-Result<uint64_t> merge_into(wallet::Batch& batch, const crypto::Key& key, const Step& step) {
+Result<uint64_t> merge_into(wallet::WriteBatch& batch, const crypto::Key& key, const Step& step) {
   if (step.encrypted.empty()) return 0;
   auto writes = decrypt(key, step.encrypted).and_then(decode<Writes>);
   PLEDGER_TRY(writes);
   for (auto& [name, changes] : writes->tables) {
-    wallet::Batch::Table& table = batch.tables[name];
+    wallet::WriteBatch::Table& table = batch.tables[name];
     for (auto& [row, value] : changes) table.insert_or_assign(std::move(row), std::move(value));
   }
   std::ranges::move(writes->history, std::back_inserter(batch.history));

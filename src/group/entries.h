@@ -12,7 +12,8 @@ Result<Bytes> decrypt(const crypto::Key& key, ByteView encrypted);
 
 // One encrypted batch, cut so that a large one does not hold up heartbeats.
 using Commands = std::vector<Bytes>;
-Commands to_commands(const crypto::Key& key, const wallet::Batch& batch, uint64_t unix_time_ms);
+Commands to_commands(const crypto::Key& key, const wallet::WriteBatch& batch,
+                     uint64_t unix_time_ms);
 
 // A place in the log at which the store is whole.
 struct Step {
@@ -30,6 +31,6 @@ class Joiner {
 };
 
 // Adds the step's writes to `batch`, and returns when the leader made them: 0 if it has none.
-Result<uint64_t> merge_into(wallet::Batch& batch, const crypto::Key& key, const Step& step);
+Result<uint64_t> merge_into(wallet::WriteBatch& batch, const crypto::Key& key, const Step& step);
 
 }  // namespace pledger::group

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr GroupId kGroup{};
 constexpr size_t kKeptLogBytes = 1 << 20;
 
-wallet::Batch row(const std::string& key, size_t size = 1) {
+wallet::WriteBatch row(const std::string& key, size_t size = 1) {
   return {.tables = {{"t", {{to_bytes(as_bytes(key)), Bytes(size, 'v')}}}}};
 }
 
@@ -70,7 +70,7 @@ class GroupTest : public ::testing::Test {
     return std::ranges::find_if(machines, leads) - machines.begin();
   }
 
-  bool commit(NodeId id, const wallet::Batch& batch) {
+  bool commit(NodeId id, const wallet::WriteBatch& batch) {
     const auto done = std::make_shared<bool>();
     machines[id].replica->commit(to_commands(key, batch, loop.unix_time_ms()),
                                  [done] { *done = true; });
@@ -176,7 +176,7 @@ TEST(Entries, ABatchThatANewLeaderCutsShortIsDropped) {
   EXPECT_TRUE(joiner.add({3, 2}, order::Noop{}).value().encrypted.empty());
   const Step step =
       joiner.add({4, 2}, order::Command{to_commands(key, row("whole"), 7).at(0)}).value();
-  wallet::Batch batch;
+  wallet::WriteBatch batch;
   EXPECT_EQ(merge_into(batch, key, step).value(), 7);
   EXPECT_EQ(batch.tables, row("whole").tables);
   EXPECT_FALSE(merge_into(batch, crypto::random_key(), step));

@@ -52,7 +52,7 @@ class Host {
   virtual void confirm(Task task) = 0;
   // Saves the outcome that a request must get, so that a restart cannot judge it differently.
   // A request that awaited approval no longer does.
-  virtual void rule(const Record& record, Outcome outcome) = 0;
+  virtual void rule(const RequestRecord& record, Outcome outcome) = 0;
   // The newest request under this reference whose outcome is in no seal yet, or null.
   virtual RecordView find_unsealed(Operation operation, const std::string& ref) const = 0;
   // Enters a request that the contract's rules call for. It needs no approval, and starts a new
@@ -82,7 +82,7 @@ class Contract {
   // approved or declined, and may not be in a draft before then.
   virtual void on_entered(const RecordView& record) = 0;
   // The request's outcome is in a seal. No draft has the request any more.
-  virtual void on_settled(const Record& record) = 0;
+  virtual void on_settled(const RequestRecord& record) = 0;
 
   // Called whenever a proof can start. Everything of the member's up to `head` has been read.
   virtual std::optional<Draft> next(const SealView& head) = 0;
@@ -96,8 +96,8 @@ class Contract {
   // Applies a row whose tag names the member, and returns its lines of history, which may be
   // none. Returns nothing if the row does not open in this contract. `draft` is set if this wallet
   // made the row. Writes to the store are atomic with the wallet's place in the feed.
-  virtual std::optional<std::vector<Line>> read(const SealView& seal, const Finding& finding,
-                                                std::optional<Draft::Id> draft) = 0;
+  virtual std::optional<std::vector<HistoryLine>> read(const SealView& seal, const Finding& finding,
+                                                       std::optional<Draft::Id> draft) = 0;
 };
 
 using Contracts = std::vector<std::unique_ptr<Contract>>;

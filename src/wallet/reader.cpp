@@ -19,7 +19,7 @@ Result<> Reader::open(Storage& storage, Outbox& outbox, const Follower& follower
   follower_ = &follower;
   const auto newest = storage.history({.limit = 1}).and_then(from_rows);
   PLEDGER_TRY(newest);
-  if (!newest->empty()) chronicle_ = Chronicle(newest->front().after);
+  if (!newest->empty()) history_ = HistoryBuilder(newest->front().after);
   return parts_.store.list_as<ledger::Position>(kUnreadableTable).map([&](const auto& positions) {
     if (!positions.empty()) stop_at(positions.front());
   });
@@ -28,8 +28,8 @@ Result<> Reader::open(Storage& storage, Outbox& outbox, const Follower& follower
 void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
   for (const auto& contract : parts_.contracts) contract->on_seal(seal);
   for (const Finding& finding : findings) {
-    for (Line& line : read(seal, finding)) {
-      HistoryEntry& entry = chronicle_.add(seal.header, finding.position, std::move(line));
+    for (HistoryLine& line : read(seal, finding)) {
+      HistoryEntry& entry = history_.add(seal.header, finding.position, std::move(line));
       if (const auto* decision = std::get_if<Decision>(&entry.what)) settle(*decision, entry);
     }
   }
@@ -38,7 +38,7 @@ void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
   if (has_requests || !findings.empty()) outbox_->wake();
 }
 
-std::vector<Line> Reader::read(const SealView& seal, Finding finding) {
+std::vector<HistoryLine> Reader::read(const SealView& seal, Finding finding) {
   const bool is_own = finding.sender == follower_->self()->id;
   const auto made =
       is_own ? outbox_->on_sealed(finding.scan->leaf, finding.position) : std::nullopt;
@@ -95,7 +95,7 @@ void Reader::settle(const Decision& decision, HistoryEntry& entry) {
 }
 
 void Reader::record_history(const SealView& seal) {
-  std::vector<HistoryEntry> entries = chronicle_.take();
+  std::vector<HistoryEntry> entries = history_.take();
   if (entries.empty()) return;
   for (const HistoryEntry& entry : entries) parts_.store.append(to_row(entry, seal.registry()));
   if (!parts_.observers.on_history) return;

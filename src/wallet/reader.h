@@ -28,7 +28,7 @@ class Reader final : public Listener {
   void on_seal(const SealView& seal, std::span<const Finding> findings) override;
 
  private:
-  std::vector<Line> read(const SealView& seal, Finding finding);
+  std::vector<HistoryLine> read(const SealView& seal, Finding finding);
   void stop_at(ledger::Position position);
   void settle(const Decision& decision, HistoryEntry& entry);
   void record_history(const SealView& seal);
@@ -36,7 +36,7 @@ class Reader final : public Listener {
   Parts parts_;
   Outbox* outbox_ = nullptr;
   const Follower* follower_ = nullptr;
-  Chronicle chronicle_;
+  HistoryBuilder history_;
   std::optional<Error> fault_;
   Lifetime lifetime_;
 };

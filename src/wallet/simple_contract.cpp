@@ -37,7 +37,7 @@ void SimpleContract::on_entered(const RecordView& record) {
   if (!record->state().is_held) waiting_.emplace(record->ticket(), record);
 }
 
-Outcome SimpleContract::judge(const SealView& head, const Record& record) const {
+Outcome SimpleContract::judge(const SealView& head, const RequestRecord& record) const {
   if (record.saved.ruling) return *record.saved.ruling;
   return refusal(head, *host_->follower().self(), record.request()).value_or(Outcome::committed);
 }
@@ -90,12 +90,13 @@ void SimpleContract::on_dropped(Draft::Id draft) {
   on_entered(started_.extract(draft).mapped().record);
 }
 
-std::optional<std::vector<Line>> SimpleContract::read(const SealView& seal, const Finding& finding,
-                                                      std::optional<Draft::Id> draft) {
+std::optional<std::vector<HistoryLine>> SimpleContract::read(const SealView& seal,
+                                                             const Finding& finding,
+                                                             std::optional<Draft::Id> draft) {
   if (draft) started_.erase(*draft);
   const notes::Scope scope{seal.ledger, vocabulary().id};
   const MemberId self = host_->follower().self()->id;
-  std::vector<Line> lines;
+  std::vector<HistoryLine> lines;
   if (finding.sender != self) {
     // Without the detail row, since a restore has it where a running wallet does not.
     const auto note =

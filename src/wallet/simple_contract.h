@@ -14,12 +14,12 @@ class SimpleContract : public Contract {
   Result<> check(const SealView& head, const notes::Member& self,
                  const Request& request) const final;
   void on_entered(const RecordView& record) final;
-  void on_settled(const Record& record) final { waiting_.erase(record.ticket()); }
+  void on_settled(const RequestRecord& record) final { waiting_.erase(record.ticket()); }
   std::optional<Draft> next(const SealView& head) final;
   Review review(Draft::Id draft) final;
   void on_dropped(Draft::Id draft) final;
-  std::optional<std::vector<Line>> read(const SealView& seal, const Finding& finding,
-                                        std::optional<Draft::Id> draft) final;
+  std::optional<std::vector<HistoryLine>> read(const SealView& seal, const Finding& finding,
+                                               std::optional<Draft::Id> draft) final;
 
  protected:
   Host& host() const { return *host_; }
@@ -54,7 +54,7 @@ class SimpleContract : public Contract {
     bool is_confirmed = false;  // The wallet has read all that had committed when it began.
   };
 
-  Outcome judge(const SealView& head, const Record& record) const;
+  Outcome judge(const SealView& head, const RequestRecord& record) const;
   Result<Built> build_with_outcome(const SealView& head, const Decision& decision) const;
 
   Host* host_ = nullptr;

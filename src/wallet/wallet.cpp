@@ -159,7 +159,7 @@ class RunningWallet final : public Wallet, Host {
   bool is_ledger_busy() const override { return outbox_->is_ledger_busy(); }
   void wake() override { outbox_->wake(); }
   void confirm(Task task) override { outbox_->confirm(std::move(task)); }
-  void rule(const Record& record, Outcome outcome) override {
+  void rule(const RequestRecord& record, Outcome outcome) override {
     const SharedRecord own = book_.find_unsealed(record.request());
     record.state().is_held ? book_.decline(own, outcome, {}) : book_.rule(*own, outcome);
   }

@@ -18,7 +18,7 @@ class Group::Commits final : public wallet::Replication {
  public:
   Commits(Machine& machine, const crypto::Key& key) : machine_(machine), key_(key) {}
 
-  void commit(std::shared_ptr<const wallet::Batch> batch, Task done) override {
+  void commit(std::shared_ptr<const wallet::WriteBatch> batch, Task done) override {
     machine_.process->post(lifetime_.guard([this, batch, done = std::move(done)]() mutable {
       machine_.replica->commit(
           group::to_commands(key_, *batch, machine_.process->unix_time_ms()),

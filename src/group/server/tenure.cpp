@@ -92,7 +92,7 @@ void Tenure::watch_ledger() {
   if (runtime_.service().wallet().client().longest_wait() > kLateCall) post(parts_.on_ledger_late);
 }
 
-void Tenure::commit(std::shared_ptr<const wallet::Batch> batch, Task done) {
+void Tenure::commit(std::shared_ptr<const wallet::WriteBatch> batch, Task done) {
   post([this, commands = to_commands(parts_.key, *batch, runtime_.loop().unix_time_ms()),
         done = std::move(done)]() mutable {
     parts_.replica.commit(std::move(commands), [this, done = std::move(done)]() mutable {

@@ -45,7 +45,7 @@ class Tenure final : wallet::Replication {
   };
 
   // These run on the service's loop.
-  void commit(std::shared_ptr<const wallet::Batch> batch, Task done) override;
+  void commit(std::shared_ptr<const wallet::WriteBatch> batch, Task done) override;
   void open(service::Plugins plugins, std::shared_ptr<wallet::Storage> storage);
   void watch_ledger();
 

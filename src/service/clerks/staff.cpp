@@ -18,7 +18,7 @@ Result<> Staff::load() {
 }
 
 Result<> Staff::install(wallet::Storage& storage, const Clerk& clerk) {
-  wallet::Batch batch;
+  wallet::WriteBatch batch;
   batch.tables[kTable][encode(clerk.name)] = encode(clerk);
   PLEDGER_TRY(storage.apply(batch));
   return storage.sync();

@@ -35,7 +35,7 @@ struct Opening {
 using Event = std::variant<Decision, Transfer, Opening>;
 
 // What a contract reads from a row of the ledger.
-struct Line {
+struct HistoryLine {
   Event what;
   notes::Values change{};  // To the member's balances. Zero in a contract that moves no money.
   std::string about{};  // Another request's reference, or an id, that a search should find it by.
@@ -57,12 +57,12 @@ struct HistoryEntry {
 };
 
 // Turns a member's lines into entries, one seal after another.
-class Chronicle {
+class HistoryBuilder {
  public:
-  explicit Chronicle(const notes::Values& balances = {}) : balances_(balances) {}
+  explicit HistoryBuilder(const notes::Values& balances = {}) : balances_(balances) {}
 
   // Takes a line of the transaction at `position`, and returns its entry, which names no clerk.
-  HistoryEntry& add(const ledger::SealHeader& seal, ledger::Position position, Line line);
+  HistoryEntry& add(const ledger::SealHeader& seal, ledger::Position position, HistoryLine line);
   // The entries since the last call. Call it at the end of each seal.
   std::vector<HistoryEntry> take() { return std::exchange(entries_, {}); }
 

@@ -8,9 +8,9 @@ namespace {
 std::vector<uint64_t> sequences_of(ledger::Format format, ledger::Position position, size_t lines) {
   ledger::SealHeader seal;
   seal.format = format;
-  Chronicle chronicle;
+  HistoryBuilder builder;
   std::vector<uint64_t> sequences;
-  while (sequences.size() < lines) sequences.push_back(chronicle.add(seal, position, {}).sequence);
+  while (sequences.size() < lines) sequences.push_back(builder.add(seal, position, {}).sequence);
   return sequences;
 }
 

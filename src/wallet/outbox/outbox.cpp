@@ -245,7 +245,7 @@ void Outbox::drop_rivals(const ledger::Nullifiers& spent) {
   for (const Id id : beaten) drop(id);
 }
 
-void Outbox::drop_rival(const Record& answered) {
+void Outbox::drop_rival(const RequestRecord& answered) {
   if (!answered.has_attempt) return;
   const auto rival = std::ranges::find_if(attempts_, [&](const auto& entry) {
     return std::ranges::any_of(entry.second.items,

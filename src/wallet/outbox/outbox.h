@@ -48,7 +48,7 @@ class Outbox {
   std::optional<Made> on_sealed(const ledger::TreeHash& leaf, ledger::Position position);
   // Another transaction of the member's has committed. These drop the attempts that it has beaten.
   void drop_rivals(const ledger::Nullifiers& spent);
-  void drop_rival(const Record& answered);
+  void drop_rival(const RequestRecord& answered);
 
   // The records that hold every outcome given so far end here.
   ledger::Position committed_end() const { return committed_end_; }

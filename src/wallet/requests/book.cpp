@@ -35,16 +35,16 @@ Result<> Book::upgrade(Store& store) {
     for (const auto& [ticket, file, state] : rows) {
       store.erase(kPendingTable, encode(ticket));
       store.put(kPendingTable, ordered_key(ticket),
-                encode(Record::Saved{ticket, file, state.upgraded()}));
+                encode(RequestRecord::Saved{ticket, file, state.upgraded()}));
     }
   });
 }
 
 Result<Book::ByTicket> Book::load() {
-  auto rows = store_.list_as<Record::Saved>(kPendingTable);
+  auto rows = store_.list_as<RequestRecord::Saved>(kPendingTable);
   PLEDGER_TRY(rows);
   ByTicket all;
-  for (Record::Saved& saved : *rows) {
+  for (RequestRecord::Saved& saved : *rows) {
     const SharedRecord record = remember(std::move(saved));
     all.emplace(record->ticket(), record);
   }
@@ -81,7 +81,7 @@ Result<SharedRecord> Book::find_exactly(Operation operation, const std::string& 
   PLEDGER_TRY(row);
   if (!*row) return nullptr;
   return decode_answer(**row).map([](RequestState&& state) {
-    return std::make_shared<Record>(Record{.saved = {.state = std::move(state)}});
+    return std::make_shared<RequestRecord>(RequestRecord{.saved = {.state = std::move(state)}});
   });
 }
 
@@ -102,7 +102,7 @@ void Book::decline(const SharedRecord& record, Outcome outcome, const std::strin
   end_hold(record);
 }
 
-void Book::rule(Record& record, Outcome outcome) {
+void Book::rule(RequestRecord& record, Outcome outcome) {
   PLEDGER_CHECK(outcome != Outcome::committed && pending_.contains(record.ticket()));
   PLEDGER_CHECK(record.saved.ruling.value_or(outcome) == outcome);
   record.saved.ruling = outcome;
@@ -134,7 +134,7 @@ RequestState Book::archive(const Decision& decision, ledger::Position position,
     unsealed_.erase(unsealed_.find(identity_of(request)));
   } else {
     spellings::remember(store_, request.operation, request.ref);
-    record = std::make_shared<Record>();
+    record = std::make_shared<RequestRecord>();
     record->saved.state = {request, {}, unix_time_ms, decision.outcome, position};
     on_outcome_(record);
   }
@@ -143,8 +143,8 @@ RequestState Book::archive(const Decision& decision, ledger::Position position,
   return record->state();
 }
 
-SharedRecord Book::remember(Record::Saved saved) {
-  auto record = std::make_shared<Record>(Record{.saved = std::move(saved)});
+SharedRecord Book::remember(RequestRecord::Saved saved) {
+  auto record = std::make_shared<RequestRecord>(RequestRecord{.saved = std::move(saved)});
   spellings::remember(store_, record->request().operation, record->request().ref);
   next_ticket_ = std::max(next_ticket_, record->ticket() + 1);
   PLEDGER_CHECK(unsealed_.emplace(identity_of(record->request()), record).second);
@@ -158,7 +158,7 @@ void Book::end_hold(const SharedRecord& record) {
   save(*record);
 }
 
-void Book::save(const Record& record) {
+void Book::save(const RequestRecord& record) {
   store_.put(kPendingTable, ordered_key(record.ticket()), encode(record.saved));
 }
 

@@ -37,7 +37,7 @@ class Book {
   // Both end a request's wait for approval.
   void approve(const SharedRecord& record, const std::string& approver);
   void decline(const SharedRecord& record, Outcome outcome, const std::string& clerk);
-  void rule(Record& record, Outcome outcome);
+  void rule(RequestRecord& record, Outcome outcome);
 
   // The ledger committed this decision. Nothing is written: a restart reads it from the feed.
   void decide(const Decision& decision, ledger::Position position);
@@ -51,9 +51,9 @@ class Book {
     return {catalogue_.refs_of(request.operation), request.ref, request.round};
   }
 
-  SharedRecord remember(Record::Saved saved);
+  SharedRecord remember(RequestRecord::Saved saved);
   void end_hold(const SharedRecord& record);
-  void save(const Record& record);
+  void save(const RequestRecord& record);
 
   Store& store_;
   const Catalogue& catalogue_;

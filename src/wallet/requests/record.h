@@ -11,7 +11,7 @@ namespace pledger::wallet {
 using Ticket = uint64_t;  // Rises in order of entry.
 using FileId = uint64_t;  // Zero for a request that was entered singly.
 
-struct Record {
+struct RequestRecord {
   // What survives a restart.
   struct Saved {
     Ticket ticket = 0;
@@ -34,7 +34,7 @@ struct Record {
   const Request& request() const { return saved.state.request; }
 };
 
-using SharedRecord = std::shared_ptr<Record>;
-using RecordView = std::shared_ptr<const Record>;
+using SharedRecord = std::shared_ptr<RequestRecord>;
+using RecordView = std::shared_ptr<const RequestRecord>;
 
 }  // namespace pledger::wallet

@@ -41,7 +41,7 @@ class Database final : public Storage {
   explicit Database(sql::Connection connection)
       : connection_(std::move(connection)), log_(connection_.log_file()) {}
 
-  Result<> apply(const Batch& batch) override {
+  Result<> apply(const WriteBatch& batch) override {
     const auto lock = take_turn();
     Result<> written = write(batch);
     if (!written) (void)connection_.script("ROLLBACK");  // Some errors have already done so.
@@ -133,7 +133,7 @@ class Database final : public Storage {
     return in_turn([&] { return connection_.script(text); });
   }
 
-  Result<> write(const Batch& batch) {
+  Result<> write(const WriteBatch& batch) {
     PLEDGER_TRY(connection_.run("BEGIN"));
     for (const auto& [table, changes] : batch.tables) {
       for (const auto& [key, value] : changes) {

@@ -2,8 +2,8 @@
 
 namespace pledger::wallet {
 
-Batch MemoryStorage::Contents::apply(const Batch& batch) {
-  Batch undo;
+WriteBatch MemoryStorage::Contents::apply(const WriteBatch& batch) {
+  WriteBatch undo;
   for (const auto& [name, changes] : batch.tables) {
     auto& table = tables[name];
     for (const auto& [key, value] : changes) {
@@ -16,7 +16,7 @@ Batch MemoryStorage::Contents::apply(const Batch& batch) {
   return undo;
 }
 
-Result<> MemoryStorage::apply(const Batch& batch) {
+Result<> MemoryStorage::apply(const WriteBatch& batch) {
   const std::scoped_lock lock(mutex_);
   if (full_) return fail("storage", "the disk is full");
   undo_.push_back(contents_.apply(batch));

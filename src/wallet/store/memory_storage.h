@@ -9,7 +9,7 @@ namespace pledger::wallet {
 // Storage that forgets what was not synced when its power is cut.
 class MemoryStorage final : public Storage {
  public:
-  Result<> apply(const Batch& batch) override;
+  Result<> apply(const WriteBatch& batch) override;
   Result<> sync() override;
   Result<std::optional<Bytes>> get(std::string_view table, ByteView key) override;
   Result<std::vector<Row>> list(std::string_view table, ByteView prefix) override;
@@ -33,12 +33,12 @@ class MemoryStorage final : public Storage {
     std::vector<HistoryRow> history;
 
     // Returns the batch that undoes the changes to tables.
-    Batch apply(const Batch& batch);
+    WriteBatch apply(const WriteBatch& batch);
   };
 
   mutable std::mutex mutex_;
   Contents contents_;
-  std::vector<Batch> undo_;  // One for each unsynced batch.
+  std::vector<WriteBatch> undo_;  // One for each unsynced batch.
   size_t synced_history_ = 0;
   size_t syncs_ = 0;
   size_t last_sync_ = std::numeric_limits<size_t>::max();

@@ -49,7 +49,7 @@ struct HistoryQuery {
 };
 
 // Writes that take effect together or not at all.
-struct Batch {
+struct WriteBatch {
   using Table = std::map<Bytes, std::optional<Bytes>>;  // No value erases the row.
 
   std::map<std::string, Table, std::less<>> tables;
@@ -64,7 +64,7 @@ class Storage {
   virtual ~Storage() = default;
 
   // Reads see the batch at once. After an error nothing has changed, and it may be tried again.
-  virtual Result<> apply(const Batch& batch) = 0;
+  virtual Result<> apply(const WriteBatch& batch) = 0;
   // Makes all that was applied survive a power cut.
   virtual Result<> sync() = 0;
 

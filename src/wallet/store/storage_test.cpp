@@ -16,7 +16,7 @@ namespace {
 
 Bytes bytes(std::string_view text) { return to_bytes(as_bytes(text)); }
 
-Batch one_row(std::string_view key, std::string_view value) {
+WriteBatch one_row(std::string_view key, std::string_view value) {
   return {.tables = {{"table", {{bytes(key), bytes(value)}}}}};
 }
 
@@ -53,7 +53,7 @@ TEST_F(DatabaseTest, AgreesWithTheFakeOnRandomWritesAndQueries) {
   uint64_t sequence = 0;
   uint64_t time = 0;
   for (int round = 0; round < 150; ++round) {
-    Batch batch;
+    WriteBatch batch;
     for (int count = 0; count < 30; ++count) {
       auto& value = batch.tables[word()][bytes(word() + word())];
       if (below(3) > 0) value = bytes(word());
@@ -81,7 +81,7 @@ TEST_F(DatabaseTest, AgreesWithTheFakeOnRandomWritesAndQueries) {
 
 TEST_F(DatabaseTest, ASearchFindsEveryRareRowAmongMany) {
   const auto database = open();
-  Batch batch;
+  WriteBatch batch;
   for (uint64_t index = 0; index < 2000; ++index) {
     const uint32_t labels = index % 700 == 0 ? 3 : 1;
     batch.history.push_back(
@@ -127,7 +127,7 @@ TEST(HistoryQuery, SearchesForPlainTextInEitherCase) {
 
 TEST_F(DatabaseTest, NothingIsInTheClearAndOnlyTwoFilesAreOpen) {
   const auto database = open();
-  Batch batch = one_row("PLANTED-KEY", "PLANTED-VALUE");
+  WriteBatch batch = one_row("PLANTED-KEY", "PLANTED-VALUE");
   batch.history.push_back({1, 1, 0, "PLANTED-REF", bytes("PLANTED-AMOUNT")});
   ASSERT_TRUE(database->apply(batch) && database->sync());
   ASSERT_TRUE(database->back_up(folder.path() / "backup"));
@@ -168,7 +168,7 @@ TEST_F(DatabaseTest, ALogCutAnywhereKeepsWholeBatchesInOrder) {
   const auto database = open();
   std::vector<size_t> synced_sizes;
   for (uint64_t count = 1; count <= 4; ++count) {
-    Batch batch = one_row("count", std::to_string(count));
+    WriteBatch batch = one_row("count", std::to_string(count));
     batch.history.push_back({count, count, 0, "", Bytes(3000)});
     ASSERT_TRUE(database->apply(batch) && database->sync());
     synced_sizes.push_back(std::filesystem::file_size(folder.path() / "wallet.db-wal"));
@@ -187,7 +187,7 @@ TEST_F(DatabaseTest, ALogCutAnywhereKeepsWholeBatchesInOrder) {
 
 TEST_F(DatabaseTest, AWriteThatDoesNotFitChangesNothingAndWorksLater) {
   const auto database = open();
-  Batch batch = one_row("a", "1");
+  WriteBatch batch = one_row("a", "1");
   batch.history.push_back({1, 1, 0, "", Bytes(1 << 20)});
 
   rlimit usual{};

@@ -5,13 +5,13 @@ namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
 
-const Batch::Table* table_in(const Batch* batch, std::string_view name) {
+const WriteBatch::Table* table_in(const WriteBatch* batch, std::string_view name) {
   if (batch == nullptr) return nullptr;
   const auto table = batch->tables.find(name);
   return table == batch->tables.end() ? nullptr : &table->second;
 }
 
-void overlay(std::vector<Row>& rows, const Batch::Table& changes, const Bytes& prefix) {
+void overlay(std::vector<Row>& rows, const WriteBatch::Table& changes, const Bytes& prefix) {
   std::vector<Row> merged;
   auto row = rows.begin();
   for (auto change = changes.lower_bound(prefix);
@@ -48,8 +48,8 @@ void Store::when_durable(Task task, Duration patience) {
 }
 
 Result<std::optional<Bytes>> Store::get(std::string_view table, const Bytes& key) const {
-  for (const Batch* batch : {&open_, writing_.get()}) {
-    const Batch::Table* changes = table_in(batch, table);
+  for (const WriteBatch* batch : {&open_, writing_.get()}) {
+    const WriteBatch::Table* changes = table_in(batch, table);
     if (changes == nullptr) continue;
     if (const auto change = changes->find(key); change != changes->end()) return change->second;
   }
@@ -59,8 +59,8 @@ Result<std::optional<Bytes>> Store::get(std::string_view table, const Bytes& key
 Result<std::vector<Row>> Store::list(std::string_view table, const Bytes& prefix) const {
   auto rows = storage_->list(table, prefix);
   if (!rows) return rows;
-  for (const Batch* batch : {writing_.get(), &open_}) {
-    if (const Batch::Table* changes = table_in(batch, table)) overlay(*rows, *changes, prefix);
+  for (const WriteBatch* batch : {writing_.get(), &open_}) {
+    if (const WriteBatch::Table* changes = table_in(batch, table)) overlay(*rows, *changes, prefix);
   }
   return rows;
 }
@@ -96,7 +96,7 @@ void Store::back_up(std::filesystem::path file, Callback<Result<>> done) {
                     std::move(done));
 }
 
-Batch::Table& Store::open_table(std::string_view table) {
+WriteBatch::Table& Store::open_table(std::string_view table) {
   write_within(kLinger);
   const auto found = open_.tables.find(table);
   return found != open_.tables.end() ? found->second : open_.tables[std::string(table)];
@@ -119,7 +119,7 @@ void Store::set_alarm() {
 
 void Store::write_next() {
   due_.reset();
-  writing_ = std::make_shared<const Batch>(std::exchange(open_, {}));
+  writing_ = std::make_shared<const WriteBatch>(std::exchange(open_, {}));
   writing_waiters_ = std::exchange(open_waiters_, {});
   if (writing_->empty()) {
     on_written({});
@@ -133,7 +133,7 @@ void Store::write_next() {
 void Store::write() {
   offload(
       disk_, loop_,
-      [storage = storage_, weak_batch = std::weak_ptr(writing_)]() -> Outcome {
+      [storage = storage_, weak_batch = std::weak_ptr(writing_)]() -> Written {
         // Once the store is gone, its successor may already have read the storage.
         const auto batch = weak_batch.lock();
         if (!batch) return {};
@@ -141,14 +141,14 @@ void Store::write() {
         // After a failed sync the kernel may have dropped the data, so a later one proves nothing.
         return {storage->sync(), false};
       },
-      lifetime_.guard([this](const Outcome& outcome) { on_written(outcome); }));
+      lifetime_.guard([this](const Written& written) { on_written(written); }));
 }
 
-void Store::on_written(const Outcome& outcome) {
-  if (!outcome.result) {
-    failure_ = outcome.result.error();
+void Store::on_written(const Written& written) {
+  if (!written.result) {
+    failure_ = written.result.error();
     fail_waiting_reads();
-    if (outcome.can_retry) loop_.after(kRetryDelay, lifetime_.guard([this] { write(); }));
+    if (written.can_retry) loop_.after(kRetryDelay, lifetime_.guard([this] { write(); }));
     return;
   }
   failure_.reset();

@@ -21,7 +21,7 @@ class Replication {
   virtual ~Replication() = default;
   // Runs `done` later, once the group has committed the batch and the storage shows it. It never
   // does if this member stops leading first. One batch at a time.
-  virtual void commit(std::shared_ptr<const Batch> batch, Task done) = 0;
+  virtual void commit(std::shared_ptr<const WriteBatch> batch, Task done) = 0;
 };
 
 // Writes return at once and reach the disk in order, many to one sync, and within kLinger even if
@@ -87,17 +87,17 @@ class Store {
   const std::optional<Error>& failure() const { return failure_; }
 
  private:
-  struct Outcome {
+  struct Written {
     Result<> result;
     bool can_retry = false;
   };
 
-  Batch::Table& open_table(std::string_view table);
+  WriteBatch::Table& open_table(std::string_view table);
   void write_within(Duration patience);
   void set_alarm();
   void write_next();
   void write();
-  void on_written(const Outcome& outcome);
+  void on_written(const Written& written);
   template <class Read, class Done>
   void read_when_durable(Read read, Done done);
   void fail_waiting_reads();
@@ -106,9 +106,9 @@ class Store {
   Workers& disk_;
   std::shared_ptr<Storage> storage_;
   Replication* replication_;
-  Batch open_;
+  WriteBatch open_;
   std::vector<Task> open_waiters_;
-  std::shared_ptr<const Batch> writing_;
+  std::shared_ptr<const WriteBatch> writing_;
   std::vector<Task> writing_waiters_;
   std::optional<Instant> due_;  // When the open batch should be written.
   std::map<uint64_t, Callback<const Error&>> waiting_reads_;

@@ -5,7 +5,7 @@
 namespace pledger::pool {
 namespace {
 
-Operation operation_of(const wallet::Record& record) {
+Operation operation_of(const wallet::RequestRecord& record) {
   return from_wallet(record.request().operation);
 }
 
@@ -19,7 +19,7 @@ bool must_fit_line(Operation operation) {
   return operation == accept || operation == cut || operation == write_off;
 }
 
-bool is_undecided(const wallet::Record& record) {
+bool is_undecided(const wallet::RequestRecord& record) {
   return !record.saved.ruling && !record.state().outcome;
 }
 
@@ -34,7 +34,7 @@ void Admission::on_entered(const wallet::RecordView& record) {
   judge(record, false);
 }
 
-void Admission::on_settled(const wallet::Record& record) {
+void Admission::on_settled(const wallet::RequestRecord& record) {
   // If another copy's request won the reference, the record no longer says whose line it was on.
   if (changes_line(operation_of(record)) &&
       on_lines_[record.request().to.value()].erase(record.ticket()) == 0) {
@@ -63,7 +63,7 @@ bool Admission::waits_for_draw(const wallet::RecordView& pay) {
   return true;
 }
 
-std::optional<Outcome> Admission::refusal_of(const wallet::Record& record) const {
+std::optional<Outcome> Admission::refusal_of(const wallet::RequestRecord& record) const {
   const Request request = from_wallet(record.request());
   std::vector<Request> earlier;
   const auto same_line = on_lines_.find(request.to.value());

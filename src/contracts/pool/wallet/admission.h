@@ -16,13 +16,13 @@ class Admission {
       : host_(host), book_(book), admit_(std::move(admit)) {}
 
   void on_entered(const wallet::RecordView& record);
-  void on_settled(const wallet::Record& record);
+  void on_settled(const wallet::RequestRecord& record);
   // Withdraws an answer to this payment or release that awaits approval, if there is one.
   void withdraw_held_answer(const std::string& id);
 
  private:
   bool waits_for_draw(const wallet::RecordView& pay);
-  std::optional<Outcome> refusal_of(const wallet::Record& record) const;
+  std::optional<Outcome> refusal_of(const wallet::RequestRecord& record) const;
   void judge(const wallet::RecordView& record, bool is_confirmed);
   void refuse(const wallet::RecordView& record, Outcome outcome);
 

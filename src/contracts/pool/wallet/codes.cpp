@@ -43,8 +43,8 @@ const wallet::Vocabulary& vocabulary() {
   return words;
 }
 
-std::vector<wallet::Line> lines_of(const Effects& effects) {
-  std::vector<wallet::Line> lines;
+std::vector<wallet::HistoryLine> lines_of(const Effects& effects) {
+  std::vector<wallet::HistoryLine> lines;
   if (effects.opened != Balances{}) lines.push_back({wallet::Opening{}, effects.opened.values()});
   for (const Decision& decision : effects.decisions) {
     const Request& request = decision.request;

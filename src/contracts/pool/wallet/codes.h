@@ -41,6 +41,6 @@ inline Decision from_wallet(const wallet::Decision& decision) {
 }
 
 // A transaction's lines of history.
-std::vector<wallet::Line> lines_of(const Effects& effects);
+std::vector<wallet::HistoryLine> lines_of(const Effects& effects);
 
 }  // namespace pledger::pool

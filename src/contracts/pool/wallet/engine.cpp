@@ -100,7 +100,7 @@ void Engine::admit(const wallet::RecordView& record) {
   host_->wake();
 }
 
-void Engine::on_settled(const wallet::Record& record) {
+void Engine::on_settled(const wallet::RequestRecord& record) {
   planner_.settle(record.ticket());
   records_.erase(record.ticket());
   admission_->on_settled(record);
@@ -125,7 +125,7 @@ std::optional<wallet::Draft> Engine::next(const wallet::SealView& head) {
 // Only a file's order depends on them.
 void Engine::save_rulings() {
   for (const auto& [ticket, outcome] : planner_.take_rulings()) {
-    const wallet::Record& record = *records_.at(ticket);
+    const wallet::RequestRecord& record = *records_.at(ticket);
     if (record.saved.file != 0 && !record.state().outcome) host_->rule(record, to_wallet(outcome));
   }
 }
@@ -181,9 +181,9 @@ Engine::Review Engine::review(wallet::Draft::Id draft) {
 
 void Engine::on_dropped(wallet::Draft::Id draft) { planner_.fail(draft); }
 
-std::optional<std::vector<wallet::Line>> Engine::read(const wallet::SealView& seal,
-                                                      const wallet::Finding& finding,
-                                                      std::optional<wallet::Draft::Id> draft) {
+std::optional<std::vector<wallet::HistoryLine>> Engine::read(
+    const wallet::SealView& seal, const wallet::Finding& finding,
+    std::optional<wallet::Draft::Id> draft) {
   const MemberId self = host_->follower().self()->id;
   const auto effects =
       finding.sender == self
@@ -192,7 +192,7 @@ std::optional<std::vector<wallet::Line>> Engine::read(const wallet::SealView& se
                           finding.detail);
   if (!effects) return std::nullopt;
   if (draft) planner_.finish(*draft);
-  std::vector<wallet::Line> lines = lines_of(*effects);
+  std::vector<wallet::HistoryLine> lines = lines_of(*effects);
   LineBook& book = current_book();
   for (const OpeningLine& opening : effects->opened_lines) book.open(opening);
   book.apply({seal.registry(), finding.scan->format, finding.position, seal.header.unix_time_ms},

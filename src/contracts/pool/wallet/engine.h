@@ -43,13 +43,13 @@ class Engine final : public wallet::Contract {
                  const wallet::Request& request) const override;
   Amount stake(const wallet::Request& request) const override;
   void on_entered(const wallet::RecordView& record) override;
-  void on_settled(const wallet::Record& record) override;
+  void on_settled(const wallet::RequestRecord& record) override;
   std::optional<wallet::Draft> next(const wallet::SealView& head) override;
   Review review(wallet::Draft::Id draft) override;
   void on_dropped(wallet::Draft::Id draft) override;
-  std::optional<std::vector<wallet::Line>> read(const wallet::SealView& seal,
-                                                const wallet::Finding& finding,
-                                                std::optional<wallet::Draft::Id> draft) override;
+  std::optional<std::vector<wallet::HistoryLine>> read(
+      const wallet::SealView& seal, const wallet::Finding& finding,
+      std::optional<wallet::Draft::Id> draft) override;
 
  private:
   plan::Planner& planner() const;

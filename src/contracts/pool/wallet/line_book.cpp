@@ -61,7 +61,7 @@ Result<> LineBook::load_old_history() {
 void LineBook::begin(const notes::Registry& registry, MemberId self) {
   if (std::exchange(self_, self)) return;
   // A transaction's entries go in together, since a payment's place is its index among them.
-  std::vector<wallet::Line> lines;
+  std::vector<wallet::HistoryLine> lines;
   for (auto entry = old_history_.begin(); entry != old_history_.end(); ++entry) {
     lines.push_back({entry->what});
     if (entry + 1 != old_history_.end() && entry[1].position == entry->position) continue;
@@ -103,10 +103,10 @@ void LineBook::open(const OpeningLine& opening) {
   });
 }
 
-void LineBook::apply(const Occasion& occasion, std::span<wallet::Line> lines) {
+void LineBook::apply(const Occasion& occasion, std::span<wallet::HistoryLine> lines) {
   const MemberId self = self_.value();
   Place place{occasion.position};
-  for (wallet::Line& line : lines) {
+  for (wallet::HistoryLine& line : lines) {
     if (const auto* got = std::get_if<wallet::Transfer>(&line.what)) {
       const Dealing dealing{occasion, place,      got->from, self, from_wallet(got->operation),
                             got->ref, got->amount};
@@ -127,7 +127,7 @@ void LineBook::apply(const Occasion& occasion, std::span<wallet::Line> lines) {
   }
 }
 
-void LineBook::describe(const Dealing& dealing, wallet::Line& line) const {
+void LineBook::describe(const Dealing& dealing, wallet::HistoryLine& line) const {
   // A restored wallet must have the same history as an upgraded one, whose old entries stay.
   if (dealing.occasion.format == ledger::Format::v1) return;
   if (dealing.operation == Operation::pay && is_bank(dealing.occasion.registry, dealing.to)) {

@@ -35,7 +35,7 @@ class LineBook {
   void open(const OpeningLine& opening);
   // Applies a transaction's lines of history. It adds to each what only the book knows: the id of a
   // payment, and the amount and reference of the payment that an answer is to.
-  void apply(const Occasion& occasion, std::span<wallet::Line> lines);
+  void apply(const Occasion& occasion, std::span<wallet::HistoryLine> lines);
 
   const std::map<LineId, CreditLine>& lines() const { return lines_; }
   CreditLine line(const LineId& id) const;
@@ -80,7 +80,7 @@ class LineBook {
   void pay_out(const Occasion& occasion, const Payment& payment);
   void pay_back(const LineId& id, Amount amount);
   void object_beyond(const LineId& id, Amount allowed, Objection objection);
-  void describe(const Dealing& dealing, wallet::Line& line) const;
+  void describe(const Dealing& dealing, wallet::HistoryLine& line) const;
 
   void change(const LineId& id, auto edit);
   void put(const Payment& payment);

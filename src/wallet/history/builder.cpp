@@ -24,7 +24,8 @@ uint64_t sequence_after(ledger::Position position) {
   return (std::min(position, HistoryQuery::kNoEnd / kWidestStride - 1) + 1) * kWidestStride;
 }
 
-HistoryEntry& Chronicle::add(const ledger::SealHeader& seal, ledger::Position position, Line line) {
+HistoryEntry& HistoryBuilder::add(const ledger::SealHeader& seal, ledger::Position position,
+                                  HistoryLine line) {
   const HistoryEntry* last = entries_.empty() ? nullptr : &entries_.back();
   const bool is_same_transaction = last != nullptr && last->position == position;
   const uint64_t sequence = is_same_transaction ? last->sequence + 1 : position * stride_of(seal);
