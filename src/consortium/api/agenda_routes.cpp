@@ -20,11 +20,11 @@ Result<> post_all(Context& context, const Posting& posting) {
     const Result<> going = reply.answer == protocol::Answer::invalid
                                ? fail("internal", "a validator found a post invalid")
                                : post_all(context, posting);
-    if (!going) posting.call->refuse(going.error());
+    if (!going) posting.call->send_error(going.error());
   });
   auto on_proved = context.lifetime.guard(
       [&context, call = posting.call, on_reply](const Result<ledger::Transaction>& post) {
-        if (!post) return call->refuse(post.error());
+        if (!post) return call->send_error(post.error());
         context.wallet.client().submit(*post, on_reply);
       });
   return with_fresh_seal(

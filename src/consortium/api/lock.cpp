@@ -14,7 +14,7 @@ void submit(Context& context, const Call::Ptr& call, const ledger::Transaction& 
         const Result<> going = reply.answer == protocol::Answer::invalid
                                    ? fail("internal", "a validator found the lock invalid")
                                    : lock_self(context, call);
-        if (!going) call->refuse(going.error());
+        if (!going) call->send_error(going.error());
       }));
 }
 
@@ -25,7 +25,7 @@ Result<> lock_self(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(slot);
   auto on_proved =
       context.lifetime.guard([&context, call, slot](const Result<ledger::Transaction>& lock) {
-        lock ? submit(context, call, *lock, *slot) : call->refuse(lock.error());
+        lock ? submit(context, call, *lock, *slot) : call->send_error(lock.error());
       });
   return with_fresh_seal(
       context, call, [&context, call, on_proved](const wallet::SealView& head) -> Result<> {

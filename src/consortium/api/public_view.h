@@ -35,7 +35,7 @@ Result<> with_present_view(Context& context, const Call::Ptr& call, Answer answe
       kPatience, context.lifetime.guard([&context, call, slot, answer](const auto& waited) {
         const Result<> handled =
             waited ? with_fresh_view(context, call, answer) : fail(waited.error());
-        if (!handled) call->refuse(handled.error());
+        if (!handled) call->send_error(handled.error());
       }));
   return {};
 }

@@ -124,7 +124,7 @@ Result<> make_opening(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(slot);
   auto on_proved = context.lifetime.guard([&context, call, slot, summary = summary_of(*proposal)](
                                               const Result<ledger::Transaction>& opening) {
-    if (!opening) return call->refuse(opening.error());
+    if (!opening) return call->send_error(opening.error());
     context.reply_when_durable(call, with(summary, "opening", to_document(OpeningFile{*opening})));
   });
   return with_fresh_view(
@@ -162,7 +162,7 @@ Result<> consent(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(slot);
   auto on_proved =
       context.lifetime.guard([call, slot, proposal](const Result<ledger::Transaction>& proved) {
-        if (!proved) return call->refuse(proved.error());
+        if (!proved) return call->send_error(proved.error());
         Proposal agreed = *proposal;
         NewKey& agreed_change = std::get<NewKey>(agreed.measure);
         agreed_change.consent = *proved;
@@ -291,7 +291,7 @@ void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, Jso
     context.wallet.follower().catch_up(
         context.lifetime.guard([&context, call, motion, summary, reply, slot] {
           is_enacted(public_view(context), motion) ? call->reply(summary, 201)
-                                                   : call->refuse(refusal_of(reply));
+                                                   : call->send_error(refusal_of(reply));
         }));
   };
   context.wallet.client().submit(act, context.lifetime.guard(std::move(conclude)));

@@ -45,7 +45,7 @@ template <class Step>
 auto then_or_refuse(Context& context, const Call::Ptr& call, Step step) {
   return context.lifetime.guard([call, step = std::move(step)](const auto& waited) {
     const Result<> done = waited ? step() : fail(waited.error());
-    if (!done) call->refuse(done.error());
+    if (!done) call->send_error(done.error());
   });
 }
 
@@ -153,8 +153,8 @@ Result<> prove_receipt(Context& context, const Call::Ptr& call, const wallet::Re
 
 Result<> make_receipt(Context& context, const Call::Ptr& call) {
   Input input = body_of(*call);
-  const auto found = read_key(context, input).and_then([&](const RequestKey& key) {
-    return context.wallet.find(key.first, key.second);
+  const auto found = read_name(context, input).and_then([&](const RequestName& name) {
+    return context.wallet.find(name.first, name.second);
   });
   PLEDGER_TRY(found);
   if (*found && !pool::is_pools((*found)->request.operation)) {

@@ -12,8 +12,8 @@ constexpr Duration kLookAgain = 10ms;
 constexpr unsigned kMostTries = 5;
 constexpr size_t kMostHeldBytes = 256 << 20;
 
-void refuse(service::Channel& channel, const Error& error) {
-  channel.send(service::guarded(service::refusal(error)));
+void send_error(service::Channel& channel, const Error& error) {
+  channel.send(service::guarded(service::error_reply(error)));
 }
 
 const Error kNoLeader{"no_leader",
@@ -31,7 +31,7 @@ Forwarder::Forwarder(Loop& loop, FindLeader find_leader, ExpectsLeader expects_l
 
 void Forwarder::take(net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
   if (!request.body.empty() && held_bytes_ + request.body.size() > kMostHeldBytes) {
-    return refuse(*channel, {"busy", "too many uploads are under way: try again in a moment"});
+    return send_error(*channel, {"busy", "too many uploads are under way: try again in a moment"});
   }
   wait({{0, std::move(request.method), std::move(request.target), to_wire(request.headers),
          std::move(request.client_host)},
@@ -41,7 +41,7 @@ void Forwarder::take(net::HttpRequest request, std::unique_ptr<service::Channel>
 }
 
 void Forwarder::wait(Call call) {
-  if (call.tries == kMostTries) return refuse(*call.channel, kNoLeader);
+  if (call.tries == kMostTries) return send_error(*call.channel, kNoLeader);
   held_bytes_ += call.body->size();
   waiting_.push_back(std::move(call));
   alarm_.ring_by(loop_.now() + kLookAgain);
@@ -53,7 +53,7 @@ void Forwarder::send_waiting() {
   for (Call& call : std::exchange(waiting_, {})) {
     if (!leader) {
       held_bytes_ -= call.body->size();
-      refuse(*call.channel, kNoLeader);
+      send_error(*call.channel, kNoLeader);
       continue;
     }
     // Each try has an id of its own, so a late answer to an earlier one is ignored.
@@ -101,9 +101,10 @@ void Forwarder::lose(CallId id) {
   Call call = remove(id);
   if (call.is_streaming) return;  // The stream ends, and its client resumes.
   if (call.request.method == "GET") return wait(std::move(call));
-  refuse(*call.channel, {"no_answer",
-                         "the wallet's leader changed before it answered, so the call may or may "
-                         "not have taken effect: send it again"});
+  send_error(*call.channel,
+             {"no_answer",
+              "the wallet's leader changed before it answered, so the call may or may "
+              "not have taken effect: send it again"});
 }
 
 void Forwarder::receive(NodeId from, Parcel parcel) {

@@ -39,7 +39,7 @@ Result<> approve(Context& context, const Call::Ptr& call) {
 struct Rejections {
   size_t left = 0;
   bool is_any_pending = false;
-  std::optional<Ticket> overtaken;  // One that got another outcome.
+  std::optional<RequestState> overtaken;  // One that got another outcome.
 };
 
 void answer_rejections(Context& context, const Call::Ptr& call, const Rejections& rejections) {
@@ -47,9 +47,10 @@ void answer_rejections(Context& context, const Call::Ptr& call, const Rejections
     return context.reply_when_durable(call, {{"final", !rejections.is_any_pending}},
                                       rejections.is_any_pending ? 202 : 200);
   }
-  call->refuse({"not_awaiting_approval",
-                "an earlier approval reached the ledger first, so this request was not rejected"},
-               {{"request", context.views().ticket(*rejections.overtaken)}});
+  call->send_error(
+      {"not_awaiting_approval",
+       "an earlier approval reached the ledger first, so this request was not rejected"},
+      {{"request", context.views().state(*rejections.overtaken)}});
 }
 
 // A rejection is final only on the ledger, so the reply waits a while for that.
@@ -67,9 +68,9 @@ Result<> reject(Context& context, const Call::Ptr& call) {
     if (--rejections->left == 0) answer_rejections(context, call, *rejections);
   };
   for (const wallet::Request& request : *requests) {
-    const Ticket ticket = context.approvals.find(key_of(request)).value().value();
-    if (!context.wallet.when_final(ticket.request, kPatienceForRejection, count))
-      count({.state = ticket});
+    const RequestState state = context.approvals.find(name_of(request)).value().value();
+    if (!context.wallet.when_final(state.request, kPatienceForRejection, count))
+      count({.state = state});
   }
   return {};
 }

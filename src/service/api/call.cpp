@@ -33,7 +33,8 @@ net::HttpReply json_reply(const nlohmann::json& body, unsigned status,
   return reply;
 }
 
-net::HttpReply refusal(const Error& error, const nlohmann::json& details, net::Headers headers) {
+net::HttpReply error_reply(const Error& error, const nlohmann::json& details,
+                           net::Headers headers) {
   auto known = error_statuses().find(error.code);
   if (known == error_statuses().end()) {
     // The message may hold a private value, so only the caller sees it.
@@ -58,8 +59,8 @@ void Call::reply(const nlohmann::json& body, unsigned status, const net::Headers
   send(json_reply(body, status, headers));
 }
 
-void Call::refuse(const Error& error, const nlohmann::json& details, net::Headers headers) {
-  send(refusal(error, details, std::move(headers)));
+void Call::send_error(const Error& error, const nlohmann::json& details, net::Headers headers) {
+  send(error_reply(error, details, std::move(headers)));
 }
 
 void Call::send(net::HttpReply reply) { channel_->send(guarded(std::move(reply))); }

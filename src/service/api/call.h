@@ -26,7 +26,8 @@ class Call {
       : request(std::move(request)), channel_(std::move(channel)) {}
 
   void reply(const nlohmann::json& body, unsigned status = 200, const net::Headers& headers = {});
-  void refuse(const Error& error, const nlohmann::json& details = {}, net::Headers headers = {});
+  void send_error(const Error& error, const nlohmann::json& details = {},
+                  net::Headers headers = {});
   void send(net::HttpReply reply);
 
   void begin_stream(std::string content_type);
@@ -43,8 +44,8 @@ class Call {
 net::HttpReply json_reply(const nlohmann::json& body, unsigned status = 200,
                           const net::Headers& headers = {});
 // The status follows from the code. The members of `details` join the error's.
-net::HttpReply refusal(const Error& error, const nlohmann::json& details = {},
-                       net::Headers headers = {});
+net::HttpReply error_reply(const Error& error, const nlohmann::json& details = {},
+                           net::Headers headers = {});
 // Adds the headers that keep a browser safe, as `Call::send` does.
 net::HttpReply guarded(net::HttpReply reply);
 

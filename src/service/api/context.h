@@ -53,7 +53,7 @@ struct Context {
                      lifetime.guard([slot = std::move(*slot), call = std::move(call),
                                      done = std::move(done)](auto result) mutable {
                        const Result<> handled = done(std::move(result));
-                       if (!handled) call->refuse(handled.error());
+                       if (!handled) call->send_error(handled.error());
                      }));
     return {};
   }
@@ -97,7 +97,7 @@ Result<> with_fresh_seal(Context& context, const Call::Ptr& call, Answer answer)
   context.wallet.catch_up(
       context.lifetime.guard([&context, call, slot, answer = std::move(answer)]() mutable {
         const Result<> handled = answer(*context.wallet.follower().head());
-        if (!handled) call->refuse(handled.error());
+        if (!handled) call->send_error(handled.error());
       }));
   return {};
 }

@@ -26,7 +26,7 @@ class Errand {
     thread_->run([this, call, work = std::move(work)]() mutable {
       Result<net::HttpReply> answer = work(stop_.get_token());
       running_ = false;
-      answer ? call->send(std::move(*answer)) : call->refuse(answer.error());
+      answer ? call->send(std::move(*answer)) : call->send_error(answer.error());
     });
     return {};
   }

@@ -56,7 +56,7 @@ struct Search {
     wallet::Wallet& wallet = context.wallet;
     const HistoryQuery page = query;
     wallet.history(page, [search = std::move(*this)](auto entries) mutable {
-      if (!entries) return search.call->refuse(entries.error());
+      if (!entries) return search.call->send_error(entries.error());
       for (const HistoryEntry& entry : *entries) {
         if (search.wants(entry)) search.found.push_back(entry);
       }

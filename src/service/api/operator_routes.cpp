@@ -74,7 +74,7 @@ Result<> back_up(Context& context, const Call::Ptr& call) {
   const auto slot = context.backup_slots.take();
   PLEDGER_TRY(slot);
   context.backups.make(folder, [call, folder, slot](const Result<>& made) {
-    made ? call->reply({{"folder", folder.string()}}, 201) : call->refuse(made.error());
+    made ? call->reply({{"folder", folder.string()}}, 201) : call->send_error(made.error());
   });
   return {};
 }

@@ -22,13 +22,13 @@ Duration read_wait(Input& query) {
   return std::chrono::seconds(query.number("wait", 0, kMaxWaitSeconds).value_or(0));
 }
 
-Result<RequestKey> read_key(const Context& context, Input& input) {
+Result<RequestName> read_name(const Context& context, Input& input) {
   const auto operation = operation_named(context, input.text("operation"));
   const auto ref = notes::normalise_ref(input.text("ref"));
   PLEDGER_TRY(input.check());
   PLEDGER_TRY(operation);
   PLEDGER_TRY(ref);
-  return RequestKey(*operation, *ref);
+  return RequestName(*operation, *ref);
 }
 
 Result<wallet::Request> read_request(const Context& context, Input& input) {
@@ -36,12 +36,12 @@ Result<wallet::Request> read_request(const Context& context, Input& input) {
   const auto amount = notes::parse_amount(stated.value_or("0"));
   const std::optional<std::string> counterparty = input.optional_text("counterparty");
   Input details(input.object("details"));
-  const auto key = read_key(context, input);
-  PLEDGER_TRY(key);
+  const auto name = read_name(context, input);
+  PLEDGER_TRY(name);
   PLEDGER_TRY(amount);
   const auto head = current_seal(context);
   PLEDGER_TRY(head);
-  wallet::Request request{key->first, key->second, *amount};
+  wallet::Request request{name->first, name->second, *amount};
   if (counterparty) {
     const auto member = MemberNames((*head)->registry()).find(*counterparty);
     PLEDGER_TRY(member);
@@ -68,7 +68,7 @@ Result<> list_open(Context& context, Call& call,
   nlohmann::json listed = nlohmann::json::array();
   const auto list_from = [&](auto entry) {
     for (; listed.size() < std::min(limit, requests.size()); ++entry) {
-      listed.push_back(context.views().ticket(entry->second->state()));
+      listed.push_back(context.views().state(entry->second->state()));
     }
   };
   order == "oldest" ? list_from(requests.begin()) : list_from(requests.rbegin());
@@ -79,7 +79,7 @@ Result<> list_open(Context& context, Call& call,
 Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
                         bool try_again, Duration patience, Callback<const wallet::Answer&> done) {
   if (context.restore.is_unconfirmed()) {
-    const auto known = context.approvals.find(key_of(request));
+    const auto known = context.approvals.find(name_of(request));
     PLEDGER_TRY(known);
     if (!*known || try_again) return context.restore.check_confirmed();
   }
@@ -97,7 +97,7 @@ Result<> enter_all(Context& context, const Call::Ptr& call,
   const auto gathered = std::make_shared<Gathered>(nlohmann::json::array(), requests.size());
   for (size_t index = 0; index < requests.size(); ++index) {
     const auto take = [&context, call, gathered, index, shape](const wallet::Answer& answer) {
-      nlohmann::json& view = gathered->views[index] = context.views().ticket(answer.state);
+      nlohmann::json& view = gathered->views[index] = context.views().state(answer.state);
       view["repeat"] = answer.novelty == wallet::Novelty::repeat;
       view["conflict"] = answer.is_conflict();
       gathered->least = std::min(gathered->least, status_of(answer.state));
@@ -113,9 +113,9 @@ Result<> enter_all(Context& context, const Call::Ptr& call,
 }
 
 void reply_with_answer(const Context& context, Call& call, const wallet::Answer& answer) {
-  nlohmann::json view = context.views().ticket(answer.state);
+  nlohmann::json view = context.views().state(answer.state);
   if (answer.is_conflict()) {
-    return call.refuse(
+    return call.send_error(
         {"conflict", "this reference was already used for another amount or counterparty"},
         {{"request", std::move(view)}});
   }

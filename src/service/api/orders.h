@@ -12,7 +12,7 @@ Result<wallet::Operation> operation_named(const Context& context, std::string_vi
 Duration read_wait(Input& query);
 
 // Reads `operation` and `ref`, and checks `input`: read its other values first.
-Result<RequestKey> read_key(const Context& context, Input& input);
+Result<RequestName> read_name(const Context& context, Input& input);
 // The same, with `amount`, `counterparty` and `details`.
 Result<wallet::Request> read_request(const Context& context, Input& input);
 

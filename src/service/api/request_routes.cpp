@@ -26,14 +26,14 @@ Result<> enter(Context& context, const Call::Ptr& call) {
 Result<> show(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const Duration wait = read_wait(query);
-  const auto key = read_key(context, query);
-  PLEDGER_TRY(key);
-  const auto found = context.approvals.find(*key);
+  const auto name = read_name(context, query);
+  PLEDGER_TRY(name);
+  const auto found = context.approvals.find(*name);
   PLEDGER_TRY(found);
   if (!*found) return fail("not_found", "no request has this operation and reference");
   return context.wallet.when_final((*found)->request, wait,
                                    [&context, call](const wallet::Answer& answer) {
-                                     call->reply(context.views().ticket(answer.state));
+                                     call->reply(context.views().state(answer.state));
                                    });
 }
 

@@ -74,14 +74,15 @@ const Route* Router::route_of(const net::HttpRequest& request) const {
   return found == routes_.end() ? nullptr : &*found;
 }
 
-net::HttpReply Router::refuse_unknown(const net::HttpRequest& request) const {
+net::HttpReply Router::reply_to_unknown(const net::HttpRequest& request) const {
   std::vector<std::string_view> methods;
   for (const Route& route : routes_) {
     if (match(route.path, request.path())) methods.push_back(route.method);
   }
-  if (methods.empty()) return refusal({"not_found", "the API has no such path"});
+  if (methods.empty()) return error_reply({"not_found", "the API has no such path"});
   const std::string allowed = fmt::format("{}", fmt::join(methods, ", "));
-  return refusal({"method_not_allowed", "this path takes " + allowed}, {}, {{"Allow", allowed}});
+  return error_reply({"method_not_allowed", "this path takes " + allowed}, {},
+                     {{"Allow", allowed}});
 }
 
 size_t Router::body_limit_of(const net::HttpRequest& head) const {
@@ -92,18 +93,18 @@ size_t Router::body_limit_of(const net::HttpRequest& head) const {
 std::optional<net::HttpReply> Router::screen(Gate& gate, const net::HttpRequest& head) const {
   if (head.method == "GET") return std::nullopt;
   const Route* route = route_of(head);
-  if (route == nullptr) return guarded(refuse_unknown(head));
+  if (route == nullptr) return guarded(reply_to_unknown(head));
   const Result<Clerk> clerk = authorise(gate, *route, head);
-  return clerk ? std::nullopt : std::optional(guarded(refusal(clerk.error())));
+  return clerk ? std::nullopt : std::optional(guarded(error_reply(clerk.error())));
 }
 
 void Router::dispatch(Context& context, const Call::Ptr& call) const {
   const Route* route = route_of(call->request);
-  if (route == nullptr) return call->send(refuse_unknown(call->request));
+  if (route == nullptr) return call->send(reply_to_unknown(call->request));
   call->parameter = *match(route->path, call->request.path());
   const Result<> handled =
       admit(context, *route, *call).and_then([&] { return route->handle(context, call); });
-  if (!handled) call->refuse(handled.error());
+  if (!handled) call->send_error(handled.error());
 }
 
 }  // namespace pledger::service

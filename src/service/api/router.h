@@ -21,7 +21,7 @@ class Router {
 
  private:
   const Route* route_of(const net::HttpRequest& request) const;
-  net::HttpReply refuse_unknown(const net::HttpRequest& request) const;
+  net::HttpReply reply_to_unknown(const net::HttpRequest& request) const;
 
   Routes routes_;
 };

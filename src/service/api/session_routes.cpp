@@ -41,8 +41,8 @@ Result<> with_password(Context& context, const Call::Ptr& call, const std::strin
   const Slots& slots = is_familiar ? context.password_slots : context.stranger_password_slots;
   PLEDGER_TRY(slots.take());  // An attempt that cannot be checked is not counted.
   if (const auto pause = context.throttle.admit(name, source); pause.count() > 0) {
-    call->refuse({"throttled", fmt::format("too many attempts: wait {} s", pause.count())}, {},
-                 {{"Retry-After", std::to_string(pause.count())}});
+    call->send_error({"throttled", fmt::format("too many attempts: wait {} s", pause.count())}, {},
+                     {{"Retry-After", std::to_string(pause.count())}});
     return {};
   }
   const Clerk* clerk = context.staff.find(name);

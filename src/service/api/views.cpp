@@ -26,13 +26,13 @@ json Views::request(const wallet::Request& request) const {
   return view;
 }
 
-json Views::ticket(const Ticket& ticket) const {
-  json view = request(ticket.request);
-  view["status"] = to_string(status_of(ticket));
-  view["entered_at"] = time_text(ticket.entered_ms);
-  view["entered_by"] = text_or_null(ticket.clerk);
-  view["approved_by"] = text_or_null(ticket.approver);
-  add_outcome(view, ticket.request.operation, ticket.outcome, ticket.position, ticket.declined_by);
+json Views::state(const RequestState& state) const {
+  json view = request(state.request);
+  view["status"] = to_string(status_of(state));
+  view["entered_at"] = time_text(state.entered_ms);
+  view["entered_by"] = text_or_null(state.clerk);
+  view["approved_by"] = text_or_null(state.approver);
+  add_outcome(view, state.request.operation, state.outcome, state.position, state.declined_by);
   return view;
 }
 

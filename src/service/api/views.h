@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "service/api/plugin.h"
-#include "service/approvals/ticket.h"
+#include "service/approvals/status.h"
 #include "wallet/wallet.h"
 
 namespace pledger::service {
@@ -19,7 +19,7 @@ class Views {
       : plugins_(plugins), catalogue_(wallet.catalogue()), head_(wallet.follower().head()) {}
 
   nlohmann::json request(const wallet::Request& request) const;
-  nlohmann::json ticket(const Ticket& ticket) const;
+  nlohmann::json state(const RequestState& state) const;
   nlohmann::json entry(const wallet::HistoryEntry& entry) const;
 
  private:

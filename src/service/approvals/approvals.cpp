@@ -93,7 +93,7 @@ Result<> Approvals::reject(std::span<const wallet::Request> requests, const Cler
 }
 
 Result<std::string> Approvals::clerk_of(const wallet::Request& request) const {
-  const auto found = find(key_of(request));
+  const auto found = find(name_of(request));
   PLEDGER_TRY(found);
   if (*found && (*found)->is_held && same_content((*found)->request, request)) {
     return (*found)->clerk;

@@ -1,7 +1,7 @@
 // The rules on who may approve or reject what, in front of the wallet's desk.
 #pragma once
 
-#include "service/approvals/ticket.h"
+#include "service/approvals/status.h"
 #include "service/clerks/clerk.h"
 #include "wallet/wallet.h"
 
@@ -35,8 +35,8 @@ class Approvals {
   // A clerk's own requests are withdrawn. Only an approver may reject the others.
   Result<> reject(std::span<const wallet::Request> requests, const Clerk& clerk);
 
-  Result<std::optional<Ticket>> find(const RequestKey& key) const {
-    return wallet_.find(key.first, key.second);
+  Result<std::optional<RequestState>> find(const RequestName& name) const {
+    return wallet_.find(name.first, name.second);
   }
 
  private:

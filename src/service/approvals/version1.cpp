@@ -26,9 +26,9 @@ Result<> move_one(wallet::Wallet& wallet, const Held& held) {
 
 }  // namespace
 
-wallet::RequestState upgraded(const Ticket& ticket) {
-  const auto* held = std::get_if<Held>(&ticket);
-  if (held == nullptr) return std::get<wallet::version1::RequestState>(ticket).upgraded();
+wallet::RequestState upgraded(const HeldOrEntered& old) {
+  const auto* held = std::get_if<Held>(&old);
+  if (held == nullptr) return std::get<wallet::version1::RequestState>(old).upgraded();
   wallet::RequestState state{held->request.upgraded(), held->clerk, held->entered_ms};
   state.is_held = held->rejected_by.empty();
   state.declined_by = held->rejected_by;

@@ -15,8 +15,8 @@ struct Held {
   std::string rejected_by;  // Empty while it waits.
 };
 
-using Ticket = std::variant<Held, wallet::version1::RequestState>;
-wallet::RequestState upgraded(const Ticket& ticket);
+using HeldOrEntered = std::variant<Held, wallet::version1::RequestState>;
+wallet::RequestState upgraded(const HeldOrEntered& old);
 
 // Moves them into the wallet, which must be ready. It then puts the rejections on the ledger.
 Result<> move_approvals(wallet::Wallet& wallet);

@@ -78,11 +78,12 @@ void answer_move(Context& context, const Call::Ptr& call, const wallet::Answer& 
           reply_with_listing(context, *call, move);
         }));
   }
-  Json ticket = context.views().ticket(state);
-  const Json reason = ticket["reason"];
+  Json view = context.views().state(state);
+  const Json reason = view["reason"];
   const bool was_declined = status_of(state) == Status::rejected;
-  call->refuse({was_declined ? "rejected" : reason["code"].get<std::string>(), reason["message"]},
-               {{"request", std::move(ticket)}});
+  call->send_error(
+      {was_declined ? "rejected" : reason["code"].get<std::string>(), reason["message"]},
+      {{"request", std::move(view)}});
 }
 
 // Enters the request that `make_move(head)` gives, and answers the call. `body` is read by then.

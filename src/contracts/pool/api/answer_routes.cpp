@@ -24,7 +24,7 @@ struct Answers {
 Result<bool> check_open_to(const Context& context, const pool::Payment& payment,
                            const wallet::Request& request, bool try_again) {
   PLEDGER_TRY(check_answer(engine_of(context).book(), request));
-  const auto earlier = context.approvals.find(key_of(request));
+  const auto earlier = context.approvals.find(name_of(request));
   PLEDGER_TRY(earlier);
   const bool has_failed =
       *earlier && (*earlier)->outcome && status_of(**earlier) != Status::committed;

@@ -50,7 +50,7 @@ void add_points(wallet::Wallet& wallet, const Call::Ptr& call, Series series) {
   const uint64_t until = left == 1 && series.ends_now ? kOpenEnd : time + 1;
   read_balances_at(wallet, until,
                    [&wallet, call, time, series = std::move(series)](auto balances) mutable {
-                     if (!balances) return call->refuse(balances.error());
+                     if (!balances) return call->send_error(balances.error());
                      series.points.push_back(balances_json(*balances));
                      series.points.back()["time"] = time_text(time);
                      add_points(wallet, call, std::move(series));
@@ -62,7 +62,7 @@ void add_points(wallet::Wallet& wallet, const Call::Ptr& call, Series series) {
 void draw_series(Context& context, const Call::Ptr& call, uint64_t from,
                  std::optional<uint64_t> until, size_t count) {
   context.wallet.history({.newest_first = false, .limit = 1}, [=, &context](auto first) {
-    if (!first) return call->refuse(first.error());
+    if (!first) return call->send_error(first.error());
     const uint64_t end = until.value_or(context.wallet.follower().head()->header.unix_time_ms);
     const uint64_t start =
         first->empty() ? end : std::min(std::max(first->front().unix_time_ms, from), end);
@@ -86,7 +86,7 @@ Result<> show_series(Context& context, const Call::Ptr& call) {
     return {};
   }
   context.close_period(*until, [=, &context](const Result<uint64_t>& end) {
-    end ? draw_series(context, call, from, *end, count) : call->refuse(end.error());
+    end ? draw_series(context, call, from, *end, count) : call->send_error(end.error());
   });
   return {};
 }

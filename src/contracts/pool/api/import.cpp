@@ -5,9 +5,9 @@
 
 namespace pledger::service {
 
-std::optional<Ending> ending_of(const pool::Request& request, const Ticket& ticket) {
-  if (!same_content(to_wallet(request), ticket.request)) return Ending::conflict;
-  const Status status = status_of(ticket);
+std::optional<Ending> ending_of(const pool::Request& request, const RequestState& state) {
+  if (!same_content(to_wallet(request), state.request)) return Ending::conflict;
+  const Status status = status_of(state);
   if (!is_final(status)) return std::nullopt;
   if (status == Status::committed) return Ending::committed;
   return status == Status::refused ? Ending::refused : Ending::rejected;

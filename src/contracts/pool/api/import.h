@@ -2,7 +2,7 @@
 #pragma once
 
 #include "contracts/pool/wallet/codes.h"
-#include "service/approvals/ticket.h"
+#include "service/approvals/status.h"
 #include "sheets/sheet.h"
 
 namespace pledger::service {
@@ -15,7 +15,7 @@ enum class Ending : uint8_t { committed, refused, rejected, conflict };
 constexpr Ending last_value(Ending) { return Ending::conflict; }
 
 // Of the row that asks for `request`, given what holds its reference. None while it has no answer.
-std::optional<Ending> ending_of(const pool::Request& request, const Ticket& ticket);
+std::optional<Ending> ending_of(const pool::Request& request, const RequestState& state);
 
 struct Tally {
   uint32_t committed = 0;
@@ -43,7 +43,7 @@ struct Import {
 ImportId id_of(std::span<const sheets::Row> rows);
 
 // Accepting and returning one payment are one request, so rows wait for either under one key.
-inline RequestKey filing_key(const wallet::Request& request) {
+inline RequestName filing_name(const wallet::Request& request) {
   const bool is_answer = pool::is_answer(pool::from_wallet(request.operation));
   return {is_answer ? to_wallet(pool::Operation::accept) : request.operation, request.ref};
 }

@@ -24,22 +24,22 @@ json import_json(const Context& context, const Import& import) {
   return view;
 }
 
-json row_json(const Views& views, const sheets::Row& row, const std::optional<Ticket>& ticket,
+json row_json(const Views& views, const sheets::Row& row, const std::optional<RequestState>& state,
               std::string_view unentered) {
   json view = views.request(to_wallet(row.request));
   view.update({{"row", row.number},
-               {"ref", ticket ? ticket->request.ref : notes::plain_ref(row.request.ref)},
+               {"ref", state ? state->request.ref : notes::plain_ref(row.request.ref)},
                {"status", unentered},
                {"reason", nullptr},
                {"receipt", nullptr}});
-  if (!ticket) return view;
-  if (ending_of(row.request, *ticket) == Ending::conflict) {
+  if (!state) return view;
+  if (ending_of(row.request, *state) == Ending::conflict) {
     view["status"] = "conflict";
     view["reason"] = {{"code", "conflict"},
                       {"message", "The reference was used for another amount or counterparty."}};
     return view;
   }
-  json answer = views.ticket(*ticket);
+  json answer = views.state(*state);
   for (const char* name : {"status", "reason", "receipt"}) view[name] = std::move(answer[name]);
   return view;
 }

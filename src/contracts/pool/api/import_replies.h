@@ -11,7 +11,7 @@ nlohmann::json import_json(const Context& context, const Import& import);
 // With the status, reason and receipt of whatever holds the row's reference now. If nothing does,
 // the status is `unentered`.
 nlohmann::json row_json(const Views& views, const sheets::Row& row,
-                        const std::optional<Ticket>& ticket, std::string_view unentered);
+                        const std::optional<RequestState>& state, std::string_view unentered);
 
 // Saves and begins `import`, unless one has its id already. Either way, that is the answer.
 Result<> begin_once(Context& context, const Call::Ptr& call, const Import& import,

@@ -8,7 +8,7 @@ namespace pledger::service {
 namespace {
 
 using nlohmann::json;
-using MaybeTicket = std::optional<Ticket>;
+using MaybeState = std::optional<RequestState>;
 
 constexpr size_t kMaxListedImports = 1'000;
 
@@ -34,7 +34,7 @@ Result<> answer_from_rows(Context& context, const Call::Ptr& call, Reader reader
                            std::bind_front(&Reader::visit, shared),
                            [call, shared, import = *import, held = *slot](Result<> done) {
                              if (done) done = shared->finish(call, import);
-                             if (!done) call->refuse(done.error());
+                             if (!done) call->send_error(done.error());
                            });
   return {};
 }
@@ -61,25 +61,25 @@ Result<> show(Context& context, const Call::Ptr& call) {
   });
 }
 
-bool is_setback(const sheets::Row& row, const Ticket& ticket) {
-  return ending_of(row.request, ticket).value_or(Ending::committed) != Ending::committed;
+bool is_setback(const sheets::Row& row, const RequestState& state) {
+  return ending_of(row.request, state).value_or(Ending::committed) != Ending::committed;
 }
 
-bool awaits_approval(const sheets::Row& row, const Ticket& ticket) {
-  return ticket.is_held && !ending_of(row.request, ticket);
+bool awaits_approval(const sheets::Row& row, const RequestState& state) {
+  return state.is_held && !ending_of(row.request, state);
 }
 
 struct RowList {
   Views views;
-  bool (*is_wanted)(const sheets::Row&, const Ticket&) = nullptr;
+  bool (*is_wanted)(const sheets::Row&, const RequestState&) = nullptr;
   uint64_t after = 0;
   uint64_t limit = 0;
   uint64_t listed = 0;
   std::string text = R"({"rows":[)";  // A JSON tree of every row would be ten times as large.
 
-  bool visit(const sheets::Row& row, const MaybeTicket& ticket) {
-    if (row.number <= after || !ticket || !is_wanted(row, *ticket)) return true;
-    text += (listed++ == 0 ? "" : ",\n") + to_text(row_json(views, row, ticket, "pending"));
+  bool visit(const sheets::Row& row, const MaybeState& state) {
+    if (row.number <= after || !state || !is_wanted(row, *state)) return true;
+    text += (listed++ == 0 ? "" : ",\n") + to_text(row_json(views, row, state, "pending"));
     return listed < limit;
   }
 
@@ -110,8 +110,8 @@ struct ResultFile {
                 {"reason", "/reason/message"},
                 {"receipt", "/receipt/position"}}};
 
-  bool visit(const sheets::Row& row, const MaybeTicket& ticket) {
-    csv.add(row_json(views, row, ticket, "pending"));
+  bool visit(const sheets::Row& row, const MaybeState& state) {
+    csv.add(row_json(views, row, state, "pending"));
     return true;
   }
 
@@ -133,10 +133,10 @@ struct Retry {
   std::vector<sheets::Row> rows;
   std::vector<uint16_t> rounds;
 
-  bool visit(const sheets::Row& row, const MaybeTicket& ticket) {
-    if (ticket && ending_of(row.request, *ticket) == Ending::refused) {
+  bool visit(const sheets::Row& row, const MaybeState& state) {
+    if (state && ending_of(row.request, *state) == Ending::refused) {
       rows.push_back(row);
-      rounds.push_back(ticket->request.round);
+      rounds.push_back(state->request.round);
     }
     return true;
   }

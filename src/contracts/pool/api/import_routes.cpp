@@ -65,7 +65,7 @@ std::vector<sheets::BadRow> false_answers(const Context& context, const sheets::
 }
 
 void refuse(Call& call, const sheets::Refusal& refusal) {
-  call.refuse(refusal.error, sheets::refusal_json(refusal, kMaxListedBadRows));
+  call.send_error(refusal.error, sheets::refusal_json(refusal, kMaxListedBadRows));
 }
 
 // Reads the body off the loop, then calls `kThen(context, call, upload)` if every row is sound.
@@ -108,10 +108,10 @@ struct Forecast {
   size_t need_approval = 0;
   json first_rows = json::array();
 
-  void add(const sheets::Row& row, const std::optional<Ticket>& ticket) {
-    if (first_rows.size() < kPreviewRows) first_rows.push_back(row_json(views, row, ticket, "new"));
-    if (ticket) {
-      ++(ending_of(row.request, *ticket) == Ending::conflict ? conflicts : entered_before);
+  void add(const sheets::Row& row, const std::optional<RequestState>& state) {
+    if (first_rows.size() < kPreviewRows) first_rows.push_back(row_json(views, row, state, "new"));
+    if (state) {
+      ++(ending_of(row.request, *state) == Ending::conflict ? conflicts : entered_before);
       return;
     }
     ++new_rows;
@@ -143,12 +143,12 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
         const size_t end = std::min(first + ImportTables::kSliceRows, rows.size());
         return std::vector(rows.begin() + first, rows.begin() + end);
       },
-      [forecast](const sheets::Row& row, const std::optional<Ticket>& ticket) {
-        forecast->add(row, ticket);
+      [forecast](const sheets::Row& row, const std::optional<RequestState>& state) {
+        forecast->add(row, state);
         return true;
       },
       [call, forecast, view = std::move(view), held = *slot](const Result<>& walked) mutable {
-        if (!walked) return call->refuse(walked.error());
+        if (!walked) return call->send_error(walked.error());
         view.update(forecast->to_json());
         call->reply(view);
       });

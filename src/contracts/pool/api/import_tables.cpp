@@ -40,7 +40,7 @@ struct OldImport {
 };
 struct OldSetback {
   sheets::Row row;
-  version1::Ticket ticket;
+  version1::HeldOrEntered state;
 };
 
 }  // namespace
@@ -79,12 +79,12 @@ Result<> ImportTables::upgrade_finished(const ImportId& id) {
   std::ranges::sort(*olds, {}, [](const OldSetback& old) { return old.row.number; });
   Rows rows;
   for (const OldSetback& old : *olds) {
-    const Ticket ticket = version1::upgraded(old.ticket);
-    auto filed = setbacks(filing_key(ticket.request));
+    const RequestState state = version1::upgraded(old.state);
+    auto filed = setbacks(filing_name(state.request));
     PLEDGER_TRY(filed);
     filed->push_back({id, rows.size(), old.row.request,
-                      ending_of(old.row.request, ticket).value_or(Ending::rejected)});
-    set_setbacks(filing_key(ticket.request), *filed);
+                      ending_of(old.row.request, state).value_or(Ending::rejected)});
+    set_setbacks(filing_name(state.request), *filed);
     rows.push_back(old.row);
   }
   put_rows(id, rows);
@@ -141,14 +141,14 @@ void ImportTables::set_entered(const ImportId& id, std::optional<uint64_t> rows)
   store_.put(kEnteredTable, encode(id), encode(*rows));
 }
 
-Result<std::vector<Setback>> ImportTables::setbacks(const RequestKey& key) const {
-  return store_.get_as<std::vector<Setback>>(kSetbacksTable, encode(key.first, key.second))
+Result<std::vector<Setback>> ImportTables::setbacks(const RequestName& name) const {
+  return store_.get_as<std::vector<Setback>>(kSetbacksTable, encode(name.first, name.second))
       .map([](auto filed) { return std::move(filed).value_or(std::vector<Setback>()); });
 }
 
-void ImportTables::set_setbacks(const RequestKey& key, const std::vector<Setback>& setbacks) {
-  if (setbacks.empty()) return store_.erase(kSetbacksTable, encode(key.first, key.second));
-  store_.put(kSetbacksTable, encode(key.first, key.second), encode(setbacks));
+void ImportTables::set_setbacks(const RequestName& name, const std::vector<Setback>& setbacks) {
+  if (setbacks.empty()) return store_.erase(kSetbacksTable, encode(name.first, name.second));
+  store_.put(kSetbacksTable, encode(name.first, name.second), encode(setbacks));
 }
 
 Result<std::vector<sheets::KnownLayout>> ImportTables::layouts() const {

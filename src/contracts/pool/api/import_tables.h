@@ -38,8 +38,8 @@ class ImportTables {
   Result<uint64_t> entered(const ImportId& id) const;
   void set_entered(const ImportId& id, std::optional<uint64_t> rows);
 
-  Result<std::vector<Setback>> setbacks(const RequestKey& key) const;
-  void set_setbacks(const RequestKey& key, const std::vector<Setback>& setbacks);
+  Result<std::vector<Setback>> setbacks(const RequestName& name) const;
+  void set_setbacks(const RequestName& name, const std::vector<Setback>& setbacks);
 
   Result<std::vector<sheets::KnownLayout>> layouts() const;
   // It replaces the one with the same headings. The oldest is forgotten if there are too many.

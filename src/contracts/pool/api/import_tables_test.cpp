@@ -52,9 +52,9 @@ TEST_F(ImportTablesTest, AReleasedImportKeepsItsRowsAndNoStoredValueGrowsWithThe
 TEST_F(ImportTablesTest, AFinishedReleasedImportKeepsItsCountsAndItsRefusedRows) {
   put_released_import(3, {.committed = 2, .refused = 1});
   const sheets::Row row{4, {pool::Operation::draw, "C", {300}}};
-  const version1::Ticket ticket = wallet::version1::RequestState{
+  const version1::HeldOrEntered state = wallet::version1::RequestState{
       .request = {.ref = "C", .amount = {300}}, .outcome = wallet::Outcome{1}};
-  store.put("import_setbacks.1", encode(id, row.number), encode(row, ticket));
+  store.put("import_setbacks.1", encode(id, row.number), encode(row, state));
   ASSERT_TRUE(tables.upgrade());
 
   EXPECT_EQ(tables.find(id).value().value().tally.committed, 2);

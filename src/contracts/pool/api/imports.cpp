@@ -82,7 +82,7 @@ Result<std::vector<Import>> Imports::newest(size_t limit,
 size_t Imports::awaiting_approval(const ImportId& id) const {
   if (!open_.contains(id)) return 0;
   return std::ranges::count_if(wallet_.held(), [&](const auto& waiting) {
-    const auto [first, last] = unsettled_.equal_range(filing_key(waiting.second->request()));
+    const auto [first, last] = unsettled_.equal_range(filing_name(waiting.second->request()));
     return std::any_of(first, last, [&](const auto& entry) { return entry.second.import == id; });
   });
 }
@@ -94,10 +94,10 @@ Imports::Rows Imports::rows_of(const ImportId& id) const {
 void Imports::walk(Rows rows, Visit visit, Callback<Result<>> done, size_t first) {
   const Instant start = loop_.now();
   const auto slice = rows(first);
-  const auto tickets = slice.and_then([&](const auto& each) { return look_up(each); });
-  if (!tickets) return done(fail(tickets.error()));
+  const auto states = slice.and_then([&](const auto& each) { return look_up(each); });
+  if (!states) return done(fail(states.error()));
   for (size_t index = 0; index < slice->size(); ++index) {
-    if (!visit((*slice)[index], (*tickets)[index])) return done(Result<>());
+    if (!visit((*slice)[index], (*states)[index])) return done(Result<>());
   }
   if (slice->size() < ImportTables::kSliceRows) return done(Result<>());
   // A walk takes at most a third of the loop's time.
@@ -108,24 +108,24 @@ void Imports::walk(Rows rows, Visit visit, Callback<Result<>> done, size_t first
               }));
 }
 
-void Imports::on_final(const Ticket& ticket) {
-  revise_setbacks(ticket);
+void Imports::on_final(const RequestState& state) {
+  revise_setbacks(state);
   std::vector<Place> places;
-  while (auto entry = unsettled_.extract(filing_key(ticket.request))) {
+  while (auto entry = unsettled_.extract(filing_name(state.request))) {
     places.push_back(std::move(entry.mapped()));
   }
-  for (const Place& place : places) follow(place, ticket);
+  for (const Place& place : places) follow(place, state);
 }
 
-Result<std::vector<std::optional<Ticket>>> Imports::look_up(
+Result<std::vector<std::optional<RequestState>>> Imports::look_up(
     std::span<const sheets::Row> rows) const {
-  std::vector<std::optional<Ticket>> tickets;
+  std::vector<std::optional<RequestState>> states;
   for (const sheets::Row& row : rows) {
-    auto ticket = approvals_.find(filing_key(to_wallet(row.request)));
-    PLEDGER_TRY(ticket);
-    tickets.push_back(std::move(*ticket));
+    auto state = approvals_.find(filing_name(to_wallet(row.request)));
+    PLEDGER_TRY(state);
+    states.push_back(std::move(*state));
   }
-  return tickets;
+  return states;
 }
 
 void Imports::feed_later(const ImportId& id, Duration delay) {
@@ -157,33 +157,33 @@ Result<> Imports::feed(Open& open) {
     open.entered = end;
     tables_.set_entered(id, end);
   }
-  const auto tickets = look_up(*rows);
-  PLEDGER_TRY(tickets);
+  const auto states = look_up(*rows);
+  PLEDGER_TRY(states);
   if (end < open.import.rows()) feed_later(id, kBetweenSlices);
   for (size_t index = first; index < end; ++index) {
-    const std::optional<Ticket>& ticket = (*tickets)[index - first];
-    PLEDGER_CHECK(ticket.has_value());
-    if (ticket->outcome) revise_setbacks(*ticket);  // In case a crash came before the news of it.
+    const std::optional<RequestState>& state = (*states)[index - first];
+    PLEDGER_CHECK(state.has_value());
+    if (state->outcome) revise_setbacks(*state);  // In case a crash came before the news of it.
     ++open.followed;
-    follow({id, index, (*rows)[index - first].request}, *ticket);  // The last may destroy `open`.
+    follow({id, index, (*rows)[index - first].request}, *state);  // The last may destroy `open`.
   }
   return {};
 }
 
 // Counts the row if it has ended, and otherwise waits for that.
-void Imports::follow(const Place& place, const Ticket& ticket) {
-  const RequestKey key = filing_key(ticket.request);
-  const std::optional<Ending> ending = ending_of(place.request, ticket);
-  if (auto setbacks = tables_.setbacks(key)) {
+void Imports::follow(const Place& place, const RequestState& state) {
+  const RequestName name = filing_name(state.request);
+  const std::optional<Ending> ending = ending_of(place.request, state);
+  if (auto setbacks = tables_.setbacks(name)) {
     // One may have been filed before a restart.
     const size_t stale =
         std::erase_if(*setbacks, [&](const Setback& old) { return old.import == place.import; });
     const bool is_setback = ending && ending != Ending::committed;
     if (is_setback) setbacks->push_back({place.import, place.index, place.request, *ending});
-    if (is_setback || stale > 0) tables_.set_setbacks(key, *setbacks);
+    if (is_setback || stale > 0) tables_.set_setbacks(name, *setbacks);
   }
   if (!ending) {
-    unsettled_.emplace(key, place);
+    unsettled_.emplace(name, place);
     return;
   }
   Import& import = open_.at(place.import).import;
@@ -194,16 +194,16 @@ void Imports::follow(const Place& place, const Ticket& ticket) {
   open_.erase(place.import);
 }
 
-void Imports::revise_setbacks(const Ticket& ticket) {
-  auto setbacks = tables_.setbacks(filing_key(ticket.request));
+void Imports::revise_setbacks(const RequestState& state) {
+  auto setbacks = tables_.setbacks(filing_name(state.request));
   if (!setbacks || setbacks->empty()) return;
   for (Setback& setback : *setbacks) {
-    const Ending ending = ending_of(setback.request, ticket).value_or(setback.ending);
+    const Ending ending = ending_of(setback.request, state).value_or(setback.ending);
     if (ending != setback.ending) recount(setback, ending);
     setback.ending = ending;
   }
   std::erase_if(*setbacks, [](const Setback& each) { return each.ending == Ending::committed; });
-  tables_.set_setbacks(filing_key(ticket.request), *setbacks);
+  tables_.set_setbacks(filing_name(state.request), *setbacks);
 }
 
 void Imports::recount(const Setback& setback, Ending ending) {

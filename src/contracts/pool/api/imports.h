@@ -15,7 +15,7 @@ class Imports {
   // Gives the rows from an index on, up to a slice of them. None means the end.
   using Rows = std::function<Result<std::vector<sheets::Row>>(size_t)>;
   // Gets a row and whatever holds its reference now. Returning false ends the walk.
-  using Visit = absl::AnyInvocable<bool(const sheets::Row&, const std::optional<Ticket>&)>;
+  using Visit = absl::AnyInvocable<bool(const sheets::Row&, const std::optional<RequestState>&)>;
 
   Imports(Loop& loop, Approvals& approvals, wallet::Wallet& wallet)
       : loop_(loop), approvals_(approvals), wallet_(wallet), tables_(wallet.store()) {}
@@ -36,7 +36,7 @@ class Imports {
 
   ImportTables& tables() { return tables_; }
 
-  void on_final(const Ticket& ticket);
+  void on_final(const RequestState& state);
 
  private:
   // An open import's tally is not saved: after a restart its rows are looked up again.
@@ -53,11 +53,11 @@ class Imports {
     pool::Request request;
   };
 
-  Result<std::vector<std::optional<Ticket>>> look_up(std::span<const sheets::Row> rows) const;
+  Result<std::vector<std::optional<RequestState>>> look_up(std::span<const sheets::Row> rows) const;
   void feed_later(const ImportId& id, Duration delay);
   Result<> feed(Open& open);
-  void follow(const Place& place, const Ticket& ticket);
-  void revise_setbacks(const Ticket& ticket);
+  void follow(const Place& place, const RequestState& state);
+  void revise_setbacks(const RequestState& state);
   void recount(const Setback& setback, Ending ending);
 
   Loop& loop_;
@@ -65,7 +65,7 @@ class Imports {
   wallet::Wallet& wallet_;
   ImportTables tables_;
   std::map<ImportId, Open> open_;
-  std::multimap<RequestKey, Place> unsettled_;
+  std::multimap<RequestName, Place> unsettled_;
   Lifetime lifetime_;
 };
 

@@ -89,14 +89,14 @@ struct DrawAndPay {
   Duration wait{};
 };
 
-bool would_be_fresh(const std::optional<Ticket>& earlier, bool try_again) {
+bool would_be_fresh(const std::optional<RequestState>& earlier, bool try_again) {
   return !earlier || (try_again && earlier->outcome && status_of(*earlier) != Status::committed);
 }
 
 // Whether the payment is to be entered. Nothing is drawn for one that could not be made.
 Result<bool> check_pair(const Context& context, const DrawAndPay& asked) {
-  const auto draw = context.approvals.find(key_of(asked.draw));
-  const auto pay = context.approvals.find(key_of(asked.pay));
+  const auto draw = context.approvals.find(name_of(asked.draw));
+  const auto pay = context.approvals.find(name_of(asked.pay));
   PLEDGER_TRY(draw);
   PLEDGER_TRY(pay);
   const bool is_new_draw = would_be_fresh(*draw, asked.try_again);

@@ -31,7 +31,7 @@ json payment_json(const Context& context, const Payment& payment) {
             {"answer", nullptr}};
   if (!payment.is_received || !payment.is_open()) return view;
   const auto answer = context.wallet.find(to_wallet(pool::Operation::accept), id);
-  if (answer && *answer && !(*answer)->outcome) view["answer"] = context.views().ticket(**answer);
+  if (answer && *answer && !(*answer)->outcome) view["answer"] = context.views().state(**answer);
   return view;
 }
 
@@ -142,7 +142,7 @@ Result<> search(Context& context, const Call::Ptr& call, Query query) {
   context.wallet.history(older, [&context, call, query, slot, found](const auto& entries) {
     const Result<> replied = entries.and_then(
         [&](const auto& read) { return reply_with_entries(context, *call, query, *found, read); });
-    if (!replied) call->refuse(replied.error());
+    if (!replied) call->send_error(replied.error());
   });
   return {};
 }
@@ -152,7 +152,7 @@ void export_from(Context& context, const Call::Ptr& call, Query query, Slots::Sl
                  CsvReply csv) {
   const auto page =
       engine_of(context).book().payments().list(query.filter, query.before, kMaxListed);
-  if (!page) return call->refuse(page.error());
+  if (!page) return call->send_error(page.error());
   for (const Payment& payment : *page) csv.add(payment_json(context, payment));
   if (page->size() < kMaxListed) return call->send(std::move(csv).finish("payments.csv"));
   query.before = page->back().place;
@@ -194,7 +194,7 @@ Result<> list(Context& context, const Call::Ptr& call) {
     if (const auto& failure = context.wallet.store().failure()) return fail(*failure);
     // The index is read from the disk.
     context.wallet.store().when_durable(context.lifetime.guard([&context, call, query = *query] {
-      if (const Result<> done = answer(context, call, query); !done) call->refuse(done.error());
+      if (const Result<> done = answer(context, call, query); !done) call->send_error(done.error());
     }));
     return {};
   });

@@ -58,7 +58,7 @@ Result<> with_book(Context& context, const Call::Ptr& call,
           if (context.wallet.follower().self() != nullptr) return answer(engine_of(context).book());
           return fail("not_a_member", "no member of this ledger has this wallet's seed");
         });
-        if (!answered) call->refuse(answered.error());
+        if (!answered) call->send_error(answered.error());
       });
   return {};
 }

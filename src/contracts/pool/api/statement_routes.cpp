@@ -75,7 +75,7 @@ net::HttpReply write_csv(const Statement& statement, const Views& views, const s
 void send(Context& context, const Call::Ptr& call, Period closed, bool is_complete, bool is_csv,
           const Slots::Slot& slot) {
   read_statement(context.wallet, closed, [=, &context](Result<Statement> statement) {
-    if (!statement) return call->refuse(statement.error());
+    if (!statement) return call->send_error(statement.error());
     statement->is_complete = is_complete;
     const notes::Member* self = context.wallet.follower().self();
     const std::string name = file_name(self ? self->name : "no-member", closed, is_csv);
@@ -96,9 +96,9 @@ Result<> show(Context& context, const Call::Ptr& call) {
   const auto slot = pool_of(context).statement_slots.take();
   PLEDGER_TRY(slot);
   context.close_period(period.until_ms, [=, &context](const Result<uint64_t>& until_ms) {
-    if (!until_ms) return call->refuse(until_ms.error());
+    if (!until_ms) return call->send_error(until_ms.error());
     if (period.from_ms > *until_ms) {
-      return call->refuse(
+      return call->send_error(
           {"too_soon", "the period has not begun: the ledger's time is " + time_text(*until_ms)});
     }
     send(context, call, {period.from_ms, *until_ms}, *until_ms == period.until_ms, *is_csv, *slot);

@@ -1,11 +1,11 @@
-// A request as clerks see it.
+// How clerks name a request, and the status that they see for it.
 #pragma once
 
 #include "wallet/requests/request.h"
 
 namespace pledger::service {
 
-using Ticket = wallet::RequestState;
+using wallet::RequestState;
 
 // A withdrawal counts as `rejected`, and its reason tells the two apart.
 enum class Status : uint8_t { awaiting_approval, pending, committed, refused, rejected };
@@ -14,10 +14,10 @@ std::string_view to_string(Status status);
 constexpr bool is_final(Status status) { return status >= Status::committed; }
 
 Status status_of(wallet::Outcome outcome);
-Status status_of(const Ticket& ticket);
+Status status_of(const RequestState& state);
 
-using RequestKey = std::pair<wallet::Operation, std::string>;
-inline RequestKey key_of(const wallet::Request& request) {
+using RequestName = std::pair<wallet::Operation, std::string>;
+inline RequestName name_of(const wallet::Request& request) {
   return {request.operation, request.ref};
 }
 

@@ -1,4 +1,4 @@
-#include "service/approvals/ticket.h"
+#include "service/approvals/status.h"
 
 namespace pledger::service {
 
@@ -14,9 +14,9 @@ Status status_of(wallet::Outcome outcome) {
   return outcome == rejected || outcome == withdrawn ? Status::rejected : Status::refused;
 }
 
-Status status_of(const Ticket& ticket) {
-  if (ticket.outcome) return status_of(*ticket.outcome);
-  return ticket.is_held ? Status::awaiting_approval : Status::pending;
+Status status_of(const RequestState& state) {
+  if (state.outcome) return status_of(*state.outcome);
+  return state.is_held ? Status::awaiting_approval : Status::pending;
 }
 
 }  // namespace pledger::service
