@@ -34,10 +34,11 @@ Result<> read_ledger(Context& context, const Call::Ptr& call, Work work) {
   if (!context.setup.endpoints)
     return fail("ledger_unreachable", "this wallet has no way to read the ledger again");
   const disclosure::Source source{context.setup.validators, context.setup.endpoints};
-  return context.errand.run(call, [source, work = std::move(work)](std::stop_token stop) mutable {
-    LedgerReader reader(source, std::move(stop));
-    return work(reader);
-  });
+  return context.slow_calls.run(call,
+                                [source, work = std::move(work)](std::stop_token stop) mutable {
+                                  LedgerReader reader(source, std::move(stop));
+                                  return work(reader);
+                                });
 }
 
 // A callback for the end of a wait. It runs `step`, and an error from either refuses the call.
@@ -65,7 +66,7 @@ net::HttpReply statement_reply(disclosure::FullStatement&& made) {
   return reply;
 }
 
-// Lets the errand's thread read the wallet's history. Each call blocks.
+// Lets a slow call's thread read the wallet's history. Each call blocks.
 auto history_reader(Context& context) {
   auto ask =
       context.lifetime.guard([&context](const wallet::HistoryQuery& query, const Promise& promise) {
@@ -147,8 +148,8 @@ Result<> prove_receipt(Context& context, const Call::Ptr& call, const wallet::Re
                                     {(*rows)->scan, (*rows)->detail},
                                     (*rows)->unix_time_ms,
                                     pool::state_of(*context.wallet.follower().head())};
-  return context.errand.run(call,
-                            [reply, located](const std::stop_token&) { return reply(located); });
+  return context.slow_calls.run(
+      call, [reply, located](const std::stop_token&) { return reply(located); });
 }
 
 Result<> make_receipt(Context& context, const Call::Ptr& call) {

@@ -14,14 +14,14 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       sessions(loop),
       throttle(loop),
       handover(loop, wallet.store(), sessions, throttle, consents),
-      gate(staff, sessions, this->setup.seed),
+      authenticator(staff, sessions, this->setup.seed),
       restore(wallet.store(), staff, sessions, this->setup.data),
       health(loop, wallet, restore),
       backups(loop, wallet, restore, this->setup.workers, this->setup.seed, this->setup.data,
               this->setup.backups),
       fresh_seal(loop, wallet.client(), wallet.follower()),
       approvals(loop, wallet),
-      events(loop, wallet, plugins, gate) {}
+      events(loop, wallet, plugins, authenticator) {}
 
 void Context::close_period(uint64_t until_ms, Callback<Result<uint64_t>> done) {
   constexpr std::chrono::seconds kPatience{5};

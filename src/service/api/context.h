@@ -1,10 +1,10 @@
 #pragma once
 
 #include "service/api/backups.h"
-#include "service/api/errand.h"
 #include "service/api/events.h"
 #include "service/api/health.h"
 #include "service/api/slots.h"
+#include "service/api/slow_calls.h"
 #include "service/api/views.h"
 #include "service/approvals/approvals.h"
 #include "service/clerks/handover.h"
@@ -40,11 +40,11 @@ struct Context {
                           net::Headers headers = {});
   // For a call that changed only what `handover` keeps, which on one machine waits for no disk.
   void reply_when_handed_over(Call::Ptr call, nlohmann::json body, net::Headers headers = {});
-  // The same, for a call that changed a clerk or the policy.
+  // As `reply_when_durable`, for a call that changed a clerk or the policy.
   void reply_to_change_of_access(Call::Ptr call, nlohmann::json body, unsigned status = 200);
 
-  // Runs `work()` on `workers`, then `done(its result)` here. An error from `done` refuses the
-  // call.
+  // Runs `work()` on `workers`, then `done(its result)` here. An error from `done` becomes the
+  // reply.
   template <class Work, class Done>
   Result<> offload(Workers& workers, const Slots& slots, Call::Ptr call, Work work, Done done) {
     auto slot = slots.take();
@@ -68,7 +68,7 @@ struct Context {
   Sessions sessions;
   Throttle throttle;
   Handover handover;
-  Gate gate;
+  Authenticator authenticator;
   Restore restore;
   Health health;
   Backups backups;
@@ -81,7 +81,7 @@ struct Context {
   const Slots search_slots{4};
   const Slots backup_slots{1};
   const Slots ledger_slots{64};  // For calls that wait on the validators, apart from requests.
-  Errand errand;
+  SlowCalls slow_calls;
   Lifetime lifetime;
 };
 
@@ -89,7 +89,7 @@ struct Context {
 Result<wallet::SharedSeal> current_seal(const Context& context);
 
 // Runs `answer(seal)` once the wallet shows all that had committed before now. It answers the
-// call, or returns the error that refuses it.
+// call, or returns the error to reply with.
 template <class Answer>
 Result<> with_fresh_seal(Context& context, const Call::Ptr& call, Answer answer) {
   const auto slot = context.ledger_slots.take();

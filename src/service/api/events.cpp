@@ -66,7 +66,7 @@ void Events::beat_later(uint64_t id) {
 
 bool Events::write(uint64_t id, std::string_view chunk) {
   Call& call = *streams_.at(id).call;
-  const Result<Clerk> clerk = gate_.identify(call.request);
+  const Result<Clerk> clerk = authenticator_.identify(call.request);
   if (clerk && clerk->may(Role::view) && call.write(chunk)) return true;
   streams_.erase(id);
   return false;

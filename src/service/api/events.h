@@ -1,6 +1,6 @@
 #pragma once
 
-#include "service/api/gate.h"
+#include "service/api/authenticator.h"
 #include "service/api/plugin.h"
 
 namespace pledger::service {
@@ -11,8 +11,8 @@ class Events {
  public:
   static constexpr size_t kMaxStreams = 256;
 
-  Events(Loop& loop, wallet::Wallet& wallet, const Plugins& plugins, Gate& gate)
-      : loop_(loop), wallet_(wallet), plugins_(plugins), gate_(gate) {}
+  Events(Loop& loop, wallet::Wallet& wallet, const Plugins& plugins, Authenticator& authenticator)
+      : loop_(loop), wallet_(wallet), plugins_(plugins), authenticator_(authenticator) {}
 
   Result<> subscribe(Call::Ptr call, uint64_t from_sequence);
   void on_history();
@@ -34,7 +34,7 @@ class Events {
   Loop& loop_;
   wallet::Wallet& wallet_;
   const Plugins& plugins_;
-  Gate& gate_;
+  Authenticator& authenticator_;
   uint64_t next_id_ = 0;
   std::map<uint64_t, Stream> streams_;
   Lifetime lifetime_;

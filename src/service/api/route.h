@@ -21,7 +21,7 @@ struct Route {
   std::string method;
   std::string path;  // One segment may be a {placeholder}.
   Need need;
-  // Answers the call, now or later, or else returns the error that refuses it.
+  // Answers the call, now or later, or else returns the error to reply with.
   Result<> (*handle)(Context&, const Call::Ptr&);
   size_t max_body_bytes = kMaxJsonBytes;
   // It is open while a restore is unconfirmed, and itself refuses whatever would be new.

@@ -26,9 +26,10 @@ size_t body_limit(const Route& route) {
 }
 
 // The clerk is nameless on a route that is open to anyone.
-Result<Clerk> authorise(Gate& gate, const Route& route, const net::HttpRequest& request) {
+Result<Clerk> authorise(Authenticator& authenticator, const Route& route,
+                        const net::HttpRequest& request) {
   if (std::holds_alternative<Anyone>(route.need)) return Clerk();
-  Result<Clerk> clerk = gate.identify(request);
+  Result<Clerk> clerk = authenticator.identify(request);
   if (const Role* role = std::get_if<Role>(&route.need); clerk && role && !clerk->may(*role)) {
     return fail("forbidden", fmt::format("this needs the role `{}`: ask an administrator for it",
                                          to_string(*role)));
@@ -47,7 +48,7 @@ Result<> check_can_change(Context& context, const Route& route) {
 }
 
 Result<> admit(Context& context, const Route& route, Call& call) {
-  auto clerk = authorise(context.gate, route, call.request);
+  auto clerk = authorise(context.authenticator, route, call.request);
   PLEDGER_TRY(clerk);
   call.clerk = std::move(*clerk);
   if (call.request.body.size() > body_limit(route)) {
@@ -90,11 +91,12 @@ size_t Router::body_limit_of(const net::HttpRequest& head) const {
   return route != nullptr ? body_limit(*route) : kMaxSmallBodyBytes;
 }
 
-std::optional<net::HttpReply> Router::screen(Gate& gate, const net::HttpRequest& head) const {
+std::optional<net::HttpReply> Router::screen(Authenticator& authenticator,
+                                             const net::HttpRequest& head) const {
   if (head.method == "GET") return std::nullopt;
   const Route* route = route_of(head);
   if (route == nullptr) return guarded(reply_to_unknown(head));
-  const Result<Clerk> clerk = authorise(gate, *route, head);
+  const Result<Clerk> clerk = authorise(authenticator, *route, head);
   return clerk ? std::nullopt : std::optional(guarded(error_reply(clerk.error())));
 }
 

@@ -1,7 +1,7 @@
 // Finds a call's route, and lets it through if its clerk may use that route.
 #pragma once
 
-#include "service/api/gate.h"
+#include "service/api/authenticator.h"
 #include "service/api/plugin.h"
 
 namespace pledger::service {
@@ -15,7 +15,8 @@ class Router {
   // These two judge a request of which only the header has come, so that nobody without the right
   // to make a call can make the wallet wait for its body. Thread-safe.
   size_t body_limit_of(const net::HttpRequest& head) const;
-  std::optional<net::HttpReply> screen(Gate& gate, const net::HttpRequest& head) const;
+  std::optional<net::HttpReply> screen(Authenticator& authenticator,
+                                       const net::HttpRequest& head) const;
 
   void dispatch(Context& context, const Call::Ptr& call) const;
 

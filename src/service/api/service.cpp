@@ -34,7 +34,7 @@ void Service::on_outcome(const wallet::RequestState& state) {
 }
 
 std::optional<net::HttpReply> Service::screen(const net::HttpRequest& head) const {
-  return router_.screen(context_->gate, head);
+  return router_.screen(context_->authenticator, head);
 }
 
 void Service::handle(net::HttpRequest request, std::unique_ptr<Channel> channel) {

@@ -36,7 +36,7 @@ template <class Then>
 Result<> with_password(Context& context, const Call::Ptr& call, const std::string& name,
                        std::string password, std::optional<std::string> new_password, Then then) {
   const bool is_familiar =
-      call->clerk.name == name || context.gate.is_familiar(call->request, name);
+      call->clerk.name == name || context.authenticator.is_familiar(call->request, name);
   const std::string source(is_familiar ? Throttle::kFamiliar : call->request.client_host);
   const Slots& slots = is_familiar ? context.password_slots : context.stranger_password_slots;
   PLEDGER_TRY(slots.take());  // An attempt that cannot be checked is not counted.
@@ -79,8 +79,8 @@ Result<> sign_in(Context& context, const Call::Ptr& call) {
   return with_password(context, call, *name, password, std::nullopt,
                        [&context, call](const Clerk& clerk, const std::string&) {
                          const std::string secret = context.sessions.begin(clerk.name);
-                         net::Headers cookies = context.gate.set_cookie(secret);
-                         cookies.push_back(context.gate.mark_familiar(clerk.name));
+                         net::Headers cookies = context.authenticator.set_cookie(secret);
+                         cookies.push_back(context.authenticator.mark_familiar(clerk.name));
                          context.reply_when_handed_over(call, session_json(context, clerk, secret),
                                                         cookies);
                          return Result<>();
@@ -88,13 +88,15 @@ Result<> sign_in(Context& context, const Call::Ptr& call) {
 }
 
 Result<> show(Context& context, const Call::Ptr& call) {
-  call->reply(session_json(context, call->clerk, context.gate.session_secret(call->request)));
+  call->reply(
+      session_json(context, call->clerk, context.authenticator.session_secret(call->request)));
   return {};
 }
 
 Result<> sign_out(Context& context, const Call::Ptr& call) {
-  if (const auto secret = context.gate.session_secret(call->request)) context.sessions.end(*secret);
-  context.reply_when_handed_over(call, json::object(), context.gate.set_cookie(""));
+  if (const auto secret = context.authenticator.session_secret(call->request))
+    context.sessions.end(*secret);
+  context.reply_when_handed_over(call, json::object(), context.authenticator.set_cookie(""));
   return {};
 }
 

@@ -119,7 +119,7 @@ bool Consents::has_approver_besides(const std::string& one, const std::string& o
   });
 }
 
-Handed::Rows Consents::rows(const Calendar& calendar) {
+HandoverPart::Rows Consents::rows(const Calendar& calendar) {
   Rows rows;
   for (const Asked& one : asked_) {
     rows.emplace(wallet::ordered_key(rows.size()),

@@ -4,14 +4,14 @@
 
 #include <deque>
 
-#include "service/clerks/handed.h"
+#include "service/clerks/handover_part.h"
 #include "service/clerks/staff.h"
 
 namespace pledger::service {
 
 // An administrator's call is refused and noted, an approver consents, and the same call then
 // succeeds once. If the approver declines, the next such call is told so.
-class Consents final : public Handed {
+class Consents final : public HandoverPart {
  public:
   static constexpr size_t kMaxAsked = 100;  // One more drops the oldest.
   static constexpr std::chrono::hours kLifetime{24};

@@ -28,8 +28,8 @@ Result<> Handover::load(bool is_trusted) {
 
 void Handover::save() {
   for (Table& table : tables_) {
-    if (!table.is_kept || !table.owner.take_news()) continue;
-    Handed::Rows rows = table.owner.rows(calendar_);
+    if (!table.is_kept || !table.owner.take_changed()) continue;
+    HandoverPart::Rows rows = table.owner.rows(calendar_);
     for (const auto& [key, value] : rows) {
       const auto before = table.saved.extract(key);
       if (!before || before.mapped() != value) store_.put(table.name, key, value);

@@ -23,9 +23,9 @@ class Handover {
  private:
   struct Table {
     std::string_view name;
-    Handed& owner;
+    HandoverPart& owner;
     bool is_kept = false;
-    Handed::Rows saved{};
+    HandoverPart::Rows saved{};
   };
 
   wallet::Store& store_;

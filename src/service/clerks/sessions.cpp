@@ -81,7 +81,7 @@ bool Sessions::is_over(const Session& session) const {
   return loop_.now() - session.used > kIdleLimit || loop_.now() - session.began > kLifetime;
 }
 
-Handed::Rows Sessions::rows(const Calendar& calendar) {
+HandoverPart::Rows Sessions::rows(const Calendar& calendar) {
   const std::scoped_lock lock(mutex_);
   Rows rows;
   for (const auto& [hash, session] : sessions_) {

@@ -4,12 +4,12 @@
 #include <mutex>
 
 #include "service/clerks/clerk.h"
-#include "service/clerks/handed.h"
+#include "service/clerks/handover_part.h"
 
 namespace pledger::service {
 
 // Who is signed in on the page. On one machine a restart signs everyone out. Thread-safe.
-class Sessions final : public Handed {
+class Sessions final : public HandoverPart {
  public:
   static constexpr std::chrono::minutes kIdleLimit{30};
   static constexpr std::chrono::hours kLifetime{12};

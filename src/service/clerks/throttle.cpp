@@ -51,7 +51,7 @@ void Throttle::forget_old() {
   std::erase_if(attempts_, [](const auto& entry) { return entry.second.empty(); });
 }
 
-Handed::Rows Throttle::rows(const Calendar& calendar) {
+HandoverPart::Rows Throttle::rows(const Calendar& calendar) {
   Rows rows;
   for (const auto& [name, sources] : attempts_) {
     for (const auto& [source, attempts] : sources) {

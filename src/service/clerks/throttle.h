@@ -3,13 +3,13 @@
 #include <map>
 #include <string>
 
-#include "service/clerks/handed.h"
+#include "service/clerks/handover_part.h"
 
 namespace pledger::service {
 
 // Slows the guessing of passwords. Attempts are counted for each name and source, so that one who
 // guesses makes only itself wait. Known and unknown names are treated alike.
-class Throttle final : public Handed {
+class Throttle final : public HandoverPart {
  public:
   static constexpr unsigned kFreeAttempts = 5;
   static constexpr std::chrono::seconds kLongestPause{60};

@@ -9,7 +9,7 @@
 namespace pledger::service {
 
 // A wallet's API, for commands and tests. Calls block, and any number of threads may share one.
-// A refusal comes back as an Error with the API's own code.
+// An error reply comes back as an Error with the API's own code.
 class ApiClient {
  public:
   static Result<ApiClient> open(const std::filesystem::path& login_file);

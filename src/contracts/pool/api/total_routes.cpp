@@ -68,7 +68,7 @@ Result<> open(Context& context, const Call::Ptr& call) {
         PLEDGER_TRY(end);
         const Result<Combined> combined = combine_shares(view, *end, *shares);
         PLEDGER_TRY(combined);
-        return context.errand.run(
+        return context.slow_calls.run(
             call, [combined, end, most = view.pool->capacity()](const std::stop_token& stop) {
               return amount_json(*combined, most, stop).map([&](Json&& answer) {
                 answer.update(period_json(*end));

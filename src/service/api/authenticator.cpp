@@ -1,4 +1,4 @@
-#include "service/api/gate.h"
+#include "service/api/authenticator.h"
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
@@ -39,10 +39,10 @@ std::string cookie_name(const notes::Seed& seed) {
 
 }  // namespace
 
-Gate::Gate(const Staff& staff, Sessions& sessions, const notes::Seed& seed)
+Authenticator::Authenticator(const Staff& staff, Sessions& sessions, const notes::Seed& seed)
     : staff_(staff), sessions_(sessions), seed_(seed), cookie_name_(cookie_name(seed)) {}
 
-Result<Clerk> Gate::identify(const net::HttpRequest& request) {
+Result<Clerk> Authenticator::identify(const net::HttpRequest& request) {
   constexpr const char* kBearer = "Bearer ";
   if (const std::string given = header(request, "Authorization");
       absl::StartsWithIgnoreCase(given, kBearer)) {
@@ -63,26 +63,26 @@ Result<Clerk> Gate::identify(const net::HttpRequest& request) {
   return known(staff_.copy_of(*name));
 }
 
-std::optional<std::string> Gate::session_secret(const net::HttpRequest& request) const {
+std::optional<std::string> Authenticator::session_secret(const net::HttpRequest& request) const {
   return cookie(request, cookie_name_);
 }
 
-net::Headers Gate::set_cookie(std::string_view secret) const {
+net::Headers Authenticator::set_cookie(std::string_view secret) const {
   return {{"Set-Cookie", fmt::format("{}={}; {}{}", cookie_name_, secret, kCookieRules,
                                      secret.empty() ? "; Max-Age=0" : "")}};
 }
 
-net::Headers::value_type Gate::mark_familiar(const std::string& name) const {
+net::Headers::value_type Authenticator::mark_familiar(const std::string& name) const {
   return {"Set-Cookie", fmt::format("{}-seen={}; {}; Max-Age={}", cookie_name_, mark_of(name),
                                     kCookieRules, kMarkLifetime.count())};
 }
 
-bool Gate::is_familiar(const net::HttpRequest& request, const std::string& name) const {
+bool Authenticator::is_familiar(const net::HttpRequest& request, const std::string& name) const {
   return hash_token(cookie(request, cookie_name_ + "-seen").value_or("")) ==
          hash_token(mark_of(name));
 }
 
-std::string Gate::mark_of(const std::string& name) const {
+std::string Authenticator::mark_of(const std::string& name) const {
   return to_hex(crypto::hash<TokenHash>("pledger.familiar", seed_.reveal(), name));
 }
 

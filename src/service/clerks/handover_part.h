@@ -22,22 +22,22 @@ class Calendar {
   Instant epoch_;
 };
 
-class Handed {
+class HandoverPart {
  public:
   using Rows = std::map<Bytes, Bytes>;
 
-  virtual ~Handed() = default;
+  virtual ~HandoverPart() = default;
   virtual Rows rows(const Calendar& calendar) = 0;
   // Rows come in the order of their keys.
   virtual Result<> take_row(ByteView key, ByteView value, const Calendar& calendar) = 0;
   // Whether the rows may have changed since the last call.
-  bool take_news() { return has_news_.exchange(false); }
+  bool take_changed() { return has_changed_.exchange(false); }
 
  protected:
-  void note_change() { has_news_ = true; }
+  void note_change() { has_changed_ = true; }
 
  private:
-  std::atomic<bool> has_news_ = false;
+  std::atomic<bool> has_changed_ = false;
 };
 
 }  // namespace pledger::service

@@ -9,9 +9,9 @@ namespace pledger::service {
 
 // Tells which clerk a request is from: by its bearer token, or else by the page's cookie.
 // Thread-safe.
-class Gate {
+class Authenticator {
  public:
-  Gate(const Staff& staff, Sessions& sessions, const notes::Seed& seed);
+  Authenticator(const Staff& staff, Sessions& sessions, const notes::Seed& seed);
 
   Result<Clerk> identify(const net::HttpRequest& request);
 

@@ -10,11 +10,11 @@ namespace pledger::service {
 
 // A thread for calls that may take minutes, one at a time. It and the threads that it starts give
 // way to the clerks' work. Destroying it asks the work to stop.
-class Errand {
+class SlowCalls {
  public:
   using Work = absl::AnyInvocable<Result<net::HttpReply>(std::stop_token)>;
 
-  ~Errand() { stop_.request_stop(); }
+  ~SlowCalls() { stop_.request_stop(); }
 
   // Answers `call` with what `work` returns.
   Result<> run(const Call::Ptr& call, Work work) {
@@ -22,7 +22,7 @@ class Errand {
       return fail("busy",
                   "the wallet is reading the whole ledger or opening a total: try again later");
     }
-    if (!thread_) thread_.emplace("errand", 1, net::Priority::low);
+    if (!thread_) thread_.emplace("slow-call", 1, net::Priority::low);
     thread_->run([this, call, work = std::move(work)]() mutable {
       Result<net::HttpReply> answer = work(stop_.get_token());
       running_ = false;
