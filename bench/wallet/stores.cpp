@@ -95,7 +95,7 @@ Result<> time_new_references(const std::filesystem::path& folder, uint64_t answe
       batch.tables["answers"][key_of(written)] = Bytes(80);
       batch.history.push_back(line(written));
     }
-    PLEDGER_CHECK(storage.apply(batch) && storage.sync());
+    PLEDGER_CHECK(storage.apply_and_sync(batch).has_value());
   };
   uint64_t unknown = 5 * answers;
   const auto look_up_ms = [&](size_t count) {
@@ -139,7 +139,7 @@ Result<> time_many_stores(const std::filesystem::path& folder, size_t stores) {
       batch.tables[table][encode(index)] = Bytes(300);
     }
     wallet::Storage& storage = *all[index % stores];
-    PLEDGER_CHECK(storage.apply(batch) && storage.sync());
+    PLEDGER_CHECK(storage.apply_and_sync(batch).has_value());
   });
   fmt::print("{} descriptors are open\n",
              std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")));

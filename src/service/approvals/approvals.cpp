@@ -31,8 +31,7 @@ void Approvals::set_threshold(std::optional<notes::Amount> threshold) {
 }
 
 Result<> Approvals::remove_threshold(wallet::Storage& storage) {
-  PLEDGER_TRY(storage.apply({.tables = {{kThresholdTable, {{kOnlyRow, std::nullopt}}}}}));
-  return storage.sync();
+  return storage.apply_and_sync({.tables = {{kThresholdTable, {{kOnlyRow, std::nullopt}}}}});
 }
 
 void Approvals::move_version_1_approvals() {

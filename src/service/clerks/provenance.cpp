@@ -29,8 +29,7 @@ Result<Provenance> Provenance::load(const wallet::Store& store) {
 }
 
 Result<> Provenance::save(wallet::Storage& storage) const {
-  PLEDGER_TRY(storage.apply({.tables = {{kTable, {{kOnlyRow, encode(*this)}}}}}));
-  return storage.sync();
+  return storage.apply_and_sync({.tables = {{kTable, {{kOnlyRow, encode(*this)}}}}});
 }
 
 void Provenance::save(wallet::Store& store) const { store.put(kTable, kOnlyRow, encode(*this)); }

@@ -20,8 +20,7 @@ Result<> Staff::load() {
 Result<> Staff::install(wallet::Storage& storage, const Clerk& clerk) {
   wallet::WriteBatch batch;
   batch.tables[kTable][encode(clerk.name)] = encode(clerk);
-  PLEDGER_TRY(storage.apply(batch));
-  return storage.sync();
+  return storage.apply_and_sync(batch);
 }
 
 Result<bool> Staff::has_any(wallet::Storage& storage) {

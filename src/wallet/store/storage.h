@@ -67,6 +67,10 @@ class Storage {
   virtual Result<> apply(const WriteBatch& batch) = 0;
   // Makes all that was applied survive a power cut.
   virtual Result<> sync() = 0;
+  // Both, for a tool that changes the storage of a wallet that is not running.
+  Result<> apply_and_sync(const WriteBatch& batch) {
+    return apply(batch).and_then([this] { return sync(); });
+  }
 
   virtual Result<std::optional<Bytes>> get(std::string_view table, ByteView key) = 0;
   // The rows whose keys start with `prefix`, in byte order.
