@@ -8,8 +8,6 @@
 #include <memory>
 #include <utility>
 
-#include "base/large_files.h"
-
 namespace pledger {
 namespace {
 

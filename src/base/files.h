@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -15,5 +16,20 @@ Result<std::string> read_text_file(const std::filesystem::path& path);
 // Replaces the file whole or not at all, durably, making its folder if need be.
 Result<> write_file(const std::filesystem::path& path, ByteView content,
                     Access access = Access::everyone);
+
+// For a file that may be too large to hold in memory. Gives its next part, which stays valid until
+// the next call. An empty one ends the file.
+using NextPart = std::function<Result<ByteView>()>;
+
+// As `write_file`. It syncs as it goes, so that another program's sync never waits for all of it.
+Result<> write_file_in_parts(const std::filesystem::path& path, const NextPart& next,
+                             Access access);
+
+// The same for a copy of `from`. It fails with `stopped` once `should_stop` says so.
+Result<> copy_large_file(const std::filesystem::path& from, const std::filesystem::path& to,
+                         Access access, const std::function<bool()>& should_stop);
+
+// Renames a file or folder within its folder, durably.
+Result<> rename_durably(const std::filesystem::path& from, const std::filesystem::path& to);
 
 }  // namespace pledger

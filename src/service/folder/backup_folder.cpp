@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "base/large_files.h"
+#include "base/files.h"
 #include "service/folder/seed_file.h"
 
 namespace pledger::service {

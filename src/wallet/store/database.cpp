@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "base/large_files.h"
+#include "base/files.h"
 #include "wallet/store/history_table.h"
 
 namespace pledger::wallet {
