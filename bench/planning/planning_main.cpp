@@ -6,7 +6,7 @@
 
 #include "bench/check.h"
 #include "bench/report.h"
-#include "cluster/hoard_values.h"
+#include "cluster/note_values.h"
 #include "contracts/pool/rules/cut.h"
 #include "contracts/pool/wallet/plan/testing/rehearsal.h"
 
@@ -23,7 +23,7 @@ struct Options {
   std::string workload;
   std::string results;
   std::string traced;
-  size_t hoard = 0;  // Notes for each party, or 0 for the cut of a test genesis.
+  size_t notes = 0;  // Notes for each party, or 0 for the cut of a test genesis.
   double spread = cluster::kUsualSpread;
   size_t bank_cores = 0;  // Four times an exporter's, unless it is given.
   Rehearsal::Settings settings;
@@ -38,7 +38,7 @@ std::vector<pool::Balances> cut(Amount total, pool::Balances (*side)(Amount), si
     }
     return all;
   }
-  for (const Amount value : cluster::hoard_values(total, notes, seed, options.spread)) {
+  for (const Amount value : cluster::note_values(total, notes, seed, options.spread)) {
     all.push_back(side(value));
   }
   return all;
@@ -72,7 +72,7 @@ class Play {
         settings.cores = options.bank_cores != 0 ? options.bank_cores : 4 * settings.cores;
       }
       Rehearsal& party = parties_.emplace_back(loop_, settings);
-      const size_t notes = options.hoard / (opening.drawn > Amount{} ? 2 : 1);
+      const size_t notes = options.notes / (opening.drawn > Amount{} ? 2 : 1);
       for (const auto& [total, side] :
            {std::pair{opening.room, &pool::as_room}, {opening.drawn, &pool::as_debt}}) {
         for (const auto& note : cut(total, side, notes, options, settings.seed)) party.open(note);
@@ -192,7 +192,7 @@ int main(int argc, char** argv) {
   app.add_option("workload", options.workload)->required();
   app.add_option("--results", options.results, "Where to write the answers, without repeats");
   app.add_option("--trace", options.traced, "A party whose transactions to print");
-  app.add_option("--hoard", options.hoard, "Opens each party with so many heavy-tailed notes");
+  app.add_option("--notes", options.notes, "Opens each party with so many heavy-tailed notes");
   app.add_option("--spread", options.spread, "The sigma of their values; 0 makes them equal")
       ->check(CLI::Range(0.0, cluster::kMaxSpread));
   app.add_option("--wallet-cores", settings.cores, "Of an exporter; default 8")

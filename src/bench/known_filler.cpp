@@ -1,6 +1,6 @@
 #include "bench/known_filler.h"
 
-#include "cluster/hoard.h"
+#include "cluster/owned_filler.h"
 
 namespace pledger::bench {
 namespace {
@@ -11,7 +11,7 @@ Result<store::FillerOwners> owners_of(const cluster::Layout& layout,
   const auto genesis = layout.read_genesis();
   PLEDGER_TRY(genesis);
   return layout.read_seeds().and_then([&](const auto& seeds) {
-    return cluster::make_hoard(*genesis, seeds, history.notes, history.spread);
+    return cluster::make_owned_filler(*genesis, seeds, history.notes, history.spread);
   });
 }
 

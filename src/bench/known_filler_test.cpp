@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "bench/shared_feed.h"
-#include "cluster/hoard.h"
+#include "cluster/owned_filler.h"
 #include "consortium/act_check.h"
 #include "contracts/pool/wallet/test_party.h"
 #include "store/ageing.h"
@@ -34,12 +34,12 @@ consortium::TestConsortium many_members() {
 
 class OwnedHistory : public ::testing::Test {
  protected:
-  store::FillerOwners hoard() const {
-    return cluster::make_hoard(genesis_.genesis, genesis_.seeds, kNotes).value();
+  store::FillerOwners owned_filler() const {
+    return cluster::make_owned_filler(genesis_.genesis, genesis_.seeds, kNotes).value();
   }
 
   void age() {
-    ASSERT_TRUE(store::age(disk_, genesis_.genesis, kNotes, hoard()));
+    ASSERT_TRUE(store::age(disk_, genesis_.genesis, kNotes, owned_filler()));
     const auto archive = store::Archive::open(disk_).value();
     for (ledger::SealNumber seal = 2; seal <= archive->last(); ++seal) {
       world_.ledger.absorb(archive->read(seal).value());
@@ -101,16 +101,17 @@ TEST_F(OwnedHistory, ADriversWalletHoldsWhatARestoreFromTheSeedFinds) {
   age();
   wallet::Client client(world_.loop, world_.network, world_.network.directory());
   SharedFeed feed(world_.loop, world_.loop, world_.network, client,
-                  known_filler(world_.ledger.id(), kNotes, hoard()));
+                  known_filler(world_.ledger.id(), kNotes, owned_filler()));
   const auto in_a_driver = tables_of(kMill, &feed);
   EXPECT_EQ(in_a_driver, tables_of(kMill, nullptr));
 }
 
 TEST_F(OwnedHistory, RefusesOtherSeedsAndALedgerThatWasAgedWithoutOwners) {
   const std::vector strangers{notes::random_seed()};
-  EXPECT_EQ(cluster::make_hoard(genesis_.genesis, strangers, kNotes).error().code, "bad_seeds");
+  EXPECT_EQ(cluster::make_owned_filler(genesis_.genesis, strangers, kNotes).error().code,
+            "bad_seeds");
   ASSERT_TRUE(store::age(disk_, genesis_.genesis, kNotes));
-  EXPECT_EQ(store::age(disk_, genesis_.genesis, kNotes, hoard()).error().code, "not_fresh");
+  EXPECT_EQ(store::age(disk_, genesis_.genesis, kNotes, owned_filler()).error().code, "not_fresh");
 }
 
 }  // namespace

@@ -9,22 +9,22 @@ using wallet::SharedSeal;
 
 class Subscription final : public wallet::SealSource {
  public:
-  Subscription(Audience& audience, Loop& loop) : audience_(audience), loop_(loop) {}
+  Subscription(SealFanout& fanout, Loop& loop) : fanout_(fanout), loop_(loop) {}
   ~Subscription() override {
-    if (id_) audience_.unsubscribe(*id_);
+    if (id_) fanout_.unsubscribe(*id_);
   }
 
   void start(const SharedSeal&, Receiver receiver) override {
-    id_ = audience_.subscribe(loop_, std::move(receiver));
+    id_ = fanout_.subscribe(loop_, std::move(receiver));
   }
-  void acknowledge(const wallet::SealView& seal) override { audience_.acknowledge(*id_, seal); }
+  void acknowledge(const wallet::SealView& seal) override { fanout_.acknowledge(*id_, seal); }
   // Thousands of wallets would each store the same fields, and fetch the same files.
   bool can_resume() const override { return false; }
 
  private:
-  Audience& audience_;
+  SealFanout& fanout_;
   Loop& loop_;
-  std::optional<Audience::Id> id_;
+  std::optional<SealFanout::Id> id_;
 };
 
 }  // namespace
@@ -36,10 +36,10 @@ SharedFeed::SharedFeed(Loop& loop, Workers& workers, wallet::Transport& transpor
       transport_(transport),
       client_(client),
       filler_(std::move(filler)),
-      audience_(loop, lifetime_.guard([this] { acknowledge_if_room(); })) {}
+      fanout_(loop, lifetime_.guard([this] { acknowledge_if_room(); })) {}
 
 std::unique_ptr<wallet::SealSource> SharedFeed::subscribe(Loop& loop) {
-  return std::make_unique<Subscription>(audience_, loop);
+  return std::make_unique<Subscription>(fanout_, loop);
 }
 
 void SharedFeed::start() {
@@ -69,14 +69,14 @@ void SharedFeed::follow_after(const SharedSeal& seal) {
 }
 
 void SharedFeed::publish(const Result<SharedSeal>& seal) {
-  audience_.publish(seal);
+  fanout_.publish(seal);
   is_running_ = seal.has_value();
   if (seal) unacknowledged_.push_back(*seal);
   acknowledge_if_room();
 }
 
 void SharedFeed::acknowledge_if_room() {
-  if (audience_.is_full()) return;
+  if (fanout_.is_full()) return;
   for (const SharedSeal& seal : std::exchange(unacknowledged_, {})) source_->acknowledge(*seal);
 }
 

@@ -1,8 +1,8 @@
 // One feed for all the wallets of a driver, which makes the ledger's filler and does not fetch it.
 #pragma once
 
-#include "bench/audience.h"
 #include "bench/filler_replay.h"
+#include "bench/seal_fanout.h"
 #include "wallet/sync/feed.h"
 
 namespace pledger::bench {
@@ -32,7 +32,7 @@ class SharedFeed {
   wallet::Client& client_;
   KnownFiller filler_;
   Lifetime lifetime_;
-  Audience audience_;
+  SealFanout fanout_;
   std::unique_ptr<wallet::SealSource> source_;  // The feed, then the filler, then the feed again.
   std::vector<wallet::SharedSeal> unacknowledged_;
   bool is_running_ = false;

@@ -2,8 +2,8 @@
 
 #include "base/files.h"
 #include "cli/verbs.h"
-#include "cluster/hoard.h"
 #include "cluster/layout.h"
+#include "cluster/owned_filler.h"
 #include "store/ageing.h"
 
 namespace pledger::cli {
@@ -22,7 +22,7 @@ struct AgeOptions {
 Result<store::FillerOwners> owners_of(const ledger::Genesis& genesis, const AgeOptions& options) {
   if (options.seeds.empty()) return store::FillerOwners();
   return cluster::read_seeds(options.seeds).and_then([&](const auto& seeds) {
-    return cluster::make_hoard(genesis, seeds, options.notes, options.spread);
+    return cluster::make_owned_filler(genesis, seeds, options.notes, options.spread);
   });
 }
 

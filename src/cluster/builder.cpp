@@ -7,7 +7,7 @@
 #include "base/cores.h"
 #include "base/files.h"
 #include "cluster/files.h"
-#include "cluster/hoard.h"
+#include "cluster/owned_filler.h"
 #include "crypto/random.h"
 #include "group/folder/folders.h"
 #include "relay/config.h"
@@ -223,9 +223,10 @@ class Builder {
   }
 
   Result<> age() const {
-    const auto owners = plan_.history.owned ? make_hoard(made_.genesis, made_.seeds,
-                                                         plan_.history.notes, plan_.history.spread)
-                                            : store::FillerOwners();
+    const auto owners = plan_.history.owned
+                            ? make_owned_filler(made_.genesis, made_.seeds, plan_.history.notes,
+                                                plan_.history.spread)
+                            : store::FillerOwners();
     PLEDGER_TRY(owners);
     std::vector<std::unique_ptr<store::FileSystem>> disks;
     store::AgedShards shards{store::HistorySizes::keeping_whole(plan_.history.whole_mib)};

@@ -9,7 +9,7 @@
 // Each part's folder is complete and has no absolute path in it, so it can run on another machine.
 #pragma once
 
-#include "cluster/hoard_values.h"
+#include "cluster/note_values.h"
 #include "consortium/test_genesis.h"
 #include "ledger/validator_set.h"
 #include "net/address.h"
@@ -27,7 +27,7 @@ inline constexpr unsigned kPortsOfRelay = 2;
 // The filler that ages a ledger.
 struct History {
   uint64_t notes = 0;
-  bool owned = false;            // Whether the notes are the members' own: see hoard.h.
+  bool owned = false;            // Whether the notes are the members' own: see owned_filler.h.
   double spread = kUsualSpread;  // Of their values, if so.
   uint64_t whole_mib = store::kWholeHistoryMib;  // Each validator's budget for whole seals.
 };

@@ -1,4 +1,4 @@
-#include "cluster/hoard_values.h"
+#include "cluster/note_values.h"
 
 #include <gtest/gtest.h>
 
@@ -11,10 +11,10 @@ namespace {
 
 using notes::Amount;
 
-TEST(HoardValues, AddUpToTheTotalWithACentAtLeastInEach) {
+TEST(NoteValues, AddUpToTheTotalWithACentAtLeastInEach) {
   for (const Amount total : {Amount{}, Amount{7}, Amount{100}, Amount{101}, notes::kMaxAmount}) {
     for (const double spread : {0.0, kUsualSpread, kMaxSpread}) {
-      const std::vector<Amount> values = hoard_values(total, 100, 1, spread);
+      const std::vector<Amount> values = note_values(total, 100, 1, spread);
       EXPECT_EQ(std::ssize(values), std::min<int64_t>(100, total.cents));
       EXPECT_EQ(std::accumulate(values.begin(), values.end(), Amount{}), total);
       EXPECT_TRUE(std::ranges::all_of(values, [](Amount value) { return value.cents >= 1; }));
@@ -22,13 +22,13 @@ TEST(HoardValues, AddUpToTheTotalWithACentAtLeastInEach) {
   }
 }
 
-TEST(HoardValues, NoSpreadGivesEqualValues) {
-  EXPECT_EQ(hoard_values({900}, 3, 1, 0), std::vector(3, Amount{300}));
+TEST(NoteValues, NoSpreadGivesEqualValues) {
+  EXPECT_EQ(note_values({900}, 3, 1, 0), std::vector(3, Amount{300}));
 }
 
-TEST(HoardValues, HalfHaveTheSpreadOfTheBenchmarksAmountsAndTheRestAreHalfAsLarge) {
+TEST(NoteValues, HalfHaveTheSpreadOfTheBenchmarksAmountsAndTheRestAreHalfAsLarge) {
   constexpr size_t kEach = 50'000;
-  const std::vector<Amount> values = hoard_values({1'000'000'000'000}, 2 * kEach, 1);
+  const std::vector<Amount> values = note_values({1'000'000'000'000}, 2 * kEach, 1);
   std::vector<Amount> amounts;
   Amount change;
   for (size_t i = 0; i < kEach; ++i) {

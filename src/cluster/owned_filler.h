@@ -7,7 +7,7 @@
 // the ledger's format 1, whose rows are less than half the size.
 #pragma once
 
-#include "cluster/hoard_values.h"
+#include "cluster/note_values.h"
 #include "ledger/genesis.h"
 #include "notes/keys.h"
 #include "store/filler.h"
@@ -15,8 +15,8 @@
 namespace pledger::cluster {
 
 // `seeds` are by member id. The result depends only on the arguments, and keeps 8 bytes a note.
-Result<store::FillerOwners> make_hoard(const ledger::Genesis& genesis,
-                                       std::span<const notes::Seed> seeds, uint64_t notes,
-                                       double spread = kUsualSpread);
+Result<store::FillerOwners> make_owned_filler(const ledger::Genesis& genesis,
+                                              std::span<const notes::Seed> seeds, uint64_t notes,
+                                              double spread = kUsualSpread);
 
 }  // namespace pledger::cluster

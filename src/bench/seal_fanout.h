@@ -11,13 +11,14 @@
 namespace pledger::bench {
 
 // Thread-safe.
-class Audience {
+class SealFanout {
  public:
   using Id = uint64_t;
   using Receiver = wallet::SealSource::Receiver;
 
   // `on_room` runs on `loop` when `is_full` has been true and may no longer be.
-  Audience(Loop& loop, std::function<void()> on_room) : loop_(loop), on_room_(std::move(on_room)) {}
+  SealFanout(Loop& loop, std::function<void()> on_room)
+      : loop_(loop), on_room_(std::move(on_room)) {}
 
   Id subscribe(Loop& loop, Receiver receiver);
   void unsubscribe(Id id);

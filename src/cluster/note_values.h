@@ -13,7 +13,7 @@ inline constexpr double kMaxSpread = 3;
 // requests to come. Half are log-normal amounts with a sigma of `spread`. The rest are change: a
 // uniform share of such an amount. A spread of 0 gives equal values. Each is a cent at least, so a
 // small total gives fewer. Every machine gets the same values from one seed.
-std::vector<notes::Amount> hoard_values(notes::Amount total, size_t count, uint64_t seed,
-                                        double spread = kUsualSpread);
+std::vector<notes::Amount> note_values(notes::Amount total, size_t count, uint64_t seed,
+                                       double spread = kUsualSpread);
 
 }  // namespace pledger::cluster

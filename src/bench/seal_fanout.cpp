@@ -1,20 +1,20 @@
-#include "bench/audience.h"
+#include "bench/seal_fanout.h"
 
 namespace pledger::bench {
 
-Audience::Id Audience::subscribe(Loop& loop, Receiver receiver) {
+SealFanout::Id SealFanout::subscribe(Loop& loop, Receiver receiver) {
   const std::scoped_lock lock(mutex_);
   subscribers_[++last_id_] = {&loop, std::make_shared<Receiver>(std::move(receiver))};
   return last_id_;
 }
 
-void Audience::unsubscribe(Id id) {
+void SealFanout::unsubscribe(Id id) {
   const std::scoped_lock lock(mutex_);
   count_full(subscribers_.at(id).backlog.is_full(), false);
   subscribers_.erase(id);
 }
 
-void Audience::acknowledge(Id id, const wallet::SealView& seal) {
+void SealFanout::acknowledge(Id id, const wallet::SealView& seal) {
   const std::scoped_lock lock(mutex_);
   wallet::Backlog& backlog = subscribers_.at(id).backlog;
   const bool was_full = backlog.is_full();
@@ -22,7 +22,7 @@ void Audience::acknowledge(Id id, const wallet::SealView& seal) {
   count_full(was_full, backlog.is_full());
 }
 
-void Audience::publish(const Result<wallet::SharedSeal>& seal) {
+void SealFanout::publish(const Result<wallet::SharedSeal>& seal) {
   const std::scoped_lock lock(mutex_);
   for (auto& [id, subscriber] : subscribers_) {
     const bool was_full = subscriber.backlog.is_full();
@@ -32,12 +32,12 @@ void Audience::publish(const Result<wallet::SharedSeal>& seal) {
   }
 }
 
-bool Audience::is_full() {
+bool SealFanout::is_full() {
   const std::scoped_lock lock(mutex_);
   return full_subscribers_ > 0;
 }
 
-void Audience::count_full(bool was_full, bool is_full) {
+void SealFanout::count_full(bool was_full, bool is_full) {
   if (is_full && !was_full) ++full_subscribers_;
   if (was_full && !is_full && --full_subscribers_ == 0) loop_.post(on_room_);
 }

@@ -1,4 +1,4 @@
-#include "cluster/hoard.h"
+#include "cluster/owned_filler.h"
 
 #include <algorithm>
 
@@ -65,8 +65,8 @@ class Owner {
     for (const OpeningPiece& piece : pieces_) total += piece.balances;
     const size_t count = rows * ledger::kNotesPerTx;
     const size_t of_debt = total.room == Amount{} ? count : count / 2;
-    debt_ = hoard_values(total.drawn, of_debt, 2 * uint64_t{id_}, spread);
-    room_ = hoard_values(total.room, count - debt_.size(), 2 * uint64_t{id_} + 1, spread);
+    debt_ = note_values(total.drawn, of_debt, 2 * uint64_t{id_}, spread);
+    room_ = note_values(total.room, count - debt_.size(), 2 * uint64_t{id_} + 1, spread);
   }
 
   // Keeps the row's salt, its counterparty's tag and box, and any nullifiers to spare.
@@ -135,9 +135,9 @@ Result<std::vector<Owner>> read_owners(const ledger::Genesis& genesis,
 
 }  // namespace
 
-Result<store::FillerOwners> make_hoard(const ledger::Genesis& genesis,
-                                       std::span<const notes::Seed> seeds, uint64_t notes,
-                                       double spread) {
+Result<store::FillerOwners> make_owned_filler(const ledger::Genesis& genesis,
+                                              std::span<const notes::Seed> seeds, uint64_t notes,
+                                              double spread) {
   if (notes > kMaxNotes) return fail("bad_option", "members can own at most a billion old notes");
   if (!(spread >= 0 && spread <= kMaxSpread))
     return fail("bad_option", "the spread of old notes is from 0 to 3");

@@ -1,4 +1,4 @@
-#include "cluster/hoard_values.h"
+#include "cluster/note_values.h"
 
 #include <absl/numeric/int128.h>
 
@@ -41,8 +41,8 @@ std::vector<int64_t> draw_weights(size_t count, uint64_t seed, double spread) {
 
 }  // namespace
 
-std::vector<notes::Amount> hoard_values(notes::Amount total, size_t count, uint64_t seed,
-                                        double spread) {
+std::vector<notes::Amount> note_values(notes::Amount total, size_t count, uint64_t seed,
+                                       double spread) {
   const std::vector<int64_t> weights =
       draw_weights(std::min<size_t>(count, total.cents), seed, spread);
   const absl::int128 whole = std::accumulate(weights.begin(), weights.end(), absl::int128());
