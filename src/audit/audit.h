@@ -16,7 +16,7 @@ struct Report {
   uint64_t transactions = 0;    // Each with its proof verified; those inside acts included.
   uint64_t acts = 0;            // The genesis included.
   uint64_t filler_rows = 0;     // Of an aged test ledger. They have no proofs.
-  uint64_t carried_aborts = 0;  // A aborted transaction is not stored, so it is not judged again.
+  uint64_t carried_aborts = 0;  // An aborted transaction is not stored, so it is not judged again.
   std::vector<ledger::SealNumber> seals_in_copy;
 };
 

@@ -1,18 +1,16 @@
 // Layout::create: makes the keys, the genesis and each part's folder.
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "base/clocks.h"
 #include "base/cores.h"
 #include "base/files.h"
 #include "cluster/files.h"
 #include "cluster/owned_filler.h"
 #include "crypto/random.h"
+#include "discovery/discovery.h"
 #include "group/folder/folders.h"
 #include "relay/config.h"
 #include "service/folder/folder.h"
-#include "status/survey.h"
 #include "store/ageing.h"
 #include "store/identity.h"
 #include "validator/server/keys.h"
@@ -111,8 +109,9 @@ class Builder {
     PLEDGER_TRY(ledger::check(charter));
     layout_.validators_ = ledger::ValidatorSet::of_founders(charter);
     PLEDGER_TRY(write_charter(layout_.folder()));
-    return status::trust_validators(charter).map(
-        [&](const net::Tls& tls) { layout_.validator_tls_ = tls; });
+    return discovery::trust_members(*layout_.validators_).map([&](const net::Tls& tls) {
+      layout_.validator_tls_ = tls;
+    });
   }
 
   Result<> write_charter(const fs::path& folder) const {

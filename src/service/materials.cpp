@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/files.h"
+#include "discovery/discovery.h"
 #include "service/folder/seed_file.h"
 #include "service/folder/store_file.h"
-#include "status/survey.h"
 
 namespace pledger::service {
 namespace {
@@ -16,7 +16,7 @@ Result<net::Tls> read_client_tls(const Config& config, const ledger::Charter& ch
       return fail("bad_config", fmt::format("set `relays`, or all {} of the charter's `validators`",
                                             charter.validators.size()));
     }
-    return status::trust_validators(charter);
+    return discovery::trust_members(*ledger::ValidatorSet::of_founders(charter));
   }
   if (config.relay_authority.empty()) return fail("bad_config", "`relays` needs `relay_authority`");
   const auto authority = read_text_file(config.relay_authority);

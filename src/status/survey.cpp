@@ -97,13 +97,6 @@ uint32_t Survey::may_fail() const {
   return std::min(leading->may_fail, static_cast<uint32_t>(trusted - majority));
 }
 
-Result<net::Tls> trust_validators(const ledger::Charter& charter) {
-  net::TlsOptions options{.any_host = true};
-  for (const auto& validator : charter.validators)
-    options.roots_pem.push_back(validator.authority_pem);
-  return net::Tls::make(options);
-}
-
 Survey take_survey(const ledger::SharedSet& set, std::span<const net::Address> configured,
                    const net::Tls& tls) {
   Survey survey{set};

@@ -45,9 +45,6 @@ struct Survey {
   uint32_t may_fail() const;
 };
 
-// Trusts each validator by its root in the charter, wherever it runs.
-Result<net::Tls> trust_validators(const ledger::Charter& charter);
-
 // Asks all at once, and blocks for two seconds at most.
 Survey take_survey(const ledger::SharedSet& set, std::span<const net::Address> configured,
                    const net::Tls& tls);
