@@ -2,6 +2,7 @@ install(TARGETS pledger DESTINATION bin)
 install(FILES pledger-relay.service pledger-validator.service pledger-wallet.service
         DESTINATION lib/systemd/system)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/pledger)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/pledger)
 
 # The program writes the examples, so they list exactly the settings that it reads.
 install(CODE "set(pledger \"$<TARGET_FILE:pledger>\")")
