@@ -78,7 +78,7 @@ Result<> show_views(const Clerks& clerks, const cluster::Cluster& cluster) {
                                      {kFirst, "1000000.00", "157515.63"},
                                      {kSecond, "1000000.00", "400000.00"},
                                      {kThird, "1250000.19", "600000.00"}}));
-  announce("8. Everyone else sees transactions of one size that name nobody. Requests may share one.");
+  announce("8. Others see transactions of one size that name nobody. Requests may share one.");
   return show_ledger(cluster, clerks.committed());
 }
 
