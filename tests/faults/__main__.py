@@ -39,7 +39,8 @@ def parse() -> argparse.Namespace:
                         help="with 7 or more validators: a small number makes them code history")
     parser.add_argument("--verifiers", type=int, default=2, help="of each proof; 0 is everyone")
     parser.add_argument("--only", nargs="+", default=[], help="a tour's faults, or their lanes")
-    parser.add_argument("--groups", nargs="+", default=[], choices=[one.name for one in PARTIES],
+    parser.add_argument("--groups", nargs="+", default=[],
+                        choices=[one.name for one in PARTIES if not one.changes_keys],
                         help="parties whose wallet is a group of three, which adds their faults")
     parser.add_argument("--replace-validators", action="store_true",
                         help="also replace validators by acts")
@@ -66,9 +67,7 @@ def soak(options: argparse.Namespace) -> bool:
 
 
 def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
-    banks = 1 if options.replace_validators else 4  # An act needs the check's two to be a majority.
-    crowd = (Crowd(folder, options.rate, options.seconds, options.seed, banks)
-             if options.rate else None)
+    crowd = Crowd(folder, options.rate, options.seconds, options.seed) if options.rate else None
     members = (crowd.members() if crowd else "") + workload_lines()
     history = f"--history-notes={options.history_notes}"
     mib = options.whole_history_mib

@@ -8,10 +8,11 @@ from promises.record import Mishap, Tape
 
 
 class Crowd:
-    def __init__(self, folder: Path, rate: int, seconds: float, seed: int, banks: int) -> None:
+    def __init__(self, folder: Path, rate: int, seconds: float, seed: int) -> None:
+        """It has one bank, so that the check's own are a majority."""
         self.workload, self.results = folder / "crowd.jsonl", folder / "crowd-results.jsonl"
         run(PLEDGER, "bench", "generate", f"--workload={self.workload}", f"--rate={rate}",
-            f"--seconds={seconds}", f"--seed={seed}", f"--banks={banks}", "--exporters=100",
+            f"--seconds={seconds}", f"--seed={seed}", "--banks=1", "--exporters=100",
             "--clerks=400", "--refusals=0.02", "--repeats=0.02")
 
     def members(self) -> str:

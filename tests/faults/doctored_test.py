@@ -11,14 +11,15 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any, TypeVar
 
-from promises.chain import WINDOW, Ledger, Row
+from promises.chain import WINDOW, Act, Ledger, Row
 from promises.clerks import FINAL, REF_MARK
 from promises.evidence import Evidence, entries_in, key_of
 from promises.ledger_checks import wallets_rows
 from promises.parties import to_cents, to_text
-from promises.record import (Audit, BalanceRead, Call, EventsRead, FeedRead, HistoryRead, Knock,
-                             LinesRead, Minority, Mishap, Request, Search, Start, StatementRead,
-                             StatusRead, Upload)
+from promises.record import (AgendaRead, Audit, BalanceRead, Call, Enacted, EventsRead, FeedRead,
+                             GovernanceRead, HistoryRead, Knock, LinesRead, Minority, Mishap,
+                             Proposed, Request, Search, Start, StatementRead, StatusRead, Theft,
+                             TotalRead, Upload)
 from promises.recorder import RESTORED, search
 from promises.report import CHECKS, examine
 from promises.time_checks import statements_given
@@ -47,15 +48,24 @@ def row(seen: Evidence) -> Row:
     return seen.ledger.rows[commit(seen).position]
 
 
-def history(seen: Evidence) -> list[dict[str, Any]]:
-    wallet = f"wallet check-exporter-3-{RESTORED}"
-    return last(seen, HistoryRead, wallet=wallet, is_last=True).entries
+def history(seen: Evidence, party: str = "check-exporter-3") -> list[dict[str, Any]]:
+    return last(seen, HistoryRead, wallet=f"wallet {party}-{RESTORED}", is_last=True).entries
 
 
 def draw(seen: Evidence) -> dict[str, Any]:
     """The first, which had ample room."""
     return next(entry for entry in history(seen)
                 if (entry["operation"], entry["status"]) == ("draw", "committed"))
+
+
+def append(seen: Evidence, party: str, operation: str, ref: str, **fields: object) -> None:
+    """Ends the party's history with a request of its own that committed."""
+    history(seen, party).append(draw(seen) | {
+        "operation": operation, "ref": ref, "receipt": {"position": seen.ledger.ends[-1]}} | fields)
+
+
+def act(seen: Evidence, title: str) -> Act:
+    return next(one for one in seen.ledger.acts if one.title.startswith(title))
 
 
 def filed(seen: Evidence) -> StatementRead:
@@ -230,7 +240,7 @@ def log_a_reference(seen: Evidence) -> None:
 
 @breaks("transactions_are_alike")
 def send_a_longer_transaction(seen: Evidence) -> None:
-    wallets_rows(seen)[-1].size += 1
+    next(one for one in wallets_rows(seen) if not one.is_post and not one.lock).size += 1
 
 
 @breaks("no_value_repeats")
@@ -505,14 +515,109 @@ def give_a_period_another_entry_later(seen: Evidence) -> None:
 
 @breaks("payments_are_decided_once")
 def accept_a_payment_that_was_returned(seen: Evidence) -> None:
-    wallet = f"wallet check-bank-1-{RESTORED}"
-    entries = last(seen, HistoryRead, wallet=wallet, is_last=True).entries
-    entries += [draw(seen) | {"operation": verb, "ref": "P7-0"} for verb in ["return", "accept"]]
+    for verb in ["return", "accept"]:
+        append(seen, "check-bank-1", verb, "P7-0")
 
 
 @breaks("lines_agree")
 def show_a_borrower_another_line(seen: Evidence) -> None:
     last(seen, LinesRead, party="check-exporter-3").book["borrowed"][0]["limit"] += "0"
+
+
+@breaks("lines_are_not_exceeded")
+def accept_a_payment_on_a_stopped_line(seen: Evidence) -> None:
+    borrower = {"counterparty": "check-exporter-3"}
+    append(seen, "check-bank-2", "stop", "another", **borrower)
+    append(seen, "check-bank-2", "pay", "another", received=True, payment={"id": "P7-0"}, **borrower)
+    append(seen, "check-bank-2", "accept", "P7-0", **borrower)
+
+
+@breaks("the_excess_goes_back")
+def keep_another_banks_room(seen: Evidence) -> None:
+    append(seen, "check-bank-1", "release", "another", received=True, amount="99999.00",
+           counterparty="check-exporter-3")
+
+
+@breaks("the_excess_goes_back")
+def keep_a_payment_beyond_its_line(seen: Evidence) -> None:
+    append(seen, "check-bank-1", "pay", "another", received=True, amount="99999.00",
+           counterparty="check-exporter-3", payment={"id": "P7-0"})
+
+
+@breaks("cuts_are_released_once")
+def release_a_cut_again(seen: Evidence) -> None:
+    append(seen, "check-exporter-3", "release", "CUT P7-0", amount="99999.00")
+
+
+@breaks("payments_wait_for_their_draws")
+def pay_though_the_draw_failed(seen: Evidence) -> None:
+    seen.record.of(Request).append(replace(last(seen, Request, verb="draw_and_pay"), ref="another",
+                                           party="check-exporter-3", operation="pay"))
+    append(seen, "check-exporter-3", "pay", "another")
+
+
+@breaks("acts_pass_once")
+def pass_an_act_again(seen: Evidence) -> None:
+    seen.ledger.seals[-1].acts.append(act(seen, "Freeze"))
+
+
+@breaks("acts_pass_once")
+def leave_a_signed_proposal_on_the_agenda(seen: Evidence) -> None:
+    last(seen, Enacted).act += 1
+
+
+@breaks("acts_need_a_majority")
+def count_a_signature_twice(seen: Evidence) -> None:
+    act(seen, "Freeze").signers -= 1
+
+
+@breaks("overtaken_proposals_stay_void")
+def let_a_kept_freeze_undo_the_reopening(seen: Evidence) -> None:
+    kept = next(one for one in seen.record.of(Proposed) if one.action == "freeze")
+    seen.ledger.seals[-1].acts.append(Act(seen.ledger.ends[-1], kept.act, "Freeze the pool", 2))
+
+
+@breaks("posts_are_shown")
+def lose_a_posted_proposal(seen: Evidence) -> None:
+    last(seen, AgendaRead).agenda.clear()
+
+
+@breaks("governance_is_current")
+def show_a_retired_bank_as_it_was(seen: Evidence) -> None:
+    last(seen, GovernanceRead).sent = float("inf")
+    last(seen, GovernanceRead).view["retired"] = []
+
+
+@breaks("bars_hold")
+def draw_in_a_frozen_pool(seen: Evidence) -> None:
+    draw(seen)["receipt"]["position"] = act(seen, "Freeze").position + 1
+
+
+@breaks("bars_hold")
+def refuse_for_a_freeze_that_has_ended(seen: Evidence) -> None:
+    append(seen, "check-exporter-3", "draw", "late", status="refused", reason={"code": "frozen"})
+
+
+@breaks("locks_hold")
+def repay_while_locked(seen: Evidence) -> None:
+    append(seen, "check-exporter-6", "repay", "locked",
+           receipt={"position": act(seen, "Give").position})
+
+
+@breaks("locks_hold")
+def draw_with_the_old_seed(seen: Evidence) -> None:
+    append(seen, "check-exporter-6", "draw", last(seen, Theft).ref)
+
+
+@breaks("old_keys_read_nothing_new")
+def read_on_with_the_old_key(seen: Evidence) -> None:
+    last(seen, HistoryRead, wallet="wallet check-exporter-6-0").entries.append(
+        draw(seen) | {"receipt": {"position": act(seen, "Give").position + 1}})
+
+
+@breaks("totals_open_to_the_cent")
+def open_a_cent_more(seen: Evidence) -> None:
+    last(seen, TotalRead).outstanding += 1
 
 
 class Doctored(unittest.TestCase):

@@ -69,7 +69,8 @@ class Rig:
         """The first wallet of each party in `grouped` becomes a group."""
         self.recorder.open_offices()
         self.groups = [self.recorder.form_group(party) for party in grouped]
-        self.wallets = [wallet for wallet in self.recorder.wallets if wallet not in self.groups]
+        self.wallets = [wallet for wallet in self.recorder.wallets
+                        if wallet not in self.groups and not wallet.party.changes_keys]
         for part in [*self.wallets, *self.members()]:
             self.mount(part)
         self.await_calm()

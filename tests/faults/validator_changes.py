@@ -61,9 +61,9 @@ def enact(rig: Rig, leaver: Part, joiner: Part, client_address: str) -> None:
         return (govern(banks[0], "propose", "validators", "--out", proposal, "--remove",
                        json.loads(public_file(leaver).read_text())["name"], "--add",
                        public_file(joiner), str(joiner.place), client_address)
-                and all(govern(bank, "sign", proposal, "--out", signature)
-                        for bank, signature in zip(banks, signatures))
-                and govern(banks[0], "enact", proposal, *signatures))
+                and govern(banks[0], "enact", proposal, *(
+                    signature for bank, signature in zip(banks, signatures)
+                    if govern(bank, "sign", proposal, "--out", signature))))
     before = rig.set_version
     rig.recorder.expect(lambda: version() > before or try_once(), "the act to commit")
 

@@ -15,6 +15,7 @@ HEADER_BYTES = {1: 200, wire.FORMAT: 248}
 DETAIL_ROW_BYTES = 32 * wire.NULLIFIERS + wire.OWN_BOX_BYTES + 32
 SCAN_ROW_BYTES = 32 + wire.DELIVERY_BYTES
 WINDOW = 64
+GENESIS = 0  # The id of its act.
 
 
 def fingerprint(file: bytes) -> str:
@@ -54,6 +55,8 @@ class Row:
     size: int = 0
     samples: bytes = b""  # Eight bytes of each value that should look random.
     keys: bytes = b""
+    is_post: bool = False
+    lock: bytes = b""  # If a member locks itself by it: the transcript, which has its record.
 
     def spends(self) -> list[bytes]:
         return [self.nullifiers[at:at + 32] for at in range(0, len(self.nullifiers), 32)]
@@ -64,12 +67,21 @@ class Row:
 
 
 @dataclass
+class Act:
+    position: int
+    id: int
+    title: str
+    signers: int  # Distinct ones.
+
+
+@dataclass
 class Seal:
     header: Header
     parts: list[str]  # The hashes that the files really have.
     fingerprints: list[str]
     size: int
     rows: list[Row]
+    acts: list[Act]
 
 
 def samples_of(notes: bytes, delivery: bytes, own_box: bytes) -> bytes:
@@ -77,23 +89,25 @@ def samples_of(notes: bytes, delivery: bytes, own_box: bytes) -> bytes:
     return b"".join([notes[:8], notes[32:40], notes[64:72], delivery[8:40], own_box[:8]])
 
 
-def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator[Row]:
+def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator[Row | Act]:
     details, records = Reader(detail).version(scan[0]), Reader(evidence).version(scan[0])
     position = first = end - details.number(4)
     for _ in records.each():
         if records.number(1):
-            for step in wire.read_motion(records):
+            motion = wire.read_motion(records)
+            for step in motion.steps:
                 if step.nullifiers:
                     yield Row(position, step.contract, step.nullifiers)
                     position += 1
                     details.take(DETAIL_ROW_BYTES)
-            records.take(96 * records.number(4))
+            signers = {records.take(96)[:32] for _ in records.each()}
+            yield Act(position, motion.id, motion.title, len(signers))
             details.take(DETAIL_ROW_BYTES)
         else:
             start = records.at
             records.mark()
             contract, anchor, root = records.take(32), records.number(), records.take(32)
-            records.transcript()
+            fields = records.transcript()
             nullifiers = details.take(32 * wire.NULLIFIERS)
             delivery_at = (1 + HEADER_BYTES[wire.FORMAT] + 4
                            + (position - first) * SCAN_ROW_BYTES + 32)
@@ -105,7 +119,8 @@ def read_rows(scan: bytes, detail: bytes, evidence: bytes, end: int) -> Iterator
             keys = records.take(wire.REQUEST_KEYS * wire.KEY_BYTES)
             yield Row(position, contract, nullifiers,
                       digest("pledger.transaction", *statement, keys).hex(), anchor, root.hex(),
-                      sum(map(len, statement)) + len(keys), samples_of(*statement[2:]), keys)
+                      sum(map(len, statement)) + len(keys), samples_of(*statement[2:]), keys,
+                      b"posts" in fields, statement[0] * (b"members" in fields))
         position += 1
 
 
@@ -113,11 +128,13 @@ def read_seal(files: list[bytes]) -> Seal:
     scan, detail, evidence = files
     header = Header.read(scan)
     contents = [scan[1 + HEADER_BYTES[scan[0]]:], detail[1:], evidence[1:]]
+    rows = list(read_rows(scan, detail, evidence, header.end))
     return Seal(header,
                 [digest("pledger.part", number(part, 1), content[4:], content[:4]).hex()
                  for part, content in enumerate(contents)],
                 [fingerprint(file) for file in files], Reader(detail[1:]).number(4),
-                list(read_rows(scan, detail, evidence, header.end)))
+                [row for row in rows if isinstance(row, Row)],
+                [row for row in rows if isinstance(row, Act)])
 
 
 def seals_in(file: Path) -> Iterator[list[bytes]]:
@@ -137,6 +154,7 @@ class Ledger:
     def __post_init__(self) -> None:
         self.rows = {row.position: row for seal in self.seals for row in seal.rows}
         self.position_of = {row.id: row.position for row in self.rows.values() if row.id}
+        self.acts = [act for seal in self.seals for act in seal.acts if act.id != GENESIS]
         self.ends = [seal.header.end for seal in self.seals]
         self.first, self.last = self.seals[0].header.number, self.seals[-1].header.number
 

@@ -7,13 +7,13 @@ import time
 from collections.abc import Sequence
 from dataclasses import replace
 
-from promises.orders import Order, exchange, upload
+from promises.orders import Order, draw_and_pay, exchange, upload
 from promises.parties import OUTCOMES, PARTIES, PLANTED_AMOUNT, Party
 from promises.record import EventsRead
 from promises.statements import Accountant
 from promises.wallets import Wallet
 
-FINAL = [*OUTCOMES, "conflict"]
+FINAL = [*OUTCOMES, "conflict", "over_line", "not_entered"]  # The last two from a draw-and-pay.
 DECISIONS = (*["approve"] * 4, "reject", "withdraw")
 REF_MARK = "kq7zvx3planted"
 WAIT_S = 2
@@ -70,7 +70,7 @@ class Office:
             if status in FINAL or time.monotonic() > self.give_up_at:
                 return status
             verb = "ask" if status in ["pending", "awaiting_approval"] else "enter"
-            if status != "pending":
+            if status != "pending" or wallet not in self.wallets:
                 time.sleep(0.2)
                 wallet = self.dice.choice(self.wallets)
             if status == "awaiting_approval":
@@ -90,10 +90,10 @@ class Office:
                                  for _ in range(self.dice.randint(5, 15))])
 
     def settle_rows(self, clerk: str, orders: list[Order]) -> None:
-        status = known_as = ""
+        wallet, status, known_as = self.wallets[0], "", ""
         while status != "finished" and time.monotonic() < self.give_up_at:
-            if not known_as:
-                wallet = self.dice.choice(self.wallets)
+            if not known_as or wallet not in self.wallets:
+                wallet, known_as = self.dice.choice(self.wallets), ""
             status, known_as = upload(wallet, clerk, orders, known_as)
             time.sleep(0.2)
         for order in orders:
@@ -109,6 +109,23 @@ class Office:
             self.settle(clerk, replace(order, amount=order.amount // 2 + 1), "try_again")
         time.sleep(self.dice.expovariate(5))
 
+    def change_a_line(self) -> None:
+        """As a bank. It leaves no line stopped."""
+        borrower = self.dice.choice([one for one in PARTIES if one.bank and not one.only_files])
+        amount = self.dice.randint(1, 10_000)
+        if borrower.is_cut and borrower.bank == self.party.name:
+            self.settle(self.clerks[0], Order("cut", self.next_ref(), amount, borrower.name))
+        for operation, cents in self.dice.choice([[("stop", 0), ("resume", 0)],
+                                                  [("write-off", amount)]]):
+            self.settle(self.clerks[0], Order(operation, self.next_ref(), cents, borrower.name))
+
+    def ask_for_money(self) -> None:
+        """As a borrower, by a draw and a payment in one call."""
+        pay = Order("pay", self.next_ref(), self.dice.randint(1, 40_000), self.party.bank)
+        while time.monotonic() < self.give_up_at and not set(
+                draw_and_pay(self.dice.choice(self.wallets), self.clerks[0], pay)) <= set(FINAL):
+            time.sleep(0.2)
+
     def enter_and_leave(self) -> None:
         """Nobody repeats it or asks after it, so only the wallet can bring it to its answer."""
         if self.party.approval_above is None:
@@ -118,7 +135,8 @@ class Office:
 
     def come_back(self) -> None:
         for wallet, order in self.left_alone:
-            if exchange(wallet, self.clerks[0], "come_back", order, 0).status not in FINAL:
+            if wallet not in self.wallets or exchange(
+                    wallet, self.clerks[0], "come_back", order, 0).status not in FINAL:
                 self.settle(self.clerks[0], order)
 
     def repeat_the_oldest(self, wallet: Wallet) -> None:
@@ -148,10 +166,11 @@ class Office:
     def meet(self) -> bool:
         """Whether each copy of the wallet has seen the other at work. Until then, it would take
         the other's requests for a sign of a restore at its next start."""
-        for number, wallet in enumerate(self.wallets):
-            exchange(wallet, self.clerks[0], "enter", Order("draw", f"{REF_MARK}-c{number}", 1), 0)
+        draws = [exchange(wallet, self.clerks[0], "enter", Order("draw", f"{REF_MARK}-c{at}", 1), 0)
+                 for at, wallet in enumerate(self.wallets)]
         reads = [wallet.read_history() for wallet in self.wallets]
-        return all(read and len(read.entries) > len(self.wallets) for read in reads)
+        return all(draw.status in FINAL and read and len(read.entries) > len(self.wallets)
+                   for draw, read in zip(draws, reads))
 
     def begin(self) -> None:
         """What even the shortest run must have: the planted amount, a file and each decision."""

@@ -13,6 +13,7 @@ from promises.chain import Ledger, read_seal, seals_in
 from promises.parties import ANSWERS, OUTCOMES, PARTIES, Balances, after, to_cents
 from promises.record import Call, HistoryRead, Made, Record, Request
 from promises.recorder import LEDGER_FILE, RECORD_FILE, RESTORED
+from promises.standing import Standings
 from promises.validators import VERDICTS
 
 # A check gives one of these for each case that it examines: whether it held, and the case.
@@ -54,12 +55,18 @@ class Entry:
     counterparty: str | None
     status: str
     reason: str
+    payment: str  # Its id, if this is a payment to a bank.
+
+    def is_unasked(self) -> bool:
+        """Whether it answers a payment, a release or a cut, and so has no clerk's reference."""
+        return self.operation in ANSWERS or self.ref.startswith("cut p")
 
 
 def entries_in(views: list[dict[str, Any]]) -> list[Entry]:
     return [Entry(view["receipt"]["position"], view["operation"], view["received"],
                   (view["ref"] or "").strip().lower(), to_cents(view["amount"]),
-                  view["counterparty"], view["status"], (view["reason"] or {}).get("code", ""))
+                  view["counterparty"], view["status"], (view["reason"] or {}).get("code", ""),
+                  ((view.get("payment") or {}).get("id") or "").lower())
             for view in views if view["operation"] != "opening"]
 
 
@@ -109,6 +116,10 @@ class Evidence:
                         Ledger([read_seal(files) for files in seals_in(folder / LEDGER_FILE)]))
 
     @cached_property
+    def standings(self) -> Standings:
+        return Standings(self.ledger)
+
+    @cached_property
     def made(self) -> dict[str, Made]:
         return {made.id: made for made in self.record.of(Made)}
 
@@ -147,6 +158,6 @@ class Evidence:
         found = defaultdict(list)
         for party, book in self.books.items():
             for entry in book.entries:
-                if not entry.received and entry.operation not in ANSWERS:
+                if not entry.received and not entry.is_unasked():
                     found[party, entry.operation, entry.ref].append(entry)
         return found

@@ -196,7 +196,9 @@ def wallets_rows(seen: Evidence) -> list[Row]:
 
 
 def transactions_are_alike(seen: Evidence) -> Cases:
-    for rows in group(wallets_rows(seen), lambda row: row.contract).values():
+    """Apart from posts and locks, which name their senders."""
+    private = [row for row in wallets_rows(seen) if not row.is_post and not row.lock]
+    for rows in group(private, lambda row: row.contract).values():
         for row in rows:
             yield row.size == rows[0].size, (row, rows[0])
 

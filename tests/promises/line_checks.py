@@ -1,10 +1,13 @@
 """What banks' lines and payments promise. README.md has each by its name."""
 
-from collections import Counter
+from dataclasses import astuple, replace
 
 from promises.evidence import Cases, Entry, Evidence, group
+from promises.lines import BANKS, Lender
 from promises.parties import PARTIES, to_cents
 from promises.record import Decision, LinesRead
+
+AMOUNTS = ["limit", "paid_out", "awaiting", "cut", "available"]
 
 
 def answers_of(seen: Evidence, bank: str) -> dict[str, list[Entry]]:
@@ -23,27 +26,69 @@ def payments_are_decided_once(seen: Evidence) -> Cases:
             yield [entry.operation for entry in entries] == [decision.verb], (decision, entries)
 
 
+def lender_of(seen: Evidence, bank: str) -> Lender:
+    lender = Lender(bank)
+    for entry in seen.books[bank].entries:
+        lender.apply(entry)
+    return lender
+
+
 def lines_agree(seen: Evidence) -> Cases:
-    """Both sides and all copies show one line, whose `paid_out` follows from the bank's history."""
-    paid_out: Counter[tuple[str | None, str | None]] = Counter()
-    banks = [party.name for party in PARTIES if not party.bank]
-    for bank in banks:
-        for one in seen.books[bank].entries:
-            if one.status != "committed" or one.received:
-                continue
-            if one.operation == "accept":
-                paid_out[bank, one.counterparty] += one.amount
-                paid_out[one.counterparty, bank] -= one.amount  # If that is a bank too.
-            elif one.operation == "pay" and one.counterparty not in banks:
-                paid_out[bank, one.counterparty] -= one.amount
-    first: dict[tuple[str, str], list[object]] = {}
+    """Both sides and all copies show the line that follows from the bank's history."""
+    lenders = {bank: lender_of(seen, bank) for bank in BANKS}
     for read in seen.record.of(LinesRead):
         for side, way in [("lines", 1), ("borrowed", -1)]:
-            for line in read.book[side]:
-                bank, borrower = (read.party, line["member"])[::way]
-                shared = [line[name] for name in ["limit", "paid_out", "awaiting", "available"]]
-                yield (first.setdefault((bank, borrower), shared) == shared
-                       and to_cents(line["paid_out"]) == paid_out[bank, borrower]), (bank, line)
+            for shown in read.book[side]:
+                bank, borrower = (read.party, shown["member"])[::way]
+                line = lenders[bank].lines[borrower]
+                *amounts, available = (to_cents(shown[name]) for name in AMOUNTS)
+                yield ((*amounts, shown["stopped"]) == astuple(line)
+                       and available == line.available()), (bank, shown, line)
 
 
-CHECKS = [payments_are_decided_once, lines_agree]
+def lines_are_not_exceeded(seen: Evidence) -> Cases:
+    for bank in BANKS:
+        lender = Lender(bank)
+        for entry in seen.books[bank].entries:
+            lender.apply(entry)
+            if (entry.operation, entry.status, entry.received) == ("accept", "committed", False):
+                line = lender.lines[entry.counterparty or ""]
+                yield (entry.ref in lender.within_line
+                       and line.paid_out <= line.limit), (bank, entry, replace(line))
+
+
+def the_excess_goes_back(seen: Evidence) -> Cases:
+    """Each payment beyond its line, and exactly the part of a release that is beyond it."""
+    for bank in BANKS:
+        lender = lender_of(seen, bank)
+        yield lender.undecided <= lender.within_line, (bank, lender.undecided - lender.within_line)
+        for position, amount in lender.excess.items():
+            yield amount == 0, (bank, position, amount)
+
+
+def cuts_are_released_once(seen: Evidence) -> Cases:
+    """The borrower's wallet releases all that was cut, and never more."""
+    for party in PARTIES:
+        due, unasked = 0, set()
+        for entry in seen.books[party.name].entries if party.is_cut else []:
+            if entry.status == "committed" and entry.operation == "cut":
+                due += entry.amount
+            elif entry.status == "committed" and entry.operation == "release" and (
+                    entry.is_unasked()):
+                due -= entry.amount
+                yield due >= 0 and entry.ref not in unasked, (party.name, entry, due)
+                unasked.add(entry.ref)
+        if party.is_cut:
+            yield lender_of(seen, party.bank).lines[party.name].cut == 0, party.name
+
+
+def payments_wait_for_their_draws(seen: Evidence) -> Cases:
+    for (party, operation, ref), entries in seen.entries_of.items():
+        if operation == "pay" and seen.requests_of[party, operation, ref][0].verb == "draw_and_pay":
+            is_drawn = any(one.status == "committed" and one.position <= entries[0].position
+                           for one in seen.entries_of.get((party, "draw", ref), []))
+            yield (entries[0].status != "rejected") == is_drawn, (party, entries)
+
+
+CHECKS = [payments_are_decided_once, lines_agree, lines_are_not_exceeded, the_excess_goes_back,
+          cuts_are_released_once, payments_wait_for_their_draws]

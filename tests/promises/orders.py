@@ -31,7 +31,7 @@ def status_in(code: int, view: Any) -> str:
 
 def exchange(wallet: Wallet, clerk: str, verb: str, order: Order, wait_s: int) -> Request:
     store, sent = wallet.store, time.monotonic()
-    content = vars(order) | {"amount": to_text(order.amount)}
+    content = vars(order) | {"amount": to_text(order.amount) if order.amount else None}
     if verb in ["ask", "come_back"]:
         query = urlencode({"operation": order.operation, "ref": order.ref, "wait": wait_s})
         code, view = wallet.ask("GET", f"/v1/requests?{query}", clerk=clerk)
@@ -42,10 +42,26 @@ def exchange(wallet: Wallet, clerk: str, verb: str, order: Order, wait_s: int) -
     else:
         code, view = wallet.ask("POST", f"/v1/requests?wait={wait_s}",
                                 content | {"try_again": verb == "try_again"}, clerk)
+    return record(wallet, store, sent, clerk, verb, order, code, view)
+
+
+def draw_and_pay(wallet: Wallet, clerk: str, pay: Order) -> list[str]:
+    """The status of the draw, and of the payment if there is one."""
+    store, sent = wallet.store, time.monotonic()
+    content = {"ref": pay.ref, "amount": to_text(pay.amount), "counterparty": pay.counterparty}
+    code, view = wallet.ask("POST", "/v1/draw-and-pay?wait=1", content, clerk)
+    halves = [(order, view.get(order.operation, view))
+              for order in [Order("draw", pay.ref, pay.amount), pay]]
+    return [record(wallet, store, sent, clerk, "draw_and_pay", order, code,
+                   half or {"status": "not_entered"}).status for order, half in halves]
+
+
+def record(wallet: Wallet, store: int, sent: float, clerk: str, verb: str, order: Order, code: int,
+           view: Any) -> Request:
     return wallet.tape.add(Request(
         wallet.party.name, wallet.name, wallet.store_since(store), clerk, verb, order.operation,
         order.ref, order.amount, order.counterparty, sent, time.monotonic(), status_in(code, view),
-        to_cents(view.get("amount", "0")), (view.get("receipt") or {}).get("position", 0),
+        to_cents(view.get("amount") or "0"), (view.get("receipt") or {}).get("position", 0),
         (view.get("reason") or {}).get("code", ""), view.get("repeat")))
 
 

@@ -8,11 +8,13 @@ Balances = tuple[int, ...]  # Room, drawn and cash.
 
 SENDER = {"draw": (-1, 1, 1), "repay": (1, -1, -1), "grant": (-1, 0, 0), "release": (-1, 0, 0),
           "pay": (0, 0, -1), "return": (0, 0, -1), "return-release": (-1, 0, 0),
-          "accept": (0, 0, 0)}
+          **dict.fromkeys(["accept", "stop", "resume", "cut", "write-off"], (0, 0, 0))}
 # A bank's answers, and what each answers.
 ANSWERS = {"accept": "pay", "return": "pay", "return-release": "release"}
 OUTCOMES = ["committed", "refused", "rejected"]
 SHORTFALLS = ["no_room", "no_debt", "no_cash"]
+BARS = ["frozen", "suspended"]
+BARRED = ["draw", "grant"]  # By those.
 # So long that it never occurs in a file by chance.
 PLANTED_AMOUNT = 7_318_264_950_173
 
@@ -27,6 +29,9 @@ class Party:
     clerks: int = 3
     approval_above: int | None = None
     only_files: bool = False  # It sends one file at a time, and nobody sends it anything.
+    is_cut: bool = False  # Its bank cuts its line. It has so much room that it releases each cut.
+    retires: bool = False
+    changes_keys: bool = False  # Each key has a wallet of its own, which others' faults spare.
 
     def opening(self) -> Balances:
         return self.room, self.drawn, self.drawn
@@ -38,9 +43,11 @@ PARTIES = [
     Party("check-bank-2", 10 * PLANTED_AMOUNT),
     Party("check-exporter-1", 100_000, 0, "check-bank-1", wallets=2),
     Party("check-exporter-2", 30_000, 50_000, "check-bank-1", clerks=8, approval_above=20_000),
-    Party("check-exporter-3", 5_000_000, 1_000_000, "check-bank-2", wallets=2),
+    Party("check-exporter-3", 5_000_000, 1_000_000, "check-bank-2", wallets=2, is_cut=True),
     Party("check-exporter-4", 1, 0, "check-bank-2"),
     Party("check-exporter-5", 100_000, 0, "check-bank-2", clerks=1, only_files=True),
+    Party("check-bank-3", 200_000, clerks=1, retires=True),
+    Party("check-exporter-6", 100_000, 20_000, "check-bank-3", clerks=2, changes_keys=True),
 ]
 
 

@@ -69,8 +69,9 @@ class Request:
     wallet: str
     store: int  # Rises when the wallet's store is wiped or rolled back.
     clerk: str
-    # `enter`, `try_again`, `ask`, `approve`, `reject` or `withdraw`; `upload` for a file's row; or
-    # `come_back` to ask, at the very end, after a request that got no call but its first.
+    # `enter`, `try_again`, `ask`, `approve`, `reject` or `withdraw`; `upload` for a file's row;
+    # `draw_and_pay` for each half of that; or `come_back` to ask, at the very end, after a request
+    # that got no call but its first.
     verb: str
     operation: str
     ref: str
@@ -152,6 +153,48 @@ class LinesRead:
 
 
 @dataclass
+class Proposed:
+    act: int
+    action: str
+    sent: float
+    done: float
+
+
+@dataclass
+class Enacted:
+    """A majority signed it in time, and the calls that enact it have been answered."""
+    act: int
+
+
+@dataclass
+class AgendaRead:
+    """A bank's list of open proposals, after that of `act` was posted and some banks had signed."""
+    act: int
+    signed: list[str]
+    agenda: list[dict[str, Any]]
+
+
+@dataclass
+class GovernanceRead:
+    sent: float
+    view: dict[str, Any]
+
+
+@dataclass
+class TotalRead:
+    seal: int
+    outstanding: int
+
+
+@dataclass
+class Theft:
+    """A draw at a wallet whose seed had been locked."""
+    party: str
+    ref: str
+    status: str  # Empty for an error, or for no answer.
+
+
+@dataclass
 class Knock:
     """A call that the wallet must not take."""
     wallet: str
@@ -209,8 +252,8 @@ class Mishap:
 
 KINDS = {kind.__name__: kind for kind in [
     Made, Call, FeedRead, StatusRead, Start, Request, BalanceRead, HistoryRead, Upload, EventsRead,
-    StatementRead, Decision, LinesRead, Knock, Calendar, WrongClock, Minority, Audit, Search, Note,
-    Mishap]}
+    StatementRead, Decision, LinesRead, Proposed, Enacted, AgendaRead, GovernanceRead, TotalRead,
+    Theft, Knock, Calendar, WrongClock, Minority, Audit, Search, Note, Mishap]}
 Event = TypeVar("Event")
 
 

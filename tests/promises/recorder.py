@@ -9,8 +9,10 @@ from pathlib import Path
 
 from promises.chain import PARTS, Header
 from promises.clerks import REF_MARK, Office
+from promises.council import Council
 from promises.crew import Crew, wait_until
 from promises.groups import Group
+from promises.new_keys import KeyChanges
 from promises.parties import PARTIES, PLANTED_AMOUNT, Party, to_text
 from promises.payments import decide_a_payment
 from promises.processes import Place
@@ -46,6 +48,7 @@ class Recorder:
         self.tape = Tape(folder / RECORD_FILE)
         self.validators = Validators(layout, self.tape)
         self.wallets: list[Wallet] = []
+        self.new_seeds: list[str] = []  # Of the party that changes its keys.
         self.clerks = Crew(self.tape)
         self.began = time.monotonic()
         self.tape.add(Calendar(time.time() - time.monotonic()))
@@ -65,17 +68,22 @@ class Recorder:
             crew.start(job)
         crew.finish()
 
+    def make_wallet(self, party: Party, copy: str) -> Wallet:
+        folder = self.folder / f"{party.name}-{copy}"
+        wallet = Wallet(party, folder, self.place_wallet(folder), self.tape)
+        wallet.make(self.layout, self.proving_ms, *self.new_seeds[-1:] * party.changes_keys)
+        self.wallets.append(wallet)
+        return wallet
+
     def open_wallets(self, copies: list[tuple[Party, str]]) -> list[Wallet]:
-        def open_one(wallet: Wallet) -> None:
-            wallet.make(self.layout, self.proving_ms)
+        wallets: dict[tuple[Party, str], Wallet] = {}
+
+        def open_one(party: Party, copy: str) -> None:
+            wallet = wallets[party, copy] = self.make_wallet(party, copy)
             wallet.start()
             self.expect(wallet.is_ready, f"{wallet.name} to catch up")
-        folders = [(party, self.folder / f"{party.name}-{copy}") for party, copy in copies]
-        wallets = [Wallet(party, folder, self.place_wallet(folder), self.tape)
-                   for party, folder in folders]
-        self.wallets += wallets
-        self.together(partial(open_one, wallet) for wallet in wallets)
-        return wallets
+        self.together(partial(open_one, *copy) for copy in copies)
+        return [wallets[copy] for copy in copies]
 
     def survey(self) -> list[int]:
         """The newest seal of each validator that is ready."""
@@ -116,6 +124,9 @@ class Recorder:
             self.clerks.repeat(office.accountant.work, 0.5)
             if not office.party.bank:
                 self.clerks.repeat(partial(decide_a_payment, office.wallets, office.dice), 0.3)
+                self.clerks.repeat(office.change_a_line, 0.5)
+            elif not office.party.only_files and office.party.approval_above is None:
+                self.clerks.repeat(office.ask_for_money, 0.7)
             for clerk in office.clerks:
                 self.clerks.repeat(partial(office.work, clerk), 0)
         for wallet in self.wallets:
@@ -124,6 +135,10 @@ class Recorder:
             for server in wallet.servers:
                 self.clerks.repeat(partial(wallet.try_ended_tokens, server),
                                    0.05 if is_group else 0.3)
+        self.council = Council(self.offices, self.tape, self.seed)
+        changes = KeyChanges(self.council, self.folder, self.new_seeds, self.make_wallet)
+        self.clerks.start(partial(self.council.sit, changes.change, self.clerks))
+        self.clerks.repeat(changes.steal, 0.3)
         self.note("recording")
 
     def finish(self) -> None:
@@ -131,7 +146,10 @@ class Recorder:
         self.note("settling")
         for office in self.offices:
             office.give_up_at = time.monotonic() + self.patience_s
+        self.council.give_up_at = time.monotonic() + self.patience_s
         self.clerks.finish()
+        logs = [wallet.log for wallet in self.wallets]
+        self.close_replaced_wallets()
         self.raw_client.finish(self.patience_s)
         self.expect(self.wallets_are_idle, "the wallets to have nothing pending")
         self.together(office.come_back for office in self.offices)
@@ -147,8 +165,13 @@ class Recorder:
         self.read_wallets()
         self.close()
         self.copy_ledger()
-        for file in [self.folder / LEDGER_FILE, *(wallet.log for wallet in self.wallets)]:
+        for file in [self.folder / LEDGER_FILE, *logs, *(wallet.log for wallet in restored)]:
             self.tape.add(search(file))
+
+    def close_replaced_wallets(self) -> None:
+        in_use = [wallet for office in self.offices for wallet in office.wallets]
+        self.together(wallet.stop for wallet in self.wallets if wallet not in in_use)
+        self.wallets = in_use
 
     def close(self) -> None:
         self.together(wallet.stop for wallet in self.wallets)

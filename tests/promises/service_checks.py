@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from promises.evidence import Cases, Entry, Evidence, entries_in, group, key_of
-from promises.parties import PARTIES, after
+from promises.parties import BARS, PARTIES, after
 from promises.record import EventsRead, HistoryRead, Knock, Request, Upload
 
 
@@ -34,7 +34,7 @@ def rejections_are_asked_for(seen: Evidence) -> Cases:
     for key, entries in seen.entries_of.items():
         requests = seen.requests_of[key]
         for entry in entries:
-            if entry.status == "rejected":
+            if entry.status == "rejected" and requests[0].verb != "draw_and_pay":
                 verb = {"rejected": "reject", "withdrawn": "withdraw"}.get(entry.reason, "")
                 yield bool(decisions_before(seen, requests, [verb], entry)), (key, entry)
 
@@ -79,8 +79,9 @@ def files_run_in_order(seen: Evidence) -> Cases:
                        for entry in seen.entries_of.get((first.party, operation, ref), [])]
             state = book.states[book.count_below(min((one.position for one in entries), default=0))]
             expected = []
-            for operation, _, amount in first.rows:
-                is_covered = min(after(state, operation, amount)) >= 0
+            barred = {entry.ref for entry in entries if entry.reason in BARS}
+            for operation, ref, amount in first.rows:
+                is_covered = ref not in barred and min(after(state, operation, amount)) >= 0
                 expected.append("committed" if is_covered else "refused")
                 state = after(state, operation, amount * is_covered)
             yield [entry.status for entry in entries] == expected, (expected, entries)

@@ -99,7 +99,9 @@ def statements_cover_what_was_asked(seen: Evidence) -> Cases:
             yield (until <= asked and statement["complete"] == (until == asked)
                    and read.start in ["", statement["from"]]), heading_of(read)
         else:
-            yield statement["error"]["code"] in ["not_signed_in", "restored"], read
+            code = statement["error"]["code"]
+            yield code in ["not_signed_in", "restored"] or code == "locked" and any(
+                act.title.startswith(f"Give {read.party} ") for act in seen.ledger.acts), read
 
 
 def statements_partition(seen: Evidence) -> Cases:

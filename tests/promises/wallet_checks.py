@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from promises.chain import WINDOW
 from promises.clerks import FINAL
 from promises.evidence import Cases, Evidence, Floor, entries_in, group, key_of, place_in
-from promises.parties import ANSWERS, OUTCOMES, PARTIES, SHORTFALLS, after, balances_in
+from promises.parties import ANSWERS, BARS, OUTCOMES, PARTIES, SHORTFALLS, after, balances_in
 from promises.record import BalanceRead, HistoryRead, Request, Start
 
 SAVED = ["pending", "awaiting_approval"]
@@ -16,7 +16,8 @@ UNDECIDED = [*SAVED, "in_a_file", "done", "declined", "not_awaiting_approval", "
 
 
 def may_have_entered(request: Request) -> bool:
-    return request.verb in ["enter", "try_again", "upload"] and request.status != "conflict"
+    return (request.verb in ["enter", "try_again", "upload", "draw_and_pay"]
+            and request.status not in ["conflict", "over_line", "locked"])
 
 
 def starts_of(seen: Evidence, wallet: str) -> list[float]:
@@ -129,7 +130,10 @@ def every_request_is_answered(seen: Evidence) -> Cases:
         lost_its_clerks = request.status in ["not_signed_in", "restored"] and request.store != 0
         is_anothers = (request.verb, request.status) == ("withdraw", "forbidden") and any(
             one.clerk != request.clerk for one in seen.requests_of[key_of(request)])
-        yield request.status in FINAL + UNDECIDED or lost_its_clerks or is_anothers, request
+        is_locked = request.status == "locked" and any(
+            request.party in standing.locked for standing in seen.standings.states)
+        yield (request.status in FINAL + UNDECIDED or lost_its_clerks or is_anothers
+               or is_locked), request
 
 
 def saved_requests_are_kept(seen: Evidence) -> Cases:
@@ -163,7 +167,8 @@ def refusals_are_deserved(seen: Evidence) -> Cases:
     for key, entries in seen.entries_of.items():
         book = seen.books[key[0]]
         for entry in entries:
-            if entry.status == "refused":
+            if entry.status == "refused" and entry.reason not in BARS and (
+                    entry.operation != "write-off"):
                 entered = min((request.sent for request in seen.requests_of[key]
                                if request.amount == entry.amount), default=0)
                 states = spendable[key[0]][book.count_below(seen.taken.before(entered)):
@@ -177,7 +182,8 @@ def what_is_sent_arrives(seen: Evidence) -> Cases:
     in_transit: Counter[object] = Counter()
     for party, book in seen.books.items():
         for entry in book.entries:
-            if entry.counterparty and entry.status == "committed":
+            if entry.counterparty and entry.status == "committed" and (
+                    entry.operation != "write-off"):
                 way = -1 if entry.received else 1
                 ends = (party, entry.counterparty)[::way]
                 in_transit[entry.position, entry.operation, ends] += way * entry.amount
@@ -228,7 +234,8 @@ def copies_agree(seen: Evidence) -> Cases:
     for read in seen.record.of(BalanceRead):
         if read.is_last:
             state = seen.books[read.party].states[-1]
-            yield (tuple(read.balances), read.available, read.pending) == (state, state[0], 0), read
+            room = 0 if seen.standings.states[-1].bars(read.party) else state[0]
+            yield (tuple(read.balances), read.available, read.pending) == (state, room, 0), read
 
 
 CHECKS = [

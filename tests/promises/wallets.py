@@ -40,11 +40,11 @@ class Wallet(Part):
         self.must_refuse = False  # Restored, and no confirmation has been sent.
         self.confirming = threading.Lock()
 
-    def make(self, layout: Path, proving_ms: int) -> None:
+    def make(self, layout: Path, proving_ms: int, new_seed: str = "") -> None:
         self.folder.mkdir(parents=True, exist_ok=True)
         seed, member, office = (self.folder / name for name in ["seed", "member.pem", "office.pem"])
         seeds = (layout / "seeds").read_text().split()[-len(PARTIES):]
-        seed.write_text(seeds[PARTIES.index(self.party)])
+        seed.write_text(new_seed or seeds[PARTIES.index(self.party)])
         issue_certificate(layout / "office.pem", self.party.name, member)
         run("openssl", "x509", "-in", layout / "office.pem", "-out", office)
         relays = tomllib.loads((layout / "cluster.toml").read_text())["relays"]

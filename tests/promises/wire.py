@@ -93,10 +93,16 @@ class Step:
     nullifiers: bytes  # Empty for a script.
 
 
-def read_motion(reader: Reader) -> list[Step]:
+@dataclass(frozen=True)
+class Motion:
+    id: int
+    title: str
+    steps: list[Step]
+
+
+def read_motion(reader: Reader) -> Motion:
     reader.mark()
-    reader.number()
-    reader.counted()
+    identity, title = reader.number(), reader.counted().decode()
     steps = []
     for _ in reader.each():
         is_transaction = reader.number(1)
@@ -110,7 +116,7 @@ def read_motion(reader: Reader) -> list[Step]:
                                       + REQUEST_KEYS * KEY_BYTES + PROOF_BYTES))
     reader.counted()
     reader.number()
-    return steps
+    return Motion(identity, title, steps)
 
 
 class Genesis:
@@ -130,4 +136,5 @@ class Genesis:
             self.authorities.append(reader.counted().decode())
         reader.take(4 + 8)
         self.ledger = digest("pledger.charter", reader.since(1))
-        self.pool = next(step.contract for step in read_motion(reader) if b"terms" in step.fields)
+        self.pool = next(step.contract for step in read_motion(reader).steps
+                         if b"terms" in step.fields)

@@ -1,0 +1,150 @@
+"""The banks' approvers. They pass one act after another, by files or by posts on the ledger."""
+
+import math
+import random
+import time
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import Any
+
+from promises.clerks import Office
+from promises.crew import Crew
+from promises.https import LOST
+from promises.parties import to_cents
+from promises.record import AgendaRead, Enacted, GovernanceRead, Proposed, Tape, TotalRead
+
+Body = dict[str, Any]
+ROUTES = "/v1/governance"
+
+
+class Council:
+    def __init__(self, offices: list[Office], tape: Tape, seed: int) -> None:
+        self.offices, self.tape = offices, tape
+        self.banks = [office for office in offices if not office.party.bank]
+        self.dice = random.Random(f"{seed} council")
+        self.give_up_at = math.inf
+
+    def insist(self, office: Office, method: str, path: str,
+               body: Body | None = None) -> tuple[int, Any]:
+        """Sends it again, to any copy of the wallet, until one gives an answer of its own."""
+        while time.monotonic() < self.give_up_at:
+            status, view = self.dice.choice(office.wallets).ask(method, path, body, timeout_s=10)
+            if status != LOST and status < 500 and view.get("error", {}).get("code") not in [
+                    "not_signed_in", "restored"]:
+                return status, view
+            time.sleep(0.2)
+        raise TimeoutError(f"{office.party.name} never answered {method} {path}")
+
+    def require(self, office: Office, method: str, path: str, body: Body | None = None) -> Any:
+        status, view = self.insist(office, method, path, body)
+        assert status < 300, (office.party.name, path, view)
+        return view
+
+    def show(self) -> Any:
+        sent = time.monotonic()
+        view = self.require(self.dice.choice(self.offices), "GET", ROUTES)
+        return self.tape.add(GovernanceRead(sent, view)).view
+
+    def voters(self) -> tuple[list[Office], int]:
+        """The check's banks that have a vote, in any order, and how many make a majority."""
+        names = self.show()["banks"]
+        voters = [office for office in self.banks if office.party.name in names]
+        return self.dice.sample(voters, len(voters)), len(names) // 2 + 1
+
+    def propose(self, measure: Body, consenting: Office | None = None) -> tuple[int, Body]:
+        """The act's id, and the body that names the proposal in later calls."""
+        sent = time.monotonic()
+        view = self.require(self.dice.choice(self.banks), "POST", f"{ROUTES}/proposals", measure)
+        act = self.tape.add(Proposed(view["act"], measure["action"], sent, time.monotonic())).act
+        if consenting:
+            view = self.require(consenting, "POST", f"{ROUTES}/consents",
+                                {"proposal": view["proposal"]})
+        return act, {"proposal": view["proposal"]}
+
+    def sign(self, proposal: Body, banks: Sequence[Office]) -> Body:
+        return proposal | {"signatures": [
+            self.require(bank, "POST", f"{ROUTES}/signatures", proposal)["signature"]
+            for bank in banks]}
+
+    def enact(self, signed: Body) -> None:
+        """If its first answer was lost, the next is a refusal, so the ledger has the last word."""
+        self.insist(self.dice.choice(self.offices), "POST", f"{ROUTES}/acts", signed)
+
+    def post(self, act: int, proposal: Body, banks: Sequence[Office]) -> None:
+        """The last two sign at once, and one of their wallets must then enact it unasked."""
+        posted = self.require(banks[0], "POST", f"{ROUTES}/agenda", proposal)
+        path = f"{ROUTES}/agenda/{posted['hash']}/signature"
+        for bank in banks[:-2]:
+            self.require(bank, "POST", path)
+        agenda = self.require(self.dice.choice(self.banks), "GET", f"{ROUTES}/agenda")["proposals"]
+        self.tape.add(AgendaRead(act, sorted(bank.party.name for bank in banks[:-2]), agenda))
+        crew = Crew(self.tape)
+        for bank in banks[-2:]:
+            crew.start(partial(self.insist, bank, "POST", path))
+        crew.finish()
+
+    def carry(self, measure: Body, consenting: Office | None = None) -> None:
+        voters, needed = self.voters()
+        act, proposal = self.propose(measure, consenting)
+        if self.dice.random() < 0.5 or measure["action"] == "retire":
+            self.post(act, proposal, voters[:needed])
+        else:
+            self.enact(self.sign(proposal, voters[:needed]))
+        self.tape.add(Enacted(act))
+        self.show()
+
+    def bar_for_a_while(self, barring: Body, lifting: Body) -> None:
+        """A second proposal to bar is signed and kept back, and must not undo the lifting."""
+        voters, needed = self.voters()
+        kept = self.sign(self.propose(barring)[1], voters[:needed])
+        self.carry(barring)
+        time.sleep(self.dice.uniform(0, 1))
+        self.carry(lifting)
+        self.enact(kept)
+
+    def suspend_a_member(self) -> None:
+        member = {"member": self.dice.choice(self.offices).party.name}
+        self.bar_for_a_while({"action": "suspend"} | member, {"action": "reinstate"} | member)
+
+    def freeze(self) -> None:
+        self.bar_for_a_while({"action": "freeze"}, {"action": "reopen"})
+
+    def try_without_a_majority(self) -> None:
+        """One bank's signature is there several times."""
+        voters, needed = self.voters()
+        signed = self.sign(self.propose({"action": "freeze"})[1], voters[:needed - 1])
+        self.enact(signed | {"signatures": 2 * signed["signatures"]})
+
+    def retire_a_bank(self) -> None:
+        bank = next(office for office in self.banks if office.party.retires)
+        self.carry({"action": "retire", "member": bank.party.name}, self.dice.choice([bank, None]))
+
+    def open_the_total(self) -> None:
+        self.carry({"action": "end-period"})
+        seal = self.require(self.banks[0], "GET", "/v1/totals")["periods"][-1]["seal"]
+        shares = [self.share_of(bank, seal) for bank in self.banks]
+        opened = self.require(self.dice.choice(self.offices), "POST", f"/v1/totals/{seal}/open",
+                              {"shares": shares})
+        self.tape.add(TotalRead(seal, to_cents(opened["outstanding"])))
+
+    def share_of(self, bank: Office, seal: int) -> Any:
+        """A wallet whose clock is behind takes the period's end for the future."""
+        while "share" not in (view := self.insist(bank, "POST", f"/v1/totals/{seal}/share")[1]):
+            time.sleep(0.2)
+        return view["share"]
+
+    def sit(self, change_a_key: Callable[[], None], crew: Crew) -> None:
+        """Takes each measure once, and then some at random until the crew stops. Other load would
+        take a freeze's refusals for wrong answers, and the check has no share of its banks'."""
+        voters, needed = self.voters()
+        if len(voters) <= needed:
+            return
+        again = [self.suspend_a_member, self.try_without_a_majority, change_a_key]
+        once = [self.retire_a_bank]
+        if self.show()["members"] == len(self.offices):
+            again.append(self.freeze)
+            once.append(self.open_the_total)
+        for measure in self.dice.sample(again + once, len(again + once)):
+            measure()
+        while not crew.stopping.wait(self.dice.expovariate(1 / 4)):
+            self.dice.choice(again)()
