@@ -62,6 +62,8 @@ class LeakedSeedTest(unittest.TestCase):
         world.ask("thief", "govern", "show")
         self.assertIn("has a new key", world.refusal("thief", "wallet", "draw", "THEFT-3", "30"))
         self.assertEqual(self.history("thief"), history)
+        self.assertIn("has a new key", world.refusal("mill", "wallet", "statement"),
+                      "or its statement would lack INV-2")
 
         self.replace_key("mill-2", "mill-3", "mill", "exporter", start_first=True)
         world.crash_wallet("mill-3")

@@ -48,6 +48,11 @@ def row(seen: Evidence) -> Row:
     return seen.ledger.rows[commit(seen).position]
 
 
+def first_entry(seen: Evidence) -> Request:
+    """It was answered before any other call about its reference was made."""
+    return min(seen.record.of(Request), key=lambda request: request.sent)
+
+
 def history(seen: Evidence, party: str = "check-exporter-3") -> list[dict[str, Any]]:
     return last(seen, HistoryRead, wallet=f"wallet {party}-{RESTORED}", is_last=True).entries
 
@@ -282,12 +287,12 @@ def give_anothers_receipt(seen: Evidence) -> None:
 
 @breaks("conflicts_are_real")
 def call_a_new_request_a_conflict(seen: Evidence) -> None:
-    last(seen, Request).status = "conflict"
+    first_entry(seen).status = "conflict"
 
 
 @breaks("repeats_are_flagged")
 def call_a_new_request_a_repeat(seen: Evidence) -> None:
-    seen.requests_of[key_of(last(seen, Request))][0].repeat = True
+    first_entry(seen).repeat = True
 
 
 @breaks("repeats_are_flagged")
@@ -521,14 +526,14 @@ def accept_a_payment_that_was_returned(seen: Evidence) -> None:
 
 @breaks("lines_agree")
 def show_a_borrower_another_line(seen: Evidence) -> None:
-    last(seen, LinesRead, party="check-exporter-3").book["borrowed"][0]["limit"] += "0"
+    last(seen, LinesRead, party="check-exporter-3").book["borrowed"][0]["limit"] = "0.01"
 
 
 @breaks("lines_are_not_exceeded")
 def accept_a_payment_on_a_stopped_line(seen: Evidence) -> None:
     borrower = {"counterparty": "check-exporter-3"}
     append(seen, "check-bank-2", "stop", "another", **borrower)
-    append(seen, "check-bank-2", "pay", "another", received=True, payment={"id": "P7-0"}, **borrower)
+    append(seen, "check-bank-2", "pay", "A", received=True, payment={"id": "P7-0"}, **borrower)
     append(seen, "check-bank-2", "accept", "P7-0", **borrower)
 
 

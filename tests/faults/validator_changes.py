@@ -92,6 +92,9 @@ def replace_a_validator(chance: Chance) -> Lasting:
     yield
 
     def is_complete() -> bool:
+        restarted = [one for one in rig.validators if rig.status_of(one).get("trusted") is False]
+        if len(restarted) >= rig.minority:  # The old set may now need every member, as at a start.
+            leaver.start()
         status = rig.status_of(joiner)
         rig.set_version = int(str(status.get("set_version", 0)))
         return status.get("phase") == "voting" and not status["change"] and bool(status["ready"])

@@ -22,17 +22,26 @@ class Council:
         self.offices, self.tape = offices, tape
         self.banks = [office for office in offices if not office.party.bank]
         self.dice = random.Random(f"{seed} council")
-        self.give_up_at = math.inf
+        self.crew = Crew(tape)
+        self.patience_s = math.inf  # For each call, until the faults are over.
+
+    def finish(self, patience_s: float) -> None:
+        """It ends the measure in hand, so that nobody stays locked, suspended or frozen."""
+        self.patience_s = patience_s
+        self.crew.finish()
 
     def insist(self, office: Office, method: str, path: str,
                body: Body | None = None) -> tuple[int, Any]:
         """Sends it again, to any copy of the wallet, until one gives an answer of its own."""
-        while time.monotonic() < self.give_up_at:
+        waited_s = 0.0
+        while waited_s < self.patience_s:
+            sent = time.monotonic()
             status, view = self.dice.choice(office.wallets).ask(method, path, body, timeout_s=10)
             if status != LOST and status < 500 and view.get("error", {}).get("code") not in [
                     "not_signed_in", "restored"]:
                 return status, view
             time.sleep(0.2)
+            waited_s += (time.monotonic() - sent) * (self.patience_s < math.inf)
         raise TimeoutError(f"{office.party.name} never answered {method} {path}")
 
     def require(self, office: Office, method: str, path: str, body: Body | None = None) -> Any:
@@ -130,11 +139,12 @@ class Council:
     def share_of(self, bank: Office, seal: int) -> Any:
         """A wallet whose clock is behind takes the period's end for the future."""
         while "share" not in (view := self.insist(bank, "POST", f"/v1/totals/{seal}/share")[1]):
+            assert "clock" in view["error"]["message"], view
             time.sleep(0.2)
         return view["share"]
 
-    def sit(self, change_a_key: Callable[[], None], crew: Crew) -> None:
-        """Takes each measure once, and then some at random until the crew stops. Other load would
+    def sit(self, change_a_key: Callable[[], None]) -> None:
+        """Takes each measure once, and then some at random until it is finished. Other load would
         take a freeze's refusals for wrong answers, and the check has no share of its banks'."""
         voters, needed = self.voters()
         if len(voters) <= needed:
@@ -146,5 +156,5 @@ class Council:
             once.append(self.open_the_total)
         for measure in self.dice.sample(again + once, len(again + once)):
             measure()
-        while not crew.stopping.wait(self.dice.expovariate(1 / 4)):
+        while not self.crew.stopping.wait(self.dice.expovariate(1 / 4)):
             self.dice.choice(again)()

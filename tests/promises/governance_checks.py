@@ -37,7 +37,8 @@ def overtaken_proposals_stay_void(seen: Evidence) -> Cases:
 
 def posts_are_shown(seen: Evidence) -> Cases:
     for read in seen.record.of(AgendaRead):
-        yield [one["signed"] for one in read.agenda if one["act"] == read.act] == [read.signed], read
+        shown = [one["signed"] for one in read.agenda if one["act"] == read.act]
+        yield shown == [read.signed], read
 
 
 def governance_is_current(seen: Evidence) -> Cases:

@@ -44,7 +44,8 @@ class KeyChanges:
             view = wallet.ask("POST", "/v1/requests?wait=1",
                               {"operation": "draw", "ref": ref, "amount": to_text(1)})[1]
             wallet.tape.add(Theft(wallet.party.name, ref, view.get("status", "")))
-            self.council.dice.choice([wallet.read_history, wallet.read_statement])()
+            wallet.read_history()
+            wallet.read_statement()
 
     def change(self) -> None:
         """The new wallet may start before the act. It is killed once while it reads its past."""

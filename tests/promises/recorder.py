@@ -137,16 +137,16 @@ class Recorder:
                                    0.05 if is_group else 0.3)
         self.council = Council(self.offices, self.tape, self.seed)
         changes = KeyChanges(self.council, self.folder, self.new_seeds, self.make_wallet)
-        self.clerks.start(partial(self.council.sit, changes.change, self.clerks))
+        self.council.crew.start(partial(self.council.sit, changes.change))
         self.clerks.repeat(changes.steal, 0.3)
         self.note("recording")
 
     def finish(self) -> None:
         """Every fault must be over, or end within the patience."""
         self.note("settling")
+        self.council.finish(self.patience_s)
         for office in self.offices:
             office.give_up_at = time.monotonic() + self.patience_s
-        self.council.give_up_at = time.monotonic() + self.patience_s
         self.clerks.finish()
         logs = [wallet.log for wallet in self.wallets]
         self.close_replaced_wallets()

@@ -114,8 +114,11 @@ def repeats_are_flagged(seen: Evidence) -> Cases:
         for request in requests:
             others = [one for one in requests if one is not request]
             if request.repeat:
-                yield any(may_have_entered(one) and one.sent < request.done
-                          for one in others), request
+                # A call that waits for its answer gets `conflict` if another copy's content wins.
+                yield any(one.sent < request.done and (may_have_entered(one) or (
+                    one.verb == "enter" and one.done > request.sent
+                    and (one.wallet, one.amount) == (request.wallet, request.amount)))
+                    for one in others), request
             elif request.repeat is not None and request.verb == "enter":
                 yield not any(one.wallet == request.wallet and one.status in OUTCOMES
                               and one.done < request.sent for one in others), request

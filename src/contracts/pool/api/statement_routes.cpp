@@ -72,6 +72,15 @@ net::HttpReply write_csv(const Statement& statement, const Views& views, const s
   return std::move(csv).finish(name);
 }
 
+// A key reads nothing after the act that replaces it, so its statement would lack later entries.
+Result<> check_key_is_present(const Context& context) {
+  const wallet::Follower& follower = context.wallet.follower();
+  const notes::Address own =
+      address_of(notes::viewing_key(notes::spending_key(context.setup.seed)));
+  if (follower.self() == nullptr || follower.self()->keys.address == own) return {};
+  return follower.check_key();
+}
+
 void send(Context& context, const Call::Ptr& call, Period closed, bool is_complete, bool is_csv,
           const Slots::Slot& slot) {
   read_statement(context.wallet, closed, [=, &context](Result<Statement> statement) {
@@ -97,6 +106,8 @@ Result<> show(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(slot);
   context.close_period(period.until_ms, [=, &context](const Result<uint64_t>& until_ms) {
     if (!until_ms) return call->send_error(until_ms.error());
+    if (const Result<> key = check_key_is_present(context); !key)
+      return call->send_error(key.error());
     if (period.from_ms > *until_ms) {
       return call->send_error(
           {"too_soon", "the period has not begun: the ledger's time is " + time_text(*until_ms)});

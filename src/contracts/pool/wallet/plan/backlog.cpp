@@ -147,6 +147,9 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
     } else if (!fixed) {
       judge_refusal(entry, sealed, rulings);
       if (!entry.is_certain) earlier.add_doubtful_refusal(entry, balance);
+    } else if (!want.ruling) {
+      // The bar may be lifted before this refusal commits, and the row is then judged afresh.
+      earlier.add_undecided(entry, balance);
     }
   }
   totals_.change = balance - sealed;

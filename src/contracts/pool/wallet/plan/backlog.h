@@ -46,7 +46,7 @@ struct Entry {
 //
 // A file's rows get exactly the outcomes of running them in order. So a row that would add to what
 // an earlier row lacks waits until that refusal is certain, and a row whose outcome depends on one
-// that awaits approval waits for it.
+// that awaits approval, or that a freeze or a suspension bars, waits for it.
 class Backlog {
  public:
   // What the requests that are to commit add up to.

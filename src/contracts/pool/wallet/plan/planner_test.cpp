@@ -113,6 +113,25 @@ TEST(Planner, OnlyRowsThatDependOnAnApprovalWaitForIt) {
   EXPECT_EQ(party.outcomes(), (std::vector{committed, committed, no_room, no_room}));
 }
 
+TEST(Planner, ARowIsNotRefusedForADrawThatCommitsOnceThePoolReopens) {
+  const auto registry = registry_of({notes::Role::bank, notes::Role::exporter});
+  Planner planner(kMaxRequestsPerTx);
+  planner.add({.balances = {.room = {1000}}});
+  planner.set_bar([](Operation operation) {
+    return operation == draw ? std::optional(Outcome::frozen) : std::nullopt;
+  });
+  planner.enter({.ticket = 1, .request = {draw, "A", {100}}, .in_file = true});
+  planner.enter({.ticket = 2, .request = {repay, "B", {100}}, .in_file = true});
+  planner.on_confirmed(planner.mark());
+  const Job refusal = planner.next(*registry).value();
+  EXPECT_EQ(refusal.items, (std::vector<Job::Item>{{1, Outcome::frozen}}));
+
+  planner.set_bar([](Operation) { return std::nullopt; });
+  planner.fail(refusal.id);
+  EXPECT_EQ(planner.next(*registry).value().items,
+            (std::vector<Job::Item>{{1, Outcome::committed}, {2, Outcome::committed}}));
+}
+
 TEST(Planner, AColleagueGoesAheadOfAFlood) {
   for (const bool in_file : {false, true}) {
     Party party;
