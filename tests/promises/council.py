@@ -146,12 +146,12 @@ class Council:
     def sit(self, change_a_key: Callable[[], None]) -> None:
         """Takes each measure once, and then some at random until it is finished. Other load would
         take a freeze's refusals for wrong answers, and the check has no share of its banks'."""
-        voters, needed = self.voters()
-        if len(voters) <= needed:
+        pool = self.show()
+        if 2 * (len(self.banks) - 1) <= len(pool["banks"]) - 1:  # No majority, once one retires.
             return
         again = [self.suspend_a_member, self.try_without_a_majority, change_a_key]
         once = [self.retire_a_bank]
-        if self.show()["members"] == len(self.offices):
+        if pool["members"] == len(self.offices):
             again.append(self.freeze)
             once.append(self.open_the_total)
         for measure in self.dice.sample(again + once, len(again + once)):
