@@ -122,11 +122,11 @@ std::optional<wallet::Draft> Engine::next(const wallet::SealView& head) {
   return draft_of(*job, head);
 }
 
-// Only a file's order depends on them.
+// Later requests are judged without these, so a file's order and the reserve depend on them.
 void Engine::save_rulings() {
   for (const auto& [ticket, outcome] : planner_.take_rulings()) {
     const wallet::RequestRecord& record = *records_.at(ticket);
-    if (record.saved.file != 0 && !record.state().outcome) host_->rule(record, to_wallet(outcome));
+    if (!record.state().outcome) host_->rule(record, to_wallet(outcome));
   }
 }
 

@@ -79,6 +79,22 @@ TEST_F(Lines, ReservedCashDoesNotStandInForADrawThatMayYetFail) {
   EXPECT_EQ(payment->outcome(), Outcome::no_cash);
 }
 
+// Later requests may have been sent on the cash that the refused one left. If a restart let it go
+// ahead after all, they would together spend the reserve.
+TEST_F(Lines, ARefusalThatLaterRequestsCountOnOutlastsARestart) {
+  paid("A", 5'000);
+  commit(alder, pool::draw("D", 1'000));
+  alder.enter(send(pay, "LARGE", 1'500, kPress));
+  world.loop.run_for(700ms);
+  alder.enter(send(pay, "SMALL", 1'000, kPress));
+  world.loop.run_for(200ms);
+  world.ledger.commit(kAlder, {Operation::draw, "MORE", {500}});
+  alder.cut_power_and_restart();
+  rest();
+  EXPECT_EQ(outcome_of(alder.state_of(pay, "LARGE")), Outcome::no_cash);
+  EXPECT_EQ(outcome_of(alder.state_of(pay, "SMALL")), Outcome::committed);
+}
+
 TEST_F(Lines, AReturnWaitsQuietlyForCashThatAnAlteredCopySpent) {
   paid("A", 5'000);
   world.ledger.commit(kAlder, {pay, "SPENT", {1}, kPress});

@@ -56,8 +56,8 @@ class Planner {
   // request keys link a failed transaction to every one that carries any of its requests.
   void fail(JobId id) { failed_.push_back(id); }
 
-  // Refusals that became certain since the last call. For a file's order to survive a restart,
-  // save those of its rows before a later job is sent, and enter them as rulings.
+  // Refusals that became certain since the last call. Save them before a later job is sent, and
+  // after a restart enter them as rulings.
   std::vector<Job::Item> take_rulings() { return std::exchange(rulings_, {}); }
   // Of the requests that are to commit, and are not sealed yet.
   const Backlog::Totals& totals();
