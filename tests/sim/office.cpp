@@ -68,7 +68,11 @@ void Office::turn_to(Running running) {
   transport_ = std::move(running.transport);
   proving_ = std::move(running.proving);
   wallet_ = std::move(running.wallet);
-  if (wallet_) wallet_->when_ready(while_current([this] { keep_attending(); }));
+  if (!wallet_) return;
+  wallet_->when_ready(while_current([this] {
+    keep_attending();
+    if (closing_step_ != nullptr) (this->*closing_step_)();
+  }));
 }
 
 Office::Running Office::leave() {
@@ -227,21 +231,27 @@ bool Office::has_answered_all() const {
 }
 
 void Office::catch_up() {
-  process_->post([this] { wallet_->catch_up([this] { has_caught_up_ = true; }); });
+  closing_step_ = &Office::catch_up;
+  if (!wallet_) return;
+  process_->post(while_current(
+      [this] { wallet_->catch_up(while_current([this] { has_caught_up_ = true; })); }));
 }
 
 bool Office::has_returned_all() const {
   const std::optional<pool::Balances> held = balances();
-  const pool::LineBook& book = wallet_->contract<pool::Engine>().book();
-  return has_caught_up_ && held && unasked_requests(book, *held, 1).empty();
+  return has_caught_up_ && held &&
+         unasked_requests(wallet_->contract<pool::Engine>().book(), *held, 1).empty();
 }
 
 void Office::close_books() {
-  process_->post([this] {
+  closing_step_ = &Office::close_books;
+  if (!wallet_ || has_closed_books_) return;
+  process_->post(while_current([this] {
     // A disk that was full just now refuses reads until the store has tried its write again.
     if (wallet_->store().failure()) return process_->after(100ms, [this] { close_books(); });
-    wallet_->catch_up([this] {
-      read_history([this](const History& history) {
+    wallet_->catch_up(while_current([this] {
+      read_history(while_current([this](const History& history) {
+        if (has_closed_books_) return;
         const pool::Standing standing = pool::standing_of(*wallet_).value();
         world_.report.require(
             standing.available == standing.balances.room && wallet_->pending().empty(),
@@ -251,9 +261,9 @@ void Office::close_books() {
         books_.on_history(member_, history, answered_);
         books_.on_closing(member_, history, standing.balances);
         has_closed_books_ = true;
-      });
-    });
-  });
+      }));
+    }));
+  }));
 }
 
 std::string Office::describe_wait() const {

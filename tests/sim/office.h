@@ -103,6 +103,8 @@ class Office {
   uint64_t next_ticket_ = 0;
   std::map<uint64_t, Ticket> tickets_;
   std::vector<wallet::RequestState> answered_;
+  // A group may change its leader even in the calm, and the new one must take this step again.
+  void (Office::*closing_step_)() = nullptr;
   bool has_caught_up_ = false;
   bool has_closed_books_ = false;
   bool is_in_group_ = false;
