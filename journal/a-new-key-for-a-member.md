@@ -25,6 +25,13 @@ The consent is a transaction, and so a row that the member's own wallets must be
 written it took its maker's key number to be zero, which holds only for the first change. That was found
 by reading, and `leaked_seed_test.py` changes one member's key twice because of it.
 
+## What the consent covers
+
+At first it named only the new spending key's public half, since the worry was the member's notes. But the
+same act installs a bank's part of the key to the pool's total, and a consent lets the old part leave the sum
+with no notice. A majority could have kept the consent, swapped in a part of its own, and started a sum that no
+honest bank had a key to. So the consent names a hash of everything that the act installs.
+
 ## Where the seven days start
 
 A transaction cannot read the time, so a member's own lock records none. Three places were considered:

@@ -6,6 +6,7 @@
 #include "consortium/scripts.h"
 #include "consortium/sums.h"
 #include "contracts/pool/rules/key_control.h"
+#include "crypto/hash.h"
 #include "ledger/act_times.h"
 #include "notes/earlier_keys.h"
 
@@ -33,7 +34,9 @@ Result<uint64_t> end_of_notice(const PublicView& view, const notes::Member& memb
 }
 
 pool::Succession succession_of(const notes::Member& member, const NewKey& change) {
-  return {member.id, member.keys, change.member.keys};
+  return {
+      member.id, member.keys,
+      crypto::hash<decltype(pool::Succession::to)>("successor", change.member, change.wrapped_key)};
 }
 
 notes::Member with_new_key(notes::Member member, const NewKey& change) {

@@ -62,6 +62,26 @@ TEST_F(MemberKeys, ConsentHoldsOnlyForItsKeyAndItsMember) {
   EXPECT_EQ(check_change(ledger.view(), other).error().code, "bad_key");
 }
 
+// A key of the majority's own in the next sum would leave no honest bank in it, with no notice.
+TEST_F(MemberKeys, ConsentCoversABanksOtherKeysAndTheWrappedOne) {
+  const NewKey agreed = with_consent(change_for(kCedar), kCedar);
+  ASSERT_TRUE(motion_for(agreed));
+
+  NewKey altered = agreed;
+  const crypto::Scalar secret = opener_secret(spending_key(notes::random_seed()));
+  BankKeys& bank = altered.member.bank.value();
+  bank.opener = crypto::Point::generator_times(secret).encode();
+  bank.possession = prove_equal_logs(
+      secret, crypto::Point(),
+      encode(as_bytes("possession"), altered.member.name, altered.member.keys, bank.governor));
+  ASSERT_TRUE(check_change(ledger.view(), altered));
+  EXPECT_EQ(motion_for(altered).error().code, "bad_consent");
+
+  altered = agreed;
+  altered.wrapped_key.back() ^= 1;
+  EXPECT_EQ(motion_for(altered).error().code, "bad_consent");
+}
+
 TEST_F(MemberKeys, WithoutConsentANewKeyWaitsForSevenDaysOfPublicLock) {
   EXPECT_EQ(motion_for(change_for(kMill)).error().code, "needs_consent");
   ledger.set_time(100 * kDayMs);

@@ -18,7 +18,9 @@ inline constexpr const char* kSuccessionField = "succession";  // Set only while
 struct Succession {
   MemberId member = 0;
   notes::PublicKeys from;
-  notes::PublicKeys to;
+  // The hash of all that the act installs. With only the new spending key here, a majority could
+  // put a key of its own in the pool's total, and claim the bank's consent to that.
+  Digest<struct SuccessorTag> to;
 };
 
 // The consent of the key `succession.from`, which may be locked. It holds only inside an act that

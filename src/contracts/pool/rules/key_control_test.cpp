@@ -41,7 +41,7 @@ class KeyControl : public testing::Test {
   }
   void give_mill_its_new_key(std::vector<ledger::Step> steps = {}) {
     notes::Member mill = ledger.state()->registry().members()[kMill];
-    mill.earlier_keys.push_back(std::exchange(mill.keys, succession.to));
+    mill.earlier_keys.push_back(std::exchange(mill.keys, public_keys(viewing_key(new_key))));
     mill.locked = false;
     rewrite(mill, std::move(steps));
   }
@@ -49,7 +49,7 @@ class KeyControl : public testing::Test {
   TestLedger ledger;
   const notes::SpendingKey new_key = notes::spending_key(notes::random_seed());
   const notes::ViewingKey old_view = viewing_key(ledger.key(kMill));
-  const Succession succession{kMill, public_keys(old_view), public_keys(viewing_key(new_key))};
+  const Succession succession{kMill, public_keys(old_view), {{1}}};
 };
 
 TEST_F(KeyControl, AMemberLocksItselfAloneAndThenCanDoNothing) {
