@@ -21,3 +21,8 @@ would take that for a promise that nothing is missing.
 transactions and not of those that it received. The limit of 200 transactions comes from the five minutes that the
 command line waits for an answer, at a second for each proof. Storing received rows, and proving in the
 background, would lift both.
+
+A statement is made in two ways: by its party from the wallet's history, and by its reader from the ledger.
+When lines made history list each received request, the reader still added them up, and called an honest
+statement false. No test had compared the two after a notice or a shared transaction. Both now read a row with
+the same function, and the tests of lines compare them.

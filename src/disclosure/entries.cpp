@@ -22,7 +22,8 @@ std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
   const notes::MemberId self = seal.registry().find(address_of(key))->id;
   return finding.sender == self
              ? read_own(*pool::state_of(seal), key, self, *finding.scan, *finding.detail)
-             : read_received(*pool::state_of(seal), key, self, finding.sender, *finding.scan);
+             : read_itemised(*pool::state_of(seal), key, self, finding.sender, *finding.scan,
+                             finding.detail);
 }
 
 Json balances_json(const pool::Balances& balances) {

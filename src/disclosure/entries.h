@@ -7,7 +7,7 @@
 
 namespace pledger::disclosure {
 
-// For a finding of a LedgerReader under `key`.
+// For a finding of a LedgerReader. It lists what was received as a wallet's history does.
 std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
                                           const wallet::Finding& finding);
 

@@ -53,10 +53,7 @@ std::optional<Part> select(const wallet::SealView& seal, const wallet::Finding& 
   const notes::ViewingKey& key = *finding.key;
   const notes::MemberId self = seal.registry().find(address_of(key))->id;
   const pool::State::Ptr& state = pool::state_of(seal);
-  std::optional<pool::Effects> effects =
-      finding.sender == self
-          ? read_own(*state, key, self, *finding.scan, *finding.detail)
-          : read_itemised(*state, key, self, finding.sender, *finding.scan, finding.detail);
+  std::optional<pool::Effects> effects = read_effects(seal, finding);
   if (!effects) return std::nullopt;
   const auto is_other = [&](std::optional<notes::MemberId> member) {
     return selection.counterparty && member != selection.counterparty;

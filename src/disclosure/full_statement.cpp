@@ -14,20 +14,26 @@ namespace {
 
 constexpr const char* kKind = "statement";
 
+// History gives an acceptance its payment's amount, which the ledger does not carry.
+Json transfer_json(const wallet::Transfer& transfer, const notes::Registry& registry) {
+  const pool::Operation operation = pool::from_wallet(transfer.operation);
+  Json fields{{"operation", to_string(operation)},
+              {"amount", to_string(has_amount(operation) ? transfer.amount : notes::Amount{})},
+              {"from", registry.members().at(transfer.from).name}};
+  if (!transfer.ref.empty()) fields["ref"] = transfer.ref;
+  return fields;
+}
+
 Json entry_json(const wallet::HistoryEntry& entry, const notes::Registry& registry) {
-  const Overloaded fields{[&](const wallet::Decision& decision) {
-                            return decision_json(pool::from_wallet(decision), registry);
-                          },
-                          [&](const wallet::Transfer& transfer) -> Json {
-                            return {{"operation", to_string(pool::from_wallet(transfer.operation))},
-                                    {"amount", to_string(transfer.amount)},
-                                    {"from", registry.members().at(transfer.from).name}};
-                          },
-                          [&](const wallet::Opening&) -> Json {
-                            return {
-                                {"operation", "opening"},
-                                {"amount", to_string(pool::Balances::of(entry.change).limit())}};
-                          }};
+  const Overloaded fields{
+      [&](const wallet::Decision& decision) {
+        return decision_json(pool::from_wallet(decision), registry);
+      },
+      [&](const wallet::Transfer& transfer) { return transfer_json(transfer, registry); },
+      [&](const wallet::Opening&) -> Json {
+        return {{"operation", "opening"},
+                {"amount", to_string(pool::Balances::of(entry.change).limit())}};
+      }};
   Json line = std::visit(fields, entry.what);
   line.update({{"position", entry.position},
                {"time", consortium::format_time(entry.unix_time_ms)},
@@ -51,6 +57,11 @@ class Draft {
   Result<FullStatement> finish(const notes::ViewingKey& key, const wallet::SealView& newest,
                                const ledger::SealHeader& last) {
     const notes::Member* member = newest.registry().find(address_of(key));
+    if (member != nullptr && member->keys.address != address_of(key)) {
+      return fail("not_a_member", member->name +
+                                      " has a new key, and this one cannot see what came after "
+                                      "that. The new viewing key reads the whole history");
+    }
     // Under another exchange key, what others sent to the member would be missing.
     if (member == nullptr || member->keys != public_keys(key)) {
       return fail("not_a_member", "this is not the viewing key of any member of this ledger");

@@ -58,6 +58,8 @@ class LinesTest(unittest.TestCase):
 
     def test_a_default_from_start_to_end(self) -> None:
         before = self.third_parties_views()
+        astray = {"ref": "X", "amount": "1", "counterparty": "exporter-0001"}
+        self.assertEqual(self.mill.refusal("drawAndPay", astray)["code"], "bad_counterparty")
         first = self.ask_for("INV-1", "800")
         payment = listed(self.bank, "payments")[0]
         self.assertEqual([payment[name] for name in ("from", "ref", "amount", "status")],
@@ -88,7 +90,14 @@ class LinesTest(unittest.TestCase):
         self.assertEqual(self.mill("showHistory", operation="write-off")["entries"], [])
 
         self.check_export_agrees_with_statement()
+        self.check_auditor_makes_the_same_statements()
         self.assertEqual(self.third_parties_views(), before)
+
+    def check_auditor_makes_the_same_statements(self) -> None:
+        for party in (self.bank, self.mill):
+            own = party("makeFullStatement", {})["statement"]
+            asked = {**party("giveViewingKey"), "seal": str(own["seal"])}
+            self.assertEqual(self.other("makeFullStatement", asked)["statement"], own)
 
     def check_export_agrees_with_statement(self) -> None:
         statement = self.bank("showStatement")
@@ -129,6 +138,7 @@ class LinesTest(unittest.TestCase):
         self.mill("beginImport", f"ref,operation,amount,to\nD-1,draw,11,\n{rows}".encode())
         eventually(lambda: self.bank("listPayments")["awaiting"] == 1100, "the payments")
         self.assertEqual(len(listed(self.bank, "payments")), 1100)
+        self.check_auditor_makes_the_same_statements()
         for side in (self.bank, self.mill):
             page = side("listPayments", search="n-00", limit=60)
             rest = side("listPayments", search="n-00", limit=60, before=page["next_before"])

@@ -140,7 +140,10 @@ Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
   const bool try_again = body.flag("try_again");
   const auto pay = read_request(context, body);
   PLEDGER_TRY(pay);
-  if (!pay->to) return fail("bad_counterparty", "name the bank that is to pay out");
+  if (!pay->to ||
+      context.wallet.follower().head()->registry().find(*pay->to)->role != notes::Role::bank) {
+    return fail("bad_counterparty", "name the bank that is to pay out");
+  }
   const DrawAndPay asked{
       {to_wallet(Operation::draw), pay->ref, pay->amount}, *pay, try_again, wait};
   Result<> entered = enter_pair(context, call, asked);
