@@ -36,3 +36,11 @@ ledger has all three, so a proposal or a signature is an ordinary transaction th
 costs its bank one proof. Fields are copied into every wallet, so each bank has a fixed number of slots: 40 banks
 can hold at most 2.3 MB there. An approver signs by the hash of the whole proposal, so what was on the
 screen cannot be swapped for something else under the same id.
+
+A thief with a bank's seed could fill its slots with proposals that never expire, and the bank could then
+never post a signature again. A cap on a proposal's life would only shorten that, and having the new key's
+act clear the slots would leave them on every screen during the lock. So a posted proposal names its bank's
+present address, and counts only while the bank has that address and may post.
+
+Reviewing a proposal about members builds the whole registry, and one bank decides how many there are to
+review. So the agenda is reviewed on a thread of its own, and never on the wallet's loop.

@@ -21,9 +21,9 @@ void print_act(const char* lead, const json& act) {
   if (act.contains("problem")) fmt::print("It cannot be signed: {}.\n", text_of(act, "problem"));
   fmt::print("The proposal holds until {}.\n", text_of(act, "expires"));
   if (!act.contains("hash")) return;
-  fmt::print("It needs {} signatures, and has those of: {}\nIts hash is {}\n",
-             text_of(act, "needed"), fmt::join(act["signed"].get<std::vector<std::string>>(), ", "),
-             text_of(act, "hash"));
+  const auto signers = act["signed"].get<std::vector<std::string>>();
+  fmt::print("Signatures: {} of the {} needed. {}\nIts hash is {}\n", signers.size(),
+             text_of(act, "needed"), fmt::join(signers, ", "), text_of(act, "hash"));
   if (act.value("enacted", false)) fmt::print("It has been enacted.\n");
 }
 
@@ -241,7 +241,10 @@ void add_agenda(CLI::App& govern) {
           [](const Caller& caller) {
             return caller.print(caller.api.get("/v1/governance/agenda"), [](const json& agenda) {
               if (agenda["proposals"].empty()) fmt::print("No proposal is open.\n");
-              for (const json& open : agenda["proposals"]) print_act("Proposed", open);
+              const char* lead = "Proposed";
+              for (const json& open : agenda["proposals"]) {
+                print_act(std::exchange(lead, "\nProposed"), open);
+              }
             });
           });
   const auto hash = std::make_shared<std::string>();

@@ -1,5 +1,7 @@
 #include "consortium/agenda.h"
 
+#include <absl/strings/ascii.h>
+
 #include <map>
 
 #include "crypto/hash.h"
@@ -43,21 +45,27 @@ std::map<ProposalHash, Gathered> gather(const ledger::Fields& fields) {
   return gathered;
 }
 
-std::vector<ledger::Endorsement> valid_among(std::span<const ledger::Endorsement> endorsements,
-                                             const PublicView& view, const Proposal& proposal) {
-  std::vector<ledger::Endorsement> valid;
-  if (endorsements.empty()) return valid;
-  const Result<ledger::Motion> motion = motion_of(view, proposal);
-  if (!motion) return valid;
-  const ledger::RecordId id = ledger::id_of(proposal.ledger, *motion);
-  for (const ledger::Endorsement& one : endorsements) {
-    if (view.fields.contains(ledger::kSystem, ledger::kGovernorsField, one.governor) &&
-        std::ranges::count(valid, one.governor, &ledger::Endorsement::governor) == 0 &&
-        crypto::is_signed_by(one.governor, id, one.signature)) {
-      valid.push_back(one);
-    }
+// What a bank cuts into parts.
+struct Posted {
+  notes::Address poster;
+  Bytes proposal;
+};
+
+// None unless the bank posted all of it, under the key that it has now.
+std::optional<Proposal> proposal_in(const std::map<uint8_t, Bytes>& parts,
+                                    const notes::Member& bank) {
+  Bytes whole;
+  for (const auto& [index, part] : parts) whole.insert(whole.end(), part.begin(), part.end());
+  const Result<Posted> posted = decode<Posted>(whole);
+  if (!posted || posted->poster != bank.keys.address || bank.locked || bank.retired) {
+    return std::nullopt;
   }
-  return valid;
+  Result<Proposal> proposal = decode_proposal(posted->proposal);
+  // A control character could forge lines of the agenda on an approver's terminal.
+  if (!proposal || std::ranges::any_of(describe(proposal->measure), absl::ascii_iscntrl)) {
+    return std::nullopt;
+  }
+  return std::move(*proposal);
 }
 
 }  // namespace
@@ -70,15 +78,10 @@ std::vector<OpenProposal> agenda_of(const PublicView& view) {
   std::vector<OpenProposal> agenda;
   for (const auto& [hash, gathered] : gather(view.fields)) {
     for (const auto& [bank, parts] : gathered.parts) {
-      Bytes whole;
-      for (const auto& [index, part] : parts) whole.insert(whole.end(), part.begin(), part.end());
-      const Result<Proposal> proposal = decode_proposal(whole);
       const notes::Member* poster = view.pool->registry().find(bank);
-      if (poster == nullptr || !proposal || hash_of(*proposal) != hash ||
-          !check_open(view, *proposal))
-        continue;
-      agenda.push_back(
-          {hash, *proposal, poster->name, valid_among(gathered.endorsements, view, *proposal)});
+      const auto proposal = poster != nullptr ? proposal_in(parts, *poster) : std::nullopt;
+      if (!proposal || hash_of(*proposal) != hash || !check_open(view, *proposal)) continue;
+      agenda.push_back({hash, *proposal, poster->name, gathered.endorsements});
       break;
     }
   }
@@ -87,8 +90,24 @@ std::vector<OpenProposal> agenda_of(const PublicView& view) {
   return agenda;
 }
 
-Result<std::vector<Bytes>> posts_of(const Proposal& proposal) {
-  const Bytes whole = encode_proposal(proposal);
+std::vector<ledger::Endorsement> endorsements_of(const PublicView& view, const OpenProposal& open) {
+  std::vector<ledger::Endorsement> valid;
+  if (open.unchecked_endorsements.empty()) return valid;
+  const Result<ledger::Motion> motion = motion_of(view, open.proposal);
+  if (!motion) return valid;
+  const ledger::RecordId id = ledger::id_of(open.proposal.ledger, *motion);
+  for (const ledger::Endorsement& one : open.unchecked_endorsements) {
+    if (view.fields.contains(ledger::kSystem, ledger::kGovernorsField, one.governor) &&
+        std::ranges::count(valid, one.governor, &ledger::Endorsement::governor) == 0 &&
+        crypto::is_signed_by(one.governor, id, one.signature)) {
+      valid.push_back(one);
+    }
+  }
+  return valid;
+}
+
+Result<std::vector<Bytes>> posts_of(const Proposal& proposal, const notes::Member& bank) {
+  const Bytes whole = encode(Posted{bank.keys.address, encode_proposal(proposal)});
   if (whole.size() > kMaxParts * kPartBytes) {
     return fail("too_large", "this proposal is too large to post; pass it to the banks as a file");
   }

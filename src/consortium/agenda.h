@@ -15,14 +15,17 @@ struct OpenProposal {
   ProposalHash hash;
   Proposal proposal;
   std::string posted_by;
-  std::vector<ledger::Endorsement> endorsements;  // Valid ones, of distinct governors.
+  std::vector<ledger::Endorsement> unchecked_endorsements;
 };
 
-// Those that are posted whole and may still be enacted, the first to expire first.
+// Those that are posted whole and may still be enacted, the first to expire first. What a bank has
+// posted lapses when it is locked, is retired or gets a new key, so a thief's posts do not last.
 std::vector<OpenProposal> agenda_of(const PublicView& view);
+// The valid ones, of distinct governors. This builds the act, which takes milliseconds.
+std::vector<ledger::Endorsement> endorsements_of(const PublicView& view, const OpenProposal& open);
 
 // What a bank posts to put a proposal on the agenda. Fails with `too_large`.
-Result<std::vector<Bytes>> posts_of(const Proposal& proposal);
+Result<std::vector<Bytes>> posts_of(const Proposal& proposal, const notes::Member& bank);
 Bytes post_of(const ProposalHash& proposal, const ledger::Endorsement& endorsement);
 
 // The next of `wanted` that the bank has not posted, in a slot that holds nothing that is still of

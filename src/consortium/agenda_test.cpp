@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "consortium/member_keys.h"
 #include "consortium/testing/test_ledger.h"
 
 namespace pledger::consortium {
@@ -28,6 +29,9 @@ class Agenda : public testing::Test {
   Proposal proposed(const Measure& measure) const {
     return propose(ledger.view(), measure).value();
   }
+  std::vector<Bytes> parts_of(notes::MemberId bank, const Proposal& proposal) const {
+    return posts_of(proposal, ledger.state()->registry().members()[bank]).value();
+  }
 
   TestLedger ledger;
 };
@@ -39,7 +43,7 @@ TEST_F(Agenda, ShowsAProposalOfManyPartsWithOnlyItsTrueSignatures) {
                                          spending_key(notes::random_seed())));
   }
   const Proposal proposal = proposed(admit);
-  const std::vector<Bytes> parts = posts_of(proposal).value();
+  const std::vector<Bytes> parts = parts_of(kAlder, proposal);
   ASSERT_GT(parts.size(), 2U);
   ASSERT_TRUE(post(kAlder, {parts[0], parts[1]}));
   EXPECT_TRUE(agenda_of(ledger.view()).empty());
@@ -50,7 +54,7 @@ TEST_F(Agenda, ShowsAProposalOfManyPartsWithOnlyItsTrueSignatures) {
   ASSERT_TRUE(post(kBirch, {post_of(hash_of(proposal), real)}));
   ASSERT_TRUE(
       post(kCedar, {post_of(hash_of(proposal), real), post_of(hash_of(proposal), forged), {1, 2}}));
-  EXPECT_EQ(agenda_of(ledger.view()).at(0).endorsements, std::vector{real});
+  EXPECT_EQ(endorsements_of(ledger.view(), agenda_of(ledger.view()).at(0)), std::vector{real});
   ledger.enact(proposal);
   EXPECT_TRUE(agenda_of(ledger.view()).empty());
 }
@@ -59,11 +63,66 @@ TEST_F(Agenda, ABankHasOnlyItsSlotsAndGetsThemBack) {
   EXPECT_FALSE(proved(kMill, 0, {}));
   EXPECT_FALSE(proved(kAlder, pool::kPostSlots, {}));
   for (size_t i = 0; i < pool::kPostSlots; ++i)
-    ASSERT_TRUE(post(kAlder, *posts_of(proposed(SetFrozen{}))));
-  const std::vector<Bytes> more = posts_of(proposed(Deploy{"a/1"})).value();
+    ASSERT_TRUE(post(kAlder, parts_of(kAlder, proposed(SetFrozen{}))));
+  const std::vector<Bytes> more = parts_of(kAlder, proposed(Deploy{"a/1"}));
   EXPECT_EQ(post(kAlder, more).error().code, "too_many_pending");
   ledger.enact(SetFrozen{});
   EXPECT_TRUE(post(kAlder, more));
+}
+
+TEST_F(Agenda, WhatAThiefPostedForGoodLapsesAndFreesTheBanksSlots) {
+  for (size_t i = 0; i < pool::kPostSlots; ++i)
+    ASSERT_TRUE(post(kCedar, parts_of(kCedar, proposed(Deploy{"junk/1"}))));
+  ASSERT_EQ(agenda_of(ledger.view()).size(), pool::kPostSlots);
+  ledger.enact(Lock{"cedar"});
+  EXPECT_TRUE(agenda_of(ledger.view()).empty());
+
+  const notes::SpendingKey stolen = ledger.key(kCedar);
+  NewKey change = new_key_of("cedar", notes::Role::bank, spending_key(notes::random_seed()),
+                             viewing_key(stolen));
+  const pool::Built consent = consent_to(ledger.view(), change, stolen).value();
+  change.consent = pool::prove(ledger.prover(), *ledger.state(), consent).value();
+  const Proposal proposal = proposed(change);
+  const auto by = [&](notes::MemberId bank) {
+    return endorse(ledger.view(), proposal, ledger.key(bank)).value();
+  };
+  ASSERT_EQ(
+      ledger.submit(act_of(ledger.view(), proposal, {by(kAlder), by(kBirch)}).value())->verdict,
+      ledger::Verdict::committed);
+  ledger.seal();
+  EXPECT_TRUE(agenda_of(ledger.view()).empty());
+  EXPECT_TRUE(next_post(ledger.view(), kCedar, parts_of(kCedar, proposed(SetFrozen{}))));
+}
+
+// Unlike a file, a post has been through no reader of JSON.
+TEST_F(Agenda, AnyChangeToAProposalsBytesIsReviewedOrRefused) {
+  const notes::SpendingKey fresh = spending_key(notes::random_seed());
+  const NewKey change =
+      new_key_of("cedar", notes::Role::bank, fresh, viewing_key(ledger.key(kCedar)));
+  size_t refused = 0;
+  for (const Measure& measure : std::vector<Measure>{
+           Admit{{enrolment_of("oak", notes::Role::bank, fresh)}}, SetSuspended{"mill", true},
+           Raise{{100}}, Deploy{"a/1"}, EndPeriod{5}, Lock{"cedar"}, Retire{"cedar"}, change}) {
+    const Bytes whole = encode_proposal(proposed(measure));
+    for (size_t at = 0; at < whole.size(); ++at) {
+      for (const uint8_t bits : {0x01, 0x80}) {
+        Bytes changed = whole;
+        changed[at] ^= bits;
+        const Result<Proposal> proposal = decode_proposal(changed);
+        if (!proposal) continue;
+        EXPECT_FALSE(describe(proposal->measure).empty());
+        refused += !review(ledger.view(), *proposal, viewing_key(ledger.key(kAlder)));
+      }
+    }
+  }
+  EXPECT_GT(refused, 0U);
+}
+
+TEST_F(Agenda, AProposalCannotForgeLinesOnATerminal) {
+  Proposal proposal = proposed(Lock{"mill"});
+  proposal.measure = Lock{"mill\nIts hash is 00"};
+  ASSERT_TRUE(post(kCedar, parts_of(kCedar, proposal)));
+  EXPECT_TRUE(agenda_of(ledger.view()).empty());
 }
 
 }  // namespace

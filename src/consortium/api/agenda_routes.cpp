@@ -47,8 +47,8 @@ Result<> post_all(Context& context, const Posting& posting) {
       });
 }
 
-Json open_json(const Context& context, const PublicView& view, const OpenProposal& open) {
-  const Result<Json> reviewed = review_of(context, view, open.proposal);
+Json open_json(const Reviewer& reviewer, const PublicView& view, const OpenProposal& open) {
+  const Result<Json> reviewed = reviewer.review(view, open.proposal);
   Json answer = reviewed.value_or(summary_of(open.proposal));
   if (!reviewed) answer["problem"] = reviewed.error().message;
   const std::vector<Governor> governors = governors_of(view.fields);
@@ -56,8 +56,9 @@ Json open_json(const Context& context, const PublicView& view, const OpenProposa
                  {"posted_by", open.posted_by},
                  {"needed", governors.size() / 2 + 1},
                  {"signed", Json::array()}});
+  const std::vector<ledger::Endorsement> endorsements = endorsements_of(view, open);
   for (const Governor& governor : governors) {
-    if (std::ranges::count(open.endorsements, governor.key, &ledger::Endorsement::governor) > 0) {
+    if (std::ranges::count(endorsements, governor.key, &ledger::Endorsement::governor) > 0) {
       answer["signed"].push_back(governor.name);
     }
   }
@@ -72,31 +73,40 @@ Result<OpenProposal> find_open(const PublicView& view, const std::string& hash) 
               "this proposal is not open: it may have been enacted, been voided or expired");
 }
 
+// It goes by the wallet's clock. An idle ledger's time stands still, so by that no proposal would
+// expire and no notice run out. Signing asks the ledger for the time.
 Result<> list(Context& context, const Call::Ptr& call) {
-  return with_fresh_view(context, call, [&context, call](const PublicView& view) -> Result<> {
-    Json proposals = Json::array();
-    for (const OpenProposal& open : agenda_of(view))
-      proposals.push_back(open_json(context, view, open));
-    call->reply({{"proposals", proposals}});
-    return {};
+  const auto slot = context.ledger_slots.take();
+  PLEDGER_TRY(slot);
+  return with_fresh_seal(context, call, [&context, call, slot](const wallet::SealView& head) {
+    agenda_thread(context).run([call, slot, reviewer = Reviewer(context), fields = head.fields,
+                                pool = pool::state_of(head), now_ms = context.loop.unix_time_ms()] {
+      const PublicView view{fields, pool, now_ms};
+      Json proposals = Json::array();
+      for (const OpenProposal& open : agenda_of(view)) {
+        proposals.push_back(open_json(reviewer, view, open));
+      }
+      call->reply({{"proposals", proposals}});
+    });
+    return Result<>();
   });
 }
 
 Result<> post(Context& context, const Call::Ptr& call) {
   const Result<Proposal> proposal = proposal_in(json_in(*call));
   PLEDGER_TRY(proposal);
-  const auto posts = posts_of(*proposal);
   const auto turn = take_turn_to_post(context);
-  PLEDGER_TRY(posts);
   PLEDGER_TRY(turn);
   const auto answer = [&context, call, hash = to_hex(hash_of(*proposal))](const PublicView& view) {
     return find_open(view, hash).map([&](const OpenProposal& open) {
-      call->reply(open_json(context, view, open));
+      call->reply(open_json(Reviewer(context), view, open));
     });
   };
-  return with_present_view(context, call, [=, &context](const PublicView& view) {
-    return review_of(context, view, *proposal).and_then([&](const Json&) {
-      return post_all(context, {call, *posts, *turn, answer});
+  return with_present_view(context, call, [=, &context](const PublicView& view) -> Result<> {
+    PLEDGER_TRY(context.wallet.follower().check_key());
+    PLEDGER_TRY(Reviewer(context).review(view, *proposal));
+    return posts_of(*proposal, *context.wallet.follower().self()).and_then([&](const auto& posts) {
+      return post_all(context, {call, posts, *turn, answer});
     });
   });
 }
@@ -107,8 +117,8 @@ Result<> enact_if_carried(Context& context, const Call::Ptr& call, const PublicV
   if (!is_enacted(view, motion)) {
     const Result<OpenProposal> open = find_open(view, call->parameter);
     PLEDGER_TRY(open);
-    answer = open_json(context, view, *open);
-    const Result<ledger::Act> act = act_of(view, open->proposal, open->endorsements);
+    answer = open_json(Reviewer(context), view, *open);
+    const Result<ledger::Act> act = act_of(view, open->proposal, endorsements_of(view, *open));
     answer["enacted"] = act.has_value();
     act ? submit(context, call, *act, answer, turn) : call->reply(answer);
     return {};
@@ -125,12 +135,13 @@ Result<> sign(Context& context, const Call::Ptr& call) {
       context, call, [&context, call, turn](const PublicView& view) -> Result<> {
         const Result<OpenProposal> open = find_open(view, call->parameter);
         PLEDGER_TRY(open);
-        PLEDGER_TRY(review_of(context, view, open->proposal));
+        PLEDGER_TRY(Reviewer(context).review(view, open->proposal));
         const auto endorsement =
             endorse(view, open->proposal, notes::spending_key(context.setup.seed));
         PLEDGER_TRY(endorsement);
         const auto then = [&context, call, turn, motion = motion_of(view, open->proposal).value(),
-                           answer = open_json(context, view, *open)](const PublicView& after) {
+                           answer =
+                               open_json(Reviewer(context), view, *open)](const PublicView& after) {
           return enact_if_carried(context, call, after, motion, answer, *turn);
         };
         return post_all(context, {call, {post_of(open->hash, *endorsement)}, *turn, then});

@@ -20,7 +20,8 @@ Json with(Json object, const char* key, Json value) {
 }
 
 // The validators would pass over a change that cannot work, so it is refused before anyone signs.
-Result<> check_validators(const Context& context, const PublicView& view, const Measure& measure) {
+Result<> check_validators(const ledger::Charter& charter, const PublicView& view,
+                          const Measure& measure) {
   const auto* change = std::get_if<ledger::ValidatorChange>(&measure);
   if (change == nullptr) return {};
   for (const ledger::Joiner& joiner : change->add) {
@@ -32,7 +33,7 @@ Result<> check_validators(const Context& context, const PublicView& view, const 
             });
     if (!usable) return fail("bad_proposal", joiner.info.name + ": " + usable.error().message);
   }
-  return ledger::WantedValidators(context.setup.charter, view.fields).apply(*change);
+  return ledger::WantedValidators(charter, view.fields).apply(*change);
 }
 
 Json newcomers_json(const NewKey& change) {
@@ -80,7 +81,7 @@ Result<> draft(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(expires);
   return with_fresh_view(
       context, call, [&context, call, measure, expires](const PublicView& view) -> Result<> {
-        PLEDGER_TRY(check_validators(context, view, *measure));
+        PLEDGER_TRY(check_validators(context.setup.charter, view, *measure));
         return propose(view, *measure, *expires).map([&](const Proposal& proposal) {
           call->reply(with(summary_of(proposal), "proposal", to_document(proposal)));
         });
@@ -91,7 +92,7 @@ Result<> review(Context& context, const Call::Ptr& call) {
   const Result<Proposal> proposal = proposal_in(json_in(*call));
   PLEDGER_TRY(proposal);
   return with_present_view(context, call, [&context, call, proposal](const PublicView& view) {
-    return review_of(context, view, *proposal).map([&](const Json& answer) {
+    return Reviewer(context).review(view, *proposal).map([&](const Json& answer) {
       call->reply(answer);
     });
   });
@@ -185,7 +186,7 @@ Result<> sign(Context& context, const Call::Ptr& call) {
   return with_present_view(context, call, [&context, call, proposal](const PublicView& view) {
     const auto endorsement = endorse(view, *proposal, notes::spending_key(context.setup.seed));
     if (!endorsement) return Result<>(fail(endorsement.error()));
-    return review_of(context, view, *proposal).map([&](const Json& answer) {
+    return Reviewer(context).review(view, *proposal).map([&](const Json& answer) {
       const Signature signature{context.wallet.follower().self()->name, *endorsement};
       call->reply(with(answer, "signature", to_document(signature)));
     });
@@ -245,6 +246,7 @@ class Governance final : public Plugin {
 
   wallet::PeriodEnds period_ends;
   const Slots posting{1};
+  mutable std::optional<net::WorkerPool> agenda_thread;
 };
 
 }  // namespace
@@ -261,13 +263,17 @@ Json summary_of(const Proposal& proposal) {
           {"expires", format_time(proposal.expires_unix_ms)}};
 }
 
-Result<Json> review_of(const Context& context, const PublicView& view, const Proposal& proposal) {
-  const auto reviewed = consortium::review(
-      view, proposal, notes::viewing_key(notes::spending_key(context.setup.seed)));
+Reviewer::Reviewer(const Context& context)
+    : key_(notes::viewing_key(notes::spending_key(context.setup.seed))),
+      charter_(context.setup.charter),
+      period_ends_(period_ends_of(context).all().begin(), period_ends_of(context).all().end()) {}
+
+Result<Json> Reviewer::review(const PublicView& view, const Proposal& proposal) const {
+  const auto reviewed = consortium::review(view, proposal, key_);
   PLEDGER_TRY(reviewed);
-  PLEDGER_TRY(check_validators(context, view, proposal.measure));
+  PLEDGER_TRY(check_validators(charter_, view, proposal.measure));
   if (std::holds_alternative<NewSum>(proposal.measure)) {
-    PLEDGER_TRY(check_period_may_end(view, period_ends_of(context).all()));
+    PLEDGER_TRY(check_period_may_end(view, period_ends_));
   }
   Json answer = summary_of(proposal);
   if (reviewed->own_share) answer["own_share"] = to_string(*reviewed->own_share);
@@ -299,6 +305,11 @@ void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, Jso
 
 Result<Slots::Slot> take_turn_to_post(const Context& context) {
   return context.plugins.get<Governance>().posting.take();
+}
+
+Workers& agenda_thread(const Context& context) {
+  auto& thread = context.plugins.get<Governance>().agenda_thread;
+  return thread ? *thread : thread.emplace("agenda", 1, net::Priority::low);
 }
 
 const wallet::PeriodEnds& period_ends_of(const Context& context) {

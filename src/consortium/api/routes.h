@@ -10,15 +10,29 @@ inline constexpr size_t kMaxProposalBytes = 1 << 20;
 
 Result<consortium::Proposal> proposal_in(const nlohmann::json& body);
 nlohmann::json summary_of(const consortium::Proposal& proposal);
-// What the description leaves out, and a bank should see before it signs.
-Result<nlohmann::json> review_of(const Context& context, const consortium::PublicView& view,
-                                 const consortium::Proposal& proposal);
+
+// Copies what it needs of the wallet, so any thread may use it.
+class Reviewer {
+ public:
+  explicit Reviewer(const Context& context);
+  // What the description leaves out, and a bank should see before it signs.
+  Result<nlohmann::json> review(const consortium::PublicView& view,
+                                const consortium::Proposal& proposal) const;
+
+ private:
+  notes::ViewingKey key_;
+  ledger::Charter charter_;
+  std::vector<consortium::PeriodEnd> period_ends_;
+};
+
 // Answers the call with 201 and `summary` once the act has committed.
 void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, nlohmann::json summary,
             Slots::Slot slot);
 
 // A wallet posts for one call at a time, since two would choose the same free slot.
 Result<Slots::Slot> take_turn_to_post(const Context& context);
+// Other banks decide how long the agenda takes to review, so that has a thread of its own.
+Workers& agenda_thread(const Context& context);
 Routes agenda_routes();
 
 }  // namespace pledger::service
