@@ -7,7 +7,7 @@ import { changesFor } from "./consents.js";
 import { button, h, problemBox, show } from "./dom.js";
 import { enteredBy, unsentBy } from "./entered.js";
 import { count, sentence } from "./format.js";
-import { governanceScreen } from "./governance.js";
+import { governanceScreen, signaturesDue } from "./governance.js";
 import { historyScreen } from "./history.js";
 import { linesScreen } from "./lines.js";
 import { overviewScreen } from "./overview.js";
@@ -34,10 +34,26 @@ const screens = [
   { id: "upload", title: "Upload", role: "enter", draw: uploadScreen },
   { id: "history", title: "History", role: "view", draw: historyScreen },
   { id: "statements", title: "Statements", role: "view", draw: statementsScreen },
-  { id: "governance", title: "Governance", role: "view", ofBanks: true, draw: governanceScreen },
+  {
+    id: "governance",
+    title: "Governance",
+    role: "view",
+    ofBanks: true,
+    draw: governanceScreen,
+    due: signaturesDue,
+    dueEveryMs: 15000,
+  },
   { id: "clerks", title: "Clerks", role: "administer", draw: clerksScreen },
   { id: "account", title: "Account", draw: accountScreen },
 ];
+
+const restrictions = {
+  suspended: "This party is suspended: it cannot draw or grant.",
+  retired: "This bank has retired: it cannot draw, grant or vote.",
+  locked:
+    "This wallet's key is locked, so no request can commit here, not even a pending one. " +
+    "Go on in a wallet with the party's new key.",
+};
 
 const trouble = h("p", { class: "banner trouble sticky", role: "status" });
 let session = null;
@@ -49,12 +65,13 @@ function beginVisit() {
   return visit.signal;
 }
 
-function dueCount(due, signal) {
+function dueCount({ due, dueEveryMs }, signal) {
   const badge = h("span", { class: "count" });
-  keepFresh(signal, async () => {
+  const refresh = async () => {
     const waiting = await due(session);
     show(badge, waiting > 0 && count(waiting));
-  });
+  };
+  keepFresh(signal, refresh, dueEveryMs);
   return badge;
 }
 
@@ -64,7 +81,7 @@ function header(allowed, current, signal) {
       "a",
       { href: `#${screen.id}`, "aria-current": screen === current && "page" },
       screen.title,
-      screen.due && dueCount(screen.due, signal),
+      screen.due && dueCount(screen, signal),
     );
   const problem = problemBox();
   const signOut = () => problem.attempt(() => call("DELETE", "/v1/session").then(() => leave()));
@@ -99,8 +116,9 @@ function showScreen() {
     document.body,
     header(allowed, screen, signal),
     session.ledger.test && h("p", { class: "banner" }, "This is a test ledger: no real money."),
-    session.party?.suspended &&
-      h("p", { class: "banner trouble" }, "This party is suspended: it cannot draw or grant."),
+    Object.entries(restrictions).map(
+      ([name, words]) => session.party?.[name] && h("p", { class: "banner trouble" }, words),
+    ),
     session.restored &&
       h(
         "p",

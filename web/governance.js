@@ -2,7 +2,7 @@
 import { call, get, keepFresh } from "./api.js";
 import { ask } from "./dialog.js";
 import { button, card, h, hint, live, problemBox, table } from "./dom.js";
-import { sentence, when } from "./format.js";
+import { count, sentence, when } from "./format.js";
 
 const keyColumns = [
   { title: "Member", cell: (member) => member.name },
@@ -19,18 +19,29 @@ function proposalCard(open, signButton) {
       hint("Before you sign, have each member read you its fingerprint, by telephone or in person."),
     ],
     open.own_share && h("p", {}, `This bank takes up ${open.own_share}.`),
-    h("p", {}, `Signed by ${signers}. It needs ${open.needed} signatures.`),
+    h("p", {}, `Signed by ${signers}. It needs ${count(open.needed, "signature")}.`),
     open.problem ? h("p", { class: "problem" }, sentence(open.problem)) : signButton,
   );
 }
 
+function maySign({ roles, party }) {
+  return roles.includes("approve") && party?.role === "bank" && !party.locked && !party.retired;
+}
+
+// How many proposals this clerk could sign, and the bank has not.
+export async function signaturesDue(session) {
+  if (!maySign(session)) return 0;
+  const { proposals } = await get("/v1/governance/agenda");
+  return proposals.filter((open) => !open.problem && !open.signed.includes(session.party.name))
+    .length;
+}
+
 export function governanceScreen(session, signal) {
   const problem = problemBox();
-  const maySign = session.roles.includes("approve") && session.party?.role === "bank";
   const signButton = (open) => {
     // A majority's proposal is still open only if the wallet that was to enact it stopped.
     const isCarried = open.signed.length >= open.needed;
-    if (!maySign || (open.signed.includes(session.party.name) && !isCarried)) return null;
+    if (!maySign(session) || (open.signed.includes(session.party.name) && !isCarried)) return null;
     const label = isCarried ? "Enact" : "Sign";
     const sign = async () => {
       await problem.attempt(() => call("POST", `/v1/governance/agenda/${open.hash}/signature`));

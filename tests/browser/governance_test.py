@@ -8,7 +8,7 @@ from local_cluster import pledger
 
 
 class GovernanceTest(ClerkCase):
-    exporters = 1
+    exporters = 2
 
     def test_approvers_see_whose_keys_it_names_and_the_last_signature_enacts_it(self) -> None:
         page, keys, proposal = self.page, self.folder / "loom", self.folder / "proposal.json"
@@ -24,6 +24,7 @@ class GovernanceTest(ClerkCase):
         majority = before["banks"][:len(before["banks"]) // 2 + 1]
         for count, bank in enumerate(majority):
             self.start_as(bank)
+            page.expect(r"Governance\s*1", "nav")
             page.go("Governance")
             signers = ", ".join(majority[:count]) or "nobody yet"
             page.expect(f"(?s)Admit exporter loom.*{fingerprint}.*Signed by {signers}", "#agenda")
@@ -34,6 +35,16 @@ class GovernanceTest(ClerkCase):
         page.expect("No proposal is open", "#agenda")
         after = json.loads(self.command("govern", "show", "--json"))
         self.assertEqual(after["members"], before["members"] + 1)
+
+    def test_clerks_see_that_their_party_is_locked(self) -> None:
+        self.start_as("exporter-0002")
+        self.command("member", "lock")
+        self.page.driver.refresh()
+        self.page.expect("key is locked", ".banner.trouble")
+        self.page.expect(r"Available\s+\$0.00", ".tiles")
+        self.enter("INV-1", "5")
+        self.expect_answer("Not entered.*locked")
+        self.page.look("locked")
 
 
 if __name__ == "__main__":

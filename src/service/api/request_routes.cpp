@@ -46,8 +46,7 @@ Result<> list_members(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(head);
   json members = json::array();
   for (const notes::Member& member : (*head)->registry().members()) {
-    members.push_back(
-        {{"name", member.name}, {"role", to_string(member.role)}, {"suspended", member.suspended}});
+    members.push_back(member_json(member));
   }
   call->reply({{"members", std::move(members)}});
   return {};

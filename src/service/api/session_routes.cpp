@@ -14,7 +14,10 @@ const Error kWrongPassword{"bad_credentials", "the name or the password is wrong
 json party_json(const Context& context) {
   const notes::Member* self = context.wallet.follower().self();
   if (self == nullptr) return nullptr;
-  return {{"name", self->name}, {"role", to_string(self->role)}, {"suspended", self->suspended}};
+  json party = member_json(*self);
+  // To a wallet with a key that has been replaced, the member is locked for good.
+  party["locked"] = !context.wallet.follower().check_key();
+  return party;
 }
 
 json session_json(const Context& context, const Clerk& clerk,

@@ -17,6 +17,14 @@ std::string time_text(uint64_t unix_ms) {
                           absl::UTCTimeZone());
 }
 
+json member_json(const notes::Member& member) {
+  return {{"name", member.name},
+          {"role", to_string(member.role)},
+          {"suspended", member.suspended},
+          {"locked", member.locked},
+          {"retired", member.retired}};
+}
+
 json Views::request(const wallet::Request& request) const {
   json view{{"operation", catalogue_.name_of(request.operation)},
             {"ref", request.ref},

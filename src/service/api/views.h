@@ -11,6 +11,7 @@ namespace pledger::service {
 
 // RFC 3339, in UTC.
 std::string time_text(uint64_t unix_ms);
+nlohmann::json member_json(const notes::Member& member);
 
 // Names members as the wallet knew them when it was made. Any thread may use it.
 class Views {

@@ -17,7 +17,8 @@ Result<> reply_with_balances(Context& context, const Call::Ptr& call) {
   json view = balances_json(standing->balances);
   const wallet::Follower& follower = context.wallet.follower();
   const bool is_frozen = pool::state_of(*follower.head())->terms().frozen;
-  const bool is_barred = pool::bar(is_frozen, *follower.self(), pool::Operation::draw).has_value();
+  const bool is_barred =
+      pool::bar(is_frozen, *follower.self(), pool::Operation::draw) || !follower.check_key();
   view["available"] = to_string(is_barred ? notes::Amount{} : standing->available);
   view["in_flight"] = to_string(standing->in_flight);
   view["reserved_room"] = to_string(standing->reserve.room);
