@@ -199,7 +199,7 @@ paths:
                 properties:
                   available:
                     $ref: "#/components/schemas/Amount"
-                    description: The largest draw that would be covered now. Zero while suspended or frozen.
+                    description: The largest draw that would be covered now. Zero while the party is suspended, retired or locked, or the pool is frozen.
                   in_flight:
                     $ref: "#/components/schemas/Amount"
                     description: The sum of the pending requests that are covered.
@@ -984,7 +984,7 @@ paths:
         default: *error
   /v1/governance/consents:
     post:
-      operationId: consent
+      operationId: consentWithKey
       tags: [consortium]
       x-role: administer
       summary: Consent, with this wallet's key, to the new key that is to replace it, or to its bank's retirement.
@@ -1652,11 +1652,13 @@ components:
         conflicts: *count
     Member:
       type: object
-      required: [name, role, suspended]
+      required: [name, role, suspended, locked, retired]
       properties:
         name: {type: string}
         role: {enum: [bank, exporter]}
         suspended: {type: boolean}
+        locked: {type: boolean, description: "In a session's party, also if this wallet's key has been replaced."}
+        retired: {type: boolean}
     Clerk:
       required: [name, roles, has_password, has_token]
       properties:

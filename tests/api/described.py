@@ -22,6 +22,8 @@ OPERATIONS = {
     for method, operation in methods.items()
     if method != "parameters"
 }
+assert len(OPERATIONS) == sum(len(methods.keys() - {"parameters"})
+                              for methods in DESCRIPTION["paths"].values()), "an id is used twice"
 
 
 def resolve(part: Any) -> Any:

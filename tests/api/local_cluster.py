@@ -57,14 +57,14 @@ def group_status(address: str, authority: Path) -> Any:
 
 
 def is_ready(wallet_address: str, wallet_folder: Path, may_be_outsider: bool = False) -> bool:
-    """A wallet whose party has yet to be admitted is as ready as it can be."""
+    """A wallet whose party has yet to be admitted, or is locked, is as ready as it can be."""
     tls = ssl.create_default_context(cafile=wallet_folder / "authority.pem")
     with closing(HTTPSConnection(wallet_address, context=tls)) as connection:
         try:
             connection.request("GET", "/readyz")
             response = connection.getresponse()
-            return response.status == 200 or (may_be_outsider
-                                              and response.read() == b"not_a_member\n")
+            return response.status == 200 or (
+                may_be_outsider and response.read() in (b"not_a_member\n", b"locked\n"))
         except OSError:
             return False
 

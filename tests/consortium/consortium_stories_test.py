@@ -299,7 +299,7 @@ class ConsortiumTest(unittest.TestCase):
         mill = Client(self.world.login("mill"))
         mill("lockSelf")
         change = {"action": "new-key", "key": json.loads((keys / "new/new-key.json").read_text())}
-        mill("consent", {"proposal": mill("propose", change)["proposal"]})
+        mill("consentWithKey", {"proposal": mill("propose", change)["proposal"]})
 
         ours = {name: operation for name, operation in OPERATIONS.items() if "tags" in operation}
         self.assertLessEqual(set(ours), Client.succeeded)
