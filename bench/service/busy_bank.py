@@ -1,6 +1,6 @@
-"""Gives a real bank 3,000 lines and many payments, and times the calls behind its screens.
+"""Gives a real bank 3,000 lines and many payments, and times its screens and the calls behind them.
 
-    PLEDGER=build/pledger PYTHONPATH=tests/api:tests \
+    PLEDGER=build/pledger PYTHONPATH=tests/api:tests/browser:tests \
         /usr/bin/python3 bench/service/busy_bank.py [PAYMENTS [ACCEPTED]]
 """
 
@@ -9,7 +9,9 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from pathlib import Path
 
+from browser import Browser
 from described import Client
 from local_cluster import LocalCluster
 from long_history import Bench, report, timed_ms
@@ -17,6 +19,18 @@ from long_history import Bench, report, timed_ms
 BANK = "bank-01"
 PAYERS = [f"exporter-{number:04}" for number in range(1, 6)]
 FILE_ROWS = 20_000
+# Each screen, and what it shows once its calls are answered.
+SCREENS = {"lines": "#lines tbody tr", "payments": "#payments tbody tr",
+           "payments?status=awaiting": "#payments tbody tr",
+           "payments?search=999&status=awaiting": "#payments tbody tr",
+           "history": "#history tbody tr", "overview": "#latest tbody tr",
+           "approvals": "#approvals > *", "governance": "#agenda > *"}
+TIME_TO_PAINT = """
+    const [screen, selector, done] = arguments, start = performance.now();
+    const look = () => document.querySelector(selector)
+        ? setTimeout(() => done(performance.now() - start)) : requestAnimationFrame(look);
+    location.hash = screen;
+    requestAnimationFrame(look);"""
 
 
 def pay(payer: Client, count: int) -> None:
@@ -42,6 +56,20 @@ def accept(bank: Bench, payer: str, count: int) -> None:
         before = f"&before={page['next_before']}"
 
 
+def time_screens(cluster: LocalCluster) -> None:
+    """In Chromium, from choosing a screen to the frame that shows its rows."""
+    login, page = cluster.login(BANK), Browser(Path(cluster.scratch.name))
+    with page.driver:
+        page.driver.get(f"https://{login['wallet']}/")
+        page.fill(".sign-in", name="admin", password=login["password"] + "\n")
+        for screen, selector in SCREENS.items():
+            times_ms = []
+            for _ in range(10):
+                page.go("Account")
+                times_ms.append(page.driver.execute_async_script(TIME_TO_PAINT, screen, selector))
+            report(f"screen {screen}", times_ms)
+
+
 def run(cluster: LocalCluster, payments: int, accepted: int) -> None:
     bank = Bench(cluster, BANK)
     with ThreadPoolExecutor(len(PAYERS)) as payers:
@@ -56,8 +84,9 @@ def run(cluster: LocalCluster, payments: int, accepted: int) -> None:
     assert len(bank.client("listLines")["lines"]) == 3000
     one = newest["payments"][0]["id"]
     middle = int(one[1:].split("-")[0]) // 2
-    for target in ("lines", "lines?format=csv", "balances", "history", "payments",
-                   "payments?limit=1000", f"payments/{one}", f"payments?before=P{middle}-0",
+    for target in ("lines", "lines?format=csv", "balances", "balances/series", "history",
+                   "payments", "payments?limit=1000", f"payments/{one}",
+                   f"payments?before=P{middle}-0",
                    "payments?status=awaiting", "payments?status=accepted",
                    "payments?status=returned", f"payments?member={PAYERS[2]}&status=accepted",
                    "payments?member=exporter-2999", "payments?search=6180339",
@@ -65,6 +94,7 @@ def run(cluster: LocalCluster, payments: int, accepted: int) -> None:
                    "payments?search=inv-&status=awaiting", "payments?search=999&status=awaiting",
                    "payments?search=inv-&status=returned"):
         bank.measure(f"/v1/{target}", 20)
+    time_screens(cluster)
     bank.measure("/v1/payments?format=csv", 1)
     bank.print_memory()
 
