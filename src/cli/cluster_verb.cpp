@@ -7,6 +7,7 @@
 #include "cluster/sample.h"
 #include "cluster/validator_changes.h"
 #include "service/folder/folder.h"
+#include "validator/server/keys.h"
 
 namespace pledger::cli {
 namespace {
@@ -25,6 +26,8 @@ struct ClusterOptions {
   uint32_t proving_ms = 1000;
   std::vector<std::string> only;
   std::string leaver;
+  std::vector<std::tuple<std::string, std::string, std::string>> add;
+  std::vector<std::string> remove;
   bool json = false;
 };
 
@@ -163,6 +166,18 @@ CLI::App* add_plan_options(CLI::App& verb, ClusterOptions& options) {
   return group;
 }
 
+Result<> change_validators(const ClusterOptions& options) {
+  ledger::ValidatorChange change{.remove = options.remove};
+  for (const auto& [file, peer_address, client_address] : options.add) {
+    const auto info = validator::read_public_file(file);
+    PLEDGER_TRY(info);
+    change.add.push_back({*info, peer_address, client_address});
+  }
+  PLEDGER_TRY(cluster::change_validators(options.folder, change));
+  fmt::print("The act has committed. `pledger status` says what the change waits for.\n");
+  return {};
+}
+
 }  // namespace
 
 void add_cluster_verb(CLI::App& app) {
@@ -194,6 +209,12 @@ void add_cluster_verb(CLI::App& app) {
   CLI::App* removing = add("remove-validator", "Have the banks remove a validator, and stop it");
   removing->add_option("validator", options->leaver, "Such as validators/02")->required();
   on_run(*removing, [options] { return remove_validator(*options); });
+  CLI::App* changing =
+      add("change-validators", "Only have the banks enact a change, for validators elsewhere");
+  changing->add_option("--add", options->add,
+                       "Its validator.json, and HOST:PORT for peers and for HTTPS");
+  changing->add_option("--remove", options->remove, "Its name");
+  on_run(*changing, [options] { return change_validators(*options); });
 
   CLI::App* laying = add("lay-out", "Only make the folders, which may run on other machines");
   add_plan_options(*laying, *options);

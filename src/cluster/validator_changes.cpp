@@ -170,4 +170,9 @@ Result<> remove_validator(const fs::path& folder, Part part) {
                : Result<>{};
 }
 
+Result<> change_validators(const fs::path& folder, const ledger::ValidatorChange& change) {
+  return open_up_to_date(folder).and_then(
+      [&](const Layout& layout) { return enact(layout, change); });
+}
+
 }  // namespace pledger::cluster

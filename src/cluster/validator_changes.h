@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cluster/cluster.h"
+#include "ledger/validator_change.h"
 
 namespace pledger::cluster {
 
@@ -13,5 +14,9 @@ Result<Part> add_validator(const std::filesystem::path& folder);
 // Enacts its removal, waits until the others have dropped it, stops it if it runs, and destroys its
 // keys and its disk.
 Result<> remove_validator(const std::filesystem::path& folder, Part part);
+
+// Only enacts the change, for validators on other machines. Their operators start and stop them.
+Result<> change_validators(const std::filesystem::path& folder,
+                           const ledger::ValidatorChange& change);
 
 }  // namespace pledger::cluster
