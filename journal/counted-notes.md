@@ -14,7 +14,7 @@ All figures here are from `planning_bench`: the wallet's own planner on virtual 
 provers, a 20 ms commit, a seal every 255 ms and 20 ms of feed. That model just misses the fourth
 seal after each proof, so a round costs 1.275 s. Its refusals wait for the draws that beat them (they
 did not for the figures under "the first version"), and every answer is checked.
-Figures on real processes are in `docs/performance.md`.
+Figures on real processes are in [those of release 0.1](figures-of-release-0.1.md).
 
 ## Plain, counted and shared notes
 

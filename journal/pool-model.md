@@ -43,7 +43,7 @@ auction exactly three bids committed. At 300 requests a second, which the machin
 from entry to answer was 1.033 and 1.037 s alone, and 1.067 s twice beside about 270 auctions. Those
 come in bursts of 50 proofs, which are 100 ms of verifying that pool transactions can queue behind.
 
-On a quiet machine at the full 2,000 tx/s ([figures](../docs/performance.md)), auctions made nobody
+On a quiet machine at the full 2,000 tx/s ([figures](figures-of-release-0.1.md)), auctions made nobody
 prove again, and a suspension or freeze about 2,500: the 1.25 s of traffic from starting a proof to
 seeing the next seal. The larger counts above did not come back, so we put them down to the queues.
 

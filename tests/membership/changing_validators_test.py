@@ -78,6 +78,22 @@ class ChangingValidatorsTest(unittest.TestCase):
         self.cluster.run("stop")
         self.check_audit(members[-2:])
 
+    def test_a_joiner_that_never_starts_holds_up_the_change_until_it_is_removed(self) -> None:
+        self.start(3)
+        founders = ",".join(one["address"] for one in self.cluster.status()["validators"])
+        keys = self.cluster.folder / "joiner"
+        pledger("validator", "keys", "--dir", keys, "--name=joiner", "--operator=newcomer")
+        self.cluster.run("change-validators", "--remove=validator-02",
+                         "--add", str(keys / "validator.json"), "127.0.0.1:1", "127.0.0.1:2")
+        eventually(lambda: any("joiner has yet" in one.get("change", "")
+                               for one in self.cluster.status()["validators"]), "a wait for it")
+
+        self.cluster.run("change-validators", "--remove=joiner")
+        config = self.cluster.folder / "status.toml"
+        config.write_text(pledger("config", "status", "charter=charter",
+                                  f"validators={founders}").stdout)
+        pledger("status", "--config", config, "--gone=validator-02", "--settled", "--wait=120")
+
     def test_wallets_and_relays_outlive_every_founder(self) -> None:
         self.start(3)
         with steady_load(self.cluster, CLERK):

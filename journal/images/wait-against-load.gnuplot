@@ -1,6 +1,6 @@
-# Draws the plot of docs/performance.md: gnuplot bench/wait-against-load.gnuplot
+# Draws the plot of journal/figures-of-release-0.1.md: gnuplot journal/images/wait-against-load.gnuplot
 set terminal svg size 720,400 font "sans,13" background "white"
-set output "docs/images/wait-against-load.svg"
+set output "journal/images/wait-against-load.svg"
 set xlabel "Committed transactions a second"
 set ylabel "Submission to commit, ms"
 set logscale y
