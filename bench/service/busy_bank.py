@@ -24,12 +24,15 @@ SCREENS = {"lines": "#lines tbody tr", "payments": "#payments tbody tr",
            "payments?status=awaiting": "#payments tbody tr",
            "payments?search=999&status=awaiting": "#payments tbody tr",
            "history": "#history tbody tr", "overview": "#latest tbody tr",
-           "approvals": "#approvals > *", "governance": "#agenda > *"}
+           "approvals": "#approvals > *", "governance": "#agenda > *",
+           "statements": "#statement tbody tr"}
 TIME_TO_PAINT = """
     const [screen, selector, done] = arguments, start = performance.now();
     const look = () => document.querySelector(selector)
         ? setTimeout(() => done(performance.now() - start)) : requestAnimationFrame(look);
     location.hash = screen;
+    const show = () => document.querySelector("main form").requestSubmit();
+    if (screen === "statements") addEventListener("hashchange", show, { once: true });
     requestAnimationFrame(look);"""
 
 
