@@ -27,8 +27,8 @@ class ValidatorChanges:
     def enact(self, heading: str, **variables: str) -> None:
         wallet = self.site.wallet
         wallet.follow(heading, 0, **variables)
-        wallet.follow("Enacting a change")
-        wallet.follow("Enacting a change", 1)
+        wallet.follow("Signing and enacting a proposal")
+        wallet.follow("Signing and enacting a proposal", 1)
         wallet.run("rm proposal.json ./*.signature")
 
     def join(self, heading: str, joiner: Machine, **variables: str) -> None:
