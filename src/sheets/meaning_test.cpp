@@ -20,7 +20,7 @@ TEST(Meaning, AColumnThatNamesAnotherCurrencyRefusesTheRow) {
                                            {"", "EUR"},
                                            {"Col 4", "£"},
                                            {"In", "C$"}}) {
-    EXPECT_THAT(refusal(with_column(heading, cell)).bad_rows,
+    EXPECT_THAT(failure(with_column(heading, cell)).bad_rows,
                 ElementsAre(is_bad(3, "another currency")))
         << cell;
   }
@@ -33,8 +33,8 @@ TEST(Meaning, TwoColumnsOfAmountsAreNeverChosenBetweenInSilence) {
   const std::string file =
       "Ref,Type,Amount,Currency,Amount (USD)\nA-1,draw,80,USD,80\nA-2,draw,64000,JPY,422\n";
   EXPECT_THAT(read(file), ElementsAre(HasSubstr(R"x(both "Amount" and "Amount (USD)")x")));
-  EXPECT_THAT(refusal(file).bad_rows, ElementsAre(is_bad(3, "JPY")));
-  EXPECT_THAT(refusal(file, {.mapping = {.amount_column = "Amount"}}).bad_rows,
+  EXPECT_THAT(failure(file).bad_rows, ElementsAre(is_bad(3, "JPY")));
+  EXPECT_THAT(failure(file, {.mapping = {.amount_column = "Amount"}}).bad_rows,
               ElementsAre(is_bad(3, "JPY")));
   EXPECT_THAT(read(file, {.mapping = {.amount_column = "Amount (USD)"}}),
               ElementsAre("draw A-1 80.00", "draw A-2 422.00"));
@@ -42,7 +42,7 @@ TEST(Meaning, TwoColumnsOfAmountsAreNeverChosenBetweenInSilence) {
 
 TEST(Meaning, OnlyAColumnThatCouldBeTheDollarsIsARival) {
   for (const char* rival : {"Amount (EUR)", "Amount due", "Net amount"}) {
-    EXPECT_EQ(refusal(with_column(rival, "9.00")).error.code, "columns_unclear") << rival;
+    EXPECT_EQ(failure(with_column(rival, "9.00")).error.code, "columns_unclear") << rival;
   }
   EXPECT_EQ(read(with_column("Fee amount", "9.00")).size(), 2);
   EXPECT_THAT(read("ref,type,Amount (EUR),Amount (USD)\nA,draw,9.00,10.00"),
@@ -51,7 +51,7 @@ TEST(Meaning, OnlyAColumnThatCouldBeTheDollarsIsARival) {
 
 TEST(Meaning, ALabelThatCancelsTheRowsUnderItIsNamed) {
   EXPECT_THAT(
-      refusal("group,ref,type,amount\n,A,draw,1\nReversed drawdowns:,,,\n,B,draw,2").bad_rows,
+      failure("group,ref,type,amount\n,A,draw,1\nReversed drawdowns:,,,\n,B,draw,2").bad_rows,
       ElementsAre(is_bad(3, "do not stand")));
 }
 
@@ -63,7 +63,7 @@ TEST(Meaning, ThePreviewListsTheColumnsThatItIgnores) {
 TEST(Meaning, AHeadingTitleOrFootnoteThatChangesTheUnitRefusesTheFile) {
   for (const std::string heading : {"Amount (EUR)", "Amount €", "Amount ($000)", "Amount (USD m)",
                                     "Betrag in TEUR", "Amount in thousands", "金額(千円)"}) {
-    EXPECT_THAT(refusal("ref,type," + heading + "\nA,draw,5",
+    EXPECT_THAT(failure("ref,type," + heading + "\nA,draw,5",
                         {.encoding = "UTF-8", .mapping = {.amount_column = heading}})
                     .bad_rows,
                 ElementsAre(is_bad(1, "plain dollars")))
@@ -72,14 +72,14 @@ TEST(Meaning, AHeadingTitleOrFootnoteThatChangesTheUnitRefusesTheFile) {
   for (const std::string note : {"All amounts in thousands", "(USD millions)", "$'000",
                                  "Currency: EUR", "Drawdowns in euros", "JPY", "EUR drawdowns"}) {
     const std::string table = "ref,type,amount,remark\nA,draw,5,\n";
-    EXPECT_THAT(refusal(fmt::format("{}\n{}", note, table)).bad_rows,
+    EXPECT_THAT(failure(fmt::format("{}\n{}", note, table)).bad_rows,
                 ElementsAre(is_bad(1, "plain dollars")))
         << note;
-    EXPECT_THAT(refusal(fmt::format("{},,,{}", table, note)).bad_rows,
+    EXPECT_THAT(failure(fmt::format("{},,,{}", table, note)).bad_rows,
                 ElementsAre(is_bad(3, "plain dollars")))
         << note;
   }
-  EXPECT_THAT(refusal(with_column("Unit", "thousands")).bad_rows,
+  EXPECT_THAT(failure(with_column("Unit", "thousands")).bad_rows,
               ElementsAre(is_bad(3, "multiple")));
   for (const std::string title : {"USD 50 million facility", "Euro Mills Ltd", "Amounts in USD",
                                   "Limit $1,000,000", "Miles & Sons", "Exports to Europe"}) {
@@ -99,7 +99,7 @@ TEST(Meaning, ARowThatIsCancelledOrReversedIsNamed) {
                                            {"Reversed?", "Y"},
                                            {"Document", "Credit note"},
                                            {"状態", "取消済"}}) {
-    EXPECT_THAT(refusal(with_column(heading, cell), {.encoding = "UTF-8"}).bad_rows,
+    EXPECT_THAT(failure(with_column(heading, cell), {.encoding = "UTF-8"}).bad_rows,
                 ElementsAre(is_bad(3, "does not stand")))
         << cell;
   }
@@ -112,9 +112,9 @@ TEST(Meaning, ARowThatIsCancelledOrReversedIsNamed) {
 }
 
 TEST(Meaning, AMarkThatReversesARowIsNamed) {
-  EXPECT_THAT(refusal("ref,type,amount,D/C\nA,draw,1.00,D\nB,repay,1.00,C\nC,draw,1.00,C").bad_rows,
+  EXPECT_THAT(failure("ref,type,amount,D/C\nA,draw,1.00,D\nB,repay,1.00,C\nC,draw,1.00,C").bad_rows,
               ElementsAre(is_bad(4, "opposite of row 2")));
-  EXPECT_THAT(refusal(kHeadings + "A,draw,5.00 CR\nB,draw,1.5m\nC,draw,–5").bad_rows,
+  EXPECT_THAT(failure(kHeadings + "A,draw,5.00 CR\nB,draw,1.5m\nC,draw,–5").bad_rows,
               ElementsAre(is_bad(2, "credit mark"), is_bad(3, "abbreviated"), is_bad(4, "sign")));
 }
 
@@ -122,21 +122,21 @@ TEST(Meaning, ATotalIsNeverDrawn) {
   const std::string rows = "ref,type,amount,buyer\nS-1,draw,40.00,\nS-2,draw,2.50,\n";
   for (const std::string label : {"Subtotal", "Sub-total:", "GRAND TOTAL", "Total drawdowns",
                                   "Zwischensumme", "Sous-total", "小計", "Итого", "Balance b/f"}) {
-    EXPECT_THAT(refusal(rows + label + ",draw,9.00,", {.encoding = "UTF-8"}).bad_rows,
+    EXPECT_THAT(failure(rows + label + ",draw,9.00,", {.encoding = "UTF-8"}).bad_rows,
                 ElementsAre(is_bad(4, "total")))
         << label;
   }
   // These are known only by their amounts.
   for (const char* row : {"Kokku,draw,42.50,", "Total Q1,draw,42.50,", "S-2 Total,draw,2.50,",
                           "2027-Q1,draw,42.50,Subtotal"}) {
-    EXPECT_THAT(refusal(rows + row).bad_rows, ElementsAre(is_bad(4, "total"))) << row;
+    EXPECT_THAT(failure(rows + row).bad_rows, ElementsAre(is_bad(4, "total"))) << row;
   }
   EXPECT_EQ(read(rows + "S-3,draw,42.50,\nTOTAL-77,draw,85.00,\nTotal 4417,draw,1.00,").size(), 5);
 }
 
 TEST(Meaning, GuardsAndDashesDoNotMakeARowAnotherOne) {
   EXPECT_THAT(
-      refusal(kHeadings + "007,draw,1\n=\"007\",draw,1\n'007,draw,1\nA-1,draw,1\nA\u20111,draw,1",
+      failure(kHeadings + "007,draw,1\n=\"007\",draw,1\n'007,draw,1\nA-1,draw,1\nA\u20111,draw,1",
               {.encoding = "UTF-8"})
           .bad_rows,
       ElementsAre(is_bad(3, "repeats row 2"), is_bad(4, "repeats row 2"),
@@ -146,7 +146,7 @@ TEST(Meaning, GuardsAndDashesDoNotMakeARowAnotherOne) {
 TEST(Shapes, HeadingsThatAReportRepeatsAreSkippedButOthersAreNot) {
   EXPECT_THAT(read(kHeadings + "A,draw,1\n" + kHeadings + "B,draw,2"),
               ElementsAre("draw A 1.00", "draw B 2.00"));
-  EXPECT_THAT(refusal(kHeadings + "A,draw,1\nreference,operation,amount (EUR)\nB,draw,2").bad_rows,
+  EXPECT_THAT(failure(kHeadings + "A,draw,1\nreference,operation,amount (EUR)\nB,draw,2").bad_rows,
               ElementsAre(is_bad(3, "operation")));
 }
 
@@ -155,11 +155,11 @@ TEST(Shapes, DrawsAndRepaymentsMayHaveAColumnEach) {
   const auto expected = ElementsAre("draw A 7400.00", "repay B 12.25", "repay C 3.00");
   EXPECT_THAT(read("Reference,Drawdown,Repayment\n" + rows), expected);
   EXPECT_THAT(read("Ref,Draw,Repay\nA,0,500"), ElementsAre("repay A 500.00"));
-  EXPECT_EQ(refusal("Reference,Debit,Credit\n" + rows).error.code, "columns_unclear");
+  EXPECT_EQ(failure("Reference,Debit,Credit\n" + rows).error.code, "columns_unclear");
   EXPECT_THAT(read("Reference,Debit,Credit\n" + rows,
                    {.mapping = {.draw_column = "debit", .repay_column = "credit"}}),
               expected);
-  EXPECT_THAT(refusal("Ref,Draw,Repay\nA,1.00,2.00\nB,,\nC,-1.00,").bad_rows,
+  EXPECT_THAT(failure("Ref,Draw,Repay\nA,1.00,2.00\nB,,\nC,-1.00,").bad_rows,
               ElementsAre(is_bad(2, "both"), is_bad(3, "empty"), is_bad(4, "sign")));
 }
 
@@ -167,9 +167,9 @@ TEST(Shapes, AStrayQuoteIsTextUnlessItSwallowsCellsOrRows) {
   const std::string headings = "ref,type,goods,amount,buyer\n";
   EXPECT_THAT(read(headings + "A,draw,Pipe 8\" x 40,1.00,\"Mill, Inc.\"\nB,draw,Rod 2\",2.00,"),
               ElementsAre("draw A 1.00", "draw B 2.00"));
-  EXPECT_THAT(refusal(headings + "A,draw,\"Big\" pipe,1.00,\"Mill\"\n").bad_rows,
+  EXPECT_THAT(failure(headings + "A,draw,\"Big\" pipe,1.00,\"Mill\"\n").bad_rows,
               ElementsAre(is_bad(2, "quotation")));
-  EXPECT_THAT(refusal(headings + "A,draw,Pipe,1.00,\"\nB,draw,Rod,2.00,\"\n").bad_rows,
+  EXPECT_THAT(failure(headings + "A,draw,Pipe,1.00,\"\nB,draw,Rod,2.00,\"\n").bad_rows,
               ElementsAre(is_bad(2, "quotation")));
 }
 
@@ -179,8 +179,8 @@ TEST(Shapes, AKnownLayoutHoldsOnlyForItsOwnHeadings) {
   const ReadOptions known{
       .known_layouts = {read_sheet(as_bytes(file), {.mapping = mapping})->layout}};
   EXPECT_EQ(preview_json(*read_sheet(as_bytes(file), known))["remembered"]["draw_word"], "Abruf");
-  EXPECT_EQ(refusal("Beleg;Type;Amount;More\nA;Abruf;1,5\n", known).error.code, "columns_unclear");
-  EXPECT_EQ(refusal("Beleg;Type;Amount\nA;Abruf;1,250\n", known).error.code,
+  EXPECT_EQ(failure("Beleg;Type;Amount;More\nA;Abruf;1,5\n", known).error.code, "columns_unclear");
+  EXPECT_EQ(failure("Beleg;Type;Amount\nA;Abruf;1,250\n", known).error.code,
             "number_format_unclear");
 }
 

@@ -13,7 +13,7 @@ using ::testing::HasSubstr;
 
 inline const std::string kHeadings = "reference,operation,amount\n";
 
-// Each row as "draw REF 1.00", or the refusal's message.
+// Each row as "draw REF 1.00", or the failure's message.
 inline std::vector<std::string> read(const std::string& file, const ReadOptions& options = {}) {
   const auto sheet = read_sheet(as_bytes(file), options);
   if (!sheet) return {sheet.error().error.message};
@@ -25,9 +25,9 @@ inline std::vector<std::string> read(const std::string& file, const ReadOptions&
   return rows;
 }
 
-inline Refusal refusal(const std::string& file, const ReadOptions& options = {}) {
+inline ReadError failure(const std::string& file, const ReadOptions& options = {}) {
   const auto sheet = read_sheet(as_bytes(file), options);
-  return sheet ? Refusal{{"accepted", ""}} : sheet.error();
+  return sheet ? ReadError{{"accepted", ""}} : sheet.error();
 }
 
 inline auto is_bad(uint32_t row, const std::string& why) {

@@ -67,12 +67,12 @@ class RowReader {
     bad_rows_.push_back({line.number, fmt::format("{}", fmt::join(problems_, "; "))});
   }
 
-  tl::expected<Sheet, Refusal> finish(std::optional<Error> error) && {
+  tl::expected<Sheet, ReadError> finish(std::optional<Error> error) && {
     if (!error && bad_rows_.empty()) return std::move(sheet_);
     const Error unreadable{"bad_rows",
                            fmt::format("{} {} be read, so nothing is entered", bad_rows_.size(),
                                        bad_rows_.size() == 1 ? "row cannot" : "rows cannot")};
-    return tl::unexpected(Refusal{error.value_or(unreadable), std::move(bad_rows_)});
+    return tl::unexpected(ReadError{error.value_or(unreadable), std::move(bad_rows_)});
   }
 
  private:
@@ -166,8 +166,8 @@ class RowReader {
 
 }  // namespace
 
-tl::expected<Sheet, Refusal> read_rows(const std::vector<Line>& lines, const Mapping& mapping,
-                                       const ReadOptions& options) {
+tl::expected<Sheet, ReadError> read_rows(const std::vector<Line>& lines, const Mapping& mapping,
+                                         const ReadOptions& options) {
   std::vector<Result<std::string>> numbers;
   numbers.reserve(lines.size());
   for (const Line& line : lines) numbers.push_back(bare_number(line.amount));

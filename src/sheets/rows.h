@@ -6,7 +6,7 @@
 namespace pledger::sheets {
 
 // Makes requests of lines, under one number format, or says what is wrong with each.
-tl::expected<Sheet, Refusal> read_rows(const std::vector<Line>& lines, const Mapping& mapping,
-                                       const ReadOptions& options);
+tl::expected<Sheet, ReadError> read_rows(const std::vector<Line>& lines, const Mapping& mapping,
+                                         const ReadOptions& options);
 
 }  // namespace pledger::sheets

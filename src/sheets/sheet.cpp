@@ -89,20 +89,20 @@ std::vector<std::string> list_headings(const Layout& layout, bool only_ignored) 
   return listed;
 }
 
-tl::expected<Sheet, Refusal> read_table(const Table& table, const ReadOptions& options) {
-  const auto refuse = [](Error error) { return tl::unexpected(Refusal{std::move(error)}); };
+tl::expected<Sheet, ReadError> read_table(const Table& table, const ReadOptions& options) {
+  const auto failed = [](Error error) { return tl::unexpected(ReadError{std::move(error)}); };
   const Layout& layout = table.layout;
-  if (const Result<> found = check(layout); !found) return refuse(found.error());
+  if (const Result<> found = check(layout); !found) return failed(found.error());
   const auto lines = read_lines(table.records, layout, table.separator, kMaxRows);
-  if (!lines) return refuse(lines.error());
-  if (lines->empty()) return refuse({"no_rows", "there are no rows under the headings"});
+  if (!lines) return failed(lines.error());
+  if (lines->empty()) return failed({"no_rows", "there are no rows under the headings"});
   if (lines->size() > kMaxRows) {
-    return refuse({"too_large", fmt::format("the file has over {} rows: split it", kMaxRows)});
+    return failed({"too_large", fmt::format("the file has over {} rows: split it", kMaxRows)});
   }
   auto sheet = read_rows(*lines, layout.mapping, options);
   if (const Result<> alone = check_amount_has_no_rival(layout); !alone) {
     // What is wrong with the likelier column's rows helps the clerk to choose.
-    if (sheet) return refuse(alone.error());
+    if (sheet) return failed(alone.error());
     sheet.error().error = alone.error();
   }
   if (!sheet) return sheet;
@@ -138,9 +138,9 @@ Result<> check_size(size_t file_bytes) {
   return fail("too_large", fmt::format("the file is over {} MiB: split it", kMaxFileBytes >> 20));
 }
 
-tl::expected<Sheet, Refusal> read_sheet(ByteView file, const ReadOptions& options) {
+tl::expected<Sheet, ReadError> read_sheet(ByteView file, const ReadOptions& options) {
   const Result<Table> table = find_table(file, options);
-  if (!table) return tl::unexpected(Refusal{table.error()});
+  if (!table) return tl::unexpected(ReadError{table.error()});
   auto sheet = read_table(*table, options);
   if (!sheet) sheet.error().headings = list_headings(table->layout, false);
   return sheet;
@@ -184,15 +184,14 @@ nlohmann::json preview_json(const Sheet& sheet) {
   return view;
 }
 
-nlohmann::json refusal_json(const Refusal& refusal, size_t most_rows) {
+nlohmann::json read_error_json(const ReadError& error, size_t most_rows) {
   nlohmann::json rows = nlohmann::json::array();
-  for (const BadRow& row : refusal.bad_rows) {
+  for (const BadRow& row : error.bad_rows) {
     if (rows.size() == most_rows) break;
     rows.push_back({{"row", row.number}, {"problem", row.problem}});
   }
-  return {{"rows", std::move(rows)},
-          {"bad_rows", refusal.bad_rows.size()},
-          {"headings", refusal.headings}};
+  return {
+      {"rows", std::move(rows)}, {"bad_rows", error.bad_rows.size()}, {"headings", error.headings}};
 }
 
 }  // namespace pledger::sheets

@@ -45,13 +45,13 @@ struct BadRow {
 
 // The codes are too_large, unreadable_text, unreadable_workbook, sheet_unclear, columns_unclear,
 // no_rows, number_format_unclear and bad_rows.
-struct Refusal {
+struct ReadError {
   Error error;
   std::vector<BadRow> bad_rows;       // Every one, in order.
   std::vector<std::string> headings;  // The first few.
 };
 
-tl::expected<Sheet, Refusal> read_sheet(ByteView file, const ReadOptions& options);
+tl::expected<Sheet, ReadError> read_sheet(ByteView file, const ReadOptions& options);
 
 // A sheet may be previewed on a guess, but not entered. Fails with `encoding_unclear`.
 Result<> check_encoding_is_sure(const Sheet& sheet);
@@ -67,6 +67,6 @@ nlohmann::json totals_json(const std::vector<Sum>& sums);
 nlohmann::json preview_json(const Sheet& sheet);
 
 // The headings, the number of bad rows, and the first `most_rows` of them.
-nlohmann::json refusal_json(const Refusal& refusal, size_t most_rows);
+nlohmann::json read_error_json(const ReadError& error, size_t most_rows);
 
 }  // namespace pledger::sheets

@@ -96,15 +96,15 @@ TEST(Sheet, AStatedEncodingIsUsedAndChecked) {
 TEST(Sheet, AnUnsettledNumberFormatIsNeverGuessed) {
   const std::string file = "reference;operation;amount\nA;draw;900\nB;draw;2.750\nC;draw;1.125\n";
   EXPECT_THAT(read(file), ElementsAre(HasSubstr(R"(row 3: the amount "2.750")")));
-  EXPECT_THAT(refusal(file).bad_rows, ElementsAre());
+  EXPECT_THAT(failure(file).bad_rows, ElementsAre());
   EXPECT_THAT(read(file, {.number_format = NumberFormat::decimal_comma}),
               ElementsAre("draw A 900.00", "draw B 2750.00", "draw C 1125.00"));
-  EXPECT_THAT(refusal(file, {.number_format = NumberFormat::decimal_point}).bad_rows,
+  EXPECT_THAT(failure(file, {.number_format = NumberFormat::decimal_point}).bad_rows,
               ElementsAre(is_bad(4, "more than two decimals")));
 }
 
 TEST(Sheet, OneNumberFormatHoldsForTheWholeFile) {
-  EXPECT_THAT(refusal("ref;type;amount\nA;draw;1,5\nB;draw;2.5\nC;draw;3,25\n").bad_rows,
+  EXPECT_THAT(failure("ref;type;amount\nA;draw;1,5\nB;draw;2.5\nC;draw;3,25\n").bad_rows,
               ElementsAre(is_bad(3, "decimal comma")));
 }
 
@@ -118,26 +118,26 @@ TEST(Sheet, ReadsEachWayOfGroupingDigits) {
 }
 
 TEST(Sheet, EveryBadRowIsListedAtOnce) {
-  const Refusal refused = refusal(kHeadings +
-                                  "A,draw,1.00\n"
-                                  "7.1E+12,draw,1\n"
-                                  "12-Oct,draw,1\n"
-                                  "#REF!,draw,1\n"
-                                  "B,draw,#VALUE!\n"
-                                  "C,draw,0.3333\n"
-                                  "D,draw,4,100.00\n"
-                                  "E,draw,€5\n"
-                                  " ａ,draw,1.00\n"
-                                  "F,lend,1\n"
-                                  "G,draw,\n"
-                                  "H,repay,-5\n"
-                                  "I,repay,(5.00)\n"
-                                  "J,draw,0\n"
-                                  "\"K\"L,draw,1\n"
-                                  "M,draw,1.2E+15\n"
-                                  "N,draw,99999999999999999999\n"
-                                  ",,7\n"
-                                  "A,repay,1.00\n");
+  const ReadError refused = failure(kHeadings +
+                                    "A,draw,1.00\n"
+                                    "7.1E+12,draw,1\n"
+                                    "12-Oct,draw,1\n"
+                                    "#REF!,draw,1\n"
+                                    "B,draw,#VALUE!\n"
+                                    "C,draw,0.3333\n"
+                                    "D,draw,4,100.00\n"
+                                    "E,draw,€5\n"
+                                    " ａ,draw,1.00\n"
+                                    "F,lend,1\n"
+                                    "G,draw,\n"
+                                    "H,repay,-5\n"
+                                    "I,repay,(5.00)\n"
+                                    "J,draw,0\n"
+                                    "\"K\"L,draw,1\n"
+                                    "M,draw,1.2E+15\n"
+                                    "N,draw,99999999999999999999\n"
+                                    ",,7\n"
+                                    "A,repay,1.00\n");
   EXPECT_EQ(refused.error.code, "bad_rows");
   EXPECT_THAT(
       refused.bad_rows,
@@ -151,7 +151,7 @@ TEST(Sheet, EveryBadRowIsListedAtOnce) {
 
 TEST(Sheet, AnAmountSplitIntoTheNextColumnIsNotReadAsASmallerOne) {
   for (const char* row : {"A,draw,4,100.00,", "A,draw,4,100.00", "A,draw,980,5,"}) {
-    EXPECT_THAT(refusal(fmt::format("ref,type,amount,buyer\n{}\nB,draw,1.00,Mill", row)).bad_rows,
+    EXPECT_THAT(failure(fmt::format("ref,type,amount,buyer\n{}\nB,draw,1.00,Mill", row)).bad_rows,
                 ElementsAre(is_bad(2, "split")));
   }
   EXPECT_THAT(read("ref,type,amount,fee\nA,draw,4,100.00\nB,draw,9,2.50"),
@@ -159,23 +159,23 @@ TEST(Sheet, AnAmountSplitIntoTheNextColumnIsNotReadAsASmallerOne) {
 }
 
 TEST(Sheet, AnUnclosedQuoteDoesNotSwallowTheRowsAfterIt) {
-  EXPECT_THAT(refusal("ref,type,amount,buyer\nA,draw,1,\"Mill\nB,draw,2,Forge\n").bad_rows,
+  EXPECT_THAT(failure("ref,type,amount,buyer\nA,draw,1,\"Mill\nB,draw,2,Forge\n").bad_rows,
               ElementsAre(is_bad(2, "never closed")));
 }
 
 TEST(Sheet, RefusesWhatIsNoTableOfRequests) {
-  EXPECT_EQ(refusal("").error.code, "no_rows");
-  EXPECT_EQ(refusal(kHeadings).error.code, "no_rows");
+  EXPECT_EQ(failure("").error.code, "no_rows");
+  EXPECT_EQ(failure(kHeadings).error.code, "no_rows");
   EXPECT_THAT(read("PK\x03\x04..."), ElementsAre(HasSubstr("workbook")));
   EXPECT_THAT(read("ref,type,amount,Amount\nA,draw,1,2"), ElementsAre(HasSubstr("two columns")));
-  EXPECT_EQ(refusal(std::string(kMaxFileBytes + 1, 'x')).error.code, "too_large");
+  EXPECT_EQ(failure(std::string(kMaxFileBytes + 1, 'x')).error.code, "too_large");
   std::string tall = kHeadings;
   for (size_t row = 0; row <= kMaxRows; ++row) tall += "x\n";
-  EXPECT_EQ(refusal(tall).error.code, "too_large");
+  EXPECT_EQ(failure(tall).error.code, "too_large");
 }
 
 TEST(Sheet, MessagesEscapeTerminalCodes) {
-  EXPECT_THAT(refusal(kHeadings + "A,\x1b[2J,1").bad_rows, ElementsAre(is_bad(2, R"(\x1b[2J)")));
+  EXPECT_THAT(failure(kHeadings + "A,\x1b[2J,1").bad_rows, ElementsAre(is_bad(2, R"(\x1b[2J)")));
 }
 
 TEST(Csv, FormulasAreWrittenAsText) {

@@ -69,7 +69,7 @@ TEST(Workbook, CellsAreReadAsTheyAreShown) {
 TEST(Workbook, WhatOnlyItsFormatsSayIsHeeded) {
   const std::string one = number("1");
   EXPECT_THAT(
-      refusal(workbook(kTop + draw(number("46115", kDate), one) +
+      failure(workbook(kTop + draw(number("46115", kDate), one) +
                        draw(text("B"), number("9", kYen)) + draw(text("C", kStruck), one) +
                        absl::StrReplaceAll(draw(text("D"), one), {{"<row", R"(<row hidden="1")"}}) +
                        draw(text("E"), "<c><f>A1</f></c>") +
@@ -81,7 +81,7 @@ TEST(Workbook, WhatOnlyItsFormatsSayIsHeeded) {
 
 TEST(Workbook, ANumberDoesNotSettleTheFormatOfText) {
   EXPECT_EQ(
-      refusal(workbook(kTop + draw(text("A"), number("1.5")) + draw(text("B"), text("1.250"))))
+      failure(workbook(kTop + draw(text("A"), number("1.5")) + draw(text("B"), text("1.250"))))
           .error.code,
       "number_format_unclear");
 }
@@ -91,16 +91,16 @@ TEST(Workbook, TwoSheetsOfRequestsAreNeverChosenBetweenInSilence) {
   EXPECT_THAT(read(workbook("<row>" + text("Cover") + "</row>", table)),
               ElementsAre("draw A 1.00"));
   const std::string both = workbook(table, kTop + draw(text("B"), number("2")));
-  EXPECT_EQ(refusal(both).error.code, "sheet_unclear");
+  EXPECT_EQ(failure(both).error.code, "sheet_unclear");
   EXPECT_THAT(read(both, {.sheet = "april"}), ElementsAre("draw B 2.00"));
 }
 
 TEST(Workbook, OneThatUnpacksPastTheLimitsIsRefused) {
-  EXPECT_EQ(refusal(workbook(kTop + draw(text(std::string(2 << 20, 'x')), ""))).error.code,
+  EXPECT_EQ(failure(workbook(kTop + draw(text(std::string(2 << 20, 'x')), ""))).error.code,
             "too_large");
   std::string cells;
   for (int cell = 0; cell < 200; ++cell) cells += R"(<c t="s"><v>0</v></c>)";
-  EXPECT_EQ(refusal(workbook("<row>" + cells + "</row>", "", std::string(30'000, 'x'))).error.code,
+  EXPECT_EQ(failure(workbook("<row>" + cells + "</row>", "", std::string(30'000, 'x'))).error.code,
             "too_large");
 }
 

@@ -64,8 +64,8 @@ std::vector<sheets::BadRow> false_answers(const Context& context, const sheets::
   return bad_rows;
 }
 
-void refuse(Call& call, const sheets::Refusal& refusal) {
-  call.send_error(refusal.error, sheets::refusal_json(refusal, kMaxListedBadRows));
+void send_read_error(Call& call, const sheets::ReadError& failure) {
+  call.send_error(failure.error, sheets::read_error_json(failure, kMaxListedBadRows));
 }
 
 // Reads the body off the loop, then calls `kThen(context, call, upload)` if every row is sound.
@@ -79,7 +79,7 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
   const auto read = [call, name, options = *options]() -> std::optional<Upload> {
     auto sheet = sheets::read_sheet(call->request.body, options);
     if (!sheet) {
-      refuse(*call, sheet.error());
+      send_read_error(*call, sheet.error());
       return std::nullopt;
     }
     const ImportId id = id_of(sheet->rows);
@@ -89,8 +89,8 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
     if (!upload) return {};
     std::vector<sheets::BadRow> bad_rows = false_answers(context, upload->sheet);
     if (bad_rows.empty()) return kThen(context, call, std::move(*upload));
-    refuse(*call,
-           {{"bad_rows", "some rows fit no payment, so nothing is entered"}, std::move(bad_rows)});
+    send_read_error(*call, {{"bad_rows", "some rows fit no payment, so nothing is entered"},
+                            std::move(bad_rows)});
     return {};
   };
   return context.offload(context.setup.workers, pool_of(context).upload_slots, call, read, go_on);

@@ -63,7 +63,7 @@ Result<json> answer_to_file(const net::HttpResponse& response) {
 Result<json> preview_here(const ImportOptions& options, const Bytes& content) {
   const auto sheet = sheets::read_sheet(content, options.read);
   if (sheet) return sheets::preview_json(*sheet);
-  print_bad_rows(sheets::refusal_json(sheet.error(), SIZE_MAX));
+  print_bad_rows(sheets::read_error_json(sheet.error(), SIZE_MAX));
   return fail(with_hint(sheet.error().error));
 }
 
