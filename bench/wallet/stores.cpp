@@ -5,9 +5,9 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/parallel.h"
 #include "base/percentile.h"
 #include "cases.h"
-#include "consortium/parallel.h"
 #include "contracts/pool/wallet/codes.h"
 #include "wallet/history/history.h"
 #include "wallet/store/database.h"
@@ -40,7 +40,7 @@ template <class Work>
 void in_parallel(const char* what, size_t count, Work work) {
   constexpr size_t kThreads = 16;
   const Stopwatch watch;
-  consortium::for_each_index(count, kThreads, work);
+  for_each_index(count, kThreads, work);
   fmt::print("{}: {} in {:.2f} s on {} threads, {:.0f} µs of CPU each\n", what, count,
              watch.seconds(), kThreads, 1e6 * watch.cpu_seconds() / count);
 }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "consortium/parallel.h"
+#include "base/parallel.h"
 #include "contracts/pool/rules/cut.h"
 #include "contracts/pool/rules/memo.h"
 #include "contracts/pool/rules/relation.h"
@@ -145,7 +145,7 @@ Result<store::FillerOwners> make_owned_filler(const ledger::Genesis& genesis,
   PLEDGER_TRY(read);
   const auto owners = std::make_shared<std::vector<Owner>>(std::move(*read));
   const uint64_t rows = store::filler_rows(notes);
-  consortium::for_each_index(owners->size(), 0, [&](size_t i) {
+  for_each_index(owners->size(), 0, [&](size_t i) {
     (*owners)[i].cut_into(rows / owners->size() + (i < rows % owners->size() ? 1 : 0), spread);
   });
   const notes::Scope scope{id_of(genesis.charter), pool::contract()};

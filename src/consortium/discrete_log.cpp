@@ -2,7 +2,7 @@
 // that a small total in a large pool is quick.
 #include "consortium/discrete_log.h"
 
-#include "consortium/parallel.h"
+#include "base/parallel.h"
 
 namespace pledger::consortium {
 namespace {

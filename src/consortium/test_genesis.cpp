@@ -1,6 +1,6 @@
 #include "consortium/test_genesis.h"
 
-#include "consortium/parallel.h"
+#include "base/parallel.h"
 #include "contracts/pool/rules/cut.h"
 #include "proof/mock.h"
 

@@ -7,7 +7,7 @@
 
 #include "base/cores.h"
 
-namespace pledger::consortium {
+namespace pledger {
 
 // Runs `work(index)` for each index below `count`, and waits. The caller's thread is one of the
 // `threads`; 0 means one for each core.
@@ -23,4 +23,4 @@ void for_each_index(size_t count, size_t threads, const Work& work) {
   drain();
 }
 
-}  // namespace pledger::consortium
+}  // namespace pledger
