@@ -8,21 +8,15 @@
 #include <unicode/normalizer2.h>
 #include <unicode/uchar.h>
 #include <unicode/uspoof.h>
-#include <unicode/ustring.h>
 
 #include <algorithm>
 #include <array>
 
 #include "base/check.h"
+#include "notes/utf8.h"
 
 namespace pledger::notes {
 namespace {
-
-bool is_utf8(std::string_view text) {
-  UErrorCode status = U_ZERO_ERROR;
-  u_strFromUTF8(nullptr, 0, nullptr, text.data(), static_cast<int32_t>(text.size()), &status);
-  return status != U_INVALID_CHAR_FOUND;
-}
 
 // Unassigned characters count too, since nobody knows yet what they will look like.
 bool has_invisible_character(const icu::UnicodeString& name) {

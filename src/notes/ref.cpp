@@ -6,11 +6,11 @@
 #include <unicode/normalizer2.h>
 #include <unicode/uchar.h>
 #include <unicode/uniset.h>
-#include <unicode/ustring.h>
 
 #include <algorithm>
 
 #include "base/check.h"
+#include "notes/utf8.h"
 
 namespace pledger::notes {
 namespace {
@@ -19,12 +19,6 @@ namespace {
 constexpr size_t kMaxSpellingBytes = 4096;
 
 bool is_plain(std::string_view text) { return std::ranges::all_of(text, absl::ascii_isprint); }
-
-bool is_utf8(std::string_view text) {
-  UErrorCode status = U_ZERO_ERROR;
-  u_strFromUTF8(nullptr, 0, nullptr, text.data(), static_cast<int32_t>(text.size()), &status);
-  return status != U_INVALID_CHAR_FOUND;
-}
 
 // A ref's marker is made from its normal form, so that form must never change. It is the one of
 // Unicode 15.0. Unicode promises that the normalisation and case folding of an assigned character
