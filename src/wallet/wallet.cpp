@@ -1,9 +1,9 @@
 #include "wallet/wallet.h"
 
 #include "notes/ref.h"
+#include "wallet/desk.h"
 #include "wallet/format.h"
 #include "wallet/reader.h"
-#include "wallet/requests/desk.h"
 
 namespace pledger::wallet {
 namespace {

@@ -10,13 +10,6 @@
 
 namespace pledger::wallet {
 
-// One of the member's own requests, with the outcome that the ledger holds.
-struct Decision {
-  Request request;
-  Outcome outcome{};
-  bool operator==(const Decision&) const = default;
-};
-
 // What another member's request sent to this one.
 struct Transfer {
   MemberId from = 0;

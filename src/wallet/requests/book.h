@@ -1,7 +1,6 @@
 // Every request that the member has made: in memory until its outcome is sealed, then on disk.
 #pragma once
 
-#include "wallet/history/history.h"
 #include "wallet/requests/catalogue.h"
 #include "wallet/requests/record.h"
 #include "wallet/store/store.h"

@@ -68,6 +68,13 @@ struct RequestState {
   bool operator==(const RequestState&) const = default;
 };
 
+// One of the member's own requests, with the outcome that the ledger holds.
+struct Decision {
+  Request request;
+  Outcome outcome{};
+  bool operator==(const Decision&) const = default;
+};
+
 // How an order relates to what the wallet knew.
 enum class Novelty : uint8_t { fresh, repeat, conflict };
 

@@ -1,4 +1,4 @@
-#include "wallet/requests/desk.h"
+#include "wallet/desk.h"
 
 #include <algorithm>
 #include <limits>
