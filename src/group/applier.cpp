@@ -23,7 +23,7 @@ Applier::Applier(Parts parts, std::shared_ptr<wallet::Storage> storage, const Ap
 void Applier::add(const std::vector<order::Committed>& committed) {
   for (const auto& [point, payload] : committed) {
     PLEDGER_CHECK(point.index == ++received_);
-    if (auto step = joiner_.add(point, payload)) waiting_.push_back(std::move(*step));
+    if (auto step = assembler_.add(point, payload)) waiting_.push_back(std::move(*step));
   }
   next();
 }
@@ -129,7 +129,7 @@ void Applier::on_replaced(Opened opened) {
   std::erase_if(waiting_, [&](const Step& step) { return step.point.index <= index; });
   if (received_ > index) return;
   received_ = index;
-  joiner_ = {};
+  assembler_ = {};
 }
 
 }  // namespace pledger::group

@@ -57,7 +57,7 @@ class Applier {
   Applied applied_;
   order::Index received_;
   order::Index synced_;
-  Joiner joiner_;
+  StepAssembler assembler_;
   std::deque<Step> waiting_;
   std::shared_ptr<const std::vector<Step>> applying_;  // Kept for the next try if it fails.
   bool wants_sync_ = false;

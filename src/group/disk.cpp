@@ -78,14 +78,14 @@ Result<Applied> apply_whole_log(store::FileSystem& folder, wallet::Storage& stor
                 "this member has not had a whole copy of the store: use another, or a backup");
   }
   std::vector<Step> steps;
-  Joiner joiner;
+  StepAssembler assembler;
   bool follows_store = saved.base == applied->point;
   order::Index index = saved.base.index;
   for (const order::Entry& entry : saved.entries) {
     const order::Point point{++index, entry.term};
     if (!follows_store) {
       follows_store = point == applied->point;
-    } else if (auto step = joiner.add(point, entry.payload)) {
+    } else if (auto step = assembler.add(point, entry.payload)) {
       steps.push_back(std::move(*step));
     }
   }

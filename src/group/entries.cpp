@@ -76,7 +76,7 @@ Commands to_commands(const crypto::Key& key, const wallet::WriteBatch& batch,
   return commands;
 }
 
-std::optional<Step> Joiner::add(order::Point point, const order::Payload& payload) {
+std::optional<Step> StepAssembler::add(order::Point point, const order::Payload& payload) {
   const auto* command = std::get_if<order::Command>(&payload);
   if (command == nullptr) {
     // A batch's pieces are proposed together, so only a new leader's first entry cuts one short.

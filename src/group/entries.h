@@ -21,8 +21,8 @@ struct Step {
   Bytes encrypted;  // Empty for one of the consensus core's own entries.
 };
 
-// Joins entries into steps, in the log's order.
-class Joiner {
+// Assembles entries into steps, in the log's order.
+class StepAssembler {
  public:
   std::optional<Step> add(order::Point point, const order::Payload& payload);
 

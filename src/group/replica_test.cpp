@@ -170,12 +170,12 @@ TEST_F(GroupTest, OneDeadMemberAndOneRestartStopItUntilASurvivorGoesOnAlone) {
 
 TEST(Entries, ABatchThatANewLeaderCutsShortIsDropped) {
   const crypto::Key key = crypto::random_key();
-  Joiner joiner;
+  StepAssembler assembler;
   const Commands cut = to_commands(key, row("cut", 1 << 20), 1);
-  EXPECT_FALSE(joiner.add({2, 1}, order::Command{cut.front()}));
-  EXPECT_TRUE(joiner.add({3, 2}, order::Noop{}).value().encrypted.empty());
+  EXPECT_FALSE(assembler.add({2, 1}, order::Command{cut.front()}));
+  EXPECT_TRUE(assembler.add({3, 2}, order::Noop{}).value().encrypted.empty());
   const Step step =
-      joiner.add({4, 2}, order::Command{to_commands(key, row("whole"), 7).at(0)}).value();
+      assembler.add({4, 2}, order::Command{to_commands(key, row("whole"), 7).at(0)}).value();
   wallet::WriteBatch batch;
   EXPECT_EQ(merge_into(batch, key, step).value(), 7);
   EXPECT_EQ(batch.tables, row("whole").tables);

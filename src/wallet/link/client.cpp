@@ -110,7 +110,7 @@ void Client::send_again(CallId id, OpenCall& open) {
     return send_after(id, open, std::min(until_lost, std::max(kSecondLook, waited / 4)));
   }
   if (is_cut_off) {
-    open.stranded = open.waiting_on.size();
+    open.on_lost_route = open.waiting_on.size();
   } else if (is_out) {
     picker_.on_overdue(open.waiting_on.back());
   }
@@ -195,7 +195,8 @@ uint32_t Client::next_route(const OpenCall& open) const {
 
 Duration Client::hedge_delay(const OpenCall& open) const {
   const Instant now = loop_.now();
-  const size_t copies = open.waiting_on.size() - std::min(open.stranded, open.waiting_on.size());
+  const size_t copies =
+      open.waiting_on.size() - std::min(open.on_lost_route, open.waiting_on.size());
   if (kind_of(*open.call) == CallKind::record) {
     return pace_.record_hedge(now, picker_.expected_wait(open.waiting_on.back(), now), copies);
   }

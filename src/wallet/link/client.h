@@ -70,13 +70,13 @@ class Client {
     std::vector<uint32_t> waiting_on;  // The validators that hold a copy.
     size_t requests = 1;
     uint32_t copies = 0;
-    size_t stranded = 0;  // How many of `waiting_on` were out when a relay was lost.
+    size_t on_lost_route = 0;  // How many of `waiting_on` were out when a relay was lost.
     uint32_t first_route = 0;
     uint32_t last_route = 0;
-    uint32_t setbacks = 0;
+    uint32_t failures = 0;
     uint32_t busy_answers = 0;
-    uint32_t scouts = 0;  // Confirms before this one that found only slow validators.
-    uint64_t timer = 0;   // Only the newest timer counts.
+    uint32_t searches = 0;  // Confirms before this one that found only slow validators.
+    uint64_t timer = 0;     // Only the newest timer counts.
   };
   struct Copy {
     CallId call;
@@ -102,7 +102,7 @@ class Client {
   void on_response(const Copy& copy, const crypto::Key& reply_key, const Response& response);
   void on_answer(const Copy& copy, const protocol::Reply& reply);
   void learn_from(const Copy& copy, const protocol::Reply& reply);
-  void on_setback(const Copy& copy, bool is_busy);
+  void on_copy_failed(const Copy& copy, bool is_busy);
 
   Loop& loop_;
   Transport& transport_;

@@ -9,7 +9,7 @@ namespace {
 using protocol::Answer;
 
 // Further Confirms that a quiet wallet sends in search of a quicker validator.
-constexpr uint32_t kMostScouts = 2;
+constexpr uint32_t kMostSearches = 2;
 
 // This many for one call show that the ledger, and not just one validator, is busy.
 constexpr uint32_t kBusyAnswersOfStrain = 2;
@@ -37,14 +37,14 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
     if (response.status == Response::kUnreachable) routes_.on_reply(copy.route);
     const bool is_limited = response.status == Response::kTooManyCalls;
     if (!is_limited && !routes_.is_down(copy.route)) picker_.on_failed(copy.validator, loop_.now());
-    return on_setback(copy, is_limited);
+    return on_copy_failed(copy, is_limited);
   }
   routes_.on_reply(copy.route);
   if (observer_) observer_(*reply);
   if (is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);
   obstacles_.on_declined(reply->answer, loop_.now());
   picker_.on_declined(copy.validator, loop_.now());
-  on_setback(copy, reply->answer == Answer::busy);
+  on_copy_failed(copy, reply->answer == Answer::busy);
 }
 
 void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {
@@ -78,15 +78,15 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
     limit_.on_answer(loop_.now(), !is_late && call->busy_answers == 0);
     if (is_late) limit_.on_strain(loop_.now(), copy.sent, call->requests);
   }
-  if (copy.kind == CallKind::confirm && call->scouts < kMostScouts &&
+  if (copy.kind == CallKind::confirm && call->searches < kMostSearches &&
       picker_.trusts_only_slow(loop_.now())) {
-    calls_.at(confirm([](const protocol::Reply&) {})).scouts = call->scouts + 1;
+    calls_.at(confirm([](const protocol::Reply&) {})).searches = call->searches + 1;
   }
   send_overdue();
   call->done(reply);
 }
 
-void Client::on_setback(const Copy& copy, bool is_busy) {
+void Client::on_copy_failed(const Copy& copy, bool is_busy) {
   const Instant now = loop_.now();
   if (is_busy) ++counts_.busy;
   const auto call = calls_.find(copy.call);
@@ -100,7 +100,7 @@ void Client::on_setback(const Copy& copy, bool is_busy) {
   if (copy.kind == CallKind::record && now - copy.sent > pace_.late_after())
     limit_.on_strain(now, copy.sent, open.requests);
   if (!is_busy)
-    return send_after(copy.call, open, Pace::retry_delay(++open.setbacks, now - open.began));
+    return send_after(copy.call, open, Pace::retry_delay(++open.failures, now - open.began));
   if (++open.busy_answers == kBusyAnswersOfStrain) limit_.on_strain(now, copy.sent, open.requests);
   send_after(copy.call, open, Pace::busy_delay(open.busy_answers, now - open.began));
 }

@@ -90,8 +90,8 @@ Duration Pace::search_delay(Instant now, Duration age) const {
 }
 
 // Both pauses grow with the trouble so far: a short one ends promptly, and a long one costs little.
-Duration Pace::retry_delay(uint32_t setbacks, Duration age) {
-  if (setbacks <= kImmediateRetries) return {};
+Duration Pace::retry_delay(uint32_t failures, Duration age) {
+  if (failures <= kImmediateRetries) return {};
   return jittered(std::clamp(age / 6, kLeastRetryDelay, kLongestDelay));
 }
 

@@ -28,7 +28,7 @@ class Pace {
   // For a Confirm that began `age` ago, while no validator is known to answer.
   Duration search_delay(Instant now, Duration age) const;
   // After the call's n-th error, `unknown` or `unavailable`.
-  static Duration retry_delay(uint32_t setbacks, Duration age);
+  static Duration retry_delay(uint32_t failures, Duration age);
   // After the call's n-th `busy`.
   static Duration busy_delay(uint32_t busy_answers, Duration age);
 

@@ -16,11 +16,11 @@ namespace {
 // A running wallet that meets a second copy turns back only at a multiple of this since its start.
 constexpr Duration kTurningInterval = std::chrono::seconds(3);
 
-std::vector<Finding> findings_in(const SealScanner::Sifted& sifted, const Keyring& keyring) {
-  const SealView& seal = *sifted.seal;
-  const auto& details = sifted.detail ? sifted.detail->rows : seal.details;
+std::vector<Finding> findings_in(const SealScanner::Scanned& scanned, const Keyring& keyring) {
+  const SealView& seal = *scanned.seal;
+  const auto& details = scanned.detail ? scanned.detail->rows : seal.details;
   std::vector<Finding> findings;
-  for (const SealScanner::Match& match : *sifted.matches) {
+  for (const SealScanner::Match& match : *scanned.matches) {
     findings.push_back({.position = seal.tree.first() + match.row,
                         .sender = match.sender,
                         .scan = &seal.rows[match.row],
@@ -166,11 +166,11 @@ class FeedFollower final : public Follower {
   }
 
   void read_ready_seals() {
-    while (const SealScanner::Sifted* sifted = failure_ ? nullptr : scanner_->front()) {
-      const SharedSeal seal = sifted->seal;
+    while (const SealScanner::Scanned* scanned = failure_ ? nullptr : scanner_->front()) {
+      const SharedSeal seal = scanned->seal;
       if (mode_ == Mode::applying && keyring_.lacks_keys(*seal)) start_over(seal);
       if (mode_ == Mode::applying) {
-        const std::vector<Finding> findings = findings_in(*sifted, keyring_);
+        const std::vector<Finding> findings = findings_in(*scanned, keyring_);
         if (!is_applied(*seal) && needs_details(*seal, findings)) {
           on_unknown_transaction(*seal);
           continue;

@@ -88,19 +88,19 @@ SealScanner::SealScanner(Loop& loop, Workers& workers, Transport& transport,
       search_(std::make_shared<TagSearch>(std::move(keys))) {}
 
 void SealScanner::push(SharedSeal seal) {
-  const auto sifted =
-      queue_.emplace_back(std::make_shared<Sifted>(Sifted{seal, search_->find_if_quick(*seal)}));
+  const auto scanned =
+      queue_.emplace_back(std::make_shared<Scanned>(Scanned{seal, search_->find_if_quick(*seal)}));
   fetch_details();
-  if (sifted->matches) return on_ready_();
+  if (scanned->matches) return on_ready_();
   offload(
       workers_, loop_, [search = search_, seal = std::move(seal)] { return search->find(*seal); },
-      lifetime_.guard([this, sifted](std::vector<Match> matches) {
-        sifted->matches = std::move(matches);
+      lifetime_.guard([this, scanned](std::vector<Match> matches) {
+        scanned->matches = std::move(matches);
         on_ready_();
       }));
 }
 
-const SealScanner::Sifted* SealScanner::front() const {
+const SealScanner::Scanned* SealScanner::front() const {
   if (queue_.empty() || !queue_.front()->matches || lacks_detail(*queue_.front())) return nullptr;
   return queue_.front().get();
 }
@@ -118,18 +118,18 @@ void SealScanner::read_details_to(ledger::SealNumber last) {
   fetch_details();
 }
 
-bool SealScanner::lacks_detail(const Sifted& sifted) const {
-  return sifted.seal->header.number <= last_detail_ && !sifted.detail &&
-         sifted.seal->details.size() != sifted.seal->rows.size() &&
-         (hides_member_ || search_->self_in(*sifted.seal) != nullptr);
+bool SealScanner::lacks_detail(const Scanned& scanned) const {
+  return scanned.seal->header.number <= last_detail_ && !scanned.detail &&
+         scanned.seal->details.size() != scanned.seal->rows.size() &&
+         (hides_member_ || search_->self_in(*scanned.seal) != nullptr);
 }
 
 void SealScanner::fetch_details() {
   if (!details_) return;
   for (; details_taken_ < queue_.size(); ++details_taken_) {
-    const std::shared_ptr<Sifted> sifted = queue_[details_taken_];
-    if (!lacks_detail(*sifted)) continue;
-    const ledger::SealNumber number = sifted->seal->header.number;
+    const std::shared_ptr<Scanned> scanned = queue_[details_taken_];
+    if (!lacks_detail(*scanned)) continue;
+    const ledger::SealNumber number = scanned->seal->header.number;
     if (details_->next() != number) details_->seek(number);
     details_->know(std::min(last_detail_, queue_.back()->seal->header.number));
     auto file = details_->take();
@@ -137,22 +137,23 @@ void SealScanner::fetch_details() {
     // Every file is checked: fetching again only those that matter would show which do.
     offload(
         workers_, loop_,
-        [seal = sifted->seal, file = std::move(*file)] {
+        [seal = scanned->seal, file = std::move(*file)] {
           return wallet::read_details(seal->header, seal->rows.size(), file.bytes);
         },
-        lifetime_.guard([this, sifted](Result<ledger::Detail> detail) {
-          on_detail(sifted, std::move(detail));
+        lifetime_.guard([this, scanned](Result<ledger::Detail> detail) {
+          on_detail(scanned, std::move(detail));
         }));
   }
 }
 
-void SealScanner::on_detail(const std::shared_ptr<Sifted>& sifted, Result<ledger::Detail> detail) {
-  if (sifted->detail) return;
+void SealScanner::on_detail(const std::shared_ptr<Scanned>& scanned,
+                            Result<ledger::Detail> detail) {
+  if (scanned->detail) return;
   if (detail) {
-    sifted->detail = std::move(*detail);
+    scanned->detail = std::move(*detail);
     return on_ready_();
   }
-  const ledger::SealNumber number = sifted->seal->header.number;
+  const ledger::SealNumber number = scanned->seal->header.number;
   spdlog::warn("fetching the details of seal {} again: {}", number, detail.error().message);
   details_taken_ = 0;
   details_->reject(number);

@@ -15,7 +15,7 @@ class SealScanner {
   struct Match : notes::Match {
     notes::KeyNumber key_number = 0;
   };
-  struct Sifted {
+  struct Scanned {
     SharedSeal seal;
     std::optional<std::vector<Match>> matches;
     std::optional<ledger::Detail> detail;
@@ -28,7 +28,7 @@ class SealScanner {
 
   void push(SharedSeal seal);
   // The oldest seal, once it has been searched and has its detail file if those are being read.
-  const Sifted* front() const;
+  const Scanned* front() const;
   void pop();
 
   // From the oldest seal up to `last`, reads every detail file, whether or not it has anything of
@@ -39,9 +39,9 @@ class SealScanner {
  private:
   class TagSearch;
 
-  bool lacks_detail(const Sifted& sifted) const;
+  bool lacks_detail(const Scanned& scanned) const;
   void fetch_details();
-  void on_detail(const std::shared_ptr<Sifted>& sifted, Result<ledger::Detail> detail);
+  void on_detail(const std::shared_ptr<Scanned>& scanned, Result<ledger::Detail> detail);
 
   Loop& loop_;
   Workers& workers_;
@@ -49,7 +49,7 @@ class SealScanner {
   bool hides_member_;
   Task on_ready_;
   std::shared_ptr<TagSearch> search_;
-  std::deque<std::shared_ptr<Sifted>> queue_;
+  std::deque<std::shared_ptr<Scanned>> queue_;
   std::optional<FileStream> details_;
   ledger::SealNumber last_detail_ = 0;
   size_t details_taken_ = 0;  // Seals at the front of the queue that need no more fetching.
