@@ -48,7 +48,6 @@ class FeedFollower final : public Follower {
     PLEDGER_TRY(keyring_.load());
     head_ = waypoint_ = *waypoint;
     if (has_schedule()) details_ = DetailNeed(bookmark_.details_for_others());
-    if (ports_.reads_all_details) details_.read_all();
     read_from_waypoint();
     return {};
   }

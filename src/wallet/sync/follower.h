@@ -50,8 +50,6 @@ struct FollowerPorts {
   bool hides_member = false;
   // Whether seals from before the member's admission may be skipped, unless it hides the member.
   bool may_skip = true;
-  // For a wallet whose member has other copies at work. A bank's reads them all anyway.
-  bool reads_all_details = false;
   // The key has turned out to replace an earlier one, so listeners will see the seals again from
   // the genesis, with the findings of all the member's keys. They had none until now.
   std::function<void()> on_starting_over = {};
