@@ -1,6 +1,5 @@
 #include "bench/served_wallet.h"
 
-#include "base/files.h"
 #include "service/client/api_client.h"
 
 namespace pledger::bench {
@@ -33,9 +32,7 @@ Result<std::unique_ptr<ServedWallet>> ServedWallet::open(net::EventLoop& loop,
                                                          const std::filesystem::path& login_file) {
   const auto login = config::load<service::Login>(login_file);
   PLEDGER_TRY(login);
-  const auto authority = read_text_file(login->authority);
-  PLEDGER_TRY(authority);
-  const auto tls = net::Tls::make({.roots_pem = {*authority}});
+  const auto tls = tls_of(*login);
   PLEDGER_TRY(tls);
   return std::make_unique<ServedWallet>(loop, *login, *tls);
 }

@@ -4,7 +4,6 @@
 #include <set>
 #include <thread>
 
-#include "base/files.h"
 #include "service/client/failover.h"
 
 namespace pledger::service {
@@ -21,9 +20,7 @@ constexpr std::chrono::milliseconds kPause{250};
 Result<ApiClient> ApiClient::open(const std::filesystem::path& login_file) {
   const auto login = config::load<Login>(login_file);
   PLEDGER_TRY(login);
-  const auto authority = read_text_file(login->authority);
-  PLEDGER_TRY(authority);
-  const auto tls = net::Tls::make({.roots_pem = {*authority}});
+  const auto tls = tls_of(*login);
   PLEDGER_TRY(tls);
   return ApiClient(*login, *tls);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/settings.h"
+#include "net/tls.h"
 
 namespace pledger::service {
 
@@ -14,14 +15,9 @@ struct Login {
   std::vector<net::Address> others;
 };
 
-inline config::Settings settings_of(Login& login) {
-  return {{"wallet", &login.wallet, "Where the wallet listens.", config::kRequired},
-          {"authority", &login.authority, "The certificate that vouches for the wallet.",
-           config::kRequired},
-          {"token", &login.token, "The clerk's API token, for commands.", config::kRequired},
-          {"name", &login.name, "The clerk's name, for signing in on the page."},
-          {"password", &login.password, "The clerk's first password, for the page."},
-          {"others", &login.others, "If the wallet is a group: where its other members listen."}};
-}
+config::Settings settings_of(Login& login);
+
+// Trusts the wallet by the login's `authority`.
+Result<net::Tls> tls_of(const Login& login);
 
 }  // namespace pledger::service
