@@ -89,8 +89,12 @@ Result<json> ApiClient::enter(const json& order,
 Result<json> read_response(const net::HttpResponse& response) {
   json body = json::parse(response.body, nullptr, false);
   if (response.status < 300 && body.is_object()) return body;
-  if (!body.contains("error")) return fail("bad_response", "the answer is not a wallet's");
-  return fail(body["error"].value("code", ""), body["error"].value("message", ""));
+  // A proxy in front of the wallet may answer with JSON of its own.
+  json error = body.is_object() ? body["error"] : json();
+  if (!error.is_object() || !error["code"].is_string() || !error["message"].is_string()) {
+    return fail("bad_response", "the answer is not a wallet's");
+  }
+  return fail(error["code"], error["message"]);
 }
 
 bool is_passing(const Error& error) {
