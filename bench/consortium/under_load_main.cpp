@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/check.h"
+#include "cluster/endpoints.h"
 #include "cluster/layout.h"
 #include "consortium/act_check.h"
 #include "consortium/governance.h"
@@ -13,7 +14,6 @@
 #include "contracts/pool/wallet/state_of.h"
 #include "net/worker_pool.h"
 #include "proof/mock.h"
-#include "wallet/link/https_transport.h"
 #include "wallet/store/memory_storage.h"
 #include "wallet/sync/follower.h"
 
@@ -30,10 +30,8 @@ class Meddler {
   explicit Meddler(const cluster::Layout& layout)
       : seeds_(layout.read_seeds().value()),
         validators_(wallet::Client::Validators::of(layout.charter())),
-        transport_(wallet::open_https_transport(
-            loop_, std::make_shared<wallet::Endpoints>(layout.addresses().relays,
-                                                       layout.addresses().validators,
-                                                       layout.member_tls("office").value()))),
+        transport_(
+            wallet::open_https_transport(loop_, cluster::endpoints_of(layout, "office").value())),
         client_(loop_, *transport_, validators_) {
     const notes::ViewingKey nobody = notes::viewing_key(notes::spending_key(notes::random_seed()));
     loop_.call([&] {

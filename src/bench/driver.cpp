@@ -11,6 +11,7 @@
 #include "bench/lane.h"
 #include "bench/meeting.h"
 #include "bench/shares.h"
+#include "cluster/endpoints.h"
 #include "net/worker_pool.h"
 
 namespace pledger::bench {
@@ -109,11 +110,11 @@ class Driver {
   double span_s() const { return workload_.requests.empty() ? 0 : workload_.requests.back().at_s; }
 
   Result<> open_feed() {
-    auto transport = options_.direct_feed
-                         ? open_direct_transport(feed_loop_, layout_)
-                         : open_transport(feed_loop_, layout_, workload_.name_of(parties_.front()));
-    PLEDGER_TRY(transport);
-    feed_transport_ = std::move(*transport);
+    const auto endpoints =
+        options_.direct_feed ? cluster::direct_endpoints(layout_)
+                             : cluster::endpoints_of(layout_, workload_.name_of(parties_.front()));
+    PLEDGER_TRY(endpoints);
+    feed_transport_ = wallet::open_https_transport(feed_loop_, *endpoints);
     auto filler = known_filler(layout_, options_.history);
     PLEDGER_TRY(filler);
     feed_loop_.call([&] {

@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/endpoints.h"
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "crypto/hash.h"
 #include "proof/mock.h"
 #include "service/folder/folder.h"
-#include "wallet/link/https_transport.h"
 #include "wallet/store/database.h"
 
 namespace pledger::bench {
@@ -31,24 +31,6 @@ Result<std::shared_ptr<wallet::Storage>> open_storage(const std::filesystem::pat
 
 }  // namespace
 
-std::unique_ptr<wallet::Transport> open_direct_transport(net::EventLoop& loop,
-                                                         const cluster::Layout& layout) {
-  return wallet::open_https_transport(
-      loop, std::make_shared<wallet::Endpoints>(
-                wallet::Endpoints{{}, layout.addresses().validators, layout.validator_tls()}));
-}
-
-Result<std::unique_ptr<wallet::Transport>> open_transport(net::EventLoop& loop,
-                                                          const cluster::Layout& layout,
-                                                          const std::string& member) {
-  const auto& addresses = layout.addresses();
-  if (addresses.relays.empty()) return open_direct_transport(loop, layout);
-  const auto tls = layout.member_tls(member);
-  PLEDGER_TRY(tls);
-  return wallet::open_https_transport(
-      loop, std::make_shared<wallet::Endpoints>(addresses.relays, addresses.validators, *tls));
-}
-
 std::unique_ptr<wallet::Proving> Lane::open_proving(MemberId party, bool cpu_prover) {
   const PlayOptions& options = stage_.options;
   const size_t cores = stage_.workload.is_bank(party) ? options.bank_cores : options.wallet_cores;
@@ -62,8 +44,9 @@ std::unique_ptr<wallet::Proving> Lane::open_proving(MemberId party, bool cpu_pro
 
 Result<> Lane::open(MemberId party, bool cpu_prover) {
   const std::string& name = stage_.workload.name_of(party);
-  auto transport = open_transport(loop_, stage_.layout, name);
-  PLEDGER_TRY(transport);
+  const auto endpoints = cluster::endpoints_of(stage_.layout, name);
+  PLEDGER_TRY(endpoints);
+  auto transport = wallet::open_https_transport(loop_, *endpoints);
   auto storage = open_storage(stage_.layout.wallet_folder(name), stage_.seeds[party]);
   PLEDGER_TRY(storage);
   const auto on_commit = [this](Duration wait) {
@@ -72,7 +55,7 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
   auto proving = open_proving(party, cpu_prover);
   auto wallet = wallet::Wallet::open(
       stage_.seeds[party], stage_.validators, pool::pool_alone(stage_.options.share_transactions),
-      {loop_, stage_.disk, stage_.scanning, *proving, **transport, *storage,
+      {loop_, stage_.disk, stage_.scanning, *proving, *transport, *storage,
        stage_.feed.subscribe(loop_)},
       {.keeps_own_rows = false},
       {.on_history = std::bind_front(&Lane::on_history, this, party), .on_commit = on_commit});
@@ -80,7 +63,7 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
   // Writing out what it read of an aged ledger is no part of the run.
   (*wallet)->when_ready(
       [this, &store = (*wallet)->store()] { store.when_durable([this] { --stage_.steps_left; }); });
-  parties_[party] = {std::move(*transport), std::move(proving), std::move(*wallet)};
+  parties_[party] = {std::move(transport), std::move(proving), std::move(*wallet)};
   ++(cpu_prover ? measures_.cpu_prover_wallets : measures_.delay_prover_wallets);
   return {};
 }

@@ -68,12 +68,4 @@ class Lane {
   Measures measures_;
 };
 
-std::unique_ptr<wallet::Transport> open_direct_transport(net::EventLoop& loop,
-                                                         const cluster::Layout& layout);
-
-// A member's own way to the ledger: through the relays, if the cluster has any.
-Result<std::unique_ptr<wallet::Transport>> open_transport(net::EventLoop& loop,
-                                                          const cluster::Layout& layout,
-                                                          const std::string& member);
-
 }  // namespace pledger::bench

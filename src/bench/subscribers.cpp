@@ -5,9 +5,9 @@
 #include <deque>
 
 #include "base/cores.h"
+#include "cluster/endpoints.h"
 #include "crypto/random.h"
 #include "wallet/link/client.h"
-#include "wallet/link/https_transport.h"
 #include "wallet/sync/file_stream.h"
 
 namespace pledger::bench {
@@ -21,13 +21,12 @@ constexpr Duration kWarmUp = 12s;
 
 class Subscriber {
  public:
-  Subscriber(net::EventLoop& loop, wallet::Endpoints endpoints,
+  Subscriber(net::EventLoop& loop, cluster::SharedEndpoints endpoints,
              const std::shared_ptr<const wallet::Client::Validators>& validators, Duration delay,
              uint64_t timed_from_ms)
       : loop_(loop),
         timed_from_ms_(timed_from_ms),
-        transport_(wallet::open_https_transport(
-            loop, std::make_shared<wallet::Endpoints>(std::move(endpoints)))),
+        transport_(wallet::open_https_transport(loop, std::move(endpoints))),
         client_(loop, *transport_, validators),
         scans_(
             loop, *transport_, ledger::Part::scan, wallet::FileStream::AtEnd::poll,
@@ -63,21 +62,14 @@ class Subscriber {
   std::vector<double> lags_s_;
 };
 
-Result<wallet::Endpoints> endpoints_of(const cluster::Layout& layout, bool is_direct) {
-  const cluster::Addresses& addresses = layout.addresses();
-  if (is_direct || addresses.relays.empty())
-    return wallet::Endpoints{{}, addresses.validators, layout.validator_tls()};
-  return layout.member_tls(fmt::format("reader-{:x}", crypto::random<uint64_t>()))
-      .map([&](net::Tls tls) { return wallet::Endpoints{addresses.relays, {}, std::move(tls)}; });
-}
-
 }  // namespace
 
 Result<std::vector<double>> measure_feed_lag(const cluster::Layout& layout, uint32_t count,
                                              uint32_t seconds, bool is_direct) {
-  std::vector<wallet::Endpoints> endpoints;
+  std::vector<cluster::SharedEndpoints> endpoints;
   while (endpoints.size() < count) {
-    auto made = endpoints_of(layout, is_direct);
+    const std::string name = fmt::format("reader-{:x}", crypto::random<uint64_t>());
+    auto made = is_direct ? cluster::direct_endpoints(layout) : cluster::endpoints_of(layout, name);
     PLEDGER_TRY(made);
     endpoints.push_back(std::move(*made));
   }
