@@ -7,34 +7,23 @@ from pathlib import Path
 from typing import Any
 
 from described import Client
-from local_cluster import LocalCluster, eventually, pledger, running_cluster
+from local_cluster import eventually, pledger
+from wallet_case import WalletCase
 
 
-class BackupsTest(unittest.TestCase):
-    cluster: LocalCluster
-    unused: list[Path]
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        cls.cluster = cls.enterClassContext(running_cluster(exporters=2))
-        cls.unused = sorted((cls.cluster.folder / "wallets").iterdir())
+class BackupsTest(WalletCase):
+    exporters = 2
 
     def setUp(self) -> None:
-        self.folder = self.unused.pop()
-        self.config = self.folder / "wallet.toml"
-        self.login = self.cluster.login_file(self.folder.name)
-        self.admin = Client(self.login)
+        super().setUp()
         self.place = self.folder / "elsewhere"
 
-    def act(self, verb: str) -> None:
-        self.cluster.run(verb, f"--only=wallets/{self.folder.name}")
-
     def schedule(self, interval_ms: int) -> None:
-        self.act("stop")
+        self.stop()
         others = re.sub(r"(?m)^backup.*\n", "", self.config.read_text())
         self.config.write_text(f'backup_folder = "elsewhere"\nbackup_interval_ms = {interval_ms}\n'
                                f"backups_kept = 2\n{others}")
-        self.act("start")
+        self.start()
 
     def status(self) -> Any:
         return self.admin("showBackups")
@@ -86,7 +75,7 @@ class BackupsTest(unittest.TestCase):
         self.admin("enterRequest", draw, wait=60)
         self.assertNotIn(b"kept-in-the-backup", (saved[-1] / "wallet.db").read_bytes())
 
-        self.act("stop")
+        self.stop()
         shutil.rmtree(self.folder / "data")
         (self.folder / "data.generation").unlink()
         shutil.copytree(saved[-1], self.folder / "data")

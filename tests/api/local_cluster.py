@@ -28,6 +28,10 @@ def pledger(*arguments: str | Path, exits: int = 0) -> subprocess.CompletedProce
     return run_exiting(exits, PLEDGER, *arguments)
 
 
+def validator_name(validator: int) -> str:
+    return f"validators/{validator:02}"
+
+
 def reserve_address(cleanup: ExitStack, port: int = 0) -> str:
     """A bound socket that never listens keeps the port from all but our own server."""
     holder = cleanup.enter_context(socket.socket())
@@ -95,6 +99,15 @@ class LocalCluster:
 
     def login(self, party: str) -> dict[str, str]:
         return tomllib.loads(self.login_file(party).read_text())
+
+    def rebuild_wallet(self, party: str) -> None:
+        """Deletes the party's store, so that its wallet starts from the seed and the ledger."""
+        folder = self.login_file(party).parent
+        self.run("stop", "--only", f"wallets/{party}")
+        for file in folder.glob("data/wallet.db*"):
+            file.unlink()
+        pledger("wallet", "reset-admin", "--config", folder / "wallet.toml")
+        self.run("start", "--only", f"wallets/{party}")
 
     @contextmanager
     def wallet_run_by_hand(self, folder: Path) -> Iterator[None]:

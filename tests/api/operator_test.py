@@ -8,8 +8,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 from described import Client
-from local_cluster import LocalCluster, eventually, pledger, running_cluster
+from local_cluster import eventually, pledger
 from promises.program import run, run_exiting
+from wallet_case import WalletCase
 
 PASSWORD = "a long enough password"
 
@@ -18,31 +19,11 @@ def draw(ref: str, amount: str = "5") -> dict[str, str]:
     return {"operation": "draw", "ref": ref, "amount": amount}
 
 
-class OperatorTest(unittest.TestCase):
-    cluster: LocalCluster
-    unused: list[Path]
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        cls.cluster = cls.enterClassContext(running_cluster(exporters=9))
-        cls.unused = sorted((cls.cluster.folder / "wallets").iterdir())
-
-    def setUp(self) -> None:
-        party = self.unused.pop().name
-        self.login = self.cluster.login_file(party)
-        self.folder = self.login.parent
-        self.data = self.folder / "data"
-        self.only = f"--only=wallets/{party}"
-        self.admin = Client(self.login)
-
-    def stop(self) -> None:
-        self.cluster.run("stop", self.only)
-
-    def start(self) -> None:
-        self.cluster.run("start", self.only)
+class OperatorTest(WalletCase):
+    exporters = 9
 
     def offline(self, *arguments: str, exits: int = 0) -> str:
-        done = pledger("wallet", *arguments, "--config", self.folder / "wallet.toml", exits=exits)
+        done = pledger("wallet", *arguments, "--config", self.config, exits=exits)
         return done.stdout + done.stderr
 
     def reset_admin(self, *options: str) -> None:

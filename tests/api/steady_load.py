@@ -15,6 +15,11 @@ def ask(cluster: LocalCluster, party: str, *arguments: str) -> Any:
     return json.loads(pledger("wallet", *arguments, "--login", login, "--json").stdout)
 
 
+def history_of(cluster: LocalCluster, party: str) -> list[tuple[Any, Any]]:
+    """Each entry's reference and balances, which a restored wallet must have too."""
+    return [(one["ref"], one["balances"]) for one in ask(cluster, party, "history")["entries"]]
+
+
 @contextmanager
 def steady_load(cluster: LocalCluster, party: str) -> Iterator[list[str]]:
     """Yields the outcomes so far. Every draw must commit, once, and the party make no others."""

@@ -12,18 +12,14 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any
 
-from local_cluster import LocalCluster, eventually, pledger
-from steady_load import ask, steady_load
+from local_cluster import LocalCluster, eventually, pledger, validator_name
+from steady_load import ask, history_of, steady_load
 
 VALIDATORS = int(os.environ.get("VALIDATORS", "7"))
 HISTORY_NOTES = int(os.environ.get("HISTORY_NOTES", "60000"))
 MOST_DRAWS = 5000  # Several segments and a window of seals, at any speed.
 MINORITY = (VALIDATORS - 1) // 2
 CLERK, RESTORED = "exporter-0001", "exporter-0002"
-
-
-def name_of(validator: int) -> str:
-    return f"validators/{validator:02}"
 
 
 class LostDisksTest(unittest.TestCase):
@@ -34,7 +30,7 @@ class LostDisksTest(unittest.TestCase):
         self.cluster.run("start")
 
     def data(self, validator: int) -> Path:
-        return self.cluster.folder / name_of(validator) / "data"
+        return self.cluster.folder / validator_name(validator) / "data"
 
     def first_whole_seal(self) -> int:
         return min(int(file.name.removeprefix("seals-"))
@@ -45,23 +41,14 @@ class LostDisksTest(unittest.TestCase):
                    "every disk to count again")
 
     def wipe(self, validators: range) -> None:
-        names = [name_of(one) for one in validators]
+        names = [validator_name(one) for one in validators]
         self.cluster.run("stop", "--only", *names)
         for one in validators:
             shutil.rmtree(self.data(one))
 
     def check_restore(self, history: Any) -> None:
-        folder = self.cluster.login_file(RESTORED).parent
-        self.cluster.run("stop", "--only", f"wallets/{RESTORED}")
-        for file in folder.glob("data/wallet.db*"):
-            file.unlink()
-        pledger("wallet", "reset-admin", "--config", folder / "wallet.toml")
-        self.cluster.run("start", "--only", f"wallets/{RESTORED}")
-        self.assertEqual(self.history(), history)
-
-    def history(self) -> Any:
-        entries = ask(self.cluster, RESTORED, "history")["entries"]
-        return [(one["ref"], one["balances"]) for one in entries]
+        self.cluster.rebuild_wallet(RESTORED)
+        self.assertEqual(history_of(self.cluster, RESTORED), history)
 
     def audit(self, *validators: int, exits: int = 0) -> str:
         done = pledger("audit", *map(self.data, validators),
@@ -81,7 +68,7 @@ class LostDisksTest(unittest.TestCase):
 
     def test_history_outlives_two_minorities_of_disks(self) -> None:
         ask(self.cluster, RESTORED, "draw", "OLD-1", "123.45")
-        history = self.history()
+        history = history_of(self.cluster, RESTORED)
         sealed_by = max(one["seal"] for one in self.cluster.status()["validators"]) + 1
         with steady_load(self.cluster, CLERK) as outcomes:
             while self.first_whole_seal() <= sealed_by:
@@ -94,7 +81,7 @@ class LostDisksTest(unittest.TestCase):
                 self.check_restore(history)
                 self.assertIn("is sound", self.audit(VALIDATORS - 1))
                 began = time.monotonic()
-                self.cluster.run("start", "--only", *map(name_of, lost))
+                self.cluster.run("start", "--only", *map(validator_name, lost))
                 print(f"{len(lost)} disks rebuilt in {time.monotonic() - began:.1f} s",
                       file=sys.stderr)
             self.await_safety()

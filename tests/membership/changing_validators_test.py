@@ -4,16 +4,11 @@ import shutil
 import unittest
 from collections.abc import Sequence
 from contextlib import closing
-from typing import Any
 
-from local_cluster import LocalCluster, eventually, pledger
-from steady_load import ask, steady_load
+from local_cluster import LocalCluster, eventually, pledger, validator_name
+from steady_load import ask, history_of, steady_load
 
 CLERK, RESTORED = "exporter-0001", "exporter-0002"
-
-
-def name_of(validator: int) -> str:
-    return f"validators/{validator:02}"
 
 
 class ChangingValidatorsTest(unittest.TestCase):
@@ -22,34 +17,25 @@ class ChangingValidatorsTest(unittest.TestCase):
             closing(LocalCluster(exporters=2, banks=3, validators=validators, options=options)))
         self.cluster.run("start")
         ask(self.cluster, RESTORED, "draw", "OLD-1", "123.45")
-        self.old_history = self.history()
-
-    def history(self) -> Any:
-        entries = ask(self.cluster, RESTORED, "history")["entries"]
-        return [(one["ref"], one["balances"]) for one in entries]
+        self.old_history = history_of(self.cluster, RESTORED)
 
     def members(self) -> list[int]:
         return [one["id"] for one in self.cluster.status()["validators"]
                 if one["role"] != "removed"]
 
     def remove(self, validator: int) -> None:
-        self.cluster.run("remove-validator", name_of(validator))
+        self.cluster.run("remove-validator", validator_name(validator))
         self.assertNotIn(validator, self.members())
 
     def await_margin(self, may_fail: int) -> None:
         eventually(lambda: self.cluster.status()["may_fail"] == may_fail, f"a margin of {may_fail}")
 
     def check_restore(self) -> None:
-        folder = self.cluster.login_file(RESTORED).parent
-        self.cluster.run("stop", "--only", f"wallets/{RESTORED}")
-        for file in folder.glob("data/wallet.db*"):
-            file.unlink()
-        pledger("wallet", "reset-admin", "--config", folder / "wallet.toml")
-        self.cluster.run("start", "--only", f"wallets/{RESTORED}")
-        self.assertEqual(self.history(), self.old_history)
+        self.cluster.rebuild_wallet(RESTORED)
+        self.assertEqual(history_of(self.cluster, RESTORED), self.old_history)
 
     def check_audit(self, validators: Sequence[int]) -> None:
-        folders = [self.cluster.folder / name_of(one) / "data" for one in validators]
+        folders = [self.cluster.folder / validator_name(one) / "data" for one in validators]
         audit = pledger("audit", *folders, "--genesis", self.cluster.folder / "genesis")
         self.assertIn("is sound", audit.stdout)
 
@@ -59,7 +45,7 @@ class ChangingValidatorsTest(unittest.TestCase):
             self.cluster.run("add-validator")
             self.cluster.run("add-validator")
             dead = 1 if self.cluster.status()["leader"] == 0 else 0
-            self.cluster.run("stop", "--only", name_of(dead))
+            self.cluster.run("stop", "--only", validator_name(dead))
             self.remove(dead)
             eventually(lambda: self.cluster.status()["can_commit"], "a leader")
             self.remove(self.cluster.status()["leader"])
@@ -68,9 +54,9 @@ class ChangingValidatorsTest(unittest.TestCase):
             self.assertEqual(len(members), 7)
             for minority in (members[:3], members[-3:]):
                 self.await_margin(3)
-                self.cluster.run("stop", "--only", *map(name_of, minority))
+                self.cluster.run("stop", "--only", *map(validator_name, minority))
                 self.check_restore()
-                self.cluster.run("start", "--only", *map(name_of, minority))
+                self.cluster.run("start", "--only", *map(validator_name, minority))
             self.await_margin(3)
 
         self.check_audit(members[-1:])  # That joiner is asked for the coded seals.
@@ -104,7 +90,7 @@ class ChangingValidatorsTest(unittest.TestCase):
         self.check_restore()
 
         self.cluster.run("stop")
-        shutil.rmtree(self.cluster.folder / name_of(5) / "data")
+        shutil.rmtree(self.cluster.folder / validator_name(5) / "data")
         self.cluster.run("start")
         answer = ask(self.cluster, CLERK, "draw", "AFTER-1", "1.00")
         self.assertEqual(answer["status"], "committed")
@@ -113,12 +99,12 @@ class ChangingValidatorsTest(unittest.TestCase):
 
     def test_a_founder_that_was_down_accepts_peers_that_it_has_never_heard_of(self) -> None:
         self.start(3, ["--relays=0"])
-        self.cluster.run("stop", "--only", name_of(0))
+        self.cluster.run("stop", "--only", validator_name(0))
         with steady_load(self.cluster, CLERK):
             for founder in (1, 2):
                 self.cluster.run("add-validator")
                 self.remove(founder)
-        self.cluster.run("start", "--only", name_of(0))
+        self.cluster.run("start", "--only", validator_name(0))
         self.await_margin(1)
 
 
