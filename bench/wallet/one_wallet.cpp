@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
-#include <sched.h>
 
 #include <future>
 
+#include "base/cores.h"
 #include "base/files.h"
 #include "cases.h"
 #include "consortium/act_check.h"
@@ -18,12 +18,6 @@ namespace pledger::wallet_bench {
 namespace {
 
 using namespace std::chrono_literals;
-
-unsigned usable_cores() {
-  cpu_set_t cores;
-  sched_getaffinity(0, sizeof cores, &cores);
-  return CPU_COUNT(&cores);
-}
 
 // Both ways on every open socket, with HTTP and TLS, without the headers of TCP and IP.
 uint64_t traffic_bytes() {
