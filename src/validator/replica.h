@@ -1,7 +1,6 @@
 #pragma once
 
 #include "validator/batches/cosigning.h"
-#include "validator/batches/spreading.h"
 #include "validator/commit/clock_check.h"
 #include "validator/commit/format_switch.h"
 #include "validator/commit/held_results.h"
@@ -9,15 +8,16 @@
 #include "validator/commit/upkeep.h"
 #include "validator/feed/feed.h"
 #include "validator/history/old_seals.h"
-#include "validator/history/snapshot_server.h"
 #include "validator/intake/confirmations.h"
 #include "validator/intake/intake.h"
 #include "validator/intake/precheck.h"
+#include "validator/intake/spreading.h"
 #include "validator/membership/reconfiguration.h"
 #include "validator/repair/agreement.h"
 #include "validator/repair/catch_up.h"
 #include "validator/repair/seal_repair.h"
 #include "validator/repair/seal_server.h"
+#include "validator/repair/snapshot_server.h"
 #include "validator/status.h"
 #include "validator/storage.h"
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "validator/batches/body_store.h"
+#include "validator/commit/sealed_set.h"
 #include "validator/context.h"
-#include "validator/membership/sealed_set.h"
 
 namespace pledger::validator {
 

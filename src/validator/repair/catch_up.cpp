@@ -1,6 +1,6 @@
 #include "validator/repair/catch_up.h"
 
-#include "validator/feed/seal_reading.h"
+#include "validator/repair/seal_reading.h"
 #include "validator/repair/seal_server.h"
 
 namespace pledger::validator {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "validator/feed/seal_reading.h"
+#include "validator/repair/seal_reading.h"
 
 namespace pledger::validator {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "validator/history/snapshot_fetch.h"
+#include "validator/repair/snapshot_fetch.h"
 #include "validator/replica.h"
 
 namespace pledger::validator {

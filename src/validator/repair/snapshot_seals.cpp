@@ -1,4 +1,4 @@
-#include "validator/history/snapshot_seals.h"
+#include "validator/repair/snapshot_seals.h"
 
 #include <fmt/format.h>
 

@@ -1,4 +1,4 @@
-#include "validator/history/snapshot_server.h"
+#include "validator/repair/snapshot_server.h"
 
 #include <spdlog/spdlog.h>
 

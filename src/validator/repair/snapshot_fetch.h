@@ -1,8 +1,8 @@
 #pragma once
 
-#include "validator/history/snapshot_seals.h"
-#include "validator/history/spent_fetch.h"
 #include "validator/repair/pieces.h"
+#include "validator/repair/snapshot_seals.h"
+#include "validator/repair/spent_fetch.h"
 
 namespace pledger::validator {
 

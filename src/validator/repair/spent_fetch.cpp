@@ -1,4 +1,4 @@
-#include "validator/history/spent_fetch.h"
+#include "validator/repair/spent_fetch.h"
 
 namespace pledger::validator {
 namespace {

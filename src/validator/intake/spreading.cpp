@@ -1,4 +1,4 @@
-#include "validator/batches/spreading.h"
+#include "validator/intake/spreading.h"
 
 namespace pledger::validator {
 namespace {

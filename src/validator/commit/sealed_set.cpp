@@ -1,4 +1,4 @@
-#include "validator/membership/sealed_set.h"
+#include "validator/commit/sealed_set.h"
 
 #include "base/codec.h"
 

@@ -1,4 +1,4 @@
-#include "validator/batches/batching.h"
+#include "validator/intake/batching.h"
 
 #include "base/codec.h"
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "validator/batches/batching.h"
 #include "validator/batches/signing.h"
 #include "validator/commit/proposer.h"
+#include "validator/intake/batching.h"
 
 namespace pledger::validator {
 

@@ -1,4 +1,4 @@
-#include "validator/history/snapshot_fetch.h"
+#include "validator/repair/snapshot_fetch.h"
 
 #include <spdlog/spdlog.h>
 

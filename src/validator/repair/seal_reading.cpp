@@ -1,4 +1,4 @@
-#include "validator/feed/seal_reading.h"
+#include "validator/repair/seal_reading.h"
 
 namespace pledger::validator {
 
