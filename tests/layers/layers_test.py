@@ -42,6 +42,18 @@ class Layers(unittest.TestCase):
                           if layer_of(Path(name)) in later]
         self.assertEqual(backwards, [])
 
+    def test_the_validators_jobs_include_only_from_earlier_ones(self) -> None:
+        order = re.findall(r"FOLDERS (.*)", (SOURCE / "validator/CMakeLists.txt").read_text())[0]
+        folders = order.split()
+        backwards = []
+        for path in product_files():
+            if path.parts[0] != "validator" or path.parts[1] not in folders:
+                continue
+            later = folders[folders.index(path.parts[1]) + 1:]
+            included = re.findall(r'#include "validator/(\w+)/', (SOURCE / path).read_text())
+            backwards += [f"{path} includes from {name}" for name in included if name in later]
+        self.assertEqual(backwards, [])
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -170,8 +170,15 @@ void TestLedger::absorb(const ledger::SealFiles& files) {
 void TestLedger::keep(const ledger::Sealed& sealed) {
   const ledger::Seal& seal = seals_.emplace_back(ledger::read_seal(sealed.files).value());
   for (const ledger::ScanRow& row : seal.scan.rows) leaves_.push_back(row.leaf);
-  if (pool::State::is_outdated_by(seal.scan.changes))
+  // Reading the state takes milliseconds, and only acts and locks change it.
+  const auto changes_state = [](const ledger::FieldChange& change) {
+    const ledger::FieldName& field = change.key.field;
+    return field == pool::kTermsField || field == pool::kCapacityField ||
+           field == notes::kMembersField;
+  };
+  if (std::ranges::any_of(seal.scan.changes, changes_state)) {
     state_ = pool::State::read(id_, fields()).value();
+  }
 }
 
 }  // namespace pledger::consortium

@@ -109,6 +109,7 @@ void Feed::get(const protocol::FeedRange& range, HttpRespond respond) {
 }
 
 void Feed::remember(const ledger::Sealed& sealed) {
+  PLEDGER_CHECK(sealed.header.number == last_ + 1);  // `recent_` is indexed by number.
   last_ = sealed.header.number;
   Recent& recent = recent_.emplace_back();
   recent.signature = sign(sealed.header);

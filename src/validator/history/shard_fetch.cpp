@@ -123,6 +123,7 @@ void ShardFetch::hedge(Requests::iterator request) {
 void ShardFetch::end(Requests::iterator request) {
   const Request ended = std::move(requests_.extract(request).mapped());
   Job& job = *ended.job;
+  PLEDGER_CHECK(requested_bytes_ >= job.plan.needed * ended.shard_bytes());
   requested_bytes_ -= job.plan.needed * ended.shard_bytes();
   const bool is_whole = ended.lacking() == 0;
   if (!job.done || (is_whole && ++job.finished < job.chunks.size())) return;

@@ -79,6 +79,7 @@ std::optional<ledger::SignedUpdate> Reconfiguration::due_update() const {
     if (ledger::is_majority(update.signatures.size(), voters.size())) break;
     update.signatures.push_back({signer, signature});
   }
+  PLEDGER_CHECK(ledger::is_majority(update.signatures.size(), voters.size()));
   return update;
 }
 

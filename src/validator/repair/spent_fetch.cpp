@@ -72,6 +72,7 @@ void SpentFetch::take_arrived() {
         },
         lifetime_.guard([this](const Result<>& taken) {
           taken_ += taken.has_value();
+          PLEDGER_CHECK(taken_ <= next_to_take_ && next_to_take_ <= pieces_);
           ask();
           on_progress_(taken);
         }));

@@ -58,6 +58,7 @@ void Supervisor::open() {
 
 void Supervisor::opened(Result<Storage> storage) {
   if (!storage) return restart(storage.error());
+  PLEDGER_CHECK(!replica_ && !snapshot_);  // Only one of them writes the disk at a time.
   must_erase_ = false;
   problem_.reset();
   Loop& loop = context_.threads.loop;

@@ -57,14 +57,6 @@ Result<State::Ptr> State::of(const ledger::LedgerId& ledger, const Terms& terms,
   return Ptr(new State(ledger, terms, capacity, std::move(registry), *sum_key));
 }
 
-bool State::is_outdated_by(std::span<const ledger::FieldChange> changes) {
-  return std::ranges::any_of(changes, [](const ledger::FieldChange& change) {
-    const ledger::FieldName& field = change.key.field;
-    return change.key.contract == contract() &&
-           (field == kTermsField || field == kCapacityField || field == notes::kMembersField);
-  });
-}
-
 crypto::CiphertextBytes State::encrypt(notes::Amount change,
                                        const crypto::Scalar& randomness) const {
   const crypto::Point message = crypto::Point::generator_times(crypto::Scalar::of(change.cents));

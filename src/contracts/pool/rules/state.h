@@ -46,8 +46,6 @@ class State {
                           notes::Registry::Ptr registry);
   static Result<Ptr> of(const ledger::LedgerId& ledger, const Terms& terms, notes::Amount capacity,
                         notes::Registry::Ptr registry);
-  // Whether a seal with these changes calls for a new State. Only acts and locks make them.
-  static bool is_outdated_by(std::span<const ledger::FieldChange> changes);
 
   const notes::Scope& scope() const { return scope_; }
   const Terms& terms() const { return terms_; }
