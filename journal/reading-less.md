@@ -68,9 +68,19 @@ nullifier store. A new member's first draw was committed 1.7, 1.6 and 1.4 s afte
 
 **The restore's speed.** I expected to have to work on the HTTP client and the pacing of the feed. Neither was the limit: the 46 MB/s
 was measured under a relay's allowance of 64 MiB/s for one member, and with the allowance at 192 the restore runs at it, on half a core of the wallet's. From coded history,
-at seven validators and 4 million notes, it ran at 201, 196 and 199 MB/s. Both were on loopback, not on a limited link. The relay passed on 20.3 GB where the
-files hold 16, so the useful rate is about 155 MB/s, or 62% of 2 Gbit/s. I have not found where the rest goes. My guess is that ranges which the
-relay refuses or delays are asked for twice.
+at seven validators and 4 million notes, it ran at 201, 196 and 199 MB/s. Both were on loopback, not on a limited link.
+
+**Files that were fetched twice.** In that restore the relay passed on 20.3 GB where the files hold 16. A relay refuses a member that is at its
+allowance. The wallet took that for a failed source and asked the spare as well, and when the allowance came back both requests were served. These are
+three restores each over 6 million notes, with three validators and one relay on a busy machine:
+
+| After a refusal | GB passed on | Seconds |
+| --- | --- | --- |
+| Ask both sources until one answers | 2.48, 2.37, 2.38 | 12.6, 11.9, 12.2 |
+| Ask only the same source again | 1.94 each time | 9.9, 9.9, 9.8 |
+| **Start the request again at the other source** | 1.94 each time | 9.7, 9.8, 9.9 |
+
+The second would let one relay that always refuses hold a wallet up, though its other relay is willing.
 
 ## Fetching only one's own boxes
 

@@ -92,11 +92,18 @@ void FileStream::fill() {
 
 void FileStream::begin(ledger::SealNumber first, uint32_t count) {
   const uint64_t id = ++requests_made_;
-  requests_[first] = {.id = id, .count = count, .lane = first_lane_};
+  requests_[first] = {.id = id, .count = count};
+  send(first, id);
+}
+
+void FileStream::send(ledger::SealNumber first, uint64_t id) {
+  Request* request = find(first, id);
+  if (request == nullptr) return;
+  request->lane = first_lane_;
   ask(first, id, first_lane_);
   // A range may be twice as long as the last.
   const Duration least =
-      count > 1 ? std::clamp(6 * fetch_time_, kPollHedge, kRangeHedge) : kPollHedge;
+      request->count > 1 ? std::clamp(6 * fetch_time_, kPollHedge, kRangeHedge) : kPollHedge;
   const Duration hedge = first > known_ ? least : std::max(least, 3 * fetch_time_);
   hedge_after(hedge, first, id);
   // On a slow link, or with a file of unknown size, more copies would only delay the first.
@@ -152,6 +159,15 @@ void FileStream::on_response(const Ask& asked, Response response) {
   if (failed && sources_[asked.lane] == asked.source) replace_source(asked.lane);
   if (request == nullptr || asked.repeat == Repeat::never) return;
   request->failures = failed ? request->failures + 1 : 0;
+  if (response.status == Response::kTooManyCalls && !request->hedged) {
+    // The member is at its allowance, and hedges would spend that on second copies of the files.
+    // So the request starts again at the other source, under an id that its old timers do not know.
+    first_lane_ = asked.lane ^ 1;
+    request->id = ++requests_made_;
+    return loop_.after(
+        pause_after(request->failures),
+        lifetime_.guard([this, first = asked.first, id = request->id] { send(first, id); }));
+  }
   if (failed) hedge_after({}, asked.first, asked.request);
   loop_.after(pause_after(request->failures),
               lifetime_.guard([this, asked] { ask(asked.first, asked.request, asked.lane); }));

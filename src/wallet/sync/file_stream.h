@@ -56,6 +56,7 @@ class FileStream {
 
   void fill();
   void begin(ledger::SealNumber first, uint32_t count);
+  void send(ledger::SealNumber first, uint64_t request);
   void ask(ledger::SealNumber first, uint64_t request, size_t lane,
            Repeat repeat = Repeat::until_answered);
   void ask_afresh(ledger::SealNumber first, uint64_t request);

@@ -194,6 +194,25 @@ TEST(FollowerOfThreeRelays, APollThatMeetsTwoSilentOnesAsksTheThird) {
   }
 }
 
+TEST_F(FollowerTest, AFileThatRelaysLimitIsFetchedOnceFromWhicheverAllowsItFirst) {
+  add_strangers(1, 20);
+  const std::vector<std::vector<size_t>> cases{{0}, {1}, {0, 1}};
+  for (const std::vector<size_t>& allowing : cases) {
+    FileStream stream(loop, network, ledger::Part::detail, FileStream::AtEnd::stop, [] {});
+    network.relays = {{.limits_feed = true}, {.limits_feed = true}};
+    network.feed_bytes = 0;
+    stream.seek(2);
+    stream.know(2);
+    loop.run_for(3s);
+    for (const size_t relay : allowing) network.relays[relay] = {};
+    loop.run_for(1s);
+
+    const std::optional<FeedFile> file = stream.take();
+    ASSERT_TRUE(file);
+    EXPECT_EQ(network.feed_bytes, file->reply->size());
+  }
+}
+
 TEST_F(FollowerTest, RestoresOverASlowLinkWithoutChokingIt) {
   trade(1);
   add_strangers(400, 20);

@@ -127,6 +127,9 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
                         const Pending& pending) {
   const Relay& relay = relays.at(source);
   if (relay.silent) return;
+  if (relay.limits_feed) {
+    return respond(pending, std::chrono::milliseconds(250), {Response::kTooManyCalls});
+  }
   const ledger::SealNumber last = relay.stuck_at.value_or(ledger_.seals().size());
   if (range.first > last) {
     if (loop_.now() >= hold_until) return respond(pending, 2 * one_way, {Response::kNotYet});

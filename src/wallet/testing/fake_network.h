@@ -28,6 +28,7 @@ class FakeNetwork final : public Transport {
     bool silent = false;
     Duration extra_delay{};  // For calls and pings.
     bool drops_calls = false;
+    bool limits_feed = false;  // The member has used up its allowance.
     // Its feed ends at this seal.
     std::optional<ledger::SealNumber> stuck_at;
     // Changes a feed file on its way.
