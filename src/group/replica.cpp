@@ -16,9 +16,10 @@ constexpr size_t kGrowthForCopy = 16;
 order::Config config_of(NodeId self) {
   // A member that is cut off keeps its clerks waiting for `quorum_timeout`, so that only just
   // covers an election. The wallet proposes one batch at a time, so its entries need no other
-  // bound.
+  // bound. A new leader makes the proofs under way again, so a late one is given time.
   return {.self = self,
           .voters = kMembers,
+          .punctual_after = std::nullopt,
           .quorum_timeout = std::chrono::milliseconds(700),
           .max_in_flight = 64,
           .max_uncommitted = SIZE_MAX};

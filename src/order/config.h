@@ -17,6 +17,10 @@ struct Config {
   // A leader that is silent for this long is replaced. Candidates then start one `turn` apart.
   Duration election_timeout = std::chrono::milliseconds(350);
   Duration turn = std::chrono::microseconds(500);
+  // A leader that has kept up its heartbeats for this long is replaced as soon as one is overdue,
+  // since an election takes less time than waiting to see. So that costs at most one election in
+  // each such span. Leave it unset where a change of leader is expensive.
+  std::optional<Duration> punctual_after = std::chrono::seconds(10);
   // A leader that hears from no quorum for this long steps down.
   Duration step_down_timeout = std::chrono::milliseconds(600);
   // How long `Status::in_quorum` outlasts the last contact: enough to ride out an election.

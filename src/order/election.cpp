@@ -18,8 +18,11 @@ bool outranks(NodeId id, const RequestVote& request, NodeId other_id, const Requ
   return std::pair(request.turn, id) < std::pair(other.turn, other_id);
 }
 
-// Shorter than the election timeout, since voters did not all hear the leader's last message.
-Duration loyalty(const Config& config) { return config.election_timeout * 2 / 3; }
+// Shorter than the timeout, since voters did not all hear the leader's last message.
+Duration loyalty(Duration timeout) { return timeout * 2 / 3; }
+
+// The shortest timeout whose loyalty still lasts from one heartbeat to the next.
+Duration overdue_after(const Config& config) { return config.heartbeat * 8 / 5; }
 
 }  // namespace
 
@@ -62,11 +65,16 @@ void Election::leader_heard(NodeId leader, Instant now) {
 }
 
 void Election::accept(NodeId leader, Instant now) {
+  const Config& config = local_.config;
+  if (leader != last_leader_ || now >= overdue_at_) punctual_since_ = now;
+  overdue_at_ = now + overdue_after(config);
+  const bool is_punctual = config.punctual_after && now - punctual_since_ >= *config.punctual_after;
+  const Duration timeout = is_punctual ? overdue_after(config) : config.election_timeout;
   last_leader_ = leader;
   leaderless_terms_ = 0;
   is_appointed_ = false;
-  loyal_until_ = now + loyalty(local_.config);
-  wait(local_.config.election_timeout, now);
+  loyal_until_ = now + loyalty(timeout);
+  wait(timeout, now);
   opening_ = Stage::pre_vote;
 }
 
@@ -78,7 +86,7 @@ void Election::leader_disconnected(Instant now) {
   opening_ = Stage::pre_vote;
   // Those who noticed sooner are still waiting for this node's support.
   for (const auto& [id, refused] : std::exchange(refused_, {})) {
-    if (now - refused.at < loyalty(local_.config))
+    if (now - refused.at < loyalty(local_.config.election_timeout))
       on_request_vote(refused.from, refused.request, now);
   }
 }
@@ -139,7 +147,7 @@ bool Election::cast_vote(const Sender& from, const RequestVote& request, Instant
   if (is_behind(request.last, local_.log.last())) return false;
   local_.save(local_.term(), vote);
   owed_reply_ = from;
-  loyal_until_ = now + loyalty(local_.config);
+  loyal_until_ = now + loyalty(local_.config.election_timeout);
   wait(patience(), now);
   favourite_ = {from, request, now};
   return true;

@@ -64,6 +64,8 @@ class Election {
   Instant campaign_at_;
   Instant loyal_until_;  // To the last leader, or to the candidate that has this node's vote.
   Instant doubts_leader_until_ = Instant::min();
+  Instant overdue_at_ = Instant::min();  // The last leader's next message is late from then on.
+  Instant punctual_since_;               // None of its messages has been late since then.
   Stage opening_ = Stage::probe;
   unsigned leaderless_terms_ = 0;
   bool is_appointed_ = false;

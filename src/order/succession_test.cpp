@@ -32,6 +32,69 @@ TEST(Succession, ALeaderOnASlowLinkHandsOverToAQuickVoterInOneTerm) {
   }
 }
 
+// Proposes every 2 ms, and returns the longest time in which nothing committed.
+Duration longest_gap_in(Running& cluster, Duration span) {
+  Duration longest{};
+  Instant committed_at = cluster.now();
+  for (const Instant end = cluster.now() + span; cluster.now() < end;) {
+    const size_t before = cluster.promises().committed().size();
+    cluster.load(2ms);
+    longest = std::max(longest, cluster.now() - committed_at);
+    if (cluster.promises().committed().size() > before) committed_at = cluster.now();
+  }
+  return longest;
+}
+
+TEST(Succession, APunctualLeaderThatTurnsSlowIsReplacedBeforeItsNextMessageArrives) {
+  for (const auto& [voters, others] : {std::pair<NodeId, NodeId>{3, 0}, {60, 9}}) {
+    Running cluster(voters, 1, kNear);
+    cluster.run_for(10s);
+    cluster.load(100ms);
+    const Nodes slow = cluster.leader_and_next(others);
+    const Term term = term_of(cluster);
+    cluster.extra_delay = [&](NodeId from, NodeId) { return is_among(slow, from) ? 125ms : 0ms; };
+
+    EXPECT_LT(longest_gap_in(cluster, 500ms), 125ms);
+    EXPECT_FALSE(is_among(slow, *cluster.leader()));
+    EXPECT_EQ(term_of(cluster), term + 1);
+  }
+}
+
+TEST(Succession, LeadersThatKeepStallingCostOneElectionInTenSecondsAtMost) {
+  for (const Duration between : {1s, 4s, 11s}) {
+    Running cluster(5, 1, kNear);
+    cluster.run_for(10s);
+    const Term term = term_of(cluster);
+    const Instant began = cluster.now();
+    for (int stall = 0; stall < 10; ++stall) {
+      cluster.pause(*cluster.leader(), 150ms);
+      cluster.load(between, 10ms);
+    }
+    EXPECT_GT(term_of(cluster), term);
+    EXPECT_LE(term_of(cluster) - term, 1 + (cluster.now() - began) / 10s);
+  }
+}
+
+TEST(Succession, FollowersThatStallDoNotReplaceAPunctualLeader) {
+  Running cluster(5, 1, kNear);
+  const Term term = term_of(cluster);
+  for (const NodeId follower : cluster.all_but({*cluster.leader()})) {
+    cluster.run_for(11s);
+    cluster.pause(follower, 150ms);
+  }
+  cluster.run_for(1s);
+  EXPECT_EQ(term_of(cluster), term);
+}
+
+TEST(Succession, WhereLeadersAreExpensiveAPunctualOneMayStall) {
+  Running cluster(Config{.voters = 3, .punctual_after = std::nullopt}, 1, kNear);
+  cluster.run_for(11s);
+  const Term term = term_of(cluster);
+  cluster.pause(*cluster.leader(), 150ms);
+  cluster.run_for(1s);
+  EXPECT_EQ(term_of(cluster), term);
+}
+
 TEST(Succession, ALeaderWithASlowDiskHandsOver) {
   Running cluster(5, 1, kNear);
   const Nodes slow = cluster.leader_and_next(1);
