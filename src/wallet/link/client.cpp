@@ -119,14 +119,16 @@ void Client::send_again(CallId id, OpenCall& open) {
 }
 
 // Until a later record has been answered, the whole cluster may have stalled, and copies would only
-// slow its recovery. So only the oldest record tries.
+// slow its recovery. So only the oldest record tries, and not while earlier ones are still being
+// answered, since it is then only waiting its turn in a queue.
 bool Client::may_hedge(CallId id, const OpenCall& open) {
   if (limit_.was_cut_lately(loop_.now())) return false;
   const bool is_overtaken = newest_answered_ > open.last_sent;
   if (is_overtaken) picker_.on_overdue(open.waiting_on.back());
   const auto oldest = std::ranges::find_if(
       calls_, [](const auto& call) { return kind_of(*call.second.call) == CallKind::record; });
-  return (is_overtaken || id == oldest->first) && budget_.spend(loop_.now());
+  const bool is_stalled = loop_.now() - record_answered_at_ >= (loop_.now() - open.last_sent) / 2;
+  return (is_overtaken || (is_stalled && id == oldest->first)) && budget_.spend(loop_.now());
 }
 
 // What a silent relay holds is sent again now, without waiting until each call is overdue.

@@ -113,6 +113,7 @@ class Client {
   Routes routes_;
   Obstacles obstacles_;
   Instant answered_at_;
+  Instant record_answered_at_;
   Pace pace_;
   Limit limit_;
   RetryBudget budget_;

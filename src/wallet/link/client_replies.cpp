@@ -49,8 +49,11 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
 
 void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {
   const Instant now = loop_.now();
-  const Duration latency = now - copy.sent;
-  const Duration way = latency - std::min<Duration>(latency, Duration(reply.held_us));
+  // A quiet wallet that counted its handshake would take slow validators for normal ever after.
+  const Instant left_at = std::max(copy.sent, routes_.first_heard_at(copy.route));
+  const Duration held = std::min<Duration>(now - copy.sent, Duration(reply.held_us));
+  const Duration latency = std::max(now - left_at, held);
+  const Duration way = latency - held;
   const Duration usual = way + Duration(reply.usual_wait_us);
   // A Confirm waits for a quorum and for the validator's replay, as a record does too.
   picker_.on_answer(copy.validator, now,
@@ -74,6 +77,7 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
   routes_.on_answer(call->first_route, copy.route);
   budget_.on_answer();
   if (copy.kind == CallKind::record) {
+    record_answered_at_ = loop_.now();
     const bool is_late = loop_.now() - copy.sent > pace_.late_after();
     limit_.on_answer(loop_.now(), !is_late && call->busy_answers == 0);
     if (is_late) limit_.on_strain(loop_.now(), copy.sent, call->requests);

@@ -107,6 +107,25 @@ TEST_F(ClientTest, AQuietWalletIsQuickWithTenValidatorsSlow) {
   }
 }
 
+// When many wallets start together, each one's first call waits a long time for its connection.
+TEST_F(ClientTest, AWalletWhoseConnectionWasSlowToOpenDoesNotTakeSlowValidatorsForNormal) {
+  std::vector<Duration> waits;
+  while (waits.size() < 1000) {
+    Client fresh(loop, network, network.directory());
+    set_first(20, {up});
+    network.relays.assign(2, {.connected_at = loop.now() + 250ms});
+    fresh.confirm([](const protocol::Reply&) {});
+    loop.run_for(20s);
+    set_first(20, {up, 200ms, 100ms});
+    fresh.confirm([](const protocol::Reply&) {});
+    loop.run_for(1s);
+    fresh.submit(draw, [&, sent = loop.now()](const auto&) { waits.push_back(loop.now() - sent); });
+    loop.run_for(1s);
+  }
+  std::ranges::sort(waits);
+  EXPECT_LE(percentile(waits, 0.99), 100ms);
+}
+
 TEST_F(ClientTest, AValidatorThatPausesAfterItsConfirmIsPassedOver) {
   client.confirm([](const protocol::Reply&) {});
   loop.run_for(1s);

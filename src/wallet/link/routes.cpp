@@ -101,6 +101,12 @@ void Routes::on_sent(uint32_t id) {
   if (route.round_trip && heard_at < loop_.now() - kQuietAfter) ping(id);
 }
 
+void Routes::on_reply(uint32_t id) {
+  Route& route = routes_[id];
+  route.replied_at = loop_.now();
+  route.first_heard_at = std::min(route.first_heard_at, loop_.now());
+}
+
 // Another relay's answer shows that the fault is not at this end, and where the calls can go.
 void Routes::report_silent() {
   const Instant answered_at =
@@ -148,6 +154,7 @@ void Routes::on_ping(uint32_t id, const Response& response) {
   // It included a handshake. A quiet wallet would keep that time, and be slow to notice a loss.
   if (was_first) ping(id);
   route.ping_answered_at = loop_.now();
+  route.first_heard_at = std::min(route.first_heard_at, loop_.now());
   report_silent();
 }
 

@@ -20,6 +20,8 @@ class Routes {
   uint32_t best() const { return ranked().front(); }
   // The best after `route`, so that a call's copies take all in turn.
   uint32_t after(uint32_t route) const;
+  // A copy that was sent before this waited for the connection to open.
+  Instant first_heard_at(uint32_t route) const { return routes_[route].first_heard_at; }
   bool has_replied_since(uint32_t route, Instant then) const;
   // Whether it has left a ping unanswered.
   bool is_down(uint32_t route) const;
@@ -33,7 +35,7 @@ class Routes {
   void on_sent(uint32_t route);
   void on_returned(uint32_t route) { --routes_[route].copies_out; }
   // It carried a validator's reply, or said that it cannot reach that validator.
-  void on_reply(uint32_t route) { routes_[route].replied_at = loop_.now(); }
+  void on_reply(uint32_t route);
   // A call that first went by `first` was answered by way of `last`.
   void on_answer(uint32_t first, uint32_t last);
 
@@ -41,6 +43,7 @@ class Routes {
   struct Route {
     std::optional<Duration> round_trip;
     std::optional<Instant> pinged_at;  // While a ping is out.
+    Instant first_heard_at = Instant::max();
     Instant ping_answered_at = Instant::min();
     bool was_reported = false;  // As silent, since that ping left.
     bool has_failed = false;

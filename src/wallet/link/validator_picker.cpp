@@ -41,9 +41,10 @@ uint32_t draw_from_best(std::span<const uint32_t> validators, PlaceOf place_of) 
   return candidates[crypto::random_below(candidates.size())];
 }
 
+// Of up to six it is the least, since a quiet wallet stops its search at the first quick validator.
 Duration lower_tercile(std::vector<Duration> waits) {
   if (waits.empty()) return {};
-  const auto tercile = waits.begin() + (std::ssize(waits) - 1) / 3;
+  const auto tercile = waits.begin() + std::max<ptrdiff_t>(std::ssize(waits) - 4, 0) / 3;
   std::ranges::nth_element(waits, tercile);
   return *tercile;
 }

@@ -59,7 +59,7 @@ void FakeNetwork::post(uint32_t route, uint32_t validator, Bytes envelope, Durat
   if (to.health == Health::refusing) {
     return respond(pending, 2 * one_way + relay.extra_delay, {kBadGateway});
   }
-  const Duration delay = one_way + relay.extra_delay + to.extra_delay;
+  const Duration delay = one_way + delay_at(relay) + to.extra_delay;
   loop_.after(delay, [=, this, envelope = std::move(envelope)] {
     take_call(validator, envelope, pending);
   });
@@ -73,7 +73,11 @@ void FakeNetwork::get_updates(uint32_t, uint64_t, Duration timeout, Callback<Res
 void FakeNetwork::ping(uint32_t route, Duration timeout, Callback<Response> done) {
   const Pending pending = expect(timeout, std::move(done));
   const Relay& relay = relays.at(route);
-  if (!relay.silent) respond(pending, one_way + relay.extra_delay, {Response::kOk});
+  if (!relay.silent) respond(pending, one_way + delay_at(relay), {Response::kOk});
+}
+
+Duration FakeNetwork::delay_at(const Relay& relay) const {
+  return std::max(relay.connected_at - loop_.now(), Duration{}) + relay.extra_delay;
 }
 
 void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pending& pending) {

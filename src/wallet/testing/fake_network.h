@@ -27,6 +27,7 @@ class FakeNetwork final : public Transport {
   struct Relay {
     bool silent = false;
     Duration extra_delay{};  // For calls and pings.
+    Instant connected_at{};  // Calls and pings wait until then.
     bool drops_calls = false;
     bool limits_feed = false;  // The member has used up its allowance.
     // Its feed ends at this seal.
@@ -83,6 +84,7 @@ class FakeNetwork final : public Transport {
 
   Pending expect(Duration timeout, Callback<Response> done);
   void respond(const Pending& pending, Duration delay, Response response);
+  Duration delay_at(const Relay& relay) const;
   void take_call(uint32_t validator, const Bytes& envelope, const Pending& pending);
   protocol::Reply answer(Health health, const Result<protocol::Call>& call);
   void serve(uint32_t source, const protocol::FeedRange& range, Instant hold_until,
