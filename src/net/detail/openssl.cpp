@@ -33,6 +33,9 @@ Result<std::vector<Certificate>> parse_certificates(std::string_view pem) {
   std::vector<Certificate> certificates;
   while (X509* next = PEM_read_bio_X509(reader.get(), nullptr, no_passphrase, nullptr)) {
     certificates.emplace_back(next);
+    // This parses its extensions. The first handshakes would otherwise do so, on several threads
+    // and behind a flag that ThreadSanitizer cannot see.
+    X509_check_purpose(next, -1, 0);
   }
   ERR_clear_error();
   if (certificates.empty()) return fail("bad_certificate", "there is no PEM certificate");
