@@ -73,6 +73,8 @@ it says nothing about votes that are in flight across a restart. With joint entr
 | One of 3 replaced | 2 | 1 | 5 | 12 million |
 | One of 3 replaced | 2 | 2 | 4 | 92 million |
 | 3 to 5 | 2 | 1 | 4 | 95 million |
+| 5 to 4 | 2 | 1 | 4 | 81 million |
+| 5 to 3 | 2 | 1 | 4 | 95 million |
 
 Changing in one entry loses a commit with two terms and one restart, from four voters to three and also from
 three to four. Letting old disks be a minority of only the new set loses one from three to five, with two
