@@ -5,7 +5,7 @@
 namespace pledger::disclosure {
 namespace {
 
-using namespace consortium;
+using namespace document;
 
 Result<pool::Outcome> parse_outcome(const std::string& text) {
   for (uint8_t value = 0; value <= static_cast<uint8_t>(last_value(pool::Outcome{})); ++value) {

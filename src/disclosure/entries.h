@@ -1,8 +1,8 @@
 // What receipts and statements share.
 #pragma once
 
-#include "consortium/json.h"
 #include "contracts/pool/rules/reader.h"
+#include "document/files.h"
 #include "wallet/sync/follower.h"
 
 namespace pledger::disclosure {
@@ -11,9 +11,9 @@ namespace pledger::disclosure {
 std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
                                           const wallet::Finding& finding);
 
-consortium::Json balances_json(const pool::Balances& balances);
+document::Json balances_json(const pool::Balances& balances);
 
-consortium::Json decision_json(const pool::Decision& decision, const notes::Registry& registry);
+document::Json decision_json(const pool::Decision& decision, const notes::Registry& registry);
 
 pool::Decision decision_in(document::Reader& in, const notes::Registry& registry);
 notes::MemberId member_in(document::Reader& in, const std::string& key,

@@ -3,11 +3,12 @@
 #include "contracts/pool/wallet/state_of.h"
 #include "disclosure/entries.h"
 #include "disclosure/locate.h"
+#include "document/times.h"
 
 namespace pledger::disclosure {
 namespace {
 
-using namespace consortium;
+using namespace document;
 
 constexpr const char* kKind = "extract";
 

@@ -3,8 +3,8 @@
 // missing.
 #pragma once
 
-#include "consortium/json.h"
 #include "disclosure/ledger_reader.h"
+#include "document/files.h"
 #include "proof/proof.h"
 
 namespace pledger::disclosure {
@@ -20,11 +20,11 @@ struct Selection {
 
 // Of the member's committed requests, and what others sent to it. Fails with `not_found` if there
 // is none, or with `too_large`.
-Result<consortium::Json> make_extract(LedgerReader& reader, const proof::Prover& prover,
-                                      const notes::ViewingKey& key, const Selection& selection);
+Result<document::Json> make_extract(LedgerReader& reader, const proof::Prover& prover,
+                                    const notes::ViewingKey& key, const Selection& selection);
 
 // Needs no key. Fails with `false_receipt` or `bad_document`.
 Result<> check_extract(LedgerReader& reader, const proof::Verifier& verifier,
-                       const consortium::Json& document);
+                       const document::Json& document);
 
 }  // namespace pledger::disclosure

@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "contracts/pool/wallet/codes.h"
 #include "disclosure/entries.h"
+#include "document/times.h"
 #include "notes/earlier_keys.h"
 
 namespace pledger::disclosure {
@@ -36,7 +37,7 @@ Json entry_json(const wallet::HistoryEntry& entry, const notes::Registry& regist
       }};
   Json line = std::visit(fields, entry.what);
   line.update({{"position", entry.position},
-               {"time", consortium::format_time(entry.unix_time_ms)},
+               {"time", document::format_time(entry.unix_time_ms)},
                {"balances", balances_json(pool::Balances::of(entry.after))}});
   return line;
 }
@@ -71,13 +72,12 @@ class Draft {
                   "the statement would have over 2,000,000 entries: name an earlier seal, or give "
                   "receipts");
     }
-    made_.head =
-        consortium::new_document(kKind, {{"ledger", to_hex(newest.ledger)},
-                                         {"member", member->name},
-                                         {"seal", last.number},
-                                         {"seal_hash", to_hex(hash_of(last))},
-                                         {"time", consortium::format_time(last.unix_time_ms)},
-                                         {"closing", balances_json(closing_)}});
+    made_.head = document::new_document(kKind, {{"ledger", to_hex(newest.ledger)},
+                                                {"member", member->name},
+                                                {"seal", last.number},
+                                                {"seal_hash", to_hex(hash_of(last))},
+                                                {"time", document::format_time(last.unix_time_ms)},
+                                                {"closing", balances_json(closing_)}});
     return std::move(made_);
   }
 

@@ -2,13 +2,13 @@
 // ledger, so whoever has both makes it again and sees any entry that was left out or changed.
 #pragma once
 
-#include "consortium/json.h"
 #include "disclosure/ledger_reader.h"
+#include "document/files.h"
 #include "wallet/history/history.h"
 
 namespace pledger::disclosure {
 
-using consortium::Json;
+using document::Json;
 
 inline constexpr size_t kMaxStatementEntries = 2'000'000;
 

@@ -10,13 +10,12 @@ using ::testing::HasSubstr;
 
 // Long enough to be kept in several parts.
 FullStatement long_statement(std::optional<int> changed_entry = {}) {
-  FullStatement statement{
-      consortium::new_document("statement", {{"ledger", "00"},
-                                             {"member", "mill"},
-                                             {"closing", {{"drawn", "1.00"}}},
-                                             {"seal", 7U},
-                                             {"seal_hash", "11"},
-                                             {"time", "2027-01-01T00:00:00Z"}})};
+  FullStatement statement{document::new_document("statement", {{"ledger", "00"},
+                                                               {"member", "mill"},
+                                                               {"closing", {{"drawn", "1.00"}}},
+                                                               {"seal", 7U},
+                                                               {"seal_hash", "11"},
+                                                               {"time", "2027-01-01T00:00:00Z"}})};
   for (int number = 1; number <= 3'000; ++number) {
     statement.add_entry({{"ref", std::string(1'000, ',') + "\n"},
                          {"balances", {{"drawn", number == changed_entry ? 0 : number}}}});

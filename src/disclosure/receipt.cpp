@@ -1,11 +1,12 @@
 #include "disclosure/receipt.h"
 
 #include "disclosure/entries.h"
+#include "document/times.h"
 
 namespace pledger::disclosure {
 namespace {
 
-using namespace consortium;
+using namespace document;
 
 constexpr const char* kKind = "receipt";
 

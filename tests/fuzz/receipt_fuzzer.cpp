@@ -7,7 +7,7 @@
 namespace {
 
 using namespace pledger;
-using consortium::Json;
+using document::Json;
 
 struct Books {
   Books() {

@@ -41,9 +41,9 @@ Result<> read_ledger(Context& context, const Call::Ptr& call, Work work) {
                                 });
 }
 
-// A callback for the end of a wait. It runs `step`, and an error from either refuses the call.
+// A callback for the end of a wait. It runs `step`, and an error from either becomes the reply.
 template <class Step>
-auto then_or_refuse(Context& context, const Call::Ptr& call, Step step) {
+auto then_or_error(Context& context, const Call::Ptr& call, Step step) {
   return context.lifetime.guard([call, step = std::move(step)](const auto& waited) {
     const Result<> done = waited ? step() : fail(waited.error());
     if (!done) call->send_error(done.error());
@@ -102,8 +102,7 @@ Result<> make_statement(Context& context, const Call::Ptr& call) {
   const std::optional<uint64_t> seal = input.number("seal", 1, INT64_MAX);
   PLEDGER_TRY(input.check());
   if (!text) {
-    context.fresh_seal.await(kPatienceForSeal,
-                             then_or_refuse(context, call, [&context, call, seal] {
+    context.fresh_seal.await(kPatienceForSeal, then_or_error(context, call, [&context, call, seal] {
                                return make_own_statement(context, call, seal);
                              }));
     return {};
@@ -163,7 +162,7 @@ Result<> make_receipt(Context& context, const Call::Ptr& call) {
   }
   if (!*found || !(*found)->outcome)
     return fail("not_found", "no such request has been committed or refused");
-  context.wallet.when_current(then_or_refuse(context, call, [&context, call, state = **found] {
+  context.wallet.when_current(then_or_error(context, call, [&context, call, state = **found] {
     return prove_receipt(context, call, state);
   }));
   return {};
