@@ -86,14 +86,6 @@ class Draft {
   pool::Balances closing_;
 };
 
-bool is_pools(const wallet::HistoryEntry& entry) {
-  const Overloaded test{
-      [](const wallet::Decision& decision) { return pool::is_pools(decision.request.operation); },
-      [](const wallet::Transfer& transfer) { return pool::is_pools(transfer.operation); },
-      [](const wallet::Opening&) { return true; }};
-  return std::visit(test, entry.what);
-}
-
 // Those of one transaction in the seal of `header`. `members` is that seal or a later one.
 std::vector<wallet::HistoryEntry> entries_of(const wallet::SealView& members,
                                              const ledger::SealHeader& header,
@@ -241,7 +233,8 @@ Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory&
     for (const wallet::HistoryEntry& entry : *page) {
       query.from_sequence = entry.sequence + 1;
       has_more &= entry.position < head.header.end;
-      if (entry.position >= *genesis_end && entry.position < head.header.end && is_pools(entry))
+      if (entry.position >= *genesis_end && entry.position < head.header.end &&
+          pool::is_pools(entry))
         draft.add(entry, entry.position < last.end, head.registry());
     }
   }

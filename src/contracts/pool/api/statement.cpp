@@ -7,13 +7,6 @@ using Page = Result<std::vector<wallet::HistoryEntry>>;
 
 constexpr size_t kPageEntries = 5'000;
 
-bool is_pools(const wallet::HistoryEntry& entry) {
-  if (const auto* own = std::get_if<wallet::Decision>(&entry.what))
-    return pool::is_pools(own->request.operation);
-  const auto* received = std::get_if<wallet::Transfer>(&entry.what);
-  return received == nullptr || pool::is_pools(received->operation);
-}
-
 // Adds entries from `sequence` on. Each is checked against the balances that were stored with it.
 void read_entries(wallet::Wallet& wallet, Statement statement, uint64_t sequence,
                   Callback<Result<Statement>> done) {
@@ -27,7 +20,7 @@ void read_entries(wallet::Wallet& wallet, Statement statement, uint64_t sequence
                          done = std::move(done)](Page page) mutable {
     if (!page) return done(fail(page.error()));
     for (wallet::HistoryEntry& entry : *page) {
-      if (!is_pools(entry)) continue;
+      if (!pool::is_pools(entry)) continue;
       const auto after = pool::Balances::of(entry.after);
       const auto before = after - pool::Balances::of(entry.change);
       if (statement.entries.empty()) statement.opening = before;

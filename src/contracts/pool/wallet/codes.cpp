@@ -43,6 +43,13 @@ const wallet::Vocabulary& vocabulary() {
   return words;
 }
 
+bool is_pools(const wallet::HistoryEntry& entry) {
+  if (const auto* own = std::get_if<wallet::Decision>(&entry.what))
+    return is_pools(own->request.operation);
+  const auto* received = std::get_if<wallet::Transfer>(&entry.what);
+  return received == nullptr || is_pools(received->operation);
+}
+
 std::vector<wallet::HistoryLine> lines_of(const Effects& effects) {
   std::vector<wallet::HistoryLine> lines;
   if (effects.opened != Balances{}) lines.push_back({wallet::Opening{}, effects.opened.values()});

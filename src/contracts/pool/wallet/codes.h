@@ -25,6 +25,8 @@ inline wallet::Decision to_wallet(const Decision& decision) {
 constexpr bool is_pools(wallet::Operation operation) {
   return operation <= to_wallet(last_value(Operation{}));
 }
+// An opening is, since only the pool has those.
+bool is_pools(const wallet::HistoryEntry& entry);
 // These take one of the pool's.
 constexpr Operation from_wallet(wallet::Operation operation) {
   return static_cast<Operation>(operation);
