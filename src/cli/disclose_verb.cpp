@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/verbs.h"
-#include "disclosure/full_statement.h"
+#include "disclosure/statement_file.h"
 #include "service/cli/document_files.h"
 #include "service/cli/wallet_calls.h"
 

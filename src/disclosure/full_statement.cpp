@@ -1,9 +1,5 @@
 #include "disclosure/full_statement.h"
 
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
-#include <fmt/format.h>
-
 #include "base/overloaded.h"
 #include "contracts/pool/wallet/codes.h"
 #include "disclosure/entries.h"
@@ -12,8 +8,6 @@
 
 namespace pledger::disclosure {
 namespace {
-
-constexpr const char* kKind = "statement";
 
 // History gives an acceptance its payment's amount, which the ledger does not carry.
 Json transfer_json(const wallet::Transfer& transfer, const notes::Registry& registry) {
@@ -43,7 +37,7 @@ Json entry_json(const wallet::HistoryEntry& entry, const notes::Registry& regist
 }
 
 // Gathers a statement entry by entry.
-class Draft {
+class StatementBuilder {
  public:
   void add(const wallet::HistoryEntry& entry, bool is_covered, const notes::Registry& registry) {
     if (!is_covered) {
@@ -72,7 +66,8 @@ class Draft {
                   "the statement would have over 2,000,000 entries: name an earlier seal, or give "
                   "receipts");
     }
-    made_.head = document::new_document(kKind, {{"ledger", to_hex(newest.ledger)},
+    made_.head =
+        document::new_document(kStatementKind, {{"ledger", to_hex(newest.ledger)},
                                                 {"member", member->name},
                                                 {"seal", last.number},
                                                 {"seal_hash", to_hex(hash_of(last))},
@@ -90,18 +85,18 @@ class Draft {
 std::vector<wallet::HistoryEntry> entries_of(const wallet::SealView& members,
                                              const ledger::SealHeader& header,
                                              const wallet::Finding& finding,
-                                             wallet::HistoryBuilder& builder) {
+                                             wallet::HistoryBuilder& entries) {
   if (const auto effects = read_effects(members, finding)) {
     for (wallet::HistoryLine& line : pool::lines_of(*effects))
-      builder.add(header, finding.position, std::move(line));
+      entries.add(header, finding.position, std::move(line));
   }
-  return builder.take();
+  return entries.take();
 }
 
 // History has one entry for all that the genesis gave a member, and a statement one for each
 // transaction. So those are read from the genesis. Returns the position at which it ends.
 Result<ledger::Position> add_genesis(LedgerReader& reader, const wallet::SealView& head,
-                                     const notes::ViewingKey& key, Draft& draft) {
+                                     const notes::ViewingKey& key, StatementBuilder& statement) {
   const notes::Member* member = head.registry().find(address_of(key));
   if (member == nullptr) return 0;
   const auto genesis = reader.fetch(1);
@@ -109,105 +104,38 @@ Result<ledger::Position> add_genesis(LedgerReader& reader, const wallet::SealVie
   const auto earlier = earlier_keys_of(head.fields, head.registry(), key);
   PLEDGER_TRY(earlier);
   const notes::ViewingKey& first_key = earlier->empty() ? key : earlier->at(0);
-  wallet::HistoryBuilder builder;
+  wallet::HistoryBuilder entries;
   for (const auto& [row, sender] :
        notes::Scanner(first_key, member->id).find(notes::tags_of(genesis->scan.rows))) {
     const wallet::Finding finding{row, sender, &genesis->scan.rows[row], &genesis->detail.rows[row],
                                   &first_key};
-    for (const auto& entry : entries_of(head, genesis->header, finding, builder))
-      draft.add(entry, true, head.registry());
+    for (const auto& entry : entries_of(head, genesis->header, finding, entries))
+      statement.add(entry, true, head.registry());
   }
   return genesis->header.end;
 }
 
 auto no_such_seal() { return fail("not_found", "the ledger has no such seal"); }
 
-auto differs(const std::string& how) {
-  return fail("false_statement", "the statement does not match the ledger: " + how);
-}
-
-std::vector<absl::string_view> lines_of(const FullStatement& statement) {
-  std::vector<absl::string_view> lines;
-  for (const std::string& part : statement.entries) {
-    for (const absl::string_view line : absl::StrSplit(part, '\n', absl::SkipEmpty())) {
-      lines.push_back(absl::StripSuffix(line, ","));
-    }
-  }
-  return lines;
-}
-
-// Both were written by `add_entry`, so equal entries have equal text.
-Result<> compare_entries(const FullStatement& given_statement,
-                         const FullStatement& remade_statement) {
-  const auto given = lines_of(given_statement);
-  const auto remade = lines_of(remade_statement);
-  for (size_t i = 0; i < remade.size(); ++i) {
-    if (i >= given.size() || given[i] != remade[i]) {
-      return differs(fmt::format("entry {} should be {}", i + 1, std::string(remade[i])));
-    }
-  }
-  if (given.size() > remade.size())
-    return differs(fmt::format("it should end after {} entries", remade.size()));
-  return {};
-}
-
-// Moves the objects in `entries`, which are at this depth, out of the tree and into `statement`.
-Json parse_moving_entries(std::string_view text, int entry_depth, FullStatement& statement) {
-  bool is_in_entries = false;
-  return document::parse_untrusted(
-      text, [&](int depth, Json::parse_event_t event, const Json& parsed) {
-        using enum Json::parse_event_t;
-        if (event == key && depth < entry_depth) is_in_entries = parsed == "entries";
-        if (!is_in_entries || event != object_end || depth != entry_depth) return true;
-        statement.add_entry(parsed);
-        return false;
-      });
-}
-
-Result<FullStatement> with_head(FullStatement statement, Json head) {
-  PLEDGER_TRY(document::check_kind(head, kKind));
-  if (head["entries"] != Json::array() || !head["seal"].is_number_unsigned()) {
-    return fail("bad_document", "a statement has a list of entries and the number of a seal");
-  }
-  head.erase("entries");
-  statement.head = std::move(head);
-  return statement;
-}
-
 }  // namespace
-
-void FullStatement::add_entry(const Json& entry) {
-  constexpr size_t kPartBytes = 1 << 20;
-  if (entry_count++ > 0) entries.back() += ",\n";
-  if (entries.empty() || entries.back().size() >= kPartBytes) entries.emplace_back();
-  entries.back() += entry.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
-
-std::vector<std::string> FullStatement::into_text() && {
-  std::string opening = head.dump();
-  opening.back() = ',';
-  entries.insert(entries.begin(), opening + "\"entries\":[\n");
-  entries.emplace_back("\n]}\n");
-  return std::move(entries);
-}
 
 Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingKey& key,
                                      std::optional<ledger::SealNumber> through) {
-  Draft draft;
-  wallet::HistoryBuilder builder;
+  StatementBuilder statement;
+  wallet::HistoryBuilder entries;
   ledger::SealHeader last;
   const auto newest = reader.read(key, [&](const wallet::SharedSeal& seal, auto findings) {
     const bool is_covered = !through || seal->header.number <= *through;
     if (is_covered) last = seal->header;
     for (const wallet::Finding& finding : findings) {
-      for (const auto& entry : entries_of(*seal, seal->header, finding, builder)) {
-        draft.add(entry, is_covered, seal->registry());
+      for (const auto& entry : entries_of(*seal, seal->header, finding, entries)) {
+        statement.add(entry, is_covered, seal->registry());
       }
     }
   });
   PLEDGER_TRY(newest);
   if (through && last.number != *through) return no_such_seal();
-  return draft.finish(key, **newest, last);
+  return statement.finish(key, **newest, last);
 }
 
 Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory& history,
@@ -222,8 +150,8 @@ Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory&
     PLEDGER_TRY(seal);
     last = seal->header;
   }
-  Draft draft;
-  const auto genesis_end = add_genesis(reader, head, key, draft);
+  StatementBuilder statement;
+  const auto genesis_end = add_genesis(reader, head, key, statement);
   PLEDGER_TRY(genesis_end);
   wallet::HistoryQuery query{.newest_first = false, .limit = kEntriesInAPage};
   for (bool has_more = true; has_more;) {
@@ -235,38 +163,10 @@ Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory&
       has_more &= entry.position < head.header.end;
       if (entry.position >= *genesis_end && entry.position < head.header.end &&
           pool::is_pools(entry))
-        draft.add(entry, entry.position < last.end, head.registry());
+        statement.add(entry, entry.position < last.end, head.registry());
     }
   }
-  return draft.finish(key, head, last);
-}
-
-Result<FullStatement> read_statement(std::string_view text) {
-  FullStatement statement;
-  Json head = parse_moving_entries(text, 2, statement);
-  return with_head(std::move(statement), std::move(head));
-}
-
-Result<FullStatement> read_statement_answer(std::string_view text) {
-  FullStatement statement;
-  Json answer = parse_moving_entries(text, 3, statement);
-  if (!answer.is_object() || !answer["later_entries"].is_number_unsigned()) {
-    return fail("bad_document", "the answer holds no statement");
-  }
-  statement.later_entries = answer["later_entries"];
-  return with_head(std::move(statement), std::move(answer["statement"]));
-}
-
-Result<> compare_statements(const FullStatement& given, const FullStatement& remade) {
-  for (const char* key : {"ledger", "member", "entries", "closing", "seal", "seal_hash", "time"}) {
-    if (key == std::string_view("entries")) {
-      PLEDGER_TRY(compare_entries(given, remade));
-    } else if (!given.head.contains(key) || given.head[key] != remade.head.at(key)) {
-      return differs(fmt::format("\"{}\" should be {}", key, remade.head.at(key).dump()));
-    }
-  }
-  if (given.head.size() != remade.head.size()) return differs("something was added to it");
-  return {};
+  return statement.finish(key, head, last);
 }
 
 }  // namespace pledger::disclosure

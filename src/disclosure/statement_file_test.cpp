@@ -1,4 +1,4 @@
-#include "disclosure/full_statement.h"
+#include "disclosure/statement_file.h"
 
 #include <absl/strings/str_join.h>
 #include <gmock/gmock.h>

@@ -1,0 +1,107 @@
+#include "disclosure/statement_file.h"
+
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+namespace pledger::disclosure {
+namespace {
+
+auto differs(const std::string& how) {
+  return fail("false_statement", "the statement does not match the ledger: " + how);
+}
+
+std::vector<absl::string_view> lines_of(const FullStatement& statement) {
+  std::vector<absl::string_view> lines;
+  for (const std::string& part : statement.entries) {
+    for (const absl::string_view line : absl::StrSplit(part, '\n', absl::SkipEmpty())) {
+      lines.push_back(absl::StripSuffix(line, ","));
+    }
+  }
+  return lines;
+}
+
+// Both were written by `add_entry`, so equal entries have equal text.
+Result<> compare_entries(const FullStatement& given_statement,
+                         const FullStatement& remade_statement) {
+  const auto given = lines_of(given_statement);
+  const auto remade = lines_of(remade_statement);
+  for (size_t i = 0; i < remade.size(); ++i) {
+    if (i >= given.size() || given[i] != remade[i]) {
+      return differs(fmt::format("entry {} should be {}", i + 1, std::string(remade[i])));
+    }
+  }
+  if (given.size() > remade.size())
+    return differs(fmt::format("it should end after {} entries", remade.size()));
+  return {};
+}
+
+// Moves the objects in `entries`, which are at this depth, out of the tree and into `statement`.
+Json parse_moving_entries(std::string_view text, int entry_depth, FullStatement& statement) {
+  bool is_in_entries = false;
+  return document::parse_untrusted(
+      text, [&](int depth, Json::parse_event_t event, const Json& parsed) {
+        using enum Json::parse_event_t;
+        if (event == key && depth < entry_depth) is_in_entries = parsed == "entries";
+        if (!is_in_entries || event != object_end || depth != entry_depth) return true;
+        statement.add_entry(parsed);
+        return false;
+      });
+}
+
+Result<FullStatement> with_head(FullStatement statement, Json head) {
+  PLEDGER_TRY(document::check_kind(head, kStatementKind));
+  if (head["entries"] != Json::array() || !head["seal"].is_number_unsigned()) {
+    return fail("bad_document", "a statement has a list of entries and the number of a seal");
+  }
+  head.erase("entries");
+  statement.head = std::move(head);
+  return statement;
+}
+
+}  // namespace
+
+void FullStatement::add_entry(const Json& entry) {
+  constexpr size_t kPartBytes = 1 << 20;
+  if (entry_count++ > 0) entries.back() += ",\n";
+  if (entries.empty() || entries.back().size() >= kPartBytes) entries.emplace_back();
+  entries.back() += entry.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::vector<std::string> FullStatement::into_text() && {
+  std::string opening = head.dump();
+  opening.back() = ',';
+  entries.insert(entries.begin(), opening + "\"entries\":[\n");
+  entries.emplace_back("\n]}\n");
+  return std::move(entries);
+}
+
+Result<FullStatement> read_statement(std::string_view text) {
+  FullStatement statement;
+  Json head = parse_moving_entries(text, 2, statement);
+  return with_head(std::move(statement), std::move(head));
+}
+
+Result<FullStatement> read_statement_answer(std::string_view text) {
+  FullStatement statement;
+  Json answer = parse_moving_entries(text, 3, statement);
+  if (!answer.is_object() || !answer["later_entries"].is_number_unsigned()) {
+    return fail("bad_document", "the answer holds no statement");
+  }
+  statement.later_entries = answer["later_entries"];
+  return with_head(std::move(statement), std::move(answer["statement"]));
+}
+
+Result<> compare_statements(const FullStatement& given, const FullStatement& remade) {
+  for (const char* key : {"ledger", "member", "entries", "closing", "seal", "seal_hash", "time"}) {
+    if (key == std::string_view("entries")) {
+      PLEDGER_TRY(compare_entries(given, remade));
+    } else if (!given.head.contains(key) || given.head[key] != remade.head.at(key)) {
+      return differs(fmt::format("\"{}\" should be {}", key, remade.head.at(key).dump()));
+    }
+  }
+  if (given.head.size() != remade.head.size()) return differs("something was added to it");
+  return {};
+}
+
+}  // namespace pledger::disclosure
