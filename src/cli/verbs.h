@@ -29,6 +29,9 @@ void add_status_verb(CLI::App& app);
 void add_validator_verb(CLI::App& app);
 void add_wallet_verb(CLI::App& app);
 
+// A part of `pledger govern`.
+void add_propose_verb(CLI::App& govern);
+
 // The parts of `pledger wallet`.
 void add_approval_verbs(CLI::App& wallet);
 void add_clerk_verbs(CLI::App& wallet);
