@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "cluster/files.h"
 #include "cluster/owned_filler.h"
+#include "cluster/validator_folder.h"
 #include "crypto/random.h"
 #include "discovery/discovery.h"
 #include "group/folder/folders.h"
@@ -13,7 +14,6 @@
 #include "service/folder/folder.h"
 #include "store/ageing.h"
 #include "store/identity.h"
-#include "validator/server/keys.h"
 #include "validator/server/server.h"
 
 namespace pledger::cluster {
@@ -100,9 +100,7 @@ class Builder {
     charter.founded_unix_ms = wall_clock_ms();
     charter.verifiers = plan_.verifiers.value_or(peers_.size() > 1 ? 2 : 1);
     for (uint32_t id = 0; id < peers_.size(); ++id) {
-      const auto info = validator::make_keys(
-          layout_.folder_of({Kind::validator, id}) / validator::Config{}.keys,
-          fmt::format("validator-{:02}", id), fmt::format("operator-{:02}", id));
+      const auto info = make_validator_keys(layout_, {Kind::validator, id});
       PLEDGER_TRY(info);
       charter.validators.push_back(*info);
     }
@@ -140,7 +138,6 @@ class Builder {
   Result<> make_validator(Part part) const {
     const bool remote = !plan_.validator_hosts.empty();
     validator::Config config;
-    config.genesis = kGenesisFile;
     config.peer_listen = listen_address(peers_[part.index], remote);
     config.client_listen = listen_address(layout_.addresses().validators[part.index], remote);
     config.peers = peers_;
@@ -148,11 +145,7 @@ class Builder {
         std::ranges::count(peers_, peers_[part.index].host, &net::Address::host);
     config.whole_history_mib = plan_.history.whole_mib;
 
-    std::error_code error;
-    create_hard_link(layout_.folder() / kGenesisFile, layout_.folder_of(part) / kGenesisFile,
-                     error);
-    if (error) return fail("bad_folder", "cannot link the genesis: " + error.message());
-    return write_text(layout_.config_of(part), config::to_toml(config));
+    return configure_validator(layout_, part, std::move(config));
   }
 
   Result<> make_relay(Part part) const {

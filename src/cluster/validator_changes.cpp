@@ -1,17 +1,15 @@
 #include "cluster/validator_changes.h"
 
-#include <fmt/format.h>
-
 #include <future>
 #include <thread>
 
-#include "base/files.h"
+#include "cluster/endpoints.h"
 #include "cluster/files.h"
+#include "cluster/validator_folder.h"
 #include "consortium/governance.h"
-#include "disclosure/ledger_reader.h"
+#include "contracts/pool/wallet/state_of.h"
+#include "disclosure/locate.h"
 #include "discovery/discovery.h"
-#include "validator/server/config.h"
-#include "validator/server/keys.h"
 
 namespace pledger::cluster {
 namespace {
@@ -63,12 +61,10 @@ Result<> submit(const disclosure::Source& source, const ledger::Act& act) {
 Result<> enact(const Layout& layout, const ledger::ValidatorChange& change) {
   const ledger::LedgerId id = ledger::id_of(layout.charter());
   const disclosure::Source source{
-      std::make_shared<wallet::KnownValidators>(id, layout.validators()),
-      std::make_shared<wallet::Endpoints>(
-          wallet::Endpoints{{}, layout.addresses().validators, layout.validator_tls()})};
+      std::make_shared<wallet::KnownValidators>(id, layout.validators()), direct_endpoints(layout)};
   const auto read_head = [&] {
-    const notes::ViewingKey nobody = notes::viewing_key(notes::spending_key(notes::random_seed()));
-    return disclosure::LedgerReader(source, {}).read(nobody, [](const auto&, auto) {}, false);
+    return disclosure::LedgerReader(source, {})
+        .read(disclosure::nobodys_key(), [](const auto&, auto) {}, false);
   };
   const auto act = read_head().and_then([&](const wallet::SharedSeal& head) {
     return sign_as_the_banks(layout, head->fields, change);
@@ -77,9 +73,7 @@ Result<> enact(const Layout& layout, const ledger::ValidatorChange& change) {
   PLEDGER_TRY(submit(source, *act));
   const auto after = read_head();
   PLEDGER_TRY(after);
-  const Bytes* enacted =
-      (*after)->fields.find({ledger::kSystem, ledger::kActsField, encode(act->motion.sequence)});
-  if (enacted != nullptr && *enacted == encode(id_of(id, act->motion))) return {};
+  if (consortium::is_enacted({(*after)->fields, pool::state_of(**after)}, act->motion)) return {};
   return fail("out_of_turn", "another act came first; try again");
 }
 
@@ -104,23 +98,17 @@ Result<ledger::Joiner> make_joiner(const Layout& layout, Part part, const net::A
   const fs::path model = layout.config_of(layout.parts(Kind::validator).front());
   auto config = config::load<validator::Config>(model);
   PLEDGER_TRY(config);
-  config->genesis = kGenesisFile;
   config->keys = validator::Config{}.keys;
   config->data = validator::Config{}.data;
   config->peer_listen = peer;
   config->client_listen = peer.plus(kPortsOfValidator - 1);
   config->join = member_addresses(layout);
 
-  const fs::path folder = layout.folder_of(part);
-  std::error_code error;
-  remove_all(folder, error);  // What an earlier try left.
-  const auto info =
-      validator::make_keys(folder / config->keys, fmt::format("validator-{:02}", part.index),
-                           fmt::format("operator-{:02}", part.index));
+  std::error_code ignored;
+  remove_all(layout.folder_of(part), ignored);  // What an earlier try left.
+  const auto info = make_validator_keys(layout, part);
   PLEDGER_TRY(info);
-  create_hard_link(layout.folder() / kGenesisFile, folder / kGenesisFile, error);
-  if (error) return fail("bad_folder", "cannot link the genesis: " + error.message());
-  PLEDGER_TRY(write_file(layout.config_of(part), as_bytes(config::to_toml(*config))));
+  PLEDGER_TRY(configure_validator(layout, part, *config));
   return ledger::Joiner{*info, to_string(config->peer_listen), to_string(config->client_listen)};
 }
 
