@@ -23,7 +23,7 @@ class Books {
   void check_against(const FinalLedger& final);
 
  private:
-  using Key = RequestKey;
+  using Key = RequestName;
   struct Entered {
     ledger::Position told_end = 0;  // When it was first entered.
     std::vector<wallet::Order> orders;

@@ -31,9 +31,9 @@ CallCheck::Arrival CallCheck::on_call(size_t validator, ByteView envelope) {
   return arrival;
 }
 
-void CallCheck::on_reply(const Arrival& call, ByteView sealed,
+void CallCheck::on_reply(const Arrival& call, ByteView envelope,
                          std::optional<Duration> in_minority_for) {
-  const protocol::Reply reply = protocol::open_reply(call.reply_key, sealed).value();
+  const protocol::Reply reply = protocol::open_reply(call.reply_key, envelope).value();
   if (reply.seal > 0) on_seal(reply.seal, reply.seal_hash);
   report_.require(reply.answer != Answer::invalid, Promise::verdict_is_right,
                   "a wallet's transaction was called invalid");

@@ -31,7 +31,7 @@ class CallCheck {
 
   Arrival on_call(size_t validator, ByteView envelope);
   // `in_minority_for` is how long before the call its validator was cut off, if it still is.
-  void on_reply(const Arrival& call, ByteView sealed, std::optional<Duration> in_minority_for);
+  void on_reply(const Arrival& call, ByteView envelope, std::optional<Duration> in_minority_for);
   void on_seal(ledger::SealNumber number, const ledger::SealHash& hash);
 
   bool is_covered_by(const std::vector<ledger::Seal>& seals) const;

@@ -33,13 +33,13 @@ void Faults::strike_change(ValidatorId leader, const ValidatorIds& voters) {
   side.push_back(leader);
   validators_.split(side);
   const DiskImage image{validators_.disk(leader), validators_[leader].has_damaged_seals};
-  undo_after(dice_.up_to(2s), [=, this] {
+  undos_.after(dice_.up_to(2s), [=, this] {
     validators_.heal();
     if (world_.is_calm || !may_spoil(leader)) return;
     disk_images_[leader] = image;
     spoil(leader, Spoiling::roll_back);
     validators_.split(allies);
-    undo_after(dice_.up_to(6s), [this] { validators_.heal(); });
+    undos_.after(dice_.up_to(6s), [this] { validators_.heal(); });
   });
 }
 

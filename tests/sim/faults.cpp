@@ -84,17 +84,10 @@ void Faults::back_up() {
 
 Duration Faults::outage() { return dice_.up_to(dice_.any_of<Duration>({50ms, 1s, 1s, 5s})); }
 
-void Faults::undo_after(Duration delay, Task undo) {
-  undos_[next_undo_] = std::move(undo);
-  world_.scheduler.after(delay, [this, id = next_undo_++] {
-    if (auto due = undos_.extract(id)) due.mapped()();
-  });
-}
-
 void Faults::calm() {
   world_.trace("calm");
   world_.is_calm = true;
-  while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
+  undos_.run_all();
   for (Office& office : offices_) office.start();
 }
 
@@ -115,7 +108,7 @@ void Faults::suspend(Process& process) {
   const Duration span = outage();
   world_.trace("pause {} for {} ms", process.name(), span / 1ms);
   process.pause();
-  undo_after(span, [&process] { process.resume(); });
+  undos_.after(span, [&process] { process.resume(); });
 }
 
 void Faults::split() {
@@ -140,7 +133,7 @@ void Faults::bad_weather() {
              .duplicate_percent = dice_.any_of({0U, 20U}),
              .straggler_percent = dice_.any_of({0U, 10U}),
              .longest_straggle = dice_.any_of<Duration>({1s, 8s})};
-  undo_after(dice_.up_to(8s), [&weather] { weather = {}; });
+  undos_.after(dice_.up_to(8s), [&weather] { weather = {}; });
 }
 
 void Faults::lose_relay() {
@@ -193,7 +186,7 @@ void Faults::hinder_wallet() {
     undo_later([&office] { office.slowest_sync = 3ms; });
   } else {
     office.slowest_proof = 10s;
-    undo_after(1s, [&office] { office.slowest_proof = 300ms; });
+    undos_.after(1s, [&office] { office.slowest_proof = 300ms; });
   }
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sim/office.h"
+#include "sim/undos.h"
 
 namespace pledger::sim {
 
@@ -50,8 +51,7 @@ class Faults {
   void restore_wallet();
   void hinder_wallet();
 
-  void undo_later(Task undo) { undo_after(outage(), std::move(undo)); }
-  void undo_after(Duration delay, Task undo);
+  void undo_later(Task undo) { undos_.after(outage(), std::move(undo)); }
   Duration outage();
   ValidatorId victim();
   ValidatorIds victims(size_t most);
@@ -72,8 +72,7 @@ class Faults {
   const CallCheck& calls_;
   std::deque<Office>& offices_;
 
-  std::map<uint64_t, Task> undos_;
-  uint64_t next_undo_ = 0;
+  Undos undos_{world_.scheduler};
   std::set<ValidatorId> spoiled_;
   std::map<ValidatorId, DiskImage> disk_images_;
   std::map<std::string, Office::Storage> wallet_backups_;

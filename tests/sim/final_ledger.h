@@ -8,7 +8,7 @@
 namespace pledger::sim {
 
 using notes::MemberId;
-using RequestKey = std::pair<pool::Operation, std::string>;
+using RequestName = std::pair<pool::Operation, std::string>;
 
 pool::Balances after_sending(const pool::Balances& balances, const pool::Request& request);
 
@@ -18,7 +18,7 @@ struct Decided {
 };
 
 struct Account {
-  std::map<RequestKey, std::vector<Decided>> decided;
+  std::map<RequestName, std::vector<Decided>> decided;
   std::map<ledger::Position, pool::Balances> balances_before;  // Where they change.
   // The same, less what a bank has reserved: undecided payments, and room that it will return.
   std::map<ledger::Position, pool::Balances> spendable_before;

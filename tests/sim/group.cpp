@@ -117,15 +117,11 @@ void Group::schedule_faults(Duration span) {
 }
 
 void Group::undo_later(Task undo) {
-  undos_[next_undo_] = std::move(undo);
-  world_.scheduler.after(dice_.up_to(dice_.any_of<Duration>({50ms, 1s, 3s})),
-                         [this, id = next_undo_++] {
-                           if (auto due = undos_.extract(id)) due.mapped()();
-                         });
+  undos_.after(dice_.up_to(dice_.any_of<Duration>({50ms, 1s, 3s})), std::move(undo));
 }
 
 void Group::calm() {
-  while (!undos_.empty()) undos_.extract(undos_.begin()).mapped()();
+  undos_.run_all();
   for (NodeId id = 0; id < group::kMembers; ++id) start(id);
 }
 

@@ -5,6 +5,7 @@
 #include "group/replica.h"
 #include "group/testing/memory_disk.h"
 #include "sim/office.h"
+#include "sim/undos.h"
 
 namespace pledger::sim {
 
@@ -62,8 +63,7 @@ class Group {
   group::NodeId newest_leader_ = 0;
   std::optional<group::NodeId> spoiled_;  // The promises hold while it is only one.
   Weather weather_;
-  std::map<uint64_t, Task> undos_;
-  uint64_t next_undo_ = 0;
+  Undos undos_{world_.scheduler};
 };
 
 }  // namespace pledger::sim

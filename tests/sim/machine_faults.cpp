@@ -32,7 +32,7 @@ void Faults::crash_everyone() {
   for (const ValidatorId id : validators_.all()) validators_.stop(id, cuts_power);
   const Duration longest = outage();
   for (const ValidatorId id : validators_.all()) {
-    undo_after(dice_.up_to(longest), [this, id] { validators_.start(id); });
+    undos_.after(dice_.up_to(longest), [this, id] { validators_.start(id); });
   }
 }
 
@@ -102,7 +102,7 @@ void Faults::slow_machine() {
     world_.trace("slow the {} of v{}", is_disk ? "disk" : "workers", id);
     Duration& slowest = is_disk ? validators_[id].slowest_sync : validators_[id].slowest_work;
     slowest = dice_.any_of<Duration>({30ms, 400ms});
-    undo_after(dice_.up_to(8s), [&slowest] { slowest = 1ms; });
+    undos_.after(dice_.up_to(8s), [&slowest] { slowest = 1ms; });
   }
 }
 
@@ -111,7 +111,7 @@ void Faults::slow_link() {
     world_.trace("slow the link to v{}", id);
     auto& rate = validators_[id].link_bytes_per_second;
     rate = dice_.any_of({20'000, 200'000});
-    undo_after(dice_.up_to(8s), [&rate] { rate.reset(); });
+    undos_.after(dice_.up_to(8s), [&rate] { rate.reset(); });
   }
 }
 
