@@ -3,7 +3,7 @@ import { column } from "./columns.js";
 import { button, h, hint, table } from "./dom.js";
 import { count, money, sentence, when } from "./format.js";
 
-export function drawRefusal({ message, rows = [], bad_rows: all = 0 }) {
+export function drawReadError({ message, rows = [], bad_rows: all = 0 }) {
   return [
     h("p", { class: "problem", role: "alert" }, sentence(message)),
     rows.length > 0 &&

@@ -2,7 +2,7 @@
 import { call, withQuery } from "./api.js";
 import { card, h, hint, problemBox, reveal, show } from "./dom.js";
 import { importsCard } from "./imports.js";
-import { drawPreview, drawRefusal } from "./preview.js";
+import { drawPreview, drawReadError } from "./preview.js";
 import { readingSettings } from "./reading.js";
 
 const maxBytes = 16 * 1024 * 1024;
@@ -47,7 +47,7 @@ export function uploadScreen(session, signal) {
       if (turn !== previews) return;
       settings.suggest(details.headings);
       settings.element.open ||= /unclear|unreadable_text/.test(details.code);
-      reveal(result, h("h3", {}, name), drawRefusal(details));
+      reveal(result, h("h3", {}, name), drawReadError(details));
     }
   };
   const choose = (chosen) =>
