@@ -28,6 +28,10 @@ class ApiError extends Error {
   }
 }
 
+function unreachable() {
+  return new ApiError({ code: "unreachable", message: "The wallet cannot be reached." }, true);
+}
+
 export function withQuery(path, query = {}) {
   const given = Object.entries(query).filter(([, value]) => (value ?? "") !== "");
   const pairs = given.map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
@@ -48,9 +52,11 @@ async function exchange(target, request, read) {
     response = await fetch(target, { ...request, headers });
     answer = await (response.ok ? read(response) : response.json());
   } catch {
-    throw new ApiError({ code: "unreachable", message: "The wallet cannot be reached." }, true);
+    throw unreachable();
   }
   if (response.ok) return answer;
+  // Then it is a proxy's own error, and the wallet may have acted.
+  if (!answer?.error?.code) throw unreachable();
   // A stale token means that another tab has signed in afresh, perhaps as another clerk.
   const isSignedOut = ["not_signed_in", "bad_csrf_token"].includes(answer.error.code);
   if (isSignedOut) hooks.onSignedOut(answer.error);

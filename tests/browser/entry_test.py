@@ -8,7 +8,7 @@ from clerk_case import PASSWORD, ClerkCase
 
 
 class EntryTest(ClerkCase):
-    exporters = 7
+    exporters = 8
 
     def test_keys_typed_after_a_bad_amount_enter_the_next_draws_and_nothing_else(self) -> None:
         page = self.page
@@ -46,6 +46,20 @@ class EntryTest(ClerkCase):
         finally:
             os.kill(pid, signal.SIGCONT)
         self.expect_answer("HUNG.*Committed")
+
+    def test_a_proxys_error_in_place_of_the_answer_does_not_pass_for_not_entered(self) -> None:
+        self.start_as("exporter-0008")
+        self.page.driver.execute_script("""
+            const direct = window.fetch;
+            window.fetch = async (target, request) => {
+              const response = await direct(target, request);
+              if (request.method !== "POST") return response;
+              window.fetch = direct;
+              return new Response('{"message": "Gateway Timeout"}', { status: 504 });
+            };""")
+        self.enter("lost", "5")
+        self.expect_answer("LOST.*Committed")
+        self.assertEqual(self.balances()["drawn"], "5.00")
 
     def test_amounts_are_read_as_typed_and_failures_stay_in_view(self) -> None:
         page = self.page
