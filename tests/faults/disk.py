@@ -3,6 +3,7 @@
 import random
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 from promises.program import run
@@ -15,6 +16,8 @@ class Disk:
         self.folder = folder
         self.image = folder.with_name("image")
         folder.rename(self.image)
+        self.imaged_at = time.monotonic()
+        self.replaced_at = 0.0  # When its machine last was.
         folder.mkdir()
         run("mount", "-t", "tmpfs", "-o", f"size={SIZE}", "tmpfs", folder)
         self.roll_back()
@@ -46,6 +49,7 @@ class Disk:
     def take_image(self) -> None:
         shutil.rmtree(self.image)
         shutil.copytree(self.folder, self.image)
+        self.imaged_at = time.monotonic()
 
     def forget_image(self) -> None:
         shutil.rmtree(self.image)

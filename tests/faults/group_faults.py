@@ -3,6 +3,7 @@
 import shutil
 import time
 from collections.abc import Callable
+from functools import partial
 from itertools import product
 
 from faults import harms
@@ -28,6 +29,26 @@ def choose(chance: Chance) -> tuple[Group, Part, list[Part]]:
 
 def await_leader(rig: Rig, group: Group, among: list[Part]) -> None:
     rig.recorder.expect(lambda: group.leader() in among, f"the rest of {group.name} to go on")
+
+
+def replace(chance: Chance, victim: Part, rest: list[Part]) -> None:
+    new = victim.folder / "successor"
+    run(PLEDGER, "wallet", "group", "replace", "--config", chance.dice.choice(rest).config,
+        "--member", victim.name.split()[-1], "--address", str(victim.place), "--into", new)
+    disk = chance.rig.disks[victim]
+    disk.wipe()
+    shutil.copytree(new / "data", victim.data, dirs_exist_ok=True)
+    shutil.rmtree(new)
+    disk.replaced_at = time.monotonic()
+    disk.take_image()
+
+
+def roll_back(chance: Chance, victim: Part, rest: list[Part]) -> None:
+    """An image that knows neither of the others' keys cannot rejoin, so that member is replaced."""
+    disks = chance.rig.disks
+    disks[victim].roll_back()
+    if all(disks[other].replaced_at > disks[victim].imaged_at for other in rest):
+        replace(chance, victim, rest)
 
 
 def lose_disk(chance: Chance, lose: Callable[[Part, list[Part]], None]) -> Lasting:
@@ -90,15 +111,15 @@ def fill_a_members_disk(chance: Chance) -> Lasting:
 @fault(LANE, keeps_quorum=False)
 def kill_a_whole_group(chance: Chance) -> Lasting:
     """One member comes back with an old disk."""
-    group, victim, _ = choose(chance)
+    group, victim, rest = choose(chance)
     with killed(group.members):
-        chance.rig.disks[victim].roll_back()
+        roll_back(chance, victim, rest)
         yield
 
 
 @fault(LANE)
 def roll_back_a_member(chance: Chance) -> Lasting:
-    yield from lose_disk(chance, lambda victim, _: chance.rig.disks[victim].roll_back())
+    yield from lose_disk(chance, partial(roll_back, chance))
 
 
 @fault(LANE)
@@ -111,13 +132,4 @@ def empty_a_members_store_and_log(chance: Chance) -> Lasting:
 
 @fault(LANE)
 def replace_a_member(chance: Chance) -> Lasting:
-    def replace(victim: Part, rest: list[Part]) -> None:
-        new = victim.folder / "successor"
-        run(PLEDGER, "wallet", "group", "replace", "--config", chance.dice.choice(rest).config,
-            "--member", victim.name.split()[-1], "--address", str(victim.place), "--into", new)
-        disk = chance.rig.disks[victim]
-        disk.wipe()
-        shutil.copytree(new / "data", victim.data, dirs_exist_ok=True)
-        shutil.rmtree(new)
-        disk.take_image()
-    yield from lose_disk(chance, replace)
+    yield from lose_disk(chance, partial(replace, chance))
