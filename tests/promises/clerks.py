@@ -32,6 +32,7 @@ class Office:
         self.answered: list[Order] = []
         self.accountant = Accountant(wallets, self.dice)
         self.give_up_at = math.inf
+        self.has_repaid = False  # The planted amount, if it could draw that.
         self.last_event = 0
         self.answers = 0  # That were final, and came from the ledger.
 
@@ -179,6 +180,9 @@ class Office:
             while status == "rejected":  # A repeat would get the same answer, so take a new ref.
                 order = Order(operation, self.next_ref(), PLANTED_AMOUNT)
                 status = self.settle(self.clerks[0], order)
+        if self.party.room > PLANTED_AMOUNT and status == "refused":  # Some of its cash has gone.
+            self.settle(self.clerks[0], Order("repay", self.next_ref(), PLANTED_AMOUNT - 10**8))
+        self.has_repaid = True
         if self.party.approval_above is None:
             self.settle_file(self.clerks[0])
         else:

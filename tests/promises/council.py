@@ -15,6 +15,8 @@ from promises.record import AgendaRead, Enacted, GovernanceRead, Proposed, Tape,
 
 Body = dict[str, Any]
 ROUTES = "/v1/governance"
+# A wallet whose clock is behind says `too_soon` of a period's end.
+ASK_AGAIN = ["not_signed_in", "restored", "too_soon"]
 
 
 class Council:
@@ -30,23 +32,27 @@ class Council:
         self.patience_s = patience_s
         self.crew.finish()
 
-    def insist(self, office: Office, method: str, path: str,
-               body: Body | None = None) -> tuple[int, Any]:
-        """Sends it again, to any copy of the wallet, until one gives an answer of its own."""
+    def persist(self, attempt: Callable[[], Any], what: str) -> Any:
         waited_s = 0.0
         while waited_s < self.patience_s:
-            sent = time.monotonic()
-            status, view = self.dice.choice(office.wallets).ask(method, path, body, timeout_s=10)
-            if status != LOST and status < 500 and view.get("error", {}).get("code") not in [
-                    "not_signed_in", "restored"]:
-                return status, view
+            began = time.monotonic()
+            if outcome := attempt():
+                return outcome
             time.sleep(0.2)
-            waited_s += (time.monotonic() - sent) * (self.patience_s < math.inf)
-        raise TimeoutError(f"{office.party.name} never answered {method} {path}")
+            waited_s += (time.monotonic() - began) * (self.patience_s < math.inf)
+        raise TimeoutError(f"waited in vain for {what}")
+
+    def insist(self, office: Office, method: str, path: str, body: Body | None = None) -> Any:
+        """Sends it to any copy of the wallet, until one gives an answer of its own."""
+        def ask() -> Any:
+            status, view = self.dice.choice(office.wallets).ask(method, path, body, timeout_s=30)
+            is_lost = status == LOST or status >= 500
+            return not is_lost and view.get("error", {}).get("code") not in ASK_AGAIN and view
+        return self.persist(ask, f"{office.party.name} to answer {method} {path}")
 
     def require(self, office: Office, method: str, path: str, body: Body | None = None) -> Any:
-        status, view = self.insist(office, method, path, body)
-        assert status < 300, (office.party.name, path, view)
+        view = self.insist(office, method, path, body)
+        assert "error" not in view, (office.party.name, path, view)
         return view
 
     def show(self) -> Any:
@@ -129,19 +135,15 @@ class Council:
         self.carry({"action": "retire", "member": bank.party.name}, self.dice.choice([bank, None]))
 
     def open_the_total(self) -> None:
+        for bank in self.banks:  # The search for a total with the planted amount takes minutes.
+            self.persist(lambda: bank.has_repaid, f"{bank.party.name} to repay")
         self.carry({"action": "end-period"})
         seal = self.require(self.banks[0], "GET", "/v1/totals")["periods"][-1]["seal"]
-        shares = [self.share_of(bank, seal) for bank in self.banks]
+        shares = [self.require(bank, "POST", f"/v1/totals/{seal}/share")["share"]
+                  for bank in self.banks]
         opened = self.require(self.dice.choice(self.offices), "POST", f"/v1/totals/{seal}/open",
                               {"shares": shares})
         self.tape.add(TotalRead(seal, to_cents(opened["outstanding"])))
-
-    def share_of(self, bank: Office, seal: int) -> Any:
-        """A wallet whose clock is behind takes the period's end for the future."""
-        while "share" not in (view := self.insist(bank, "POST", f"/v1/totals/{seal}/share")[1]):
-            assert "clock" in view["error"]["message"], view
-            time.sleep(0.2)
-        return view["share"]
 
     def sit(self, change_a_key: Callable[[], None]) -> None:
         """Takes each measure once, and then some at random until it is finished. Other load would

@@ -38,6 +38,7 @@ struct CreditLine {
   Amount releasable() const {
     return std::max(Amount{}, limit - std::max(Amount{}, paid_out + awaiting));
   }
+  std::string ref_of_due_release() const { return "CUT " + to_string(cut_since); }
   Amount cuttable() const { return std::max(Amount{}, limit - cut); }
   Amount exposure() const { return std::max(Amount{}, paid_out - written_off); }
 };

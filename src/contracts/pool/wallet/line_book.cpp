@@ -181,7 +181,8 @@ void LineBook::release(const Dealing& dealing) {
   change(dealing.receivers_line(), [&](CreditLine& line) {
     if (dealing.occasion.format != ledger::Format::v1) kept = std::min(kept, line.releasable());
     line.limit -= kept;
-    if (line.cut > Amount{}) line.cut_since = dealing.place;
+    // After any other release the due one keeps its name, since it may be on its way.
+    if (dealing.ref == line.ref_of_due_release()) line.cut_since = dealing.place;
     line.cut -= std::min(line.cut, kept);
   });
   if (kept == dealing.amount || dealing.to != self_) return;

@@ -92,8 +92,7 @@ std::vector<wallet::Request> unasked_requests(const LineBook& book, Balances hel
   for (const LineId& id : book.cut_lines()) {
     const CreditLine line = book.line(id);
     if (line.cut > line.releasable()) continue;
-    add_if_covered(
-        {to_wallet(Operation::release), "CUT " + to_string(line.cut_since), line.cut, id.lender});
+    add_if_covered({to_wallet(Operation::release), line.ref_of_due_release(), line.cut, id.lender});
   }
   return requests;
 }

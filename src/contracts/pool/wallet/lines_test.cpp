@@ -213,6 +213,21 @@ TEST_F(Lines, AClerkMayReleaseAPartOfACut) {
   EXPECT_EQ(line().cut, Amount{20'000});
 }
 
+TEST_F(Lines, ACutIsReleasedOnceThoughAClerksReleaseOvertakesTheWallets) {
+  commit(mill, pool::draw("D", 50'000));
+  commit(alder, send(cut, "C", 30'000, kMill));
+  rest();
+  // Stands for a copy of the wallet whose own release of the cut is held up.
+  const wallet::Request late = unasked_requests(book_of(mill), {.room = {70'000}}, 1).at(0);
+  commit(mill, send(release, "PART", 10'000, kAlder));
+  commit(mill, pool::repay("R", 50'000));
+  rest();
+  EXPECT_EQ(line().cut, Amount{});
+  mill.ask(wallet::order_of(late, "copy"));
+  mill.settle();
+  EXPECT_EQ(mill.balances().limit(), Amount{70'000});
+}
+
 TEST_F(Lines, ACutOrWriteOffBeyondTheLineIsRefused) {
   commit(alder, answer(accept, paid("A", 5'000)));
   EXPECT_EQ(alder.ask(send(write_off, "W0", 5'001, kMill)).outcome(), Outcome::no_debt);
