@@ -60,7 +60,11 @@ std::vector<uint32_t> Routes::ranked() const {
   };
   std::vector<uint32_t> ids(routes_.size());
   std::iota(ids.begin(), ids.end(), 0);
-  std::ranges::sort(ids, {}, rank_of);
+  // A ping may become late at any moment, and a sort must see each rank stay the same.
+  std::vector<decltype(rank_of(0))> ranks;
+  ranks.reserve(ids.size());
+  for (const uint32_t id : ids) ranks.push_back(rank_of(id));
+  std::ranges::sort(ids, {}, [&](uint32_t id) { return ranks[id]; });
   return ids;
 }
 

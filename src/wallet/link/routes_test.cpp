@@ -1,0 +1,48 @@
+#include "wallet/link/routes.h"
+
+#include <gtest/gtest.h>
+
+#include "wallet/testing/fake_network.h"
+
+namespace pledger::wallet {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Like a real clock, it moves on within a task: by a second, after so many readings.
+class JumpingClock final : public Loop {
+ public:
+  explicit JumpingClock(Loop& loop) : loop_(loop) {}
+
+  Instant now() const override { return loop_.now() + (readings_left-- > 0 ? 0s : 1s); }
+  uint64_t unix_time_ms() const override { return loop_.unix_time_ms(); }
+  void post(Task task) override { loop_.post(std::move(task)); }
+  void after(Duration delay, Task task) override { loop_.after(delay, std::move(task)); }
+
+  mutable int readings_left = INT_MAX;
+
+ private:
+  Loop& loop_;
+};
+
+TEST(Routes, APingThatBecomesLateWhileTheRelaysAreRankedLeavesThemAllInTheRanking) {
+  testing::VirtualLoop loop;
+  consortium::TestLedger ledger;
+  FakeNetwork network(loop, ledger, 5, 2);
+  JumpingClock clock(loop);
+  Routes routes(clock, network, [](uint32_t) {});
+  routes.survey_if_due();
+  loop.run_for(1s);
+  routes.on_answer(1, 0);  // So that the first is the favourite.
+  routes.on_sent(0);       // It has been quiet, so it gets a ping.
+
+  for (int readings = 0; readings < 12; ++readings) {
+    clock.readings_left = readings;
+    EXPECT_LT(routes.best(), 2U);
+    clock.readings_left = readings;
+    EXPECT_EQ(routes.after(0), 1U);
+  }
+}
+
+}  // namespace
+}  // namespace pledger::wallet
