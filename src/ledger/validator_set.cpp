@@ -5,16 +5,13 @@
 #include <set>
 
 #include "base/codec.h"
+#include "base/sorted_set.h"
 #include "crypto/hash.h"
 
 namespace pledger::ledger {
 namespace {
 
 constexpr uint8_t kUpdatesVersion = 1;
-
-bool is_a_set(const ValidatorIds& ids) {
-  return std::ranges::adjacent_find(ids, std::greater_equal{}) == ids.end();
-}
 
 ValidatorIds first_ids(size_t count) {
   ValidatorIds ids(count);
@@ -79,7 +76,7 @@ Result<> ValidatorSet::check_shape(const SetUpdate& update) const {
     return id < ever_.size() ? is_member(id) : id < ever;
   };
   if (update.number == version() && (update.admitted.empty() || ever <= kMostValidatorsEver) &&
-      is_a_set(update.members) && is_a_set(update.voters) && !update.voters.empty() &&
+      is_sorted_set(update.members) && is_sorted_set(update.voters) && !update.voters.empty() &&
       std::ranges::includes(update.members, update.voters) &&
       std::ranges::all_of(update.members, may_stay)) {
     return {};
@@ -126,8 +123,8 @@ Result<std::vector<SignedUpdate>> decode_updates(ByteView bytes) {
 
 Voters voters_of(const Fields& fields, size_t founders) {
   const auto voters = decode<Voters>(fields.value(kSystem, kVotersField));
-  const bool is_sound =
-      voters && !voters->present.empty() && is_a_set(voters->present) && is_a_set(voters->next);
+  const bool is_sound = voters && !voters->present.empty() && is_sorted_set(voters->present) &&
+                        is_sorted_set(voters->next);
   return is_sound ? *voters : Voters{first_ids(founders)};
 }
 

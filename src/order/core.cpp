@@ -5,20 +5,18 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "base/sorted_set.h"
 #include "order/follower.h"
 #include "order/leader.h"
 
 namespace pledger::order {
 namespace {
 
-bool is_a_set(const NodeIds& ids) {
-  return std::ranges::adjacent_find(ids, std::greater_equal{}) == ids.end();
-}
-
 bool is_well_formed(const Payload& payload) {
   const auto* membership = std::get_if<Membership>(&payload);
-  return membership == nullptr || (!membership->voters.empty() && is_a_set(membership->voters) &&
-                                   is_a_set(membership->next));
+  return membership == nullptr ||
+         (!membership->voters.empty() && is_sorted_set(membership->voters) &&
+          is_sorted_set(membership->next));
 }
 
 // The log is searched on the understanding that its terms never fall.
@@ -191,12 +189,12 @@ std::optional<Point> Core::propose(Bytes command) {
 }
 
 void Core::set_learners(NodeIds learners) {
-  PLEDGER_CHECK(is_a_set(learners));
+  PLEDGER_CHECK(is_sorted_set(learners));
   parts_->local.learners = std::move(learners);
 }
 
 bool Core::change_voters(const NodeIds& next, Instant now) {
-  PLEDGER_CHECK(!next.empty() && is_a_set(next));
+  PLEDGER_CHECK(!next.empty() && is_sorted_set(next));
   return parts_->leader && parts_->leader->change_voters(next, now);
 }
 
