@@ -234,3 +234,47 @@ cut off. The longest time with no commit was 7.9 s. All 239,194 answers to the a
 The first attempt recorded nothing: the recorder looked for the program in `build/`, and said so only in
 its record. We set `PLEDGER` and ran the same seed and faults again. The added load's answers were right
 in both.
+
+## A third reading, after lines, groups and changes of keys
+
+We listed the promises afresh from the brief and the docs, and then compared.
+
+### What the check had missed
+
+It passed no act but those that replace validators, so no freeze, lock or new key had ever met a fault. It also
+never stopped or cut a line, and did not hold an acceptance to the line. Thirteen checks were added. A member
+whose key changes keeps its clerks, references and accountant, so the older checks now cover new keys too.
+
+We could have staged each act as a story of its own. But the faults below lie between features, where no story looks.
+
+### What it found
+
+| Fault | How it showed | Fix |
+| --- | --- | --- |
+| In a frozen pool a file's draws were judged as refused, so its later repayment was refused for `no_debt`, and that was saved. The pool reopened first, and the draws committed | `files_run_in_order`, in the second run with freezes | A barred row counts as undecided for the rows behind it |
+| A wallet whose key had been replaced gave statements up to the present, without the entries that it could no longer read | `statements_add_up`, in the same run | It answers `locked` |
+| Any release renamed the one that was due for a cut. If the first was still on its way, the borrower released the cut twice | By reasoning, while writing `cuts_are_released_once`. No run met it before the fix | Only the due release itself changes the name |
+| A group's member came back from an image that was older than the replacement of both others. It knew neither's key, and since all three had restarted, the group stopped | A storm, seed 1931 | None. Nothing is lost, and replacing that member ends it. A fix needs each replacement to be signed by a member that the image knows, as the validators' updates are |
+
+One thing is left as it is. A file's draw that was certain to lack room stays refused for that reason, though a freeze then
+refuses the earlier draw that took the room. Holding each refusal until every earlier row has committed would slow all files.
+
+### Where the check itself was wrong
+
+- It killed a leaving validator, restarted the other six, and waited for the change to end. The design needs all seven then.
+- It took a true `repeat` for false. The first call had entered the request, and had got `conflict` while it waited,
+  because another copy's content won.
+- It opened the pool's total while the planted 73 billion were drawn, and gave up on the search.
+
+### Tests that had changed since 9cc2a9f
+
+| Test | Verdict |
+| --- | --- |
+| The simulator's wait for a full disk before it closes the books, and for a group's new leader | As strict: both fall within the same limit of 180 s |
+| The fixtures' check that nothing was rebuilt | It skips release 0.1, whose checkpoint is converted by a rebuild. So it checked nothing until 0.2 had a fixture |
+| `AnIdleWalletMergesItsDustAndThenRests` | Looser, 40 minutes for 150 s, since an idle wallet now merges slowly by design |
+| `LostSiteTest` | The same limits, but its relays now fail calls to a silent validator after 600 ms, as HAProxy is set to |
+| `ATransferOverASlowLinkOutlasts…` | Pieces no longer overtake each other, which a connection does not allow either |
+| `TwiceWhatTheClusterCanTake…` | The same limits, but its senders now wait for room, as the outbox does |
+| `seals_do_not_bunch`; the simulator's clocks | The first is not judged under slow clocks, which are a new fault. In the second only a minority is ever fast, which is the promise |
+| The simulator's reasons for a failed transcript and for a withdrawal | Not judged for auctions and withdrawals, which are both new to it |
