@@ -107,7 +107,9 @@ void Tenure::take(NodeId from, Parcel parcel) {
   if (head == nullptr) return forget(id);
   calls_[id] = {from, std::make_shared<std::atomic<bool>>(true)};
   net::HttpRequest request = to_http(std::move(*head), parcel.body);
-  if (request.method == "GET") return serve(id, std::move(request));
+  // Nothing comes of a request until the group has saved it, which a deposed leader cannot do.
+  const bool is_harmless = request.method == "GET" || request.path() == "/v1/requests";
+  if (is_harmless) return serve(id, std::move(request));
   parts_.replica.confirm(
       [this, id, request = std::move(request)]() mutable { serve(id, std::move(request)); });
 }
