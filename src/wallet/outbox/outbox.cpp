@@ -29,6 +29,7 @@ auto Outbox::with_attempt(Id id, Step step) {
 
 void Outbox::start() {
   has_started_ = true;
+  is_resuming_ = !parts_.book.pending().empty();
   wake();
 }
 
@@ -45,7 +46,8 @@ void Outbox::dispatch() {
   for (const Id id : std::exchange(in_review_, {})) review(attempts_.at(id));
   Loop& loop = parts_.ports.loop;
   std::optional<Duration> wait;
-  while ((wait = pacer_.wait(loop.now())) == Duration{}) {
+  const bool is_resuming = std::exchange(is_resuming_, false);
+  while ((wait = pacer_.wait(loop.now(), is_resuming)) == Duration{}) {
     if (!start_next()) return;
   }
   if (!wait || std::exchange(has_alarm_, true)) return;

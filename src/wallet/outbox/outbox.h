@@ -103,6 +103,7 @@ class Outbox {
   size_t next_contract_ = 0;  // Contracts take turns.
   bool has_started_ = false;
   bool is_stopped_ = false;
+  bool is_resuming_ = false;  // Until the first dispatch, if requests were pending at the start.
   bool will_dispatch_ = false;
   bool has_alarm_ = false;
   ledger::Position committed_end_ = 0;

@@ -14,11 +14,13 @@ class Pacer {
  public:
   Pacer(const Proving& proving, const Client& client) : proving_(proving), client_(client) {}
 
-  // Zero if a proof may start now. None if it must wait for another proof to end.
-  std::optional<Duration> wait(Instant now) const {
+  // Zero if a proof may start now. None if it must wait for another proof to end. Requests that a
+  // wallet resumes at its start are late already, so full transactions of those are not spaced.
+  std::optional<Duration> wait(Instant now, bool is_resuming) const {
     if (running_ >= proving_.slots()) return std::nullopt;
     // A proof names a root that soon expires, so it starts only if the link will soon carry it.
     if (running_ >= client_.room()) return kLookForRoom;
+    if (is_resuming && was_full_) return Duration{};
     return last_start_ ? std::max(*last_start_ + gap(now) - now, Duration{}) : Duration{};
   }
 
