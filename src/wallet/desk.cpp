@@ -41,9 +41,15 @@ Result<> Desk::enter(Order order, Wallet::Replies replies) {
   if (replies.patience && (entered.answer().is_conflict() || entered.record->state().is_held)) {
     replies.patience = Duration{};
   }
-  // The outbox has a request saved before it sends it, so only a caller who may be answered before
-  // then calls for a sync now.
-  const bool can_linger = !replies.saved && !replies.patience && entered.is_fresh;
+  reply_once_saved(std::move(entered), std::move(replies));
+  return {};
+}
+
+// The outbox has a new request saved before it sends it, so a caller who waits for the outcome
+// needs no sync now. A sync for each would take time from the proofs, and more so in a group.
+void Desk::reply_once_saved(Entered entered, Wallet::Replies replies) {
+  Duration linger = replies.saved || !entered.is_fresh ? Duration{} : Store::kLinger;
+  if (replies.patience) linger = std::min(linger, *replies.patience / 2);
   parts_.store.when_durable(
       [this, began = parts_.loop.now(), entered = std::move(entered),
        replies = std::move(replies)]() mutable {
@@ -52,8 +58,7 @@ Result<> Desk::enter(Order order, Wallet::Replies replies) {
         if (patience) patience = std::max(Duration{}, *patience - (parts_.loop.now() - began));
         if (replies.final) wait(std::move(entered), patience, std::move(replies.final));
       },
-      can_linger ? Store::kLinger : Duration{});
-  return {};
+      linger);
 }
 
 Result<> Desk::enter_file(std::vector<Order> orders, Callback<std::vector<Novelty>> saved,
@@ -117,6 +122,12 @@ Result<> Desk::when_final(const Request& request, Duration patience, Callback<co
   PLEDGER_TRY(record);
   if (!*record) return fail("not_found", "no request has this operation and reference");
   PLEDGER_TRY(check_can_wait_for(*record));
+  // Whoever is told that it is pending may rely on that, and the call that entered it may not have
+  // had it saved yet.
+  if (!(*record)->state().outcome && !parts_.store.failure()) {
+    reply_once_saved({request, *record}, {.final = std::move(done), .patience = patience});
+    return {};
+  }
   parts_.loop.post(lifetime_.guard(
       [this, entered = Entered{request, *record}, patience, done = std::move(done)]() mutable {
         wait(std::move(entered), patience, std::move(done));

@@ -47,6 +47,7 @@ class Desk {
   Result<Checked> check(Order order) const;
   Result<> check_room(std::span<const Checked> orders) const;
   Entered take(Checked checked, FileId file);
+  void reply_once_saved(Entered entered, Wallet::Replies replies);
   void wait(Entered entered, std::optional<Duration> patience, Callback<const Answer&> done);
   Result<Book::ByTicket> find_held(std::span<const Request> requests) const;
 

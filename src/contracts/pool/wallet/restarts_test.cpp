@@ -31,6 +31,57 @@ TEST(WalletRestarts, ARequestWhoseAttemptWasLostIsProvedAgainAfterARestart) {
   EXPECT_EQ(mill->counters().proofs, 1U);
 }
 
+TEST(WalletRestarts, ABacklogTakesEveryCoreAtOnceAfterARestartButNotLater) {
+  TestWorld world(consortium::sample_consortium(), 4);
+  TestParty mill(world, kMill);
+  const auto enter_many = [&](const std::string& prefix) {
+    for (int row = 0; row < 400; ++row) mill.enter(draw(prefix + std::to_string(row), 1));
+    world.loop.run_for(100ms);
+  };
+  enter_many("WARM-");  // The wallet then has notes enough for several transactions.
+  mill.settle();
+  world.loop.run_for(10s);
+  const uint64_t proofs = mill->counters().proofs;
+  enter_many("A-");
+  EXPECT_EQ(mill->counters().proofs, proofs + 1);
+
+  mill.cut_power_and_restart();
+  mill.wait_until_ready();
+  world.loop.run_for(1ms);
+  EXPECT_EQ(mill->counters().proofs, 4U);
+  expect_can_spend_everything(mill);
+}
+
+TEST(WalletRestarts, CallersWhoWaitShareSyncsAndWhateverIsCalledPendingIsSaved) {
+  TestWorld world(consortium::sample_consortium(), 8);
+  TestParty mill(world, kMill);
+  world.loop.run_for(2s);
+  const size_t syncs = mill.storage->syncs();
+  size_t committed = 0;
+  for (int row = 0; row < 100; ++row, world.loop.run_for(5ms)) {
+    const auto count = [&](const Answer& answer) { committed += answer.is_committed() ? 1 : 0; };
+    ASSERT_TRUE(mill->enter(draw(std::to_string(row), 1), {.final = count, .patience = 30s}));
+  }
+  EXPECT_TRUE(world.loop.run_until([&] { return committed == 100; }, 5s));
+  EXPECT_LT(mill.storage->syncs() - syncs, 10U);
+
+  for (const std::string ref : {"ITS WAIT ENDS", "ANOTHER ASKS"}) {
+    bool is_told = false;
+    const auto tell = [&](const Answer& answer) { is_told = !answer.state.outcome; };
+    if (ref == "ITS WAIT ENDS") {
+      ASSERT_TRUE(mill->enter(draw(ref, 1), {.final = tell, .patience = 100ms}));
+    } else {
+      ASSERT_TRUE(mill->enter(draw(ref, 1), {.final = [](const Answer&) {}, .patience = 30s}));
+      ASSERT_TRUE(mill->when_final(draw(ref, 1).request(), 0s, tell));
+    }
+    ASSERT_TRUE(world.loop.run_until([&] { return is_told; }, 101ms));
+    mill.cut_power_and_restart();
+    mill.wait_until_ready();
+    mill.settle();
+    EXPECT_EQ(outcome_of(mill.state_of(Operation::draw, ref)), Outcome::committed);
+  }
+}
+
 TEST(WalletRestarts, ARetryAfterALostReplyAndACrashCountsOnce) {
   TestWorld world;
   TestParty mill(world, kMill);
