@@ -163,6 +163,7 @@ sends no Confirm to a cluster that is slow by 300 ms now sends four envelopes ra
 quiet wallet does not know where untried validators are, so about one blind copy in four meets a lost
 one and costs another 0.5 s. Two blind copies at once would cut that, at the price of verifying twice;
 we did not build it. The feed is not in this model, and was not changed.
+[The next round](lost-site.md) began with a trace on real machines.
 
 Reasoned only: a quiet wallet kept its first ping's time, handshake included, and would have been that
 much slower to notice silence. A second ping now follows the first at once.
