@@ -4,17 +4,15 @@
 #include <absl/numeric/int128.h>
 
 #include <algorithm>
+#include <cmath>
 
 namespace pledger::ledger {
 namespace {
 
 constexpr uint16_t kUsedBit = 0x8000;
 // In buckets. A longer one means that the shard is about two thirds full.
-constexpr size_t kLongestSearch = 12;
-
-// Seeded anew in each process, so that nobody can search for keys that crowd one place. It only
-// places a key: no answer depends on it.
-uint64_t hash_of(const RequestKey& key) { return absl::HashOf(key); }
+constexpr size_t kLongestSearch = 8;
+constexpr double kLeastSlotsForKey = 1.7;
 
 size_t first_place(size_t buckets, uint64_t hash) {
   return absl::Uint128High64(absl::uint128(hash) * buckets);
@@ -22,21 +20,100 @@ size_t first_place(size_t buckets, uint64_t hash) {
 
 }  // namespace
 
+inline RecentKeys::Entry RecentKeys::entry_of(const RequestKey& key, Stamp stamp) {
+  Entry entry{.stamp = stamp};
+  static_assert(RequestKey::kSize == sizeof entry.tail + sizeof entry.head);
+  std::memcpy(&entry.tail, key.bytes.data(), sizeof entry.tail);
+  std::memcpy(&entry.head, key.bytes.data() + sizeof entry.tail, sizeof entry.head);
+  return entry;
+}
+
+// Seeded anew in each process, so that nobody can search for keys that crowd one place. It only
+// places a key: no answer depends on it.
+[[gnu::flatten]] inline uint64_t RecentKeys::hash_of(const Entry& entry) {
+  return absl::HashOf(entry.tail, entry.head);
+}
+
+inline RecentKeys::Stamp RecentKeys::age_of(Stamp stamp) const {
+  return static_cast<Stamp>(static_cast<Stamp>(open_seal_) - stamp) % kUsedBit;
+}
+
+inline bool RecentKeys::is_live(Stamp stamp) const {
+  // One comparison, with no branch: without its top bit, a stamp comes out as very old.
+  return static_cast<Stamp>(age_of(stamp) | (~stamp & kUsedBit)) < kWindowSeals;
+}
+
+// The loops over a whole bucket have no branches, so that the compiler makes vector code of them.
+inline uint16_t RecentKeys::live_slots(const Bucket& bucket) const {
+  static constexpr auto kBits = [] {
+    std::array<uint16_t, kSlots + 1> bits{};
+    for (size_t at = 0; at < kSlots; ++at) bits[at] = 1U << at;
+    return bits;
+  }();
+  uint16_t live = 0;
+  for (size_t at = 0; at < kBits.size(); ++at) {
+    live |= kBits[at] & static_cast<uint16_t>(-static_cast<int>(is_live(bucket.stamps[at])));
+  }
+  return live;
+}
+
+inline bool RecentKeys::contains(const Shard& shard, const Entry& entry, uint64_t hash) const {
+  size_t place = first_place(shard.size(), hash);
+  for (size_t searched = 0; searched < shard.size(); ++searched) {
+    const Bucket& bucket = shard[place];
+    uint16_t same_heads = 0;
+    for (const uint16_t head : bucket.heads) same_heads += head == entry.head ? 1 : 0;
+    for (size_t at = 0; same_heads > 0 && at < kSlots; ++at) {
+      if (bucket.heads[at] == entry.head && bucket.tails[at] == entry.tail &&
+          is_live(bucket.stamps[at])) {
+        return true;
+      }
+    }
+    if (!is_live(bucket.stamps.back())) break;
+    if (++place == shard.size()) place = 0;
+  }
+  return false;
+}
+
+inline bool RecentKeys::insert(Shard& shard, const Entry& entry, uint64_t hash,
+                               size_t most_buckets) const {
+  size_t place = first_place(shard.size(), hash);
+  for (size_t searched = 0; searched < std::min(most_buckets, shard.size()); ++searched) {
+    Bucket& bucket = shard[place];
+    const size_t at = std::countr_one(live_slots(bucket));
+    if (at < kSlots) {
+      bucket.heads[at] = entry.head;
+      bucket.stamps[at] = entry.stamp;
+      bucket.tails[at] = entry.tail;
+      return true;
+    }
+    Stamp& overflow = bucket.stamps.back();
+    if (!is_live(overflow) || age_of(entry.stamp) < age_of(overflow)) overflow = entry.stamp;
+    if (++place == shard.size()) place = 0;
+  }
+  return false;
+}
+
 void RecentKeys::foresee(const ContractId& contract, std::span<const RequestKey> keys) const {
   const auto shards = by_contract_.find(contract);
   if (shards == by_contract_.end()) return;
   for (const RequestKey& key : keys) {
-    const uint64_t hash = hash_of(key);
+    const uint64_t hash = hash_of(entry_of(key));
     const Shard& shard = shards->second[hash % kShards];
-    __builtin_prefetch(shard.data() + first_place(shard.size(), hash));
+    if (shard.empty()) continue;
+    const Bucket& bucket = shard[first_place(shard.size(), hash)];
+    __builtin_prefetch(&bucket);
+    __builtin_prefetch(&bucket.tails.front());
+    __builtin_prefetch(&bucket.tails.back());
   }
 }
 
 bool RecentKeys::has_any(const ContractId& contract, std::span<const RequestKey> keys) const {
   const auto shards = by_contract_.find(contract);
   return shards != by_contract_.end() && std::ranges::any_of(keys, [&](const RequestKey& key) {
-           const uint64_t hash = hash_of(key);
-           return contains(shards->second[hash % kShards], key, hash);
+           const Entry entry = entry_of(key);
+           const uint64_t hash = hash_of(entry);
+           return contains(shards->second[hash % kShards], entry, hash);
          });
 }
 
@@ -45,13 +122,13 @@ void RecentKeys::add(const ContractId& contract, std::span<const RequestKey> key
   PLEDGER_CHECK(seal <= open_seal_ && seal >= first_kept(open_seal_ - 1));
   if (keys.empty()) return;
   Shards& shards = by_contract_[contract];
-  const auto stamp = static_cast<Stamp>(seal | kUsedBit);
   for (const RequestKey& key : keys) {
-    const uint64_t hash = hash_of(key);
+    const Entry entry = entry_of(key, static_cast<Stamp>(seal | kUsedBit));
+    const uint64_t hash = hash_of(entry);
     Shard& shard = shards[hash % kShards];
-    if (insert(shard, {key, stamp}, hash, kLongestSearch)) continue;
+    if (insert(shard, entry, hash, kLongestSearch)) continue;
     rebuild(shards, hash % kShards);
-    PLEDGER_CHECK(insert(shard, {key, stamp}, hash, shard.size()));
+    PLEDGER_CHECK(insert(shard, entry, hash, SIZE_MAX));
   }
 }
 
@@ -69,59 +146,23 @@ void RecentKeys::advance() {
   for (auto& [contract, shards] : by_contract_) rebuild(shards, open_seal_ % kShards);
 }
 
-size_t RecentKeys::age_of(Stamp stamp) const { return (open_seal_ - stamp) % kUsedBit; }
-
-bool RecentKeys::is_live(Stamp stamp) const {
-  // One comparison, with no branch: without its top bit, a stamp comes out as very old.
-  return (age_of(stamp) | (~stamp & kUsedBit)) < kWindowSeals;
-}
-
-bool RecentKeys::contains(const Shard& shard, const RequestKey& key, uint64_t hash) const {
-  size_t place = first_place(shard.size(), hash);
-  for (size_t searched = 0; searched < shard.size(); ++searched) {
-    const Bucket& bucket = shard[place];
-    for (const Slot& slot : bucket.slots) {
-      if (slot.key == key && is_live(slot.stamp)) return true;
-    }
-    if (!is_live(bucket.overflow)) break;
-    if (++place == shard.size()) place = 0;
-  }
-  return false;
-}
-
-bool RecentKeys::insert(Shard& shard, const Slot& slot, uint64_t hash, size_t most_buckets) const {
-  size_t place = first_place(shard.size(), hash);
-  for (size_t searched = 0; searched < std::min(most_buckets, shard.size()); ++searched) {
-    Bucket& bucket = shard[place];
-    // Which slot is free cannot be predicted, so a mask is quicker than a branch for each.
-    unsigned free = 0;
-    for (size_t at = 0; at < bucket.slots.size(); ++at) {
-      free |= (is_live(bucket.slots[at].stamp) ? 0U : 1U) << at;
-    }
-    if (free != 0) {
-      bucket.slots[std::countr_zero(free)] = slot;
-      return true;
-    }
-    if (!is_live(bucket.overflow) || age_of(slot.stamp) < age_of(bucket.overflow)) {
-      bucket.overflow = slot.stamp;
-    }
-    if (++place == shard.size()) place = 0;
-  }
-  return false;
-}
-
-// Shards fill at the same rate. Each gets a different amount of room, so that they come due at
-// different times.
+// Shards fill at the same rate. Each doubles from a size of its own, so that they come due evenly
+// spread in time.
 void RecentKeys::rebuild(Shards& shards, size_t index, size_t least_age) const {
-  std::vector<Slot> kept;
-  for (const Bucket& bucket : shards[index]) {
-    std::ranges::copy_if(bucket.slots, std::back_inserter(kept), [&](const Slot& slot) {
-      return is_live(slot.stamp) && age_of(slot.stamp) >= least_age;
-    });
+  const Shard old = std::move(shards[index]);
+  size_t live = 0;
+  for (const Bucket& bucket : old) live += std::popcount(live_slots(bucket));
+  double slots = kSlots * std::exp2(1.0 * index / kShards);
+  while (slots < kLeastSlotsForKey * live) slots *= 2;
+  Shard& shard = shards[index] = Shard(std::ceil(slots / kSlots));
+  for (const Bucket& bucket : old) {
+    for (uint16_t left = live_slots(bucket); left != 0; left &= left - 1) {
+      const size_t at = std::countr_zero(left);
+      const Entry entry{bucket.tails[at], bucket.heads[at], bucket.stamps[at]};
+      if (age_of(entry.stamp) < least_age) continue;
+      PLEDGER_CHECK(insert(shard, entry, hash_of(entry), SIZE_MAX));
+    }
   }
-  const size_t slots = 2 * kept.size() + kept.size() * index / kShards;
-  Shard& shard = shards[index] = Shard(slots / Bucket{}.slots.size() + 1);
-  for (const Slot& slot : kept) PLEDGER_CHECK(insert(shard, slot, hash_of(slot.key), shard.size()));
 }
 
 }  // namespace pledger::ledger

@@ -34,27 +34,35 @@ class RecentKeys {
  private:
   // The low bits of a seal's number, with the top bit set. Zero marks an empty slot.
   using Stamp = uint16_t;
-  struct Slot {
-    RequestKey key;
+  // A key is kept in two parts, so that one vector instruction compares the heads of a bucket.
+  struct Entry {
+    uint64_t tail = 0;
+    uint16_t head = 0;
     Stamp stamp = 0;
   };
-  // One cache line. A key goes to the first bucket, from its own on, that has an empty or expired
-  // slot. So nothing is ever erased, and a steady load needs no rebuilding.
+  // Three cache lines. A key goes to the first bucket, from its own on, that has an empty or
+  // expired slot. So nothing is ever erased, and a steady load needs no rebuilding. Buckets are
+  // wide because only the first is fetched ahead, and a search that goes on waits for memory.
+  static constexpr size_t kSlots = 15;
   struct alignas(64) Bucket {
-    std::array<Slot, 5> slots;
-    Stamp overflow = 0;  // Of the youngest key that found no room here.
+    std::array<uint16_t, kSlots + 1> heads;
+    std::array<Stamp, kSlots + 1> stamps;  // The last is of the youngest key that found no room.
+    std::array<uint64_t, kSlots> tails;
   };
   using Shard = std::vector<Bucket>;
   // At full load there are twenty million keys, and rebuilding them at once would stall replay.
   static constexpr size_t kShards = 1024;
   using Shards = std::array<Shard, kShards>;
 
+  static Entry entry_of(const RequestKey& key, Stamp stamp = 0);
+  static uint64_t hash_of(const Entry& entry);
   // Seals since the stamped one. It is 0 for the open seal.
-  size_t age_of(Stamp stamp) const;
+  Stamp age_of(Stamp stamp) const;
   bool is_live(Stamp stamp) const;
-  bool contains(const Shard& shard, const RequestKey& key, uint64_t hash) const;
+  uint16_t live_slots(const Bucket& bucket) const;  // A bit for each.
+  bool contains(const Shard& shard, const Entry& entry, uint64_t hash) const;
   // Fails if it finds no room in so many buckets.
-  bool insert(Shard& shard, const Slot& slot, uint64_t hash, size_t most_buckets) const;
+  bool insert(Shard& shard, const Entry& entry, uint64_t hash, size_t most_buckets) const;
   // Keeps the live keys that are at least `least_age` old.
   void rebuild(Shards& shards, size_t index, size_t least_age = 0) const;
 
