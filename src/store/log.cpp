@@ -13,7 +13,7 @@ namespace {
 
 constexpr uint8_t kVersion = 1;
 // A busy validator drops this many segments at once.
-constexpr size_t kMaxSpares = 5;
+constexpr size_t kMaxSpares = 10;
 
 struct SegmentHeader {
   // Starts each frame. It is random, so neither a reused file's old frames nor a client's bytes

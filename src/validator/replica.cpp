@@ -70,7 +70,7 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, ShardServer& sha
                 {.confirm = std::bind_front(&Replica::confirm, this, protocol::Confirm{}),
                  .passed = std::bind_front(&Intake::submit, &intake_)}),
       upkeep_(context, storage.ledger, ordering_, std::bind_front(&Replica::fault, this)),
-      old_seals_(context, storage.ledger, ordering_, head(), shard_server,
+      old_seals_(context, pace_, storage.ledger, ordering_, head(), shard_server,
                  {.is_ready = std::bind_front(&Replica::is_current, this),
                   .record_due = std::bind_front(&Sealing::record_is_due, &sealing_),
                   .seal_damaged = std::bind_front(&SealRepair::report, &repair_)}),

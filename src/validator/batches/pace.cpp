@@ -64,6 +64,10 @@ Duration Pace::broadcast_gap_per_voter() const {
   return std::max(gap / context_.size(), context_.setup.policy.order.pace_per_voter);
 }
 
+double Pace::spare_share() const {
+  return cores_for_overhead() / context_.setup.policy.cores_for_overhead;
+}
+
 double Pace::cores_for_overhead() const {
   const Policy& policy = context_.setup.policy;
   return std::max(policy.cores_for_overhead - cores_for_records_, policy.least_cores_for_overhead);

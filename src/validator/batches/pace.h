@@ -33,6 +33,8 @@ class Pace {
 
   Duration batch_gap() const;
   Duration broadcast_gap_per_voter() const;
+  // Of the CPU time for work other than records, the part that the present rate leaves.
+  double spare_share() const;
 
  private:
   double cores_for_overhead() const;

@@ -2,8 +2,9 @@
 
 namespace pledger::validator {
 
-OldSeals::OldSeals(Context& context, const std::shared_ptr<store::StoredLedger>& stored,
-                   const Ordering& ordering, const Head& head, ShardServer& server, Events events)
+OldSeals::OldSeals(Context& context, const Pace& pace,
+                   const std::shared_ptr<store::StoredLedger>& stored, const Ordering& ordering,
+                   const Head& head, ShardServer& server, Events events)
     : context_(context),
       stored_(stored),
       archive_(stored, &stored->archive()),
@@ -11,7 +12,7 @@ OldSeals::OldSeals(Context& context, const std::shared_ptr<store::StoredLedger>&
       head_(head),
       events_(std::move(events)),
       fetch_(context, server, [this] { return ordering_.core().leader(); }),
-      keeper_(context, stored, head.coded, fetch_, {[this] { report(); }, on_damage()}),
+      keeper_(context, pace, stored, head.coded, fetch_, {[this] { report(); }, on_damage()}),
       reader_(context, archive_, keeper_, fetch_, on_damage()),
       rounds_(
           context, ordering, head, archive_,

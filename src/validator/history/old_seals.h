@@ -16,7 +16,7 @@ class OldSeals {
     Callback<ledger::SealNumber> seal_damaged;  // A whole one, which a peer's copy would mend.
   };
 
-  OldSeals(Context& context, const std::shared_ptr<store::StoredLedger>& stored,
+  OldSeals(Context& context, const Pace& pace, const std::shared_ptr<store::StoredLedger>& stored,
            const Ordering& ordering, const Head& head, ShardServer& server, Events events);
 
   ReadSeals reader() { return std::bind_front(&SealReader::read, &reader_); }

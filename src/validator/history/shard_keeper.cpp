@@ -16,9 +16,11 @@ constexpr Duration kLongestStep = 25ms;
 
 }  // namespace
 
-ShardKeeper::ShardKeeper(Context& context, std::shared_ptr<store::StoredLedger> stored,
+ShardKeeper::ShardKeeper(Context& context, const Pace& pace,
+                         std::shared_ptr<store::StoredLedger> stored,
                          const ledger::CodedHistory& recorded, ShardFetch& fetch, Events events)
     : context_(context),
+      pace_(pace),
       stored_(std::move(stored)),
       recorded_(recorded),
       fetch_(fetch),
@@ -85,13 +87,18 @@ void ShardKeeper::run(Job job, Done done) {
   offload(context_.threads.archive, context_.threads.loop, std::move(job),
           lifetime_.guard([this, started = context_.now(), done = std::move(done)](auto result) {
             working_ = false;
-            const Duration took = std::min(context_.now() - started, kLongestStep);
-            const double rest = 1 / context_.setup.policy.history.share_of_core - 1;
-            resume_at_ = context_.now() + std::chrono::duration_cast<Duration>(took * rest);
+            resume_at_ = context_.now() + rest_after(context_.now() - started);
             if (!result) pause_after(result.error());
             done(std::move(result));
             work();
           }));
+}
+
+// Coding gives way to a flood of records, since whole seals are as safe. A rebuild does not.
+Duration ShardKeeper::rest_after(Duration step) const {
+  const double share =
+      context_.setup.policy.history.share_of_core * (coding_ ? pace_.spare_share() : 1);
+  return std::chrono::duration_cast<Duration>(std::min(step, kLongestStep) * (1 / share - 1));
 }
 
 void ShardKeeper::pause_after(const Error& error) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "validator/batches/pace.h"
 #include "validator/history/inventory.h"
 #include "validator/history/shard_fetch.h"
 #include "validator/history/shard_jobs.h"
@@ -20,7 +21,7 @@ class ShardKeeper {
   };
 
   // `recorded` follows the ledger's last seal.
-  ShardKeeper(Context& context, std::shared_ptr<store::StoredLedger> stored,
+  ShardKeeper(Context& context, const Pace& pace, std::shared_ptr<store::StoredLedger> stored,
               const ledger::CodedHistory& recorded, ShardFetch& fetch, Events events);
 
   const Inventory& inventory() const { return inventory_; }
@@ -43,6 +44,7 @@ class ShardKeeper {
   void work();
   template <class Job, class Done>
   void run(Job job, Done done);
+  Duration rest_after(Duration step) const;
   void pause_after(const Error& error);
 
   bool must_check() const;
@@ -61,6 +63,7 @@ class ShardKeeper {
   void drop_whole_seals();
 
   Context& context_;
+  const Pace& pace_;
   std::shared_ptr<store::StoredLedger> stored_;
   const ledger::CodedHistory& recorded_;
   ShardFetch& fetch_;
