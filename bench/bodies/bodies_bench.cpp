@@ -35,7 +35,7 @@ struct Scene {
   testing::Operators operators = testing::make_operators(60);
   BodyRules rules{operators.charter};
   Records records;
-  Bytes batch = encode(Batch{1, records});
+  Bytes batch = rules.encode_batch({1, records});
   BatchHash hash = rules.hash_of(batch);
   std::vector<Attestation> attestations{by(kOrigin), by(kCosigner)};
 };
@@ -51,7 +51,7 @@ void unpack(benchmark::State& state, ValidatorId sender) {
   const PairKeys keys = scene.keys_of(kReceiver);
   while (state.KeepRunning()) {
     if (!scene.rules.check(copy, {sender}, keys)) state.SkipWithError("the body was refused");
-    benchmark::DoNotOptimize(scene.rules.prepare(admitted_records(*copy.body).value()));
+    benchmark::DoNotOptimize(scene.rules.prepare(scene.rules.admitted_of(*copy.body).value()));
   }
 }
 BENCHMARK_CAPTURE(unpack, from_origin, kOrigin)->Arg(1)->Arg(30);

@@ -85,6 +85,15 @@ class Ledger::State {
     fields.keep();
   }
 
+  // A sum is zero if none of its transactions committed, and must then not make the field.
+  void add_sum(const FieldKey& key, const crypto::Ciphertext& sum) {
+    const crypto::Point zero;
+    if (key.contract == kSystem || (sum.ephemeral == zero && sum.masked == zero)) return;
+    std::span addends(&sum, 1);
+    fields.run(key.contract, {AddToSum{key.field}}, addends);
+    fields.keep();
+  }
+
   void date_unsealed_acts(uint64_t unix_time_ms) {
     for (const FieldChange& change : fields.unsealed_changes()) {
       if (change.key.contract == kSystem && change.key.field == kActsField && change.key.item) {
@@ -273,7 +282,8 @@ Result<Sealed> Ledger::found(const Motion& founding, uint64_t unix_time_ms) {
   return *seal({}, unix_time_ms);
 }
 
-std::vector<Receipt> Ledger::apply(std::span<const Prepared> records, uint64_t unix_time_ms) {
+std::vector<Receipt> Ledger::apply(std::span<const Prepared> records, uint64_t unix_time_ms,
+                                   DecodedSums sums) {
   PLEDGER_CHECK(!seal_to_recall());
   PLEDGER_CHECK(is_known(format()));
   // Each record's lookups are fetched from memory while the one before it is judged and hashed.
@@ -282,8 +292,12 @@ std::vector<Receipt> Ledger::apply(std::span<const Prepared> records, uint64_t u
   receipts.reserve(records.size());
   for (size_t at = 0; at < records.size(); ++at) {
     if (at + 1 < records.size()) state_->foresee(records[at + 1]);
+    const Position before = end();
     receipts.push_back(state_->judge(records[at], unix_time_ms));
+    // Not by the receipt, which also says `committed` of a transaction that is sent again.
+    if (end() == before) subtract(records[at].record, sums);
   }
+  for (const auto& [key, sum] : sums) state_->add_sum(key, sum);
   return receipts;
 }
 

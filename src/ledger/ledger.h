@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "ledger/batch_sums.h"
 #include "ledger/coded_history.h"
 #include "ledger/genesis.h"
 #include "ledger/seal.h"
@@ -65,7 +66,9 @@ class Ledger {
   // Judges records in order, and commits those that hold. Their proofs must have been verified.
   // A transaction that was judged before gets its first receipt.
   // An act expires by the time of its log entry, or by that of the last seal if it is later.
-  std::vector<Receipt> apply(std::span<const Prepared> records, uint64_t unix_time_ms = 0);
+  // `sums` are those of a PreparedBatch.
+  std::vector<Receipt> apply(std::span<const Prepared> records, uint64_t unix_time_ms = 0,
+                             DecodedSums sums = {});
 
   // For an audit, which lacks the aborted transactions: puts a seal's aborts in the next seal.
   void carry(std::span<const Abort> aborts);

@@ -23,8 +23,7 @@ Result<> add_step(const Script& script, Prepared& prepared) {
   return add_addends(script.transcript, prepared);
 }
 
-Result<> add_step(const Transaction& transaction, Prepared& prepared) {
-  const Statement& statement = transaction.statement;
+Result<> add_effects(const Statement& statement, Prepared& prepared) {
   if (encoded_size(statement.transcript) > kMaxTranscriptBytes) {
     return fail("invalid", "the transcript is longer than 1,024 bytes");
   }
@@ -36,7 +35,12 @@ Result<> add_step(const Transaction& transaction, Prepared& prepared) {
     return fail("invalid", "the request keys are too few, out of order or repeated");
   }
   prepared.transactions.push_back(effects_of(statement));
-  return add_addends(statement.transcript, prepared);
+  return {};
+}
+
+Result<> add_step(const Transaction& transaction, Prepared& prepared) {
+  PLEDGER_TRY(add_effects(transaction.statement, prepared));
+  return add_addends(transaction.statement.transcript, prepared);
 }
 
 template <class T>
@@ -68,12 +72,13 @@ Result<> add_act(const Act& act, Prepared& prepared) {
   return {};
 }
 
-bool repeats_a_nullifier(const Prepared& prepared) {
+Result<Prepared> if_nullifiers_differ(Prepared prepared) {
   std::vector<Nullifier> all;
   for (const auto& one : prepared.transactions) {
     all.insert(all.end(), one.spends.begin(), one.spends.end());
   }
-  return has_repeat(std::move(all));
+  if (has_repeat(std::move(all))) return fail("invalid", "a nullifier is repeated");
+  return prepared;
 }
 
 }  // namespace
@@ -120,8 +125,18 @@ Result<Prepared> prepare(const LedgerId& ledger, Record record, size_t max_act_b
     PLEDGER_TRY(add_step(std::get<Transaction>(prepared.record), prepared));
     prepared.id = prepared.transactions.front().id;
   }
-  if (repeats_a_nullifier(prepared)) return fail("invalid", "a nullifier is repeated");
-  return prepared;
+  return if_nullifiers_differ(std::move(prepared));
+}
+
+Result<Prepared> prepare_with_zero_addends(Transaction transaction) {
+  Prepared prepared{.record = std::move(transaction)};
+  const Statement& statement = std::get<Transaction>(prepared.record).statement;
+  PLEDGER_TRY(add_effects(statement, prepared));
+  prepared.id = prepared.transactions.front().id;
+  prepared.addends.resize(std::ranges::count_if(statement.transcript, [](const Query& query) {
+    return std::holds_alternative<AddToSum>(query);
+  }));
+  return if_nullifiers_differ(std::move(prepared));
 }
 
 }  // namespace pledger::ledger

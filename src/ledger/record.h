@@ -39,5 +39,7 @@ Prepared::Effects effects_of(const Statement& statement);
 // order, a transaction in an act of another format, or an invalid point.
 Result<Prepared> prepare(const LedgerId& ledger, Record record,
                          size_t max_act_bytes = kMaxActBytes);
+// Decodes no point, and so accepts an invalid one: see batch_sums.h.
+Result<Prepared> prepare_with_zero_addends(Transaction transaction);
 
 }  // namespace pledger::ledger

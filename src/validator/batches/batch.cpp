@@ -51,6 +51,13 @@ bool BodyRules::same_operator(ValidatorId first, ValidatorId second) const {
   return validators_[first].operator_name == validators_[second].operator_name;
 }
 
+Bytes BodyRules::encode_batch(const Batch& batch) const {
+  if (!uses_sums() || batch.records.size() < 2) return encode(batch);
+  const ledger::BatchSums sums = ledger::sums_of(ledger_, batch.records);
+  const bool has_sums = !sums.empty() && encoded_size(batch, sums) <= kMaxBatchBytes;
+  return has_sums ? encode(batch, sums) : encode(batch);
+}
+
 BatchHash BodyRules::hash_of(ByteView batch) const {
   return crypto::hash<BatchHash>("pledger.batch", ledger_, batch);
 }
@@ -106,15 +113,28 @@ Result<> BodyRules::check_signers(const std::vector<Attestation>& all) const {
   return {};
 }
 
-std::vector<ledger::Prepared> BodyRules::prepare(Records records) const {
-  std::vector<ledger::Prepared> all;
-  all.reserve(records.size());
-  for (ledger::Record& record : records) {
-    if (auto prepared = ledger::prepare(ledger_, std::move(record))) {
-      all.push_back(std::move(*prepared));
-    }
+Result<Admitted> BodyRules::admitted_of(const Body& body) const {
+  if (body.batch.size() > kMaxBatchBytes) return fail("bad_body", "the batch has too many bytes");
+  Decoder decoder(body.batch);
+  Batch batch;
+  ledger::BatchSums sums;
+  if (!decoder.read(batch) || (!decoder.rest().empty() && uses_sums() && !decoder.read(sums)) ||
+      !decoder.rest().empty()) {
+    return fail("bad_body", "the batch is malformed");
   }
-  return all;
+  if (batch.records.size() > kMaxBatchRecords) {
+    return fail("bad_body", "the batch has too many records");
+  }
+  Places bad;
+  for (const Attestation& attestation : body.attestations) {
+    bad.insert(bad.end(), attestation.bad.begin(), attestation.bad.end());
+  }
+  if (!bad.empty()) sums.clear();
+  return Admitted{without(std::move(batch.records), bad), std::move(sums)};
+}
+
+ledger::PreparedBatch BodyRules::prepare(Admitted admitted) const {
+  return ledger::prepare_batch(ledger_, std::move(admitted.records), admitted.sums);
 }
 
 PairTags tags_of(const BatchHash& batch, const Attestation& attestation, const PairKeys& signer) {
@@ -123,24 +143,6 @@ PairTags tags_of(const BatchHash& batch, const Attestation& attestation, const P
 
 BodyId id_of(const BatchHash& batch, const std::vector<Attestation>& attestations) {
   return crypto::hash<BodyId>("pledger.body", batch, attestations);
-}
-
-Result<Records> decode_batch(ByteView batch) {
-  if (batch.size() > kMaxBatchBytes) return fail("bad_body", "the batch has too many bytes");
-  auto decoded = decode<Batch>(batch);
-  PLEDGER_TRY(decoded);
-  if (decoded->records.size() > kMaxBatchRecords) {
-    return fail("bad_body", "the batch has too many records");
-  }
-  return std::move(decoded->records);
-}
-
-Result<Records> admitted_records(const Body& body) {
-  Places bad;
-  for (const Attestation& attestation : body.attestations) {
-    bad.insert(bad.end(), attestation.bad.begin(), attestation.bad.end());
-  }
-  return decode_batch(body.batch).map([&](Records&& all) { return without(std::move(all), bad); });
 }
 
 bool is_named(const Places& places, size_t place) {

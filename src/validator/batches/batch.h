@@ -4,8 +4,8 @@
 
 #include <map>
 
+#include "ledger/batch_sums.h"
 #include "ledger/genesis.h"
-#include "ledger/record.h"
 #include "validator/batches/pair_keys.h"
 
 namespace pledger::validator {
@@ -31,7 +31,7 @@ struct Attestation {
 };
 
 struct Body {
-  Bytes batch;  // An encoded Batch.
+  Bytes batch;  // An encoded Batch, and after it any ledger::BatchSums.
   std::vector<Attestation> attestations;
 
   // Of a body that has been checked.
@@ -63,6 +63,12 @@ struct SignedBody {
   std::vector<PairTag> tags_for(ValidatorId receiver) const;
 };
 
+// The records of a body that no signer named as bad, and their sums if that is all of them.
+struct Admitted {
+  Records records;
+  ledger::BatchSums sums;
+};
+
 // The rules for bodies that all validators of one ledger share. Thread-safe.
 class BodyRules {
  public:
@@ -77,6 +83,8 @@ class BodyRules {
   size_t signers_needed() const;
   bool same_operator(ValidatorId first, ValidatorId second) const;
 
+  // The origin and each co-signer do this for themselves, so the sums are as sure as the proofs.
+  Bytes encode_batch(const Batch& batch) const;
   BatchHash hash_of(ByteView batch) const;
   Attestation attest(const BatchHash& batch, Places bad, ValidatorId self,
                      const crypto::Signer& signer) const;
@@ -85,10 +93,12 @@ class BodyRules {
   // sent it may be one, since a validator sends only bodies that it has checked.
   Result<> check(const BodyCopy& copy, Bringer sender, const PairKeys& receiver) const;
 
-  // Whether a record cannot be prepared is the same everywhere, so it is just left out.
-  std::vector<ledger::Prepared> prepare(Records records) const;
+  Result<Admitted> admitted_of(const Body& body) const;
+  ledger::PreparedBatch prepare(Admitted admitted) const;
 
  private:
+  // One signer's word is not taken for a sum.
+  bool uses_sums() const { return signers_needed() > 1; }
   bool fits(const Attestation& attestation) const;
   Result<> check_signers(const std::vector<Attestation>& all) const;
 
@@ -101,11 +111,6 @@ class BodyRules {
 PairTags tags_of(const BatchHash& batch, const Attestation& attestation, const PairKeys& signer);
 
 BodyId id_of(const BatchHash& batch, const std::vector<Attestation>& attestations);
-
-Result<Records> decode_batch(ByteView batch);
-
-// The records that no signer named as bad.
-Result<Records> admitted_records(const Body& body);
 
 bool is_named(const Places& places, size_t place);
 Records without(Records records, const Places& places);

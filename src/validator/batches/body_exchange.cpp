@@ -10,14 +10,14 @@ constexpr size_t kMaxQueuedBytes = 16 << 20;
 // Unpacking this much takes less than waking a helper, and being woken by it.
 constexpr size_t kMostBytesUnpackedAtOnce = 16 << 10;
 
-Result<Records> checked_records(const Context& context, Bringer from, const BodyCopy& copy) {
+Result<Admitted> checked_records(const Context& context, Bringer from, const BodyCopy& copy) {
   if (from.id != context.self()) PLEDGER_TRY(context.rules.check(copy, from, context.pair_keys));
-  return admitted_records(*copy.body);
+  return context.rules.admitted_of(*copy.body);
 }
 
-Result<PreparedRecords> unpacked(const Context& context, Bringer from, const BodyCopy& copy) {
-  return checked_records(context, from, copy).map([&](Records&& records) {
-    return context.rules.prepare(std::move(records));
+Result<PreparedBatch> unpacked(const Context& context, Bringer from, const BodyCopy& copy) {
+  return checked_records(context, from, copy).map([&](Admitted&& admitted) {
+    return context.rules.prepare(std::move(admitted));
   });
 }
 
@@ -72,7 +72,7 @@ void BodyExchange::unpack(Bringer from, const BodyCopy& copy, Instant arrived) {
   offload(
       context_.threads.helpers, context_.threads.loop,
       [&context = context_, from, copy] { return unpacked(context, from, copy); },
-      lifetime_.guard([this, from, copy, arrived](Result<PreparedRecords> records) {
+      lifetime_.guard([this, from, copy, arrived](Result<PreparedBatch> records) {
         finish(from, copy, arrived, std::move(records));
       }));
 }
@@ -80,19 +80,19 @@ void BodyExchange::unpack(Bringer from, const BodyCopy& copy, Instant arrived) {
 // A bad proof that its signer let through is left out, as on every other validator.
 void BodyExchange::verify_and_unpack(Bringer from, const BodyCopy& copy, Instant arrived) {
   auto verified = lifetime_.guard([this, from, copy, arrived](Records records, const Places& bad) {
-    finish(from, copy, arrived, context_.rules.prepare(without(std::move(records), bad)));
+    finish(from, copy, arrived, context_.rules.prepare({without(std::move(records), bad)}));
   });
   offload(
       context_.threads.helpers, context_.threads.loop,
       [&context = context_, from, copy] { return checked_records(context, from, copy); },
-      lifetime_.guard([this, from, copy, arrived, verified](Result<Records> records) {
-        if (!records) return finish(from, copy, arrived, fail(records.error()));
-        checks_.verify(std::move(*records), verified);
+      lifetime_.guard([this, from, copy, arrived, verified](Result<Admitted> admitted) {
+        if (!admitted) return finish(from, copy, arrived, fail(admitted.error()));
+        checks_.verify(std::move(admitted->records), verified);
       }));
 }
 
 void BodyExchange::finish(Bringer from, const BodyCopy& copy, Instant arrived,
-                          Result<PreparedRecords> records) {
+                          Result<PreparedBatch> records) {
   PLEDGER_CHECK(checking_.contains(copy.id) && checking_bytes_ >= copy.body->batch.size());
   checking_.erase(copy.id);
   checking_bytes_ -= copy.body->batch.size();
@@ -102,14 +102,14 @@ void BodyExchange::finish(Bringer from, const BodyCopy& copy, Instant arrived,
   on_held_(copy.id);
 }
 
-PreparedRecords prepare_again(const Context& context, const Body& body) {
-  Records records = admitted_records(body).value();
+PreparedBatch prepare_again(const Context& context, const Body& body) {
+  Admitted admitted = context.rules.admitted_of(body).value();
   if (context.rules.everyone_verifies()) {
-    std::erase_if(records, [&](const ledger::Record& record) {
+    std::erase_if(admitted.records, [&](const ledger::Record& record) {
       return !context.verifier.verify_all(context.rules.ledger(), record);
     });
   }
-  return context.rules.prepare(std::move(records));
+  return context.rules.prepare(std::move(admitted));
 }
 
 }  // namespace pledger::validator

@@ -25,7 +25,7 @@ class BodyExchange {
  private:
   void unpack(Bringer from, const BodyCopy& copy, Instant arrived);
   void verify_and_unpack(Bringer from, const BodyCopy& copy, Instant arrived);
-  void finish(Bringer from, const BodyCopy& copy, Instant arrived, Result<PreparedRecords> records);
+  void finish(Bringer from, const BodyCopy& copy, Instant arrived, Result<PreparedBatch> records);
 
   Context& context_;
   BodyStore& store_;
@@ -37,6 +37,6 @@ class BodyExchange {
 };
 
 // What `BodyExchange` makes of a body that was checked before. It blocks.
-PreparedRecords prepare_again(const Context& context, const Body& body);
+PreparedBatch prepare_again(const Context& context, const Body& body);
 
 }  // namespace pledger::validator

@@ -8,7 +8,7 @@ constexpr Duration kLooseLifetime = std::chrono::seconds(5);
 
 }  // namespace
 
-void BodyStore::add(const BodyCopy& copy, std::optional<PreparedRecords> records, Instant now) {
+void BodyStore::add(const BodyCopy& copy, std::optional<PreparedBatch> records, Instant now) {
   if (!held_.try_emplace(copy.id, Held{copy.body, std::move(records)}).second) return;
   bytes_ += copy.body->batch.size();
   loosen(copy.id, now);
@@ -22,7 +22,7 @@ SharedBody BodyStore::find(const BodyId& id) const {
 std::span<const ledger::Prepared> BodyStore::records_of(const BodyId& id) const {
   const auto found = held_.find(id);
   if (found == held_.end() || !found->second.records) return {};
-  return *found->second.records;
+  return found->second.records->records;
 }
 
 bool BodyStore::is_loose(const BodyId& id) const {

@@ -9,21 +9,21 @@
 
 namespace pledger::validator {
 
-using PreparedRecords = std::vector<ledger::Prepared>;
+using ledger::PreparedBatch;
 
 // A body on its way to the ledger. Its records are there unless it was replayed before, or came
 // from the log.
 struct CommittedBody {
   BodyId id;
   SharedBody body;
-  std::optional<PreparedRecords> records;
+  std::optional<PreparedBatch> records;
 };
 
 // The checked bodies in memory. One that a log entry names stays until that entry is dropped. The
 // others are loose, and are forgotten after a while.
 class BodyStore {
  public:
-  void add(const BodyCopy& copy, std::optional<PreparedRecords> records, Instant now);
+  void add(const BodyCopy& copy, std::optional<PreparedBatch> records, Instant now);
 
   SharedBody find(const BodyId& id) const;                               // Null if it is not held.
   std::span<const ledger::Prepared> records_of(const BodyId& id) const;  // Empty if not at hand.
@@ -44,7 +44,7 @@ class BodyStore {
  private:
   struct Held {
     SharedBody body;
-    std::optional<PreparedRecords> records;
+    std::optional<PreparedBatch> records;
     uint32_t entries = 0;  // That name it.
     Instant loose_since;
   };

@@ -55,7 +55,7 @@ void Cosigning::go_on(ValidatorId from, std::unique_ptr<BatchCheck>& check, Chec
 }
 
 void Cosigning::sign(ValidatorId origin, const Batch& batch, Places bad) const {
-  const BatchHash hash = context_.rules.hash_of(encode(batch));
+  const BatchHash hash = context_.rules.hash_of(context_.rules.encode_batch(batch));
   const Attestation own =
       context_.rules.attest(hash, std::move(bad), context_.self(), context_.signer);
   context_.send(origin, CheckReply{batch.salt, own, tags_of(hash, own, context_.pair_keys)});

@@ -31,7 +31,7 @@ void Signing::sign(Records last, Done done) {
                     [this, &round](Places bad) { checked_here(round, std::move(bad)); });
   if (round.awaited.empty()) ask(round, cosigners_missing(round));
   round.done = std::move(done);
-  round.bytes = encode(round.check.batch());
+  round.bytes = context_.rules.encode_batch(round.check.batch());
   round.hash = context_.rules.hash_of(round.bytes);
   round.closed_at = context_.now();
 }

@@ -47,6 +47,38 @@ TEST(Signing, ABadProofIsNamedAndTheRestOfItsBatchGoesOn) {
   }
 }
 
+ledger::AddToSum adding(int64_t amount) {
+  const auto point = crypto::Point::generator_times(crypto::Scalar::of(amount));
+  return {"sum", crypto::Ciphertext{point, point}.encode()};
+}
+
+// With a bad proof among them, the batch's sum has one addend too many.
+TEST(Signing, ABatchAddsJustTheAmountsThatCommit) {
+  for (const bool has_bad_proof : {false, true}) {
+    Story story(3);
+    std::array transactions{story.transaction({}, {adding(1)}), story.transaction({}, {adding(2)}),
+                            story.transaction(ledger::Anchor{}, {adding(4)})};
+    if (has_bad_proof) transactions[1].proof.bytes[7] ^= 1;
+    for (const auto& one : transactions) story.cluster.call(0, one, [](protocol::Reply) {});
+    ASSERT_TRUE(story.settle());
+    ASSERT_EQ(story.metric(0, "batches_total"), 1);
+
+    const ledger::Equals total{"sum", encode(adding(has_bad_proof ? 1 : 3).addend)};
+    EXPECT_TRUE(is_committed(story.call(1, story.transaction({}, {total}))));
+  }
+}
+
+TEST(Signing, ASumIsTakenOnlyOnTheWordOfTwoOperators) {
+  for (const uint32_t verifiers : {2U, 1U, ledger::kEveryValidatorVerifies}) {
+    Story story(3, verifiers);
+    const BodyRules rules(story.cluster.genesis().charter);
+    const Batch batch{1, {story.transaction({}, {adding(1)}), story.transaction({}, {adding(2)})}};
+    const Bytes summed = encode(batch, ledger::sums_of(rules.ledger(), batch.records));
+    EXPECT_EQ(rules.encode_batch(batch), verifiers == 2 ? summed : encode(batch));
+    EXPECT_EQ(rules.admitted_of({summed}).has_value(), verifiers == 2);
+  }
+}
+
 TEST(Signing, OneOperatorAloneCannotAdmitABadProof) {
   const FixedVerdict careless(true);
   Story story(3);

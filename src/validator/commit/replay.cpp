@@ -106,7 +106,7 @@ class Replay::Runner {
   }
 
   // The key of a validator that has been removed may be a thief's, so it vouches for no proof.
-  PreparedRecords records_to_judge(CommittedBody& committed) const {
+  PreparedBatch records_to_judge(CommittedBody& committed) const {
     const auto is_present = [&](const Attestation& one) {
       return validators_->set->is_member(one.signer);
     };
@@ -136,7 +136,8 @@ class Replay::Runner {
   void judge(CommittedBody& committed, uint64_t unix_time_ms) {
     const Body& body = *committed.body;
     unsealed_bytes_ += body.batch.size();
-    auto receipts = ledger_.apply(records_to_judge(committed), unix_time_ms);
+    PreparedBatch batch = records_to_judge(committed);
+    auto receipts = ledger_.apply(batch.records, unix_time_ms, std::move(batch.sums));
     mark(crypto::hash<ReplayHash>("pledger.replay", hash_, committed.id, receipts));
     progress_.marks.back().origins.push_back(body.origin());
     if (body.origin() == context_.self()) {
