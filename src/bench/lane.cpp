@@ -84,7 +84,10 @@ Result<> Lane::open_served(MemberId party) {
 void Lane::play(Instant start) {
   start_ = start;
   measures_.commits.clear();
-  for (auto& [id, party] : parties_) party.calls_before_start = party.wallet->client().counts();
+  for (auto& [id, party] : parties_) {
+    party.counters_before_start = party.wallet->counters();
+    party.calls_before_start = party.wallet->client().counts();
+  }
   for (size_t index = 0; index < stage_.workload.requests.size(); ++index) {
     const MemberId party = stage_.workload.requests[index].party;
     if (parties_.contains(party) || served_.contains(party)) requests_.push_back(index);
@@ -183,10 +186,11 @@ Measures Lane::measures() const {
   Measures total = measures_;
   for (const auto& [id, party] : parties_) {
     const wallet::Counters& counters = party.wallet->counters();
+    const wallet::Counters& before = party.counters_before_start;
     const wallet::Client::Counts& calls = party.wallet->client().counts();
-    total.add({.proofs = counters.proofs,
-               .proofs_again = counters.proofs_again,
-               .housekeeping_proofs = counters.housekeeping_proofs,
+    total.add({.proofs = counters.proofs - before.proofs,
+               .proofs_again = counters.proofs_again - before.proofs_again,
+               .housekeeping_proofs = counters.housekeeping_proofs - before.housekeeping_proofs,
                .calls = calls.calls - party.calls_before_start.calls,
                .envelopes = calls.envelopes - party.calls_before_start.envelopes,
                .busy_answers = calls.busy - party.calls_before_start.busy,

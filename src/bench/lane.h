@@ -47,6 +47,7 @@ class Lane {
     std::unique_ptr<wallet::Transport> transport;
     std::unique_ptr<wallet::Proving> proving;
     std::unique_ptr<wallet::Wallet> wallet;
+    wallet::Counters counters_before_start;
     wallet::Client::Counts calls_before_start;
     pool::Balances returned{};
   };
