@@ -43,6 +43,8 @@ class Host {
   virtual bool ready() const = 0;
   // Whether the validators are pushing back, so that work which can wait should.
   virtual bool is_ledger_busy() const = 0;
+  // How many proofs may run at once.
+  virtual size_t cores() const = 0;
 
   // Has `next` and `review` called again soon. The wallet does so by itself after each call that
   // tells a contract of a change.

@@ -157,6 +157,7 @@ class RunningWallet final : public Wallet, Host {
   const notes::SpendingKey& key() const override { return key_; }
   Loop& loop() override { return ports_.loop; }
   bool is_ledger_busy() const override { return outbox_->is_ledger_busy(); }
+  size_t cores() const override { return ports_.proving.slots(); }
   void wake() override { outbox_->wake(); }
   void confirm(Task task) override { outbox_->confirm(std::move(task)); }
   void rule(const RequestRecord& record, Outcome outcome) override {

@@ -54,6 +54,9 @@ class Client {
   size_t limit() const { return limit_.get(loop_.now()); }
   // How many more records the caller may be making or have submitted, if none is to go stale here.
   size_t room() const;
+  void set_proofs_running(size_t count) { proofs_running_ = count; }
+  // Those between the start of a proof and a verdict.
+  size_t transactions_in_hand() const { return proofs_running_ + open_records_; }
   // How long the oldest open call has waited.
   Duration longest_wait() const;
   // Why calls get no answer, once none has had one for a while.
@@ -120,6 +123,7 @@ class Client {
   Instant newest_answered_ = Instant::min();  // When the youngest answered record was sent.
   std::map<CallId, OpenCall> calls_;
   size_t open_records_ = 0;
+  size_t proofs_running_ = 0;
   std::deque<std::pair<CallId, uint64_t>> overdue_;  // Waiting for `budget_`, with their timers.
   bool will_send_overdue_ = false;
   Done observer_;

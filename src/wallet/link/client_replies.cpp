@@ -80,7 +80,7 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
     record_answered_at_ = loop_.now();
     const bool is_late = loop_.now() - copy.sent > pace_.late_after();
     limit_.on_answer(loop_.now(), !is_late && call->busy_answers == 0);
-    if (is_late) limit_.on_strain(loop_.now(), copy.sent, call->requests);
+    if (is_late) limit_.on_strain(loop_.now(), copy.sent, call->requests, proofs_running_);
   }
   if (copy.kind == CallKind::confirm && call->searches < kMostSearches &&
       picker_.trusts_only_slow(loop_.now())) {
@@ -102,10 +102,11 @@ void Client::on_copy_failed(const Copy& copy, bool is_busy) {
   open.waiting_on.erase(held);
   if (!was_newest) return;  // A later copy has already taken its place.
   if (copy.kind == CallKind::record && now - copy.sent > pace_.late_after())
-    limit_.on_strain(now, copy.sent, open.requests);
+    limit_.on_strain(now, copy.sent, open.requests, proofs_running_);
   if (!is_busy)
     return send_after(copy.call, open, Pace::retry_delay(++open.failures, now - open.began));
-  if (++open.busy_answers == kBusyAnswersOfStrain) limit_.on_strain(now, copy.sent, open.requests);
+  if (++open.busy_answers == kBusyAnswersOfStrain)
+    limit_.on_strain(now, copy.sent, open.requests, proofs_running_);
   send_after(copy.call, open, Pace::busy_delay(open.busy_answers, now - open.began));
 }
 

@@ -49,11 +49,12 @@ void Limit::on_submitted(Instant now) {
   if (submitted_.per_second(now) >= size(now) / 2) needed_at_ = now;
 }
 
-// A proof takes a second, so the rate is also about how many are in hand. The first cut leaves more
-// than that, since one sign may be a few slow validators or an election.
-void Limit::on_strain(Instant now, Instant sent, size_t requests) {
+// A proof takes a second, so the rate is also about how many are in hand, unless it has just risen.
+// The first cut leaves more than that, since one sign may be a few slow validators or an election.
+void Limit::on_strain(Instant now, Instant sent, size_t requests, size_t proofs_running) {
   if (cut_at_ && sent < *cut_at_) return;
-  const double in_use = 1.2 * submitted_.per_second(now) + 2;
+  const double in_use =
+      1.2 * std::max(submitted_.per_second(now), static_cast<double>(proofs_running)) + 2;
   const double cut = kCut * kFewRequests / std::max(kFewRequests, static_cast<double>(requests));
   // Proofs that began before a cut go on meeting strain for a second, and must not cut it to
   // nothing.

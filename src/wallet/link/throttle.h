@@ -18,7 +18,7 @@ class Limit {
 
   void on_submitted(Instant now);
   // For a copy that left at `sent`. Those that were out at the last cut count no more.
-  void on_strain(Instant now, Instant sent, size_t requests);
+  void on_strain(Instant now, Instant sent, size_t requests, size_t proofs_running);
   void on_answer(Instant now, bool was_prompt);
 
  private:

@@ -1,51 +1,42 @@
 // How long requests gather for a transaction, however many cores there are.
 #pragma once
 
-#include <algorithm>
+#include <cstddef>
 
-#include "base/fading.h"
+#include "base/loop.h"
 
 namespace pledger::wallet {
 
-// A ledger with a queue does best with fewer, fuller transactions. So the time follows how much
-// longer commits have lately taken than the quickest did. It follows slowly, since a change shows
-// only a proof later, and since one stall is no queue.
+// A busy ledger does best with fewer, fuller transactions. A change of pace reaches it only a proof
+// later, so the time is the longest that any of three signs asks for:
+//
+// - The ledger's rate, which every wallet reads in the seals. It acts before any queue forms.
+// - The queue that this wallet's commits meet, for a ledger that takes less than it was built for.
+// - Transactions that are unanswered, while neither of those can have shown yet. As in TCP's slow
+//   start, a wallet that turns busy sends only a few until some have committed.
 class Gathering {
  public:
-  Duration time(Instant now, Duration proof_time) const {
-    return std::max(proof_time / kMostStartsInProof, for_queue(now));
-  }
-  bool is_ledger_busy(Instant now) const { return for_queue(now) > kUsualDelay; }
+  // `unanswered` counts from the start of a proof. `requests` is how many the last one carried.
+  Duration time(Instant now, Duration proof_time, size_t unanswered, size_t requests) const;
+  bool is_ledger_busy(Instant now) const;
 
-  void on_commit(Instant now, Duration wait) {
-    quickest_ = std::min(quickest_, wait);
-    // Across sites the quickest commit makes one long round trip, and others make up to three.
-    const Duration usual = quickest_ + std::max(kUsualDelay, quickest_ * 5 / 2);
-    const Duration queue = std::clamp(wait - usual, Duration{}, kMostOfOne);
-    const double weight = 1 - fading(std::min(now - as_of_, kMostOfOne), kMemory);
-    const auto rise = std::chrono::duration_cast<Duration>(kGain * weight * queue);
-    for_queue_ = std::min(for_queue(now) + rise, kLongest);
-    as_of_ = now;
-  }
-
-  // More would shorten no wait by much, and would use up notes and the ledger's capacity.
-  static constexpr int64_t kMostStartsInProof = 20;
+  // The ledger took `records` in the `span` since its seal before.
+  void on_seal(Instant now, size_t records, Duration span);
+  // A transaction committed, `wait` after it was sent.
+  void on_commit(Instant now, Duration wait);
 
  private:
-  static constexpr Duration kUsualDelay = std::chrono::milliseconds(50);
-  static constexpr Duration kLongest = std::chrono::milliseconds(550);
-  static constexpr Duration kMemory = std::chrono::seconds(4);
-  // One commit counts for at most this much of the past, and as a queue of at most this.
-  static constexpr Duration kMostOfOne = std::chrono::milliseconds(300);
-  static constexpr double kGain = 6;
+  Duration for_rate(Instant now) const;
+  Duration for_queue(Instant now) const;
+  double prompt_commits(Instant now) const;
 
-  Duration for_queue(Instant now) const {
-    return std::chrono::duration_cast<Duration>(for_queue_ * fading(now - as_of_, kMemory));
-  }
+  double records_per_second_ = 0;
+  Instant sealed_at_;
 
   Duration quickest_ = Duration::max();
   Duration for_queue_{};
-  Instant as_of_;
+  double prompt_commits_ = 0;
+  Instant committed_at_;
 };
 
 }  // namespace pledger::wallet

@@ -42,6 +42,15 @@ void Outbox::wake() {
   }));
 }
 
+// The genesis and a test ledger's filler were not ordered, so they say nothing of the load.
+void Outbox::on_seal(const SealView& seal) {
+  const uint64_t time_ms = seal.header.unix_time_ms;
+  const uint64_t span_ms = time_ms - std::min(time_ms, std::exchange(seal_time_ms_, time_ms));
+  if (seal.header.closed_at.index == 0) return;
+  pacer_.on_seal(parts_.ports.loop.now(), seal.header.end - seal.tree.first(),
+                 std::chrono::milliseconds(span_ms));
+}
+
 void Outbox::dispatch() {
   for (const Id id : std::exchange(in_review_, {})) review(attempts_.at(id));
   Loop& loop = parts_.ports.loop;
@@ -80,7 +89,7 @@ bool Outbox::start_next() {
 void Outbox::begin(Contract& contract, Draft draft, const SealView& head) {
   PLEDGER_CHECK(parts_.follower.has_applied_head());
   const Id id = next_id_++;
-  Attempt& attempt = attempts_[id] = {id, &contract, draft.id};
+  Attempt& attempt = attempts_[id] = {id, &contract, draft.id, draft.is_full};
   for (const auto& [view, outcome] : draft.items) {
     const SharedRecord record = parts_.book.find_unsealed(view->request());
     PLEDGER_CHECK(record == view && !record->state().outcome && !record->state().is_held);
@@ -92,7 +101,8 @@ void Outbox::begin(Contract& contract, Draft draft, const SealView& head) {
   ++counters.proofs;
   counters.housekeeping_proofs += draft.items.empty() ? 1 : 0;
   counters.most_proofs_at_once = std::max<uint64_t>(
-      counters.most_proofs_at_once, pacer_.on_start(parts_.ports.loop.now(), draft.is_full));
+      counters.most_proofs_at_once,
+      pacer_.on_start(parts_.ports.loop.now(), draft.items.size(), draft.is_full));
   confirmer_.ask({});
 
   auto on_built = [this, id, anchor = head.anchor()](Result<Built> built) {
@@ -161,7 +171,7 @@ void Outbox::send(Attempt& attempt) {
   attempt.sent_at = parts_.ports.loop.now();
   attempt.call = parts_.client.submit(
       attempt.transaction, with_attempt(attempt.id, std::bind_front(&Outbox::on_reply, this)),
-      attempt.items.size());
+      Pacer::weight_of(attempt.items.size(), attempt.is_full));
 }
 
 void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {

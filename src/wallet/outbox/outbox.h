@@ -40,6 +40,7 @@ class Outbox {
   void stop() { is_stopped_ = true; }
   // Asks the contracts for drafts and reviews, in a later task.
   void wake();
+  void on_seal(const SealView& seal);
   bool is_ledger_busy() const { return pacer_.is_ledger_busy(parts_.ports.loop.now()); }
   void confirm(Task task) { confirmer_.ask(std::move(task)); }
 
@@ -68,6 +69,7 @@ class Outbox {
     Id id = 0;
     Contract* contract = nullptr;
     Draft::Id draft = 0;
+    bool is_full = false;
     std::vector<std::pair<SharedRecord, Outcome>> items;
     Stage stage = Stage::building;
     ledger::Transaction transaction;  // Its statement once it is built, and then its proof.
@@ -96,6 +98,7 @@ class Outbox {
   Parts parts_;
   Confirmer confirmer_;
   Pacer pacer_;
+  uint64_t seal_time_ms_ = 0;
   std::map<Id, Attempt> attempts_;
   std::map<ledger::TreeHash, Id> by_leaf_;
   std::set<Id> in_review_;

@@ -12,7 +12,7 @@ namespace pledger::wallet {
 // busy the gap widens, and transactions get fuller. After a full one, only cores set the gap.
 class Pacer {
  public:
-  Pacer(const Proving& proving, const Client& client) : proving_(proving), client_(client) {}
+  Pacer(const Proving& proving, Client& client) : proving_(proving), client_(client) {}
 
   // Zero if a proof may start now. None if it must wait for another proof to end. Requests that a
   // wallet resumes at its start are late already, so full transactions of those are not spaced.
@@ -24,13 +24,24 @@ class Pacer {
     return last_start_ ? std::max(*last_start_ + gap(now) - now, Duration{}) : Duration{};
   }
 
+  // The requests that a transaction counts for when the link cuts its limit. One that is full with
+  // few, as a bank's grant is, gains nothing by waiting either.
+  static size_t weight_of(size_t requests, bool is_full) {
+    return is_full ? std::max(requests, ledger::kRequestKeysPerTx / 2) : requests;
+  }
+
   // Returns how many are now running.
-  size_t on_start(Instant now, bool is_full) {
+  size_t on_start(Instant now, size_t requests, bool is_full) {
+    last_requests_ = requests;
     was_full_ = is_full;
     last_start_ = now;
-    return ++running_;
+    client_.set_proofs_running(++running_);
+    return running_;
   }
-  void on_end() { --running_; }
+  void on_end() { client_.set_proofs_running(--running_); }
+  void on_seal(Instant now, size_t records, Duration span) {
+    gathering_.on_seal(now, records, span);
+  }
   // A transaction committed, `wait` after it was sent.
   void on_commit(Instant now, Duration wait) { gathering_.on_commit(now, wait); }
   bool is_ledger_busy(Instant now) const {
@@ -43,14 +54,18 @@ class Pacer {
   Duration gap(Instant now) const {
     const size_t at_once = std::min(proving_.slots(), client_.limit());
     const Duration for_cores = proving_.proof_time() / static_cast<int64_t>(at_once);
-    return was_full_ ? for_cores : std::max(for_cores, gathering_.time(now, proving_.proof_time()));
+    if (was_full_) return for_cores;
+    const size_t unanswered = client_.transactions_in_hand();
+    return std::max(for_cores,
+                    gathering_.time(now, proving_.proof_time(), unanswered, last_requests_));
   }
 
   const Proving& proving_;
-  const Client& client_;
+  Client& client_;
   std::optional<Instant> last_start_;
   Gathering gathering_;
   size_t running_ = 0;
+  size_t last_requests_ = 0;
   bool was_full_ = false;
 };
 

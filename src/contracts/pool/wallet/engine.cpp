@@ -109,7 +109,7 @@ void Engine::on_settled(const wallet::RequestRecord& record) {
 std::optional<wallet::Draft> Engine::next(const wallet::SealView& head) {
   const notes::KeyNumber key_number = host_->follower().self()->key_number();
   std::optional<Job> job = planner().renew(holdings_->under_keys_before(key_number));
-  if (!job) job = planner_.next(head.registry());
+  if (!job) job = planner_.next(head.registry(), host_->cores());
   if (!job && std::exchange(is_time_to_tidy_, false) && !host_->is_ledger_busy()) {
     job = planner_.tidy(crypto::random<uint64_t>());
   }

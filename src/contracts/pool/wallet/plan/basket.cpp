@@ -83,7 +83,7 @@ Filled fill(const Backlog& backlog, Basket basket, const Capacity& capacity) {
   for (const Entry* entry : in_order) offer(*entry);
   Entries entries = basket.entries();
   std::ranges::sort(entries, {}, ticket_of);
-  return {std::move(entries), is_full || space.is_full()};
+  return {std::move(entries), is_full || space.is_full(), in_order.size()};
 }
 
 Entries fill_with_doubtful_refusals(const Backlog& backlog, const Capacity& capacity) {

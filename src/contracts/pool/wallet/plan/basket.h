@@ -50,6 +50,7 @@ struct Capacity {
 struct Filled {
   Entries entries;
   bool is_full = false;
+  size_t waiting = 0;  // The ready requests that it chose from.
 };
 
 // As many ready requests as fit, in order of entry. Clerks with the fewest waiting go first, and a

@@ -124,13 +124,13 @@ Job job_of(Choice choice, size_t most_notes) {
 
 // Notes to merge. Where a balance is scattered over many, the largest go first, since that most
 // quickly raises what one transaction can spend.
-Pieces surplus_of(const Stock& free, size_t most, const Pieces& taken) {
-  const auto part = free.most_scattered(kNotesKept);
-  return free.beyond(part, part ? kInputs - 1 : kNotesKept, most, taken);
+Pieces surplus_of(const Stock& free, size_t kept, size_t most, const Pieces& taken) {
+  const auto part = free.most_scattered(kept);
+  return free.beyond(part, part ? kInputs - 1 : kept, most, taken);
 }
 
 void sweep(Pieces& inputs, const Supply& supply) {
-  const Pieces surplus = surplus_of(supply.free, kInputs - inputs.size(), inputs);
+  const Pieces surplus = surplus_of(supply.free, supply.kept, kInputs - inputs.size(), inputs);
   inputs.insert(inputs.end(), surplus.begin(), surplus.end());
 }
 
@@ -146,7 +146,7 @@ std::optional<Job> choose_notes(const Entries& batch, const Basket& basket, cons
   if (choice.carried.entries().size() == batch.size()) {
     sweep(choice.inputs, supply);
     const size_t free = supply.free.size() - choice.inputs.size();
-    return job_of(std::move(choice), free < kNotesKept ? kNotesKept - free : 1);
+    return job_of(std::move(choice), free < supply.kept ? supply.kept - free : 1);
   }
   if (const auto reserved = reserve(batch, basket, supply)) {
     // The others go ahead, on no more notes than they need.
@@ -163,7 +163,7 @@ std::optional<Job> choose_notes(const Entries& batch, const Basket& basket, cons
 }
 
 std::optional<Job> merge_surplus(const Stock& free) {
-  Job job{.inputs = surplus_of(free, kInputs, {})};
+  Job job{.inputs = surplus_of(free, kNotesKept, kInputs, {})};
   if (job.inputs.size() < kInputs) return std::nullopt;
   job.outputs.push_back({sum_of(job.inputs).balances()});
   return job;

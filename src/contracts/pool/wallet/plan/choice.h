@@ -7,13 +7,14 @@
 namespace pledger::pool::plan {
 
 inline constexpr size_t kInputs = ledger::kNullifiersPerTx;
-// How many free notes a wallet aims for. Fewer run out when a party with many cores turns busy, and
-// more take longer to gather for a request that needs them all.
+// How many free notes a wallet aims for at least. Fewer run out when a party with many cores turns
+// busy, and more take longer to gather for a request that needs them all.
 inline constexpr size_t kNotesKept = 24;
 
 struct Supply {
   const Stock& free;
   std::vector<Balances> coming;  // The change of the jobs in flight.
+  size_t kept = kNotesKept;
 };
 
 // A job for as many of `batch` as can go now, or one that merges notes for them. Nothing if they

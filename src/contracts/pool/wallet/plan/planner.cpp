@@ -90,7 +90,7 @@ bool Planner::is_certain(const Job& job) const {
   });
 }
 
-std::optional<Job> Planner::next(const notes::Registry& registry) {
+std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores) {
   while (!failed_.empty()) {
     const JobId id = failed_.front();
     failed_.pop_front();
@@ -98,7 +98,7 @@ std::optional<Job> Planner::next(const notes::Registry& registry) {
   }
   judge();
   auto job = spend_note_set_aside();
-  if (!job) job = compose(registry);
+  if (!job) job = compose(registry, cores);
   return job ? std::optional(start(std::move(*job))) : std::nullopt;
 }
 
@@ -117,14 +117,16 @@ std::optional<Job> Planner::spend_note_set_aside() const {
   return std::nullopt;
 }
 
-std::optional<Job> Planner::compose(const notes::Registry& registry) const {
+std::optional<Job> Planner::compose(const notes::Registry& registry, size_t cores) const {
   const Basket basket(backlog_, unreserved(), reserve_);
   Supply supply{free_};
   for (const auto& [id, job] : jobs_) {
     for (const Output& output : job.outputs) supply.coming.push_back(output.balances);
   }
   const Capacity capacity{registry, most_requests_};
-  if (const auto [batch, is_full] = fill(backlog_, basket, capacity); !batch.empty()) {
+  if (const auto [batch, is_full, waiting] = fill(backlog_, basket, capacity); !batch.empty()) {
+    // Each proof needs a note of its own, so a party that can use many cores keeps as many.
+    supply.kept = std::max(kNotesKept, std::min(cores, jobs_.size() + waiting / batch.size()));
     if (auto job = choose_notes(batch, basket, supply)) {
       job->is_full = is_full || (job->items.size() < batch.size() && job->inputs.size() == kInputs);
       return job;

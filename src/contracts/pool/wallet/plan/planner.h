@@ -42,8 +42,8 @@ class Planner {
   Mark mark() const { return backlog_.mark(); }
   void on_confirmed(Mark mark);
 
-  // The job to prove now, if any.
-  std::optional<Job> next(const notes::Registry& registry);
+  // The job to prove now, if any. `cores` is how many proofs may run at once.
+  std::optional<Job> next(const notes::Registry& registry, size_t cores);
   // A job that only merges notes, if no request is waiting and there are too many. Unless they are
   // so scattered that large requests would be slow, most calls pass, as the random `dice` decide.
   std::optional<Job> tidy(uint64_t dice);
@@ -68,7 +68,7 @@ class Planner {
   bool is_certain(const Job& job) const;
   Sums unreserved() const { return sealed_ - reserve_; }
   std::optional<Job> spend_note_set_aside() const;
-  std::optional<Job> compose(const notes::Registry& registry) const;
+  std::optional<Job> compose(const notes::Registry& registry, size_t cores) const;
   Job start(Job job);
 
   size_t most_requests_;

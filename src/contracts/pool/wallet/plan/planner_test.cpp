@@ -123,12 +123,12 @@ TEST(Planner, ARowIsNotRefusedForADrawThatCommitsOnceThePoolReopens) {
   planner.enter({.ticket = 1, .request = {draw, "A", {100}}, .in_file = true});
   planner.enter({.ticket = 2, .request = {repay, "B", {100}}, .in_file = true});
   planner.on_confirmed(planner.mark());
-  const Job refusal = planner.next(*registry).value();
+  const Job refusal = planner.next(*registry, 8).value();
   EXPECT_EQ(refusal.items, (std::vector<Job::Item>{{1, Outcome::frozen}}));
 
   planner.set_bar([](Operation) { return std::nullopt; });
   planner.fail(refusal.id);
-  EXPECT_EQ(planner.next(*registry).value().items,
+  EXPECT_EQ(planner.next(*registry, 8).value().items,
             (std::vector<Job::Item>{{1, Outcome::committed}, {2, Outcome::committed}}));
 }
 
@@ -169,6 +169,18 @@ TEST(Planner, ALargeDrawIsNotStarvedByABusyPartysSmallOnes) {
   }
   ASSERT_TRUE(party.settle());
   EXPECT_LT(party.wait_of(large), 4s);
+}
+
+TEST(Planner, APartyKeepsEnoughNotesForAllTheCoresThatItNeeds) {
+  Party party({.cores = 256, .most_requests = 1});
+  party.open_room(1'000'000'000, 8);
+  Ticket last = 0;
+  for (int count = 0; count < 2000; ++count) {
+    last = party.enter(draw, 100);
+    party.loop.run_for(10ms);
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_LT(party.wait_of(last), 1500ms);
 }
 
 TEST(Planner, AFailedJobIsProvedAgainWithTheSameRequests) {

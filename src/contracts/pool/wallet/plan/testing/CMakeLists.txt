@@ -1,1 +1,1 @@
-pledger_part(wallet_plan_testing DEPS pledger_testing pledger_wallet_plan)
+pledger_part(wallet_plan_testing DEPS pledger_testing pledger_wallet pledger_wallet_plan)

@@ -1,7 +1,6 @@
 #include "contracts/pool/wallet/plan/testing/rehearsal.h"
 
 #include "base/check.h"
-#include "wallet/outbox/gathering.h"
 
 namespace pledger::pool::plan {
 
@@ -85,19 +84,27 @@ void Rehearsal::wake() {
 void Rehearsal::dispatch() {
   for (const Job& job : std::exchange(in_review_, {})) review(job);
   if (proving_ >= settings_.cores) return;
-  if (loop_.now() < next_start_) {
+  if (const Duration wait = until_next_start(); wait > Duration{}) {
     if (std::exchange(has_alarm_, true)) return;
-    return loop_.after(next_start_ - loop_.now(), [this] {
+    return loop_.after(wait, [this] {
       has_alarm_ = false;
       dispatch();
     });
   }
-  std::optional<Job> job = planner_.next(*settings_.registry);
+  std::optional<Job> job = planner_.next(*settings_.registry, settings_.cores);
   if (!job && std::exchange(may_tidy_, false)) job = planner_.tidy(random_());
   for (const auto& [ticket, outcome] : planner_.take_rulings()) {
     pending_.at(ticket).want.ruling = outcome;
   }
   if (job) start(std::move(*job));
+}
+
+Duration Rehearsal::until_next_start() const {
+  if (!last_start_) return {};
+  const Duration for_cores = settings_.proof / int64_t(settings_.cores);
+  const Duration gathering =
+      gathering_.time(loop_.now(), settings_.proof, proving_ + sent_, last_requests_);
+  return *last_start_ + (was_full_ ? for_cores : std::max(for_cores, gathering)) - loop_.now();
 }
 
 void Rehearsal::tidy_later() {
@@ -113,9 +120,9 @@ void Rehearsal::start(Job job) {
   ++counts_.proofs;
   counts_.housekeeping_proofs += job.items.empty() ? 1 : 0;
   ++proving_;
-  const Duration for_cores = settings_.proof / int64_t(settings_.cores);
-  const Duration gathering = wallet::Gathering().time(loop_.now(), settings_.proof);
-  next_start_ = loop_.now() + (job.is_full ? for_cores : std::max(for_cores, gathering));
+  last_start_ = loop_.now();
+  last_requests_ = job.items.size();
+  was_full_ = job.is_full;
   Task confirm = in_this_life([this, mark = planner_.mark()] {
     planner_.on_confirmed(mark);
     wake();
@@ -134,7 +141,12 @@ void Rehearsal::review(const Job& job) {
   const Planner::Review review = planner_.review(job.id);
   if (review == Planner::Review::wait) in_review_.push_back(job);
   if (review != Planner::Review::send) return;
-  loop_.after(settings_.commit, [this, job, life = life_] { judge(job, life); });
+  ++sent_;
+  loop_.after(settings_.commit, [this, job, life = life_] {
+    --sent_;
+    gathering_.on_commit(loop_.now(), settings_.commit);
+    judge(job, life);
+  });
 }
 
 void Rehearsal::judge(const Job& job, uint32_t life) {

@@ -9,6 +9,7 @@
 
 #include "contracts/pool/wallet/plan/planner.h"
 #include "testing/virtual_loop.h"
+#include "wallet/outbox/gathering.h"
 
 namespace pledger::pool::plan {
 
@@ -68,6 +69,7 @@ class Rehearsal {
 
   void wake();
   void dispatch();
+  Duration until_next_start() const;
   void start(Job job);
   void review(const Job& job);
   void judge(const Job& job, uint32_t life);
@@ -99,7 +101,11 @@ class Rehearsal {
   Planner planner_;
   std::vector<Job> in_review_;
   size_t proving_ = 0;
-  Instant next_start_{};
+  size_t sent_ = 0;
+  wallet::Gathering gathering_;
+  std::optional<Instant> last_start_;
+  size_t last_requests_ = 0;
+  bool was_full_ = false;
   bool will_dispatch_ = false;
   bool has_alarm_ = false;
   bool may_tidy_ = false;
