@@ -61,7 +61,7 @@ struct SealsWanted {
 struct SealCopies {
   ledger::SealNumber first = 0;
   std::vector<ledger::SealFiles> seals;
-  ledger::SealNumber last = 0;  // The sender's newest.
+  ledger::SealNumber last = 0;  // The sender's newest, or 0 while it has no ledger open.
   bool whole_history = false;   // The sender lacks no seal from before the log began.
   ledger::SealNumber coded_through = 0;
   ledger::Position snapshot_end = 0;  // Of the snapshot that the sender offers, if it does.

@@ -165,6 +165,7 @@ void Replica::serve_seals(ValidatorId from, const SealsWanted& wanted) {
 }
 
 void Replica::take_seals(ValidatorId from, SealCopies copies) {
+  if (copies.last == 0) return catch_up_.receive(from, std::move(copies));
   if (catch_up_.prefers_snapshot(copies)) {
     if (!std::exchange(has_ended_, true)) endings_.snapshot_wanted(from);
     return;

@@ -54,6 +54,7 @@ void CatchUp::want(order::Index index) {
 
 void CatchUp::receive(ValidatorId from, SealCopies copies) {
   if (!is_behind()) return;
+  if (copies.last == 0) return pass_over(from);
   const ledger::SealHeader& head = sink_.head.seal;
   is_stranded_ = head.closed_at.index < history_.log_base && copies.last <= head.number &&
                  context_.now() - absorbed_at_ > kStrandedAfter;
@@ -71,6 +72,15 @@ void CatchUp::receive(ValidatorId from, SealCopies copies) {
       context_.threads.readers, context_.threads.loop,
       [copies = std::move(copies)]() mutable { return read_copies(std::move(copies)); },
       lifetime_.guard(std::bind_front(&CatchUp::accept, this, from, first)));
+  advance();
+}
+
+// Its reply says nothing of what it will have, or of what the others have.
+void CatchUp::pass_over(ValidatorId peer) {
+  shunned_until_[peer] = context_.now() + kShunAfterNothing;
+  std::erase_if(requests_, [&](const auto& entry) {
+    return entry.second.peer == peer && entry.second.give_up_at != Instant::max();
+  });
   advance();
 }
 

@@ -55,6 +55,7 @@ class CatchUp {
   void absorb_arrived();
   std::optional<SealsWanted> next_gap() const;
   bool ask(const SealsWanted& wanted);
+  void pass_over(ValidatorId peer);
   void accept(ValidatorId from, ledger::SealNumber first, Result<std::vector<FetchedSeal>> seals);
 
   Context& context_;

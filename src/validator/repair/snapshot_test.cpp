@@ -90,6 +90,24 @@ TEST(Snapshot, APeerThatDiesMidwayIsReplaced) {
   EXPECT_EQ(story.metric(blank, "restarts_total"), 1);
 }
 
+TEST(Snapshot, PeersThatAreFetchingTheirOwnHoldNobodyUp) {
+  CodedStory story;
+  ASSERT_TRUE(story.grow_old());
+  const auto follower = [leader = story.leader()](ValidatorId n) { return (leader + n) % 7; };
+  const ValidatorId blank = follower(1);
+  story.cluster.set_network([&](ValidatorId, ValidatorId to, ByteView bytes) {
+    return is_a<SpentCopy>(bytes) && to != blank ? std::nullopt : std::optional(1ms);
+  });
+  story.wipe(follower(2));
+  story.wipe(follower(3));
+  story.loop.run_for(1s);
+  for (int round = 0; round < 20; ++round) {
+    story.wipe(blank);
+    const auto has_snapshot = [&] { return story.metric(blank, "snapshots_fetched_total") == 1; };
+    ASSERT_TRUE(story.loop.run_until(has_snapshot, 450ms)) << round;
+  }
+}
+
 TEST(Snapshot, DamagedNullifiersComeFromAPeerOnceTheOldSealsAreGone) {
   CodedStory story;
   const ledger::Transaction oldest = story.transaction();
