@@ -77,6 +77,12 @@ The simulator's check excused a lost disk for only one segment, and so failed on
 disks were wiped after they reported, and the record followed before the leader had missed them. That is
 allowed, since those four are then part of the minority that may be lost.
 
+A validator that was fetching a snapshot ignored requests for seals. With one blank disk that costs nothing.
+On 60 machines with 29 blank ones, half of all requests timed out, and each doubled the asker's patience, until
+it outlasted the snapshot's own. Thirty snapshots started again, and the last validator was trusted after 91 s.
+Such a validator now answers that it has no ledger open. The answer is kept apart from "I lack that seal",
+on which a validator may decide to erase its checkpoint.
+
 ## What was measured
 
 With 60 validators on one machine of 32 cores, and 50 million notes (`bench/old-history join`), a shard
