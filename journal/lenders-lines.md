@@ -80,3 +80,8 @@ a write for every request that is sent, and all that it would spare is a return 
 Searching payments by text through history's index was quick until a status was added. With 20,000 accepted
 payments ahead of the first that awaited, it took 122 ms, and it grew with their number. A search now reads a
 bounded number by each index, and may give a short page.
+
+Timing only the API's calls missed the one slow screen. In a browser, a bank with a million payments got every
+screen within 152 ms, except its statement for the running quarter, at 200 to 330 ms. That screen asked where the
+period stops, so the wallet waited for a new seal, which may be 250 ms away. It now asks only about a period
+that has ended, and shows the last 100 entries in place of 200. A downloaded statement still waits.

@@ -13,9 +13,9 @@ import {
   submitButton,
   table,
 } from "./dom.js";
-import { periodOf, when } from "./format.js";
+import { periodOf } from "./format.js";
 
-const maxShown = 200;
+const maxShown = 100;
 
 function dayOf(date) {
   return new Date(date - date.getTimezoneOffset() * 60000).toISOString().slice(0, 10);
@@ -32,7 +32,9 @@ function span(months, back) {
 }
 
 // Where the wallet's statement of the period stops. Only its tail is asked for, which is short.
+// For a period that is still running the wallet would first wait for a new seal.
 async function readEnd({ from, until }) {
+  if (!until || new Date(until) > new Date()) return { until, complete: false };
   const [last] = (await get("/v1/history", { from, until, limit: 1 })).entries;
   return get("/v1/statement", { from: last?.time ?? from, until });
 }
@@ -46,10 +48,10 @@ async function readExcerpt(period) {
   const opening = before?.balances ?? { limit: "0.00", drawn: "0.00", cash: "0.00" };
   const closing = page.entries[0]?.balances ?? opening;
   const isWhole = page.next_before === null;
-  return { opening, entries: page.entries.reverse(), closing, isWhole, stop: !complete && until };
+  return { opening, entries: page.entries.reverse(), closing, isWhole, complete };
 }
 
-function drawStatement({ opening, entries, closing, isWhole, stop }) {
+function drawStatement({ opening, entries, closing, isWhole, complete }) {
   const balance = (name) => moneyColumn(name, (line) => line.balances[name.toLowerCase()]);
   const orLabel = (shared, label) => ({
     ...shared,
@@ -62,7 +64,8 @@ function drawStatement({ opening, entries, closing, isWhole, stop }) {
     { label: "Closing balance", balances: closing },
   ];
   return [
-    stop && h("p", { class: "notice" }, `The period has not ended. This stops at ${when(stop)}.`),
+    !complete &&
+      h("p", { class: "notice" }, "The period has not ended. These are its entries so far."),
     table(
       [
         orLabel(column.time),

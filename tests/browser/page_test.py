@@ -144,7 +144,7 @@ class PageTest(ClerkCase):
         page.pick(first="2020-01-01", last="2099-12-31")
         page.click("Show")
         page.expect(r"Closing balance \$1,000,000.00 \$2.00", "#statement")
-        page.expect("The period has not ended. This stops at", "#statement")
+        page.expect("The period has not ended. These are its entries so far", "#statement")
         self.assertIn(markup, page.text("#statement"))
         self.assertEqual(page.driver.find_elements("css selector", "main script, main img"), [])
         page.look("statement")
