@@ -89,6 +89,10 @@ with a third of the validators slow, showed two causes. Of 1,000 records, this m
 | Compare with the quickest when only a few are known. Three slow ones and one quick one had shared a rank | 31 |
 | Both | 4 |
 
+The first change has a price. A benchmark's wallets make only one Confirm before the start, and its handshake had been holding their hedges back.
+On one machine that was short of cores, four cold starts of 5 s sent 18,200 to 20,100 envelopes, against 14,800 to 16,600, and three had a worse p99.
+We kept it, since a real wallet sends a Confirm every 3 s and so soon hedged as early anyway.
+
 Either change made the test of twice the load fail. It turned out to fail for 6 of 12 seeds without them
 too, so its pass had been luck. A trace showed each wallet hedging its oldest record whenever the queue grew, though
 earlier records were still being answered. It no longer does. The test's hedges fell from 220 to 60, and its answers rose from

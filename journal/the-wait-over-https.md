@@ -19,8 +19,10 @@ the real prover on 8 cores, 200 requests/s, and 1,800 more on the same five vali
 | The sync waits (9245503) | 1.444, 1.683, 1.519 | 0.04 to 0.06 s | 228, 128, 176 |
 
 We expected the second to win by a few milliseconds. It lost every time, but the host was also far
-busier in just those runs, so they do not show that the change was the cause. We kept the sync at once:
-it is the one that is known to meet the target, and it costs a fortieth of a core.
+busier in just those runs, so they do not show that the change was the cause. We kept the sync at once
+until it proved [dear in a group](wallet-group.md#what-the-measurements-changed). On machines of their own, a single wallet's p99 was then
+1.22, 1.23 and 1.27 s with the sync at once, and 1.22, 1.24 and 1.22 s with the sync waiting (883590b). So now it waits.
+A look at a pending request starts the sync, so that nobody is told of a request that a crash could still lose.
 
 For each request the wallet's loop takes about 0.3 ms and its HTTPS threads 0.4 ms, handshakes included.
 The rest is the pace of proofs, the proof and the commit.
