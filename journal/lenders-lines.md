@@ -73,9 +73,11 @@ reserve, a request no longer counts on anything in flight.
 
 One seed in about 220,000 spent the reserve in another way. A group's leader had refused a large payment, and
 sent a small one on the cash that this left. Only a file's refusals were saved, so its successor judged the large
-one again, found that cash had arrived, and sent it too. Every certain refusal is saved now. A successor can still
-judge differently if the refusal was not yet certain, or the request was awaiting approval. Closing that would take
-a write for every request that is sent, and all that it would spare is a return that waits for cash.
+one again, found that cash had arrived, and sent it too. Every certain refusal is saved now. We guessed that the
+same with a refusal that was not yet certain would be far rarer, and the next 150,000 seeds had one. So where there
+is a reserve, a request now leaves what earlier ones need until their refusals are certain. A request that is
+approved late can still displace one that is in flight across a restart. Closing that would take a write for every
+request that is sent, and all that it would spare is a return that waits for cash.
 
 Searching payments by text through history's index was quick until a status was added. With 20,000 accepted
 payments ahead of the first that awaited, it took 122 ms, and it grew with their number. A search now reads a

@@ -27,6 +27,13 @@ void draw_on_reserve(Entry& entry, const Sums& balance, const Sums& reserve) {
   entry.change = change + entry.from_reserve;
 }
 
+Sums parts_with_reserve(Sums sums, const Sums& reserve) {
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    if (reserve[part] == 0) sums.parts[part] = 0;
+  }
+  return sums;
+}
+
 // What a file's earlier rows leave open for its later ones.
 class OpenRows {
  public:
@@ -146,7 +153,9 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
       totals_.amounts += want.request.amount.cents;
     } else if (!fixed) {
       judge_refusal(entry, sealed, rulings);
-      if (!entry.is_certain) earlier.add_doubtful_refusal(entry, balance);
+      if (entry.is_certain) continue;
+      earlier.add_doubtful_refusal(entry, balance);
+      needed += parts_with_reserve(entry.change.losses(), reserve);
     } else if (!want.ruling) {
       // The bar may be lifted before this refusal commits, and the row is then judged afresh.
       earlier.add_undecided(entry, balance);

@@ -28,7 +28,7 @@ struct Entry {
   std::optional<Outcome> outcome;  // None while that depends on an approval.
   bool is_ready = false;           // It may join any job.
   bool is_certain = false;         // Of a refusal: it may be sent.
-  Sums needed_before;              // By the earlier requests that are to commit and have no job.
+  Sums needed_before;              // By the earlier requests that may commit and are not in flight.
 
   Sums change_of_notes() const { return change - from_reserve; }
   bool is_waiting() const { return outcome && !job; }
@@ -47,6 +47,10 @@ struct Entry {
 // A file's rows get exactly the outcomes of running them in order. So a row that would add to what
 // an earlier row lacks waits until that refusal is certain, and a row whose outcome depends on one
 // that awaits approval, or that a freeze or a suspension bars, waits for it.
+//
+// Where there is a reserve, no request takes what an earlier one lacks until that refusal is
+// certain. A restart could otherwise commit the earlier one while the later is still in flight, and
+// the reserve's notes would cover both.
 class Backlog {
  public:
   // What the requests that are to commit add up to.

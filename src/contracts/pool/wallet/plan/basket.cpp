@@ -40,8 +40,8 @@ bool Basket::allows(const Entry& entry) const {
     if (other->commits() && ticket_of(other) < entry.want.ticket)
       overtaken -= other->change.losses();
   }
-  const Sums balance = entry.want.in_file ? least_ : expected_ + change_;
   for (size_t part = 0; part < Sums::kParts; ++part) {
+    const Sums balance = entry.want.in_file || reserve_[part] > 0 ? least_ : expected_ + change_;
     const bool competes = entry.change[part] < 0 && overtaken[part] > 0;
     if (competes && balance[part] + entry.change[part] < overtaken[part]) return false;
   }

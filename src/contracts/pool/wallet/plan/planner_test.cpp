@@ -228,6 +228,23 @@ TEST(Planner, AnIdleWalletMergesItsNotesAndThenFallsSilent) {
   EXPECT_EQ(party.rehearsal.counts().proofs, proofs);
 }
 
+// A successor that got 500 more would pay the first request out of the reserve's note.
+TEST(Planner, WithAReserveNothingOvertakesARefusalThatIsNotCertain) {
+  const auto registry = registry_of({notes::Role::bank, notes::Role::exporter});
+  Planner planner(1);
+  planner.add({{1}, {.cash = {5000}}});
+  planner.add({{2}, {.cash = {1000}}});
+  planner.set_reserve({.cash = {5000}});
+  planner.enter({.ticket = 1, .request = {pay, "LARGE", {1500}, 1}});
+  planner.enter({.ticket = 2, .request = {pay, "SMALL", {1000}, 1}});
+  EXPECT_EQ(planner.next(*registry, 8).value().items.at(0), (Job::Item{1, Outcome::no_cash}));
+  EXPECT_FALSE(planner.next(*registry, 8));
+
+  planner.on_confirmed(planner.mark());
+  EXPECT_EQ(planner.next(*registry, 8).value().items.at(0), (Job::Item{2, Outcome::committed}));
+  EXPECT_EQ(planner.take_rulings(), (std::vector<Job::Item>{{1, Outcome::no_cash}}));
+}
+
 TEST(Renewing, SpendsEachOfTheNotesOnceAndKeepsTheirSum) {
   Planner planner;
   std::vector<Piece> old;
