@@ -51,7 +51,7 @@ who can also stop it with elections.
 
 | Option | State |
 | --- | --- |
-| Signers add up the batch's ciphertexts, and others decode one sum | Reasoned only. It saves nothing at one record a body. A refused transaction, or a query that reads the sum within a batch, needs the single points again. And two liars could then spoil a total with no bad proof |
+| Signers add up the batch's ciphertexts, and others decode one sum | [Built later](batch-sums.md), after first being turned down: it saves nothing at one record a body. A refused transaction, or a query that reads the sum within a batch, needs the single points again. And two liars could then spoil a total with no bad proof |
 | Signers attest to decoded coordinates | Reasoned only. It needs the same trust, and twice the bytes of a hint or more |
 | **The origin sends each point's inverse square root, and receivers check it** | Chosen |
 

@@ -134,7 +134,13 @@ place of 0.2, mostly for the table of request keys, which holds 64 for every tra
 and for fresh pages. Unpacking batches takes 0.5 in place of 0.1, half of it to decode the points that
 [hints](cheap-bodies.md) used to spare, and the rest for twice the bytes. Huge pages and a malloc that keeps its
 memory changed nothing. Hints would give back about 0.2 core and 48 keys under 0.1, of the 0.8 that was lost,
-so neither was tried. Summing a batch's points at its signers is the next thing to try.
+so neither was tried. [twenty-thousand-again.md](twenty-thousand-again.md) and
+[pacing-by-the-ledgers-rate.md](pacing-by-the-ledgers-rate.md) go on from here.
+
+**The maximum of 3.55 s** in the minute that the leader died needs no failover to explain it. With 16,400 notes a
+party, `planning_bench` has maxima of 3.56, 3.67 and 3.69 on a ledger that never fails. In each trace a quiet party
+had two or three requests at once that needed dozens of its notes, or an idle merge held its largest, so it took three
+rounds. Serving the first in line before merging for the others changed 3.556 to 3.550, and was not kept.
 
 Wrong guesses:
 

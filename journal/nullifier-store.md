@@ -136,8 +136,10 @@ files first dropped from that cache. There were three runs of each column, in tu
 So with lookups on disk the ceiling is about 6,000 transactions a second: three times the peak even if no requests
 shared a transaction, but a quarter of the rate from memory. A transaction took 6.2 reads. I had guessed that the benchmark's
 two batches of read-ahead were the limit. Sixteen times as many gained about a tenth, so they are not, though 32 is now its default.
-The replay thread was busy for nine tenths of the run, so the limit is its CPU, at 20 µs more for each lookup. I did not profile
-that. Each lookup opens, reads and closes a file, and the cap leaves the kernel almost no room for pages, so those are the suspects.
+The replay thread was busy for nine tenths of the run, so the limit is its CPU, at 20 µs more for each lookup. We suspected that
+each lookup opens and closes a file. With 20 million nullifiers, no filters and no cap, on a loaded machine, that was 18% of the thread,
+reading the pages 15% and waiting on locks and for other threads 16%. Keeping every run open would thus gain a fifth at most,
+for a descriptor each, and was not built.
 
 The process stayed under 2 GiB, but only just. The benchmark's seals of 5,000 transactions fill the window of
 request keys as 20,000 a second would, and the run at 50 million shows that about 0.9 GB is not filters.

@@ -51,7 +51,7 @@ larger shards on huge pages took 19.2 and 21.6 µs against 17.1 and 21.3, and cl
 together, so they would all double within the same few milliseconds.
 
 The table is still the largest cost of replay, and about 600 MB at that rate. Fewer keys in a
-transaction would cut both in proportion.
+transaction would cut both in proportion. Its buckets were [later widened](twenty-thousand-again.md#the-table).
 
 ## What the simulator needed
 

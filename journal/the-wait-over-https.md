@@ -29,9 +29,9 @@ The rest is the pace of proofs, the proof and the commit.
 
 ## Beside a flood
 
-With 600 calls at once, each on a new connection, a colleague's slowest wait was 2.5 to 2.8 s. The target
-is 1.5 s. The script opens all those connections from one Python thread, ahead of the colleague's, and
-we have not separated that from the wallet's share.
+With 600 calls at once, each on a new connection, a colleague's slowest wait was 2.5 to 2.8 s on a shared
+machine, against a target of 1.5 s. That was the machine's load. On one that ran nothing else, `e8da216` had
+1.27, 1.14 and 1.24 s, and 1.15, 1.24 and 1.19 s with the 600 connections opened beforehand.
 
 On virtual time, with no TLS, the colleague waits under 1.5 s if the party's room is in eight notes. With
 one note it waits 2.2 s, presumably for the change of the flood's first transaction.
