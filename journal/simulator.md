@@ -15,7 +15,11 @@ Measured with `perf` on a shared 32-core machine, at 3 to 6 validators.
 | Real curves | 0.35 to 0.38 s | 52% libsodium (X25519 for envelopes, Ed25519 for batches), 12% libdecaf |
 | Stand-ins for X25519 and Ed25519, at link time | 0.14 to 0.17 s | 26% libdecaf, 15% libc (mostly allocation), 13% SHA-256; the rest is flat |
 
-A seed at 60 validators costs about 1.7 s. The stand-ins exist only in `pledger_sim`, so the product
+With groups, auctions, lines and changes of the validators, a seed takes 0.09 to 0.2 s, depending on how busy its
+host is. One at 7 to 9 validators, with coded history, takes 0.45 to 0.8 s, and one at 60 takes 6 to 10 s. The
+profile is still flat, and another allocator (mimalloc) saved 3% in one trial, so nothing more was done for speed.
+
+The stand-ins exist only in `pledger_sim`, so the product
 has no switch for them. The group arithmetic for `outstanding` stays real, since it is in the
 replicated state. Remembering its results might save 15% more; that was not built.
 
@@ -29,6 +33,7 @@ replicated state. Remembering its results might save 15% more; that was not buil
 | A validator was still behind 20 s after its link had healed, since lost requests had raised its patience to 30 s | 1 of about 12,000 | Patience is capped at 8 s |
 | A request waited for over 180 s on one prover. An exact fit had cut its change into pieces as small as a waiting request for one cent, so 4,096 of them, and a later large request needed hundreds of merges | 6 in the million-seed run at `2c2f75e` (first 20812329) | At most two pieces for each request that could take one (`ea045de`) |
 | A validator crashed. A former leader lost its connection to the candidate that it favoured, and so ignored its last leader for 25 ms. It won within that time, ignored its own victory, and wrote a late ballot into the list of supporters that it had moved away | once in that run (seed 27718659) | A victory always ends the campaign (`d39e294`) |
+| A bank spent the cash that it had reserved for a payment's return. A group's new leader judged an earlier request afresh, while a later one of its predecessor's was still in flight | Twice in about 390,000 seeds (101697 at 7 validators and `7b97912`; 527200151 at 6 and `eb3b980`) | Every certain refusal is saved, and [nothing overtakes a doubtful one](lenders-lines.md) where there is a reserve |
 
 The 4,096 pieces looked like an endless loop at first, but every merge made progress. Limits of one,
 two and five pieces a request were tried in the planner's model, on 1,600 rushes that fill a limit.
@@ -42,9 +47,10 @@ the same, but nothing shows that it was the cause.
 
 Three reports were the simulator's own mistakes: it read the ledger from a validator that was
 restarting, and from one that was still paused, and it did not sync a wallet's storage on opening
-as the real database does.
+as the real database does. Later it also asked a group's leader to close its books, and never
+asked the successor that took over 70 ms afterwards.
 
-A fourth asked too much: a follower behind a link with a 2 s queue took 2.9 s to learn that it was
+Another asked too much: a follower behind a link with a 2 s queue took 2.9 s to learn that it was
 in a minority, and answered `unknown` meanwhile. Echoing the follower's clock would close that, at
 the price of more `unavailable` across distant sites and under load. It was not built; the check
 was changed to count from the last message that came late.
