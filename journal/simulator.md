@@ -89,6 +89,10 @@ are the guard there.
 A second run, at `e2911ed` and with more faults a seed, caught them at seeds 148, 1, 648, 6, 5
 and 29.
 
+At `f556bdd` all 19 patches were caught, the slowest at seeds 543 (a lookup that misses an old nullifier) and 542
+(a group's leader that serves before it has applied its log). Acknowledging before syncing was caught at seed 197
+there, and at 3,179 at `00cf083`.
+
 ## Runs during development
 
 | Commit | Validators | Seeds | Violations | CPU a seed |
