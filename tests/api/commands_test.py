@@ -5,9 +5,11 @@ import shlex
 import shutil
 import tempfile
 import unittest
+from contextlib import closing
 from pathlib import Path
 
 from local_cluster import LocalCluster, pledger, running_cluster
+from taps import Taps
 
 
 class PreviewTest(unittest.TestCase):
@@ -42,7 +44,7 @@ class WalletTest(unittest.TestCase):
 
     @classmethod
     def setUpClass(cls) -> None:
-        cls.cluster = cls.enterClassContext(running_cluster(exporters=3))
+        cls.cluster = cls.enterClassContext(running_cluster(exporters=4))
 
     def use(self, party: str) -> None:
         self.login = self.cluster.login_file(party)
@@ -97,6 +99,15 @@ class WalletTest(unittest.TestCase):
         self.assertEqual(self.drawn(), "557.00")
         self.assertEqual(self.wallet("history", "--status=refused").count("\n"), 1)
         self.assertIn('"557.00"', self.wallet("statement").splitlines()[-1])
+
+    def test_a_draw_outlasts_a_proxy_that_hangs_up_at_first(self) -> None:
+        self.use("exporter-0004")
+        wallet = self.cluster.login("exporter-0004")["wallet"]
+        proxy = self.enterContext(closing(Taps())).open("wallet", wallet, hang_ups=2)
+        direct, self.login = self.login, self.folder / "proxied.toml"
+        self.login.write_text(direct.read_text().replace(wallet, proxy))
+        self.wallet("draw", "INV-1", "5.00")
+        self.assertEqual(self.drawn(), "5.00")
 
     def test_a_backup_keeps_the_clerks_and_learns_what_came_after_it(self) -> None:
         self.use("exporter-0002")

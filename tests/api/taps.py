@@ -70,12 +70,17 @@ class Taps:
         self.thread.start()
 
     def open(self, name: str, target: str, server: Path | None = None,
-             client: Path | None = None) -> str:
+             client: Path | None = None, hang_ups: int = 0) -> str:
         """Returns an address that leads to `target`. Given the server's certificate and key, and
-        the client's if it has them, it records what is inside TLS."""
+        the client's if it has them, it records what is inside TLS. It hangs up on the first
+        `hang_ups` callers, as a proxy with no server to pass them to does."""
         host, port = target.split(":")
 
         async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            nonlocal hang_ups
+            if hang_ups > 0:
+                hang_ups -= 1
+                return writer.close()
             session = writer.get_extra_info("ssl_object")
             tls = client_tls(client, session.selected_alpn_protocol()) if session else None
             try:

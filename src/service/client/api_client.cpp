@@ -14,6 +14,8 @@ using nlohmann::json;
 constexpr std::chrono::minutes kTimeout{5};  // A long statement is sent only once it is whole.
 constexpr size_t kMaxAnswerBytes = size_t{2} << 30;  // Room for the longest statement.
 constexpr std::chrono::milliseconds kPause{250};
+// A proxy in front of a group hangs up on its callers while the group changes its leader.
+constexpr std::chrono::seconds kPatienceToConnect{10};
 
 }  // namespace
 
@@ -72,13 +74,15 @@ Result<json> ApiClient::enter(const json& order,
                               const std::string& path) const {
   json sent = order;
   std::optional<json> repeat;  // As first answered, since asking again is not the clerk's repeat.
-  for (bool reached = false;; reached = true) {
+  const auto give_up_at = std::chrono::steady_clock::now() + kPatienceToConnect;
+  for (bool reached = false;;) {
     auto answer = call("POST", path + "?wait=5", sent);
     if (answer && !repeat && answer->contains("repeat")) repeat = answer->at("repeat");
     if (answer && repeat) (*answer)["repeat"] = *repeat;
     if (answer && answer->at("status") != "pending") return answer;
     if (!answer && !is_passing(answer.error())) return answer;
-    if (!answer && !reached && answer.error().code == "unreachable") return answer;
+    reached = reached || answer || answer.error().code != "unreachable";
+    if (!reached && std::chrono::steady_clock::now() >= give_up_at) return answer;
     // Sent again after a second refusal, it would start a third round.
     if (answer) sent.erase("try_again");
     if (on_delay) on_delay(answer ? "waiting for the ledger" : answer.error().message);

@@ -26,8 +26,9 @@ class ApiClient {
 
   // Enters {operation, ref, amount, counterparty, try_again} and returns the request once it is
   // committed, refused or awaiting approval. It outlasts timeouts and restarts of the wallet, and
-  // tells `on_delay` why it is still waiting. It gives up only if the wallet was never reached.
-  // Another `path` enters several requests, and has one `status` for all.
+  // tells `on_delay` why it is still waiting. It gives up only if it has not reached the wallet
+  // once in its first seconds. Another `path` enters several requests, and has one `status` for
+  // all.
   Result<nlohmann::json> enter(const nlohmann::json& order,
                                const std::function<void(std::string_view)>& on_delay = {},
                                const std::string& path = "/v1/requests") const;
