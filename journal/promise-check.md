@@ -278,3 +278,21 @@ refuses the earlier draw that took the room. Holding each refusal until every ea
 | `TwiceWhatTheClusterCanTake…` | The same limits, but its senders now wait for room, as the outbox does |
 | `seals_do_not_bunch`; the simulator's clocks | The first is not judged under slow clocks, which are a new fault. In the second only a minority is ever fast, which is the promise |
 | The simulator's reasons for a failed transcript and for a withdrawal | Not judged for auctions and withdrawals, which are both new to it |
+
+### Runs
+
+After the last of those fixes, 21 storms and a tour broke no promise. They had 3 to 9 validators and 4,000 to 36,000
+transactions each, on the shared 32-core machine at load averages of 10 to 200. Five storms and the tour were at 5d88511.
+
+On 60 separate machines of 2 cores, `pledger bench` added 2,000 requests/s for 180 s, from 1,000 exporters and one bank, with
+the `delay` prover. History was coded beyond 16 MiB. Each validator had two faults at random times, for 1 to 8 s:
+kills, pauses, 18 wipes, 9 rollbacks, and clocks set wrong by up to an hour, some for three times as long. Relays were killed and paused. Among those fell four
+splits (29/31, one-way 20/40, 30/30, 20/43), a power cut of 11 validators, and one of all. One act replaced three validators,
+of which one was dead. The check's wallets, two groups among them, shared one machine and had the harness's faults
+apart from those of the network, so no wallet lost power or was cut off. The script that did this is not in the repository.
+
+| Commit | Transactions | Longest time with no commit | Result |
+| --- | --- | --- | --- |
+| e044c4e | 223,246 | 6.6 s | 75 checks kept, and all 360,263 added answers right |
+
+Beside added load the check does not freeze the pool or open its total, so the 76th check had no case.
