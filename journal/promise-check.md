@@ -281,7 +281,7 @@ refuses the earlier draw that took the room. Holding each refusal until every ea
 
 ### Runs
 
-After the last of those fixes, 21 storms and a tour broke no promise. They had 3 to 9 validators and 4,000 to 36,000
+After the last of those fixes, 22 storms and a tour broke no promise. They had 3 to 9 validators and 4,000 to 36,000
 transactions each, on the shared 32-core machine at load averages of 10 to 200. Five storms and the tour were at 5d88511.
 
 On 60 separate machines of 2 cores, `pledger bench` added 2,000 requests/s for 180 s, from 1,000 exporters and one bank, with
