@@ -56,6 +56,23 @@ service's desk were 5,805 lines at 9cc2a9f. The same, with the pool's and the au
 now 6,624. That includes what was added meanwhile: the readers of version 1, rejections on the ledger,
 `SimpleContract`, references' other spellings, and the time of a fresh seal.
 
+## What it cost
+
+The commits just before and after the port were timed alternately on one quiet machine of 32 cores, with 2,000
+requests a second for 10 s. Both still had the old planner, so each party got 1,024 cores.
+
+| | Before (c257b92) | After (81dddf7) |
+| --- | --- | --- |
+| Entry to answer, p99, s | 1.073, 1.059, 1.066 | 1.246, 1.204, 1.231 |
+| Submission to commit, p99, ms | 33, 29, 30 | 31, 29, 31 |
+| Proofs a request | 0.87 | 0.93 |
+| CPU seconds of the whole run | 259, 248, 265 | 268, 262, 274 |
+
+So that commit was slower for clerks, though not at the ledger. We did not trace why, since the planner was
+replaced next. With the new one, 64 cores a party gave 1.085 s. An earlier set of runs, while the host held back
+a fifth of the CPU time, gave 1.07, 1.89 and 2.00 s against 1.27, 5.65 and 2.89. Under an offered 30,000
+transactions a second, neither commit finished a run within our limit of 50 s, so overload was not compared.
+
 ## What was removed
 
 **The Bloom filters** in front of the store told the loop that a reference was new, without a read that
