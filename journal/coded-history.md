@@ -92,5 +92,22 @@ A reader got only 148 MB/s through the relay. Validators that crowd one machine 
 of work, and each chunk of a read waits out two such sleeps. With the sleeps off (`cores = 2`), a smaller
 ledger on a busy machine gave 281 to 384 MB/s, against 149 to 182 with them. Separate machines do not sleep.
 
-The effect of coding and repair on commit times has not been measured on a quiet machine.
-`bench/old-history waits` does that.
+## On sixty machines
+
+Each case ran once at 2,000 requests a second. The first set of machines had half the usual cores, and its
+busiest validator used 68% of them with no history at all. Every answer was right in all runs.
+
+| Case | 2 cores, 5 million notes, 3931611 | 4 cores, 7d75d5e |
+| --- | --- | --- |
+| A young ledger: commit p99 | 52 ms | 46 ms |
+| Coding a backlog | 100 ms | 55 ms |
+| Filters for a tenth of the nullifiers, and their files kept out of the page cache | 121 ms | 64 ms |
+| 29 disks wiped, and then 29 more: seconds until `status` allowed more | 70, 133 | 31, 32, with 2 million notes |
+| Five validators added and five removed: seconds from the act | 56 | 28, with 2 million notes |
+| A restore with 29 validators down: seconds | 25 | 20, with 2 million notes |
+
+The 133 s is the fault described above, which was fixed between the two. Since the machines and the ledgers differ too,
+the table does not show what the fix alone gained. On 2 cores the voters changed just after the traffic had ended,
+and a time limit ended the audit after the wipes, so both cases were run again.
+
+A restore with 29 down ran at only about 40 to 80 MB/s, by the sizes of the formats. With one down it ran at 145. We have not traced either.
