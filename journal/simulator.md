@@ -108,3 +108,17 @@ there, and at 3,179 at `00cf083`.
 | `2c2f75e` | 3 to 6 | 1,008,680 | 7: the 4,096 pieces and the crash, above | not recorded |
 | `35e9d46` | 3 to 6 | 1,062,480 new ones | 0 | 0.08 to 0.12 s |
 | `35e9d46` | 60 | 1,328 | 0 | not recorded |
+| `00cf083` | 3 to 6; 7 to 9; 60 | 197,040; 13,140; 214 | 1: the books that a new leader was not asked to close | 0.11; 0.47; 5.7 s |
+| `eb3b980` | 3 to 6; 7 to 9; 60 | 102,960; 6,930; 108 | 1: the reserve | 0.18; 0.78; 10 s |
+| `f556bdd` | 3 to 6; 7 to 9; 60 | 632,340; 14,205; 535 | 2: see below | 0.18; 0.78; 9.8 s |
+
+## Open faults
+
+Both replay at `f556bdd`, and break `all_are_answered`.
+
+- `--validators 9 --seeds 723700229`. A validator on a rolled-back disk gave up a snapshot that had stopped coming,
+  and then lacked the seals before its checkpoint. It mends one for each restart of its storage, two a second, so
+  it was halfway through 63 when its 20 s ran out. The cluster had no leader meanwhile. It should fetch them all
+  before it starts again.
+- `--validators 5 --seeds 779000042`. A wallet group's new leader never opened the wallet in 180 s, after another
+  member's disk was rolled back while the third awaited a copy of the store. The cause is not known yet.
