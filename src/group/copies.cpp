@@ -98,7 +98,9 @@ CopyTaker::CopyTaker(CopyPorts ports, NodeId self)
 
 void CopyTaker::need(order::Index index, std::optional<NodeId> leader) {
   const bool was_needed = is_needed();
-  needed_ = std::max(needed_, index);
+  // A new leader may need less than the last one did. It may also be unable to give more until this
+  // member helps it to commit.
+  needed_ = index;
   if (was_needed || !is_needed()) return;
   spdlog::info("this member's store is too far behind, so it asks for a copy");
   if (leader && leader != self_) giver_ = *leader;

@@ -139,6 +139,20 @@ TEST_F(GroupTest, AMemberThatIsEmptyOrFarBehindTakesACopy) {
   EXPECT_LT(disk.folder().used_bytes(), 4 * kKeptLogBytes);
 }
 
+// The new leader holds entries up to 40, but cannot apply them until this member acknowledges.
+TEST_F(GroupTest, AMemberAsksForNoMoreThanThePresentLeaderNeeds) {
+  MemoryDisk disk(copies, kGroup, wallet::MemoryStorage());
+  testing::VirtualProcess process(loop);
+  Applier applier({process, process, disk, key, [] {}}, disk.open_store().value(), {});
+  order::Index asked = 0;
+  const auto note = [&](NodeId, const Message& sent) { asked = std::get<CopyWanted>(sent).needed; };
+  CopyTaker taker({process, process, disk, applier, note}, 2);
+  taker.need(40, 1);
+  taker.need(20, 0);
+  loop.run_for(1s);
+  EXPECT_EQ(asked, 20U);
+}
+
 TEST_F(GroupTest, ALeaderWhoseDiskIsFullMakesWay) {
   const NodeId first = settled_leader();
   machines[first].disk->storage().set_full(true);
