@@ -112,6 +112,7 @@ there, and at 3,179 at `00cf083`.
 | `00cf083` | 3 to 6; 7 to 9; 60 | 197,040; 13,140; 214 | 1: the books that a new leader was not asked to close | 0.11; 0.47; 5.7 s |
 | `eb3b980` | 3 to 6; 7 to 9; 60 | 102,960; 6,930; 108 | 1: the reserve | 0.18; 0.78; 10 s |
 | `f556bdd` | 3 to 6; 7 to 9; 60 | 632,340; 14,205; 535 | 2: the group that never served again, and the fault below | 0.18; 0.78; 9.8 s |
+| `2ca5830` | 3 to 6; 7 to 9 | 5,000; 400 | 0 | 0.16; 0.94 s |
 
 ## An open fault
 
