@@ -1,5 +1,7 @@
 #include "store/stored_ledger.h"
 
+#include "ledger/recent_keys.h"
+
 #include "base/check.h"
 #include "store/snapshot.h"
 
@@ -56,20 +58,23 @@ Result<> StoredLedger::restore() {
   snapshot_end_ =
       snapshot().map([](const auto& one) { return one.checkpoint.header.end; }).value_or(0);
   PLEDGER_TRY(absorb_tail());
-  const Result<> recalled = recall_request_keys();
-  return recalled || recalled.error().code == kDamaged ? Result<>{} : recalled;
+  return recall_request_keys();
 }
 
+// It reads on past a damaged seal, so that all of them can be mended before the next start.
 Result<> StoredLedger::recall_request_keys() {
-  while (const auto number = ledger_->seal_to_recall()) {
-    const auto header = archive_->read(*number, ledger::Part::scan).and_then(ledger::read_header);
-    PLEDGER_TRY(header);
-    const auto evidence =
-        archive_->read(*number, ledger::Part::evidence).and_then([&](const Bytes& file) {
-          return ledger::read_evidence(*header, file);
-        });
-    PLEDGER_TRY(evidence);
-    ledger_->recall(*header, *evidence);
+  damaged_recent_seals_.clear();
+  const ledger::SealNumber first = ledger::RecentKeys::first_kept(ledger_->head().number);
+  for (auto number = ledger_->seal_to_recall().value_or(0); number >= first; --number) {
+    const auto header = archive_->read(number, ledger::Part::scan).and_then(ledger::read_header);
+    const auto evidence = header.and_then([&](const auto&) {
+      return archive_->read(number, ledger::Part::evidence).and_then([&](const Bytes& file) {
+        return ledger::read_evidence(*header, file);
+      });
+    });
+    if (!evidence && evidence.error().code != kDamaged) return fail(evidence.error());
+    if (!evidence) damaged_recent_seals_.push_back(number);
+    if (damaged_recent_seals_.empty()) ledger_->recall(*header, *evidence);
   }
   return {};
 }

@@ -1,6 +1,7 @@
 // A Ledger together with its archive, nullifiers and checkpoint on one disk.
 #pragma once
 
+#include <deque>
 #include "ledger/ledger.h"
 #include "store/archive.h"
 #include "store/nullifier_store.h"
@@ -22,13 +23,18 @@ class StoredLedger {
   // Loads the checkpoint and absorbs the seals after it, from the first if the checkpoint or the
   // nullifiers are damaged. It stops before a damaged seal, so the head may be below
   // archive().last(): go on from the head. On an empty disk the head is 0: `found`, then `keep`.
-  // If the ledger still has a `seal_to_recall`, that one is damaged: `put` a copy, and open again.
   static Result<std::unique_ptr<StoredLedger>> open(FileSystem& disk, const ledger::LedgerId& id,
                                                     const Sizes& sizes = {});
 
   ledger::Ledger& ledger() { return *ledger_; }          // It may throw NullifiersUnreadable.
   NullifierStore& nullifiers() { return *nullifiers_; }  // For what any thread may call.
   Archive& archive() { return *archive_; }
+
+  // Those whose request keys still count, the newest first. The ledger can judge nothing without
+  // them: `put` a copy of each, and open again.
+  const std::deque<ledger::SealNumber>& damaged_recent_seals() const {
+    return damaged_recent_seals_;
+  }
 
   // Whether the archive had lost seals that aged a test ledger. They precede the log, so replaying
   // the log on what is left would give another ledger.
@@ -86,6 +92,7 @@ class StoredLedger {
   std::unique_ptr<Archive> archive_;
   std::unique_ptr<NullifierStore> nullifiers_;
   std::optional<ledger::Ledger> ledger_;
+  std::deque<ledger::SealNumber> damaged_recent_seals_;
   std::shared_ptr<const ledger::Snapshot> new_snapshot_;
   bool has_lost_filler_ = false;
   Cut cut_;  // The last. It changes only while the nullifiers have nothing frozen.

@@ -165,10 +165,12 @@ TEST_F(StoredLedgerTest, ADamagedSealWithRequestKeysIsReplacedBeforeAnythingIsJu
   auto stored = open(disk);
   EXPECT_EQ(stored->ledger().head().number, history_.seals.size());
   ASSERT_TRUE(stored->ledger().seal_to_recall());
-  for (; const auto damaged = stored->ledger().seal_to_recall(); stored = open(disk)) {
-    ASSERT_FALSE(stored->archive().read(*damaged));
-    ASSERT_TRUE(stored->archive().put(history_.files(*damaged)));
+  for (const ledger::SealNumber damaged : stored->damaged_recent_seals()) {
+    ASSERT_FALSE(stored->archive().read(damaged));
+    ASSERT_TRUE(stored->archive().put(history_.files(damaged)));
   }
+  stored = open(disk);
+  EXPECT_FALSE(stored->ledger().seal_to_recall());
   expect_whole_history(*stored);
 }
 

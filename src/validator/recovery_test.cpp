@@ -211,6 +211,18 @@ TEST(Recovery, ADamagedRecentSealIsFetchedAndTheNullifiersAreKept) {
   EXPECT_TRUE(story.fill_seals(1, 2));
 }
 
+TEST(Recovery, ManyDamagedRecentSealsAreFetchedInOneStart) {
+  Story story(3);
+  ASSERT_TRUE(story.fill_seals(0, 60));
+  story.cluster.kill(1);
+  store::MemoryFileSystem& disk = story.cluster.disk(1);
+  const std::vector<std::string> segments = disk.list("seals-").value();
+  for (size_t at = 2; at < segments.size() * 3 / 4; ++at) ASSERT_TRUE(disk.remove(segments[at]));
+  story.cluster.start(1);
+  story.loop.run_for(8s);
+  EXPECT_TRUE(story.status(1).ready);
+}
+
 // From a blank disk it fetches and syncs the seals, which the others have synced only as entries.
 void leave_the_only_synced_seals_with(Story& story, ValidatorId id) {
   ASSERT_TRUE(story.fill_seals(0, 3));

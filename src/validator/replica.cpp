@@ -22,7 +22,7 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, ShardServer& sha
     : context_(context),
       feed_(feed),
       stored_(storage.ledger),
-      awaited_seal_(stored_->ledger().seal_to_recall()),
+      awaited_seals_(stored_->damaged_recent_seals()),
       started_at_(context.now()),
       endings_(std::move(endings)),
       tick_due_(context.now()),
@@ -88,7 +88,7 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, ShardServer& sha
           std::bind_front(&Sealing::record_is_due, &sealing_)),
       ticker_(context.threads.loop, [this] { tick(); }) {
   feed_.reset(storage.archive(), head().seal.number);
-  if (awaited_seal_) repair_.report(*awaited_seal_);
+  if (!awaited_seals_.empty()) repair_.report(awaited_seals_.front());
   ticker_.ring_soon();
 }
 
@@ -170,13 +170,23 @@ void Replica::take_seals(ValidatorId from, SealCopies copies) {
     if (!std::exchange(has_ended_, true)) endings_.snapshot_wanted(from);
     return;
   }
-  if (copies.first == awaited_seal_ && copies.last < copies.first) return give_up_awaited_seal();
+  if (awaits_seal(copies.first) && copies.last < copies.first) return give_up_awaited_seal();
   repair_.awaits(copies) ? repair_.receive(std::move(copies))
                          : catch_up_.receive(from, std::move(copies));
 }
 
+bool Replica::awaits_seal(ledger::SealNumber number) const {
+  return !awaited_seals_.empty() && awaited_seals_.front() == number;
+}
+
+// The last stays in the list, since this start must not vote: its ledger lacks their keys.
 void Replica::repaired(ledger::SealNumber number) {
-  if (number == awaited_seal_) fault({store::kDamaged, "a recent seal was damaged, and is mended"});
+  if (!awaits_seal(number)) return;
+  if (awaited_seals_.size() == 1) {
+    return fault({store::kDamaged, "recent seals were damaged, and are mended"});
+  }
+  awaited_seals_.pop_front();
+  repair_.report(awaited_seals_.front());
 }
 
 // Peers may hold it only as entries, which cannot commit again without this validator's vote. With
@@ -282,7 +292,7 @@ void Replica::release_cross_checked() {
 
 void Replica::update_state() {
   const bool may_vote = catch_up_.has_whole_history() || catch_up_.is_stranded();
-  if (may_vote && !awaited_seal_ && !ordering_.has_started()) ordering_.start();
+  if (may_vote && awaited_seals_.empty() && !ordering_.has_started()) ordering_.start();
   if (!commit_when_trusted_) {
     untrusted_at_ = context_.now();
     const order::Status order = ordering_.core().status(context_.now());

@@ -61,6 +61,7 @@ class Replica {
   void join(ValidatorId from, const Piece& piece);
   void serve_seals(ValidatorId from, const SealsWanted& wanted);
   void take_seals(ValidatorId from, SealCopies copies);
+  bool awaits_seal(ledger::SealNumber number) const;
   void repaired(ledger::SealNumber number);
   void give_up_awaited_seal();
   void body_held(const BodyId& id);
@@ -74,8 +75,9 @@ class Replica {
   Context& context_;
   Feed& feed_;
   std::shared_ptr<store::StoredLedger> stored_;
-  // A damaged seal whose request keys still count. Nothing can be judged without it.
-  const std::optional<ledger::SealNumber> awaited_seal_;
+  // Damaged seals whose request keys still count. Nothing can be judged without them. They are
+  // mended from the newest down, so that each copy is checked against the seal after it.
+  std::deque<ledger::SealNumber> awaited_seals_;
   const Instant started_at_;
   Endings endings_;
   bool has_ended_ = false;

@@ -43,6 +43,7 @@ void SealRepair::receive(SealCopies copies) {
           return spdlog::warn("cannot repair seal {}: {}", number, repaired.error().message);
         }
         if (damaged_.erase(number) > 0) spdlog::info("seal {} is repaired", number);
+        if (damaged_.empty()) ask_at_ = {};  // No request is outstanding.
         on_repaired_(number);
       }));
 }
