@@ -35,6 +35,7 @@ replicated state. Remembering its results might save 15% more; that was not buil
 | A validator crashed. A former leader lost its connection to the candidate that it favoured, and so ignored its last leader for 25 ms. It won within that time, ignored its own victory, and wrote a late ballot into the list of supporters that it had moved away | once in that run (seed 27718659) | A victory always ends the campaign (`d39e294`) |
 | A bank spent the cash that it had reserved for a payment's return. A group's new leader judged an earlier request afresh, while a later one of its predecessor's was still in flight | Twice in about 390,000 seeds (101697 at 7 validators and `7b97912`; 527200151 at 6 and `eb3b980`) | Every certain refusal is saved, and [nothing overtakes a doubtful one](lenders-lines.md) where there is a reserve |
 | A wallet group never served again. A member still asked for a copy of the store as far as the last leader had wanted. The new leader could give that only after a commit, which needed this member | Once in 647,000 seeds (779000042 at 5 validators and `f556bdd`) | It asks for what the present leader needs |
+| A validator was not ready after 20 s, and the cluster had no leader meanwhile. On a rolled-back disk it gave up a snapshot, and then lacked the 63 seals before its checkpoint. It mended one for each restart of its storage, two a second | Once in 647,000 seeds (723700229 at 9 validators and `f556bdd`) | A start lists every damaged seal of the window, and mends them from the newest down before it starts again |
 
 The 4,096 pieces looked like an endless loop at first, but every merge made progress. Limits of one,
 two and five pieces a request were tried in the planner's model, on 1,600 rushes that fill a limit.
@@ -111,12 +112,5 @@ there, and at 3,179 at `00cf083`.
 | `35e9d46` | 60 | 1,328 | 0 | not recorded |
 | `00cf083` | 3 to 6; 7 to 9; 60 | 197,040; 13,140; 214 | 1: the books that a new leader was not asked to close | 0.11; 0.47; 5.7 s |
 | `eb3b980` | 3 to 6; 7 to 9; 60 | 102,960; 6,930; 108 | 1: the reserve | 0.18; 0.78; 10 s |
-| `f556bdd` | 3 to 6; 7 to 9; 60 | 632,340; 14,205; 535 | 2: the group that never served again, and the fault below | 0.18; 0.78; 9.8 s |
+| `f556bdd` | 3 to 6; 7 to 9; 60 | 632,340; 14,205; 535 | 2: the group that never served again, and the seals that were mended one for each start | 0.18; 0.78; 9.8 s |
 | `2ca5830` | 3 to 6; 7 to 9 | 5,000; 400 | 0 | 0.16; 0.94 s |
-
-## An open fault
-
-`--validators 9 --seeds 723700229` breaks `all_are_answered` at `f556bdd`. A validator on a rolled-back disk gave up a snapshot that had stopped coming,
-and then lacked the seals before its checkpoint. It mends one for each restart of its storage, two a second, so
-it was halfway through 63 when its 20 s ran out. The cluster had no leader meanwhile. It should fetch them all
-before it starts again.
