@@ -294,5 +294,6 @@ apart from those of the network, so no wallet lost power or was cut off. The scr
 | Commit | Transactions | Longest time with no commit | Result |
 | --- | --- | --- | --- |
 | e044c4e | 223,246 | 6.6 s | 75 checks kept, and all 360,263 added answers right |
+| 69f9004 | 222,891 | 5.9 s | 75 checks kept, and all 360,784 added answers right |
 
 Beside added load the check does not freeze the pool or open its total, so the 76th check had no case.
