@@ -526,7 +526,8 @@ def accept_a_payment_that_was_returned(seen: Evidence) -> None:
 
 @breaks("lines_agree")
 def show_a_borrower_another_line(seen: Evidence) -> None:
-    last(seen, LinesRead, party="check-exporter-3").book["borrowed"][0]["limit"] = "0.01"
+    line = last(seen, LinesRead, party="check-exporter-3").book["borrowed"][0]
+    line["limit"] = to_text(to_cents(line["limit"]) + 1)
 
 
 @breaks("lines_are_not_exceeded")
