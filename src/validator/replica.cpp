@@ -23,7 +23,7 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, ShardServer& sha
       feed_(feed),
       stored_(storage.ledger),
       awaited_seals_(stored_->damaged_recent_seals()),
-      started_at_(context.now()),
+      awaited_since_(context.now()),
       endings_(std::move(endings)),
       tick_due_(context.now()),
       pace_(context),
@@ -186,13 +186,14 @@ void Replica::repaired(ledger::SealNumber number) {
     return fault({store::kDamaged, "recent seals were damaged, and are mended"});
   }
   awaited_seals_.pop_front();
+  awaited_since_ = context_.now();
   repair_.report(awaited_seals_.front());
 }
 
 // Peers may hold it only as entries, which cannot commit again without this validator's vote. With
 // no checkpoint it starts from before that seal, and can then vote as a stranded validator does.
 void Replica::give_up_awaited_seal() {
-  if (context_.now() - started_at_ < kHistoryPatience) return;
+  if (context_.now() - awaited_since_ < kHistoryPatience) return;
   context_.threads.archive.run(
       [&disk = context_.disk] { std::ignore = store::NullifierStore::erase(disk); });
   fault({store::kDamaged, "a recent seal is damaged, and a peer lacks it too"});

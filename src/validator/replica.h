@@ -78,7 +78,7 @@ class Replica {
   // Damaged seals whose request keys still count. Nothing can be judged without them. They are
   // mended from the newest down, so that each copy is checked against the seal after it.
   std::deque<ledger::SealNumber> awaited_seals_;
-  const Instant started_at_;
+  Instant awaited_since_;  // For the first of them.
   Endings endings_;
   bool has_ended_ = false;
   std::optional<order::Index> commit_when_trusted_;
