@@ -19,7 +19,7 @@ constexpr uint64_t kMaxId = (uint64_t{1} << 53) - 1;
 std::vector<std::string> active_banks(const notes::Registry& registry) {
   std::vector<std::string> names;
   for (const notes::Member& member : registry.members()) {
-    if (member.role == notes::Role::bank && !member.suspended && !member.locked && !member.retired)
+    if (member.role == notes::Role::bank && member.may_start_business() && !member.locked)
       names.push_back(member.name);
   }
   return names;

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "base/sorted_set.h"
 
 namespace pledger::ledger {
 namespace {
@@ -31,7 +32,7 @@ Result<> add_effects(const Statement& statement, Prepared& prepared) {
     return fail("invalid", "a transaction is not in the format of its act");
   }
   if (statement.keys.size() != shape_of(statement.format).request_keys ||
-      std::ranges::adjacent_find(statement.keys, std::greater_equal{}) != statement.keys.end()) {
+      !is_sorted_set(statement.keys)) {
     return fail("invalid", "the request keys are too few, out of order or repeated");
   }
   prepared.transactions.push_back(effects_of(statement));
