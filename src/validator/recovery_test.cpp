@@ -101,11 +101,7 @@ TEST(Recovery, ABlankValidatorFetchesAHistoryThatPrecedesTheLog) {
 
 TEST(Recovery, AValidatorThatLostTheEndOfSuchAHistoryDoesNotReplayTheLogOnWhatIsLeft) {
   Story story(3);
-  for (ValidatorId id = 0; id < 3; ++id) {
-    story.cluster.kill(id);
-    ASSERT_TRUE(store::age(story.cluster.disk(id), story.cluster.genesis(), 300));
-  }
-  for (ValidatorId id = 0; id < 3; ++id) story.cluster.start(id);
+  ASSERT_TRUE(story.restart_aged(300));
   ASSERT_TRUE(story.settle());
   const ValidatorId damaged = story.follower();
   story.cluster.kill(damaged);

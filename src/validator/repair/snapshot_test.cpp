@@ -127,11 +127,7 @@ TEST(Snapshot, AValidatorThatLagsALittleFetchesCodedSealsInstead) {
   Policy policy = coding_policy();
   policy.history.sizes.whole_bytes = 0;
   CodedStory story(7, policy);
-  for (ValidatorId id = 0; id < 7; ++id) {
-    story.cluster.kill(id);
-    ASSERT_TRUE(store::age(story.cluster.disk(id), story.cluster.genesis(), 6000));
-  }
-  for (ValidatorId id = 0; id < 7; ++id) story.cluster.start(id);
+  ASSERT_TRUE(story.restart_aged(6000));
   ASSERT_TRUE(story.settle_coding());
   const ValidatorId absent = story.follower();
   story.cluster.kill(absent);

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "ledger/sample.h"
 #include "protocol/routes.h"
+#include "store/ageing.h"
 
 namespace pledger::validator::testing {
 namespace {
@@ -98,6 +99,15 @@ bool Story::settle(Duration limit) {
     if (cluster.run_until_ready(10ms) && is_settled()) return true;
   }
   return false;
+}
+
+bool Story::restart_aged(uint64_t notes) {
+  for (ValidatorId id = 0; id < cluster.size(); ++id) {
+    cluster.kill(id);
+    if (!store::age(cluster.disk(id), cluster.genesis(), notes)) return false;
+  }
+  for (ValidatorId id = 0; id < cluster.size(); ++id) cluster.start(id);
+  return true;
 }
 
 void Story::restart_with(ValidatorId id, const proof::Verifier& verifier) {

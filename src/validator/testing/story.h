@@ -35,6 +35,8 @@ class Story {
   // Runs until all that are up are ready, with everything sealed under one hash.
   [[nodiscard]] bool settle(Duration limit = std::chrono::seconds(20));
 
+  // Restarts them all, on disks that are aged with so many notes. Says whether that worked.
+  [[nodiscard]] bool restart_aged(uint64_t notes);
   void restart_with(ValidatorId id, const proof::Verifier& verifier);
 
   Status status(ValidatorId id) { return cluster.node(id).status(); }
