@@ -112,7 +112,7 @@ paths:
       x-role: view
       summary: Reject requests, all or none. Without the role `approve`, only one's own.
       requestBody: {$ref: "#/components/requestBodies/Restated"}
-      responses:
+      responses: &declined
         "200":
           description: The ledger holds the rejections, so they are final.
           content: &rejected
@@ -122,6 +122,13 @@ paths:
           description: They are saved, and pending until the ledger has answered.
           content: *rejected
         default: *error
+  /v1/approvals/withdraw:
+    post:
+      operationId: withdraw
+      x-role: view
+      summary: Withdraw one's own requests, all or none. Another clerk's is `forbidden`.
+      requestBody: {$ref: "#/components/requestBodies/Restated"}
+      responses: *declined
   /v1/consents:
     get:
       operationId: listChanges
@@ -595,7 +602,7 @@ paths:
     get:
       operationId: listImportApprovals
       x-role: view
-      summary: The rows that await approval, to approve or reject a file's rows together.
+      summary: The uploader's own rows that await approval, to decide on them together.
       parameters: *page-of-rows
       responses: *listed-rows
   /v1/imports/{id}/result:
@@ -1636,7 +1643,7 @@ components:
       type: object
       allOf: [{$ref: "#/components/schemas/Totals"}]
       required: [id, name, retry, entered_by, entered_at, rows, awaiting_approval,
-                 pending, committed, refused, rejected, conflicts]
+                 awaiting_from_others, pending, committed, refused, rejected, conflicts]
       properties:
         id: {type: string}
         name: {type: string}
@@ -1645,6 +1652,9 @@ components:
         retry: {type: boolean, description: Its rows are the refused ones of another import.}
         rows: *count
         awaiting_approval: *count
+        awaiting_from_others:
+          <<: *count
+          description: The part of `awaiting_approval` that another clerk had entered first.
         pending: *count
         committed: *count
         refused: *count

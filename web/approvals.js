@@ -14,7 +14,7 @@ const filesRefreshMs = 10000;
 const decisions = {
   Approve: { path: "/v1/approvals/approve", past: "Approved" },
   Reject: { path: "/v1/approvals/reject", past: "Rejected" },
-  Withdraw: { path: "/v1/approvals/reject", past: "Withdrew" },
+  Withdraw: { path: "/v1/approvals/withdraw", past: "Withdrew" },
 };
 
 export function policyText({ approval_above: above }) {
@@ -44,6 +44,11 @@ async function addPayments(requests, known) {
   }
 }
 
+// A row that a colleague had entered first is that colleague's request, and is decided apart.
+function waitingIn(upload) {
+  return upload.awaiting_approval - upload.awaiting_from_others;
+}
+
 // The uploads that have rows awaiting approval. A decision takes all of those rows, listed or not.
 function filesCard(signal, verbsFor, decide) {
   const problem = problemBox();
@@ -60,7 +65,7 @@ function filesCard(signal, verbsFor, decide) {
     column.time,
     { title: "File", class: "ref", cell: ({ name }) => h("bdi", {}, name) },
     column.clerk,
-    { title: "Rows waiting", class: "number", cell: (upload) => count(upload.awaiting_approval) },
+    { title: "Rows waiting", class: "number", cell: (upload) => count(waitingIn(upload)) },
     { title: "Decision", class: "actions", cell: (upload) => verbsFor(upload).map(action(upload)) },
   ];
   const list = live(
@@ -69,7 +74,7 @@ function filesCard(signal, verbsFor, decide) {
   );
   const read = async () => {
     const { imports } = await get("/v1/imports", { limit: maxAtOnce });
-    list.update(imports.filter((upload) => upload.awaiting_approval > 0));
+    list.update(imports.filter((upload) => waitingIn(upload) > 0));
   };
   return { element: list.element, refresh: keepFresh(signal, read, filesRefreshMs) };
 }

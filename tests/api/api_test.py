@@ -88,6 +88,8 @@ class ApiTest(unittest.TestCase):
         self.assertEqual(len(admin("listImports")["imports"]), 3)
         self.assertIn('"5","draw","INV-1","","9.00","conflict"',
                       admin("downloadImportResult", id=begun["id"]))
+        admin("enterRequest", draw("W", "4000"))
+        self.assertTrue(admin("withdraw", {"requests": [draw("W", "4000")]})["final"])
         no_policy = {"approval_above": None}
         self.assertEqual(admin.refusal("setPolicy", no_policy)["code"], "needs_consent")
         second("decline", second("listChanges")["changes"][0])

@@ -8,11 +8,12 @@ from pathlib import Path
 import openpyxl
 
 from clerk_case import ClerkCase
+from described import Client
 from local_cluster import eventually
 
 
 class UploadTest(ClerkCase):
-    exporters = 5
+    exporters = 6
 
     def write(self, name: str, text: str) -> Path:
         (self.folder / name).write_text(text)
@@ -91,6 +92,23 @@ class UploadTest(ClerkCase):
         self.command("import", file, exits=2)
         self.command("import", file, "--try-again", "--result", self.folder / "result.csv")
         self.assertIn('"5.00","committed"', (self.folder / "result.csv").read_text())
+
+    def test_withdrawing_a_file_leaves_a_colleagues_requests_waiting(self) -> None:
+        page = self.page
+        self.start_as("exporter-0006")
+        admin = Client(self.cluster.login_file(self.party))
+        colleague = admin.hire("colleague", "enter")
+        admin("setPolicy", {"approval_above": "10"})
+        colleague("beginImport", b"Ref,Type,Amount\nSHARED,draw,20\n", name="his.csv")
+        eventually(lambda: admin("listApprovals")["count"] == 1, "his row")
+        admin("beginImport", b"Ref,Type,Amount\nSHARED,draw,20\nOWN,draw,30\n", name="hers.csv")
+        eventually(lambda: admin("listApprovals")["count"] == 2, "her row")
+        page.go("Approvals")
+        page.click("Withdraw hers.csv")
+        page.agree()
+        page.expect("Withdrew")
+        self.assertEqual([admin("showRequest", operation="draw", ref=ref)["status"]
+                          for ref in ("SHARED", "OWN")], ["awaiting_approval", "rejected"])
 
     def test_a_bank_grants_limits_from_a_workbook(self) -> None:
         page = self.page

@@ -53,11 +53,12 @@ void answer_rejections(Context& context, const Call::Ptr& call, const Rejections
       {{"request", context.views().state(*rejections.overtaken)}});
 }
 
-// A rejection is final only on the ledger, so the reply waits a while for that.
-Result<> reject(Context& context, const Call::Ptr& call) {
+// A rejection or withdrawal is final only on the ledger, so the reply waits a while for that.
+template <auto kDecline>
+Result<> decline(Context& context, const Call::Ptr& call) {
   const auto requests = read_restated(context, call);
   PLEDGER_TRY(requests);
-  PLEDGER_TRY(context.approvals.reject(*requests, call->clerk));
+  PLEDGER_TRY((context.approvals.*kDecline)(*requests, call->clerk));
   const auto rejections = std::make_shared<Rejections>(Rejections{requests->size()});
   const auto count = [&context, call, rejections](const wallet::Answer& answer) {
     if (!answer.state.outcome) {
@@ -136,7 +137,8 @@ Result<std::optional<notes::Amount>> read_threshold(Input& body) {
 Routes approval_routes() {
   return {{"GET", "/v1/approvals", Role::view, list},
           {"POST", "/v1/approvals/approve", Role::approve, approve},
-          {"POST", "/v1/approvals/reject", Role::view, reject},
+          {"POST", "/v1/approvals/reject", Role::view, decline<&Approvals::reject>},
+          {"POST", "/v1/approvals/withdraw", Role::view, decline<&Approvals::withdraw>},
           {"GET", "/v1/consents", Role::approve, list_changes},
           {"POST", "/v1/consents", Role::approve, decide_change<&Consents::give>},
           {"POST", "/v1/consents/decline", Role::approve, decide_change<&Consents::decline>},

@@ -91,6 +91,17 @@ Result<> Approvals::reject(std::span<const wallet::Request> requests, const Cler
   return wallet_.decline(others, wallet::Outcome::rejected, clerk.name);
 }
 
+Result<> Approvals::withdraw(std::span<const wallet::Request> requests, const Clerk& clerk) {
+  for (const wallet::Request& request : requests) {
+    const auto entered_by = clerk_of(request);
+    PLEDGER_TRY(entered_by);
+    if (*entered_by != clerk.name) {
+      return fail("forbidden", "another clerk entered " + request.ref + ", so none is withdrawn");
+    }
+  }
+  return wallet_.decline(requests, wallet::Outcome::withdrawn, clerk.name);
+}
+
 Result<std::string> Approvals::clerk_of(const wallet::Request& request) const {
   const auto found = find(name_of(request));
   PLEDGER_TRY(found);

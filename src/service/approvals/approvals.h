@@ -34,6 +34,8 @@ class Approvals {
   Result<> approve(std::span<const wallet::Request> requests, const Clerk& approver);
   // A clerk's own requests are withdrawn. Only an approver may reject the others.
   Result<> reject(std::span<const wallet::Request> requests, const Clerk& clerk);
+  // Takes only the clerk's own, so that an approver who means to withdraw never rejects.
+  Result<> withdraw(std::span<const wallet::Request> requests, const Clerk& clerk);
 
   Result<std::optional<RequestState>> find(const RequestName& name) const {
     return wallet_.find(name.first, name.second);

@@ -7,7 +7,7 @@ namespace pledger::service {
 using nlohmann::json;
 
 json import_json(const Context& context, const Import& import) {
-  const size_t awaiting = imports_of(context).awaiting_approval(import.id);
+  const auto [awaiting, from_others] = imports_of(context).awaiting_approval(import);
   json view = sheets::totals_json(import.sums);
   view.update({{"id", to_hex(import.id)},
                {"name", import.name},
@@ -16,6 +16,7 @@ json import_json(const Context& context, const Import& import) {
                {"entered_at", time_text(import.entered_ms)},
                {"rows", import.rows()},
                {"awaiting_approval", awaiting},
+               {"awaiting_from_others", from_others},
                {"pending", import.rows() - import.tally.final() - awaiting},
                {"committed", import.tally.committed},
                {"refused", import.tally.refused},

@@ -31,7 +31,7 @@ Result<> answer_from_rows(Context& context, const Call::Ptr& call, Reader reader
   PLEDGER_TRY(slot);
   const auto shared = std::make_shared<Reader>(std::move(reader));
   imports_of(context).walk(imports_of(context).rows_of(import->id),
-                           std::bind_front(&Reader::visit, shared),
+                           std::bind_front(&Reader::visit, shared, *import),
                            [call, shared, import = *import, held = *slot](Result<> done) {
                              if (done) done = shared->finish(call, import);
                              if (!done) call->send_error(done.error());
@@ -61,24 +61,25 @@ Result<> show(Context& context, const Call::Ptr& call) {
   });
 }
 
-bool is_setback(const sheets::Row& row, const RequestState& state) {
+bool is_setback(const Import& /*import*/, const sheets::Row& row, const RequestState& state) {
   return ending_of(row.request, state).value_or(Ending::committed) != Ending::committed;
 }
 
-bool awaits_approval(const sheets::Row& row, const RequestState& state) {
-  return state.is_held && !ending_of(row.request, state);
+// A decision on one clerk's file must not reach a request that a colleague had entered first.
+bool awaits_approval(const Import& import, const sheets::Row& row, const RequestState& state) {
+  return state.is_held && state.clerk == import.clerk && !ending_of(row.request, state);
 }
 
 struct RowList {
   Views views;
-  bool (*is_wanted)(const sheets::Row&, const RequestState&) = nullptr;
+  bool (*is_wanted)(const Import&, const sheets::Row&, const RequestState&) = nullptr;
   uint64_t after = 0;
   uint64_t limit = 0;
   uint64_t listed = 0;
   std::string text = R"({"rows":[)";  // A JSON tree of every row would be ten times as large.
 
-  bool visit(const sheets::Row& row, const MaybeState& state) {
-    if (row.number <= after || !state || !is_wanted(row, *state)) return true;
+  bool visit(const Import& import, const sheets::Row& row, const MaybeState& state) {
+    if (row.number <= after || !state || !is_wanted(import, row, *state)) return true;
     text += (listed++ == 0 ? "" : ",\n") + to_text(row_json(views, row, state, "pending"));
     return listed < limit;
   }
@@ -110,7 +111,7 @@ struct ResultFile {
                 {"reason", "/reason/message"},
                 {"receipt", "/receipt/position"}}};
 
-  bool visit(const sheets::Row& row, const MaybeState& state) {
+  bool visit(const Import& /*import*/, const sheets::Row& row, const MaybeState& state) {
     csv.add(row_json(views, row, state, "pending"));
     return true;
   }
@@ -133,7 +134,7 @@ struct Retry {
   std::vector<sheets::Row> rows;
   std::vector<uint16_t> rounds;
 
-  bool visit(const sheets::Row& row, const MaybeState& state) {
+  bool visit(const Import& /*import*/, const sheets::Row& row, const MaybeState& state) {
     if (state && ending_of(row.request, *state) == Ending::refused) {
       rows.push_back(row);
       rounds.push_back(state->request.round);

@@ -79,12 +79,17 @@ Result<std::vector<Import>> Imports::newest(size_t limit,
   return imports;
 }
 
-size_t Imports::awaiting_approval(const ImportId& id) const {
-  if (!open_.contains(id)) return 0;
-  return std::ranges::count_if(wallet_.held(), [&](const auto& waiting) {
-    const auto [first, last] = unsettled_.equal_range(filing_name(waiting.second->request()));
-    return std::any_of(first, last, [&](const auto& entry) { return entry.second.import == id; });
-  });
+Imports::Awaiting Imports::awaiting_approval(const Import& import) const {
+  Awaiting awaiting;
+  if (!open_.contains(import.id)) return awaiting;
+  const auto is_its_row = [&](const auto& entry) { return entry.second.import == import.id; };
+  for (const auto& [ticket, held] : wallet_.held()) {
+    const auto [first, last] = unsettled_.equal_range(filing_name(held->request()));
+    if (std::none_of(first, last, is_its_row)) continue;
+    ++awaiting.rows;
+    awaiting.from_others += held->state().clerk != import.clerk ? 1 : 0;
+  }
+  return awaiting;
 }
 
 Imports::Rows Imports::rows_of(const ImportId& id) const {

@@ -28,7 +28,12 @@ class Imports {
   // again.
   Result<std::optional<Import>> find(const ImportId& id) const;
   Result<std::vector<Import>> newest(size_t limit, const std::optional<ImportId>& before) const;
-  size_t awaiting_approval(const ImportId& id) const;
+
+  struct Awaiting {
+    size_t rows = 0;
+    size_t from_others = 0;  // Those that another clerk than the uploader had entered first.
+  };
+  Awaiting awaiting_approval(const Import& import) const;
 
   Rows rows_of(const ImportId& id) const;
   // Looks up each row, in order, and pauses between slices so that other calls are served.

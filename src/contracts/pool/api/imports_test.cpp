@@ -100,6 +100,24 @@ TEST_F(Import, ARejectedRowIsNotPutForwardAgainByARestartOrAnUpload) {
   EXPECT_EQ(get("/v1/approvals")["count"], 1);
 }
 
+TEST_F(Import, WithdrawingAFileLeavesAColleaguesRequestsWaiting) {
+  require_approval_above("10");
+  upload("a,draw,20\nshared,draw,30\n", "enterer");
+  loop.run_for(1s);
+  const std::string path =
+      "/v1/imports/" +
+      upload("shared,draw,30\nb,draw,40\n", "both").json()["id"].get<std::string>();
+  loop.run_for(1s);
+  EXPECT_EQ(get(path)["awaiting_from_others"], 1);
+  const json rows = get(path + "/approvals")["rows"];
+  ASSERT_EQ(rows.size(), 1);
+  EXPECT_EQ(rows[0]["ref"], "B");
+  EXPECT_EQ(decide("both", "withdraw", draw("shared", "30")).code(), "forbidden");
+  EXPECT_EQ(decide("both", "withdraw", draw("b", "40")).status, 200);
+  EXPECT_EQ(get("/v1/requests?operation=draw&ref=b")["reason"]["code"], "withdrawn");
+  EXPECT_EQ(get("/v1/approvals")["count"], 2);
+}
+
 TEST_F(Import, ARowWhoseReferenceAnotherWaitingRequestHoldsIsAConflictAtOnce) {
   require_approval_above("10");
   enter(draw("a", "20"));
