@@ -66,7 +66,6 @@ class Rig {
                                 proving_,
                                 *transport_,
                                 *storage,
-                                nullptr,
                                 {},
                                 consortium::check_acts})
               .map([&](auto wallet) { wallet_ = std::move(wallet); });

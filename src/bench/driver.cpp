@@ -7,11 +7,9 @@
 #include <set>
 
 #include "base/cores.h"
-#include "bench/known_filler.h"
 #include "bench/lane.h"
 #include "bench/meeting.h"
 #include "bench/shares.h"
-#include "cluster/endpoints.h"
 #include "net/worker_pool.h"
 
 namespace pledger::bench {
@@ -22,6 +20,8 @@ using namespace std::chrono_literals;
 // Syncs mostly wait, so there are many more threads than cores.
 constexpr unsigned kDiskThreads = 64;
 constexpr auto kPatienceForReady = 15min;
+
+Instant now() { return std::chrono::floor<Duration>(std::chrono::steady_clock::now()); }
 
 bool is_served(const cluster::Layout& layout, const std::string& party) {
   return std::ranges::count(layout.addresses().wallet_names, party) > 0;
@@ -56,12 +56,10 @@ class Driver {
     if (seeds->size() < traffic_.size()) {
       return fail("bad_workload", "the cluster was laid out for a workload with other members");
     }
-    PLEDGER_TRY(open_feed());
-    stage_ = std::make_unique<Stage>(layout_, workload_, options_, *seeds, validators_, disk_,
-                                     scanning_, cpu_provers_, delay_provers_, *feed_, results_);
+    stage_ = std::make_unique<Stage>(layout_, workload_, options_, *seeds, disk_, scanning_,
+                                     cpu_provers_, delay_provers_, results_);
     stage_->steps_left = parties_.size();
     PLEDGER_TRY(open_wallets());
-    feed_loop_.call([this] { feed_->start(); });
     spdlog::info("waiting for {} wallets to catch up with the cluster", parties_.size());
     if (!finish_steps(kPatienceForReady)) return fail("not_ready", "the wallets did not catch up");
     return {};
@@ -73,7 +71,7 @@ class Driver {
     for (auto& lane : lanes_) lane->loop().post([&lane, start] { lane->play(start); });
     const std::chrono::seconds patience(options_.patience_s);
     const std::chrono::duration<double> span(span_s());
-    std::this_thread::sleep_for(start + span - feed_loop_.now());
+    std::this_thread::sleep_for(start + span - now());
     const bool is_answered = finish_steps(patience);
     // Other drivers' parties may still be sending grants, as a bank with a long file is.
     if (const auto met = meet_others(); !met) spdlog::error("{}", met.error().message);
@@ -95,34 +93,18 @@ class Driver {
 
   // Returns a moment soon after all drivers have come this far.
   Result<Instant> meet_others() const {
-    if (options_.meet_at.empty()) return feed_loop_.now() + 100ms;
+    if (options_.meet_at.empty()) return now() + 100ms;
     const auto place = net::parse_address(options_.meet_at);
     PLEDGER_TRY(place);
     const auto office = layout_.read_office();
     PLEDGER_TRY(office);
     const auto start = meet({*place, *office, options_.drivers}, options_.driver);
     PLEDGER_TRY(start);
-    return feed_loop_.now() +
-           std::chrono::duration_cast<Duration>(*start - std::chrono::system_clock::now());
+    return now() + std::chrono::duration_cast<Duration>(*start - std::chrono::system_clock::now());
   }
 
  private:
   double span_s() const { return workload_.requests.empty() ? 0 : workload_.requests.back().at_s; }
-
-  Result<> open_feed() {
-    const auto endpoints =
-        options_.direct_feed ? cluster::direct_endpoints(layout_)
-                             : cluster::endpoints_of(layout_, workload_.name_of(parties_.front()));
-    PLEDGER_TRY(endpoints);
-    feed_transport_ = wallet::open_https_transport(feed_loop_, *endpoints);
-    auto filler = known_filler(layout_, options_.history);
-    PLEDGER_TRY(filler);
-    feed_loop_.call([&] {
-      feed_client_.emplace(feed_loop_, *feed_transport_, validators_);
-      feed_.emplace(feed_loop_, scanning_, *feed_transport_, *feed_client_, std::move(*filler));
-    });
-    return {};
-  }
 
   Result<> open_wallets() {
     // The busiest parties would need hundreds of cores.
@@ -152,19 +134,13 @@ class Driver {
     return {};
   }
 
-  bool is_feed_running() {
-    bool is_running = false;
-    feed_loop_.call([&] { is_running = feed_->is_running(); });
-    return is_running;
-  }
-
   // Gives up once no step has been taken for `patience`.
   bool finish_steps(Duration patience) {
     size_t seen = stage_->steps_left;
-    Instant deadline = feed_loop_.now() + patience;
-    while (seen > 0 && feed_loop_.now() < deadline && is_feed_running()) {
+    Instant deadline = now() + patience;
+    while (seen > 0 && now() < deadline) {
       std::this_thread::sleep_for(20ms);
-      if (std::exchange(seen, stage_->steps_left) != seen) deadline = feed_loop_.now() + patience;
+      if (std::exchange(seen, stage_->steps_left) != seen) deadline = now() + patience;
     }
     if (seen > 0) spdlog::error("gave up on {} wallets or requests", seen);
     return seen == 0;
@@ -172,7 +148,6 @@ class Driver {
 
   void stop() {
     for (auto& lane : lanes_) lane->loop().stop();
-    feed_loop_.stop();
     for (auto* pool : {&disk_, &scanning_, &cpu_provers_, &delay_provers_}) pool->stop();
   }
 
@@ -183,17 +158,11 @@ class Driver {
   const std::vector<MemberId> parties_ = share_of(layout_, workload_, options_);
   const unsigned prover_cores_ =
       options_.prover_cores == 0 ? usable_cores() : options_.prover_cores;
-  const std::shared_ptr<const wallet::Client::Validators> validators_ =
-      wallet::Client::Validators::of(layout_.charter());
   Results results_{workload_};
   net::WorkerPool disk_{"disk", kDiskThreads};
   net::WorkerPool scanning_{"scan", usable_cores()};
   net::WorkerPool cpu_provers_{"prove", prover_cores_, net::Priority::low};
   net::WorkerPool delay_provers_{"prove-delay", usable_cores(), net::Priority::low};
-  net::EventLoop feed_loop_{"feed"};
-  std::unique_ptr<wallet::Transport> feed_transport_;
-  std::optional<wallet::Client> feed_client_;
-  std::optional<SharedFeed> feed_;
   std::unique_ptr<Stage> stage_;
   std::vector<std::unique_ptr<Lane>> lanes_;
 };

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "bench/shared_feed.h"
 #include "cluster/owned_filler.h"
 #include "consortium/act_check.h"
 #include "contracts/pool/wallet/test_party.h"
@@ -46,30 +45,6 @@ class OwnedHistory : public ::testing::Test {
     }
   }
 
-  // What a wallet has stored of its notes and their paths, once it is ready.
-  std::vector<std::vector<wallet::Row>> tables_of(notes::MemberId member, SharedFeed* feed) {
-    auto& loop = world_.loop;
-    const auto wallet =
-        wallet::Wallet::open(genesis_.seeds[member], world_.network.directory(), pool::pool_alone(),
-                             {loop,
-                              loop,
-                              loop,
-                              *world_.proving,
-                              world_.network,
-                              std::make_shared<wallet::MemoryStorage>(),
-                              feed != nullptr ? feed->subscribe(loop) : nullptr,
-                              {},
-                              consortium::check_acts})
-            .value();
-    if (feed != nullptr) feed->start();
-    EXPECT_TRUE(loop.run_until([&] { return wallet->ready(); }, 60s));
-    std::vector<std::vector<wallet::Row>> tables;
-    for (const char* name : {"notes", "tree.leaves", "tree.nodes"}) {
-      EXPECT_FALSE(tables.emplace_back(wallet->store().list(name).value()).empty()) << name;
-    }
-    return tables;
-  }
-
   pool::TestWorld world_{many_members()};
   const consortium::TestGenesis& genesis_ = world_.ledger.genesis();
   store::MemoryFileSystem disk_;
@@ -95,15 +70,6 @@ TEST_F(OwnedHistory, TheOpeningNotesAreSpentAndTheNewOnesCanBe) {
   EXPECT_EQ(world_.ledger.submit(early)->verdict, ledger::Verdict::spent);
   pool::TestParty mill(world_, kMill);
   pool::expect_can_spend_everything(mill);
-}
-
-TEST_F(OwnedHistory, ADriversWalletHoldsWhatARestoreFromTheSeedFinds) {
-  age();
-  wallet::Client client(world_.loop, world_.network, world_.network.directory());
-  SharedFeed feed(world_.loop, world_.loop, world_.network, client,
-                  known_filler(world_.ledger.id(), kNotes, owned_filler()));
-  const auto in_a_driver = tables_of(kMill, &feed);
-  EXPECT_EQ(in_a_driver, tables_of(kMill, nullptr));
 }
 
 TEST_F(OwnedHistory, RefusesOtherSeedsAndALedgerThatWasAgedWithoutOwners) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/endpoints.h"
+#include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/line_rules.h"
 #include "crypto/hash.h"
@@ -46,7 +47,9 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
   const std::string& name = stage_.workload.name_of(party);
   const auto endpoints = cluster::endpoints_of(stage_.layout, name);
   PLEDGER_TRY(endpoints);
-  auto transport = wallet::open_https_transport(loop_, *endpoints);
+  auto transport = std::make_unique<MeteredTransport>(
+      loop_, *endpoints,
+      stage_.options.direct_feed ? cluster::direct_endpoints(stage_.layout) : nullptr);
   auto storage = open_storage(stage_.layout.wallet_folder(name), stage_.seeds[party]);
   PLEDGER_TRY(storage);
   const auto on_commit = [this](Duration wait) {
@@ -54,11 +57,16 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
   };
   auto proving = open_proving(party, cpu_prover);
   auto wallet = wallet::Wallet::open(
-      stage_.seeds[party], stage_.validators, pool::pool_alone(stage_.options.share_transactions),
-      {loop_, stage_.disk, stage_.scanning, *proving, *transport, *storage,
-       stage_.feed.subscribe(loop_)},
-      {.keeps_own_rows = false},
-      {.on_history = std::bind_front(&Lane::on_history, this, party), .on_commit = on_commit});
+      stage_.seeds[party], wallet::Client::Validators::of(stage_.layout.charter()),
+      pool::pool_alone(stage_.options.share_transactions),
+      {.loop = loop_,
+       .disk = stage_.disk,
+       .scanning = stage_.scanning,
+       .proving = *proving,
+       .transport = *transport,
+       .storage = *storage,
+       .check_acts = consortium::check_acts},
+      {}, {.on_history = std::bind_front(&Lane::on_history, this, party), .on_commit = on_commit});
   PLEDGER_TRY(wallet);
   // Writing out what it read of an aged ledger is no part of the run.
   (*wallet)->when_ready(

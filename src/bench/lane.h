@@ -5,8 +5,8 @@
 #include <map>
 
 #include "bench/driver.h"
+#include "bench/metered_transport.h"
 #include "bench/served_wallet.h"
-#include "bench/shared_feed.h"
 #include "net/event_loop.h"
 #include "wallet/wallet.h"
 
@@ -18,12 +18,10 @@ struct Stage {
   const Workload& workload;
   const PlayOptions& options;
   std::vector<notes::Seed> seeds;
-  std::shared_ptr<const wallet::Client::Validators> validators;
   Workers& disk;
   Workers& scanning;
   Workers& cpu_provers;
   Workers& delay_provers;
-  SharedFeed& feed;
   Results& results;
   std::atomic<size_t> steps_left = 0;  // Of the phase at hand: wallets or requests.
 };
@@ -44,7 +42,7 @@ class Lane {
 
  private:
   struct Party {
-    std::unique_ptr<wallet::Transport> transport;
+    std::unique_ptr<MeteredTransport> transport;
     std::unique_ptr<wallet::Proving> proving;
     std::unique_ptr<wallet::Wallet> wallet;
     wallet::Counters counters_before_start;

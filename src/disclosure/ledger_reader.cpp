@@ -29,14 +29,13 @@ Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSe
   Result<> going;
   loop_.call([&] {
     on_seal_ = std::move(on_seal);
-    going =
-        wallet::Follower::open({loop_, workers_, *transport_, client_, store_,
-                                consortium::check_acts, nullptr, hides_member, /*may_skip=*/false},
-                               client_.validators().ledger, key, {this})
-            .map([&](std::unique_ptr<wallet::Follower>&& follower) {
-              follower_ = std::move(follower);
-              follower_->catch_up([this] { on_seal_ = nullptr; });
-            });
+    going = wallet::Follower::open({loop_, workers_, *transport_, client_, store_,
+                                    consortium::check_acts, hides_member, /*may_skip=*/false},
+                                   client_.validators().ledger, key, {this})
+                .map([&](std::unique_ptr<wallet::Follower>&& follower) {
+                  follower_ = std::move(follower);
+                  follower_->catch_up([this] { on_seal_ = nullptr; });
+                });
   });
   PLEDGER_TRY(going);
   going = wait_until([&] { return !on_seal_; });

@@ -44,8 +44,7 @@ std::vector<Match> Scanner::find(const TagColumns& tags) const {
   for (const TagHit hit : find_tags({&own_tag_key_, 1}, tags.salts, tags.own)) {
     matches.push_back({hit.salt, self_});
   }
-  const auto salts = std::span(tags.salts).first(tags.peer.size());
-  for (const TagHit hit : find_tags(sender_tag_keys_, salts, tags.peer)) {
+  for (const TagHit hit : find_tags(sender_tag_keys_, tags.salts, tags.peer)) {
     matches.push_back({hit.salt, senders_[hit.key]});
   }
   std::ranges::sort(matches, {}, [](Match match) { return std::pair(match.row, match.sender); });

@@ -18,7 +18,7 @@ struct Match {
 struct TagColumns {
   std::vector<ledger::Salt> salts;
   std::vector<ledger::Tag> own;
-  std::vector<ledger::Tag> peer;  // May be emptied if no row has a counterparty.
+  std::vector<ledger::Tag> peer;
 };
 TagColumns tags_of(std::span<const ledger::ScanRow> rows);
 

@@ -53,7 +53,7 @@ std::vector<HistoryLine> Reader::read(const SealView& seal, Finding finding) {
     if (made && made->contract != contract.get()) continue;
     auto lines = contract->read(seal, finding, made ? std::optional(made->draft) : std::nullopt);
     if (!lines) continue;
-    if (is_own && !lines->empty() && parts_.keeps_own_rows) {
+    if (is_own && !lines->empty()) {
       OwnRows{seal.header.unix_time_ms, *finding.scan, *finding.detail}.save(parts_.store,
                                                                              finding.position);
     }

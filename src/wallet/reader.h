@@ -14,7 +14,6 @@ class Reader final : public Listener {
     Store& store;
     Book& book;
     const Observers& observers;
-    bool keeps_own_rows;
   };
 
   explicit Reader(const Parts& parts) : parts_(parts) {}

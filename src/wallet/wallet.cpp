@@ -35,8 +35,7 @@ class RunningWallet final : public Wallet, Host {
         desk_({ports_.loop, store_, book_, counters_, options.max_pending,
                std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this)}),
-        reader_({ports_.loop, contracts_, catalogue_, store_, book_, observers_,
-                 options.keeps_own_rows}) {}
+        reader_({ports_.loop, contracts_, catalogue_, store_, book_, observers_}) {}
 
   Result<> open() {
     PLEDGER_TRY(check_format(store_));
@@ -51,7 +50,6 @@ class RunningWallet final : public Wallet, Host {
                         .client = client_,
                         .store = store_,
                         .check_acts = ports_.check_acts,
-                        .source = ports_.source,
                         .on_starting_over = [this] { on_starting_over(); }},
                        client_.validators().ledger, notes::viewing_key(key_), std::move(listeners));
     PLEDGER_TRY(follower);

@@ -16,17 +16,14 @@ struct Ports {
   Workers& scanning;
   Proving& proving;
   Transport& transport;
-  std::shared_ptr<Storage> storage;              // An empty one restores from the seed.
-  std::shared_ptr<SealSource> source = nullptr;  // Without one, it opens a Feed.
-  std::vector<Listener*> listeners = {};         // Others who want to see each seal.
-  ledger::ActCheck check_acts = {};              // A Feed needs it.
-  Replication* replication = nullptr;            // Only for the leader of a group.
+  std::shared_ptr<Storage> storage;       // An empty one restores from the seed.
+  std::vector<Listener*> listeners = {};  // Others who want to see each seal.
+  ledger::ActCheck check_acts = {};       // A Feed needs it.
+  Replication* replication = nullptr;     // Only for the leader of a group.
 };
 
 struct Options {
   size_t max_pending = 250'000;  // And as many again that await approval.
-  // For receipts. A benchmark's thousands of wallets give none, and have their stores in memory.
-  bool keeps_own_rows = true;
 };
 
 // None of these is private, apart from showing how busy the party is.

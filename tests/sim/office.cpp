@@ -47,7 +47,6 @@ Office::Running Office::open(std::shared_ptr<wallet::Storage> storage, wallet::R
                       *running.proving,
                       *running.transport,
                       std::move(storage),
-                      nullptr,
                       {},
                       consortium::check_acts};
   ports.replication = group;

@@ -25,7 +25,7 @@ class Client {
   using CallId = uint64_t;
   using Done = Callback<const protocol::Reply&>;
 
-  using Validators = KnownValidators;  // Wallets in one process share it.
+  using Validators = KnownValidators;
 
   struct Counts {
     uint64_t calls = 0;

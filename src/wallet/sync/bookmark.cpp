@@ -80,11 +80,10 @@ bool Bookmark::is_due(const SealView& seal) const {
   return !saved_.has_fields || stretch_of(seal.header) != stretch_of(saved_.waypoint);
 }
 
-void Bookmark::set_waypoint(const SealView& seal, bool with_fields) {
+void Bookmark::set_waypoint(const SealView& seal) {
   saved_.waypoint = seal.header;
   saved_.frontier = seal.tree.frontier();
-  // Once a store has the fields, they are kept up to date whoever opens it.
-  if (saved_.has_fields || with_fields) save_fields(seal.fields);
+  save_fields(seal.fields);
 }
 
 void Bookmark::save() { store_.put(kCursor, {}, encode_versioned(kVersion, saved_)); }

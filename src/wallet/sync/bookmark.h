@@ -15,7 +15,7 @@ class Bookmark {
  public:
   explicit Bookmark(Store& store) : store_(store) {}
 
-  // Returns the waypoint's view: null if the store is new or has no fields.
+  // Returns the waypoint's view: null if the store is new.
   Result<SharedSeal> load(const ledger::LedgerId& ledger);
 
   // Number zero for none.
@@ -34,8 +34,7 @@ class Bookmark {
   Result<> start_over();
   // Whether the schedule makes this seal the next waypoint.
   bool is_due(const SealView& seal) const;
-  // Without the public fields, a restart has to read them again from the genesis.
-  void set_waypoint(const SealView& seal, bool with_fields);
+  void set_waypoint(const SealView& seal);
   void set_details_for_others(ledger::SealNumber last) { saved_.details_for_others = last; }
   void save();
 

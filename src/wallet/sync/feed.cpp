@@ -11,6 +11,10 @@ constexpr size_t kReadingsAtOnce = 16;
 constexpr Duration kAskInterval = std::chrono::seconds(3);
 // A shorter way is read sooner than a state is fetched.
 constexpr ledger::SealNumber kLeastSkipped = 16;
+constexpr size_t kMostRowsAhead = 64'000;
+
+// A seal without rows still holds about as much memory as 50 do.
+size_t weight_of(const SealView& seal) { return seal.rows.size() + 50; }
 
 }  // namespace
 
@@ -42,7 +46,7 @@ void Feed::start(const SharedSeal& from, Receiver receiver) {
 }
 
 void Feed::acknowledge(const SealView& seal) {
-  backlog_.remove(seal);
+  rows_handed_out_ -= weight_of(seal);
   pump();
 }
 
@@ -100,7 +104,7 @@ void Feed::on_state(FetchedSeal seal) {
   if (!view && view.error().code == "bad_seal") return;
   if (!view) return stop(view.error());
   readings_.clear();
-  backlog_.add(**view);
+  rows_handed_out_ += weight_of(**view);
   give(view);
   search_again();
   pump();
@@ -118,7 +122,9 @@ void Feed::compare_with_genesis() {
 void Feed::pump() {
   if (chain_ && chain_->needs_genesis()) compare_with_genesis();
   if (chain_ && chain_->needs_genesis()) return;
-  while (chain_ && !readings_.empty() && *readings_.front() && !backlog_.is_full()) link_next();
+  while (chain_ && !readings_.empty() && *readings_.front() && rows_handed_out_ <= kMostRowsAhead) {
+    link_next();
+  }
   while (chain_ && readings_.size() < kReadingsAtOnce && read_next()) {
   }
   look_for_state();
@@ -153,7 +159,7 @@ void Feed::link_next() {
   const auto seal = chain_->extend(std::move(*fetched));
   if (!seal) return seal.error().code == "bad_seal" ? reject(seal.error()) : stop(seal.error());
   client_.validators().learn((*seal)->fields);
-  backlog_.add(**seal);
+  rows_handed_out_ += weight_of(**seal);
   give(seal);
   if (ledger::state_seal_of((*seal)->fields) == (*seal)->header.number) search_again();
 }

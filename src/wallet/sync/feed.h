@@ -4,19 +4,24 @@
 #include "wallet/link/client.h"
 #include "wallet/sync/chain.h"
 #include "wallet/sync/seal_fetch.h"
-#include "wallet/sync/seal_source.h"
 
 namespace pledger::wallet {
 
-class Feed final : public SealSource {
+// Used from one loop.
+class Feed {
  public:
+  // Runs in a task of its own for each seal, in order. An error is the last thing that it gets.
+  using Receiver = std::function<void(const Result<SharedSeal>&)>;
+
   // The feed becomes the client's observer. While `newcomer` is no member's address, it skips to
   // the last seal with a ledger::PublicState in which that is still so.
   Feed(Loop& loop, Workers& workers, Transport& transport, Client& client,
        ledger::ActCheck check_acts, std::optional<notes::Address> newcomer = {});
 
-  void start(const SharedSeal& from, Receiver receiver) override;
-  void acknowledge(const SealView& seal) override;
+  // Goes on after `from`, or from the genesis if that is null.
+  void start(const SharedSeal& from, Receiver receiver);
+  // The receiver is done with a seal. The feed stays only a little ahead of this.
+  void acknowledge(const SealView& seal);
 
  private:
   using Reading = std::shared_ptr<std::optional<Result<FetchedSeal>>>;
@@ -44,7 +49,7 @@ class Feed final : public SealSource {
   std::optional<notes::Address> newcomer_;
   Lifetime lifetime_;
   Receiver receiver_;
-  Backlog backlog_;
+  size_t rows_handed_out_ = 0;  // And not yet acknowledged.
   FileStream scans_;
   FileStream genesis_details_;
   std::optional<FeedFile> genesis_detail_;

@@ -47,7 +47,7 @@ class FeedFollower final : public Follower {
     PLEDGER_TRY(tree_.load());
     PLEDGER_TRY(keyring_.load());
     head_ = waypoint_ = *waypoint;
-    if (has_schedule()) details_ = DetailNeed(bookmark_.details_for_others());
+    details_ = DetailNeed(bookmark_.details_for_others());
     read_from_waypoint();
     return {};
   }
@@ -78,9 +78,8 @@ class FeedFollower final : public Follower {
           confirmed_ = std::max(confirmed_, reply.receipt.position);
           if (!first_confirmed_) on_first_confirmed(reply);
           when_reached(reply.receipt.position, [this, task = std::move(task)]() mutable {
-            // Without a schedule, this spares the next start a search of old seals. With one, a
-            // waypoint may have been put off while the wallet was catching up.
-            if (!has_schedule() || (taken_ == head_ && is_waypoint(*head_))) save_waypoint(head_);
+            // A waypoint may have been put off while the wallet was catching up.
+            if (taken_ == head_ && is_waypoint(*head_)) save_waypoint(head_);
             task();
           });
         }));
@@ -104,32 +103,27 @@ class FeedFollower final : public Follower {
     return seal.registry().find(keyring_.first_address());
   }
 
-  bool has_schedule() const { return !ports_.source || ports_.source->can_resume(); }
   bool is_after_start(ledger::Position end) const {
     return first_confirmed_ && end >= first_confirmed_->receipt.position;
   }
 
   void read_from_waypoint() {
     const bool may_skip = ports_.may_skip && !ports_.hides_member;
-    source_ =
-        ports_.source
-            ? ports_.source
-            : std::make_shared<Feed>(
-                  ports_.loop, ports_.workers, ports_.transport, ports_.client, ports_.check_acts,
+    feed_.emplace(ports_.loop, ports_.workers, ports_.transport, ports_.client, ports_.check_acts,
                   may_skip ? std::optional(keyring_.first_address()) : std::nullopt);
     scanner_.emplace(ports_.loop, ports_.workers, ports_.transport, keyring_.keys(),
                      ports_.hides_member, [this] { read_ready_seals(); });
     scanner_->read_details_to(details_.last());
     taken_ = waypoint_;
-    source_->start(waypoint_,
-                   lifetime_.guard([this](const Result<SharedSeal>& seal) { receive(seal); }));
+    feed_->start(waypoint_,
+                 lifetime_.guard([this](const Result<SharedSeal>& seal) { receive(seal); }));
   }
 
   void on_first_confirmed(const protocol::Reply& reply) {
     first_confirmed_ = reply;
     details_.on_confirmed(reply.seal);
     scanner_->read_details_to(details_.last());
-    if (has_schedule()) save_detail_need();
+    save_detail_need();
     turn_back_if_at_head();
   }
 
@@ -145,19 +139,14 @@ class FeedFollower final : public Follower {
     }
     // Those that were applied before a restart are fetched, checked and searched like the rest, or
     // the requests for them would show where the cursor is.
-    if (number > bookmark_.waypoint().number) return search(*seal);
-    // The feed began before the waypoint.
-    if (number == bookmark_.waypoint().number) head_ = *seal;
-    source_->acknowledge(**seal);
-    wake_waiters();
+    search(*seal);
   }
 
   void search(const SharedSeal& seal) {
     if (bookmark_.is_due(*seal)) details_.on_next_waypoint(seal->header.number);
     // A bank reads the payments to it from detail files, so it fetches those without any too.
     const notes::Member* member = member_in(*seal);
-    if (member != nullptr && member->role == notes::Role::bank && has_schedule() &&
-        !ports_.hides_member) {
+    if (member != nullptr && member->role == notes::Role::bank && !ports_.hides_member) {
       details_.read_all();
     }
     scanner_->read_details_to(details_.last());
@@ -177,7 +166,7 @@ class FeedFollower final : public Follower {
         take(seal, findings);
       }
       scanned_ = seal->header.end;
-      source_->acknowledge(*seal);
+      feed_->acknowledge(*seal);
       scanner_->pop();
     }
     turn_back_if_at_head();
@@ -187,10 +176,6 @@ class FeedFollower final : public Follower {
   // Fetching this seal's detail file, or stopping here, would show the seal. So the wallet scans on
   // as if it had found nothing, and later reads again from its waypoint.
   void on_unknown_transaction(const SealView& seal) {
-    if (ports_.source) {
-      details_.on_other_copy();
-      return scanner_->read_details_to(details_.last());
-    }
     if (!is_after_start(seal.tree.first())) {
       mode_ = Mode::scanning_to_head;
       return;
@@ -201,7 +186,6 @@ class FeedFollower final : public Follower {
 
   // The key is an old member's new one. Its history is before this seal, under the earlier keys.
   void start_over(const SharedSeal& seal) {
-    PLEDGER_CHECK(!ports_.source);
     turn_back_after({}, [this, seal] {
       const Result<> learnt =
           keyring_.learn(*seal).and_then([&] { return bookmark_.start_over(); });
@@ -237,13 +221,10 @@ class FeedFollower final : public Follower {
                       }));
   }
 
-  // Whether one is a transaction under the member's key that this wallet did not make, or is sent
-  // to a bank. Only on a benchmark's shared feed does a bank not have every file already.
+  // Whether one is a transaction under the member's key that this wallet did not make.
   bool needs_details(const SealView& seal, std::span<const Finding> findings) const {
     return std::ranges::any_of(findings, [&](const Finding& finding) {
-      if (finding.detail != nullptr) return false;
-      const notes::Member& self = *member_in(seal);
-      if (finding.sender != self.id) return self.role == notes::Role::bank && !ports_.hides_member;
+      if (finding.detail != nullptr || finding.sender != member_in(seal)->id) return false;
       return std::ranges::none_of(
           listeners_, [&](const Listener* listener) { return listener->made(*finding.scan); });
     });
@@ -278,13 +259,13 @@ class FeedFollower final : public Follower {
   // While it catches up on a store that may be old, it may yet have to turn back, and the place
   // that it would turn back to must not depend on how far it got.
   bool is_waypoint(const SealView& seal) const {
-    return has_schedule() && bookmark_.is_due(seal) &&
+    return bookmark_.is_due(seal) &&
            (details_.covers_others(seal.header.number) || is_after_start(seal.header.end));
   }
 
   void save_waypoint(const SharedSeal& seal) {
     waypoint_ = seal;
-    bookmark_.set_waypoint(*seal, has_schedule());
+    bookmark_.set_waypoint(*seal);
     save_at_once();
   }
 
@@ -317,7 +298,7 @@ class FeedFollower final : public Follower {
   const Instant started_at_;
   const std::vector<Listener*> listeners_;
   Lifetime lifetime_;
-  std::shared_ptr<SealSource> source_;
+  std::optional<Feed> feed_;
   Bookmark bookmark_;
   SparseTree tree_;
   DetailNeed details_;

@@ -5,7 +5,7 @@
 #include "notes/keys.h"
 #include "wallet/link/client.h"
 #include "wallet/store/store.h"
-#include "wallet/sync/seal_source.h"
+#include "wallet/sync/seal_view.h"
 
 namespace pledger::wallet {
 
@@ -14,8 +14,8 @@ struct Finding {
   ledger::Position position = 0;
   notes::MemberId sender = 0;  // The member itself, for a transaction under its own key.
   const ledger::ScanRow* scan = nullptr;
-  // Set for every transaction under the member's key that no listener made. With a Feed of its own,
-  // a bank has it for every finding.
+  // Set for every transaction under the member's key that no listener made. A bank has it for
+  // every finding.
   const ledger::DetailRow* detail = nullptr;
   const notes::ViewingKey* key = nullptr;  // The one that the member had when the row was made.
 };
@@ -43,8 +43,7 @@ struct FollowerPorts {
   Transport& transport;
   Client& client;
   Store& store;
-  ledger::ActCheck check_acts;                   // For the Feed.
-  std::shared_ptr<SealSource> source = nullptr;  // Without one, it opens a Feed.
+  ledger::ActCheck check_acts;
   // For a reader of someone else's key. It reads detail files from the genesis on, since beginning
   // at the member's admission would show a relay whose key it is.
   bool hides_member = false;

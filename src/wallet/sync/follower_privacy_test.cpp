@@ -187,7 +187,7 @@ TEST(FollowerPrivacy, AKeyThatIsNotYetAdmittedReadsNoDetailsButTheGenesis) {
   world.trade(2);
   Viewer newcomer(world.loop, world.network,
                   notes::viewing_key(notes::spending_key(notes::random_seed())),
-                  std::make_shared<MemoryStorage>(), nullptr);
+                  std::make_shared<MemoryStorage>());
   ASSERT_TRUE(world.catches_up(newcomer));
   EXPECT_EQ(world.details_fetched(), Seals{1});
 }
@@ -202,7 +202,7 @@ TEST(FollowerPrivacy, AReaderOfAnothersKeyDoesNotShowWhenItsMemberWasAdmitted) {
   const auto fetched_for = [&](const notes::SpendingKey& key) {
     world.network.fetched.clear();
     Viewer reader(world.loop, world.network, notes::viewing_key(key),
-                  std::make_shared<MemoryStorage>(), nullptr, true);
+                  std::make_shared<MemoryStorage>(), true);
     EXPECT_TRUE(world.catches_up(reader));
     return world.details_fetched();
   };

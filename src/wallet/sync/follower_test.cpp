@@ -284,7 +284,7 @@ class NewcomerTest : public FollowerTest {
   std::unique_ptr<Viewer> open_loom(
       std::shared_ptr<MemoryStorage> storage = std::make_shared<MemoryStorage>()) {
     network.max_reply_bytes = 1;  // So that reading every seal is the slower way.
-    return std::make_unique<Viewer>(loop, network, notes::viewing_key(loom), storage, nullptr);
+    return std::make_unique<Viewer>(loop, network, notes::viewing_key(loom), storage);
   }
 
   const notes::SpendingKey loom = notes::spending_key(notes::random_seed());

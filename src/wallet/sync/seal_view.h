@@ -1,4 +1,4 @@
-// What is public of one seal, worked out once for any number of readers.
+// What is public of one seal.
 #pragma once
 
 #include <any>
@@ -46,7 +46,7 @@ struct SealView {
   // Empty, or one for each position from `tree.first()`.
   std::vector<ledger::ScanRow> rows;
   notes::TagColumns tags;  // Of `rows`.
-  // Empty, unless the source gives them to everyone, as the feed does for the genesis.
+  // Empty, unless the feed had to fetch them, as it does for the genesis.
   std::vector<ledger::DetailRow> details;
   std::vector<ledger::FieldChange> changes;
   TreeStep tree;

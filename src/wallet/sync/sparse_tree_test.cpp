@@ -17,8 +17,8 @@ ledger::TreeHash leaf_at(ledger::Position position) {
 
 class SparseTreeTest : public ::testing::TestWithParam<uint32_t> {
  protected:
-  void grow(size_t leaves, TreeStep::Keep keep) {
-    step = TreeStep(step.frontier(), keep);
+  void grow(size_t leaves) {
+    step = TreeStep(step.frontier());
     while (leaves-- > 0) step.append(leaf_at(step.frontier().size));
     step.finish();
     tree->advance(step);
@@ -46,7 +46,7 @@ TEST_P(SparseTreeTest, PathsGiveTheLedgersRootAndForgettingLeavesNothing) {
   for (int seal = 0; seal < 100; ++seal) {
     const size_t leaves = 1 + random() % (random() % 8 == 0 ? 300 : 5);
     const bool skipped = random() % 4 == 0;
-    grow(leaves, skipped ? TreeStep::Keep::for_old_leaves : TreeStep::Keep::everything);
+    grow(leaves);
     for (size_t row = 0; row < leaves && !skipped; row += 1 + random() % leaves) {
       if (random() % 2 == 0) tree->keep(kept.emplace_back(step.first() + row), step);
     }

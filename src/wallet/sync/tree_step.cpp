@@ -4,14 +4,11 @@
 
 namespace pledger::wallet {
 
-TreeStep::TreeStep(const ledger::Frontier& before, Keep keep)
-    : keep_(keep), before_(before), after_(before) {}
+TreeStep::TreeStep(const ledger::Frontier& before) : before_(before), after_(before) {}
 
 void TreeStep::append(const ledger::TreeHash& leaf) {
   after_.append(leaf, [this](size_t level, uint64_t, const ledger::TreeHash& node) {
-    // An earlier leaf's sibling is the first or the second node that a level completes.
-    auto& nodes = completed_.at(level);
-    if (keep_ == Keep::everything || nodes.size() < 2) nodes.push_back(node);
+    completed_.at(level).push_back(node);
   });
 }
 

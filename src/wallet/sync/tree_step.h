@@ -22,11 +22,7 @@ struct NodeId {
 
 class TreeStep {
  public:
-  // `for_old_leaves` keeps only what the paths of earlier leaves need: two nodes a level,
-  // however many leaves are appended.
-  enum class Keep : uint8_t { everything, for_old_leaves };
-
-  explicit TreeStep(const ledger::Frontier& before = {}, Keep keep = Keep::everything);
+  explicit TreeStep(const ledger::Frontier& before = {});
 
   void append(const ledger::TreeHash& leaf);
   // Call it after the last `append`.
@@ -42,7 +38,6 @@ class TreeStep {
   const ledger::TreeHash& open_node(const NodeId& node) const;
 
  private:
-  Keep keep_;
   ledger::Frontier before_;
   ledger::Frontier after_;
   ledger::TreePath edge_;

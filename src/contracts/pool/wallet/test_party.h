@@ -154,7 +154,6 @@ class TestParty {
                             *world_.proving,
                             world_.network,
                             storage,
-                            nullptr,
                             {},
                             consortium::check_acts},
                            {options_.max_pending})

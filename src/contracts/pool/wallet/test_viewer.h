@@ -21,16 +21,15 @@ namespace pledger::wallet {
 class Viewer final : public Listener {
  public:
   Viewer(testing::VirtualLoop& loop, FakeNetwork& network, const notes::ViewingKey& key,
-         std::shared_ptr<MemoryStorage> disk, std::shared_ptr<SealSource> source,
-         bool hides_member = false)
+         std::shared_ptr<MemoryStorage> disk, bool hides_member = false)
       : storage(std::move(disk)),
         store(loop, loop, storage),
         key_(key),
         client_(loop, network, network.directory()) {
-    follower = Follower::open({loop, loop, network, client_, store, consortium::check_acts,
-                               std::move(source), hides_member},
-                              network.directory()->ledger, key, {this})
-                   .value();
+    follower =
+        Follower::open({loop, loop, network, client_, store, consortium::check_acts, hides_member},
+                       network.directory()->ledger, key, {this})
+            .value();
     follower->catch_up([] {});
   }
 
@@ -73,11 +72,9 @@ class Viewer final : public Listener {
 
 struct FollowedWorld {
   std::unique_ptr<Viewer> open(notes::MemberId member,
-                               std::shared_ptr<MemoryStorage> storage = nullptr,
-                               std::shared_ptr<SealSource> source = nullptr) {
+                               std::shared_ptr<MemoryStorage> storage = nullptr) {
     if (!storage) storage = std::make_shared<MemoryStorage>();
-    return std::make_unique<Viewer>(loop, network, notes::viewing_key(ledger.key(member)), storage,
-                                    std::move(source));
+    return std::make_unique<Viewer>(loop, network, notes::viewing_key(ledger.key(member)), storage);
   }
 
   bool catches_up(Viewer& viewer, Duration limit = std::chrono::seconds(10)) {

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "cluster/endpoints.h"
+
+namespace pledger::bench {
+
+// One wallet's own HTTPS connections, with a count of the feed that came over them.
+class MeteredTransport final : public wallet::Transport {
+ public:
+  struct Received {
+    uint64_t scan_bytes = 0;  // Both include the files that came twice.
+    uint64_t detail_bytes = 0;
+    uint32_t last_source = 0;  // Of a scan file.
+  };
+
+  // With `feed_endpoints`, only calls go to `endpoints`.
+  MeteredTransport(net::EventLoop& loop, cluster::SharedEndpoints endpoints,
+                   cluster::SharedEndpoints feed_endpoints);
+
+  const Received& received() const { return received_; }
+
+  uint32_t routes() const override { return calls_->routes(); }
+  void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
+            Callback<wallet::Response> done) override {
+    calls_->post(route, validator, std::move(envelope), timeout, std::move(done));
+  }
+  void ping(uint32_t route, Duration timeout, Callback<wallet::Response> done) override {
+    calls_->ping(route, timeout, std::move(done));
+  }
+  uint32_t sources() const override { return feed_->sources(); }
+  void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
+           Callback<wallet::Response> done) override;
+  void get_updates(uint32_t source, uint64_t first, Duration timeout,
+                   Callback<wallet::Response> done) override {
+    feed_->get_updates(source, first, timeout, std::move(done));
+  }
+  void follow(const ledger::SharedSet& validators) override;
+
+ private:
+  std::shared_ptr<wallet::Transport> calls_;
+  std::shared_ptr<wallet::Transport> feed_;  // Usually the same.
+  Received received_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::bench
