@@ -23,7 +23,6 @@ constexpr std::string_view kTooWide =
 constexpr std::string_view kSplit =
     "the amount seems to be split at a comma: put it in quotes, or give it two decimals";
 constexpr std::string_view kHidden = "the row is hidden: show it, or delete it";
-constexpr std::string_view kStruckOut = "the row is struck out: delete it, or clear the format";
 constexpr std::string_view kHeadsCancelled =
     "says that the rows under it do not stand: delete them, or clear that cell if they do";
 constexpr std::string_view kTwoAmounts =
@@ -70,6 +69,7 @@ class LineReader {
  public:
   LineReader(const Layout& layout, char separator)
       : layout_(layout), separator_(separator), qualifiers_(layout) {
+    std::ranges::transform(layout.headings, std::back_inserter(folded_headings_), fold);
     for (const std::optional<size_t> column : {layout.amount, layout.draws, layout.repayments}) {
       // An amount that spills into the other column of amounts gives its row two of them.
       if (column && separator == ',' && !layout.holds_amounts(*column + 1))
@@ -81,12 +81,13 @@ class LineReader {
     if (record.row < layout_.heading_row) return read_note(record);
     if (record.row == layout_.heading_row) return read_headings(record);
     if (repeats_headings(record)) return;
+    if (continues_row_above(record)) return read_note(record);
     Line line = line_of(record);
     if (line.flaw.empty() && is_blank(line.reference) && is_blank(line.operation) &&
         is_blank(line.amount)) {
       return read_note(record);  // A remark in another column does not make a row a request.
     }
-    if (line.flaw.empty()) line.flaw = flaw_in_look(record);
+    if (std::string flaw = flaw_in_look(record); !flaw.empty()) line.flaw = std::move(flaw);
     if (line.flaw.empty()) line.flaw = qualifiers_.objection_to(record, line.operation);
     for (SplitFinder& splits : splits_) splits.look_at(record, lines_.size());
     lines_.push_back(std::move(line));
@@ -123,13 +124,18 @@ class LineReader {
       const std::string& cell = record.cells[column];
       const auto unit = layout_.holds_amounts(column) ? unit_in_heading(cell) : std::nullopt;
       if (unit) return object_to_unit(record, cell, *unit);
+      std::string flaw = flaw_of_cell(column, record.row, record.look(column), Use::heading);
+      if (flaw.empty() || layout_.ignores(column)) continue;
+      lines_.push_back({.number = static_cast<uint32_t>(record.row), .flaw = std::move(flaw)});
+      return;
     }
   }
 
   // A report prints them again on each page.
   bool repeats_headings(const Record& record) const {
+    if (record.cells.size() < layout_.keys.size()) return false;
     for (size_t column = 0; column < layout_.keys.size(); ++column) {
-      if (fold(record.cell(column)) != fold(layout_.headings[column])) return false;
+      if (fold(record.cell(column)) != folded_headings_[column]) return false;
     }
     return true;
   }
@@ -179,17 +185,37 @@ class LineReader {
         pieces, [](std::string_view piece) { return bare_number(piece).has_value(); });
   }
 
-  std::string_view flaw_in_look(const Record& record) const {
-    if (record.is_hidden) return kHidden;
+  std::optional<Use> use_of(size_t column) const {
+    if (column == layout_.reference) return Use::reference;
+    if (layout_.holds_amounts(column)) return Use::amount;
+    if (!layout_.ignores(column)) return Use::word;
+    return qualifiers_.is_headed_as_one(column) ? std::optional(Use::qualifier) : std::nullopt;
+  }
+
+  std::string flaw_in_look(const Record& record) const {
+    if (record.is_hidden) return std::string(kHidden);
     for (size_t column = 0; column < record.looks.size(); ++column) {
-      if (!layout_.ignores(column) && record.looks[column].is_struck_out) return kStruckOut;
+      const std::optional<Use> use = use_of(column);
+      if (!use) continue;
+      std::string flaw = flaw_of_cell(column, record.row, record.looks[column], *use);
+      if (!flaw.empty()) return flaw;
     }
     return "";
+  }
+
+  // Merged cells let one request, or the headings, take up several rows.
+  bool continues_row_above(const Record& record) const {
+    for (size_t column = 0; column < record.looks.size(); ++column) {
+      const bool is_own = !record.looks[column].flaws.has(Flaw::merged_down);
+      if (is_own && !layout_.ignores(column) && !is_blank(record.cell(column))) return false;
+    }
+    return !record.looks.empty();
   }
 
   const Layout& layout_;
   char separator_;
   Qualifiers qualifiers_;
+  std::vector<std::string> folded_headings_;
   std::vector<SplitFinder> splits_;
   std::vector<Line> lines_;
 };

@@ -11,6 +11,8 @@
 namespace pledger::sheets {
 namespace {
 
+constexpr size_t kMaxOperationBytes = 64;
+
 // All patterns are for folded text.
 constexpr std::string_view kCancelled =
     R"((?:revert(?:ed)?|revers(?:ed|al)|cancell?(?:ed|ation)?|void(?:ed)?|rejected|refused|)"
@@ -69,19 +71,21 @@ Qualifiers::Qualifiers(const Layout& layout) : layout_(layout) {
 }
 
 std::string Qualifiers::objection_to(const Record& record, std::string_view operation) {
+  // Each column with a mark keeps this word, so a long cell that is no operation is cut short.
+  const std::string word = fold(operation.substr(0, kMaxOperationBytes));
   for (size_t column = 0; column < record.cells.size(); ++column) {
     const std::string& cell = record.cells[column];
     if (cell.empty() || !layout_.ignores(column)) continue;
     const Kind kind = column < kinds_.size() ? kinds_[column] : Kind::other;
     std::string why(objection_to(cell, kind));
-    if (const auto row = opposite_row(record, column, kind, operation)) {
+    if (const auto row = opposite_row(record, column, kind, word)) {
       why = fmt::format(
           "is the opposite of row {}'s mark for the same operation, so one of the "
           "two is a reversal",
           *row);
     }
     if (why.empty()) continue;
-    const bool is_headed = column < layout_.headings.size() && !is_blank(layout_.headings[column]);
+    const bool is_headed = column < layout_.keys.size() && !layout_.keys[column].empty();
     return fmt::format("{} in column {} {}", quoted(cell),
                        is_headed ? quoted(layout_.headings[column]) : std::to_string(column + 1),
                        why);
@@ -119,7 +123,8 @@ std::optional<size_t> Qualifiers::opposite_row(const Record& record, size_t colu
     return std::nullopt;
   }
   const Side side{!debit.empty(), record.row};
-  const Side& first = first_sides_.try_emplace({column, fold(operation)}, side).first->second;
+  const Side& first =
+      first_sides_.try_emplace({column, std::string(operation)}, side).first->second;
   return first.is_debit == side.is_debit ? std::nullopt : std::optional(first.row);
 }
 

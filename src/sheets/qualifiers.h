@@ -15,6 +15,11 @@ class Qualifiers {
   // Why the row is not the plain request that it seems to be, or nothing. Takes rows in order.
   std::string objection_to(const Record& record, std::string_view operation);
 
+  // Whether the column's heading says that its cells may qualify their rows.
+  bool is_headed_as_one(size_t column) const {
+    return column < kinds_.size() && kinds_[column] != Kind::other;
+  }
+
  private:
   // What a heading says of its column.
   enum class Kind : uint8_t { other, currency, unit, status, remark, cancelled, side };

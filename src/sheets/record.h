@@ -7,17 +7,12 @@
 #include <vector>
 
 #include "base/result.h"
+#include "sheets/look.h"
 
 namespace pledger::sheets {
 
 // A record keeps no more cells than the widest spreadsheet has, plus one to show the excess.
 inline constexpr size_t kMaxColumns = 16'384;
-
-// What a workbook knows of a cell beside its text.
-struct Look {
-  bool is_number = false;  // So its text has a decimal point, whatever the clerk's locale.
-  bool is_struck_out = false;
-};
 
 struct Record {
   size_t row = 0;  // As a spreadsheet numbers it: from 1, empty rows included.

@@ -115,7 +115,8 @@ Result<> Cells::add_to(Record& record, Cell cell) {
   record.cells.resize(cell.column);
   record.looks.resize(cell.column);
   record.cells.push_back(std::move(shown.text));
-  record.looks.push_back({is_number, style.is_struck_out || shown.is_struck_out});
+  record.looks.push_back({is_number});
+  record.looks.back().flaws.add(Flaw::struck_out, style.is_struck_out || shown.is_struck_out);
   return {};
 }
 
