@@ -67,6 +67,21 @@ paths:
       parameters:
         - $ref: "#/components/parameters/limit"
         - &order {name: order, in: query, schema: {enum: [oldest, newest], default: oldest}}
+        - &after {name: after, in: query, description: The last page's `next_after`., schema: {type: integer}}
+        - &search
+          name: search
+          in: query
+          description: Part of a reference, a clerk's name or a counterparty's name, read as a `ref` is.
+          schema: {type: string}
+        - &by_clerk
+          name: clerk
+          in: query
+          description: The whole name of who entered, approved or rejected it.
+          schema: {type: string}
+        - &counterparty {name: counterparty, in: query, description: A member's whole name., schema: {type: string}}
+        - &operation {name: operation, in: query, schema: {$ref: "#/components/schemas/Operation"}}
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/until"
       responses:
         "200": {$ref: "#/components/responses/Requests"}
         default: *error
@@ -94,6 +109,13 @@ paths:
       parameters:
         - $ref: "#/components/parameters/limit"
         - *order
+        - *after
+        - *search
+        - *by_clerk
+        - *counterparty
+        - *operation
+        - $ref: "#/components/parameters/from"
+        - $ref: "#/components/parameters/until"
       responses:
         "200": {$ref: "#/components/responses/Requests"}
         default: *error
@@ -253,21 +275,16 @@ paths:
       x-role: view
       summary: Search the history, newest first.
       parameters:
-        - name: search
-          in: query
-          description: Part of a reference, a clerk's name or a counterparty's name.
-          schema: {type: string}
-        - name: clerk
-          in: query
-          description: The whole name of who entered, approved or rejected it.
-          schema: {type: string}
-        - {name: counterparty, in: query, description: A member's whole name., schema: {type: string}}
-        - {name: operation, in: query, schema: {$ref: "#/components/schemas/Operation"}}
+        - *search
+        - *by_clerk
+        - *counterparty
+        - *operation
         - {name: status, in: query, schema: {enum: [committed, refused, rejected]}}
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/limit"
         - {name: before, in: query, description: The last page's `next_before`., schema: *count}
+        - {name: after, in: query, description: Only entries with a higher `sequence`., schema: *count}
       responses:
         "200":
           description: One page.
@@ -1435,13 +1452,14 @@ components:
         application/json:
           schema: {type: object, maxProperties: 0}
     Requests:
-      description: The first of `count` requests.
+      description: One page. `count` is of all that wait, whatever the search.
       content:
         application/json:
           schema:
-            required: [count, requests]
+            required: [count, requests, next_after]
             properties:
               count: *count
+              next_after: {type: [integer, "null"]}
               requests: {type: array, items: {$ref: "#/components/schemas/Request"}}
     Clerk:
       description: The clerk.

@@ -63,12 +63,12 @@ Result<> time_history(const std::filesystem::path& folder, uint64_t entries) {
       {"a period", {.from_time_ms = middle_ms / 2, .until_time_ms = middle_ms}},
       {"the balance at a time", {.until_time_ms = middle_ms, .limit = 1}},
       {"repayments", {.with_labels = wallet::label_of(to_wallet(pool::Operation::repay))}},
-      {"a common text", {.containing = "inv-2027"}},
+      {"a common text", {.containing = {{"inv-2027"}}}},
       {"the one refusal, which is oldest", {.with_labels = wallet::kRefusedLabel}},
-      {"one old reference", {.containing = reference(77)}},
-      {"three letters that no row has", {.containing = "xyz"}},
-      {"three of its characters in an order that no row has", {.containing = "7-n"}},
-      {"three digits", {.containing = "123"}}};
+      {"one old reference", {.containing = {{reference(77)}}}},
+      {"three letters that no row has", {.containing = {{"xyz"}}}},
+      {"three of its characters in an order that no row has", {.containing = {{"7-n"}}}},
+      {"three digits", {.containing = {{"123"}}}}};
   for (const auto& [what, query] : queries) {
     storage->reset();  // So that nothing is decrypted yet.
     storage = wallet::open_database(file, crypto::Key());

@@ -16,6 +16,7 @@ class SocketChannel final : public Channel {
     responder_.begin_stream(200, std::move(headers));
   }
   bool write(std::string_view chunk) override { return responder_.write(chunk); }
+  bool is_open() const override { return responder_.is_open(); }
 
  private:
   net::Responder responder_;

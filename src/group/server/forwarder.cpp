@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLookAgain = 10ms;
+constexpr Duration kBetweenSweeps = 250ms;
 constexpr unsigned kMostTries = 5;
 constexpr size_t kMostHeldBytes = 256 << 20;
 
@@ -27,7 +28,8 @@ Forwarder::Forwarder(Loop& loop, FindLeader find_leader, ExpectsLeader expects_l
       expects_leader_(std::move(expects_leader)),
       send_(std::move(send)),
       next_id_(crypto::random<CallId>()),
-      alarm_(loop, [this] { on_new_leader(); }) {}
+      alarm_(loop, [this] { on_new_leader(); }),
+      sweep_(loop, [this] { drop_abandoned(); }) {}
 
 void Forwarder::take(net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
   if (!request.body.empty() && held_bytes_ + request.body.size() > kMostHeldBytes) {
@@ -63,7 +65,20 @@ void Forwarder::send_waiting() {
     call.request.term = leader->term;
     send_(leader->member, {id, call.request, {call.body}});
     sent_.emplace(id, std::move(call));
+    sweep_.ring_by(loop_.now() + kBetweenSweeps);
   }
+}
+
+// The leader cannot see a client go, and would keep its search or its event stream. A call that
+// changes something is left to finish, as on one machine.
+void Forwarder::drop_abandoned() {
+  for (auto next = sent_.begin(); next != sent_.end();) {
+    const auto& [id, call] = *next++;
+    if (call.request.method != "GET" || call.channel->is_open()) continue;
+    send_(call.sent_to->member, {id, ClientGone{}});
+    remove(id);
+  }
+  if (!sent_.empty()) sweep_.ring_by(loop_.now() + kBetweenSweeps);
 }
 
 // A leader that is only late keeps its calls, until another leads or none is expected.

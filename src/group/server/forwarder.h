@@ -44,6 +44,7 @@ class Forwarder {
 
   void wait(Call call);
   void send_waiting();
+  void drop_abandoned();
   Call remove(CallId id);
   void lose(CallId id);
   void lose_if(const std::function<bool(const Leader&)>& is_lost);
@@ -58,6 +59,7 @@ class Forwarder {
   Calls sent_;
   size_t held_bytes_ = 0;
   Alarm alarm_;
+  Alarm sweep_;
 };
 
 }  // namespace pledger::group

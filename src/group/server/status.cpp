@@ -44,6 +44,7 @@ class MetricsChannel final : public service::Channel {
   }
   void begin_stream(net::Headers headers) override { channel_->begin_stream(std::move(headers)); }
   bool write(std::string_view chunk) override { return channel_->write(chunk); }
+  bool is_open() const override { return channel_->is_open(); }
 
  private:
   std::unique_ptr<Channel> channel_;

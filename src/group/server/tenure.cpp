@@ -39,8 +39,9 @@ class Tenure::Channel final : public service::Channel {
   void begin_stream(net::Headers headers) override { pass({id_, StreamBegins{to_wire(headers)}}); }
   bool write(std::string_view chunk) override {
     pass({id_, StreamData{}, {net::share(chunk)}});
-    return *is_wanted_;
+    return is_open();
   }
+  bool is_open() const override { return *is_wanted_; }
 
  private:
   void pass(Parcel parcel) {

@@ -1,4 +1,5 @@
 // The second clerk's part, and the rule that calls for it.
+#include "service/api/open_requests.h"
 #include "service/api/orders.h"
 #include "service/api/routes.h"
 
@@ -11,7 +12,7 @@ constexpr size_t kMaxAtOnce = 1'000;
 constexpr std::chrono::seconds kPatienceForRejection{10};
 
 Result<> list(Context& context, const Call::Ptr& call) {
-  return list_open(context, *call, context.wallet.held(), kMaxAtOnce);
+  return list_open(context, call, context.wallet.held());
 }
 
 Result<std::vector<wallet::Request>> read_restated(Context& context, const Call::Ptr& call) {

@@ -15,6 +15,7 @@ class Channel {
   virtual void send(net::HttpReply reply) = 0;
   virtual void begin_stream(net::Headers headers) = 0;
   virtual bool write(std::string_view chunk) = 0;  // False once the client has gone.
+  virtual bool is_open() const = 0;  // Whether the client still waits. Any thread may ask.
 };
 
 // Any one thread may answer it.
@@ -32,6 +33,8 @@ class Call {
 
   void begin_stream(std::string content_type);
   bool write(std::string_view chunk) { return channel_->write(chunk); }
+  // False once the caller has gone, so that long work for it can stop.
+  bool is_wanted() const { return channel_->is_open(); }
 
   const net::HttpRequest request;
   std::string parameter;  // What stood for the route's {placeholder}.

@@ -7,55 +7,79 @@
 namespace pledger::service {
 namespace {
 
-// A backlog goes out at about 4 MB a second. A client that cannot keep up is cut off, and resumes.
 constexpr size_t kPageEntries = 500;
-constexpr std::chrono::milliseconds kBetweenPages{50};
+// A reader rests in proportion to its work. So it shows at most 10,000 entries a second, and sends
+// at most 50 MB a second over all streams. A client that cannot keep up is cut off, and resumes.
+constexpr std::chrono::microseconds kRestPerEntry{100};
+constexpr std::chrono::nanoseconds kRestPerByteSent{20};
+constexpr std::chrono::milliseconds kRestAfterFailure{50};
 constexpr std::chrono::seconds kBetweenBeats{15};
 
 }  // namespace
 
 Result<> Events::subscribe(Call::Ptr call, uint64_t from_sequence) {
+  std::erase_if(streams_, [](const auto& entry) { return !entry.second.call->is_wanted(); });
   if (streams_.size() >= kMaxStreams) return fail("busy", "too many event streams are open");
   call->begin_stream("text/event-stream");
   const uint64_t id = next_id_++;
-  streams_[id] = {std::move(call), from_sequence};
-  read(id);
+  streams_[id] = {std::move(call), from_sequence, &backlog_};
+  wake(backlog_);
   beat_later(id);
   return {};
 }
 
-void Events::on_history() {
-  for (auto& [id, stream] : streams_) {
-    stream.outdated = true;
-    if (!stream.reading) read(id);
-  }
+void Events::on_history() { wake(live_); }
+
+void Events::wake(Reader& reader) {
+  reader.has_work = reader.is_busy;
+  const std::optional<uint64_t> from = reader.is_busy ? std::nullopt : next_page_for(reader);
+  if (!from) return;
+  reader.is_busy = true;
+  wallet_.history({.from_sequence = *from, .newest_first = false, .limit = kPageEntries},
+                  lifetime_.guard([this, &reader, from = *from](const Result<Page>& page) {
+                    const Duration rest = page ? hand_out(reader, from, *page) : kRestAfterFailure;
+                    reader.has_work |= !page || page->size() == kPageEntries;
+                    loop_.after(rest, lifetime_.guard([this, &reader] {
+                      reader.is_busy = false;
+                      if (reader.has_work || &reader == &backlog_) wake(reader);
+                    }));
+                  }));
 }
 
-void Events::read(uint64_t id) {
-  const auto found = streams_.find(id);
-  if (found == streams_.end()) return;
-  Stream& stream = found->second;
-  stream.reading = true;
-  stream.outdated = false;
-  wallet_.history(
-      {.from_sequence = stream.next_sequence, .newest_first = false, .limit = kPageEntries},
-      lifetime_.guard([this, id](const auto& entries) { on_read(id, entries); }));
+std::optional<uint64_t> Events::next_page_for(const Reader& reader) const {
+  const auto rank = &reader == &live_ ? &Stream::next_sequence : &Stream::last_turn;
+  const Stream* first = nullptr;
+  for (const auto& [id, stream] : streams_) {
+    if (stream.reader == &reader && (!first || stream.*rank < first->*rank)) first = &stream;
+  }
+  return first != nullptr ? std::optional(first->next_sequence) : std::nullopt;
 }
 
-void Events::on_read(uint64_t id, const Result<std::vector<wallet::HistoryEntry>>& entries) {
-  if (!streams_.contains(id)) return;
-  Stream& stream = streams_.at(id);
-  if (entries && !entries->empty()) {
-    const Views views(wallet_, plugins_);
-    std::string chunk;
-    for (const wallet::HistoryEntry& entry : *entries) {
-      chunk += fmt::format("id: {}\ndata: {}\n\n", entry.sequence, to_text(views.entry(entry)));
-    }
-    stream.next_sequence = entries->back().sequence + 1;
-    if (!write(id, chunk)) return;
+Duration Events::hand_out(Reader& reader, uint64_t from_sequence, const Page& page) {
+  const Views views(wallet_, plugins_);
+  std::string text;
+  std::map<uint64_t, size_t> offsets;  // Where the event of each sequence starts in `text`.
+  for (const wallet::HistoryEntry& entry : page) {
+    offsets[entry.sequence] = text.size();
+    text += fmt::format("id: {}\ndata: {}\n\n", entry.sequence, to_text(views.entry(entry)));
   }
-  stream.reading = !entries || entries->size() == kPageEntries || stream.outdated;
-  if (stream.reading) loop_.after(kBetweenPages, lifetime_.guard([this, id] { read(id); }));
+  const bool reaches_the_end = page.size() < kPageEntries;
+  size_t bytes_sent = 0;
+  for (auto next = streams_.begin(); next != streams_.end();) {
+    auto& [id, stream] = *next++;
+    if (stream.reader != &reader || stream.next_sequence < from_sequence) continue;
+    if (reaches_the_end) stream.reader = &live_;
+    const auto first = offsets.lower_bound(stream.next_sequence);
+    if (first == offsets.end()) continue;
+    stream.next_sequence = page.back().sequence + 1;
+    stream.last_turn = ++turns_;
+    bytes_sent += text.size() - first->second;
+    write(id, std::string_view(text).substr(first->second));
+  }
+  // The history may have grown since this page was read.
+  if (reaches_the_end && &reader == &backlog_) wake(live_);
+  return std::chrono::duration_cast<Duration>(page.size() * kRestPerEntry +
+                                              bytes_sent * kRestPerByteSent);
 }
 
 void Events::beat_later(uint64_t id) {

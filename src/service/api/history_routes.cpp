@@ -1,8 +1,6 @@
 // The history: searching it, and following it as it grows.
-#include "notes/ref.h"
-#include "service/api/member_names.h"
-#include "service/api/orders.h"
 #include "service/api/routes.h"
+#include "service/api/search.h"
 
 namespace pledger::service {
 namespace {
@@ -12,60 +10,41 @@ using wallet::HistoryEntry;
 using wallet::HistoryQuery;
 
 constexpr size_t kMaxPageEntries = 1'000;
-constexpr size_t kMaxSearchBytes = 256;
 
-Result<uint32_t> labels_for(const Context& context, const std::optional<std::string>& operation,
-                            const std::optional<std::string>& status) {
+Result<uint32_t> label_for(const std::optional<std::string>& status) {
   static const std::map<std::string, uint32_t> kStatuses = {{"committed", wallet::kCommittedLabel},
                                                             {"refused", wallet::kRefusedLabel},
                                                             {"rejected", wallet::kRejectedLabel}};
-  if (status && !kStatuses.contains(*status)) {
-    return fail("bad_request", "`status` is committed, refused or rejected");
-  }
-  const uint32_t labels = status ? kStatuses.at(*status) : 0;
-  if (!operation) return labels;
-  return operation_named(context, *operation).map([&](wallet::Operation named) {
-    return labels | wallet::label_of(named);
-  });
+  if (!status) return 0;
+  if (kStatuses.contains(*status)) return kStatuses.at(*status);
+  return fail("bad_request", "`status` is committed, refused or rejected");
 }
 
-std::optional<notes::MemberId> counterparty_of(const HistoryEntry& entry) {
-  if (const auto* own = std::get_if<wallet::Decision>(&entry.what)) return own->request.to;
-  if (const auto* received = std::get_if<wallet::Transfer>(&entry.what)) return received->from;
-  return std::nullopt;
-}
-
-// The store finds entries by a part of their text. Whole names are compared here.
-struct Search {
+// Reads from the store until it has a page of the entries that the search names.
+struct Reading {
   Context& context;
   Call::Ptr call;
+  Search search;
   HistoryQuery query;
   size_t limit = 0;
-  std::optional<std::string> clerk{};
-  std::optional<notes::MemberId> member{};
   Slots::Slot slot{};
   std::vector<HistoryEntry> found{};
-
-  bool wants(const HistoryEntry& entry) const {
-    return (!clerk || clerk == entry.clerk || clerk == entry.approver ||
-            clerk == entry.declined_by) &&
-           (!member || member == counterparty_of(entry));
-  }
 
   void read() && {
     wallet::Wallet& wallet = context.wallet;
     const HistoryQuery page = query;
-    wallet.history(page, [search = std::move(*this)](auto entries) mutable {
-      if (!entries) return search.call->send_error(entries.error());
+    wallet.history(page, [reading = std::move(*this)](auto entries) mutable {
+      if (!entries) return reading.call->send_error(entries.error());
       for (const HistoryEntry& entry : *entries) {
-        if (search.wants(entry)) search.found.push_back(entry);
+        if (reading.search.names(entry)) reading.found.push_back(entry);
       }
-      if (entries->size() < search.query.limit || search.found.size() > search.limit) {
-        return search.reply();
+      if (entries->size() < reading.query.limit || reading.found.size() > reading.limit) {
+        return reading.reply();
       }
-      search.query.until_sequence = entries->back().sequence;
-      search.query.limit = kMaxPageEntries;
-      std::move(search).read();
+      if (!reading.call->is_wanted()) return;
+      reading.query.until_sequence = entries->back().sequence;
+      reading.query.limit = kMaxPageEntries;
+      std::move(reading).read();
     });
   }
 
@@ -79,56 +58,24 @@ struct Search {
   }
 };
 
-// Without other text to look for, a name is that text, so that the store's index is used.
-Result<> add_names(Search& search, const std::optional<std::string>& clerk,
-                   const std::optional<std::string>& member) {
-  std::string& text = search.query.containing;
-  if (member) {
-    const auto head = current_seal(search.context);
-    PLEDGER_TRY(head);
-    const auto id = MemberNames((*head)->registry()).find(*member);
-    PLEDGER_TRY(id);
-    search.member = *id;
-    if (text.empty()) text = (*head)->registry().members().at(*id).name;
-  }
-  if (clerk) {
-    // The wallet's own requests carry a name that no clerk could have.
-    search.clerk = normalise_clerk_name(*clerk).value_or(*clerk);
-    if (text.empty()) text = *search.clerk;
-  }
-  return {};
-}
-
 Result<> show_history(Context& context, const Call::Ptr& call) {
   Input input = query_of(*call);
   const size_t limit = input.number("limit", 1, kMaxPageEntries).value_or(50);
-  const std::string text = input.optional_text("search").value_or("");
-  const auto clerk = input.optional_text("clerk");
-  const auto member = input.optional_text("counterparty");
-  const auto labels =
-      labels_for(context, input.optional_text("operation"), input.optional_text("status"));
-  const HistoryQuery query{
-      .until_sequence =
-          input.number("before", 0, HistoryQuery::kNoEnd).value_or(HistoryQuery::kNoEnd),
-      .from_time_ms = input.time_ms("from").value_or(0),
-      .until_time_ms = input.time_ms("until").value_or(HistoryQuery::kNoEnd),
-      .with_labels = labels.value_or(0),
-      .containing = notes::normalise_ref(text).value_or(text),
-      .limit = limit + 1};
-  PLEDGER_TRY(input.check());
-  PLEDGER_TRY(labels);
-  if (text.size() > kMaxSearchBytes) return fail("bad_request", "`search` is too long");
-  if (clerk && (clerk->empty() || clerk->size() > kMaxSearchBytes)) {
-    return fail("bad_request", "`clerk` is a clerk's name");
-  }
-  if (query.from_time_ms > query.until_time_ms)
-    return fail("bad_request", "`from` is after `until`");
-  Search search{context, call, query, limit};
-  PLEDGER_TRY(add_names(search, clerk, member));
-  const auto slot = search.query.containing.empty() ? Slots::Slot() : context.search_slots.take();
+  const auto before = input.number("before", 0, HistoryQuery::kNoEnd);
+  const auto after = input.number("after", 0, HistoryQuery::kNoEnd - 1);
+  const auto label = label_for(input.optional_text("status"));
+  const auto search = Search::read(context, input);
+  PLEDGER_TRY(search);
+  PLEDGER_TRY(label);
+  HistoryQuery query = search->to_query();
+  query.from_sequence = after ? *after + 1 : 0;
+  query.until_sequence = before.value_or(HistoryQuery::kNoEnd);
+  query.with_labels |= *label;
+  query.limit = limit + 1;
+  query.is_abandoned = [call] { return !call->is_wanted(); };
+  const auto slot = query.containing.empty() ? Slots::Slot() : context.search_slots.take();
   PLEDGER_TRY(slot);
-  search.slot = *slot;
-  std::move(search).read();
+  Reading{context, call, *search, std::move(query), limit, *slot}.read();
   return {};
 }
 

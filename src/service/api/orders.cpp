@@ -56,26 +56,6 @@ Result<wallet::Request> read_request(const Context& context, Input& input) {
   return request;
 }
 
-Result<> list_open(Context& context, Call& call,
-                   const std::map<wallet::Ticket, wallet::SharedRecord>& requests, size_t most) {
-  Input query = query_of(call);
-  const size_t limit = query.number("limit", 1, most).value_or(50);
-  const std::string order = query.optional_text("order").value_or("oldest");
-  PLEDGER_TRY(query.check());
-  if (order != "oldest" && order != "newest")
-    return fail("bad_request", "`order` is oldest or newest");
-  PLEDGER_TRY(current_seal(context));
-  nlohmann::json listed = nlohmann::json::array();
-  const auto list_from = [&](auto entry) {
-    for (; listed.size() < std::min(limit, requests.size()); ++entry) {
-      listed.push_back(context.views().state(entry->second->state()));
-    }
-  };
-  order == "oldest" ? list_from(requests.begin()) : list_from(requests.rbegin());
-  call.reply({{"count", requests.size()}, {"requests", std::move(listed)}});
-  return {};
-}
-
 Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
                         bool try_again, Duration patience, Callback<const wallet::Answer&> done) {
   if (context.restore.is_unconfirmed()) {

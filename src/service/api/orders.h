@@ -16,10 +16,6 @@ Result<RequestName> read_name(const Context& context, Input& input);
 // The same, with `amount`, `counterparty` and `details`.
 Result<wallet::Request> read_request(const Context& context, Input& input);
 
-// Answers with the oldest or newest of `requests`, which have no outcome, and with their count.
-Result<> list_open(Context& context, Call& call,
-                   const std::map<wallet::Ticket, wallet::SharedRecord>& requests, size_t most);
-
 // Enters a request in the name of the call's clerk. `done` gets it once it is final or awaits
 // approval, or else as it stands after `patience`. It is saved by then.
 Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,

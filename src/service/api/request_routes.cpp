@@ -1,4 +1,5 @@
 // Entering requests, and asking after them.
+#include "service/api/open_requests.h"
 #include "service/api/orders.h"
 #include "service/api/routes.h"
 
@@ -6,8 +7,6 @@ namespace pledger::service {
 namespace {
 
 using nlohmann::json;
-
-constexpr size_t kMaxListed = 1'000;
 
 Result<> enter(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
@@ -38,7 +37,7 @@ Result<> show(Context& context, const Call::Ptr& call) {
 }
 
 Result<> list_pending(Context& context, const Call::Ptr& call) {
-  return list_open(context, *call, context.wallet.pending(), kMaxListed);
+  return list_open(context, call, context.wallet.pending());
 }
 
 Result<> list_members(Context& context, const Call::Ptr& call) {

@@ -19,8 +19,9 @@ class Recorder final : public Channel {
   void begin_stream(net::Headers headers) override { begin(200, std::move(headers)); }
   bool write(std::string_view chunk) override {
     response_->text += chunk;
-    return response_.use_count() > 1;
+    return is_open();
   }
+  bool is_open() const override { return response_.use_count() > 1; }
 
  private:
   void begin(unsigned status, net::Headers headers) {

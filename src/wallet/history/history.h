@@ -74,6 +74,8 @@ inline constexpr uint32_t kCommittedLabel = 1U << 8;  // Transfers and openings 
 inline constexpr uint32_t kRefusedLabel = 1U << 9;
 inline constexpr uint32_t kReceivedLabel = 1U << 10;
 inline constexpr uint32_t kRejectedLabel = 1U << 11;  // Withdrawals have it too.
+// For HistoryQuery::containing: a clerk's whole name, as it stands in a row's text.
+HistoryQuery::Spellings spellings_of_clerk(const std::string& name);
 
 HistoryRow to_row(const HistoryEntry& entry, const notes::Registry& registry);
 Result<std::vector<HistoryEntry>> from_rows(std::span<const HistoryRow> rows);

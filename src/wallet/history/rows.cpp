@@ -71,6 +71,10 @@ uint32_t label_of(Operation operation) {
   return code < 8 ? 1U << code : code << 16 | (code ^ 0xFF) << 24;
 }
 
+HistoryQuery::Spellings spellings_of_clerk(const std::string& name) {
+  return {'\n' + name + '\n', '\n' + name + '+', '+' + name + '\n'};
+}
+
 HistoryRow to_row(const HistoryEntry& entry, const notes::Registry& registry) {
   HistoryRow row{.sequence = entry.sequence,
                  .unix_time_ms = entry.unix_time_ms,

@@ -98,6 +98,7 @@ class Database final : public Storage {
     std::vector<HistoryRow> rows;
     for (history_table::Span& span : *spans) {
       while (!span.empty() && rows.size() < query.limit) {
+        if (query.is_abandoned && query.is_abandoned()) return fail("busy", "the caller has gone");
         PLEDGER_TRY(
             in_turn([&] { return history_table::read_some(connection_, query, span, rows); }));
       }

@@ -56,10 +56,41 @@ std::vector<uint32_t> gram_bits(const Summary& summary, std::string_view text) {
   return bits;
 }
 
-bool has_all(const Summary& summary, ByteView grams, std::span<const uint32_t> bits) {
-  return grams.size() != summary.bytes ||
-         std::ranges::all_of(bits, [&](uint32_t bit) { return grams[bit / 8] >> bit % 8 & 1; });
-}
+// Tells from a block's summary whether the block may have the texts that a query looks for.
+class Sieve {
+ public:
+  explicit Sieve(const HistoryQuery& query) : summary_(summary_for(query)) {
+    for (const HistoryQuery::Spellings& spellings : query.containing) {
+      std::vector<Bits>& text = texts_.emplace_back();
+      for (const std::string& spelling : spellings) text.push_back(gram_bits(summary_, spelling));
+    }
+  }
+
+  const Summary& summary() const { return summary_; }
+
+  bool passes(ByteView grams) const {
+    const auto has_bit = [&](uint32_t bit) { return (grams[bit / 8] >> bit % 8 & 1) != 0; };
+    const auto has_spelling = [&](const Bits& bits) { return std::ranges::all_of(bits, has_bit); };
+    const auto has_text = [&](const auto& text) { return std::ranges::any_of(text, has_spelling); };
+    return grams.size() != summary_.bytes || std::ranges::all_of(texts_, has_text);
+  }
+
+ private:
+  using Bits = std::vector<uint32_t>;
+
+  // Long runs rule out more, but say nothing of a spelling that is shorter than they are.
+  static const Summary& summary_for(const HistoryQuery& query) {
+    const auto is_short = [](const HistoryQuery::Spellings& spellings) {
+      return std::ranges::any_of(spellings, [](const std::string& spelling) {
+        return spelling.size() < kLongRuns.shortest_run;
+      });
+    };
+    return std::ranges::any_of(query.containing, is_short) ? kShortRuns : kLongRuns;
+  }
+
+  const Summary& summary_;
+  std::vector<std::vector<Bits>> texts_;
+};
 
 Result<> summarise(sql::Connection& connection, const Summary& summary, Span block) {
   uint64_t labels = 0;
@@ -131,24 +162,23 @@ Result<> append(sql::Connection& connection, std::span<const HistoryRow> rows) {
 Result<std::vector<Span>> spans_for(sql::Connection& connection, const HistoryQuery& query) {
   const auto bounds = bounds_of(connection, query);
   PLEDGER_TRY(bounds);
-  const bool is_short =
-      !query.containing.empty() && query.containing.size() < kLongRuns.shortest_run;
-  const Summary& summary = is_short ? kShortRuns : kLongRuns;
-  const std::vector<uint32_t> bits = gram_bits(summary, query.containing);
-  if (bounds->empty() || (bits.empty() && query.with_labels == 0)) return std::vector{*bounds};
+  const Sieve sieve(query);
+  if (bounds->empty() || (query.containing.empty() && query.with_labels == 0)) {
+    return std::vector{*bounds};
+  }
 
   std::vector<Span> spans;
   uint64_t unsummarised = bounds->from;
   const auto take = [&](sql::Columns block) {
     unsummarised = block.number(0);
     if ((block.number(2) & query.with_labels) == query.with_labels &&
-        has_all(summary, block.bytes(3), bits)) {
+        sieve.passes(block.bytes(3))) {
       spans.push_back(
           {std::max(block.number(1), bounds->from), std::min(unsummarised, bounds->until)});
     }
     return unsummarised < bounds->until;
   };
-  PLEDGER_TRY(connection.query(summary.select_after, take, bounds->from));
+  PLEDGER_TRY(connection.query(sieve.summary().select_after, take, bounds->from));
   spans.push_back({unsummarised, bounds->until});
   if (query.newest_first) std::ranges::reverse(spans);
   return spans;

@@ -7,11 +7,17 @@
 namespace pledger::wallet {
 
 bool HistoryQuery::accepts(uint32_t labels, std::string_view text) const {
-  if ((labels & with_labels) != with_labels) return false;
+  const auto is_in_text = [&](const Spellings& spellings) { return has_one_of(spellings, text); };
+  return (labels & with_labels) == with_labels && std::ranges::all_of(containing, is_in_text);
+}
+
+bool HistoryQuery::has_one_of(const Spellings& spellings, std::string_view text) {
   const auto same_letter = [](char one, char other) {
     return absl::ascii_toupper(one) == absl::ascii_toupper(other);
   };
-  return containing.empty() || !std::ranges::search(text, containing, same_letter).empty();
+  return std::ranges::any_of(spellings, [&](const std::string& spelling) {
+    return spelling.empty() || !std::ranges::search(text, spelling, same_letter).empty();
+  });
 }
 
 }  // namespace pledger::wallet

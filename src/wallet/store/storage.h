@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <limits>
 #include <map>
 
@@ -34,18 +35,22 @@ struct HistoryRow {
 // The balance at a time is in the newest row until that time.
 struct HistoryQuery {
   static constexpr uint64_t kNoEnd = std::numeric_limits<int64_t>::max();
+  using Spellings = std::vector<std::string>;  // Plain text. ASCII letters match in either case.
 
   uint64_t from_sequence = 0;
   uint64_t until_sequence = kNoEnd;
   uint64_t from_time_ms = 0;
   uint64_t until_time_ms = kNoEnd;
-  uint32_t with_labels = 0;  // Rows that have all of these.
-  std::string containing;    // Plain text. ASCII letters match in either case.
+  uint32_t with_labels = 0;           // Rows that have all of these.
+  std::vector<Spellings> containing;  // Rows that have one spelling of each.
   bool newest_first = true;
   size_t limit = 50;
+  // If set, a long read asks it now and then, on a disk thread, and may fail with `busy` if so.
+  std::function<bool()> is_abandoned;
 
   // Whether a row within the bounds is wanted.
   bool accepts(uint32_t labels, std::string_view text) const;
+  static bool has_one_of(const Spellings& spellings, std::string_view text);
 };
 
 // Writes that take effect together or not at all.

@@ -68,9 +68,10 @@ TEST_F(DatabaseTest, AgreesWithTheFakeOnRandomWritesAndQueries) {
     EXPECT_EQ(database->get(table, prefix).value(), fake.get(table, prefix).value());
     EXPECT_EQ(database->list(table, prefix).value(), fake.list(table, prefix).value());
     HistoryQuery query{.with_labels = below(8),
-                       .containing = word(),
+                       .containing = {{word()}},
                        .newest_first = below(2) == 0,
                        .limit = below(2) == 0 ? 7U : 5000U};
+    if (round % 3 == 0) query.containing.push_back({"aab%", "b%_a"});
     if (below(3) == 0) query.from_sequence = below(sequence);
     if (below(3) == 0) query.until_sequence = below(sequence + 9);
     if (below(3) == 0) query.from_time_ms = below(time + 2);
@@ -89,7 +90,7 @@ TEST_F(DatabaseTest, ASearchFindsEveryRareRowAmongMany) {
   }
   ASSERT_TRUE(database->apply(batch));
   for (const HistoryRow& row : batch.history) {
-    const HistoryQuery query{.containing = "iNV" + row.text.substr(3),
+    const HistoryQuery query{.containing = {{"iNV" + row.text.substr(3)}},
                              .newest_first = row.sequence % 2 == 0};
     ASSERT_EQ(database->history(query).value(), std::vector{row});
   }
@@ -109,7 +110,7 @@ TEST(HistoryTable, ASearchOfAnyLengthPassesOverBlocksThatLackIt) {
   for (const char* text : {"q", "7v", "1-7", "q1-7v"}) {
     uint64_t to_read = 0;
     bool finds_it = false;
-    for (const auto spans = history_table::spans_for(connection, {.containing = text});
+    for (const auto spans = history_table::spans_for(connection, {.containing = {{text}}});
          const history_table::Span& span : spans.value()) {
       to_read += span.until - span.from;
       finds_it |= span.from <= 9'000 && 9'000 < span.until;
@@ -119,9 +120,19 @@ TEST(HistoryTable, ASearchOfAnyLengthPassesOverBlocksThatLackIt) {
   }
 }
 
+TEST_F(DatabaseTest, ASearchStopsOnceItsCallerHasGone) {
+  const auto database = open();
+  WriteBatch batch;
+  for (uint64_t index = 0; index < 5000; ++index) batch.history.push_back({index, index, 1, "INV"});
+  ASSERT_TRUE(database->apply(batch));
+  int asked = 0;
+  EXPECT_FALSE(database->history({.limit = 5000, .is_abandoned = [&] { return ++asked == 2; }}));
+  EXPECT_EQ(asked, 2);
+}
+
 TEST(HistoryQuery, SearchesForPlainTextInEitherCase) {
-  EXPECT_TRUE(HistoryQuery{.containing = "nv-7"}.accepts(0, "INV-77"));
-  EXPECT_FALSE(HistoryQuery{.containing = "I%7"}.accepts(0, "INV-77"));
+  EXPECT_TRUE(HistoryQuery{.containing = {{"nv-7"}}}.accepts(0, "INV-77"));
+  EXPECT_FALSE(HistoryQuery{.containing = {{"I%7"}}}.accepts(0, "INV-77"));
   EXPECT_FALSE(HistoryQuery{.with_labels = 3}.accepts(1, "INV-77"));
 }
 

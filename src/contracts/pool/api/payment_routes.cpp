@@ -1,8 +1,8 @@
 // Listing payments, and showing where one stands.
 #include "contracts/pool/api/csv_reply.h"
 #include "contracts/pool/api/plugin.h"
-#include "notes/ref.h"
 #include "service/api/member_names.h"
+#include "service/api/search.h"
 
 namespace pledger::service {
 namespace {
@@ -116,8 +116,8 @@ Result<> reply_with_entries(Context& context, Call& call, const Query& query,
 // The book has an index for the filter, and history has one for the text. A search reads a bounded
 // number by each in turn, so it is quick unless both match many payments and few are in both.
 Result<> search(Context& context, const Call::Ptr& call, Query query) {
-  const wallet::HistoryQuery text{.containing =
-                                      notes::normalise_ref(query.search).value_or(query.search)};
+  const wallet::HistoryQuery text{
+      .containing = {spellings_of(query.search, context.wallet.follower().head()->registry())}};
   auto found = engine_of(context).book().payments().list(query.filter, query.before, kMaxListed);
   const auto slot = context.search_slots.take();
   PLEDGER_TRY(found);
@@ -139,6 +139,7 @@ Result<> search(Context& context, const Call::Ptr& call, Query query) {
   older.with_labels = wallet::label_of(to_wallet(pool::Operation::pay)) |
                       (query.filter.is_received ? wallet::kReceivedLabel : 0);
   older.limit = kMostEntriesSearched;
+  older.is_abandoned = [call] { return !call->is_wanted(); };
   context.wallet.history(older, [&context, call, query, slot, found](const auto& entries) {
     const Result<> replied = entries.and_then(
         [&](const auto& read) { return reply_with_entries(context, *call, query, *found, read); });

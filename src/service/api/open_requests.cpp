@@ -1,0 +1,83 @@
+#include "service/api/open_requests.h"
+
+#include "service/api/search.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+using Requests = std::map<wallet::Ticket, wallet::SharedRecord>;
+
+constexpr size_t kMaxListed = 1'000;
+// The requests belong to the loop that answers clerks, so a long search is made in short turns.
+constexpr size_t kComparisonsPerTurn = 4'000;
+constexpr std::chrono::milliseconds kBetweenTurns{2};
+
+struct Listing {
+  Context& context;
+  Call::Ptr call;
+  const Requests& requests;
+  Search search;
+  size_t limit = 0;
+  bool is_oldest_first = true;
+  std::optional<wallet::Ticket> passed;  // The last request that was looked at.
+  Slots::Slot slot{};
+  json listed = json::array();
+
+  Requests::const_iterator next() const {
+    if (is_oldest_first) return passed ? requests.upper_bound(*passed) : requests.begin();
+    const auto after = passed ? requests.lower_bound(*passed) : requests.end();
+    return after == requests.begin() ? requests.end() : std::prev(after);
+  }
+
+  void take_turn() && {
+    const Views views = context.views();
+    for (size_t work = 0; work < kComparisonsPerTurn; work += 1 + search.text.size()) {
+      const auto request = next();
+      if (request == requests.end()) return reply(json());
+      if (search.finds(request->second->state())) {
+        if (listed.size() == limit) return reply(*passed);
+        listed.push_back(views.state(request->second->state()));
+      }
+      passed = request->first;
+    }
+    std::move(*this).go_on_later();
+  }
+
+  void go_on_later() && {
+    if (!call->is_wanted()) return;
+    if (!slot) {
+      auto taken = context.search_slots.take();
+      if (!taken) return call->send_error(taken.error());
+      slot = std::move(*taken);
+    }
+    Context& owner = context;
+    owner.loop.after(kBetweenTurns, owner.lifetime.guard([rest = std::move(*this)]() mutable {
+      std::move(rest).take_turn();
+    }));
+  }
+
+  void reply(json next_after) {
+    call->reply({{"count", requests.size()},
+                 {"requests", std::move(listed)},
+                 {"next_after", std::move(next_after)}});
+  }
+};
+
+}  // namespace
+
+Result<> list_open(Context& context, const Call::Ptr& call, const Requests& requests) {
+  Input query = query_of(*call);
+  const size_t limit = query.number("limit", 1, kMaxListed).value_or(50);
+  const std::string order = query.optional_text("order").value_or("oldest");
+  const std::optional<wallet::Ticket> after = query.number("after", 0, INT64_MAX);
+  auto search = Search::read(context, query);
+  PLEDGER_TRY(search);
+  if (order != "oldest" && order != "newest") {
+    return fail("bad_request", "`order` is oldest or newest");
+  }
+  Listing{context, call, requests, std::move(*search), limit, order == "oldest", after}.take_turn();
+  return {};
+}
+
+}  // namespace pledger::service

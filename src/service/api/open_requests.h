@@ -1,0 +1,12 @@
+// Listing and searching the requests that have no outcome yet.
+#pragma once
+
+#include "service/api/context.h"
+
+namespace pledger::service {
+
+// Answers with a page of `requests`, which are the wallet's pending or held ones.
+Result<> list_open(Context& context, const Call::Ptr& call,
+                   const std::map<wallet::Ticket, wallet::SharedRecord>& requests);
+
+}  // namespace pledger::service
