@@ -1,14 +1,18 @@
 #include "bench/driver.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <future>
 #include <numeric>
 #include <set>
 
 #include "base/cores.h"
+#include "bench/cpu_meter.h"
 #include "bench/lane.h"
 #include "bench/meeting.h"
+#include "bench/overture.h"
+#include "bench/prepared_stores.h"
 #include "bench/shares.h"
 #include "net/worker_pool.h"
 
@@ -20,8 +24,15 @@ using namespace std::chrono_literals;
 // Syncs mostly wait, so there are many more threads than cores.
 constexpr unsigned kDiskThreads = 64;
 constexpr auto kPatienceForReady = 15min;
+constexpr auto kNoticeToLanes = 100ms;
+// So few wallets' detail files load nothing, and a small run should not wait half a minute.
+constexpr size_t kMostWithoutQuietSeals = 128;
 
 Instant now() { return std::chrono::floor<Duration>(std::chrono::steady_clock::now()); }
+
+std::filesystem::path measures_beside(const std::filesystem::path& results) {
+  return results.string() + ".measures";
+}
 
 bool is_served(const cluster::Layout& layout, const std::string& party) {
   return std::ranges::count(layout.addresses().wallet_names, party) > 0;
@@ -56,44 +67,54 @@ class Driver {
     if (seeds->size() < traffic_.size()) {
       return fail("bad_workload", "the cluster was laid out for a workload with other members");
     }
+    PLEDGER_TRY(prepare(*seeds));
     stage_ = std::make_unique<Stage>(layout_, workload_, options_, *seeds, disk_, scanning_,
-                                     cpu_provers_, delay_provers_, results_);
+                                     cpu_provers_, delay_provers_, results_, last_quiet_seal_);
     stage_->steps_left = parties_.size();
-    PLEDGER_TRY(open_wallets());
     spdlog::info("waiting for {} wallets to catch up with the cluster", parties_.size());
+    PLEDGER_TRY(open_wallets());
     if (!finish_steps(kPatienceForReady)) return fail("not_ready", "the wallets did not catch up");
     return {};
   }
 
-  void play(Instant start) {
+  void play(Instant start, const PlayObservers& observers) {
+    const Duration patience = std::chrono::seconds(options_.patience_s);
+    std::this_thread::sleep_until(start - kNoticeToLanes);
     stage_->steps_left = std::transform_reduce(parties_.begin(), parties_.end(), size_t{0},
                                                std::plus{}, [&](auto id) { return traffic_[id]; });
     for (auto& lane : lanes_) lane->loop().post([&lane, start] { lane->play(start); });
-    const std::chrono::seconds patience(options_.patience_s);
-    const std::chrono::duration<double> span(span_s());
-    std::this_thread::sleep_for(start + span - now());
+    std::this_thread::sleep_until(start);
+    CpuMeter meter({getpid()});
+    if (observers.on_start) observers.on_start(start, [this] { return feed_sources(); });
+    std::this_thread::sleep_until(start + std::chrono::duration<double>(span_s()));
     const bool is_answered = finish_steps(patience);
+    cpu_use_ = meter.read();
+    if (observers.on_answered) observers.on_answered();
+
     // Other drivers' parties may still be sending grants, as a bank with a long file is.
-    if (const auto met = meet_others(); !met) spdlog::error("{}", met.error().message);
-    if (!is_answered) return;
-    // A served wallet may lag a seal, and drivers that do not meet can only guess.
-    const bool has_not_met = options_.drivers > 1 && options_.meet_at.empty();
-    if (has_not_met || !layout_.addresses().wallets.empty()) std::this_thread::sleep_for(5s);
-    stage_->steps_left = parties_.size();
-    for (auto& lane : lanes_) lane->loop().post([&lane] { lane->read_closings(); });
-    finish_steps(patience);
+    await_others();
+    if (has_payments()) {
+      if (is_answered) await_decisions(patience);
+      await_others();
+    }
+    if (is_answered) {
+      stage_->steps_left = parties_.size();
+      for (auto& lane : lanes_) lane->loop().post([&lane] { lane->read_closings(); });
+      finish_steps(patience);
+    }
+    if (observers.on_finished) observers.on_finished();
   }
 
   Played finish() {
     stop();
-    Played played{std::move(results_), {}};
+    Played played{std::move(results_), {.drivers = cpu_use_}};
     for (const auto& lane : lanes_) played.measures.add(lane->measures());
     return played;
   }
 
   // Returns a moment soon after all drivers have come this far.
   Result<Instant> meet_others() const {
-    if (options_.meet_at.empty()) return now() + 100ms;
+    if (options_.meet_at.empty()) return now() + kNoticeToLanes;
     const auto place = net::parse_address(options_.meet_at);
     PLEDGER_TRY(place);
     const auto office = layout_.read_office();
@@ -105,6 +126,51 @@ class Driver {
 
  private:
   double span_s() const { return workload_.requests.empty() ? 0 : workload_.requests.back().at_s; }
+
+  bool has_payments() const {
+    return std::ranges::count(workload_.requests, Operation::pay, &Request::operation) > 0;
+  }
+
+  // The ledger closes its quiet seals while the stores are being prepared.
+  Result<> prepare(std::span<const notes::Seed> seeds) {
+    std::vector<MemberId> own = parties_;
+    std::erase_if(own,
+                  [&](MemberId party) { return is_served(layout_, workload_.name_of(party)); });
+    if (own.empty()) return {};
+    auto endpoints = cluster::endpoints_of(layout_, workload_.name_of(own.front()));
+    PLEDGER_TRY(endpoints);
+    Overture overture(layout_.charter(), std::move(*endpoints), last_old_seal_, last_quiet_seal_);
+    spdlog::info("preparing the stores of {} wallets", own.size());
+    const auto reached = prepare_stores(layout_, workload_, seeds, options_.history, own);
+    PLEDGER_TRY(reached);
+    spdlog::info("the stores are prepared; waiting for the ledger");
+    return overture.await(*reached, kPatienceForReady);
+  }
+
+  void await_others() const {
+    const auto met = meet_others();
+    if (!met) return spdlog::error("{}", met.error().message);
+    std::this_thread::sleep_until(*met);  // Or the next meeting could be taken for this one.
+    // A served wallet may lag a seal, and drivers that do not meet can only guess.
+    const bool has_not_met = options_.drivers > 1 && options_.meet_at.empty();
+    if (has_not_met || !layout_.addresses().wallets.empty()) std::this_thread::sleep_for(5s);
+  }
+
+  // Every payment has committed by now, so a bank that has caught up has seen all of its own.
+  void await_decisions(Duration patience) {
+    for (auto& lane : lanes_) lane->loop().call([&] { lane->catch_up(); });
+    if (!finish_steps(patience)) return;
+    for (auto& lane : lanes_) lane->loop().call([&] { lane->await_decisions(); });
+    finish_steps(patience);
+  }
+
+  std::vector<uint32_t> feed_sources() const {
+    std::vector<uint32_t> sources;
+    for (const auto& lane : lanes_) {
+      lane->loop().call([&] { std::ranges::copy(lane->feed_sources(), back_inserter(sources)); });
+    }
+    return sources;
+  }
 
   Result<> open_wallets() {
     // The busiest parties would need hundreds of cores.
@@ -156,9 +222,13 @@ class Driver {
   const PlayOptions& options_;
   const std::vector<size_t> traffic_ = traffic_of(workload_);
   const std::vector<MemberId> parties_ = share_of(layout_, workload_, options_);
+  const ledger::SealNumber last_old_seal_ = 1 + store::filler_seals(options_.history.notes);
+  const ledger::SealNumber last_quiet_seal_ =
+      last_old_seal_ + (traffic_.size() > kMostWithoutQuietSeals ? kQuietSeals : 0);
   const unsigned prover_cores_ =
       options_.prover_cores == 0 ? usable_cores() : options_.prover_cores;
   Results results_{workload_};
+  CpuUse cpu_use_;
   net::WorkerPool disk_{"disk", kDiskThreads};
   net::WorkerPool scanning_{"scan", usable_cores()};
   net::WorkerPool cpu_provers_{"prove", prover_cores_, net::Priority::low};
@@ -170,7 +240,7 @@ class Driver {
 }  // namespace
 
 Result<Played> play(const cluster::Layout& layout, const Workload& workload,
-                    const PlayOptions& options, const std::function<void(Instant)>& on_start) {
+                    const PlayOptions& options, const PlayObservers& observers) {
   if (options.driver >= options.drivers || options.drivers > workload.opening.members.size()) {
     return fail("bad_option", "drivers count from 0, and each needs a party to play");
   }
@@ -178,10 +248,33 @@ Result<Played> play(const cluster::Layout& layout, const Workload& workload,
   PLEDGER_TRY(driver.open());
   const auto start = driver.meet_others();
   PLEDGER_TRY(start);
+  const auto until_due = std::chrono::seconds(options.start_at_unix_s) -
+                         std::chrono::system_clock::now().time_since_epoch();
+  const Instant due = now() + std::chrono::floor<Duration>(until_due);
+  if (options.start_at_unix_s > 0 && due < *start) {
+    spdlog::warn("the start is {:.1f} s late", std::chrono::duration<double>(*start - due).count());
+  }
   spdlog::info("the wallets are ready");
-  if (on_start) on_start(*start);
-  driver.play(*start);
+  driver.play(std::max(*start, due), observers);
   return driver.finish();
+}
+
+Result<> write_played(const std::filesystem::path& file, const Workload& workload,
+                      const Played& played) {
+  PLEDGER_TRY(write_results(file, workload, played.results));
+  return write_measures(measures_beside(file), played.measures);
+}
+
+Result<Played> read_played(std::span<const std::filesystem::path> files, const Workload& workload) {
+  auto results = read_results(files, workload);
+  PLEDGER_TRY(results);
+  Played played{std::move(*results), {}};
+  for (const std::filesystem::path& file : files) {
+    const auto part = read_measures(measures_beside(file));
+    PLEDGER_TRY(part);
+    played.measures.add(*part);
+  }
+  return played;
 }
 
 }  // namespace pledger::bench

@@ -1,4 +1,4 @@
-// Plays a workload through real wallets, each with its own store, keys and connections.
+// Plays a workload through real wallets, each with its own store, keys, connections and feed.
 #pragma once
 
 #include "base/loop.h"
@@ -23,7 +23,8 @@ struct PlayOptions {
   // This driver plays one of `drivers` shares of the parties, of about equal traffic.
   uint32_t driver = 0;
   uint32_t drivers = 1;
-  std::string meet_at;  // HOST:PORT of driver 0, for drivers that must start together.
+  std::string meet_at;           // HOST:PORT of driver 0, for drivers that must start together.
+  uint64_t start_at_unix_s = 0;  // The clock starts no sooner.
 
   uint32_t patience_s = 120;  // It gives up after this long with no answer at all.
 };
@@ -33,8 +34,24 @@ struct Played {
   Measures measures;
 };
 
-// `on_start` is told when the workload's clock starts, and must return at once.
+// Each is optional. The first two must return at once.
+struct PlayObservers {
+  // For each of this driver's wallets, the relay that last gave it a seal. Any thread may call it,
+  // until `on_finished` returns.
+  using FeedSources = std::function<std::vector<uint32_t>()>;
+
+  std::function<void(Instant start, const FeedSources&)> on_start;
+  std::function<void()> on_answered;  // This driver's last request has its answer.
+  std::function<void()> on_finished;  // The wallets are about to stop. It may block.
+};
+
 Result<Played> play(const cluster::Layout& layout, const Workload& workload,
-                    const PlayOptions& options, const std::function<void(Instant)>& on_start = {});
+                    const PlayOptions& options, const PlayObservers& observers = {});
+
+// The results go to `file`, and the measures to another beside it.
+Result<> write_played(const std::filesystem::path& file, const Workload& workload,
+                      const Played& played);
+// Joins what several drivers wrote.
+Result<Played> read_played(std::span<const std::filesystem::path> files, const Workload& workload);
 
 }  // namespace pledger::bench

@@ -2,17 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include "bench/prepared_stores.h"
 #include "cluster/endpoints.h"
 #include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
 #include "contracts/pool/wallet/line_rules.h"
-#include "crypto/hash.h"
 #include "proof/mock.h"
 #include "service/folder/folder.h"
-#include "wallet/store/database.h"
 
 namespace pledger::bench {
 namespace {
+
+constexpr Duration kPauseWhenFull = std::chrono::seconds(1);
 
 const proof::MockProver kCpuProver;
 const proof::MockProver kInstantProver(proof::CpuCost::zero());
@@ -20,14 +21,6 @@ const proof::MockProver kInstantProver(proof::CpuCost::zero());
 Outcome outcome_of(const wallet::Answer& answer) {
   if (answer.is_conflict()) return Outcome::conflict;
   return answer.is_committed() ? Outcome::committed : Outcome::refused;
-}
-
-Result<std::shared_ptr<wallet::Storage>> open_storage(const std::filesystem::path& folder,
-                                                      const notes::Seed& seed) {
-  std::error_code reported_by_open;
-  std::filesystem::create_directories(folder, reported_by_open);
-  const crypto::Key key(crypto::hash<crypto::KeyBytes>("pledger.bench-store", seed.reveal()));
-  return wallet::open_database(folder / "wallet.db", key);
 }
 
 }  // namespace
@@ -50,7 +43,7 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
   auto transport = std::make_unique<MeteredTransport>(
       loop_, *endpoints,
       stage_.options.direct_feed ? cluster::direct_endpoints(stage_.layout) : nullptr);
-  auto storage = open_storage(stage_.layout.wallet_folder(name), stage_.seeds[party]);
+  auto storage = open_store(stage_.layout, name, stage_.seeds[party]);
   PLEDGER_TRY(storage);
   const auto on_commit = [this](Duration wait) {
     measures_.commits.push_back({uint32_t(elapsed_s() * 1000), uint32_t(wait.count())});
@@ -68,12 +61,19 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
        .check_acts = consortium::check_acts},
       {}, {.on_history = std::bind_front(&Lane::on_history, this, party), .on_commit = on_commit});
   PLEDGER_TRY(wallet);
-  // Writing out what it read of an aged ledger is no part of the run.
-  (*wallet)->when_ready(
-      [this, &store = (*wallet)->store()] { store.when_durable([this] { --stage_.steps_left; }); });
+  (*wallet)->when_ready([this, &opened = **wallet] { await_quiet_seals(opened); });
   parties_[party] = {std::move(transport), std::move(proving), std::move(*wallet)};
   ++(cpu_prover ? measures_.cpu_prover_wallets : measures_.delay_prover_wallets);
   return {};
+}
+
+// A wallet is ready once it has every record, and so before it has read these empty seals.
+void Lane::await_quiet_seals(wallet::Wallet& wallet) {
+  if (wallet.follower().head()->header.number >= stage_.last_quiet_seal) {
+    --stage_.steps_left;
+    return;
+  }
+  loop_.after(std::chrono::milliseconds(100), [this, &wallet] { await_quiet_seals(wallet); });
 }
 
 Result<> Lane::open_served(MemberId party) {
@@ -95,6 +95,7 @@ void Lane::play(Instant start) {
   for (auto& [id, party] : parties_) {
     party.counters_before_start = party.wallet->counters();
     party.calls_before_start = party.wallet->client().counts();
+    party.feed_before_start = party.transport->received();
   }
   for (size_t index = 0; index < stage_.workload.requests.size(); ++index) {
     const MemberId party = stage_.workload.requests[index].party;
@@ -133,30 +134,74 @@ void Lane::enter(size_t index) {
                                           {.final = final});
   if (entered) return;
   if (entered.error().code == "too_many_pending") {  // As a clerk would, it asks again.
-    return loop_.after(std::chrono::seconds(1), [this, index] { enter(index); });
+    return loop_.after(kPauseWhenFull, [this, index] { enter(index); });
   }
   done(fail(entered.error()));
 }
 
-// Each bank has a program that accepts every payment within its line.
 void Lane::on_history(MemberId party, const wallet::HistoryEntry& entry) {
+  if (const auto* decision = std::get_if<wallet::Decision>(&entry.what)) {
+    return on_decision(party, *decision);
+  }
   const auto* received = std::get_if<wallet::Transfer>(&entry.what);
   if (received == nullptr) return;
   if (is_answer(pool::from_wallet(received->operation))) {
     parties_.at(party).returned += pool::Balances::of(entry.change);
   }
-  if (received->operation != to_wallet(Operation::pay)) return;
-  wallet::Wallet& wallet = *parties_.at(party).wallet;
-  const auto payment = received_payment(wallet.contract<pool::Engine>().book(), entry.about);
-  if (!payment || payment->status != pool::PaymentStatus::awaiting) return;
-  ++measures_.payments_awaiting;
-  const auto final = [this, seen = loop_.now()](const wallet::Answer& answer) {
-    const uint32_t wait_us = (loop_.now() - seen).count();
-    if (answer.is_committed()) measures_.acceptance_waits_us.push_back(wait_us);
-  };
-  const auto entered = wallet.enter(
-      wallet::order_of(answer_to(*payment, Operation::accept), "program"), {.final = final});
-  if (!entered) spdlog::error("a payment was not accepted: {}", entered.error().code);
+  if (received->operation == to_wallet(Operation::pay)) on_payment(party, entry.about);
+}
+
+// Each bank has a program that accepts every payment within its line. Its wallet returns the rest.
+void Lane::on_payment(MemberId bank, const std::string& id) {
+  wallet::Wallet& wallet = *parties_.at(bank).wallet;
+  const auto payment = received_payment(wallet.contract<pool::Engine>().book(), id);
+  if (!payment) return spdlog::error("a bank lost a payment: {}", payment.error().message);
+  ++measures_.payments;
+  undecided_[{bank, id}] = loop_.now();
+  if (payment->status == pool::PaymentStatus::awaiting) accept(bank, *payment);
+}
+
+void Lane::accept(MemberId bank, const pool::Payment& payment) {
+  const auto entered = parties_.at(bank).wallet->enter(
+      wallet::order_of(answer_to(payment, Operation::accept), "program"), {});
+  if (entered) return;
+  if (entered.error().code == "too_many_pending") {
+    return loop_.after(kPauseWhenFull, [this, bank, payment] { accept(bank, payment); });
+  }
+  spdlog::error("a payment was not accepted: {}", entered.error().code);
+}
+
+void Lane::on_decision(MemberId party, const wallet::Decision& decision) {
+  const bool is_acceptance = decision.request.operation == to_wallet(Operation::accept);
+  const bool is_return = decision.request.operation == to_wallet(Operation::return_payment);
+  if (!(is_acceptance || is_return) || decision.outcome != wallet::Outcome::committed) return;
+  const auto seen = undecided_.extract({party, decision.request.ref});
+  if (!seen) return;
+  (is_acceptance ? measures_.acceptance_waits_us : measures_.return_waits_us)
+      .push_back((loop_.now() - seen.mapped()).count());
+  if (awaits_decisions_) --stage_.steps_left;
+}
+
+void Lane::catch_up() {
+  stage_.steps_left += parties_.size();
+  for (const auto& [id, party] : parties_) {
+    // `on_history` hears of the last seal in a later task.
+    party.wallet->catch_up([this] { loop_.post([this] { --stage_.steps_left; }); });
+  }
+}
+
+void Lane::await_decisions() {
+  awaits_decisions_ = true;
+  stage_.steps_left += undecided_.size();
+}
+
+std::vector<uint32_t> Lane::feed_sources() const {
+  std::vector<uint32_t> sources;
+  sources.reserve(parties_.size());
+  for (const auto& [id, party] : parties_) {
+    sources.push_back(party.transport->received().last_source);
+  }
+  return sources;
 }
 
 void Lane::on_answer(size_t index, double entered_s, const Result<Outcome>& outcome) {
@@ -196,12 +241,16 @@ Measures Lane::measures() const {
     const wallet::Counters& counters = party.wallet->counters();
     const wallet::Counters& before = party.counters_before_start;
     const wallet::Client::Counts& calls = party.wallet->client().counts();
+    const MeteredTransport::Received& feed = party.transport->received();
     total.add({.proofs = counters.proofs - before.proofs,
                .proofs_again = counters.proofs_again - before.proofs_again,
                .housekeeping_proofs = counters.housekeeping_proofs - before.housekeeping_proofs,
                .calls = calls.calls - party.calls_before_start.calls,
                .envelopes = calls.envelopes - party.calls_before_start.envelopes,
                .busy_answers = calls.busy - party.calls_before_start.busy,
+               .scan_bytes = feed.scan_bytes - party.feed_before_start.scan_bytes,
+               .detail_bytes = feed.detail_bytes - party.feed_before_start.detail_bytes,
+               .feed_readers = 1,
                .most_proofs_at_once = counters.most_proofs_at_once});
   }
   return total;

@@ -7,6 +7,7 @@
 #include "bench/driver.h"
 #include "bench/metered_transport.h"
 #include "bench/served_wallet.h"
+#include "contracts/pool/wallet/payments.h"
 #include "net/event_loop.h"
 #include "wallet/wallet.h"
 
@@ -23,6 +24,7 @@ struct Stage {
   Workers& cpu_provers;
   Workers& delay_provers;
   Results& results;
+  ledger::SealNumber last_quiet_seal;
   std::atomic<size_t> steps_left = 0;  // Of the phase at hand: wallets or requests.
 };
 
@@ -37,7 +39,13 @@ class Lane {
   Result<> open_served(MemberId party);
   void play(Instant start);
   void read_closings();
+  // Adds a step for each wallet that is not served.
+  void catch_up();
+  // Adds a step for each payment that a bank has seen and has not decided.
+  void await_decisions();
 
+  // For each wallet, the relay that last gave it a seal.
+  std::vector<uint32_t> feed_sources() const;
   Measures measures() const;
 
  private:
@@ -47,14 +55,19 @@ class Lane {
     std::unique_ptr<wallet::Wallet> wallet;
     wallet::Counters counters_before_start;
     wallet::Client::Counts calls_before_start;
+    MeteredTransport::Received feed_before_start;
     pool::Balances returned{};
   };
 
   std::unique_ptr<wallet::Proving> open_proving(MemberId party, bool cpu_prover);
+  void await_quiet_seals(wallet::Wallet& wallet);
   double elapsed_s() const;
   void enter_due();
   void enter(size_t index);
   void on_history(MemberId party, const wallet::HistoryEntry& entry);
+  void on_payment(MemberId bank, const std::string& id);
+  void accept(MemberId bank, const pool::Payment& payment);
+  void on_decision(MemberId party, const wallet::Decision& decision);
   void on_answer(size_t index, double entered_s, const Result<Outcome>& outcome);
 
   Stage& stage_;
@@ -64,6 +77,9 @@ class Lane {
   Instant start_;
   std::vector<size_t> requests_;
   size_t entered_ = 0;
+  // By bank and the payment's id: when the bank saw it.
+  std::map<std::pair<MemberId, std::string>, Instant> undecided_;
+  bool awaits_decisions_ = false;
   Measures measures_;
 };
 

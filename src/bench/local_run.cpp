@@ -5,27 +5,95 @@
 #include <future>
 
 #include "base/temp_dir.h"
-#include "cluster/cluster.h"
+#include "bench/cpu_meter.h"
+#include "bench/local_drivers.h"
 
 namespace pledger::bench {
 namespace {
 
-using Fault = void (cluster::Cluster::*)(cluster::Part);
+using cluster::Cluster;
+using cluster::Kind;
+using cluster::Part;
 
-using FindLeader = std::function<Result<cluster::Part>()>;
+// The faults of a run, and the meter of its relays.
+class Faults {
+ public:
+  Faults(Cluster& cluster, const cluster::Plan& plan, const LocalOptions& options)
+      : cluster_(cluster), plan_(plan), options_(options) {}
 
-Result<> strike_leader(cluster::Cluster& cluster, const FindLeader& find_leader, Fault fault,
-                       Instant start, double at_s) {
-  // Finding the leader takes a moment, which must not make the fault late.
-  const auto due = start + std::chrono::duration<double>(at_s);
-  std::this_thread::sleep_until(due - std::chrono::milliseconds(500));
-  const auto leader = find_leader();
-  PLEDGER_TRY(leader);
-  std::this_thread::sleep_until(due);
-  (cluster.*fault)(*leader);
-  spdlog::info("the leader, {}, is down", cluster.layout().name_of(*leader));
-  return {};
-}
+  PlayObservers observers() {
+    return {.on_start = std::bind_front(&Faults::on_start, this),
+            .on_answered = [this] { relays_ = read_meter(); },
+            .on_finished =
+                [this] {
+                  for (const auto& fault : faults_) fault.wait();
+                }};
+  }
+
+  Result<> add_to(Measures& measures) {
+    for (auto& fault : faults_) PLEDGER_TRY(fault.get());
+    measures.relays = relays_;
+    return {};
+  }
+
+ private:
+  using Fault = void (Cluster::*)(Part);
+  using Find = std::function<Result<Part>()>;
+
+  void on_start(Instant start, const PlayObservers::FeedSources& feed_sources) {
+    std::vector<int> relays;
+    for (const Part relay : cluster_.layout().parts(Kind::relay)) {
+      if (const auto id = cluster_.pid_of(relay)) relays.push_back(*id);
+    }
+    meter_.emplace(relays);
+
+    const auto schedule = [&](std::optional<double> at_s, const Find& find, Fault fault) {
+      if (!at_s) return;
+      const auto due = start + std::chrono::ceil<Duration>(std::chrono::duration<double>(*at_s));
+      faults_.push_back(std::async(std::launch::async, &Faults::strike, this, find, fault, due));
+    };
+    const auto validator = [this] { return cluster_.leader(); };
+    const auto wallet = [this] { return cluster_.wallet_leader(plan_.groups.at(0)); };
+    const auto relay = [this, feed_sources] { return busiest_relay(feed_sources()); };
+    schedule(options_.kill_leader_at_s, validator, &Cluster::kill);
+    schedule(options_.pause_leader_at_s, validator, &Cluster::pause);
+    schedule(options_.kill_wallet_at_s, wallet, &Cluster::kill);
+    schedule(options_.pause_wallet_at_s, wallet, &Cluster::pause);
+    schedule(options_.kill_relay_at_s, relay, &Cluster::kill);
+  }
+
+  Part busiest_relay(const std::vector<uint32_t>& sources) const {
+    return std::ranges::max(cluster_.layout().parts(Kind::relay), {},
+                            [&](Part relay) { return std::ranges::count(sources, relay.index); });
+  }
+
+  Result<> strike(const Find& find, Fault fault, Instant due) {
+    // Finding the victim takes a moment, which must not make the fault late.
+    std::this_thread::sleep_until(due - std::chrono::milliseconds(500));
+    const auto victim = find();
+    PLEDGER_TRY(victim);
+    std::this_thread::sleep_until(due);
+    read_meter();
+    (cluster_.*fault)(*victim);
+    spdlog::info("{}, {}, is down",
+                 victim->kind == Kind::relay ? "the busiest relay" : "the leader",
+                 cluster_.layout().name_of(*victim));
+    return {};
+  }
+
+  CpuUse read_meter() {
+    const std::scoped_lock lock(meter_mutex_);
+    return meter_->read();
+  }
+
+  Cluster& cluster_;
+  const cluster::Plan& plan_;
+  const LocalOptions& options_;
+  std::mutex meter_mutex_;
+  std::optional<CpuMeter> meter_;
+  CpuUse relays_;
+  std::vector<std::future<Result<>>> faults_;
+};
 
 }  // namespace
 
@@ -35,26 +103,16 @@ Result<Played> run_locally(const cluster::Plan& plan, const Workload& workload,
   auto layout =
       cluster::Layout::create(options.folder.empty() ? temporary.path() : options.folder, plan);
   PLEDGER_TRY(layout);
-  cluster::Cluster cluster(std::move(*layout));
+  Cluster cluster(std::move(*layout));
   PLEDGER_TRY(cluster.start());
   spdlog::info("{} validators are ready", cluster.layout().charter().validators.size());
 
-  std::vector<std::future<Result<>>> faults;
-  auto played = play(cluster.layout(), workload, play_options, [&](Instant start) {
-    const auto schedule = [&](std::optional<double> at_s, const FindLeader& find, Fault fault) {
-      if (!at_s) return;
-      faults.push_back(std::async(std::launch::async, strike_leader, std::ref(cluster), find, fault,
-                                  start, *at_s));
-    };
-    const auto validator = [&cluster] { return cluster.leader(); };
-    const auto wallet = [&cluster, &plan] { return cluster.wallet_leader(plan.groups.at(0)); };
-    schedule(options.kill_leader_at_s, validator, &cluster::Cluster::kill);
-    schedule(options.pause_leader_at_s, validator, &cluster::Cluster::pause);
-    schedule(options.kill_wallet_at_s, wallet, &cluster::Cluster::kill);
-    schedule(options.pause_wallet_at_s, wallet, &cluster::Cluster::pause);
-  });
-  for (auto& fault : faults) PLEDGER_TRY(fault.get());
-  if (played && options.whole_history_mib) PLEDGER_TRY(cluster.await_coding());
+  Faults faults(cluster, plan, options);
+  auto played = play_in_enough_processes(cluster, workload, options.workload_file, play_options,
+                                         faults.observers());
+  PLEDGER_TRY(played);
+  PLEDGER_TRY(faults.add_to(played->measures));
+  if (options.whole_history_mib) PLEDGER_TRY(cluster.await_coding());
   return played;
 }
 

@@ -5,12 +5,14 @@
 namespace pledger::bench {
 
 struct LocalOptions {
-  std::filesystem::path folder;  // Kept. If empty, a temporary one is used.
+  std::filesystem::path workload_file;  // For the drivers, if one process cannot hold all wallets.
+  std::filesystem::path folder;         // Kept. If empty, a temporary one is used.
   std::optional<double> kill_leader_at_s;
   std::optional<double> pause_leader_at_s;
   // These two strike the leader of the plan's first group.
   std::optional<double> kill_wallet_at_s;
   std::optional<double> pause_wallet_at_s;
+  std::optional<double> kill_relay_at_s;      // The one that feeds the most wallets.
   std::optional<uint64_t> whole_history_mib;  // If set, the run ends only once the rest is coded.
 };
 

@@ -8,20 +8,25 @@
 namespace pledger::bench {
 namespace {
 
-constexpr uint8_t kMeasuresVersion = 2;
+constexpr uint8_t kMeasuresVersion = 3;
 
 }  // namespace
 
 void Measures::add(const Measures& other) {
   commits.insert(commits.end(), other.commits.begin(), other.commits.end());
   std::ranges::copy(other.acceptance_waits_us, std::back_inserter(acceptance_waits_us));
+  std::ranges::copy(other.return_waits_us, std::back_inserter(return_waits_us));
   for (const auto count :
-       {&Measures::payments_awaiting, &Measures::proofs, &Measures::proofs_again,
+       {&Measures::payments, &Measures::scan_bytes, &Measures::detail_bytes,
+        &Measures::feed_readers, &Measures::proofs, &Measures::proofs_again,
         &Measures::housekeeping_proofs, &Measures::calls, &Measures::envelopes,
         &Measures::busy_answers, &Measures::cpu_prover_wallets, &Measures::delay_prover_wallets}) {
     this->*count += other.*count;
   }
   most_proofs_at_once = std::max(most_proofs_at_once, other.most_proofs_at_once);
+  drivers = {drivers.cpu_ms + other.drivers.cpu_ms,
+             std::max(drivers.span_ms, other.drivers.span_ms),
+             drivers.processes + other.drivers.processes};
 }
 
 Result<> write_measures(const std::filesystem::path& file, const Measures& measures) {

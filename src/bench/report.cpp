@@ -90,11 +90,34 @@ void print_step(const Workload& workload, const Results& results, const Measures
              describe_spread(commits, 1e-3, "ms"), describe_spread(waits, 1, "s"));
 }
 
-void print_acceptances(const Measures& measures) {
-  if (measures.payments_awaiting == 0) return;
-  const auto& waits = measures.acceptance_waits_us;
-  fmt::print("banks' acceptances    {} of {} payments\n",
-             describe_spread({waits.begin(), waits.end()}, 1e-6, "s"), measures.payments_awaiting);
+size_t undecided_payments(const Measures& measures) {
+  return measures.payments - measures.acceptance_waits_us.size() - measures.return_waits_us.size();
+}
+
+void print_decisions(const Measures& measures) {
+  if (measures.payments == 0) return;
+  const auto describe = [](const std::vector<uint32_t>& waits_us) {
+    return describe_spread({waits_us.begin(), waits_us.end()}, 1e-6, "s");
+  };
+  fmt::print("banks' acceptances    {} of {} payments\n", describe(measures.acceptance_waits_us),
+             measures.payments);
+  fmt::print("banks' returns        {}; {} undecided\n", describe(measures.return_waits_us),
+             undecided_payments(measures));
+}
+
+std::string describe(const CpuUse& use) {
+  return fmt::format("{:.2f} CPU seconds in {:.1f} s, by {} processes: {:.2f} cores",
+                     use.cpu_ms / 1e3, use.span_ms / 1e3, use.processes,
+                     double(use.cpu_ms) / std::max<uint64_t>(1, use.span_ms));
+}
+
+void print_loads(const Measures& measures) {
+  fmt::print("feed                  {} bytes received by {} wallets; {} of them in detail files\n",
+             measures.scan_bytes + measures.detail_bytes, measures.feed_readers,
+             measures.detail_bytes);
+  fmt::print("relays                {}\n",
+             measures.relays ? describe(*measures.relays) : "not measured, since they ran apart");
+  fmt::print("drivers               {}\n", describe(measures.drivers));
 }
 
 void print_proofs(const Measures& measures, size_t requests) {
@@ -126,14 +149,18 @@ Result<> report(const Workload& workload, const Results& results, const Measures
     fmt::print("offered               {} requests in {:.1f} s, by {} parties\n", requests, span_s,
                workload.opening.members.size());
     print_waits(workload, results);
-    print_acceptances(measures);
+    print_decisions(measures);
     print_commits(measures, span_s);
     for (size_t step = 0; step_s > 0 && step * step_s < span_s; ++step) {
       print_step(workload, results, measures, step * step_s, step_s);
     }
     print_proofs(measures, requests);
   }
-  const auto problems = check(workload, results);
+  print_loads(measures);
+  auto problems = check(workload, results);
+  if (const size_t undecided = undecided_payments(measures); undecided > 0) {
+    problems.push_back(fmt::format("banks did not decide {} payments", undecided));
+  }
   for (size_t i = 0; i < std::min(problems.size(), kMostProblemsShown); ++i) {
     fmt::print("wrong                 {}\n", problems[i]);
   }

@@ -19,8 +19,8 @@ struct AgeOptions {
   double spread = cluster::kUsualSpread;
 };
 
-Result<store::FillerOwners> owners_of(const ledger::Genesis& genesis, const AgeOptions& options) {
-  if (options.seeds.empty()) return store::FillerOwners();
+Result<cluster::OwnedFiller> owners_of(const ledger::Genesis& genesis, const AgeOptions& options) {
+  if (options.seeds.empty()) return cluster::OwnedFiller{};
   return cluster::read_seeds(options.seeds).and_then([&](const auto& seeds) {
     return cluster::make_owned_filler(genesis, seeds, options.notes, options.spread);
   });
@@ -52,7 +52,7 @@ Result<> run_age(const AgeOptions& options) {
     const uint64_t tenths = done * 10 / options.notes;
     if (std::exchange(shown, tenths) != tenths) fmt::print(stderr, "{} notes\n", done);
   };
-  PLEDGER_TRY(store::age(**disk, *genesis, options.notes, *owners, show_tenths, *shards));
+  PLEDGER_TRY(store::age(**disk, *genesis, options.notes, owners->write, show_tenths, *shards));
   fmt::print("Aged {} with {} notes of filler.\n", options.folder.string(), options.notes);
   return {};
 }

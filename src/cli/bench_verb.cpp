@@ -28,8 +28,6 @@ struct Options {
   uint32_t seconds = 60;
 };
 
-path measures_beside(const path& results) { return results.string() + ".measures"; }
-
 Result<bench::Workload> prepare(Options& options) {
   if (const auto mib = options.local.whole_history_mib) {
     const size_t hosts = options.plan.validator_hosts.size();
@@ -71,8 +69,12 @@ Result<> run_all(Options& options) {
   if (options.workload.empty() || options.results.empty()) {
     return fail("bad_option", "give --workload and --results; see pledger bench --help");
   }
+  if (options.local.kill_relay_at_s && (options.plan.relays < 2 || options.play.direct_feed)) {
+    return fail("bad_option", "--kill-relay-at needs at least 2 relays, and no --direct-feed");
+  }
   const auto workload = prepare(options);
   PLEDGER_TRY(workload);
+  options.local.workload_file = options.workload;
   const auto played = bench::run_locally(options.plan, *workload, options.play, options.local);
   PLEDGER_TRY(played);
   PLEDGER_TRY(bench::write_results(options.results, *workload, played->results));
@@ -92,22 +94,15 @@ Result<> play(Options& options) {
   PLEDGER_TRY(layout);
   const auto played = bench::play(*layout, *workload, options.play);
   PLEDGER_TRY(played);
-  PLEDGER_TRY(bench::write_results(options.results, *workload, played->results));
-  return bench::write_measures(measures_beside(options.results), played->measures);
+  return bench::write_played(options.results, *workload, *played);
 }
 
 Result<> check(Options& options) {
   const auto workload = prepare(options);
   PLEDGER_TRY(workload);
-  const auto results = bench::read_results(options.all_results, *workload);
-  PLEDGER_TRY(results);
-  bench::Measures measures;
-  for (const path& file : options.all_results) {
-    const auto part = bench::read_measures(measures_beside(file));
-    PLEDGER_TRY(part);
-    measures.add(*part);
-  }
-  return bench::report(*workload, *results, measures, options.step_s);
+  const auto played = bench::read_played(options.all_results, *workload);
+  PLEDGER_TRY(played);
+  return bench::report(*workload, played->results, played->measures, options.step_s);
 }
 
 Result<> subscribe(Options& options) {
@@ -169,6 +164,8 @@ void add_bench_verb(CLI::App& app) {
   verb->add_option("--dir", options->local.folder, "Keeps the run's data and logs here");
   verb->add_option("--kill-leader-at", options->local.kill_leader_at_s, "Seconds from the start");
   verb->add_option("--pause-leader-at", options->local.pause_leader_at_s, "Seconds from the start");
+  verb->add_option("--kill-relay-at", options->local.kill_relay_at_s,
+                   "The relay that has the most wallets is killed at this second");
   verb->add_option("--kill-wallet-at", options->local.kill_wallet_at_s,
                    "The busiest party runs as a group, whose leader is killed at this second");
   verb->add_option("--pause-wallet-at", options->local.pause_wallet_at_s, "The same, with a pause");
@@ -200,6 +197,8 @@ void add_bench_verb(CLI::App& app) {
   step->add_option("--drivers", options->play.drivers, "How many share the workload");
   step->add_option("--driver", options->play.driver, "Which this is, from 0");
   step->add_option("--meet-at", options->play.meet_at, "HOST:PORT of driver 0; all start together");
+  step->add_option("--start-at", options->play.start_at_unix_s,
+                   "Start no sooner than this Unix time, to line up with faults");
 
   step = add_step("check", "Join the drivers' results, report them and check them", check);
   step->add_option("--results", options->all_results, "Each driver's file")->required();

@@ -215,10 +215,7 @@ class Builder {
   }
 
   Result<> age() const {
-    const auto owners = plan_.history.owned
-                            ? make_owned_filler(made_.genesis, made_.seeds, plan_.history.notes,
-                                                plan_.history.spread)
-                            : store::FillerOwners();
+    const auto owners = owners_of(plan_.history, made_.genesis, made_.seeds);
     PLEDGER_TRY(owners);
     std::vector<std::unique_ptr<store::FileSystem>> disks;
     store::AgedShards shards{store::HistorySizes::keeping_whole(plan_.history.whole_mib)};
@@ -228,7 +225,7 @@ class Builder {
       shards.disks.push_back({static_cast<ledger::HolderId>(part.index), disk->get()});
       disks.push_back(std::move(*disk));
     }
-    return store::age(*disks.front(), made_.genesis, plan_.history.notes, *owners, {},
+    return store::age(*disks.front(), made_.genesis, plan_.history.notes, owners->write, {},
                       ledger::is_coded_among(disks.size()) ? std::optional(shards) : std::nullopt);
   }
 

@@ -22,6 +22,7 @@ class Cluster {
   ~Cluster();
 
   const Layout& layout() const { return layout_; }
+  const std::filesystem::path& program() const { return options_.program; }
 
   // Starts every part that is not running, and waits until all are ready.
   Result<> start(std::chrono::seconds limit = std::chrono::minutes(10));

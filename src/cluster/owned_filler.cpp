@@ -56,6 +56,7 @@ class Owner {
     }
   }
 
+  notes::MemberId id() const { return id_; }
   bool has_nothing() const { return pieces_.empty(); }
 
   // Pieces that so few rows cannot spend stay as they are.
@@ -135,9 +136,9 @@ Result<std::vector<Owner>> read_owners(const ledger::Genesis& genesis,
 
 }  // namespace
 
-Result<store::FillerOwners> make_owned_filler(const ledger::Genesis& genesis,
-                                              std::span<const notes::Seed> seeds, uint64_t notes,
-                                              double spread) {
+Result<OwnedFiller> make_owned_filler(const ledger::Genesis& genesis,
+                                      std::span<const notes::Seed> seeds, uint64_t notes,
+                                      double spread) {
   if (notes > kMaxNotes) return fail("bad_option", "members can own at most a billion old notes");
   if (!(spread >= 0 && spread <= kMaxSpread))
     return fail("bad_option", "the spread of old notes is from 0 to 3");
@@ -149,14 +150,23 @@ Result<store::FillerOwners> make_owned_filler(const ledger::Genesis& genesis,
     (*owners)[i].cut_into(rows / owners->size() + (i < rows % owners->size() ? 1 : 0), spread);
   });
   const notes::Scope scope{id_of(genesis.charter), pool::contract()};
-  return [owners, scope, notes](ledger::SealNumber number, ledger::Scan& scan,
-                                ledger::Detail& detail) {
+  OwnedFiller filler;
+  for (const Owner& owner : *owners) filler.turns.push_back(owner.id());
+  filler.write = [owners, scope, notes](ledger::SealNumber number, ledger::Scan& scan,
+                                        ledger::Detail& detail) {
     const uint64_t first = store::filler_rows_to(notes, number - 1);
     for (size_t i = 0; i < scan.rows.size(); ++i) {
       const Owner& owner = (*owners)[(first + i) % owners->size()];
       owner.write(scope, (first + i) / owners->size(), scan.rows[i], detail.rows[i]);
     }
   };
+  return filler;
+}
+
+Result<OwnedFiller> owners_of(const History& history, const ledger::Genesis& genesis,
+                              std::span<const notes::Seed> seeds) {
+  if (!history.owned) return OwnedFiller{};
+  return make_owned_filler(genesis, seeds, history.notes, history.spread);
 }
 
 }  // namespace pledger::cluster

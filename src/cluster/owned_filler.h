@@ -7,16 +7,25 @@
 // the ledger's format 1, whose rows are less than half the size.
 #pragma once
 
-#include "cluster/note_values.h"
+#include "cluster/layout.h"
 #include "ledger/genesis.h"
 #include "notes/keys.h"
 #include "store/filler.h"
 
 namespace pledger::cluster {
 
+struct OwnedFiller {
+  store::FillerOwners write;
+  std::vector<notes::MemberId> turns;  // Filler row i belongs to turns[i % turns.size()].
+};
+
 // `seeds` are by member id. The result depends only on the arguments, and keeps 8 bytes a note.
-Result<store::FillerOwners> make_owned_filler(const ledger::Genesis& genesis,
-                                              std::span<const notes::Seed> seeds, uint64_t notes,
-                                              double spread = kUsualSpread);
+Result<OwnedFiller> make_owned_filler(const ledger::Genesis& genesis,
+                                      std::span<const notes::Seed> seeds, uint64_t notes,
+                                      double spread = kUsualSpread);
+
+// The same for a ledger's `history`. It is empty if that has no owners.
+Result<OwnedFiller> owners_of(const History& history, const ledger::Genesis& genesis,
+                              std::span<const notes::Seed> seeds);
 
 }  // namespace pledger::cluster

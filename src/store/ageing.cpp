@@ -82,12 +82,8 @@ class Ager {
   Result<> append(Filler filler) {
     ledger::Ledger& ledger = stored_.ledger();
     for (const ledger::ScanRow& row : filler.seal.scan.rows) frontier_.append(row.leaf);
-    ledger::SealHeader& header = filler.seal.header;
-    header.previous = ledger.head_hash();
-    header.unix_time_ms = ledger.head().unix_time_ms;
-    header.end = frontier_.size;
-    header.root = frontier_.root();
-    ledger::write_header(header, filler.files);
+    link_filler(filler.seal.header, ledger.head(), frontier_);
+    ledger::write_header(filler.seal.header, filler.files);
     PLEDGER_TRY(ledger.absorb(filler.seal));
     if (writing_.valid()) PLEDGER_TRY(writing_.get());
     PLEDGER_TRY(stored_.hold(std::make_shared<const ledger::SealFiles>(std::move(filler.files))));

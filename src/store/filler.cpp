@@ -41,4 +41,12 @@ Filler make_filler(const ledger::LedgerId& ledger, ledger::SealNumber number, si
   return filler;
 }
 
+void link_filler(ledger::SealHeader& header, const ledger::SealHeader& before,
+                 const ledger::Frontier& tree) {
+  header.previous = ledger::hash_of(before);
+  header.unix_time_ms = before.unix_time_ms;
+  header.end = tree.size;
+  header.root = tree.root();
+}
+
 }  // namespace pledger::store

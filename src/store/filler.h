@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "ledger/seal.h"
+#include "ledger/tree.h"
 
 namespace pledger::store {
 
@@ -44,5 +45,9 @@ struct Filler {
 // Of the header, only `number`, `format` and `parts` are set.
 Filler make_filler(const ledger::LedgerId& ledger, ledger::SealNumber number, size_t rows,
                    const FillerOwners& owners = {});
+
+// Fills in the rest of a filler's header. `tree` has its leaves appended.
+void link_filler(ledger::SealHeader& header, const ledger::SealHeader& before,
+                 const ledger::Frontier& tree);
 
 }  // namespace pledger::store

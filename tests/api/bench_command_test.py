@@ -3,14 +3,24 @@
 import json
 import os
 import re
+import shutil
 import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 
+SCAN_ROW_BYTES = 240
 
-def bench(*arguments: object) -> str:
-    command = [os.environ["PLEDGER"], "bench", *map(str, arguments)]
+
+def number(pattern: str, report: str) -> float:
+    found = re.search(pattern, report, re.MULTILINE)
+    assert found, report
+    return float(found[1])
+
+
+def bench(*arguments: object, most_files: int | None = None) -> str:
+    limit = ["prlimit", f"--nofile={most_files}"] if most_files else []
+    command = [*limit, os.environ["PLEDGER"], "bench", *map(str, arguments)]
     return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
@@ -41,6 +51,50 @@ class BenchTest(unittest.TestCase):
             logs = [log.read_text() for log in kept.glob("wallets/*/log")]
         self.assertIn("every answer is right", report)
         self.assertGreaterEqual(sum("took over the wallet" in log for log in logs), 2)
+
+    def test_each_wallet_reads_the_feed_and_outlives_its_relay_in_several_drivers(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            workload, kept = Path(folder, "workload"), Path(folder, "run")
+            bench("generate", "--workload", workload, "--banks=2", "--exporters=98", "--rate=20",
+                  "--seconds=2", "--payments=0.3")
+            # One process cannot hold a hundred wallets in so few files.
+            report = bench("--workload", workload, "--results", Path(folder, "results"),
+                           "--validators=1", "--prover=delay", "--kill-relay-at=1",
+                           "--history-notes=3000", "--owned-history", "--dir", kept,
+                           most_files=700)
+            self.assertTrue((kept / "driver-1.jsonl").exists())
+            payments = workload.read_text().count('"op":"pay"')
+        self.assertIn("every answer is right", report)
+        self.assertIn(f"({payments}) of {payments} payments", report)
+        transactions = number(r"^submission to commit .*\((\d+)\)", report)
+        scan_bytes = (number(r"^feed +(\d+) bytes received by 100 wallets", report)
+                      - number(r"(\d+) of them in detail files", report))
+        # A transaction that commits while the drivers stop may have reached few wallets.
+        self.assertGreater(scan_bytes, 100 * SCAN_ROW_BYTES * transactions / 2)
+        self.assertGreater(number(r"^relays +([\d.]+) CPU seconds .* 2 processes", report), 0)
+
+    def test_a_driver_refuses_a_ledger_that_was_aged_otherwise(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            workload, layout = Path(folder, "workload"), Path(folder, "layout")
+            bench("generate", "--workload", workload, "--banks=1", "--exporters=1", "--seconds=1",
+                  "--rate=1")
+            bench("lay-out", "--workload", workload, "--dir", layout, "--validators=1",
+                  "--relays=0")
+            pledger = os.environ["PLEDGER"]
+            subprocess.run([pledger, "age", layout / "validators/00/data", "--genesis",
+                            layout / "genesis", "--history-notes=30"], check=True)
+            with subprocess.Popen([pledger, "validator", "run", "--config",
+                                   layout / "validators/00/validator.toml"]) as validator:
+                try:
+                    for notes in 60, 30_000:  # Other rows, and more seals than the ledger has.
+                        played = subprocess.run(
+                            [pledger, "bench", "play", "--workload", workload, "--dir", layout,
+                             "--results", Path(folder, "results"), f"--history-notes={notes}"],
+                            capture_output=True, text=True)
+                        self.assertIn("aged with other options", played.stderr)
+                        shutil.rmtree(layout / "wallets")
+                finally:
+                    validator.kill()
 
 
 if __name__ == "__main__":

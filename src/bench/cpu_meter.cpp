@@ -1,0 +1,38 @@
+#include "bench/cpu_meter.h"
+
+#include <ctime>
+
+namespace pledger::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Zero once the process is gone.
+std::chrono::nanoseconds cpu_time_of(int id) {
+  clockid_t clock{};
+  timespec used{};
+  if (clock_getcpuclockid(id, &clock) != 0 || clock_gettime(clock, &used) != 0) return {};
+  return used.tv_sec * 1s + used.tv_nsec * 1ns;
+}
+
+}  // namespace
+
+CpuMeter::CpuMeter(const std::vector<int>& ids) {
+  for (const int id : ids) {
+    const auto used = cpu_time_of(id);
+    processes_[id] = {used, used};
+  }
+}
+
+CpuUse CpuMeter::read() {
+  std::chrono::nanoseconds total{};
+  for (auto& [id, readings] : processes_) {
+    readings.last = std::max(readings.last, cpu_time_of(id));
+    total += readings.last - readings.first;
+  }
+  return {.cpu_ms = uint64_t(total / 1ms),
+          .span_ms = uint64_t((std::chrono::steady_clock::now() - began_) / 1ms),
+          .processes = processes_.size()};
+}
+
+}  // namespace pledger::bench
