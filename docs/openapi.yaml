@@ -496,6 +496,8 @@ paths:
         - {name: encoding, in: query, schema: {type: string}}
         - {name: sheet, in: query, description: Of a workbook., schema: {type: string}}
         - {name: decimal, in: query, schema: {enum: [point, comma]}}
+        - {name: operation, in: query, description: That of every row., schema: {type: string}}
+        - {name: bad_rows, in: query, schema: {enum: [refuse, leave_out], default: refuse}}
         - {name: reference_column, in: query, schema: {type: string}}
         - {name: operation_column, in: query, schema: {type: string}}
         - {name: amount_column, in: query, schema: {type: string}}
@@ -514,7 +516,7 @@ paths:
                 allOf: [{$ref: "#/components/schemas/Totals"}]
                 required: [rows, encoding, sheet, ref_to_check, decimal, ignored_columns, remembered,
                            first_rows, new, new_totals, entered_before, conflicts, need_approval,
-                           earlier]
+                           left_out, earlier]
                 properties:
                   rows: *count
                   encoding: {type: string, description: "`xlsx` for a workbook."}
@@ -525,6 +527,9 @@ paths:
                       If no column or word was stated: those last used with the same headings, by
                       their parameters' names.
                     type: [object, "null"]
+                  left_out:
+                    type: array
+                    items: {required: [row, problem]}
                   new: *count
                   new_totals: {$ref: "#/components/schemas/Totals"}
                   entered_before: *count
@@ -546,7 +551,7 @@ paths:
     post:
       operationId: beginImport
       x-role: enter
-      summary: Enter a spreadsheet's rows. A file with an unreadable row enters nothing.
+      summary: Enter a spreadsheet's rows. A file with a bad row enters nothing, unless `bad_rows` says so.
       parameters: *reading
       requestBody: {$ref: "#/components/requestBodies/Spreadsheet"}
       responses:
@@ -628,22 +633,30 @@ paths:
       operationId: downloadImportResult
       x-role: view
       summary: Each row's present status, reason and receipt, as a file.
+      parameters:
+        - {name: format, in: query, description: By default the upload's., schema: {enum: [csv, xlsx]}}
       responses:
         "200":
           description: In the file's order.
           content:
             text/csv:
               schema: {type: string}
+            application/vnd.openxmlformats-officedocument.spreadsheetml.sheet: {}
         default: *error
   /v1/imports/{id}/retry:
     parameters: *import
     post:
       operationId: retryImport
       x-role: enter
-      summary: Ask afresh for the rows that stand refused, in order. With none, it is `no_change`.
+      summary: Ask afresh for rows that came to nothing, in order. With none, it is `no_change`.
+      parameters:
+        - name: rows
+          in: query
+          description: Any of `refused`, `rejected` and `corrected`, with commas between.
+          schema: {type: string, default: refused}
       responses:
         "200":
-          description: The same refusals are being tried again already.
+          description: The same rows are being tried again already.
           content: *begun
         "202":
           description: The rows are saved as an import of their own.
@@ -1504,6 +1517,7 @@ components:
                       required: [row, problem]
                       properties: {row: *count, problem: {type: string}}
                   bad_rows: *count
+                  may_leave_out: {type: boolean, description: "`bad_rows=leave_out` would take the rest."}
                   headings: {type: array, items: {type: string}}
                 additionalProperties: false
 
@@ -1537,6 +1551,9 @@ components:
         status:
           description: That of its request. Only a preview has `new`.
           enum: [new, conflict, awaiting_approval, pending, committed, refused, rejected]
+        may_try_again:
+          description: Only in a conflict. The request that holds the reference came to nothing.
+          type: boolean
         reason: {anyOf: [{$ref: "#/components/schemas/Reason"}, {type: "null"}]}
         receipt: {anyOf: [{$ref: "#/components/schemas/Receipt"}, {type: "null"}]}
     Request:
@@ -1661,14 +1678,15 @@ components:
       type: object
       allOf: [{$ref: "#/components/schemas/Totals"}]
       required: [id, name, retry, entered_by, entered_at, rows, awaiting_approval,
-                 awaiting_from_others, pending, committed, refused, rejected, conflicts]
+                 awaiting_from_others, left_out, pending, committed, refused, rejected, conflicts]
       properties:
         id: {type: string}
         name: {type: string}
         entered_by: {type: string}
         entered_at: *time
-        retry: {type: boolean, description: Its rows are the refused ones of another import.}
-        rows: *count
+        retry: {type: boolean, description: It asks afresh for rows of another import.}
+        rows: {<<: *count, description: Its requests. A draw-and-pay is two.}
+        left_out: {<<: *count, description: "Bad rows that were not entered, and are not in `rows`."}
         awaiting_approval: *count
         awaiting_from_others:
           <<: *count

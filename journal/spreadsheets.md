@@ -64,6 +64,28 @@ sum of the rows just above it, if its reference is the first with no digit. The 
 100, 100, 200 is an ordinary run of invoices. And since a draw is a debit in one party's books and a
 credit in the other's, a mark is held only against the marks of the file's other rows.
 
+A name is the same kind of thing. A bank's list of drawdowns by borrower was entered as the bank's own draws,
+since a draw has no counterparty and the cell was never looked at. Refusing every column of names would
+refuse an exporter's report of its buyers. So a bank's draw may name nobody else in any column, and an
+exporter's only outside the counterparty column, and no other member under a heading such as Customer.
+
+## Results that come back
+
+Clerks open a result, save it and upload it. LibreOffice turned `007000` into `7000`, which was drawn again.
+
+| Guard in CSV | Outcome |
+| --- | --- |
+| Quotation marks | What we had. Spreadsheets convert quoted numbers too |
+| `="007000"` | Shows well, but is saved as its value, so the next opening loses the zeros |
+| An apostrophe | Chosen. It is visible, and is kept at every saving. Entry already ignores it |
+
+Guarding every reference would break each look-up that a clerk or program makes in the file. So text is
+guarded only if all its words could belong to a value, such as a month in any language that ICU knows.
+That list cannot be complete, and clerks also edit cells. So a row that says it was entered must be known to the wallet.
+
+libxlsxwriter 1.1.4 writes only to files, and a party's requests must not reach a disk unencrypted. Its
+output goes to a memory file and its scratch files to `/dev/shm`, and the workbook is read back before it is sent.
+
 ## Which library reads .xlsx
 
 Debian 12 has one C or C++ library that reads the format, Orcus 0.17 (its FreeXL reads only .xls). Given a

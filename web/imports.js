@@ -4,29 +4,42 @@ import { column } from "./columns.js";
 import { ask } from "./dialog.js";
 import { button, card, h, live, problemBox, table } from "./dom.js";
 import { count } from "./format.js";
-import { statusColumn } from "./retry.js";
+import { retryButton, statusColumn } from "./retry.js";
 
 const uploadsAtOnce = 20;
 const setbacksAtOnce = 200;
-const kinds = ["committed", "pending", "awaiting_approval", "refused", "rejected", "conflicts"];
+// Each count of an upload, with its badge's class and words.
+const counts = [
+  ["committed", "committed", "committed"],
+  ["pending", "pending", "pending"],
+  ["awaiting_approval", "awaiting_approval", "awaiting approval"],
+  ["refused", "refused", "refused"],
+  ["rejected", "rejected", "rejected"],
+  ["conflicts", "conflicts", "in conflict"],
+  ["left_out", "refused", "left out"],
+];
+// The rows that can be tried again together, with the count that may hold some.
+const retries = { refused: "refused", rejected: "rejected", corrected: "conflicts" };
 
 function progress(upload) {
   const answered = upload.rows - upload.pending - upload.awaiting_approval;
-  const badge = (kind) =>
-    h(
-      "span",
-      { class: `badge ${kind}` },
-      `${count(upload[kind])} ${kind.replace("_", " ").replace("conflicts", "in conflict")}`,
-    );
+  const badge = ([name, kind, words]) =>
+    upload[name] > 0 && h("span", { class: `badge ${kind}` }, `${count(upload[name])} ${words}`);
   return [
     h("progress", { max: upload.rows, value: answered, "aria-label": "Rows answered" }),
-    kinds.filter((kind) => upload[kind] > 0).map(badge),
+    counts.map(badge),
   ];
 }
 
 function setbacksIn(upload) {
   return upload.refused + upload.rejected + upload.conflicts;
 }
+
+// A row that was corrected after its refusal is in conflict with that refusal until it is tried.
+const setbackColumn = {
+  ...statusColumn,
+  cell: (row) => [statusColumn.cell(row), row.may_try_again && retryButton(row)],
+};
 
 // The rows of one upload that did not commit. They are read again whenever its counts change.
 function setbacksPanel(problem) {
@@ -53,7 +66,7 @@ function setbacksPanel(problem) {
   const { element, update } = live(
     ({ name, rows, hasMore }) => [
       h("h3", {}, `Rows of ${name || "the file"} that did not commit`),
-      table([row, operation, ref, amount, statusColumn], rows, "There are none now."),
+      table([row, operation, ref, amount, setbackColumn], rows, "There are none now."),
       hasMore && button("Show more", () => open(upload, Math.min(wanted * 2, 200000))),
     ],
     { id: "setbacks", "aria-live": "polite" },
@@ -75,16 +88,20 @@ export function importsCard(signal) {
   const setbacks = setbacksPanel(problem);
   let pages = 1;
 
-  const retry = ({ id, name, refused }) =>
-    ask(`Try the ${count(refused, "refused row")} of ${name} again?`, "Try again", async () => {
-      await problem.attempt(() => call("POST", `/v1/imports/${id}/retry`));
+  const retry = (upload, kind) => {
+    const rows = kind === "corrected" ? "corrected rows" : count(upload[retries[kind]], `${kind} row`);
+    ask(`Try the ${rows} of ${upload.name} again?`, "Try again", async () => {
+      await problem.attempt(() => call("POST", `/v1/imports/${upload.id}/retry?rows=${kind}`));
       refresh();
     });
+  };
   const actions = (upload) => {
     const link = (label, action) => button(label, action, { class: "link" });
     return [
       setbacksIn(upload) > 0 && link("See why", () => setbacks.open(upload)),
-      upload.refused > 0 && link("Retry refused rows", () => retry(upload)),
+      Object.entries(retries).map(
+        ([kind, name]) => upload[name] > 0 && link(`Retry ${kind} rows`, () => retry(upload, kind)),
+      ),
       link("Download result", () =>
         problem.attempt(() => download(`/v1/imports/${upload.id}/result`)),
       ),

@@ -3,17 +3,31 @@ import { column } from "./columns.js";
 import { button, h, hint, table } from "./dom.js";
 import { count, money, sentence, when } from "./format.js";
 
-export function drawReadError({ message, rows = [], bad_rows: all = 0 }) {
+function drawBadRows(rows) {
+  return h(
+    "pre",
+    { class: "bad-rows", tabindex: "0" },
+    rows.map(({ row, problem }) => `Row ${row}: ${problem}`).join("\n"),
+  );
+}
+
+export function drawReadError(error, leaveOut) {
+  const { message, rows = [], bad_rows: all = 0 } = error;
   return [
     h("p", { class: "problem", role: "alert" }, sentence(message)),
-    rows.length > 0 &&
-      h(
-        "pre",
-        { class: "bad-rows", tabindex: "0" },
-        rows.map(({ row, problem }) => `Row ${row}: ${problem}`).join("\n"),
-      ),
+    rows.length > 0 && drawBadRows(rows),
     all > rows.length && hint(`These are the first ${count(rows.length)} of ${count(all)}.`),
+    error.may_leave_out && button(`Leave out ${count(all, "row")} and preview the rest`, leaveOut),
   ];
+}
+
+function drawLeftOut({ left_out: rows }) {
+  return (
+    rows.length > 0 && [
+      h("p", { class: "notice" }, `${count(rows.length, "row")} will not be entered.`),
+      drawBadRows(rows),
+    ]
+  );
 }
 
 // A misread reference would be another reference, so the clerk settles a guess before entering.
@@ -72,6 +86,7 @@ export function drawPreview(preview, enter, confirmEncoding) {
   const { row, operation, ref, amount, status } = column;
   const sums = Object.entries(preview.new_totals).filter(([, sum]) => sum.count > 0);
   return [
+    drawLeftOut(preview),
     !isAllNew && drawNovelty(preview),
     h("dl", { class: "tiles" }, sums.map(drawSum)),
     table([row, operation, ref, amount, ...(isAllNew ? [] : [status])], preview.first_rows),

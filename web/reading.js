@@ -26,6 +26,17 @@ const formats = [
   ["comma", "1.250,50"],
 ];
 
+const operations = [
+  ["", "As its column says"],
+  ["grant", "Grant"],
+  ["draw", "Draw"],
+  ["draw-and-pay", "Draw and pay"],
+  ["repay", "Repay"],
+  ["pay", "Pay"],
+  ["release", "Release"],
+  ["cut", "Cut"],
+];
+
 // Two files with the same columns may differ in these, and a wrong one can misread every amount.
 const ofOneFile = ["decimal", "encoding", "sheet"];
 
@@ -37,6 +48,7 @@ export function readingSettings(onchange) {
     { class: "fields", onchange, onsubmit: (event) => event.preventDefault() },
     named("Reference column", "reference_column"),
     named("Operation column", "operation_column"),
+    field("Every row's operation", select("operation", operations)),
     named("Amount column", "amount_column"),
     named("Counterparty column", "counterparty_column"),
     named("Draws column", "draw_column"),

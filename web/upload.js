@@ -40,14 +40,15 @@ export function uploadScreen(session, signal) {
         drawPreview(
           found,
           () => enter({ ...query, ...found.remembered }, content),
-          () => preview({ encoding: found.encoding }),
+          () => preview({ ...confirmed, encoding: found.encoding }),
         ),
       );
     } catch ({ details }) {
       if (turn !== previews) return;
       settings.suggest(details.headings);
       settings.element.open ||= /unclear|unreadable_text/.test(details.code);
-      reveal(result, h("h3", {}, name), drawReadError(details));
+      const leaveOut = () => preview({ ...confirmed, bad_rows: "leave_out" });
+      reveal(result, h("h3", {}, name), drawReadError(details, leaveOut));
     }
   };
   const choose = (chosen) =>
@@ -83,7 +84,7 @@ export function uploadScreen(session, signal) {
         h(
           "span",
           { class: "hint" },
-          "Columns: reference, operation, amount, and for a grant, release or payment the " +
+          "Columns: reference, operation, amount, and for a grant, payment or draw-and-pay the " +
             "counterparty. Up to 200,000 rows and 16 MiB.",
         ),
       ),

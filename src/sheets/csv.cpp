@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "sheets/text.h"
-
 namespace pledger::sheets {
 namespace {
 
@@ -80,12 +78,6 @@ void read_records(std::string_view text, char separator, const TakeRecord& take)
     }
     if (!take(record)) return;
   }
-}
-
-std::string as_text_cell(std::string_view text) {
-  // Folded, since spreadsheets in East Asian locales also run a full-width "＝".
-  const bool runs = fold(text.substr(0, 64)).find_first_of("=+-@") == 0;
-  return (runs ? "'" : "") + std::string(text);
 }
 
 void append_record(std::string& out, std::span<const std::string> cells) {

@@ -10,9 +10,6 @@ namespace pledger::sheets {
 
 void read_records(std::string_view text, char separator, const TakeRecord& take);
 
-// Guards a user's text, so that a spreadsheet shows it and never runs it as a formula.
-std::string as_text_cell(std::string_view text);
-
 void append_record(std::string& out, std::span<const std::string> cells);
 
 }  // namespace pledger::sheets

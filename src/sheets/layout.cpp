@@ -10,6 +10,7 @@
 
 #include "sheets/text.h"
 #include "sheets/units.h"
+#include "sheets/words.h"
 
 namespace pledger::sheets {
 namespace {
@@ -72,9 +73,26 @@ bool is_split_by_clerk(const Mapping& mapping) {
   return !mapping.draw_column.empty() || !mapping.repay_column.empty();
 }
 
+// A limit is the amount only of a grant. Beside any other operation it is there for information.
+std::optional<size_t> find_limits(const Layout& layout) {
+  static const Column kLimits{
+      "amount",
+      &Mapping::amount_column,
+      &Layout::amount,
+      {"limit", "limitusd", "creditlimit", "limitamount", "facilityamount"}};
+  return find_column(layout, kLimits);
+}
+
 // Unless the clerk says so, it takes both columns: a lone "Repayment" may well hold dates.
 void choose_between_shapes(Layout& layout) {
   const Mapping& mapping = layout.mapping;
+  if (!layout.stated_operation.empty()) {
+    layout.operation = layout.draws = layout.repayments = std::nullopt;
+    if (!layout.amount && fold(layout.stated_operation) == "grant") {
+      layout.amount = find_limits(layout);
+    }
+    return;
+  }
   const bool is_joined = (layout.operation && layout.amount) || !mapping.amount_column.empty() ||
                          !mapping.operation_column.empty();
   if (is_split_by_clerk(mapping) || (!is_joined && layout.draws && layout.repayments)) {
@@ -84,13 +102,21 @@ void choose_between_shapes(Layout& layout) {
   }
 }
 
+bool says_where_operations_are(const Mapping& mapping) {
+  return is_split_by_clerk(mapping) || !mapping.operation_column.empty();
+}
+
 Layout layout_at(const Record& record, const ReadOptions& options) {
-  Layout layout{.heading_row = record.row, .headings = record.cells, .mapping = options.mapping};
+  Layout layout{.heading_row = record.row,
+                .headings = record.cells,
+                .mapping = options.mapping,
+                .stated_operation = options.operation};
   std::ranges::transform(record.cells, std::back_inserter(layout.keys), heading_key);
   while (!layout.keys.empty() && layout.keys.back().empty()) layout.keys.pop_back();
   const auto known =
       std::ranges::find(options.known_layouts, layout.keys, &KnownLayout::heading_keys);
-  layout.is_remembered = options.mapping == Mapping{} && known != options.known_layouts.end();
+  layout.is_remembered = options.mapping == Mapping{} && known != options.known_layouts.end() &&
+                         (options.operation.empty() || !says_where_operations_are(known->mapping));
   if (layout.is_remembered) layout.mapping = known->mapping;
   for (const Column& column : columns()) layout.*column.index = find_column(layout, column);
   choose_between_shapes(layout);
@@ -108,11 +134,35 @@ std::string list_headings(const Layout& layout) {
 
 auto unclear(std::string why) { return fail("columns_unclear", std::move(why)); }
 
+// A list of limits must not be steered towards the column of draws.
+std::string_view advice_on(const Layout& layout) {
+  if (!layout.stated_operation.empty()) {
+    return "State which holds the reference and the amount. If the list has no references, each "
+           "member's name can serve as one, once";
+  }
+  if (!layout.operation && (layout.counterparty || find_limits(layout))) {
+    return "If this is a list of limits to give, state that every row's operation is grant. "
+           "Otherwise state which holds the reference, the operation and the amount";
+  }
+  return "State which holds the reference, the operation and the amount, or which holds draws and "
+         "which repayments";
+}
+
+Result<> check_stated_operation(const Layout& layout) {
+  if (layout.stated_operation.empty()) return {};
+  if (says_where_operations_are(layout.mapping)) {
+    return unclear("state either every row's operation, or the columns that give it, but not both");
+  }
+  if (Words(layout.mapping).find(layout.stated_operation)) return {};
+  return unclear(quoted(layout.stated_operation) + " is not an operation, such as grant or draw");
+}
+
 Result<> check_none_is_missing(const Layout& layout) {
   const bool is_split = layout.draws || layout.repayments || is_split_by_clerk(layout.mapping);
   std::vector<std::string> missing;
   for (const Column& column : columns()) {
     if (layout.*column.index) continue;
+    if (column.index == &Layout::operation && !layout.stated_operation.empty()) continue;
     const std::string& stated = layout.mapping.*column.stated;
     const bool is_joint = column.index == &Layout::operation || column.index == &Layout::amount;
     if (is_joint && is_split) {
@@ -128,10 +178,8 @@ Result<> check_none_is_missing(const Layout& layout) {
     }
   }
   if (missing.empty()) return {};
-  return unclear(fmt::format(
-      "no column is headed {}. {} State which holds the reference, the operation and the amount, "
-      "or which holds draws and which repayments",
-      fmt::join(missing, " or "), list_headings(layout)));
+  return unclear(fmt::format("no column is headed {}. {} {}", fmt::join(missing, " or "),
+                             list_headings(layout), advice_on(layout)));
 }
 
 bool is_rival(const Layout& layout, size_t column) {
@@ -144,6 +192,11 @@ bool is_rival(const Layout& layout, size_t column) {
 }
 
 }  // namespace
+
+std::string Layout::name_of(size_t column) const {
+  const bool is_headed = column < keys.size() && !keys[column].empty();
+  return is_headed ? quoted(headings[column]) : std::to_string(column + 1);
+}
 
 // Columns found count first. Then cells without a digit, which tell headings from titles and data.
 bool Layout::is_likelier_than(const Layout& other) const {
@@ -169,6 +222,7 @@ Result<Layout> find_layout(const Records& records, const ReadOptions& options) {
 }
 
 Result<> check(const Layout& layout) {
+  PLEDGER_TRY(check_stated_operation(layout));
   PLEDGER_TRY(check_none_is_missing(layout));
   std::set<size_t> taken;
   for (const Column& column : columns()) {
@@ -182,7 +236,9 @@ Result<> check(const Layout& layout) {
       return unclear(fmt::format("two columns are headed {}: rename the one that is not the {}",
                                  quoted(heading), column.name));
     }
-    if (!taken.insert(*index).second) {
+    const bool is_name_as_reference =
+        column.index == &Layout::counterparty && index == layout.reference;
+    if (!taken.insert(*index).second && !is_name_as_reference) {
       return unclear(
           fmt::format("the column {} cannot hold the {} as well", quoted(heading), column.name));
     }

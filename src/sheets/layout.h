@@ -11,7 +11,8 @@ struct Layout {
   std::vector<std::string> headings;
   std::vector<std::string> keys;  // The headings, as they are compared.
   Mapping mapping;
-  bool is_remembered = false;  // The mapping is that of a known layout.
+  bool is_remembered = false;    // The mapping is that of a known layout.
+  std::string stated_operation;  // That of every row. It stands in for the column of operations.
   std::optional<size_t> reference;
   std::optional<size_t> counterparty;
   // A complete layout has either these two,
@@ -21,7 +22,10 @@ struct Layout {
   std::optional<size_t> draws;
   std::optional<size_t> repayments;
 
-  bool is_complete() const { return reference && ((operation && amount) || draws || repayments); }
+  bool is_complete() const {
+    return reference &&
+           ((amount && (operation || !stated_operation.empty())) || draws || repayments);
+  }
   bool holds_amounts(size_t column) const {
     return column == amount || column == draws || column == repayments;
   }
@@ -29,6 +33,8 @@ struct Layout {
     return column != reference && column != counterparty && column != operation &&
            !holds_amounts(column);
   }
+  // As a message shows it: its heading in quotes, or else its number.
+  std::string name_of(size_t column) const;
   // Whether its row looks more like a row of headings than the other's does.
   bool is_likelier_than(const Layout& other) const;
 };

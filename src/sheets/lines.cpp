@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "sheets/contradictions.h"
 #include "sheets/damage.h"
 #include "sheets/qualifiers.h"
 #include "sheets/text.h"
@@ -67,8 +68,11 @@ bool is_nil(std::string_view amount) {
 
 class LineReader {
  public:
-  LineReader(const Layout& layout, char separator)
-      : layout_(layout), separator_(separator), qualifiers_(layout) {
+  LineReader(const Layout& layout, const ReadOptions& options, char separator)
+      : layout_(layout),
+        separator_(separator),
+        qualifiers_(layout),
+        contradictions_(layout, options) {
     std::ranges::transform(layout.headings, std::back_inserter(folded_headings_), fold);
     for (const std::optional<size_t> column : {layout.amount, layout.draws, layout.repayments}) {
       // An amount that spills into the other column of amounts gives its row two of them.
@@ -87,8 +91,13 @@ class LineReader {
         is_blank(line.amount)) {
       return read_note(record);  // A remark in another column does not make a row a request.
     }
+    if (!layout_.stated_operation.empty()) line.operation = layout_.stated_operation;
+    // A misquoted cell may have swallowed other rows.
+    line.flaw_spoils_others = line.flaw == kMisquoted || is_label_for_others(record, line);
     if (std::string flaw = flaw_in_look(record); !flaw.empty()) line.flaw = std::move(flaw);
     if (line.flaw.empty()) line.flaw = qualifiers_.objection_to(record, line.operation);
+    if (line.flaw.empty()) line.flaw = contradictions_.objection_to(record, line);
+    line.is_marked_as_entered = qualifiers_.marks_as_entered(record);
     for (SplitFinder& splits : splits_) splits.look_at(record, lines_.size());
     lines_.push_back(std::move(line));
   }
@@ -103,7 +112,8 @@ class LineReader {
  private:
   void object_to(const Record& record, std::string_view cell, std::string_view why) {
     lines_.push_back({.number = static_cast<uint32_t>(record.row),
-                      .flaw = fmt::format("{} {}", quoted(cell), why)});
+                      .flaw = fmt::format("{} {}", quoted(cell), why),
+                      .flaw_spoils_others = true});
   }
 
   void object_to_unit(const Record& record, std::string_view cell, std::string_view unit) {
@@ -112,6 +122,7 @@ class LineReader {
   }
 
   void read_note(const Record& record) {
+    if (qualifiers_.is_left_out_of_result(record)) return;  // Its reason may quote any cell.
     for (const std::string& cell : record.cells) {
       if (cell.empty()) continue;
       if (const auto unit = unit_in_note(cell)) return object_to_unit(record, cell, *unit);
@@ -126,9 +137,21 @@ class LineReader {
       if (unit) return object_to_unit(record, cell, *unit);
       std::string flaw = flaw_of_cell(column, record.row, record.look(column), Use::heading);
       if (flaw.empty() || layout_.ignores(column)) continue;
-      lines_.push_back({.number = static_cast<uint32_t>(record.row), .flaw = std::move(flaw)});
+      lines_.push_back({.number = static_cast<uint32_t>(record.row),
+                        .flaw = std::move(flaw),
+                        .flaw_spoils_others = true});
       return;
     }
+  }
+
+  // A label or a second row of headings that stands in the columns read. It has no amount, so it
+  // is a bad row in any case, but it may also change the unit of other rows, or cancel them.
+  static bool is_label_for_others(const Record& record, const Line& line) {
+    if (std::ranges::any_of(line.amount, [](char c) { return c >= '1' && c <= '9'; })) return false;
+    return unit_in_heading(line.amount) ||
+           std::ranges::any_of(record.cells, [](const std::string& cell) {
+             return unit_in_note(cell) || heads_cancelled_rows(cell);
+           });
   }
 
   // A report prints them again on each page.
@@ -215,6 +238,7 @@ class LineReader {
   const Layout& layout_;
   char separator_;
   Qualifiers qualifiers_;
+  Contradictions contradictions_;
   std::vector<std::string> folded_headings_;
   std::vector<SplitFinder> splits_;
   std::vector<Line> lines_;
@@ -222,9 +246,9 @@ class LineReader {
 
 }  // namespace
 
-Result<std::vector<Line>> read_lines(const Records& records, const Layout& layout, char separator,
-                                     size_t max_rows) {
-  LineReader reader(layout, separator);
+Result<std::vector<Line>> read_lines(const Records& records, const Layout& layout,
+                                     const ReadOptions& options, char separator, size_t max_rows) {
+  LineReader reader(layout, options, separator);
   PLEDGER_TRY(records([&](const Record& record) {
     reader.read(record);
     return reader.count() <= max_rows;

@@ -31,16 +31,28 @@ struct KnownLayout {
   Mapping mapping;
 };
 
+enum class Named : uint8_t { nobody, self, another };
+
+// What a wallet knows of the pool's members.
+struct Members {
+  bool is_bank = false;  // The wallet's own party is.
+  std::function<Named(std::string_view name)> look_up;
+  // Sets a request's counterparty from its name, and checks that the party may make the request.
+  std::function<Result<>(pool::Request&, std::string_view name)> address;
+};
+
 struct ReadOptions {
   std::string encoding;
   std::string sheet;
   std::optional<NumberFormat> number_format;
+  // That of every row, for a list with no column of operations. It is never remembered, since a
+  // list of cuts may have the headings of a list of grants.
+  std::string operation;
+  bool leaves_out_bad_rows = false;
   Mapping mapping;
   // One is used if `mapping` is empty and the file has exactly its headings.
   std::vector<KnownLayout> known_layouts;
-  // Sets a request's counterparty from its name, and checks that the party may make the request.
-  // It is empty where the members are not known, as in a preview without a wallet.
-  std::function<Result<>(pool::Request&, std::string_view name)> address;
+  std::optional<Members> members;  // None in a preview without a wallet.
 };
 
 // The parts of a mapping, by their names in the API. The command line has - for _.

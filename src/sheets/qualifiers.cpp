@@ -61,6 +61,13 @@ Qualifiers::Kind Qualifiers::kind_of(const std::string& heading_key) {
 Qualifiers::Qualifiers(const Layout& layout) : layout_(layout) {
   static const RE2 kAmounts(".*(?:amount|value|betrag|montant|importe).*");
   std::ranges::transform(layout.keys, std::back_inserter(kinds_), kind_of);
+  const auto column_of = [&](std::string_view key) -> std::optional<size_t> {
+    const auto found = std::ranges::find(layout.keys, key);
+    if (found == layout.keys.end()) return std::nullopt;
+    return found - layout.keys.begin();
+  };
+  if (column_of("reason") && column_of("receipt")) results_status_ = column_of("status");
+  if (results_status_ || column_of("drawnchange")) own_receipt_ = column_of("receipt");
   if (!layout.amount) return;
   const std::string heading = fold(layout.headings[*layout.amount]);
   if (heading.find("usd") == heading.npos && heading.find('$') == heading.npos) return;
@@ -76,6 +83,8 @@ std::string Qualifiers::objection_to(const Record& record, std::string_view oper
   for (size_t column = 0; column < record.cells.size(); ++column) {
     const std::string& cell = record.cells[column];
     if (cell.empty() || !layout_.ignores(column)) continue;
+    // The wallet knows that such a row was refused, and will not enter it again unasked.
+    if (column == results_status_ && has_status_from_result(record)) continue;
     const Kind kind = column < kinds_.size() ? kinds_[column] : Kind::other;
     std::string why(objection_to(cell, kind));
     if (const auto row = opposite_row(record, column, kind, word)) {
@@ -85,12 +94,26 @@ std::string Qualifiers::objection_to(const Record& record, std::string_view oper
           *row);
     }
     if (why.empty()) continue;
-    const bool is_headed = column < layout_.keys.size() && !layout_.keys[column].empty();
-    return fmt::format("{} in column {} {}", quoted(cell),
-                       is_headed ? quoted(layout_.headings[column]) : std::to_string(column + 1),
-                       why);
+    return fmt::format("{} in column {} {}", quoted(cell), layout_.name_of(column), why);
   }
   return "";
+}
+
+bool Qualifiers::marks_as_entered(const Record& record) const {
+  if (has_status_from_result(record) || !record.cell(own_receipt_).empty()) return true;
+  for (size_t column = 0; column < std::min(kinds_.size(), record.cells.size()); ++column) {
+    if (kinds_[column] == Kind::status && fold(record.cells[column]) == "committed") return true;
+  }
+  return false;
+}
+
+bool Qualifiers::is_left_out_of_result(const Record& record) const {
+  return record.cell(results_status_) == "left_out";
+}
+
+bool Qualifiers::has_status_from_result(const Record& record) const {
+  static const RE2 kStatuses("committed|pending|awaiting_approval|refused|rejected|conflict");
+  return results_status_ && RE2::FullMatch(fold(record.cell(results_status_)), kStatuses);
 }
 
 std::string_view Qualifiers::objection_to(std::string_view cell, Kind kind) const {

@@ -20,6 +20,12 @@ class Qualifiers {
     return column < kinds_.size() && kinds_[column] != Kind::other;
   }
 
+  // Whether the row says that the wallet has had it: its status is "committed", or it is a row of
+  // one of the wallet's own results or statements.
+  bool marks_as_entered(const Record& record) const;
+  // Whether it is how a result lists a row that was left out.
+  bool is_left_out_of_result(const Record& record) const;
+
  private:
   // What a heading says of its column.
   enum class Kind : uint8_t { other, currency, unit, status, remark, cancelled, side };
@@ -29,6 +35,7 @@ class Qualifiers {
   };
 
   static Kind kind_of(const std::string& heading_key);
+  bool has_status_from_result(const Record& record) const;
   std::string_view objection_to(std::string_view cell, Kind kind) const;
   // The earlier row with this operation that has the opposite mark in this column, if any.
   std::optional<size_t> opposite_row(const Record& record, size_t column, Kind kind,
@@ -36,6 +43,9 @@ class Qualifiers {
 
   const Layout& layout_;
   std::vector<Kind> kinds_;
+  // These columns are set only if the file is one that a wallet wrote.
+  std::optional<size_t> results_status_;
+  std::optional<size_t> own_receipt_;
   // The amounts are headed as dollars, and a currency belongs to another column of amounts.
   bool is_converted_ = false;
   std::map<std::pair<size_t, std::string>, Side> first_sides_;

@@ -31,7 +31,7 @@ inline ReadError failure(const std::string& file, const ReadOptions& options = {
 }
 
 inline auto is_bad(uint32_t row, const std::string& why) {
-  return ::testing::FieldsAre(row, HasSubstr(why));
+  return ::testing::FieldsAre(row, HasSubstr(why), ::testing::_);
 }
 
 }  // namespace pledger::sheets

@@ -7,6 +7,7 @@
 #include "sheets/damage.h"
 #include "sheets/text.h"
 #include "sheets/totals.h"
+#include "sheets/words.h"
 
 namespace pledger::sheets {
 namespace {
@@ -50,10 +51,8 @@ Error unclear_format(const Line& line) {
 class RowReader {
  public:
   RowReader(const Mapping& mapping, const ReadOptions& options, NumberFormat format)
-      : options_(options) {
+      : options_(options), words_(mapping) {
     sheet_.number_format = format;
-    if (!mapping.draw_word.empty()) words_[fold(mapping.draw_word)] = Operation::draw;
-    if (!mapping.repay_word.empty()) words_[fold(mapping.repay_word)] = Operation::repay;
   }
 
   void read(const Line& line, const Result<std::string>& number) {
@@ -64,15 +63,13 @@ class RowReader {
       problems_.emplace_back(line.flaw);
     }
     if (problems_.empty()) return;
-    bad_rows_.push_back({line.number, fmt::format("{}", fmt::join(problems_, "; "))});
+    bad_rows_.push_back(
+        {line.number, fmt::format("{}", fmt::join(problems_, "; ")), line.flaw_spoils_others});
   }
 
   tl::expected<Sheet, ReadError> finish(std::optional<Error> error) && {
-    if (!error && bad_rows_.empty()) return std::move(sheet_);
-    const Error unreadable{"bad_rows",
-                           fmt::format("{} {} be read, so nothing is entered", bad_rows_.size(),
-                                       bad_rows_.size() == 1 ? "row cannot" : "rows cannot")};
-    return tl::unexpected(ReadError{error.value_or(unreadable), std::move(bad_rows_)});
+    if (error) return tl::unexpected(ReadError{*error, std::move(bad_rows_)});
+    return settle(std::move(sheet_), std::move(bad_rows_), options_);
   }
 
  private:
@@ -87,25 +84,37 @@ class RowReader {
       return;
     }
     const auto ref = read_reference(line.reference);
-    const auto operation = read_operation(line.operation);
+    const std::optional<Verb> verb = words_.find(line.operation);
+    if (!verb) {
+      complain("operation", line.operation,
+               "is not the word for a draw, a repayment or another operation");
+    }
     const auto format = line.amount_is_number ? NumberFormat::decimal_point : sheet_.number_format;
-    const bool needs_none = operation == Operation::stop || operation == Operation::resume;
+    const bool needs_none = verb == Verb{Operation::stop} || verb == Verb{Operation::resume};
     const Result<notes::Amount> amount =
         needs_none && is_blank(line.amount)
             ? notes::Amount{}
             : number.and_then([&](const std::string& bare) { return read_amount(bare, format); });
     if (!amount) complain("amount", line.amount, amount.error().message);
-    if (!ref || !operation) return;
-    const Operation refs = pool::is_answer(*operation) ? Operation::accept : *operation;
-    const auto [first, is_new] =
-        rows_of_.try_emplace(std::pair(refs, notes::plain_ref(*ref)), line.number);
-    if (!is_new) {
-      complain("reference", line.reference, fmt::format("repeats row {}", first->second));
-    }
+    if (!ref || !verb) return;
+    std::vector<pool::Request> requests;
+    if (verb->draws_first)
+      requests.push_back({Operation::draw, *ref, amount.value_or(notes::Amount{})});
+    requests.push_back({verb->operation, *ref, amount.value_or(notes::Amount{})});
+    claim_reference(line, requests);
     if (!problems_.empty()) return;
-    pool::Request request{*operation, *ref, *amount};
-    if (pool::has_counterparty(*operation)) address(request, line.counterparty);
-    if (problems_.empty()) add(line, std::move(request));
+    if (pool::has_counterparty(verb->operation)) address(requests.back(), line.counterparty);
+    if (problems_.empty()) add(line, std::move(requests));
+  }
+
+  void claim_reference(const Line& line, const std::vector<pool::Request>& requests) {
+    for (const pool::Request& request : requests) {
+      const auto [first, is_new] = rows_of_.try_emplace(
+          std::pair(std::get<Operation>(request.identity()), notes::plain_ref(request.ref)),
+          line.number);
+      if (is_new) continue;
+      return complain("reference", line.reference, fmt::format("repeats row {}", first->second));
+    }
   }
 
   void address(pool::Request& request, const std::string& name) {
@@ -114,7 +123,8 @@ class RowReader {
           fmt::format("the operation {} needs a member's name, in a column headed "
                       "Counterparty",
                       to_string(request.operation)));
-    } else if (const auto done = options_.address ? options_.address(request, name) : Result<>();
+    } else if (const auto done =
+                   options_.members ? options_.members->address(request, name) : Result<>();
                !done) {
       complain("counterparty", name, fmt::format("is refused ({})", done.error().message));
     }
@@ -131,32 +141,27 @@ class RowReader {
     return std::nullopt;
   }
 
-  std::optional<Operation> read_operation(const std::string& cell) {
-    const std::string word = fold(cell);
-    if (const auto found = words_.find(word); found != words_.end()) return found->second;
-    if (const auto operation = pool::parse_operation(word)) return *operation;
-    complain("operation", cell, "is not the word for a draw, a repayment or another operation");
-    return std::nullopt;
-  }
-
-  void add(const Line& line, pool::Request request) {
-    const auto sum = std::ranges::find(sheet_.sums, request.operation, &Sum::operation);
-    if (sum != sheet_.sums.end() && !notes::in_range(sum->total + request.amount)) {
+  void add(const Line& line, std::vector<pool::Request> requests) {
+    const auto overflows = [&](const pool::Request& request) {
+      const auto sum = std::ranges::find(sheet_.sums, request.operation, &Sum::operation);
+      return sum != sheet_.sums.end() && !notes::in_range(sum->total + request.amount);
+    };
+    if (std::ranges::any_of(requests, overflows)) {
       problems_.emplace_back("the amount takes the file's total past the largest amount there is");
-    } else if (request.amount != notes::Amount{} &&
-               totals_.is_total(request, line.has_label_of_total)) {
+    } else if (requests.back().amount != notes::Amount{} &&
+               totals_.is_total(requests.back(), line.has_label_of_total)) {
       problems_.emplace_back(kIsTotal);
     } else {
-      add_to(sheet_.sums, request);
-      sheet_.rows.push_back({line.number, std::move(request)});
+      if (line.is_marked_as_entered) sheet_.marked_as_entered.push_back(line.number);
+      for (pool::Request& request : requests) {
+        add_to(sheet_.sums, request);
+        sheet_.rows.push_back({line.number, std::move(request)});
+      }
     }
   }
 
   const ReadOptions& options_;
-  absl::flat_hash_map<std::string, Operation> words_ = {{"drawdown", Operation::draw},
-                                                        {"draw down", Operation::draw},
-                                                        {"draw-down", Operation::draw},
-                                                        {"repayment", Operation::repay}};
+  Words words_;
   TotalFinder totals_;
   absl::flat_hash_map<std::pair<Operation, std::string>, uint32_t> rows_of_;
   std::vector<std::string> problems_;
@@ -172,13 +177,16 @@ tl::expected<Sheet, ReadError> read_rows(const std::vector<Line>& lines, const M
   numbers.reserve(lines.size());
   for (const Line& line : lines) numbers.push_back(bare_number(line.amount));
 
-  // Cells of the rarer format become bad rows, so a file that mixes them is never accepted.
+  // Cells of the rarer format become bad rows, so a file that mixes them is refused. If those
+  // rows are to be left out, the others do not settle a cell that fits both formats.
   const Evidence evidence = options.number_format ? Evidence{} : weigh(lines, numbers);
   const NumberFormat likelier = evidence.only_comma > evidence.only_point
                                     ? NumberFormat::decimal_comma
                                     : NumberFormat::decimal_point;
   std::optional<Error> unsettled;
-  if (evidence.first_ambiguous && evidence.only_point + evidence.only_comma == 0) {
+  const bool is_mixed = evidence.only_point > 0 && evidence.only_comma > 0;
+  if (evidence.first_ambiguous && (evidence.only_point + evidence.only_comma == 0 ||
+                                   (is_mixed && options.leaves_out_bad_rows))) {
     unsettled = unclear_format(lines[*evidence.first_ambiguous]);
   }
 

@@ -93,17 +93,20 @@ tl::expected<Sheet, ReadError> read_table(const Table& table, const ReadOptions&
   const auto failed = [](Error error) { return tl::unexpected(ReadError{std::move(error)}); };
   const Layout& layout = table.layout;
   if (const Result<> found = check(layout); !found) return failed(found.error());
-  const auto lines = read_lines(table.records, layout, table.separator, kMaxRows);
+  const auto lines = read_lines(table.records, layout, options, table.separator, kMaxRows);
   if (!lines) return failed(lines.error());
   if (lines->empty()) return failed({"no_rows", "there are no rows under the headings"});
-  if (lines->size() > kMaxRows) {
-    return failed({"too_large", fmt::format("the file has over {} rows: split it", kMaxRows)});
-  }
+  const Error too_long{"too_large", fmt::format("the file has over {} rows: split it", kMaxRows)};
+  if (lines->size() > kMaxRows) return failed(too_long);
   auto sheet = read_rows(*lines, layout.mapping, options);
+  if (sheet && sheet->rows.size() > kMaxRows) {
+    return failed({too_long.code, too_long.message + ". A draw-and-pay counts as two"});
+  }
   if (const Result<> alone = check_amount_has_no_rival(layout); !alone) {
     // What is wrong with the likelier column's rows helps the clerk to choose.
     if (sheet) return failed(alone.error());
     sheet.error().error = alone.error();
+    sheet.error().may_leave_out = false;
   }
   if (!sheet) return sheet;
   if (options.encoding.empty() && !table.encoding.empty()) {
@@ -146,6 +149,28 @@ tl::expected<Sheet, ReadError> read_sheet(ByteView file, const ReadOptions& opti
   return sheet;
 }
 
+tl::expected<Sheet, ReadError> settle(Sheet sheet, std::vector<BadRow> bad_rows,
+                                      const ReadOptions& options) {
+  if (bad_rows.empty()) return sheet;
+  std::vector<BadRow> all;
+  std::ranges::merge(sheet.left_out, bad_rows, std::back_inserter(all), {}, &BadRow::number,
+                     &BadRow::number);
+  std::erase_if(sheet.rows, [&](const Row& row) {
+    return std::ranges::binary_search(all, row.number, {}, &BadRow::number);
+  });
+  const bool may_leave_out = !sheet.rows.empty() && all.size() <= kMaxListedBadRows &&
+                             std::ranges::none_of(all, &BadRow::spoils_others);
+  if (!may_leave_out || !options.leaves_out_bad_rows) {
+    Error error{"bad_rows", fmt::format("{} {} be read, so nothing is entered", all.size(),
+                                        all.size() == 1 ? "row cannot" : "rows cannot")};
+    return tl::unexpected(ReadError{std::move(error), std::move(all), {}, may_leave_out});
+  }
+  sheet.left_out = std::move(all);
+  sheet.sums.clear();
+  for (const Row& row : sheet.rows) add_to(sheet.sums, row.request);
+  return sheet;
+}
+
 Result<> check_encoding_is_sure(const Sheet& sheet) {
   if (!sheet.ref_to_check) return {};
   return fail("encoding_unclear",
@@ -165,6 +190,12 @@ nlohmann::json totals_json(const std::vector<Sum>& sums) {
   return totals;
 }
 
+nlohmann::json bad_rows_json(std::span<const BadRow> rows) {
+  nlohmann::json listed = nlohmann::json::array();
+  for (const BadRow& row : rows) listed.push_back({{"row", row.number}, {"problem", row.problem}});
+  return listed;
+}
+
 nlohmann::json preview_json(const Sheet& sheet) {
   const auto or_null = [](const std::string& text) {
     return text.empty() ? nlohmann::json() : nlohmann::json(text);
@@ -176,6 +207,7 @@ nlohmann::json preview_json(const Sheet& sheet) {
                {"ref_to_check", or_null(sheet.ref_to_check.value_or(""))},
                {"decimal", name_of(sheet.number_format)},
                {"ignored_columns", sheet.ignored_columns},
+               {"left_out", bad_rows_json(sheet.left_out)},
                {"remembered", nullptr}});
   for (const MappingOption& option : kMappingOptions) {
     const std::string& value = sheet.layout.mapping.*option.value;
@@ -185,13 +217,11 @@ nlohmann::json preview_json(const Sheet& sheet) {
 }
 
 nlohmann::json read_error_json(const ReadError& error, size_t most_rows) {
-  nlohmann::json rows = nlohmann::json::array();
-  for (const BadRow& row : error.bad_rows) {
-    if (rows.size() == most_rows) break;
-    rows.push_back({{"row", row.number}, {"problem", row.problem}});
-  }
-  return {
-      {"rows", std::move(rows)}, {"bad_rows", error.bad_rows.size()}, {"headings", error.headings}};
+  const std::span<const BadRow> rows = error.bad_rows;
+  return {{"rows", bad_rows_json(rows.first(std::min(rows.size(), most_rows)))},
+          {"bad_rows", rows.size()},
+          {"may_leave_out", error.may_leave_out},
+          {"headings", error.headings}};
 }
 
 }  // namespace pledger::sheets

@@ -1,4 +1,4 @@
-// Reading a clerk's spreadsheet of requests, as CSV or .xlsx. A file is read whole or not at all.
+// Reading a clerk's spreadsheet of requests, as CSV or .xlsx. No row is left out unasked.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -10,7 +10,10 @@ namespace pledger::sheets {
 
 inline constexpr size_t kMaxFileBytes = 16 << 20;
 inline constexpr size_t kMaxRows = 200'000;
+// A wallet lists this many bad rows, and leaves out no row that the clerk could not have seen.
+inline constexpr size_t kMaxListedBadRows = 1'000;
 
+// A draw-and-pay is two of these, with one number.
 struct Row {
   uint32_t number = 0;  // As the spreadsheet shows it.
   pool::Request request;
@@ -25,6 +28,12 @@ struct Sum {
 // Counts the request in the sum for its operation.
 void add_to(std::vector<Sum>& sums, const pool::Request& request);
 
+struct BadRow {
+  uint32_t number = 0;
+  std::string problem;
+  bool spoils_others = false;  // So leaving it out would not make the file sound.
+};
+
 struct Sheet {
   std::string encoding;  // Empty for a workbook.
   std::string name;      // Of the workbook's sheet that was read.
@@ -33,14 +42,12 @@ struct Sheet {
   NumberFormat number_format{};
   std::vector<Row> rows;
   std::vector<Sum> sums;
+  // The numbers of the rows that say that they were entered before, as those of a result do.
+  std::vector<uint32_t> marked_as_entered;
+  std::vector<BadRow> left_out;
   KnownLayout layout;
   bool is_remembered = false;  // The layout is one of the known ones.
   std::vector<std::string> ignored_columns;
-};
-
-struct BadRow {
-  uint32_t number = 0;
-  std::string problem;
 };
 
 // The codes are too_large, unreadable_text, unreadable_workbook, sheet_unclear, columns_unclear,
@@ -49,9 +56,15 @@ struct ReadError {
   Error error;
   std::vector<BadRow> bad_rows;       // Every one, in order.
   std::vector<std::string> headings;  // The first few.
+  bool may_leave_out = false;         // The other rows can be entered without the bad ones.
 };
 
 tl::expected<Sheet, ReadError> read_sheet(ByteView file, const ReadOptions& options);
+
+// Refuses the sheet if it has bad rows, unless the clerk chose to leave them out and that is safe.
+// `bad_rows` is in order, and may name some of the sheet's rows.
+tl::expected<Sheet, ReadError> settle(Sheet sheet, std::vector<BadRow> bad_rows,
+                                      const ReadOptions& options);
 
 // A sheet may be previewed on a guess, but not entered. Fails with `encoding_unclear`.
 Result<> check_encoding_is_sure(const Sheet& sheet);
@@ -62,6 +75,9 @@ Result<> check_size(size_t file_bytes);
 // {"draws":{"count":3,"total":"1217791.05"},"repayments":{"count":1,"total":"4350.35"}}
 // Other operations are listed only if they occur, such as "grants" or "payments".
 nlohmann::json totals_json(const std::vector<Sum>& sums);
+
+// [{"row":4,"problem":"the amount is empty"}]
+nlohmann::json bad_rows_json(std::span<const BadRow> rows);
 
 // The totals, and how the file was read.
 nlohmann::json preview_json(const Sheet& sheet);

@@ -6,6 +6,7 @@
 #include <unicode/unistr.h>
 
 #include "sheets/csv.h"
+#include "sheets/guard.h"
 #include "sheets/reading_test.h"
 
 namespace pledger::sheets {

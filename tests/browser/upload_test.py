@@ -13,7 +13,7 @@ from local_cluster import eventually
 
 
 class UploadTest(ClerkCase):
-    exporters = 6
+    exporters = 7
 
     def write(self, name: str, text: str) -> Path:
         (self.folder / name).write_text(text)
@@ -110,6 +110,25 @@ class UploadTest(ClerkCase):
         self.assertEqual([admin("showRequest", operation="draw", ref=ref)["status"]
                           for ref in ("SHARED", "OWN")], ["awaiting_approval", "rejected"])
 
+    def test_a_bad_row_is_left_out_and_a_corrected_one_is_tried_again(self) -> None:
+        page = self.page
+        self.start_as("exporter-0007")
+        page.go("Upload")
+        page.choose_file(self.write("may.csv", "Ref,Type,Amount\nA,draw,9\nB,draw,x\nC,repay,50\n"))
+        page.click("Leave out 1 row")
+        page.expect("(?s)1 row will not be entered.*Row 3", "#preview")
+        page.look("upload-left-out")
+        page.click("Enter 2 requests")
+        page.expect("(?s)1 committed.*1 refused.*1 left out", "#imports")
+        page.choose_file(self.write("fixed.csv", "Ref,Type,Amount\nC,repay,5\n"))
+        page.click("Add to uploads")
+        page.expect("1 in conflict", "#imports")
+        page.click("See why")
+        page.expect("(?s)came to nothing.*Try again$", "#setbacks")
+        page.click("Retry corrected rows")
+        page.agree()
+        eventually(lambda: self.balances()["drawn"] == "4.00", "the corrected row")
+
     def test_a_bank_grants_limits_from_a_workbook(self) -> None:
         page = self.page
         book = openpyxl.Workbook()
@@ -133,6 +152,13 @@ class UploadTest(ClerkCase):
         page.expect(r"Grant to exporter-0001 0017 \$1,250.50", "#preview")
         page.click("Enter 1 request")
         page.expect("1 committed", "#imports")
+        page.click("Download result")
+        eventually((page.downloads / "facilities-result.xlsx").exists, "a workbook")
+
+        page.choose_file(self.write("limits.csv", "Ref,Borrower,Limit\nL-1,exporter-0002,70\n"))
+        page.expect("list of limits", "#preview")
+        page.find("[name=operation] [value=grant]").click()
+        page.expect(r"Grant to exporter-0002 L-1 \$70.00", "#preview")
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 #include "contracts/pool/api/csv_reply.h"
 
 #include "sheets/csv.h"
+#include "sheets/guard.h"
 
 namespace pledger::service {
 
@@ -20,6 +21,12 @@ std::string as_attachment(std::string_view file_name) {
          encoded;
 }
 
+std::string text_at(const json& row, const json::json_pointer& pointer) {
+  if (!row.contains(pointer) || row[pointer].is_null()) return "";
+  const json& value = row[pointer];
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
 CsvReply::CsvReply(std::vector<Column> columns) : columns_(std::move(columns)) {
   text_ = "\uFEFF";  // Without it, Excel reads the file in a local code page.
   std::vector<std::string> headings;
@@ -33,9 +40,7 @@ CsvReply::CsvReply(std::vector<Column> columns) : columns_(std::move(columns)) {
 void CsvReply::add(const json& row) {
   std::vector<std::string> cells(columns_.size());
   for (size_t index = 0; index < cells.size(); ++index) {
-    if (!row.contains(pointers_[index]) || row[pointers_[index]].is_null()) continue;
-    const json& value = row[pointers_[index]];
-    cells[index] = value.is_string() ? value.get<std::string>() : value.dump();
+    cells[index] = text_at(row, pointers_[index]);
     if (columns_[index].is_users_text) cells[index] = sheets::as_text_cell(cells[index]);
   }
   sheets::append_record(text_, cells);

@@ -20,6 +20,9 @@ void pass_on_if_long(std::string& text, net::HttpReply& reply);
 // The Content-Disposition that saves a reply under this name, which may be a user's text.
 std::string as_attachment(std::string_view file_name);
 
+// The value as a cell shows it.
+std::string text_at(const nlohmann::json& row, const nlohmann::json::json_pointer& pointer);
+
 class CsvReply {
  public:
   explicit CsvReply(std::vector<Column> columns);

@@ -23,9 +23,10 @@ size_t Import::rows() const {
   return rows;
 }
 
-ImportId id_of(std::span<const sheets::Row> rows) {
+ImportId id_of(std::span<const sheets::Row> rows, std::span<const sheets::BadRow> left_out) {
   crypto::Hasher hasher("pledger.import");
   for (const sheets::Row& row : rows) encode_to(hasher, row.request);
+  for (const sheets::BadRow& row : left_out) encode_to(hasher, row.number);
   return {hasher.finish()};
 }
 

@@ -40,7 +40,13 @@ struct Import {
   bool finished() const { return tally.final() == rows(); }
 };
 
-ImportId id_of(std::span<const sheets::Row> rows);
+// What is kept of an import's file beside its rows.
+struct Source {
+  bool is_workbook = false;
+  std::vector<sheets::BadRow> left_out;
+};
+
+ImportId id_of(std::span<const sheets::Row> rows, std::span<const sheets::BadRow> left_out = {});
 
 // Accepting and returning one payment are one request, so rows wait for either under one key.
 inline RequestName filing_name(const wallet::Request& request) {

@@ -15,6 +15,7 @@ json import_json(const Context& context, const Import& import) {
                {"entered_by", import.clerk},
                {"entered_at", time_text(import.entered_ms)},
                {"rows", import.rows()},
+               {"left_out", imports_of(context).tables().count_left_out(import.id).value_or(0)},
                {"awaiting_approval", awaiting},
                {"awaiting_from_others", from_others},
                {"pending", import.rows() - import.tally.final() - awaiting},
@@ -23,6 +24,10 @@ json import_json(const Context& context, const Import& import) {
                {"rejected", import.tally.rejected},
                {"conflicts", import.tally.conflicts}});
   return view;
+}
+
+bool came_to_nothing(const RequestState& state) {
+  return state.outcome && status_of(state) != Status::committed;
 }
 
 json row_json(const Views& views, const sheets::Row& row, const std::optional<RequestState>& state,
@@ -36,8 +41,13 @@ json row_json(const Views& views, const sheets::Row& row, const std::optional<Re
   if (!state) return view;
   if (ending_of(row.request, *state) == Ending::conflict) {
     view["status"] = "conflict";
-    view["reason"] = {{"code", "conflict"},
-                      {"message", "The reference was used for another amount or counterparty."}};
+    view["may_try_again"] = came_to_nothing(*state);
+    view["reason"] = {
+        {"code", "conflict"},
+        {"message", came_to_nothing(*state)
+                        ? "The reference was tried with another amount or counterparty, "
+                          "and that came to nothing. Try again to enter this row."
+                        : "The reference was used for another amount or counterparty."}};
     return view;
   }
   json answer = views.state(*state);
@@ -46,7 +56,7 @@ json row_json(const Views& views, const sheets::Row& row, const std::optional<Re
 }
 
 Result<> begin_once(Context& context, const Call::Ptr& call, const Import& import,
-                    std::span<const sheets::Row> rows) {
+                    std::span<const sheets::Row> rows, const Source& source) {
   const auto earlier = imports_of(context).find(import.id);
   PLEDGER_TRY(earlier);
   if (*earlier) {
@@ -56,6 +66,7 @@ Result<> begin_once(Context& context, const Call::Ptr& call, const Import& impor
       return fail("not_a_member", "the consortium has not admitted this party");
     }
     PLEDGER_TRY(imports_of(context).begin(import, rows));
+    imports_of(context).tables().put_source(import.id, source);
   }
   json view = import_json(context, earlier->value_or(import));
   view["repeat"] = earlier->has_value();

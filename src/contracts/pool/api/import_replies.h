@@ -8,6 +8,9 @@ namespace pledger::service {
 
 nlohmann::json import_json(const Context& context, const Import& import);
 
+// Whether its reference may be asked afresh, with any content.
+bool came_to_nothing(const RequestState& state);
+
 // With the status, reason and receipt of whatever holds the row's reference now. If nothing does,
 // the status is `unentered`.
 nlohmann::json row_json(const Views& views, const sheets::Row& row,
@@ -15,6 +18,6 @@ nlohmann::json row_json(const Views& views, const sheets::Row& row,
 
 // Saves and begins `import`, unless one has its id already. Either way, that is the answer.
 Result<> begin_once(Context& context, const Call::Ptr& call, const Import& import,
-                    std::span<const sheets::Row> rows);
+                    std::span<const sheets::Row> rows, const Source& source);
 
 }  // namespace pledger::service

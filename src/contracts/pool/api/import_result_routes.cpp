@@ -1,6 +1,8 @@
 // The progress and result of uploads, and trying their refused rows again.
-#include "contracts/pool/api/csv_reply.h"
+#include <absl/strings/str_split.h>
+
 #include "contracts/pool/api/import_replies.h"
+#include "contracts/pool/api/import_result_file.h"
 #include "crypto/hash.h"
 #include "service/api/input.h"
 
@@ -76,12 +78,16 @@ struct RowList {
   uint64_t after = 0;
   uint64_t limit = 0;
   uint64_t listed = 0;
+  uint32_t last_number = 0;
   std::string text = R"({"rows":[)";  // A JSON tree of every row would be ten times as large.
 
   bool visit(const Import& import, const sheets::Row& row, const MaybeState& state) {
+    // A page never parts a draw from its payment, since the next one starts after their number.
+    if (listed >= limit && row.number != last_number) return false;
     if (row.number <= after || !state || !is_wanted(import, row, *state)) return true;
+    last_number = row.number;
     text += (listed++ == 0 ? "" : ",\n") + to_text(row_json(views, row, state, "pending"));
-    return listed < limit;
+    return true;
   }
 
   Result<> finish(const Call::Ptr& call, const Import& /*import*/) {
@@ -100,42 +106,77 @@ Result<> list_rows(Context& context, const Call::Ptr& call) {
   return answer_from_rows(context, call, std::move(list));
 }
 
-struct ResultFile {
-  Views views;
-  CsvReply csv{{{"row", "/row"},
-                {"operation", "/operation"},
-                {"reference", "/ref", true},
-                {"counterparty", "/counterparty", true},
-                {"amount", "/amount"},
-                {"status", "/status"},
-                {"reason", "/reason/message"},
-                {"receipt", "/receipt/position"}}};
+struct Download {
+  Context& context;
+  std::vector<sheets::BadRow> left_out;
+  ResultFile file;
+  Views views = context.views();
+  size_t left_out_added = 0;
 
   bool visit(const Import& /*import*/, const sheets::Row& row, const MaybeState& state) {
-    csv.add(row_json(views, row, state, "pending"));
+    add_left_out_before(row.number);
+    file.add(row_json(views, row, state, "pending"));
     return true;
   }
 
+  void add_left_out_before(uint32_t number) {
+    while (left_out_added < left_out.size() && left_out[left_out_added].number < number) {
+      const sheets::BadRow& row = left_out[left_out_added++];
+      file.add(
+          {{"row", row.number}, {"status", "left_out"}, {"reason", {{"message", row.problem}}}});
+    }
+  }
+
   Result<> finish(const Call::Ptr& call, const Import& import) {
-    const std::string stem = import.name.substr(0, import.name.rfind('.'));
-    call->send(std::move(csv).finish((stem.empty() ? "upload" : stem) + "-result.csv"));
-    return {};
+    add_left_out_before(UINT32_MAX);
+    return context.offload(
+        context.setup.workers, imports_of(context).result_slots, call,
+        [whole = std::make_shared<ResultFile>(std::move(file)), name = import.name] {
+          return std::move(*whole).finish(name);
+        },
+        [call](Result<net::HttpReply> reply) {
+          return std::move(reply).map([&](net::HttpReply&& made) { call->send(std::move(made)); });
+        });
   }
 };
 
-Result<> download(Context& context, const Call::Ptr& call) {
-  return answer_from_rows(context, call, ResultFile{context.views()});
+Result<Source> source_of(const Context& context, const Import& import) {
+  return imports_of(context).tables().source(import);
 }
 
-// The refused rows become an import of their own, which keeps their order across a restart. Its id
-// comes from the refusals, so two clerks who ask at once make one retry.
+Result<> download(Context& context, const Call::Ptr& call) {
+  Input query = query_of(*call);
+  const std::optional<std::string> format = query.optional_text("format");
+  PLEDGER_TRY(query.check());
+  if (format && format != "csv" && format != "xlsx") {
+    return fail("bad_request", "`format` is csv or xlsx");
+  }
+  auto source = named(context, *call).and_then(std::bind_front(source_of, std::cref(context)));
+  PLEDGER_TRY(source);
+  ResultFile file(format ? format == "xlsx" : source->is_workbook);
+  return answer_from_rows(context, call,
+                          Download{context, std::move(source->left_out), std::move(file)});
+}
+
+// The name by which a retry asks for the row, if the row can be asked afresh at all.
+std::optional<std::string_view> kind_of_retry(const sheets::Row& row, const RequestState& state) {
+  if (!came_to_nothing(state)) return std::nullopt;
+  if (ending_of(row.request, state) == Ending::conflict) return "corrected";
+  return to_string(status_of(state));
+}
+
+// The chosen rows become an import of their own, which keeps their order across a restart. Its id
+// comes from their failures, so two clerks who ask at once make one retry.
 struct Retry {
   Context& context;
+  std::set<std::string, std::less<>> kinds;
   std::vector<sheets::Row> rows;
   std::vector<uint16_t> rounds;
 
   bool visit(const Import& /*import*/, const sheets::Row& row, const MaybeState& state) {
-    if (state && ending_of(row.request, *state) == Ending::refused) {
+    const auto kind = state ? kind_of_retry(row, *state) : std::nullopt;
+    const bool pays_chosen_draw = !rows.empty() && rows.back().number == row.number;
+    if (kind && (pays_chosen_draw || kinds.contains(*kind))) {
       rows.push_back(row);
       rounds.push_back(state->request.round);
     }
@@ -143,19 +184,29 @@ struct Retry {
   }
 
   Result<> finish(const Call::Ptr& call, const Import& import) const {
-    if (rows.empty()) return fail("no_change", "no row of this file stands refused");
+    if (rows.empty()) return fail("no_change", "this file has no such row to try again");
+    const Result<Source> source = source_of(context, import);
+    PLEDGER_TRY(source);
     crypto::Hasher hasher("pledger.import.retry");
     encode_to(hasher, id_of(rows));
     encode_to(hasher, rounds);
     Import retry{{hasher.finish()}, import.name, call->clerk.name, context.loop.unix_time_ms()};
     retry.is_retry = true;
     for (const sheets::Row& row : rows) add_to(retry.sums, row.request);
-    return begin_once(context, call, retry, rows);
+    return begin_once(context, call, retry, rows, {source->is_workbook});
   }
 };
 
 Result<> retry(Context& context, const Call::Ptr& call) {
-  return answer_from_rows(context, call, Retry{context});
+  Input query = query_of(*call);
+  const std::string stated = query.optional_text("rows").value_or("refused");
+  PLEDGER_TRY(query.check());
+  Retry retry{context, absl::StrSplit(stated, ',')};
+  const std::set<std::string, std::less<>> known = {"corrected", "refused", "rejected"};
+  if (!std::ranges::includes(known, retry.kinds)) {
+    return fail("bad_request", "`rows` lists any of refused, rejected and corrected");
+  }
+  return answer_from_rows(context, call, std::move(retry));
 }
 
 }  // namespace

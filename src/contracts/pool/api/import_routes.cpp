@@ -1,6 +1,6 @@
 // Previewing and uploading a spreadsheet.
+#include "contracts/pool/api/import_checks.h"
 #include "contracts/pool/api/import_replies.h"
-#include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "service/api/member_names.h"
 #include "service/api/orders.h"
@@ -12,7 +12,6 @@ using nlohmann::json;
 
 constexpr size_t kMaxNameBytes = 255;
 constexpr size_t kPreviewRows = 10;
-constexpr size_t kMaxListedBadRows = 1'000;
 
 struct Upload {
   std::string name;
@@ -20,26 +19,43 @@ struct Upload {
   ImportId id;
 };
 
-// The function may run on any one thread.
-auto addressing(pool::State::Ptr state, const notes::Member* self) {
-  return [state, sender = self != nullptr ? self->id : notes::MemberId{notes::kMaxMembers},
-          names = MemberNames(state->registry())](pool::Request& request,
-                                                  std::string_view name) mutable {
-    return names.find(name).and_then([&](notes::MemberId receiver) {
+// Its functions may run on any one thread.
+sheets::Members members_in(const pool::State::Ptr& state, const notes::Member* self) {
+  const notes::MemberId own = self != nullptr ? self->id : notes::MemberId{notes::kMaxMembers};
+  // A result has a guard before a name such as 1492.
+  const auto find =
+      [state, names = std::make_shared<MemberNames>(state->registry())](std::string_view name) {
+        const Result<notes::MemberId> found = names->find(name);
+        return !found && name.starts_with('\'') ? names->find(name.substr(1)) : found;
+      };
+  const auto look_up = [=](std::string_view name) {
+    const Result<notes::MemberId> found = find(name);
+    if (!found) return sheets::Named::nobody;
+    return *found == own ? sheets::Named::self : sheets::Named::another;
+  };
+  const auto address = [=](pool::Request& request, std::string_view name) {
+    return find(name).and_then([&](notes::MemberId receiver) {
       request.to = receiver;
-      return pool::check_request(state->registry(), sender, pool::from_wallet(to_wallet(request)));
+      return pool::check_request(state->registry(), own, pool::from_wallet(to_wallet(request)));
     });
   };
+  return {self != nullptr && self->role == notes::Role::bank, look_up, address};
 }
 
 Result<sheets::ReadOptions> read_options(Context& context, Input& query) {
   sheets::ReadOptions options{.encoding = query.optional_text("encoding").value_or(""),
-                              .sheet = query.optional_text("sheet").value_or("")};
+                              .sheet = query.optional_text("sheet").value_or(""),
+                              .operation = query.optional_text("operation").value_or("")};
   for (const auto& option : sheets::kMappingOptions) {
     options.mapping.*option.value = query.optional_text(option.name).value_or("");
   }
   const std::optional<std::string> decimal = query.optional_text("decimal");
+  const std::string bad_rows = query.optional_text("bad_rows").value_or("refuse");
   PLEDGER_TRY(query.check());
+  options.leaves_out_bad_rows = bad_rows == "leave_out";
+  if (!options.leaves_out_bad_rows && bad_rows != "refuse") {
+    return fail("bad_request", "`bad_rows` is refuse or leave_out");
+  }
   if (decimal) {
     options.number_format = sheets::number_format_named(*decimal);
     if (!options.number_format) return fail("bad_request", "`decimal` is point or comma");
@@ -49,23 +65,26 @@ Result<sheets::ReadOptions> read_options(Context& context, Input& query) {
   PLEDGER_TRY(state);
   PLEDGER_TRY(layouts);
   options.known_layouts = std::move(*layouts);
-  options.address = addressing(pool::state_of(**state), context.wallet.follower().self());
+  options.members = members_in(pool::state_of(**state), context.wallet.follower().self());
   return options;
 }
 
-// The rows that answer a payment which this party did not receive as they state it.
-std::vector<sheets::BadRow> false_answers(const Context& context, const sheets::Sheet& sheet) {
-  std::vector<sheets::BadRow> bad_rows;
-  for (const auto& [number, request] : sheet.rows) {
-    if (!is_answer(request.operation)) continue;
-    const Result<> checked = check_answer(engine_of(context).book(), to_wallet(request));
-    if (!checked) bad_rows.push_back({number, checked.error().message});
-  }
-  return bad_rows;
+void send_read_error(Call& call, const sheets::ReadError& failure) {
+  call.send_error(failure.error, sheets::read_error_json(failure, sheets::kMaxListedBadRows));
 }
 
-void send_read_error(Call& call, const sheets::ReadError& failure) {
-  call.send_error(failure.error, sheets::read_error_json(failure, kMaxListedBadRows));
+// Leaves out the rows that the wallet objects to, if the clerk chose that. Otherwise any of them
+// refuses the file, and this answers the call.
+std::optional<Upload> without(std::vector<sheets::BadRow> bad_rows, Upload upload, Call& call,
+                              const sheets::ReadOptions& options) {
+  if (bad_rows.empty()) return upload;
+  auto rest = sheets::settle(std::move(upload.sheet), std::move(bad_rows), options);
+  if (!rest) {
+    send_read_error(call, rest.error());
+    return std::nullopt;
+  }
+  const ImportId id = id_of(rest->rows, rest->left_out);
+  return Upload{upload.name, std::move(*rest), id};
 }
 
 // Reads the body off the loop, then calls `kThen(context, call, upload)` if every row is sound.
@@ -82,15 +101,20 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
       send_read_error(*call, sheet.error());
       return std::nullopt;
     }
-    const ImportId id = id_of(sheet->rows);
+    const ImportId id = id_of(sheet->rows, sheet->left_out);
     return Upload{name, std::move(*sheet), id};
   };
-  const auto go_on = [&context, call](std::optional<Upload> upload) -> Result<> {
-    if (!upload) return {};
-    std::vector<sheets::BadRow> bad_rows = false_answers(context, upload->sheet);
-    if (bad_rows.empty()) return kThen(context, call, std::move(*upload));
-    send_read_error(*call, {{"bad_rows", "some rows fit no payment, so nothing is entered"},
-                            std::move(bad_rows)});
+  const auto go_on = [&context, call, options = *options](std::optional<Upload> read) -> Result<> {
+    if (!read) return {};
+    const auto slot = imports_of(context).check_slots.take();
+    PLEDGER_TRY(slot);
+    const auto upload = std::make_shared<Upload>(std::move(*read));
+    check_against_wallet(context, upload->sheet, [=, &context, held = *slot](auto bad_rows) {
+      if (!bad_rows) return call->send_error(bad_rows.error());
+      auto sound = without(std::move(*bad_rows), std::move(*upload), *call, options);
+      const Result<> done = sound ? kThen(context, call, std::move(*sound)) : Result<>();
+      if (!done) call->send_error(done.error());
+    });
     return {};
   };
   return context.offload(context.setup.workers, pool_of(context).upload_slots, call, read, go_on);
@@ -139,10 +163,7 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   const auto forecast = std::make_shared<Forecast>(
       Forecast{context.views(), engine_of(context), context.approvals.threshold()});
   imports_of(context).walk(
-      [rows = std::move(upload.sheet.rows)](size_t first) {
-        const size_t end = std::min(first + ImportTables::kSliceRows, rows.size());
-        return std::vector(rows.begin() + first, rows.begin() + end);
-      },
+      Imports::rows_in(std::move(upload.sheet.rows)),
       [forecast](const sheets::Row& row, const std::optional<RequestState>& state) {
         forecast->add(row, state);
         return true;
@@ -162,7 +183,7 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
   return begin_once(
       context, call,
       {upload.id, upload.name, call->clerk.name, context.loop.unix_time_ms(), sheet.sums},
-      sheet.rows);
+      sheet.rows, {sheet.encoding.empty(), std::move(sheet.left_out)});
 }
 
 }  // namespace

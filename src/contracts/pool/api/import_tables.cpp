@@ -1,5 +1,7 @@
 #include "contracts/pool/api/import_tables.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 
 #include "service/approvals/version1.h"
@@ -11,6 +13,8 @@ using Rows = std::vector<sheets::Row>;
 
 constexpr const char* kImportsTable = "imports.2";
 constexpr const char* kRowsTable = "import_rows.2";  // By import and chunk.
+constexpr const char* kSourcesTable = "import_sources.1";
+constexpr const char* kLeftOutTable = "import_left_out.1";  // By import and row.
 constexpr const char* kEnteredTable = "import_entered.1";
 constexpr const char* kSetbacksTable = "import_setbacks.2";  // By operation and reference.
 constexpr const char* kLayoutsTable = "import_layouts.1";    // By position, the newest first.
@@ -20,6 +24,11 @@ constexpr const char* kLayoutsTable = "import_layouts.1";    // By position, the
 constexpr size_t kChunkRows = 32;
 constexpr size_t kMaxLayouts = 50;
 constexpr size_t kMaxLayoutBytes = 8 << 10;
+
+struct SavedSource {
+  bool is_workbook = false;
+  uint32_t rows_left_out = 0;
+};
 
 constexpr const char* kOldImportsTable = "imports.1";
 constexpr const char* kOldRowsTable = "import_rows.1";
@@ -128,6 +137,32 @@ Result<Rows> ImportTables::slice(const ImportId& id, size_t first) const {
   }
   rows.resize(std::min(rows.size(), kSliceRows));
   return rows;
+}
+
+void ImportTables::put_source(const ImportId& id, const Source& source) {
+  store_.put(
+      kSourcesTable, encode(id),
+      encode(SavedSource{source.is_workbook, static_cast<uint32_t>(source.left_out.size())}));
+  for (const sheets::BadRow& row : source.left_out) {
+    store_.put(kLeftOutTable, encode(id, row.number), encode(row));
+  }
+}
+
+// Release 0.2 saved none, and its imports have only their names to go by.
+Result<Source> ImportTables::source(const Import& import) const {
+  const auto saved = store_.get_as<SavedSource>(kSourcesTable, encode(import.id));
+  auto left_out = store_.list_as<sheets::BadRow>(kLeftOutTable, encode(import.id));
+  PLEDGER_TRY(saved);
+  PLEDGER_TRY(left_out);
+  std::ranges::sort(*left_out, {}, &sheets::BadRow::number);
+  return Source{*saved ? (*saved)->is_workbook : absl::EndsWithIgnoreCase(import.name, ".xlsx"),
+                std::move(*left_out)};
+}
+
+Result<size_t> ImportTables::count_left_out(const ImportId& id) const {
+  return store_.get_as<SavedSource>(kSourcesTable, encode(id)).map([](auto saved) -> size_t {
+    return saved.value_or(SavedSource{}).rows_left_out;
+  });
 }
 
 Result<uint64_t> ImportTables::entered(const ImportId& id) const {

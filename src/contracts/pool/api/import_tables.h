@@ -34,6 +34,11 @@ class ImportTables {
   // kSliceRows rows from `first`, or fewer at the end.
   Result<std::vector<sheets::Row>> slice(const ImportId& id, size_t first) const;
 
+  void put_source(const ImportId& id, const Source& source);
+  Result<Source> source(const Import& import) const;
+  // Without reading them.
+  Result<size_t> count_left_out(const ImportId& id) const;
+
   // How many of an unfinished import's rows the desk has taken.
   Result<uint64_t> entered(const ImportId& id) const;
   void set_entered(const ImportId& id, std::optional<uint64_t> rows);

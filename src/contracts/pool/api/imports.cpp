@@ -96,6 +96,13 @@ Imports::Rows Imports::rows_of(const ImportId& id) const {
   return [this, id](size_t first) { return tables_.slice(id, first); };
 }
 
+Imports::Rows Imports::rows_in(std::vector<sheets::Row> rows) {
+  return [rows = std::move(rows)](size_t first) {
+    const size_t end = std::min(first + ImportTables::kSliceRows, rows.size());
+    return std::vector(rows.begin() + first, rows.begin() + end);
+  };
+}
+
 void Imports::walk(Rows rows, Visit visit, Callback<Result<>> done, size_t first) {
   const Instant start = loop_.now();
   const auto slice = rows(first);

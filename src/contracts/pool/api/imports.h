@@ -2,6 +2,7 @@
 #pragma once
 
 #include "contracts/pool/api/import_tables.h"
+#include "service/api/slots.h"
 #include "service/approvals/approvals.h"
 
 namespace pledger::service {
@@ -36,12 +37,16 @@ class Imports {
   Awaiting awaiting_approval(const Import& import) const;
 
   Rows rows_of(const ImportId& id) const;
+  static Rows rows_in(std::vector<sheets::Row> rows);
   // Looks up each row, in order, and pauses between slices so that other calls are served.
   void walk(Rows rows, Visit visit, Callback<Result<>> done, size_t first = 0);
 
   ImportTables& tables() { return tables_; }
 
   void on_final(const RequestState& state);
+
+  const Slots check_slots{4};   // For uploads that have been read and are being checked.
+  const Slots result_slots{4};  // For result files that are being written.
 
  private:
   // An open import's tally is not saved: after a restart its rows are looked up again.

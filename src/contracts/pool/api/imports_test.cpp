@@ -118,6 +118,34 @@ TEST_F(Import, WithdrawingAFileLeavesAColleaguesRequestsWaiting) {
   EXPECT_EQ(get("/v1/approvals")["count"], 2);
 }
 
+TEST_F(Import, RejectedRowsAreRetriedOnlyWhenNamedAndAwaitApprovalAfresh) {
+  require_approval_above("10");
+  const std::string path = "/v1/imports/" + upload("a,draw,20\n").json()["id"].get<std::string>();
+  loop.run_for(1s);
+  decide("approver", "reject", draw("a", "20"));
+  EXPECT_EQ(call("enterer", "POST " + path + "/retry").code(), "no_change");
+  EXPECT_EQ(call("enterer", "POST " + path + "/retry?rows=all").code(), "bad_request");
+  EXPECT_EQ(call("enterer", "POST " + path + "/retry?rows=rejected").status, 202);
+  EXPECT_EQ(drawn(), "300.00");
+  decide("approver", "approve", draw("a", "20"));
+  EXPECT_EQ(drawn(), "320.00");
+  EXPECT_EQ(get(path)["committed"], 1);
+}
+
+TEST_F(Import, ACorrectedRowIsRetriedButNotOneWhoseReferenceCommitted) {
+  upload("a,draw,900\nb,draw,1\n");
+  ASSERT_EQ(drawn(), "301.00");
+  const std::string path =
+      "/v1/imports/" + upload("a,draw,90\nb,draw,2\n").json()["id"].get<std::string>();
+  ASSERT_EQ(drawn(), "301.00");
+  const json rows = get(path + "/setbacks")["rows"];
+  EXPECT_EQ(rows[0].at("may_try_again"), true);
+  EXPECT_EQ(rows[1].at("may_try_again"), false);
+  call("enterer", "POST " + path + "/retry?rows=corrected");
+  EXPECT_EQ(drawn(), "391.00");
+  EXPECT_EQ(get(path)["conflicts"], 1);
+}
+
 TEST_F(Import, ARowWhoseReferenceAnotherWaitingRequestHoldsIsAConflictAtOnce) {
   require_approval_above("10");
   enter(draw("a", "20"));

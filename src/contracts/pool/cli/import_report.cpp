@@ -10,6 +10,8 @@ namespace pledger::cli {
 
 using nlohmann::json;
 
+namespace {
+
 void print_bad_rows(const json& refusal) {
   const json rows = refusal.value("rows", json::array());
   std::string listing;
@@ -25,13 +27,24 @@ void print_bad_rows(const json& refusal) {
 Error with_hint(Error error) {
   static const std::map<std::string, std::string> kHints = {
       {"columns_unclear",
-       " (--reference-column, --operation-column, --amount-column, --draw-column, --repay-column)"},
+       " (--reference-column, --operation-column, --amount-column, --operation, --draw-column, "
+       "--repay-column)"},
       {"encoding_unclear", " (--encoding)"},
       {"number_format_unclear", " (--decimal point or --decimal comma)"},
       {"sheet_unclear", " (--sheet)"},
       {"unreadable_text", " (--encoding)"}};
   if (kHints.contains(error.code)) error.message += kHints.at(error.code);
   return error;
+}
+
+}  // namespace
+
+Error report_unread(Error error, const json& refusal) {
+  print_bad_rows(refusal);
+  if (refusal.value("may_leave_out", false)) {
+    error.message += " (--leave-out-bad-rows enters the others)";
+  }
+  return with_hint(std::move(error));
 }
 
 void print_reading(std::FILE* out, const json& preview) {
@@ -47,6 +60,9 @@ void print_reading(std::FILE* out, const json& preview) {
   }
   if (const std::vector<std::string> ignored = preview["ignored_columns"]; !ignored.empty()) {
     fmt::print(out, "Ignored columns: {:?}.\n", fmt::join(ignored, ", "));
+  }
+  for (const json& row : preview.value("left_out", json::array())) {
+    fmt::print(out, "Left out row {}: {}\n", text_of(row, "row"), text_of(row, "problem"));
   }
   if (!preview["ref_to_check"].is_null()) {
     fmt::print(out, "To enter it, check the reference {:?} and state the --encoding.\n",
@@ -77,8 +93,9 @@ void print_totals(const json& preview) {
 
 std::string progress_line(const json& import) {
   std::string line = text_of(import, "committed") + " of " + text_of(import, "rows") + " committed";
-  for (const char* kind : {"pending", "awaiting_approval", "refused", "rejected", "conflicts"}) {
-    if (import[kind] != 0) line += fmt::format(", {} {}", text_of(import, kind), kind);
+  for (const char* kind :
+       {"pending", "awaiting_approval", "refused", "rejected", "conflicts", "left_out"}) {
+    if (import.value(kind, 0) != 0) line += fmt::format(", {} {}", text_of(import, kind), kind);
   }
   return absl::StrReplaceAll(line, {{"_", " "}});
 }

@@ -8,9 +8,8 @@
 
 namespace pledger::cli {
 
-void print_bad_rows(const nlohmann::json& refusal);
-// Adds the options that would answer the error, if any.
-Error with_hint(Error error);
+// Lists the refusal's bad rows, and adds to the error the options that would answer it, if any.
+Error report_unread(Error error, const nlohmann::json& refusal);
 
 // How the file was read, and what was left out.
 void print_reading(std::FILE* out, const nlohmann::json& preview);

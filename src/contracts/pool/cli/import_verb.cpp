@@ -1,4 +1,6 @@
 // `pledger import`: a spreadsheet of requests.
+#include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
@@ -23,6 +25,7 @@ struct ImportOptions {
   std::string file;
   bool only_preview = false;
   bool try_again = false;
+  std::vector<std::string> rows_to_try = {"refused", "corrected"};
   std::string result_file;
   std::string decimal;
   sheets::ReadOptions read;
@@ -42,6 +45,8 @@ Result<net::HttpResponse> send_file(const Caller& caller, std::string path,
       {"name", std::filesystem::path(options.file).filename()},
       {"decimal", options.decimal},
       {"encoding", options.read.encoding},
+      {"operation", options.read.operation},
+      {"bad_rows", options.read.leaves_out_bad_rows ? "leave_out" : ""},
       {"sheet", options.read.sheet}};
   for (const auto& option : sheets::kMappingOptions) {
     query.emplace_back(option.name, options.read.mapping.*option.value);
@@ -55,16 +60,14 @@ Result<net::HttpResponse> send_file(const Caller& caller, std::string path,
 Result<json> answer_to_file(const net::HttpResponse& response) {
   return service::read_response(response).map_error([&](Error error) {
     const json body = json::parse(response.body, nullptr, false);
-    if (body.contains("error")) print_bad_rows(body["error"]);
-    return with_hint(std::move(error));
+    return report_unread(std::move(error), body.contains("error") ? body["error"] : json::object());
   });
 }
 
 Result<json> preview_here(const ImportOptions& options, const Bytes& content) {
   const auto sheet = sheets::read_sheet(content, options.read);
   if (sheet) return sheets::preview_json(*sheet);
-  print_bad_rows(sheets::read_error_json(sheet.error(), SIZE_MAX));
-  return fail(with_hint(sheet.error().error));
+  return fail(report_unread(sheet.error().error, sheets::read_error_json(sheet.error(), SIZE_MAX)));
 }
 
 // A wallet also knows the members, the layouts used before, and which rows it has. But a file can
@@ -89,6 +92,10 @@ Result<json> upload(const Caller& caller, const ImportOptions& options, const By
 
 std::string path_of(const json& import) { return "/v1/imports/" + text_of(import, "id"); }
 
+bool is_success(const json& import) {
+  return import["committed"] == import["rows"] && import.value("left_out", 0) == 0;
+}
+
 // The wallet has the whole file, so its being away only delays this.
 Result<json> watch(const Caller& caller, json import) {
   std::string shown;
@@ -107,9 +114,11 @@ Result<json> watch(const Caller& caller, json import) {
   return import;
 }
 
-Result<json> try_refused_again(const Caller& caller, json import) {
-  if (import["refused"] == 0) return import;
-  const auto retry = caller.api.call("POST", path_of(import) + "/retry", json::object());
+Result<json> try_again(const Caller& caller, const std::vector<std::string>& kinds, json import) {
+  if (is_success(import)) return import;
+  const std::string target =
+      service::with_query(path_of(import) + "/retry", {{"rows", absl::StrJoin(kinds, ",")}});
+  const auto retry = caller.api.call("POST", target, json::object());
   if (!retry && retry.error().code == "no_change") return import;
   PLEDGER_TRY(retry);
   const auto watched = watch(caller, *retry);
@@ -124,14 +133,21 @@ Result<json> try_refused_again(const Caller& caller, json import) {
 }
 
 Result<> save_result(const Caller& caller, const json& import, const std::string& file) {
-  const auto response = caller.api.send({.method = "GET", .target = path_of(import) + "/result"});
+  // A name that says neither gets the format of the upload.
+  std::string format;
+  for (const std::string known : {"csv", "xlsx"}) {
+    if (absl::EndsWithIgnoreCase(file, "." + known)) format = known;
+  }
+  const auto response = caller.api.send(
+      {.method = "GET",
+       .target = service::with_query(path_of(import) + "/result", {{"format", format}})});
   PLEDGER_TRY(response);
   if (response->status != 200) PLEDGER_TRY(service::read_response(*response));
   return write_file(file, response->body, Access::owner_only);
 }
 
 Result<> report(const Caller& caller, const json& import) {
-  if (import["committed"] != import["rows"]) {
+  if (!is_success(import)) {
     const auto setbacks = caller.api.get(path_of(import) + "/setbacks");
     PLEDGER_TRY(setbacks);
     for (const json& row : (*setbacks)["rows"]) {
@@ -144,7 +160,7 @@ Result<> report(const Caller& caller, const json& import) {
     }
     fmt::print("{}\n", progress_line(shown));
   }));
-  if (import["committed"] == import["rows"]) return {};
+  if (is_success(import)) return {};
   throw CLI::RuntimeError(import["awaiting_approval"] == 0 ? kExitRefused : kExitNotFinal);
 }
 
@@ -165,7 +181,8 @@ Result<> run_import(ImportOptions options) {
   if (options.only_preview) return {};
   PLEDGER_TRY(caller);
   auto import = upload(*caller, options, *content).and_then(std::bind_front(watch, *caller));
-  if (options.try_again) import = import.and_then(std::bind_front(try_refused_again, *caller));
+  if (options.try_again)
+    import = import.and_then(std::bind_front(try_again, *caller, options.rows_to_try));
   PLEDGER_TRY(import);
   if (!options.result_file.empty()) PLEDGER_TRY(save_result(*caller, *import, options.result_file));
   return report(*caller, *import);
@@ -178,8 +195,19 @@ void add_import_verb(CLI::App& app) {
   CLI::App& verb = *app.add_subcommand("import", "Enter a CSV or .xlsx file of requests");
   verb.add_option("file", options->file, "At most 16 MiB and 200,000 rows")->required();
   verb.add_flag("--preview", options->only_preview, "Only show its totals. This needs no wallet");
-  verb.add_flag("--try-again", options->try_again, "Ask afresh for the rows that stand refused");
-  verb.add_option("--result", options->result_file, "Save each row's status and receipt as CSV");
+  verb.add_flag("--leave-out-bad-rows", options->read.leaves_out_bad_rows,
+                "Enter the other rows, and list the bad ones");
+  CLI::Option* again = verb.add_flag("--try-again", options->try_again,
+                                     "Ask afresh for the rows that were refused or corrected");
+  verb.add_option("--rows", options->rows_to_try, "Which rows to try again instead")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::IsMember({"refused", "corrected", "rejected"}))
+      ->needs(again);
+  verb.add_option("--result", options->result_file,
+                  "Save each row's status and receipt, as .csv or .xlsx");
+  verb.add_option("--operation", options->read.operation,
+                  "That of every row, such as grant for a list of limits");
   verb.add_option("--decimal", options->decimal, "The number format: 1,250.50 or 1.250,50")
       ->check(CLI::IsMember({"point", "comma"}));
   verb.add_option("--encoding", options->read.encoding, "A CSV file's, such as windows-1252");

@@ -1,0 +1,83 @@
+#include "sheets/guard.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <re2/re2.h>
+#include <unicode/dtfmtsym.h>
+
+#include <span>
+
+#include "sheets/text.h"
+
+namespace pledger::sheets {
+namespace {
+
+// Takes the next run of letters off folded text.
+bool take_word(re2::StringPiece& text, std::string& word) {
+  static const RE2 kWord(R"(([\pL\pM]+))");
+  return RE2::FindAndConsume(&text, kWord, &word);
+}
+
+// Whoever opens the file may have any language, so these are the months' names in all of them.
+const absl::flat_hash_set<std::string>& month_words() {
+  static const absl::flat_hash_set<std::string> kWords = [] {
+    using Symbols = icu::DateFormatSymbols;
+    absl::flat_hash_set<std::string> words;
+    int32_t locales = 0;
+    for (const icu::Locale* first = icu::Locale::getAvailableLocales(locales);
+         const icu::Locale& locale : std::span(first, locales)) {
+      if (*locale.getCountry() != '\0') continue;
+      UErrorCode status = U_ZERO_ERROR;
+      const Symbols symbols(locale, "gregorian", status);
+      if (U_FAILURE(status)) continue;
+      for (const auto width : {Symbols::ABBREVIATED, Symbols::WIDE}) {
+        int32_t months = 0;
+        const icu::UnicodeString* names = symbols.getMonths(months, Symbols::FORMAT, width);
+        for (const icu::UnicodeString& name : std::span(names, months)) {
+          std::string utf8;
+          const std::string folded = fold(name.toUTF8String(utf8));
+          re2::StringPiece rest = folded;
+          for (std::string word; take_word(rest, word);) words.insert(word);
+        }
+      }
+    }
+    return words;
+  }();
+  return kWords;
+}
+
+// Whether the word may be part of a number, a sum of money, a date or a time.
+bool may_be_in_a_value(const std::string& word) {
+  static const RE2 kMarks(
+      "e|t|[ap]m?|年|月|日|時|时|分|秒|년|월|일|mrz|sept|"
+      "usd|eur|chf|s?fr|kr|r|rm|rp|rs|s|ft|kč|zł|lei|tl|лв|руб|грн|hk|nt");
+  return RE2::FullMatch(word, kMarks) || month_words().contains(word);
+}
+
+bool may_be_changed(std::string_view text) {
+  // A longer whole number is shown, and so saved, with an exponent.
+  static const RE2 kShortNumber(R"([1-9]\d{0,10})");
+  // These letters are part of a value only after a digit, as in 1E5 and 5P.
+  static const RE2 kPrefixed(R"([aept]\PL.*)");
+  static const RE2 kDigit(R"(\p{Nd})");
+  static const RE2 kTruth(
+      "true|false|wahr|falsch|vrai|faux|verdadero|verdadeiro|falso|vero|waar|onwaar|prawda|fałsz|"
+      "истина|ложь|sant|sann|sand|falskt?|usann|tosi|epätosi|pravda|nepravda|igaz|hamis");
+  // Folded, since spreadsheets in East Asian locales also run a full-width "＝".
+  const std::string folded = fold(text);
+  if (folded.find_first_of("=+-@#") == 0 || RE2::FullMatch(folded, kTruth)) return true;
+  if (!RE2::PartialMatch(folded, kDigit) || RE2::FullMatch(text, kShortNumber)) return false;
+  if (RE2::FullMatch(folded, kPrefixed)) return false;
+  re2::StringPiece rest = folded;
+  for (std::string word; take_word(rest, word);) {
+    if (!may_be_in_a_value(word)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::string as_text_cell(std::string_view text) {
+  return (may_be_changed(text) ? "'" : "") + std::string(text);
+}
+
+}  // namespace pledger::sheets

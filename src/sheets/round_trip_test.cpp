@@ -1,0 +1,58 @@
+// Files that a wallet wrote, on their way out and when they come back.
+#include "sheets/guard.h"
+#include "sheets/reading_test.h"
+#include "sheets/writer.h"
+
+namespace pledger::sheets {
+namespace {
+
+const std::string kResultHeadings = "row,operation,reference,amount,status,reason,receipt\n";
+
+std::vector<uint32_t> marked_in(const std::string& file, const ReadOptions& options = {}) {
+  return read_sheet(as_bytes(file), options).value().marked_as_entered;
+}
+
+TEST(RoundTrip, TextThatASpreadsheetWouldChangeIsGuardedAndNoOther) {
+  for (const std::string text :
+       {"007000",  "0",      "123456789012", "1E5",   "12.50", "1,000", "3/4",
+        "2027-04", "MAR-27", "3 OKT",        "1 ЯНВ", "12:30", "5 PM",  "10%",
+        "$5",      "(5)",    "CHF 5",        "TRUE",  "WAHR",  "#N/A",  "4月3日"}) {
+    EXPECT_EQ(as_text_cell(text), "'" + text);
+  }
+  for (const std::string text : {"7000", "INV-007", "P1042-0", "MAY", "A1", "exporter-0001", ""}) {
+    EXPECT_EQ(as_text_cell(text), text);
+  }
+}
+
+TEST(RoundTrip, AWorkbookReadsBackToTheCent) {
+  WorkbookWriter book({{"reference"}, {"operation"}, {"amount"}});
+  std::vector<std::string> expected;
+  for (const auto& [ref, amount] : std::vector<std::pair<std::string, std::string>>{
+           {"007000", "0.07"}, {"=1+1", "9999999999999.99"}, {"<É&>", "1234567890123456.78"}}) {
+    book.add({{ref}, {"draw"}, {amount, Cell::Type::amount}});
+    expected.push_back(fmt::format("draw {} {}", ref, amount));
+  }
+  book.add({{"2027-04-03"}, {"draw"}, {"1.00", Cell::Type::amount}});
+  expected.emplace_back("draw '2027-04-03 1.00");
+  EXPECT_EQ(read(std::string(as_text(book.finish().value()))), expected);
+}
+
+TEST(RoundTrip, EveryRowOfAResultIsMarkedAndItsRefusalsDoNotBlockIt) {
+  EXPECT_THAT(marked_in(kResultHeadings + "2,draw,A,1,committed,,7\n3,draw,B,2,refused,No.,8\n"
+                                          "4,,,,left_out,amounts in thousands,\n"
+                                          "5,draw,C,3,pending,,\n,draw,NEW,4,,,\n"),
+              ElementsAre(2, 3, 5));
+  EXPECT_THAT(failure(kResultHeadings + "2,draw,A,1,cancelled,,").bad_rows,
+              ElementsAre(is_bad(2, "does not stand")));
+}
+
+TEST(RoundTrip, InOtherFilesOnlyCommittedOrAStatementsReceiptIsAMark) {
+  EXPECT_THAT(marked_in("ref,type,amount,Status,Receipt\nA,draw,1,Committed,\nB,draw,2,Pending,9"),
+              ElementsAre(2));
+  EXPECT_THAT(marked_in("entry,reference,amount,drawn change,receipt\ndraw,A,1,1,9",
+                        {.mapping = {.operation_column = "entry"}}),
+              ElementsAre(2));
+}
+
+}  // namespace
+}  // namespace pledger::sheets
