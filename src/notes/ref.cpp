@@ -61,11 +61,34 @@ icu::UnicodeString respell(const icu::UnicodeString& text) {
   return apply(*compose, in_capitals(apply(*fold, text))).trim();
 }
 
+auto too_long() {
+  return fail("bad_ref",
+              "too long: a reference can be at most " + std::to_string(kMaxRefBytes) + " bytes");
+}
+
+// Respelling is slow, and quadratic in a run of combining marks. It keeps every part of every
+// character but spaces, and no character has more than two parts for each of its bytes.
+bool cannot_fit(const icu::UnicodeString& text) {
+  UErrorCode status = U_ZERO_ERROR;
+  const icu::Normalizer2* fold = icu::Normalizer2::getNFKCCasefoldInstance(status);
+  PLEDGER_CHECK(U_SUCCESS(status));
+  size_t parts = 0;
+  for (int32_t at = 0; at < text.length(); at = text.moveIndex32(at, 1)) {
+    icu::UnicodeString split;
+    if (!fold->getDecomposition(text.char32At(at), split)) split = text.char32At(at);
+    parts += split.trim().countChar32();
+    if (parts > 2 * kMaxRefBytes) return true;
+  }
+  return false;
+}
+
 Result<std::string> normalise_unicode(std::string_view text) {
   if (!is_utf8(text)) return fail("bad_ref", "a reference must be UTF-8 text");
+  const auto spelling = icu::UnicodeString::fromUTF8(
+      icu::StringPiece(text.data(), static_cast<int32_t>(text.size())));
+  if (cannot_fit(spelling)) return too_long();
   // Raising the case can make a pair that composes, as with a dotless i and an accent.
-  const icu::UnicodeString ref = respell(respell(icu::UnicodeString::fromUTF8(
-      icu::StringPiece(text.data(), static_cast<int32_t>(text.size())))));
+  const icu::UnicodeString ref = respell(respell(spelling));
   for (int32_t i = 0; i < ref.length(); ++i) {
     if (u_iscntrl(ref[i]) && known_characters().contains(ref[i])) {
       return fail("bad_ref", "a reference cannot hold line breaks, tabs or control characters");
@@ -73,11 +96,6 @@ Result<std::string> normalise_unicode(std::string_view text) {
   }
   std::string utf8;
   return ref.toUTF8String(utf8);
-}
-
-auto too_long() {
-  return fail("bad_ref",
-              "too long: a reference can be at most " + std::to_string(kMaxRefBytes) + " bytes");
 }
 
 // A Japanese keyboard's hyphen key types "ー". After kana it is part of a word, but after a Latin

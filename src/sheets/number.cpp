@@ -46,6 +46,11 @@ Result<std::string> bare_number(std::string_view cell) {
   static const RE2 kMarked(R"((?:cr|dr)\b.*\d.*|.*\d *(?:cr|dr|c|d)\.?)");
   static const RE2 kScaled(R"(.*\d *(?:k|m|mm|mn|mio\.?|bn|%))");
   static const RE2 kForeign(R"([^\d#]{1,4}[\d.,' ]*\d|\d[\d.,' ]*[^\d]{1,4})");
+  // Folding would turn the power or footnote in 10² into a digit.
+  static const RE2 kRaised(R"(\p{No})");
+  if (RE2::PartialMatch({cell.data(), cell.size()}, kRaised)) {
+    return unreadable("has a raised digit or a fraction's sign: write it in plain digits");
+  }
   const std::string text = absl::StrReplaceAll(fold(cell), {{"’", "'"}});
   if (std::string number; RE2::FullMatch(text, kDollars, &number)) return number;
   if (text.empty()) return unreadable("is empty");

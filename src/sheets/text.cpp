@@ -23,6 +23,20 @@ std::string detect_encoding(icu::StringPiece bytes) {
   return match == nullptr ? "" : ucsdet_getName(match, &status);
 }
 
+// ICU sorts a run of combining marks in quadratic time. No language has runs of more than 30
+// (Unicode Standard Annex 15, section 13), so a longer one is folded in pieces.
+int32_t size_to_fold_at_once(std::string_view utf8, const icu::Normalizer2& folder) {
+  constexpr int kLongestRun = 30;
+  const auto size = static_cast<int32_t>(utf8.size());
+  int32_t at = 0;
+  for (int run = 0; at < size && run <= kLongestRun;) {
+    UChar32 character = 0;
+    U8_NEXT_OR_FFFD(utf8.data(), at, size, character);
+    run = character < 0x80 || folder.hasBoundaryBefore(character) ? 0 : run + 1;
+  }
+  return at;
+}
+
 }  // namespace
 
 Result<Text> decode_text(ByteView bytes, const std::string& encoding) {
@@ -58,7 +72,11 @@ std::string fold(std::string_view utf8) {
   icu::StringByteSink sink(&folded);
   const icu::Normalizer2* folder = icu::Normalizer2::getNFKCCasefoldInstance(status);
   PLEDGER_CHECK(U_SUCCESS(status));
-  folder->normalizeUTF8(0, {utf8.data(), static_cast<int32_t>(utf8.size())}, sink, nullptr, status);
+  while (!utf8.empty()) {
+    const int32_t size = size_to_fold_at_once(utf8, *folder);
+    folder->normalizeUTF8(0, {utf8.data(), size}, sink, nullptr, status);
+    utf8.remove_prefix(size);
+  }
   absl::StripAsciiWhitespace(&folded);
   return folded;
 }

@@ -67,7 +67,7 @@ std::optional<std::string_view> unit_in_note(std::string_view note) {
                              R"(|(?:^|\D)['’$]000s?\b|\b(?:thousands|millions) of\b)");
   // These count anywhere, unless they go with a number of their own or are part of a rate.
   static const RE2 kMajorCode(R"(\b(?:EUR|GBP|JPY|CNY|CHF|INR)\b *(?:$|[^\d /]))");
-  static const RE2 kBareNumber(R"([\d.,'$ ]*[1-9][\d.,'$ ]*)");
+  static const RE2 kBareNumber(R"(-?[\d.,'$ ]*(?:[1-9]|0[.,]0)[\d.,'$ ]*)");
   const std::string text = fold(note);
   if (RE2::FullMatch(text, kBareNumber)) return std::nullopt;
   if (RE2::PartialMatch(text, kMultiple)) return kInMultiples;
