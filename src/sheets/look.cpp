@@ -32,6 +32,9 @@ constexpr auto kExplanations = std::to_array<std::pair<Flaw, std::string_view>>(
     {Flaw::adds_separators,
      "is a number whose format adds separators or decimals: format the column as text and enter "
      "it again"},
+    {Flaw::inherited_format,
+     "lacks the format of its row or column, so spreadsheets show it differently: format the cell "
+     "itself"},
     {Flaw::adds_digits, "has a format that adds digits or points to it: clear the format"},
 });
 
@@ -41,7 +44,7 @@ bool matters(Flaw flaw, Use use) {
   // Whether seen or not, a qualifier can only refuse its row. But its text must be known.
   if (use == Use::qualifier) return flaw == Flaw::no_result || flaw == Flaw::unknown_markup;
   if (flaw == Flaw::merged_down) return use != Use::word;
-  if (flaw == Flaw::adds_separators) return use == Use::reference;
+  if (flaw == Flaw::adds_separators || flaw == Flaw::inherited_format) return use == Use::reference;
   if (flaw == Flaw::adds_digits) return use == Use::amount;
   return true;
 }

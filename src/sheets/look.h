@@ -22,10 +22,11 @@ enum class Flaw : uint8_t {
   other_dollars,
   negative,
   rounded,
-  merged_across,    // A merged cell from the left covers it, so it has no text.
-  merged_down,      // A merged cell from above covers it, and it has that cell's text.
-  adds_separators,  // As in 4,417 and 2027.10, which other countries' spreadsheets show otherwise.
-  adds_digits,      // The format's own text has digits or a point.
+  merged_across,     // A merged cell from the left covers it, so it has no text.
+  merged_down,       // A merged cell from above covers it, and it has that cell's text.
+  adds_separators,   // As in 4,417 and 2027.10, which other countries' spreadsheets show otherwise.
+  inherited_format,  // Its row or column has a format that only some spreadsheets apply to it.
+  adds_digits,       // The format's own text has digits or a point.
 };
 
 class Flaws {
@@ -38,6 +39,8 @@ class Flaws {
   constexpr void add(Flaw flaw, bool is_present = true) { bits_ |= is_present ? bit(flaw) : 0; }
   constexpr void add(Flaws flaws) { bits_ |= flaws.bits_; }
   constexpr bool has(Flaw flaw) const { return (bits_ & bit(flaw)) != 0; }
+  constexpr bool has_all(Flaws flaws) const { return (flaws.bits_ & ~bits_) == 0; }
+  constexpr bool is_empty() const { return bits_ == 0; }
 
  private:
   static constexpr uint32_t bit(Flaw flaw) { return 1U << static_cast<uint8_t>(flaw); }

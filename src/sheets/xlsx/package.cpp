@@ -1,7 +1,11 @@
 #include "sheets/xlsx/package.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <expat.h>
 #include <zip.h>
+
+#include <filesystem>
 
 namespace pledger::sheets::xlsx {
 namespace {
@@ -13,30 +17,63 @@ constexpr size_t kMaxDepth = 100;
 
 std::string_view without_prefix(std::string_view name) { return name.substr(name.find(':') + 1); }
 
+// Part names have no case, and some Windows programs write them with backslashes.
+std::string plain_name(std::string_view part) {
+  std::string name = absl::AsciiStrToLower({part.data(), part.size()});
+  std::ranges::replace(name, '\\', '/');
+  return std::filesystem::path("/" + name).lexically_normal();
+}
+
+// A writer may offer a `Choice` to readers that know its extensions. Others must read the
+// `Fallback` as if it stood in the place of both (ECMA-376 part 3).
+bool is_wrapper(std::string_view name) { return name == "AlternateContent" || name == "Fallback"; }
+
 struct Reading {
   XML_Parser parser;
   const Handlers& handlers;
   std::string text;
+  std::vector<std::string> entered = {""};
   size_t depth = 0;
+  size_t depth_passed_over = 0;
   size_t bytes_since_tag = 0;
   bool is_wanted = true;
 
   static Reading& of(void* self) { return *static_cast<Reading*>(self); }
+
+  void start(std::string_view name, const char** attributes) {
+    if (depth_passed_over > 0 || name == "Choice") {
+      ++depth_passed_over;
+    } else if (is_wrapper(name)) {
+      return;
+    } else if (handlers.on_start({name, entered.back(), attributes}) == Then::enter) {
+      entered.emplace_back(name);
+    } else {
+      depth_passed_over = 1;
+    }
+  }
+
+  void end(std::string_view name) {
+    if (depth_passed_over > 0) {
+      --depth_passed_over;
+    } else if (!is_wrapper(name)) {
+      entered.pop_back();
+      is_wanted = handlers.on_end(name, text);
+    }
+  }
 
   static void on_start(void* self, const char* name, const char** attributes) {
     Reading& reading = of(self);
     reading.text.clear();
     reading.bytes_since_tag = 0;
     if (++reading.depth > kMaxDepth) XML_StopParser(reading.parser, XML_FALSE);
-    if (reading.is_wanted) reading.handlers.on_start({without_prefix(name), attributes});
+    if (reading.is_wanted) reading.start(without_prefix(name), attributes);
   }
 
   static void on_end(void* self, const char* name) {
     Reading& reading = of(self);
     --reading.depth;
     reading.bytes_since_tag = 0;
-    reading.is_wanted =
-        reading.is_wanted && reading.handlers.on_end(without_prefix(name), reading.text);
+    if (reading.is_wanted) reading.end(without_prefix(name));
     reading.text.clear();
   }
 
@@ -69,6 +106,22 @@ std::string_view Element::operator[](std::string_view attribute) const {
   return {};
 }
 
+bool Element::is_set(std::string_view attribute, bool if_absent) const {
+  const std::string_view value = (*this)[attribute];
+  return value.empty() ? if_absent : value != "0" && value != "false";
+}
+
+std::optional<double> Element::number(std::string_view attribute) const {
+  const std::string_view text = (*this)[attribute];
+  double value = 0;
+  return absl::SimpleAtod({text.data(), text.size()}, &value) ? std::optional(value) : std::nullopt;
+}
+
+std::optional<size_t> index_in(std::string_view text) {
+  size_t index = 0;
+  return absl::SimpleAtoi({text.data(), text.size()}, &index) ? std::optional(index) : std::nullopt;
+}
+
 Result<Package> Package::open(ByteView file) {
   zip_source_t* source = zip_source_buffer_create(file.data(), file.size(), 0, nullptr);
   zip_t* archive = zip_open_from_source(source, ZIP_RDONLY, nullptr);
@@ -78,12 +131,23 @@ Result<Package> Package::open(ByteView file) {
   }
   Package package;
   package.archive_.reset(archive, zip_discard);
+  package.entries_ = std::make_shared<std::map<std::string, size_t>>();
+  for (zip_int64_t entry = 0; entry < zip_get_num_entries(archive, 0); ++entry) {
+    const char* name = zip_get_name(archive, entry, 0);
+    // Of two parts with one name, a spreadsheet might show the other.
+    if (name == nullptr || !package.entries_->emplace(plain_name(name), entry).second) {
+      return damaged();
+    }
+  }
   return package;
 }
 
-Result<> Package::read(const std::string& part, const Handlers& handlers) {
+bool Package::has(std::string_view part) const { return entries_->contains(plain_name(part)); }
+
+Result<> Package::read(std::string_view part, const Handlers& handlers) {
+  if (!has(part)) return damaged();
   const std::unique_ptr<zip_file_t, int (*)(zip_file_t*)> file(
-      zip_fopen(archive_.get(), part.c_str(), ZIP_FL_NOCASE), zip_fclose);
+      zip_fopen_index(archive_.get(), entries_->at(plain_name(part)), 0), zip_fclose);
   if (!file) return damaged();
   const std::unique_ptr<XML_ParserStruct, void (*)(XML_Parser)> parser(XML_ParserCreate(nullptr),
                                                                        XML_ParserFree);

@@ -1,6 +1,5 @@
 #include "sheets/xlsx/styles.h"
 
-#include <charconv>
 #include <map>
 
 namespace pledger::sheets::xlsx {
@@ -8,51 +7,155 @@ namespace {
 
 constexpr size_t kMaxStyles = 65'536;  // Excel's own limit is a little lower.
 constexpr size_t kMaxNumberFormats = 4'096;
+constexpr size_t kMaxBytesOfFormatCodes = 1 << 20;
+
+// The element's attribute as an index into `items`. One that is absent means the first.
+template <class Item>
+const Item* named_by(std::string_view attribute, const std::vector<Item>& items) {
+  static const Item kNone{};
+  const auto index = attribute.empty() ? 0 : index_in(attribute);
+  if (index && *index < items.size()) return &items[*index];
+  return index == 0 ? &kNone : nullptr;
+}
+
+// The lists that a style refers to come before the styles, so each is resolved as it is read.
+class StylesReader {
+ public:
+  Then on_start(const Element& element) {
+    if (element.parent.empty()) return Then::enter;
+    if (element.name == "numFmt") code_bytes_ += element["formatCode"].size() + 1;
+    if (list_.empty()) {
+      if (!is_among(element.name, {"numFmts", "fonts", "fills", "borders", "cellXfs", "dxfs"})) {
+        return Then::pass_over;
+      }
+      list_ = element.name;
+    } else if (element.parent == list_) {
+      add_item(element);
+    } else {
+      read_detail(element);
+    }
+    return Then::enter;
+  }
+
+  bool on_end(std::string_view name, const std::string& /*text*/) {
+    if (name == list_) list_.clear();
+    return fits();
+  }
+
+  Result<Styles> finish() && {
+    if (!fits()) return too_large();
+    Styles styles{.overlays = std::move(overlays_)};
+    if (!styles_.empty()) styles.of_cells = std::move(styles_);
+    for (const Style& style : styles.of_cells) {
+      styles.font_colours.insert(style.font.colour);
+      styles.fills.insert(style.fill);
+    }
+    return styles;
+  }
+
+ private:
+  struct Fill {
+    bool is_solid = false;
+    std::string colour{kWhite};
+  };
+  struct Border {
+    bool has_diagonal = false;
+    bool crosses_out = false;
+  };
+
+  bool fits() const {
+    return formats_.size() <= kMaxNumberFormats && code_bytes_ <= kMaxBytesOfFormatCodes &&
+           std::max({styles_.size(), fonts_.size(), fills_.size(), borders_.size(),
+                     overlays_.size()}) <= kMaxStyles;
+  }
+
+  void add_item(const Element& element) {
+    if (list_ == "numFmts") {
+      const auto id = index_in(element["numFmtId"]);
+      if (id) formats_[*id] = std::make_shared<ShownAs>(element["formatCode"]);
+    } else if (list_ == "fonts") {
+      fonts_.emplace_back();
+    } else if (list_ == "fills") {
+      fills_.emplace_back();
+    } else if (list_ == "borders") {
+      borders_.push_back({element.is_set("diagonalUp") || element.is_set("diagonalDown")});
+    } else if (list_ == "dxfs") {
+      overlays_.emplace_back();
+    } else {
+      styles_.push_back(style_of(element));
+    }
+  }
+
+  void read_detail(const Element& element) {
+    if (list_ == "fonts") {
+      fonts_.back().read(element);
+    } else if (list_ == "dxfs") {
+      overlays_.back().read(element);
+    } else if (list_ == "borders" && element.name == "diagonal") {
+      Border& border = borders_.back();
+      border.crosses_out = border.has_diagonal && !is_among(element["style"], {"", "none"});
+    } else if (list_ == "fills") {
+      Fill& fill = fills_.back();
+      if (element.name == "patternFill") fill.is_solid = element["patternType"] == "solid";
+      if (element.name == "gradientFill") fill.colour.clear();
+      if (element.name == "fgColor" && fill.is_solid) fill.colour = colour_of(element);
+    }
+  }
+
+  Style style_of(const Element& element) {
+    const std::string_view id = element["numFmtId"];
+    const size_t format = id.empty() ? 0 : index_in(id).value_or(SIZE_MAX);
+    auto& shown_as = formats_[format];
+    if (!shown_as) shown_as = std::make_shared<ShownAs>(built_in_format(format));
+    const Font* font = named_by(element["fontId"], fonts_);
+    const Fill* fill = named_by(element["fillId"], fills_);
+    const Border* border = named_by(element["borderId"], borders_);
+    if (font == nullptr || fill == nullptr || border == nullptr) {
+      return {shown_as, {.flaws = {Flaw::unknown_markup}}};
+    }
+    Style style{shown_as, *font, fill->colour};
+    style.font.flaws.add(Flaw::struck_out, border->crosses_out);
+    return style;
+  }
+
+  std::string list_;
+  size_t code_bytes_ = 0;
+  std::map<size_t, std::shared_ptr<const ShownAs>> formats_;
+  std::vector<Font> fonts_;
+  std::vector<Fill> fills_;
+  std::vector<Border> borders_;
+  std::vector<Style> styles_;
+  std::vector<Overlay> overlays_;
+};
 
 }  // namespace
 
-size_t index_in(std::string_view text) {
-  size_t index = 0;
-  std::from_chars(text.data(), text.data() + text.size(), index);
-  return index;
+void Overlay::read(const Element& element) {
+  if (element.parent == "font") {
+    font.read(element);
+  } else if (element.name == "numFmt") {
+    shown_as = std::make_shared<ShownAs>(element["formatCode"]);
+  } else if (element.name == "bgColor") {  // Unlike a cell's solid fill, which has a `fgColor`.
+    fill = colour_of(element);
+  } else if (element.parent == "dxf") {
+    font.flaws.add(
+        Flaw::unknown_markup,
+        !is_among(element.name, {"font", "fill", "border", "alignment", "protection", "extLst"}));
+  }
 }
 
-bool strikes_out(const Element& element) {
-  return element.name == "strike" && element["val"] != "0" && element["val"] != "false";
+bool Styles::may_be_changed_by(const Overlay& overlay) const {
+  const std::string& colour = overlay.font.colour;
+  if (!overlay.font.flaws.is_empty() || overlay.shown_as) return true;
+  if (colour.empty()) return !overlay.fill.empty() && font_colours.contains(overlay.fill);
+  return overlay.fill.empty() ? fills.contains(colour) : overlay.fill == colour;
 }
 
-Result<std::vector<Style>> read_styles(Package& package, const std::string& part) {
-  std::map<size_t, std::shared_ptr<const ShownAs>> formats;
-  std::vector<bool> fonts_struck_out;
-  std::vector<Style> styles;
-  std::string section;
-  const auto on_start = [&](const Element& element) {
-    if (element.name == "numFmts" || element.name == "fonts" || element.name == "cellXfs") {
-      section = element.name;
-    } else if (section == "fonts" && element.name == "font") {
-      fonts_struck_out.push_back(false);
-    } else if (section == "fonts" && strikes_out(element) && !fonts_struck_out.empty()) {
-      fonts_struck_out.back() = true;
-    } else if (section == "numFmts" && element.name == "numFmt") {
-      const size_t id = index_in(element["numFmtId"]);
-      formats[id] = std::make_shared<ShownAs>(id, element["formatCode"]);
-    } else if (section == "cellXfs" && element.name == "xf") {
-      const size_t id = index_in(element["numFmtId"]);
-      const size_t font = index_in(element["fontId"]);
-      if (!formats.contains(id)) formats[id] = std::make_shared<ShownAs>(id, "");
-      styles.push_back({formats[id], font < fonts_struck_out.size() && fonts_struck_out[font]});
-    }
-  };
-  const auto fits = [&] {
-    return styles.size() <= kMaxStyles && formats.size() <= kMaxNumberFormats;
-  };
-  const auto on_end = [&](std::string_view name, const std::string& /*text*/) {
-    if (name == section) section.clear();
-    return fits();
-  };
-  PLEDGER_TRY(package.read(part, {on_start, on_end}));
-  if (!fits()) return too_large();
-  return styles;
+Result<Styles> read_styles(Package& package, const std::string& part) {
+  StylesReader reader;
+  PLEDGER_TRY(package.read(part, {std::bind_front(&StylesReader::on_start, &reader),
+                                  std::bind_front(&StylesReader::on_end, &reader)}));
+  return std::move(reader).finish();
 }
 
 }  // namespace pledger::sheets::xlsx

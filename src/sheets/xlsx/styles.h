@@ -1,24 +1,41 @@
-// The styles that a workbook's cells refer to by number.
+// The styles that a workbook's cells and rules refer to by number.
 #pragma once
 
+#include <set>
 #include <vector>
 
+#include "sheets/xlsx/font.h"
 #include "sheets/xlsx/number_format.h"
-#include "sheets/xlsx/package.h"
 
 namespace pledger::sheets::xlsx {
 
 struct Style {
   std::shared_ptr<const ShownAs> shown_as;
-  bool is_struck_out = false;
+  Font font;
+  std::string fill;
 };
 
-Result<std::vector<Style>> read_styles(Package& package, const std::string& part);
+// What conditional formatting lays over a cell's style. It leaves alone whatever is empty here.
+struct Overlay {
+  Font font;
+  std::string fill;
+  std::shared_ptr<const ShownAs> shown_as;
 
-// An attribute's value as an index, or 0 if it is none.
-size_t index_in(std::string_view text);
+  // Takes each element inside a `dxf`.
+  void read(const Element& element);
+};
 
-// Whether the element is the one that strikes out a font or a run of text.
-bool strikes_out(const Element& element);
+struct Styles {
+  std::vector<Style> of_cells = {{std::make_shared<ShownAs>(""), {}, std::string(kWhite)}};
+  std::vector<Overlay> overlays;
+  // Those that any cell has.
+  std::set<std::string> font_colours;
+  std::set<std::string> fills = {std::string(kWhite)};
+
+  // False for an overlay that only colours a cell, and leaves it legible whatever its style.
+  bool may_be_changed_by(const Overlay& overlay) const;
+};
+
+Result<Styles> read_styles(Package& package, const std::string& part);
 
 }  // namespace pledger::sheets::xlsx

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "sheets/xlsx/cells.h"
+#include "sheets/xlsx/worksheet.h"
 
 namespace pledger::sheets::xlsx {
 namespace {
@@ -23,11 +23,13 @@ Result<std::map<std::string, Relation>> read_relations(Package& package, const s
   std::map<std::string, Relation> relations;
   const auto on_start = [&](const Element& element) {
     const std::string_view type = element["Type"];
-    const std::string target(element["Target"]);
-    if (element.name != "Relationship" || relations.size() > kMaxParts) return;
+    std::string target(element["Target"]);
+    std::ranges::replace(target, '\\', '/');
+    if (element.name != "Relationship" || relations.size() > kMaxParts) return Then::enter;
     relations[std::string(element["Id"])] = {
         std::string(type.substr(type.rfind('/') + 1)),
         target.starts_with('/') ? target.substr(1) : folder + target};
+    return Then::pass_over;
   };
   PLEDGER_TRY(package.read(folder + "_rels/" + part.substr(folder.size()) + ".rels", {on_start}));
   if (relations.size() > kMaxParts) return too_large();
@@ -42,6 +44,23 @@ std::optional<std::string> part_of_type(const std::map<std::string, Relation>& r
   return std::nullopt;
 }
 
+// A writer may name a part that it had no need to write. Cells that do need it are refused.
+Result<std::shared_ptr<Book>> read_book(Package& package,
+                                        const std::map<std::string, Relation>& relations) {
+  const auto book = std::make_shared<Book>(Book{package, package});
+  if (const auto part = part_of_type(relations, "styles"); part && package.has(*part)) {
+    auto styles = read_styles(package, *part);
+    PLEDGER_TRY(styles);
+    book->styles = std::move(*styles);
+  }
+  if (const auto part = part_of_type(relations, "sharedStrings"); part && package.has(*part)) {
+    auto strings = read_shared_strings(package, *part);
+    PLEDGER_TRY(strings);
+    book->strings = std::move(*strings);
+  }
+  return book;
+}
+
 }  // namespace
 
 Result<std::vector<Tab>> open_workbook(ByteView file) {
@@ -54,21 +73,17 @@ Result<std::vector<Tab>> open_workbook(ByteView file) {
   auto relations = read_relations(*package, *main);
   PLEDGER_TRY(relations);
 
-  const auto cells = std::make_shared<Cells>(*package);
-  if (const auto part = part_of_type(*relations, "styles")) PLEDGER_TRY(cells->load_styles(*part));
-  if (const auto part = part_of_type(*relations, "sharedStrings")) {
-    PLEDGER_TRY(cells->load_shared_strings(*part));
-  }
+  const auto book = read_book(*package, *relations);
+  PLEDGER_TRY(book);
   std::vector<Tab> tabs;
   const auto on_start = [&](const Element& element) {
-    const bool is_visible = element["state"].empty() || element["state"] == "visible";
-    if (element.name != "sheet" || !is_visible) return;
-    auto relation = relations->extract(std::string(element["id"]));
-    if (!relation || relation.mapped().type != "worksheet") return;
-    tabs.push_back({std::string(element["name"]),
-                    [cells, part = relation.mapped().part](const TakeRecord& take) {
-                      return cells->read_sheet(part, take);
-                    }});
+    if (element.name == "calcPr") (*book)->awaits_calculation = element.is_set("fullCalcOnLoad");
+    if (element.name != "sheet" || !is_among(element["state"], {"", "visible"})) return Then::enter;
+    const auto relation = relations->extract(std::string(element["id"]));
+    if (relation && relation.mapped().type == "worksheet") {
+      tabs.push_back({std::string(element["name"]), records_of(*book, relation.mapped().part)});
+    }
+    return Then::pass_over;
   };
   PLEDGER_TRY(package->read(*main, {on_start}));
   if (tabs.empty()) return damaged();

@@ -12,7 +12,8 @@ struct Tab {
 };
 
 // The visible sheets, which `file` must outlive. Formulas are not run: a cell has the result that
-// was saved with it. Errors are `unreadable_workbook` and `too_large`.
+// was saved with it. Whatever is not understood, or may be shown otherwise, is a flaw in the cell's
+// `Look`. Errors are `unreadable_workbook` and `too_large`.
 Result<std::vector<Tab>> open_workbook(ByteView file);
 
 }  // namespace pledger::sheets::xlsx
