@@ -150,3 +150,24 @@ Wrong guesses:
   found 1,193 closing balances wrong. Drivers now meet again before they read them.
 - That 600 seeds were enough for a file's order. Seed 825 let a row overtake one that awaited approval. After
   the fix, 45,000 pass.
+
+## A freeze in the middle of a file
+
+The promise check once found a draw refused for room that only an earlier, frozen draw would have used, and the
+check was changed to allow it. That also let any wrong refusal after a barred row pass. A property test of 30 rows
+under short freezes found the fault with its first seed, so the planner changed and the check went back.
+
+- **A refusal** that depends on earlier draws now waits for their seal. No figure of `planning_bench` moved.
+- **A repayment** whose draw was frozen then lived off a later draw that had overtaken it, in 3 of 600 seeds. That
+  draw is now proved as early as before, and sent after the earlier seal. On 8 cores, 6,000 rows that draw and repay
+  in turn from no debt take 24.8 s in place of 12.6. Files whose repayments the opening debt covers are not slowed.
+- Dropping a proved job whenever an earlier row came to depend on it never ended, since rows are judged a little
+  differently once in flight. Only a job that has failed is dropped for that.
+
+## Dust
+
+When this planner replaced the first, an idle wallet of 250 notes still had 85 to 135 after 150 s, and needed up
+to 13 minutes to finish. Its test was given 40 minutes. Hurrying whenever a wallet had 256 notes or fewer
+finished in about 100 s, but the first merge then came within seconds of the note that caused it, which a relay
+can see. So the first merge is still unhurried, and the rest follow quickly. A minute of `planning_bench` has 41
+merges in place of 30, among 77,000 transactions.

@@ -426,6 +426,15 @@ def let_a_later_row_overtake(seen: Evidence) -> None:
         upload.rows.sort()
 
 
+@breaks("files_run_in_order")
+def refuse_a_covered_row_after_a_barred_one(seen: Evidence) -> None:
+    party = "check-exporter-5"
+    for ref, reason in [("barred", "frozen"), ("covered", "no_room")]:
+        append(seen, party, "draw", ref, amount="0.00", status="refused", reason={"code": reason})
+    seen.record.of(Upload).append(
+        Upload(party, "", 0, [["draw", "barred", 0], ["draw", "covered", 0]], "finished", {}))
+
+
 @breaks("clerks_are_named_truly")
 def name_another_clerk(seen: Evidence) -> None:
     draw(seen)["entered_by"] = "another"

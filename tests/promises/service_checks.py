@@ -3,7 +3,6 @@
 import math
 from collections import Counter
 from collections.abc import Iterator
-from itertools import dropwhile
 from typing import Any
 
 from promises.evidence import Cases, Entry, Evidence, entries_in, group, key_of
@@ -80,9 +79,7 @@ def files_run_in_order(seen: Evidence) -> Cases:
                        for entry in seen.entries_of.get((first.party, operation, ref), [])]
             state = book.states[book.count_below(min((one.position for one in entries), default=0))]
             expected = []
-            # A draw that was found to lack room before a bar came is refused with that reason.
-            barred = {entry.ref for entry in dropwhile(lambda one: one.reason not in BARS, entries)
-                      if (entry.operation, entry.status) == ("draw", "refused")}
+            barred = {entry.ref for entry in entries if entry.reason in BARS}  # See `bars_hold`.
             for operation, ref, amount in first.rows:
                 is_covered = ref not in barred and min(after(state, operation, amount)) >= 0
                 expected.append("committed" if is_covered else "refused")

@@ -60,5 +60,39 @@ TEST(FileOrder, PowerCutsLostRepliesAndStaleRootsChangeNoOutcome) {
   }
 }
 
+// A row that the freeze refuses changes nothing, and every other row is judged without it.
+TEST(FileOrder, ShortFreezesChangeNoOutcomeOfTheRowsThatTheyMiss) {
+  size_t frozen = 0;
+  for (uint32_t seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    TestWorld world(consortium::sample_consortium(8), 1 + seed % 8);
+    TestParty press(world, consortium::kPress);
+    Balances balances = press.balances();
+    std::vector<Order> rows;
+    while (rows.size() < 30) {
+      const std::string ref = std::to_string(rows.size());
+      const auto cents = static_cast<int64_t>(1 + random() % 30'000);
+      rows.push_back(random() % 5 < 2 ? repay(ref, cents) : draw(ref, cents));
+    }
+    ASSERT_TRUE(press->enter_file(rows, {}, {}));
+    for (int act = 0; act < 6; ++act) {
+      world.loop.run_for(std::chrono::milliseconds(random() % 3000));
+      world.ledger.enact(consortium::SetFrozen{act % 2 == 0});
+    }
+    press.settle(120s);
+    for (const Order& row : rows) {
+      const Operation operation = from_wallet(row.operation);
+      const auto outcome = outcome_of(press.state_of(operation, row.ref));
+      frozen += outcome == Outcome::frozen;
+      if (outcome == Outcome::frozen) continue;
+      ASSERT_EQ(outcome, shortfall(balances, operation, row.amount).value_or(Outcome::committed))
+          << "row " << row.ref;
+      if (outcome == Outcome::committed) balances += change_for_sender(operation, row.amount);
+    }
+  }
+  EXPECT_GT(frozen, 60U);
+}
+
 }  // namespace
 }  // namespace pledger::pool

@@ -2,6 +2,7 @@
 #include <random>
 
 #include "contracts/pool/wallet/test_party.h"
+#include "testing/seeded_random.h"
 
 namespace pledger::pool {
 namespace {
@@ -245,15 +246,18 @@ TEST(WalletRestarts, AFilesRowsGetTheOutcomesOfRunningThemInOrder) {
 }
 
 TEST(WalletRestarts, AnIdleWalletMergesItsDustAndThenRests) {
-  auto members = consortium::sample_consortium();
-  members.members[kPress].small_notes = 250;
-  TestWorld world(members);
-  TestParty press(world, kPress);
-  world.loop.run_for(40min);
-  EXPECT_LT(world.ledger.restore(kPress).unspent.size(), plan::kNotesKept + plan::kInputs);
-  const uint64_t proofs = press->counters().proofs;
-  world.loop.run_for(5min);
-  EXPECT_EQ(press->counters().proofs, proofs);
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    const testing::SeededRandom random(seed);
+    auto members = consortium::sample_consortium();
+    members.members[kPress].small_notes = 250;
+    TestWorld world(members);
+    TestParty press(world, kPress);
+    world.loop.run_for(150s);
+    EXPECT_EQ(world.ledger.restore(kPress).unspent.size(), 25U);
+    world.loop.run_for(5min);
+    EXPECT_EQ(press->counters().proofs, 45U);  // Each merge turns six notes into one.
+  }
 }
 
 TEST(WalletRestarts, TwoCopiesUnderRandomFaultsAgreeWithTheLedger) {

@@ -18,6 +18,8 @@ Outcome outcome_against(const Sums& balance, const Entry& entry) {
   return Outcome::committed;
 }
 
+bool can_be_barred(Operation operation) { return bar(true, {}, operation).has_value(); }
+
 // Lets the entry take its part of the reserve, unless the member's whole balance lacks the amount.
 void draw_on_reserve(Entry& entry, const Sums& balance, const Sums& reserve) {
   const Sums change = entry.change_of_notes();
@@ -43,6 +45,11 @@ class OpenRows {
     return at_worst == outcome_against(balance + may_gain_, row) &&
            (at_worst != Outcome::committed || !row.change.overlaps(may_lack_));
   }
+  // Whether the row's outcome holds even if a freeze or a suspension stops earlier rows.
+  bool survives_a_bar(const Entry& row, const Sums& balance) const {
+    return outcome_against(balance - may_lose_ - stoppable_gains_, row) ==
+           outcome_against(balance + may_gain_ + stoppable_losses_, row);
+  }
   // Whether committing the row now could undo an earlier refusal, or change its reason.
   bool must_wait(const Entry& row) const {
     return row.change.overlaps(lacked_) || row.change.losses().overlaps(not_lacked_);
@@ -50,6 +57,18 @@ class OpenRows {
   // A row overtakes those with no outcome, and must leave what they would need.
   const Sums& may_lose() const { return may_lose_; }
 
+  // `before` is the balance without the row, and without what anything in flight will yield.
+  void add_commit(Entry& row, const Sums& before) {
+    if (row.change.overlaps(reliant_needs_)) row.follows = oldest_reliant_job_;
+    if (row.change.losses().overlaps(stoppable_gains_) &&
+        outcome_against(before - stoppable_gains_, row) != Outcome::committed) {
+      reliant_needs_ += row.change.losses();
+      oldest_reliant_job_ = std::min(oldest_reliant_job_, row.is_in_flight ? *row.job : kNoJob);
+    }
+    if (!can_be_barred(row.want.request.operation) && stoppable_losses_ == Sums{}) return;
+    stoppable_gains_ += row.change.gains();
+    stoppable_losses_ += row.change.losses();
+  }
   void add_undecided(const Entry& row, const Sums& balance) {
     if (outcome_against(balance - may_lose_, row) != Outcome::committed) {
       may_lack_ += row.change.losses();
@@ -69,6 +88,12 @@ class OpenRows {
   Sums may_gain_;
   Sums may_lose_;
   Sums may_lack_;
+  // Of the rows that are to commit, from the first that a bar could stop.
+  Sums stoppable_gains_;
+  Sums stoppable_losses_;
+  // Of rows that rely on those: what they need, and the oldest job that commits any of them.
+  Sums reliant_needs_;
+  JobId oldest_reliant_job_ = std::numeric_limits<JobId>::max();
   // Of refusals that are not certain yet: what they need and lack, and what they need and have.
   Sums lacked_;
   Sums not_lacked_;
@@ -130,14 +155,16 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
     entry.is_ready = true;
     entry.is_certain = want.ruling || (fixed && entry.mark <= confirmed_);
     entry.needed_before = needed;
+    entry.follows.reset();
+    OpenRows single;
+    OpenRows& earlier = want.in_file ? files[want.lane] : single;
     if (entry.is_in_flight) {
       entry.outcome = fixed.value_or(Outcome::committed);
+      earlier.add_commit(entry, balance - entry.change - in_flight_.gains);
       totals_.amounts += want.request.amount.cents;
       continue;
     }
     if (want.reserved != Balances{}) draw_on_reserve(entry, balance, reserve_left);
-    OpenRows single;
-    OpenRows& earlier = want.in_file ? files[want.lane] : single;
     if (want.is_held || (!fixed && want.in_file && !earlier.can_decide(entry, balance))) {
       entry.outcome.reset();
       earlier.add_undecided(entry, balance);
@@ -147,10 +174,15 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
     if (entry.commits()) {
       entry.is_ready = !earlier.must_wait(entry);
       entry.needed_before += earlier.may_lose();
+      earlier.add_commit(entry, balance - in_flight_.gains);
       balance += entry.change;
       reserve_left -= entry.from_reserve;
       needed += entry.change.losses();
       totals_.amounts += want.request.amount.cents;
+    } else if (!fixed && !earlier.survives_a_bar(entry, balance)) {
+      entry.is_ready = false;
+      earlier.add_undecided(entry, balance);
+      needed += parts_with_reserve(entry.change.losses(), reserve);
     } else if (!fixed) {
       judge_refusal(entry, sealed, rulings);
       if (entry.is_certain) continue;

@@ -16,6 +16,8 @@ using Bar = std::function<std::optional<Outcome>(Operation)>;
 // A count of entries so far. Tickets do not serve, since an approval enters an old one again.
 using Mark = uint64_t;
 
+inline constexpr JobId kNoJob = 0;
+
 struct Entry {
   Want want;
   Mark mark = 0;
@@ -29,6 +31,9 @@ struct Entry {
   bool is_ready = false;           // It may join any job.
   bool is_certain = false;         // Of a refusal: it may be sent.
   Sums needed_before;              // By the earlier requests that may commit and are not in flight.
+  // Set if it yields what earlier rows of its file would lack after a freeze, so that it must not
+  // commit before them. It is the oldest of their jobs, or kNoJob while one is not in flight.
+  std::optional<JobId> follows;
 
   Sums change_of_notes() const { return change - from_reserve; }
   bool is_waiting() const { return outcome && !job; }
@@ -46,7 +51,9 @@ struct Entry {
 //
 // A file's rows get exactly the outcomes of running them in order. So a row that would add to what
 // an earlier row lacks waits until that refusal is certain, and a row whose outcome depends on one
-// that awaits approval, or that a freeze or a suspension bars, waits for it.
+// that awaits approval, or that a freeze or a suspension bars, waits for it. So does a refusal
+// that is due to earlier rows which such a bar could still stop. A row that relies on those is not
+// overtaken by one that yields the same, or it would live off that one if they were stopped.
 //
 // Where there is a reserve, no request takes what an earlier one lacks until that refusal is
 // certain. A restart could otherwise commit the earlier one while the later is still in flight, and

@@ -42,6 +42,7 @@ bool Basket::allows(const Entry& entry) const {
   }
   for (size_t part = 0; part < Sums::kParts; ++part) {
     const Sums balance = entry.want.in_file || reserve_[part] > 0 ? least_ : expected_ + change_;
+    if (entry.follows == kNoJob && entry.change[part] > 0 && overtaken[part] > 0) return false;
     const bool competes = entry.change[part] < 0 && overtaken[part] > 0;
     if (competes && balance[part] + entry.change[part] < overtaken[part]) return false;
   }

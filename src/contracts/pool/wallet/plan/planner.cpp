@@ -86,7 +86,16 @@ bool Planner::is_void(const Job& job) const {
 
 bool Planner::is_certain(const Job& job) const {
   return std::ranges::all_of(job.items, [&](const Job::Item& item) {
-    return item.outcome == Outcome::committed || backlog_.entries().at(item.ticket).is_certain;
+    const Entry& entry = backlog_.entries().at(item.ticket);
+    if (item.outcome != Outcome::committed) return entry.is_certain;
+    return !entry.follows || entry.follows == kNoJob || entry.follows >= job.id;
+  });
+}
+
+// The job with the rows that it follows may have been dropped since.
+bool Planner::would_overtake(const Job& job) const {
+  return std::ranges::any_of(job.items, [&](const Job::Item& item) {
+    return backlog_.entries().at(item.ticket).follows == kNoJob;
   });
 }
 
@@ -94,7 +103,9 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores) 
   while (!failed_.empty()) {
     const JobId id = failed_.front();
     failed_.pop_front();
-    if (review(id) != Review::drop) return jobs_.at(id);
+    if (review(id) == Review::drop) continue;
+    if (!would_overtake(jobs_.at(id))) return jobs_.at(id);
+    finish(id);
   }
   judge();
   auto job = spend_note_set_aside();
@@ -142,11 +153,16 @@ std::optional<Job> Planner::compose(const notes::Registry& registry, size_t core
 
 std::optional<Job> Planner::tidy(uint64_t dice) {
   constexpr uint64_t kCallsForUnhurriedMerge = 10;
-  if (dice % kCallsForUnhurriedMerge != 0 && !free_.most_scattered(kNotesKept)) return std::nullopt;
+  // These take under 50 merges, so that thousands of wallets can hurry without loading the ledger.
+  constexpr size_t kNotesSoonMerged = 256;
+  const bool hurries =
+      (is_merging_ && free_.size() <= kNotesSoonMerged) || free_.most_scattered(kNotesKept);
+  if (dice % kCallsForUnhurriedMerge != 0 && !hurries) return std::nullopt;
   judge();
   const auto is_waiting = [](const auto& entry) { return entry.second.is_waiting(); };
   if (std::ranges::any_of(backlog_.entries(), is_waiting)) return std::nullopt;
   auto job = merge_surplus(free_);
+  if (job || jobs_.empty()) is_merging_ = job.has_value();
   return job ? std::optional(start(std::move(*job))) : std::nullopt;
 }
 

@@ -44,13 +44,14 @@ class Planner {
 
   // The job to prove now, if any. `cores` is how many proofs may run at once.
   std::optional<Job> next(const notes::Registry& registry, size_t cores);
-  // A job that only merges notes, if no request is waiting and there are too many. Unless they are
-  // so scattered that large requests would be slow, most calls pass, as the random `dice` decide.
+  // A job that only merges notes, if no request is waiting and there are too many. Most calls
+  // pass, as the random `dice` decide, unless the notes are so scattered that large requests would
+  // be slow, or merging has begun and will soon be done.
   std::optional<Job> tidy(uint64_t dice);
   // A job that only turns some of these notes into new ones, if any is free.
   std::optional<Job> renew(std::span<const Piece> pieces);
-  // Whether a job that has been proved may be sent. One with a refusal may have to wait for a seal.
-  // After `drop` the job is forgotten.
+  // Whether a job that has been proved may be sent. One with a refusal, or with rows that must
+  // follow others of their file, may have to wait for a seal. After `drop` the job is forgotten.
   Review review(JobId id);
   // The job's transaction cannot commit. If it can, `next` gives the same job again, since
   // request keys link a failed transaction to every one that carries any of its requests.
@@ -66,6 +67,7 @@ class Planner {
   void judge();
   bool is_void(const Job& job) const;
   bool is_certain(const Job& job) const;
+  bool would_overtake(const Job& job) const;
   Sums unreserved() const { return sealed_ - reserve_; }
   std::optional<Job> spend_note_set_aside() const;
   std::optional<Job> compose(const notes::Registry& registry, size_t cores) const;
@@ -82,6 +84,7 @@ class Planner {
   std::deque<JobId> failed_;
   std::vector<Job::Item> rulings_;
   JobId next_job_ = 1;
+  bool is_merging_ = false;  // `tidy` has begun, and has more to do.
   bool is_judged_ = false;
 };
 

@@ -132,6 +132,35 @@ TEST(Planner, ARowIsNotRefusedForADrawThatCommitsOnceThePoolReopens) {
             (std::vector<Job::Item>{{1, Outcome::committed}, {2, Outcome::committed}}));
 }
 
+TEST(Planner, ARowIsNotRefusedForADrawThatAFreezeThenStops) {
+  const auto registry = registry_of({notes::Role::bank, notes::Role::exporter});
+  Planner planner(kMaxRequestsPerTx);
+  planner.add({.balances = {{300}, {500}, {500}}});
+  planner.enter({.ticket = 1, .request = {repay, "A", {500}}, .in_file = true});
+  planner.enter({.ticket = 2, .request = {draw, "B", {700}}, .in_file = true});
+  planner.enter({.ticket = 3, .request = {draw, "C", {400}}, .in_file = true});
+  planner.enter({.ticket = 4, .request = {draw, "D", {900}}, .in_file = true});
+  planner.on_confirmed(planner.mark());
+  ASSERT_TRUE(planner.next(*registry, 8));
+  // C lacks room only if B commits, and D lacks it either way.
+  EXPECT_EQ(planner.take_rulings(), (std::vector<Job::Item>{{4, Outcome::no_room}}));
+}
+
+TEST(Planner, ADrawWaitsForTheRowsThatWouldLiveOffItAfterAFreeze) {
+  const auto registry = registry_of({notes::Role::bank, notes::Role::exporter});
+  Planner planner(2);
+  for (ledger::Position at = 0; at < 2; ++at) planner.add({{at}, {.room = {1000}}});
+  planner.enter({.ticket = 1, .request = {draw, "A", {100}}, .in_file = true});
+  planner.enter({.ticket = 2, .request = {repay, "B", {100}}, .in_file = true});
+  planner.enter({.ticket = 3, .request = {draw, "C", {100}}, .in_file = true});
+  const Job first = planner.next(*registry, 8).value();
+  const Job second = planner.next(*registry, 8).value();
+  EXPECT_EQ(planner.review(first.id), Planner::Review::send);
+  EXPECT_EQ(planner.review(second.id), Planner::Review::wait);
+  for (const Job::Item& item : first.items) planner.settle(item.ticket);
+  EXPECT_EQ(planner.review(second.id), Planner::Review::send);
+}
+
 TEST(Planner, AColleagueGoesAheadOfAFlood) {
   for (const bool in_file : {false, true}) {
     Party party;
