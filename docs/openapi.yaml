@@ -28,7 +28,14 @@ paths:
               properties:
                 try_again:
                   type: boolean
-                  description: After a refusal or a rejection, asks afresh under the same `ref`, with any amount.
+                  description: >
+                    Asks afresh under the same `ref`, with any content, after a refusal or a rejection,
+                    or where `undone.may_try_again` is true.
+                after_receipt: &after-receipt
+                  type: integer
+                  description: >
+                    With `try_again`, the `receipt.position` of the answer to replace. A later answer
+                    stands, so the call may be sent any number of times.
       responses:
         "200":
           description: The request is final.
@@ -369,7 +376,8 @@ paths:
       summary: Draw, and pay the cash to a bank so that it pays out. Sending it again is safe.
       description: >
         It enters a `draw` and a `pay` under one `ref`. The payment is withdrawn if the draw does not
-        commit. If the line would not take the payment, it fails with `over_line` and draws nothing.
+        commit. If the line would not take the payment after the party's pending and held ones, it fails
+        with `over_line`. If that is so only when the draw's turn comes, the draw gets `no_room`.
       parameters:
         - $ref: "#/components/parameters/wait"
       requestBody:
@@ -382,7 +390,8 @@ paths:
                 ref: {type: string}
                 amount: {$ref: "#/components/schemas/Amount"}
                 counterparty: {type: string}
-                try_again: {type: boolean}
+                try_again: {type: boolean, description: "After a return it only pays afresh, to any bank."}
+                after_receipt: *after-receipt
       responses:
         "200":
           description: Both are final.
@@ -464,6 +473,7 @@ paths:
               properties:
                 ids: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
                 try_again: {type: boolean, description: Asks afresh where the same answer was rejected.}
+                after_receipt: *after-receipt
       responses: &answered
         "200":
           description: All are final.
@@ -1216,8 +1226,9 @@ paths:
           content:
             application/json:
               schema:
-                required: [receipt]
+                required: [receipt, does_not_prove]
                 properties:
+                  does_not_prove: {type: string, description: A sentence for the reader.}
                   receipt: {$ref: "#/components/schemas/Document"}
         default: *error
   /v1/disclosure/receipt-checks:
@@ -1238,8 +1249,9 @@ paths:
           content:
             application/json:
               schema:
-                required: [receipt]
+                required: [receipt, does_not_prove]
                 properties:
+                  does_not_prove: {type: string, description: A sentence for the reader.}
                   receipt: {$ref: "#/components/schemas/Document"}
         default: *error
   /v1/disclosure/extracts:
@@ -1509,7 +1521,7 @@ components:
                   message: {type: string}
                   request:
                     $ref: "#/components/schemas/Request"
-                    description: For `conflict`, the request that holds the reference.
+                    description: For `conflict` and `undone`, the request that holds the reference.
                   rows:
                     description: For a spreadsheet, the first 1,000 of its `bad_rows`.
                     type: array
@@ -1566,6 +1578,29 @@ components:
         approved_by: *text-or-null
         receipt: &receipt {anyOf: [{$ref: "#/components/schemas/Receipt"}, {type: "null"}]}
         reason: &reason {anyOf: [{$ref: "#/components/schemas/Reason"}, {type: "null"}]}
+        payment: {$ref: "#/components/schemas/PaymentNow"}
+        undone: {$ref: "#/components/schemas/Undone"}
+    PaymentNow:
+      description: >
+        Where a committed payment to a bank stands. The entries of its acceptance or return have it
+        too. A statement gives it as of its end, with `awaiting` for any undecided one, and no `reason`.
+      required: [id, ref, status]
+      properties:
+        id: {type: [string, "null"], description: Null until the wallet has read the payment's seal.}
+        ref: {type: string}
+        status: {$ref: "#/components/schemas/PaymentStatus"}
+        reason: {enum: [over_line, stopped, null]}
+      additionalProperties: false
+    Undone:
+      description: >
+        Present if the request committed but has failed its purpose: a payment is `returning` or
+        `returned`, a release was `not_kept` in full, or the line was `resumed` after a stop or
+        `stopped` after a resumption. Entries of history have only the first three.
+      required: [code, message, may_try_again]
+      properties:
+        code: {enum: [returning, returned, not_kept, resumed, stopped]}
+        message: {type: string}
+        may_try_again: {type: boolean}
     Receipt:
       description: The place in the ledger of the transaction, which requests may share.
       type: object
@@ -1598,10 +1633,8 @@ components:
         amount: {$ref: "#/components/schemas/Amount"}
         counterparty: *text-or-null
         details: *details
-        payment:
-          description: Of a payment to a bank, and of its acceptance or return.
-          required: [id, ref]
-          properties: {id: {type: string}, ref: {type: string}}
+        payment: {$ref: "#/components/schemas/PaymentNow"}
+        undone: {$ref: "#/components/schemas/Undone"}
         status: {enum: [committed, refused, rejected]}
         entered_by: *text-or-null
         approved_by: *text-or-null
@@ -1812,6 +1845,7 @@ components:
         - rejected # 409
         - restored # 409
         - too_soon # 409
+        - undone # 409
         - wrong_ledger # 409
         - body_too_large # 413
         - too_large # 413

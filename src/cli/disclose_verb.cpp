@@ -97,6 +97,7 @@ Result<> print_receipt(const Caller& caller, const Result<json>& answer, const c
                receipt.contains("to") ? " to " + text_of(receipt, "to") : "",
                receipt["outcome"] == "committed" ? "committed" : "refused",
                text_of(receipt, "time"));
+    fmt::print("{}\n", text_of(body, "does_not_prove"));
   });
 }
 
@@ -130,6 +131,7 @@ Result<> print_extract(const Caller& caller, const Result<json>& answer, const c
         }
       }
     }
+    fmt::print("A payment to a bank may have been returned, unless its acceptance is here too.\n");
   });
 }
 

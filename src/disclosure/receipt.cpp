@@ -9,8 +9,22 @@ namespace {
 using namespace document;
 
 constexpr const char* kKind = "receipt";
+// A lender may read the file without checking it, so a payment's receipt carries its own caveat.
+// That makes it a format of its own, of which the caveat's words are a part.
+constexpr const char* kPaymentKind = "payment-receipt";
+constexpr std::string_view kPaymentCaveat =
+    "This does not prove that the payment was accepted, or that any money was wired: a bank may "
+    "leave a payment undecided, or return it.";
 
-Json document_of(const Located& found, const pool::Claim& claim, const ledger::Proof& proof) {
+bool is_payment_to_a_bank(const pool::Decision& decision, const notes::Registry& registry) {
+  const pool::Request& request = decision.request;
+  return request.operation == pool::Operation::pay &&
+         decision.outcome == pool::Outcome::committed && request.to &&
+         registry.members().at(*request.to).role == notes::Role::bank;
+}
+
+Json document_of(const Located& found, const pool::Claim& claim, const ledger::Proof& proof,
+                 bool has_caveat) {
   const notes::Registry& registry = found.pool->registry();
   Json fields = decision_json(claim.decision, registry);
   fields.update({{"ledger", to_hex(found.pool->scope().ledger)},
@@ -18,7 +32,10 @@ Json document_of(const Located& found, const pool::Claim& claim, const ledger::P
                  {"position", found.position},
                  {"time", format_time(found.unix_time_ms)},
                  {"proof", to_hex(proof)}});
-  return new_document(kKind, fields);
+  if (!has_caveat || !is_payment_to_a_bank(claim.decision, registry))
+    return new_document(kKind, fields);
+  fields["does_not_prove"] = kPaymentCaveat;
+  return new_document(kPaymentKind, fields);
 }
 
 }  // namespace
@@ -29,14 +46,31 @@ Result<Json> make_receipt(const Located& found, const proof::Prover& prover,
   if (member == nullptr) return fail("not_a_member", "a receipt is of a member's request");
   const pool::Claim claim{member->id, decision};
   return prove_receipt(prover, *found.pool, key, found.rows, claim)
-      .map([&](const ledger::Proof& proof) { return document_of(found, claim, proof); });
+      .map([&](const ledger::Proof& proof) {
+        return document_of(found, claim, proof, /*has_caveat=*/true);
+      });
+}
+
+std::string_view what_is_not_proved(const Json& receipt) {
+  if (receipt.at("outcome") != "committed") {
+    return "This does not prove that the request failed for good: it may have been tried again.";
+  }
+  const Json& operation = receipt.at("operation");
+  if (operation == "pay") return kPaymentCaveat;
+  if (operation == "accept") return "This does not prove that the bank wired the money.";
+  if (operation == "release") return "This does not prove that the bank kept what was released.";
+  return "This does not prove that any money was wired, or that a later request did not reverse "
+         "this one.";
 }
 
 Result<> check_receipt(const Locate& locate, const proof::Verifier& verifier,
                        const Json& document) {
-  const Result<Located> found = read_document(document, kKind, [](Reader& in) {
-                                  return in.integer("position");
-                                }).and_then(locate);
+  // Receipts for payments from before release 0.3 have the plain format, and stay good.
+  const bool has_caveat = check_kind(document, kPaymentKind).has_value();
+  const Result<Located> found =
+      read_document(document, has_caveat ? kPaymentKind : kKind, [](Reader& in) {
+        return in.integer("position");
+      }).and_then(locate);
   PLEDGER_TRY(found);
   const pool::State& pool = *found->pool;
   const auto stated = read_object(document, [&](Reader& in) {
@@ -48,7 +82,7 @@ Result<> check_receipt(const Locate& locate, const proof::Verifier& verifier,
   const auto& [claim, proof] = *stated;
   // The comparison covers what the proof does not: the ledger, the time, and anything added.
   if (verify_receipt(verifier, pool, found->rows, claim, proof) &&
-      document == document_of(*found, claim, proof))
+      document == document_of(*found, claim, proof, has_caveat))
     return {};
   return fail("false_receipt", "the ledger does not hold what this receipt says");
 }

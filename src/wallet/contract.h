@@ -80,6 +80,15 @@ class Contract {
                          const Request& request) const = 0;
   // The money that the request puts at stake, by which the rule on approvals goes.
   virtual Amount stake(const Request& request) const { return request.amount; }
+  // What has undone a committed request, as far as the wallet has read.
+  virtual std::optional<Undoing> undoing_of(const RequestState& /*state*/) const {
+    return std::nullopt;
+  }
+  // Whether a clerk may start another round under this request's reference.
+  bool may_try_again(const RequestState& state) const {
+    if (state.outcome != Outcome::committed) return state.outcome.has_value();
+    return undoing_of(state).value_or(Undoing{}).may_try_again;
+  }
   // A request was entered, or was loaded at a start. One that is held comes again once it has been
   // approved or declined, and may not be in a draft before then.
   virtual void on_entered(const RecordView& record) = 0;

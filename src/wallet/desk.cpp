@@ -12,13 +12,6 @@ namespace {
 constexpr size_t kMaxClerkBytes = 256;
 constexpr size_t kMaxWaiters = 10'000;  // For one request.
 
-bool starts_a_round(const Order& order, const SharedRecord& earlier) {
-  if (!earlier) return true;
-  const auto& outcome = earlier->state().outcome;
-  return order.try_again && outcome && outcome != Outcome::committed &&
-         earlier->request().round < std::numeric_limits<uint16_t>::max();
-}
-
 Result<> check_can_wait_for(const SharedRecord& record) {
   if (!record || record->waiters.size() < kMaxWaiters) return {};
   return fail("too_many_pending", "too many repeats of this request are waiting for its answer");
@@ -133,6 +126,14 @@ Result<> Desk::when_final(const Request& request, Duration patience, Callback<co
         wait(std::move(entered), patience, std::move(done));
       }));
   return {};
+}
+
+bool Desk::starts_a_round(const Order& order, const SharedRecord& earlier) const {
+  if (!earlier) return true;
+  const Request& request = earlier->request();
+  return order.try_again && request.round < std::numeric_limits<uint16_t>::max() &&
+         parts_.contracts[parts_.catalogue.index_of_contract(request.operation)]->may_try_again(
+             earlier->state());
 }
 
 Result<Desk::Checked> Desk::check(Order order) const {

@@ -13,6 +13,8 @@ class Desk {
     Loop& loop;
     Store& store;
     Book& book;
+    const Contracts& contracts;
+    const Catalogue& catalogue;
     Counters& counters;
     size_t max_pending;
     std::function<Result<>(const Request&)> check;  // The contract's check.
@@ -44,6 +46,7 @@ class Desk {
     Answer answer() const;
   };
 
+  bool starts_a_round(const Order& order, const SharedRecord& earlier) const;
   Result<Checked> check(Order order) const;
   Result<> check_room(std::span<const Checked> orders) const;
   Entered take(Checked checked, FileId file);

@@ -32,7 +32,7 @@ class RunningWallet final : public Wallet, Host {
         contracts_(std::move(contracts)),
         catalogue_(catalogue_of(contracts_)),
         book_(store_, catalogue_, [this](SharedRecord record) { announce(std::move(record)); }),
-        desk_({ports_.loop, store_, book_, counters_, options.max_pending,
+        desk_({ports_.loop, store_, book_, contracts_, catalogue_, counters_, options.max_pending,
                std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this)}),
         reader_({ports_.loop, contracts_, catalogue_, store_, book_, observers_}) {}

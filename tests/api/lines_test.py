@@ -74,7 +74,7 @@ class LinesTest(unittest.TestCase):
         wallet(self.mill, "draw-and-pay", "INV-2", "100", "--to", "bank-01", exits=1)
         self.assertEqual(self.mill("showBalances")["drawn"], "800.00")
         wallet(self.mill, "draw", "INV-3", "100")
-        wallet(self.mill, "pay", "INV-3", "100", "--to", "bank-01")
+        wallet(self.mill, "pay", "INV-3", "100", "--to", "bank-01", exits=2)
         self.await_status("INV-3", "returned")
 
         wallet(self.bank, "cut", "C-1", "200", "--to", MILL)
@@ -133,6 +133,80 @@ class LinesTest(unittest.TestCase):
         approver("approve", {"requests": [stop]})
         eventually(lambda: self.line("stopped") == [True], "the stop")
 
+    def test_every_view_of_a_returned_payment_says_so_and_it_can_be_sent_afresh(self) -> None:
+        pair = {"ref": "INV-1", "amount": "600", "counterparty": "bank-01"}
+        paid = self.mill("drawAndPay", pair, wait=60)["pay"]
+        first = paid["payment"]["id"]
+        self.assertEqual(paid["payment"]["status"], "awaiting")
+        # Until it is back, trying again must not pay twice.
+        self.assertTrue(self.mill("drawAndPay", {**pair, "try_again": True})["pay"]["repeat"])
+        before = self.mill("showStatement")
+        wallet(self.bank, "return", first)
+        self.await_status("INV-1", "returned")
+
+        entry = self.mill("showHistory", operation="pay")["entries"][0]
+        event = json.loads(self.mill("streamEvents", after=entry["sequence"] - 1).split("data:")[1])
+        for view in (self.mill("showRequest", operation="pay", ref="INV-1"), entry, event,
+                     self.mill("drawAndPay", pair)["pay"]):
+            self.assertEqual((view["status"], view["payment"]["status"], view["undone"]["code"]),
+                             ("committed", "returned", "returned"))
+        self.assertIn("returned", wallet(self.mill, "show", "pay", "INV-1", exits=2))
+        wallet(self.mill, "draw-and-pay", "INV-1", "600", "--to", "bank-01", exits=2)
+        for side in (self.mill, self.bank):
+            self.assertEqual([row["payment"] for row in rows_in(wallet(side, "statement"))
+                              if row["entry"].startswith("pay")], ["returned"])
+        self.assertEqual(self.mill("showStatement", until=before["until"])["entries"],
+                         before["entries"])
+
+        made = self.mill("makeReceipt", {"operation": "pay", "ref": "INV-1"})["receipt"]
+        self.assertIn("accepted", made["does_not_prove"])
+        self.assertEqual(self.other("checkReceipt", made)["does_not_prove"], made["does_not_prove"])
+        reworded = {**made, "does_not_prove": "Nothing."}
+        self.assertEqual(self.other.refusal("checkReceipt", reworded)["code"], "false_receipt")
+
+        drawn = self.mill("showBalances")["drawn"]
+        again = {**pair, "counterparty": "bank-02", "try_again": True,
+                 "after_receipt": paid["receipt"]["position"]}
+        second = self.mill("drawAndPay", again, wait=60)["pay"]
+        self.assertEqual((second["repeat"], second["payment"]["status"], "undone" in second),
+                         (False, "awaiting", False))
+        self.assertEqual(self.mill("showBalances")["drawn"], drawn)
+        wallet(self.rival, "return", second["payment"]["id"])
+        eventually(lambda: "undone" in self.mill("showRequest", operation="pay", ref="INV-1"),
+                   "the second return")
+        # As when its answer was lost: the same call starts no third round.
+        self.assertTrue(self.mill("drawAndPay", again)["pay"]["repeat"])
+
+    def test_a_release_that_the_bank_does_not_keep_is_no_success(self) -> None:
+        wallet(self.mill, "release", "R-1", "400", "--to", "bank-01")
+        told = wallet(self.mill, "release", "R-2", "700", "--to", "bank-01", exits=2)
+        self.assertIn("returns 100.00", told)
+
+    def test_a_repeated_stop_that_no_longer_holds_is_no_success(self) -> None:
+        stop = ("stop", "STOP", "--to", MILL)
+        wallet(self.bank, *stop)
+        wallet(self.bank, *stop)
+        wallet(self.bank, "resume", "GO", "--to", MILL)
+        wallet(self.bank, *stop, exits=1)
+        wallet(self.bank, "show", "stop", "STOP", exits=2)
+        error = self.bank.refusal("enterRequest",
+                                  {"operation": "stop", "ref": "STOP", "counterparty": MILL})
+        self.assertEqual((error["code"], error["request"]["undone"]["code"]), ("undone", "resumed"))
+        self.assertEqual(self.line("stopped"), [False])
+
+        wallet(self.bank, *stop, "--try-again")
+        self.assertEqual(self.line("stopped"), [True])
+        wallet(self.bank, "resume", "GO", "--to", MILL, exits=1)
+
+    def test_the_command_succeeds_only_for_the_clerk_who_accepted(self) -> None:
+        payment = self.ask_for("INV-1", "100")
+        self.bank.hire("bea", "enter")("acceptPayments", {"ids": [payment]}, wait=60)
+        told = pledger("wallet", "accept", payment, "--login", self.bank.login_file, exits=1)
+        self.assertIn(f"{payment} by bea", told.stderr)
+        own = self.ask_for("INV-2", "100")
+        wallet(self.bank, "accept", own)
+        wallet(self.bank, "accept", own)
+
     def test_a_search_among_many_payments_comes_in_pages(self) -> None:
         rows = "".join(f"N-{number:04},pay,0.01,bank-01\n" for number in range(1100))
         self.mill("beginImport", f"ref,operation,amount,to\nD-1,draw,11,\n{rows}".encode())
@@ -169,7 +243,8 @@ class LinesTest(unittest.TestCase):
             entry = side("showHistory", operation="accept")["entries"][0]
             event = json.loads(side("streamEvents", after=entry["sequence"] - 1).split("data:")[1])
             self.assertEqual((event["payment"], event["amount"]),
-                             ({"id": first, "ref": "=A"}, "10.00"))
+                             ({"id": first, "ref": "=A", "status": "accepted", "reason": None},
+                              "10.00"))
 
 
 if __name__ == "__main__":

@@ -124,6 +124,11 @@ notes::ViewingKey key_of_row(const ledger::ScanRow& row, const notes::ViewingKey
   return key;
 }
 
+net::HttpReply receipt_reply(const Json& receipt) {
+  return json_reply(
+      {{"receipt", receipt}, {"does_not_prove", disclosure::what_is_not_proved(receipt)}});
+}
+
 Result<> prove_receipt(Context& context, const Call::Ptr& call, const wallet::RequestState& state) {
   const wallet::SealView& head = *context.wallet.follower().head();
   const auto earlier = earlier_keys_of(head.fields, head.registry(), own_key(context));
@@ -132,7 +137,7 @@ Result<> prove_receipt(Context& context, const Call::Ptr& call, const wallet::Re
     return disclosure::make_receipt(
                located, proof::MockProver(), key_of_row(located.rows.scan, key, *earlier),
                pool::from_wallet(wallet::Decision{state.request, *state.outcome}))
-        .map([](const Json& receipt) { return json_reply({{"receipt", receipt}}); });
+        .map(receipt_reply);
   };
   const auto rows = wallet::OwnRows::load(context.wallet.store(), state.position);
   PLEDGER_TRY(rows);
@@ -171,7 +176,7 @@ Result<> make_receipt(Context& context, const Call::Ptr& call) {
 Result<> check_receipt(Context& context, const Call::Ptr& call) {
   return read_ledger(context, call, [receipt = json_in(*call)](LedgerReader& reader) {
     return disclosure::check_receipt(locate_as_stranger(reader), proof::MockVerifier(), receipt)
-        .map([&] { return json_reply({{"receipt", receipt}}); });
+        .map([&] { return receipt_reply(receipt); });
   });
 }
 

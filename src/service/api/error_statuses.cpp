@@ -41,6 +41,7 @@ const std::map<std::string, unsigned, std::less<>>& error_statuses() {
       {"rejected", 409},
       {"restored", 409},
       {"too_soon", 409},
+      {"undone", 409},
       {"wrong_ledger", 409},
       {"body_too_large", 413},
       {"too_large", 413},

@@ -22,6 +22,20 @@ Duration read_wait(Input& query) {
   return std::chrono::seconds(query.number("wait", 0, kMaxWaitSeconds).value_or(0));
 }
 
+bool Retry::starts_afresh(const Context& context,
+                          const std::optional<RequestState>& earlier) const {
+  if (!earlier) return true;
+  const size_t contract = context.wallet.catalogue().index_of_contract(earlier->request.operation);
+  return is_asked && earlier->position <= after_receipt &&
+         context.wallet.contracts()[contract]->may_try_again(*earlier);
+}
+
+Retry read_retry(Input& body) {
+  Retry retry{body.flag("try_again")};
+  if (body.has("after_receipt")) retry.after_receipt = body.integer("after_receipt");
+  return retry;
+}
+
 Result<RequestName> read_name(const Context& context, Input& input) {
   const auto operation = operation_named(context, input.text("operation"));
   const auto ref = notes::normalise_ref(input.text("ref"));
@@ -66,6 +80,13 @@ Result<> enter_and_wait(Context& context, const Call& call, const wallet::Reques
   return context.approvals.enter(request, call.clerk.name, try_again, patience, std::move(done));
 }
 
+void when_presentable(Context& context, const RequestState& state, bool is_repeat,
+                      Callback<Result<>> done) {
+  if (state.outcome != wallet::Outcome::committed) return done(Result<>());
+  context.plugins.owner_of(state.request.operation, context.wallet.catalogue())
+      .when_presentable(context, state, is_repeat, std::move(done));
+}
+
 Result<> enter_all(Context& context, const Call::Ptr& call,
                    std::span<const wallet::Request> requests, const std::vector<bool>& try_again,
                    Duration patience, std::function<nlohmann::json(const nlohmann::json&)> shape) {
@@ -86,8 +107,12 @@ Result<> enter_all(Context& context, const Call::Ptr& call,
       reply["status"] = is_final(gathered->least) ? "final" : to_string(gathered->least);
       call->reply(reply, is_final(gathered->least) ? 200 : 202);
     };
-    PLEDGER_TRY(
-        enter_and_wait(context, *call, requests[index], try_again.at(index), patience, take));
+    PLEDGER_TRY(enter_and_wait(context, *call, requests[index], try_again.at(index), patience,
+                               [&context, take](const wallet::Answer& answer) {
+                                 when_presentable(
+                                     context, answer.state, /*is_repeat=*/false,
+                                     [take, answer](const Result<>&) { take(answer); });
+                               }));
   }
   return {};
 }

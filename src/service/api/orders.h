@@ -11,6 +11,19 @@ Result<wallet::Operation> operation_named(const Context& context, std::string_vi
 // How long the call is willing to wait for a final answer.
 Duration read_wait(Input& query);
 
+// A call's wish to ask afresh under a reference that has been used.
+struct Retry {
+  bool is_asked = false;
+  // The receipt of the failure that the caller saw. A later one is the answer to this very call, so
+  // sending it again starts no further round.
+  ledger::Position after_receipt = INT64_MAX;
+
+  // Whether the call makes a new request, given the one that holds the reference.
+  bool starts_afresh(const Context& context, const std::optional<RequestState>& earlier) const;
+};
+// Reads `try_again` and `after_receipt`.
+Retry read_retry(Input& body);
+
 // Reads `operation` and `ref`, and checks `input`: read its other values first.
 Result<RequestName> read_name(const Context& context, Input& input);
 // The same, with `amount`, `counterparty` and `details`.
@@ -20,6 +33,11 @@ Result<wallet::Request> read_request(const Context& context, Input& input);
 // approval, or else as it stands after `patience`. It is saved by then.
 Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
                         bool try_again, Duration patience, Callback<const wallet::Answer&> done);
+
+// Runs `done` once a view of the request would show what became of it: see
+// Plugin::when_presentable.
+void when_presentable(Context& context, const RequestState& state, bool is_repeat,
+                      Callback<Result<>> done);
 
 // Enters several in one write, each with its own `try_again`, and answers the call once all are as
 // above. `shape` makes the reply of their views. An error may come after some were entered.

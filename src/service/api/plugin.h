@@ -8,8 +8,8 @@
 
 namespace pledger::service {
 
-// Every function is optional. Used from the wallet's loop, but the two that show things may run on
-// any thread.
+// Every function is optional. Used from the wallet's loop, but `show_details` and `add_to_view` may
+// run on any thread.
 class Plugin {
  public:
   virtual ~Plugin() = default;
@@ -34,8 +34,20 @@ class Plugin {
     return nlohmann::json::object();
   }
 
-  // These two are called for every contract's entries and requests.
+  // Runs `done` once the wallet has read enough for `add_present` to be true of a committed request
+  // of this contract. An error, which `is_repeat` alone may bring, becomes the call's answer.
+  virtual void when_presentable(Context& /*context*/, const wallet::RequestState& /*state*/,
+                                bool /*is_repeat*/, Callback<Result<>> done) const {
+    done(Result<>());
+  }
+
+  // The rest are called for every contract's entries and requests.
   virtual void add_to_view(const wallet::HistoryEntry& /*entry*/, nlohmann::json& /*view*/) const {}
+  // These two add what has become of an entry or a request since it committed.
+  virtual void add_present(const wallet::Wallet& /*wallet*/, const wallet::HistoryEntry& /*entry*/,
+                           nlohmann::json& /*view*/) const {}
+  virtual void add_present(const wallet::Wallet& /*wallet*/, const wallet::RequestState& /*state*/,
+                           nlohmann::json& /*view*/) const {}
   virtual void on_outcome(const wallet::RequestState& /*state*/) {}
 };
 

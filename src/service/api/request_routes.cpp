@@ -8,18 +8,28 @@ namespace {
 
 using nlohmann::json;
 
+void reply_once_presentable(Context& context, const Call::Ptr& call, const wallet::Answer& answer) {
+  when_presentable(context, answer.state, answer.novelty == wallet::Novelty::repeat,
+                   [&context, call, answer](const Result<>& holds) {
+                     if (holds) return reply_with_answer(context, *call, answer);
+                     call->send_error(holds.error(),
+                                      {{"request", context.views().state(answer.state)}});
+                   });
+}
+
 Result<> enter(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const Duration wait = read_wait(query);
   PLEDGER_TRY(query.check());
   Input body = body_of(*call);
-  const bool try_again = body.flag("try_again");
+  const Retry retry = read_retry(body);
   const auto request = read_request(context, body);
   PLEDGER_TRY(request);
-  return enter_and_wait(context, *call, *request, try_again, wait,
-                        [&context, call](const wallet::Answer& answer) {
-                          reply_with_answer(context, *call, answer);
-                        });
+  const auto earlier = retry.is_asked ? context.approvals.find(name_of(*request)) : std::nullopt;
+  PLEDGER_TRY(earlier);
+  return enter_and_wait(context, *call, *request,
+                        retry.is_asked && retry.starts_afresh(context, *earlier), wait,
+                        std::bind_front(reply_once_presentable, std::ref(context), call));
 }
 
 Result<> show(Context& context, const Call::Ptr& call) {
@@ -30,10 +40,13 @@ Result<> show(Context& context, const Call::Ptr& call) {
   const auto found = context.approvals.find(*name);
   PLEDGER_TRY(found);
   if (!*found) return fail("not_found", "no request has this operation and reference");
-  return context.wallet.when_final((*found)->request, wait,
-                                   [&context, call](const wallet::Answer& answer) {
-                                     call->reply(context.views().state(answer.state));
-                                   });
+  return context.wallet.when_final(
+      (*found)->request, wait, [&context, call](const wallet::Answer& answer) {
+        when_presentable(context, answer.state, /*is_repeat=*/false,
+                         [&context, call, state = answer.state](const Result<>&) {
+                           call->reply(context.views().state(state));
+                         });
+      });
 }
 
 Result<> list_pending(Context& context, const Call::Ptr& call) {

@@ -41,10 +41,17 @@ json Views::state(const RequestState& state) const {
   view["entered_by"] = text_or_null(state.clerk);
   view["approved_by"] = text_or_null(state.approver);
   add_outcome(view, state.request.operation, state.outcome, state.position, state.declined_by);
+  for (const auto& plugin : plugins_.all()) plugin->add_present(wallet_, state, view);
   return view;
 }
 
 json Views::entry(const wallet::HistoryEntry& entry) const {
+  json view = recorded(entry);
+  for (const auto& plugin : plugins_.all()) plugin->add_present(wallet_, entry, view);
+  return view;
+}
+
+json Views::recorded(const wallet::HistoryEntry& entry) const {
   Outcome outcome = Outcome::committed;
   wallet::Operation operation{};
   json view{{"operation", "opening"}, {"ref", nullptr}, {"counterparty", nullptr}};

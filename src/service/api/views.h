@@ -13,13 +13,19 @@ namespace pledger::service {
 std::string time_text(uint64_t unix_ms);
 nlohmann::json member_json(const notes::Member& member);
 
-// Names members as the wallet knew them when it was made. Any thread may use it.
+// Names members as the wallet knew them when it was made.
 class Views {
  public:
   Views(wallet::Wallet& wallet, const Plugins& plugins)
-      : plugins_(plugins), catalogue_(wallet.catalogue()), head_(wallet.follower().head()) {}
+      : wallet_(wallet),
+        plugins_(plugins),
+        catalogue_(wallet.catalogue()),
+        head_(wallet.follower().head()) {}
 
+  // These two show only what never changes, so any thread may call them.
   nlohmann::json request(const wallet::Request& request) const;
+  nlohmann::json recorded(const wallet::HistoryEntry& entry) const;
+  // These two add what has happened since, which only the wallet's loop may look up.
   nlohmann::json state(const RequestState& state) const;
   nlohmann::json entry(const wallet::HistoryEntry& entry) const;
 
@@ -30,6 +36,7 @@ class Views {
                    std::optional<wallet::Outcome> outcome, ledger::Position position,
                    const std::string& declined_by) const;
 
+  const wallet::Wallet& wallet_;
   const Plugins& plugins_;
   const wallet::Catalogue& catalogue_;
   wallet::SharedSeal head_;

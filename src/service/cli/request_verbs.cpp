@@ -43,9 +43,10 @@ Result<> report(const Caller& caller, const Result<json>& request) {
 
 void exit_unless_committed(const json& request) {
   const std::string status = text_of(request, "status");
-  if (status == "committed") return;
-  throw CLI::RuntimeError(status == "refused" || status == "rejected" ? kExitRefused
-                                                                      : kExitNotFinal);
+  if (status == "refused" || status == "rejected" || request.contains("undone")) {
+    throw CLI::RuntimeError(kExitRefused);
+  }
+  if (status != "committed") throw CLI::RuntimeError(kExitNotFinal);
 }
 
 void add_content(CLI::App& verb, Order& order) {
@@ -54,9 +55,11 @@ void add_content(CLI::App& verb, Order& order) {
 }
 
 void add_try_again(CLI::App& verb, bool& try_again) {
-  verb.add_flag("--try-again", try_again, "Ask afresh for a request that was refused or rejected");
+  verb.add_flag("--try-again", try_again,
+                "Ask afresh for a request that was refused, rejected or undone");
   verb.footer(
-      "Exits 0 if it committed, 2 if it was refused or rejected, and 3 if it awaits approval.");
+      "Exits 0 if it committed, 2 if it was refused, rejected or undone, as a returned payment is, "
+      "and 3 if it awaits approval.");
 }
 
 void add_entry(CLI::App& parent, const char* operation, const char* help, bool has_counterparty,

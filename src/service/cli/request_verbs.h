@@ -25,6 +25,7 @@ void add_try_again(CLI::App& verb, bool& try_again);
 Result<nlohmann::json> post_and_wait(const Caller& caller, const std::string& path,
                                      const nlohmann::json& body);
 
+// A request that has been undone does not count as committed.
 void exit_unless_committed(const nlohmann::json& request);
 // Prints a request. Unless it has committed, the program exits with a code that says why.
 Result<> report(const Caller& caller, const Result<nlohmann::json>& request);

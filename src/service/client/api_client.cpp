@@ -17,6 +17,18 @@ constexpr std::chrono::milliseconds kPause{250};
 // A proxy in front of a group hangs up on its callers while the group changes its leader.
 constexpr std::chrono::seconds kPatienceToConnect{10};
 
+// Whether each request of a call was a repeat, by its place in the answer.
+using Repeats = std::map<std::string, json>;
+
+// Asking again while a request is pending is not the clerk's repeat, so the first answer counts.
+void keep_first(Repeats& repeats, json& answer) {
+  const json values = answer.flatten();
+  for (const auto& [pointer, value] : values.items()) {
+    if (!pointer.ends_with("/repeat")) continue;
+    answer[json::json_pointer(pointer)] = repeats.try_emplace(pointer, value).first->second;
+  }
+}
+
 }  // namespace
 
 Result<ApiClient> ApiClient::open(const std::filesystem::path& login_file) {
@@ -73,12 +85,11 @@ Result<json> ApiClient::enter(const json& order,
                               const std::function<void(std::string_view)>& on_delay,
                               const std::string& path) const {
   json sent = order;
-  std::optional<json> repeat;  // As first answered, since asking again is not the clerk's repeat.
+  Repeats repeats;
   const auto give_up_at = std::chrono::steady_clock::now() + kPatienceToConnect;
   for (bool reached = false;;) {
     auto answer = call("POST", path + "?wait=5", sent);
-    if (answer && !repeat && answer->contains("repeat")) repeat = answer->at("repeat");
-    if (answer && repeat) (*answer)["repeat"] = *repeat;
+    if (answer) keep_first(repeats, *answer);
     if (answer && answer->at("status") != "pending") return answer;
     if (!answer && !is_passing(answer.error())) return answer;
     reached = reached || answer || answer.error().code != "unreachable";

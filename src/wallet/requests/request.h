@@ -23,7 +23,7 @@ struct Request {
   std::string ref;  // As notes::normalise_ref gives it.
   Amount amount;
   std::optional<MemberId> to;
-  uint16_t round = 0;  // Raised to try again after an outcome other than `committed`.
+  uint16_t round = 0;  // Raised to try again after one that failed or was undone.
   Bytes details;       // Anything else, in the contract's own encoding.
   bool operator==(const Request&) const = default;
 };
@@ -40,7 +40,7 @@ struct Order {
   Amount amount;
   std::optional<MemberId> to;
   std::string clerk;
-  // After a refusal, rejection or withdrawal, asks afresh under the same `ref`, with any content.
+  // Asks afresh under the same `ref`, with any content, if Contract::may_try_again allows it.
   bool try_again = false;
   Bytes details;
   // If the order makes a new request, that request is held until a second clerk decides on it.
@@ -66,6 +66,14 @@ struct RequestState {
   std::string approver;
   std::string declined_by;  // Who rejected or withdrew it.
   bool operator==(const RequestState&) const = default;
+};
+
+// Why a request that committed does not serve its purpose, such as a payment that was sent back.
+struct Undoing {
+  std::string_view code;
+  std::string message;  // A sentence for the clerk.
+  // Whether nothing is left of its effect, so that another round cannot double it.
+  bool may_try_again = false;
 };
 
 // One of the member's own requests, with the outcome that the ledger holds.

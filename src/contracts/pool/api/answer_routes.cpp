@@ -16,20 +16,20 @@ constexpr size_t kMaxAtOnce = 1'000;
 struct Answers {
   Operation operation{};
   std::vector<std::string> ids;
-  bool try_again = false;
+  Retry retry;
   Duration wait{};
 };
 
 // Whether an earlier answer that came to nothing is to be asked afresh.
 Result<bool> check_open_to(const Context& context, const pool::Payment& payment,
-                           const wallet::Request& request, bool try_again) {
+                           const wallet::Request& request, const Retry& retry) {
   PLEDGER_TRY(check_answer(engine_of(context).book(), request));
   const auto earlier = context.approvals.find(name_of(request));
   PLEDGER_TRY(earlier);
   const bool has_failed =
       *earlier && (*earlier)->outcome && status_of(**earlier) != Status::committed;
   const bool is_same = *earlier && (*earlier)->request.operation == request.operation;
-  if (is_same && !(has_failed && try_again)) return false;
+  if (is_same && !retry.starts_afresh(context, *earlier)) return false;
   const bool is_accepting = request.operation == to_wallet(Operation::accept);
   if (is_accepting && payment.objection) {
     return fail("over_line",
@@ -49,7 +49,7 @@ Result<> enter_answers(Context& context, const Call::Ptr& call, const Answers& a
     const auto payment = received_payment(engine_of(context).book(), absl::AsciiStrToUpper(id));
     PLEDGER_TRY(payment);
     requests.push_back(answer_to(*payment, answers.operation));
-    const auto is_afresh = check_open_to(context, *payment, requests.back(), answers.try_again);
+    const auto is_afresh = check_open_to(context, *payment, requests.back(), answers.retry);
     PLEDGER_TRY(is_afresh);
     try_again.push_back(*is_afresh);
   }
@@ -62,7 +62,7 @@ Result<> answer(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   Input body = body_of(*call);
   const Answers answers{kOperation, body.optional_texts("ids").value_or(std::vector<std::string>()),
-                        body.flag("try_again"), read_wait(query)};
+                        read_retry(body), read_wait(query)};
   PLEDGER_TRY(query.check());
   PLEDGER_TRY(body.check());
   if (answers.ids.empty() || answers.ids.size() > kMaxAtOnce) {

@@ -85,33 +85,30 @@ Result<> show_lines(Context& context, const Call::Ptr& call) {
 struct DrawAndPay {
   wallet::Request draw;
   wallet::Request pay;
-  bool try_again = false;
+  Retry retry;
   Duration wait{};
 };
 
-bool would_be_fresh(const std::optional<RequestState>& earlier, bool try_again) {
-  return !earlier || (try_again && earlier->outcome && status_of(*earlier) != Status::committed);
-}
-
-// Whether the payment is to be entered. Nothing is drawn for one that could not be made.
-Result<bool> check_pair(const Context& context, const DrawAndPay& asked) {
+// For each request to enter, whether it is new. Nothing is drawn for a payment that could not be
+// made. After a payment was returned its cash is still there, so only the payment is new.
+Result<std::vector<bool>> check_pair(const Context& context, const DrawAndPay& asked) {
   const auto draw = context.approvals.find(name_of(asked.draw));
   const auto pay = context.approvals.find(name_of(asked.pay));
   PLEDGER_TRY(draw);
   PLEDGER_TRY(pay);
-  const bool is_new_draw = would_be_fresh(*draw, asked.try_again);
-  const bool is_new_pay = would_be_fresh(*pay, asked.try_again);
+  const bool is_new_draw = asked.retry.starts_afresh(context, *draw);
+  const bool is_new_pay = asked.retry.starts_afresh(context, *pay);
   if ((!is_new_draw && !same_content((*draw)->request, asked.draw)) ||
       (!is_new_pay && !same_content((*pay)->request, asked.pay))) {
     return fail("conflict", "this reference was already used for another amount or counterparty");
   }
   if (!is_new_pay) {
-    if (!is_new_draw) return true;
+    if (!is_new_draw) return std::vector{false, false};
     return fail("conflict", "this reference was already used for a payment with no draw");
   }
-  if (!is_new_draw && would_be_fresh(*draw, true)) return false;
+  if (!is_new_draw && status_of(**draw) > Status::committed) return std::vector{false};
   const CreditLine line = engine_of(context).book().borrowed_from(*asked.pay.to);
-  if (asked.pay.amount <= line.available()) return true;
+  if (asked.pay.amount <= line.available()) return std::vector{is_new_draw, true};
   return fail("over_line", line.is_stopped ? "the bank has stopped this line"
                                            : "the line at this bank has only " +
                                                  to_string(line.available()) + " available");
@@ -120,11 +117,10 @@ Result<bool> check_pair(const Context& context, const DrawAndPay& asked) {
 // Both are entered in one task, so they are saved together. The wallet keeps the payment back until
 // the draw has committed.
 Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& asked) {
-  const Result<bool> pays = check_pair(context, asked);
-  PLEDGER_TRY(pays);
-  std::vector<wallet::Request> requests{asked.draw};
-  if (*pays) requests.push_back(asked.pay);
-  return enter_all(context, call, requests, std::vector<bool>(2, asked.try_again), asked.wait,
+  const Result<std::vector<bool>> is_new = check_pair(context, asked);
+  PLEDGER_TRY(is_new);
+  const std::array both{asked.draw, asked.pay};
+  return enter_all(context, call, std::span(both).first(is_new->size()), *is_new, asked.wait,
                    [](const json& views) -> json {
                      return {{"draw", views[0]}, {"pay", views.size() > 1 ? views[1] : json()}};
                    });
@@ -137,15 +133,14 @@ Result<> draw_and_pay(Context& context, const Call::Ptr& call) {
   json stated = json_in(*call);
   if (stated.is_object()) stated["operation"] = "pay";
   Input body(std::move(stated));
-  const bool try_again = body.flag("try_again");
+  const Retry retry = read_retry(body);
   const auto pay = read_request(context, body);
   PLEDGER_TRY(pay);
   if (!pay->to ||
       context.wallet.follower().head()->registry().find(*pay->to)->role != notes::Role::bank) {
     return fail("bad_counterparty", "name the bank that is to pay out");
   }
-  const DrawAndPay asked{
-      {to_wallet(Operation::draw), pay->ref, pay->amount}, *pay, try_again, wait};
+  const DrawAndPay asked{{to_wallet(Operation::draw), pay->ref, pay->amount}, *pay, retry, wait};
   Result<> entered = enter_pair(context, call, asked);
   if (entered || entered.error().code != "over_line") return entered;
   // The bank may have granted more a moment ago.

@@ -1,6 +1,7 @@
 #include "contracts/pool/api/plugin.h"
 
 #include "contracts/list.h"
+#include "contracts/pool/api/aftermath.h"
 #include "contracts/pool/wallet/line_rules.h"
 
 namespace pledger::service {
@@ -48,6 +49,21 @@ void PoolPlugin::add_to_view(const wallet::HistoryEntry& entry, nlohmann::json& 
   const bool is_payment = view["operation"] == "pay";
   view["payment"][is_payment ? "id" : "ref"] = entry.about;
   view["payment"][is_payment ? "ref" : "id"] = view["ref"];
+}
+
+void PoolPlugin::when_presentable(Context& context, const RequestState& state, bool is_repeat,
+                                  Callback<Result<>> done) const {
+  when_aftermath_is_known(context, state, is_repeat, std::move(done));
+}
+
+void PoolPlugin::add_present(const wallet::Wallet& wallet, const wallet::HistoryEntry& entry,
+                             nlohmann::json& view) const {
+  add_aftermath(wallet.contract<pool::Engine>(), entry, view);
+}
+
+void PoolPlugin::add_present(const wallet::Wallet& wallet, const RequestState& state,
+                             nlohmann::json& view) const {
+  add_aftermath(wallet.contract<pool::Engine>(), state, view);
 }
 
 Result<> with_book(Context& context, const Call::Ptr& call,

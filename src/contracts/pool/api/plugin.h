@@ -19,6 +19,12 @@ class PoolPlugin final : public Plugin {
   Result<> complete(const Context& context, Input& details,
                     wallet::Request& request) const override;
   void add_to_view(const wallet::HistoryEntry& entry, nlohmann::json& view) const override;
+  void when_presentable(Context& context, const RequestState& state, bool is_repeat,
+                        Callback<Result<>> done) const override;
+  void add_present(const wallet::Wallet& wallet, const wallet::HistoryEntry& entry,
+                   nlohmann::json& view) const override;
+  void add_present(const wallet::Wallet& wallet, const RequestState& state,
+                   nlohmann::json& view) const override;
   void on_outcome(const wallet::RequestState& state) override { imports->on_final(state); }
 
   std::optional<Imports> imports;

@@ -1,6 +1,7 @@
 // Statements, as JSON and as CSV.
 #include <fmt/format.h>
 
+#include "contracts/pool/api/aftermath.h"
 #include "contracts/pool/api/csv_reply.h"
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/api/statement.h"
@@ -31,8 +32,10 @@ net::HttpReply write_json(const Statement& statement, const Views& views, const 
                               {"closing", balances_json(statement.closing)}});
   text.back() = ',';
   text += R"("entries":[)";
+  const PaymentsAtEnd payments(statement.entries);
   for (const wallet::HistoryEntry& entry : statement.entries) {
-    text += (&entry == statement.entries.data() ? "\n" : ",\n") + to_text(views.entry(entry));
+    text += (&entry == statement.entries.data() ? "\n" : ",\n") +
+            to_text(payments.added_to(views.recorded(entry)));
     pass_on_if_long(text, reply);
   }
   reply.body.push_back(net::share(text + "]}\n"));
@@ -53,7 +56,8 @@ std::vector<Column> columns() {
           {"cash", "/balances/cash"},
           {"entered by", "/entered_by", true},
           {"approved by", "/approved_by", true},
-          {"receipt", "/receipt/position"}};
+          {"receipt", "/receipt/position"},
+          {"payment", "/payment/status"}};
 }
 
 json balance_line(const char* name, uint64_t time_ms, const pool::Balances& balances) {
@@ -62,9 +66,10 @@ json balance_line(const char* name, uint64_t time_ms, const pool::Balances& bala
 
 net::HttpReply write_csv(const Statement& statement, const Views& views, const std::string& name) {
   CsvReply csv(columns());
+  const PaymentsAtEnd payments(statement.entries);
   csv.add(balance_line("opening balance", statement.period.from_ms, statement.opening));
   for (const wallet::HistoryEntry& entry : statement.entries) {
-    json line = views.entry(entry);
+    json line = payments.added_to(views.recorded(entry));
     if (line["received"] == true) line["operation"].get_ref<std::string&>() += " received";
     csv.add(line);
   }

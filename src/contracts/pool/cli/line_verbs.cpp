@@ -1,5 +1,6 @@
 // `pledger wallet lines` and `payments`, and the verbs that answer a payment or change a line.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "contracts/pool/cli/verbs.h"
 #include "service/cli/request_verbs.h"
@@ -93,6 +94,27 @@ void add_payments(CLI::App& wallet) {
   });
 }
 
+// Whoever sees an acceptance succeed wires the money, so it may succeed for one clerk only.
+Result<> check_accepted_by_caller(const Caller& caller, const std::vector<json>& requests) {
+  const auto is_repeat = [](const json& request) {
+    return request["operation"] == "accept" && request["status"] == "committed" &&
+           request.value("repeat", false);
+  };
+  if (std::ranges::none_of(requests, is_repeat)) return {};
+  const auto session = caller.api.get("/v1/session");
+  PLEDGER_TRY(session);
+  std::vector<std::string> taken;
+  for (const json& request : requests) {
+    const std::string clerk = text_of(request, "entered_by");
+    if (!is_repeat(request) || clerk == text_of(*session, "name")) continue;
+    taken.push_back(fmt::format("{} by {}", text_of(request, "ref"),
+                                clerk.empty() ? "another copy of the wallet" : clerk));
+  }
+  if (taken.empty()) return {};
+  return fail("conflict", fmt::format("do not wire what someone else has accepted: {}",
+                                      fmt::join(taken, ", ")));
+}
+
 // Exits as a verb for one request does, with the code of the first that did not commit.
 Result<> report_all(const Caller& caller, const json& reply, const std::vector<json>& requests) {
   PLEDGER_TRY(caller.print(reply, [&](const json&) {
@@ -103,6 +125,7 @@ Result<> report_all(const Caller& caller, const json& reply, const std::vector<j
       return fail("conflict", text_of(request, "ref") + " was decided otherwise meanwhile");
     }
   }
+  PLEDGER_TRY(check_accepted_by_caller(caller, requests));
   for (const json& request : requests) exit_unless_committed(request);
   return {};
 }

@@ -11,7 +11,7 @@ Operation operation_of(const wallet::RequestRecord& record) {
 
 bool changes_line(Operation operation) {
   using enum Operation;
-  return operation == grant || operation == stop || operation == cut || operation == write_off;
+  return operation == grant || is_switch(operation) || operation == cut || operation == write_off;
 }
 
 bool must_fit_line(Operation operation) {
@@ -51,6 +51,16 @@ void Admission::on_settled(const wallet::RequestRecord& record) {
 void Admission::withdraw_held_answer(const std::string& id) {
   const wallet::RecordView answer = host_.find_unsealed(to_wallet(Operation::accept), id);
   if (answer && answer->state().is_held) refuse(answer, Outcome::withdrawn);
+}
+
+bool Admission::is_reversed(const Request& request, wallet::Ticket ticket) const {
+  const auto line = on_lines_.find(request.to.value());
+  return line != on_lines_.end() && std::ranges::any_of(line->second, [&](const auto& entry) {
+           const wallet::RequestRecord& other = *entry.second;
+           return entry.first > ticket && is_switch(operation_of(other)) &&
+                  operation_of(other) != request.operation && !other.saved.ruling &&
+                  !other.state().is_held;
+         });
 }
 
 bool Admission::waits_for_draw(const wallet::RecordView& pay) {

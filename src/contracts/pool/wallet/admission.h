@@ -19,6 +19,8 @@ class Admission {
   void on_settled(const wallet::RequestRecord& record);
   // Withdraws an answer to this payment or release that awaits approval, if there is one.
   void withdraw_held_answer(const std::string& id);
+  // Whether a stop or resumption after `ticket`, which is in no seal yet, reverses this one.
+  bool is_reversed(const Request& request, wallet::Ticket ticket) const;
 
  private:
   bool waits_for_draw(const wallet::RecordView& pay);

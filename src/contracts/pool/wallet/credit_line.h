@@ -9,6 +9,11 @@
 
 namespace pledger::pool {
 
+// Whether the operation turns a line off or on.
+constexpr bool is_switch(Operation operation) {
+  return operation == Operation::stop || operation == Operation::resume;
+}
+
 struct LineId {
   MemberId lender = 0;
   MemberId borrower = 0;

@@ -2,6 +2,7 @@
 
 #include "contracts/pool/wallet/line_rules.h"
 #include "contracts/pool/wallet/state_of.h"
+#include "contracts/pool/wallet/undoing.h"
 #include "crypto/random.h"
 #include "notes/earlier_keys.h"
 
@@ -73,11 +74,38 @@ Result<> Engine::check(const wallet::SealView& head, const notes::Member& self,
 }
 
 Amount Engine::stake(const wallet::Request& request) const {
-  const Operation operation = from_wallet(request.operation);
-  const bool is_switch = operation == Operation::stop || operation == Operation::resume;
-  if (!is_switch || !request.to) return request.amount;
+  if (!is_switch(from_wallet(request.operation)) || !request.to) return request.amount;
   const CreditLine line = book().lent_to(*request.to);
   return std::max(line.limit, line.paid_out);
+}
+
+bool Engine::is_payment_to_a_bank(const wallet::RequestState& state) const {
+  return state.request.operation == to_wallet(Operation::pay) &&
+         state.outcome == wallet::Outcome::committed &&
+         host_->follower().head()->registry().find(*state.request.to)->role == notes::Role::bank;
+}
+
+std::optional<Payment> Engine::payment_of(const wallet::RequestState& state) const {
+  if (!is_payment_to_a_bank(state)) return std::nullopt;
+  return book().payments().find(state.position, state.request.ref).value_or(std::nullopt);
+}
+
+std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& state) const {
+  if (!is_pools(state.request.operation) || state.outcome != wallet::Outcome::committed) {
+    return std::nullopt;
+  }
+  if (const auto payment = payment_of(state)) return pool::undoing_of(*payment);
+  const Request request = from_wallet(state.request);
+  if (request.operation == Operation::release) {
+    return undoing_of_release(book(), state.position, request.ref);
+  }
+  if (!is_switch(request.operation)) return std::nullopt;
+  // The book knows nothing yet of one that is in no seal.
+  const wallet::RecordView unsealed = host_->find_unsealed(state.request.operation, request.ref);
+  const bool is_stop = request.operation == Operation::stop;
+  const bool holds = (unsealed || book().lent_to(*request.to).is_stopped == is_stop) &&
+                     !admission_->is_reversed(request, unsealed ? unsealed->ticket() : 0);
+  return holds ? std::nullopt : std::optional(undoing_of_switch(request.operation));
 }
 
 void Engine::on_entered(const wallet::RecordView& record) { admission_->on_entered(record); }

@@ -36,12 +36,17 @@ class Engine final : public wallet::Contract {
   Standing standing() const;
   // As of the newest seal.
   const LineBook& book() const { return current_book(); }
+  // Whether the request is a payment to a bank that has committed.
+  bool is_payment_to_a_bank(const wallet::RequestState& state) const;
+  // Where such a payment stands. None until its seal has been read.
+  std::optional<Payment> payment_of(const wallet::RequestState& state) const;
 
   const wallet::Vocabulary& vocabulary() const override { return pool::vocabulary(); }
   Result<> open(wallet::Host& host) override;
   Result<> check(const wallet::SealView& head, const notes::Member& self,
                  const wallet::Request& request) const override;
   Amount stake(const wallet::Request& request) const override;
+  std::optional<wallet::Undoing> undoing_of(const wallet::RequestState& state) const override;
   void on_entered(const wallet::RecordView& record) override;
   void on_settled(const wallet::RequestRecord& record) override;
   std::optional<wallet::Draft> next(const wallet::SealView& head) override;

@@ -8,6 +8,7 @@ namespace {
 constexpr std::string_view kLinesTable = "lines.1";               // By lender and borrower.
 constexpr std::string_view kExcessesTable = "excess_releases.1";  // By position.
 constexpr std::string_view kBegunTable = "lines_begun.1";  // The member, once its lines are kept.
+constexpr std::string_view kNotKeptTable = "releases_not_kept.1";  // By position and reference.
 const Bytes kOnlyRow = {0};
 
 struct SavedLine {
@@ -75,6 +76,12 @@ void LineBook::begin(const notes::Registry& registry, MemberId self) {
 CreditLine LineBook::line(const LineId& id) const {
   const auto found = lines_.find(id);
   return found != lines_.end() ? found->second : CreditLine{};
+}
+
+Result<Amount> LineBook::not_kept(ledger::Position position, const std::string& ref) const {
+  return store_.get_as<Amount>(kNotKeptTable, encode(position, ref)).map([](auto amount) {
+    return amount.value_or(Amount{});
+  });
 }
 
 Balances LineBook::reserve() const {
@@ -185,8 +192,11 @@ void LineBook::release(const Dealing& dealing) {
     if (dealing.ref == line.ref_of_due_release()) line.cut_since = dealing.place;
     line.cut -= std::min(line.cut, kept);
   });
-  if (kept == dealing.amount || dealing.to != self_) return;
+  if (kept == dealing.amount) return;
   const ledger::Position position = dealing.place.position;
+  if (dealing.to != self_) {
+    return store_.put(kNotKeptTable, encode(position, dealing.ref), encode(dealing.amount - kept));
+  }
   Excess& excess =
       excesses_.try_emplace(position, Excess{dealing.place, dealing.from}).first->second;
   excess.amount += dealing.amount - kept;

@@ -46,6 +46,8 @@ class LineBook {
     return self_ ? line({bank, *self_}) : CreditLine{};
   }
   const Payments& payments() const { return payments_; }
+  // The part of one of the member's own releases that its bank does not keep.
+  Result<Amount> not_kept(ledger::Position position, const std::string& ref) const;
   size_t count_awaiting(bool is_received) const { return counts_awaiting_.at(is_received); }
 
   // What this member's wallet owes without being asked: payments and room to give back as a bank,

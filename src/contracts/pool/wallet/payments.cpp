@@ -1,5 +1,7 @@
 #include "contracts/pool/wallet/payments.h"
 
+#include "contracts/pool/rules/batch.h"
+
 namespace pledger::pool {
 namespace {
 
@@ -67,6 +69,22 @@ void Payments::put(const Payment& payment) {
 Result<std::optional<Payment>> Payments::find(const Place& place) const {
   if (const auto found = open_.find(place); found != open_.end()) return found->second;
   return store_.get_as<Payment>(kDecidedTable, key_of(place));
+}
+
+Result<std::optional<Payment>> Payments::find(ledger::Position position,
+                                              const std::string& ref) const {
+  if (searched_.next.position != position) searched_ = {.next = {position}};
+  if (searched_.places.contains(ref)) return find(searched_.places.at(ref));
+  // Releases take indexes too, so a gap is not the end.
+  for (Place place = searched_.next; place.index < kMaxRequestsPerTx; ++place.index) {
+    auto payment = find(place);
+    PLEDGER_TRY(payment);
+    if (!*payment) continue;
+    searched_.places.emplace((*payment)->ref, place);
+    searched_.next.index = place.index + 1;
+    if ((*payment)->ref == ref) return payment;
+  }
+  return std::nullopt;
 }
 
 Result<std::vector<Payment>> Payments::list(const PaymentFilter& filter,

@@ -55,12 +55,22 @@ class Payments {
 
   const std::map<Place, Payment>& open() const { return open_; }
   Result<std::optional<Payment>> find(const Place& place) const;
+  // The one with this reference, among those that the transaction at `position` made.
+  Result<std::optional<Payment>> find(ledger::Position position, const std::string& ref) const;
   // The newest first. It may miss changes that the store has not written out yet.
   Result<std::vector<Payment>> list(const PaymentFilter& filter, std::optional<Place> before,
                                     size_t most) const;
 
  private:
+  // What the last search by reference has read of its transaction. A file's rows are looked up in
+  // order, so each payment is then read about twice, and not once for each that follows it.
+  struct Searched {
+    Place next;
+    std::map<std::string, Place> places;  // By reference.
+  };
+
   wallet::Store& store_;
+  mutable Searched searched_;
   std::map<Place, Payment> open_;
 };
 

@@ -1,0 +1,108 @@
+#include "contracts/pool/api/aftermath.h"
+
+#include "contracts/pool/api/plugin.h"
+#include "contracts/pool/wallet/undoing.h"
+
+namespace pledger::service {
+namespace {
+
+using nlohmann::json;
+using pool::Operation;
+using pool::PaymentStatus;
+
+constexpr std::chrono::seconds kPatienceForQuorum{5};
+
+void add_payment(const pool::Payment& payment, json& view) {
+  view["payment"] = {{"id", to_string(payment.place)},
+                     {"ref", payment.ref},
+                     {"status", to_string(payment.status)},
+                     {"reason", payment.objection ? json(to_string(*payment.objection)) : json()}};
+}
+
+void add_undoing(const std::optional<wallet::Undoing>& undoing, json& view) {
+  if (!undoing) return;
+  view["undone"] = {{"code", undoing->code},
+                    {"message", undoing->message},
+                    {"may_try_again", undoing->may_try_again}};
+}
+
+// The committed request of an entry, whoever made it.
+std::optional<wallet::Request> committed_in(const wallet::HistoryEntry& entry) {
+  if (const auto* got = std::get_if<wallet::Transfer>(&entry.what)) {
+    return wallet::Request{got->operation, got->ref, got->amount};
+  }
+  const auto* own = std::get_if<wallet::Decision>(&entry.what);
+  if (own == nullptr || own->outcome != wallet::Outcome::committed) return std::nullopt;
+  return own->request;
+}
+
+}  // namespace
+
+void add_aftermath(const pool::Engine& engine, const RequestState& state, json& view) {
+  add_undoing(engine.undoing_of(state), view);
+  if (!engine.is_payment_to_a_bank(state)) return;
+  if (const auto payment = engine.payment_of(state)) return add_payment(*payment, view);
+  // Its seal has not been read, so the wallet knows of no answer to it.
+  view["payment"] = {{"id", nullptr},
+                     {"ref", state.request.ref},
+                     {"status", to_string(PaymentStatus::awaiting)},
+                     {"reason", nullptr}};
+}
+
+void add_aftermath(const pool::Engine& engine, const wallet::HistoryEntry& entry, json& view) {
+  const auto* own = std::get_if<wallet::Decision>(&entry.what);
+  if (own != nullptr && own->request.operation == to_wallet(Operation::release)) {
+    add_undoing(undoing_of_release(engine.book(), entry.position, own->request.ref), view);
+  }
+  if (!view.contains("payment")) return;
+  const auto place = pool::parse_place(view["payment"]["id"].get<std::string>());
+  const auto payment = place ? engine.book().payments().find(*place) : std::nullopt;
+  if (!payment || !*payment) return;
+  add_payment(**payment, view);
+  if (own != nullptr && own->request.operation == to_wallet(Operation::pay)) {
+    add_undoing(undoing_of(**payment), view);
+  }
+}
+
+void when_aftermath_is_known(Context& context, const RequestState& state, bool is_repeat,
+                             Callback<Result<>> done) {
+  const Operation operation = pool::from_wallet(state.request.operation);
+  if (operation == Operation::release || engine_of(context).is_payment_to_a_bank(state)) {
+    // The request is final whether or not its seal comes in time, and the caller must hear so.
+    return context.wallet.when_current(
+        [done = std::move(done)](const Result<>&) mutable { done(Result<>()); });
+  }
+  if (!is_repeat || !is_switch(operation)) return done(Result<>());
+  // The clerk means the line as it is now, and another copy of the wallet may have changed it.
+  context.fresh_seal.await(kPatienceForQuorum, [&context, state, done = std::move(done)](
+                                                   const Result<uint64_t>& read) mutable {
+    if (!read) return done(fail(read.error()));
+    const auto undoing = engine_of(context).undoing_of(state);
+    if (!undoing) return done(Result<>());
+    done(fail(
+        "undone",
+        undoing->message + " Repeating it changed nothing: try it again, or use a new reference."));
+  });
+}
+
+PaymentsAtEnd::PaymentsAtEnd(std::span<const wallet::HistoryEntry> entries) {
+  for (const wallet::HistoryEntry& entry : entries) {
+    // An answer is about a payment only if it found that payment open.
+    const auto answer = entry.about.empty() ? std::nullopt : committed_in(entry);
+    if (!answer || !answers_a_payment(pool::from_wallet(answer->operation))) continue;
+    const bool is_accepted = answer->operation == to_wallet(Operation::accept);
+    answered_.emplace(std::pair(answer->ref, to_string(answer->amount)),
+                      is_accepted ? PaymentStatus::accepted : PaymentStatus::returned);
+  }
+}
+
+json PaymentsAtEnd::added_to(json view) const {
+  if (!view.contains("payment")) return view;
+  const auto found = answered_.find(
+      std::pair(view["payment"]["id"].get<std::string>(), view["amount"].get<std::string>()));
+  view["payment"]["status"] =
+      to_string(found != answered_.end() ? found->second : PaymentStatus::awaiting);
+  return view;
+}
+
+}  // namespace pledger::service
