@@ -5,6 +5,7 @@
 
 #include <future>
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "base/cores.h"
@@ -24,6 +25,7 @@ using namespace std::chrono_literals;
 // Syncs mostly wait, so there are many more threads than cores.
 constexpr unsigned kDiskThreads = 64;
 constexpr auto kPatienceForReady = 15min;
+constexpr size_t kMostShown = 10;
 constexpr auto kNoticeToLanes = 100ms;
 // So few wallets' detail files load nothing, and a small run should not wait half a minute.
 constexpr size_t kMostWithoutQuietSeals = 128;
@@ -85,7 +87,8 @@ class Driver {
     for (auto& lane : lanes_) lane->loop().post([&lane, start] { lane->play(start); });
     std::this_thread::sleep_until(start);
     CpuMeter meter({getpid()});
-    if (observers.on_start) observers.on_start(start, [this] { return feed_sources(); });
+    if (observers.on_start)
+      observers.on_start(start, [this] { return gather(&Lane::feed_sources); });
     std::this_thread::sleep_until(start + std::chrono::duration<double>(span_s()));
     const bool is_answered = finish_steps(patience);
     cpu_use_ = meter.read();
@@ -164,12 +167,13 @@ class Driver {
     finish_steps(patience);
   }
 
-  std::vector<uint32_t> feed_sources() const {
-    std::vector<uint32_t> sources;
+  template <class T>
+  std::vector<T> gather(std::vector<T> (Lane::*ask)() const) const {
+    std::vector<T> all;
     for (const auto& lane : lanes_) {
-      lane->loop().call([&] { std::ranges::copy(lane->feed_sources(), back_inserter(sources)); });
+      lane->loop().call([&] { std::ranges::move((*lane.*ask)(), back_inserter(all)); });
     }
-    return sources;
+    return all;
   }
 
   Result<> open_wallets() {
@@ -208,8 +212,12 @@ class Driver {
       std::this_thread::sleep_for(20ms);
       if (std::exchange(seen, stage_->steps_left) != seen) deadline = now() + patience;
     }
-    if (seen > 0) spdlog::error("gave up on {} wallets or requests", seen);
-    return seen == 0;
+    if (seen == 0) return true;
+    spdlog::error("gave up on {} wallets or requests", seen);
+    for (const std::string& line : gather(&Lane::describe_stuck) | std::views::take(kMostShown)) {
+      spdlog::error("{}", line);
+    }
+    return false;
   }
 
   void stop() {
@@ -248,14 +256,15 @@ Result<Played> play(const cluster::Layout& layout, const Workload& workload,
   PLEDGER_TRY(driver.open());
   const auto start = driver.meet_others();
   PLEDGER_TRY(start);
-  const auto until_due = std::chrono::seconds(options.start_at_unix_s) -
-                         std::chrono::system_clock::now().time_since_epoch();
-  const Instant due = now() + std::chrono::floor<Duration>(until_due);
-  if (options.start_at_unix_s > 0 && due < *start) {
-    spdlog::warn("the start is {:.1f} s late", std::chrono::duration<double>(*start - due).count());
-  }
-  spdlog::info("the wallets are ready");
-  driver.play(std::max(*start, due), observers);
+  const auto unix_time_at_zero = std::chrono::floor<Duration>(
+      std::chrono::system_clock::now().time_since_epoch() - now().time_since_epoch());
+  const Instant due(std::chrono::seconds(options.start_at_unix_s) - unix_time_at_zero);
+  if (options.start_at_unix_s > 0 && due < *start) spdlog::warn("it is too late for --start-at");
+  const Instant chosen = std::max(*start, due);
+  spdlog::info(
+      "the wallets are ready; the clock starts at Unix time {:.3f}",
+      std::chrono::duration<double>(unix_time_at_zero + chosen.time_since_epoch()).count());
+  driver.play(chosen, observers);
   return driver.finish();
 }
 

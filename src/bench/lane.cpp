@@ -195,6 +195,22 @@ void Lane::await_decisions() {
   stage_.steps_left += undecided_.size();
 }
 
+std::vector<std::string> Lane::describe_stuck() const {
+  std::vector<std::string> lines;
+  for (const auto& [id, party] : parties_) {
+    wallet::Wallet& wallet = *party.wallet;
+    const std::optional<Error> fault = wallet.fault();
+    if (wallet.ready() && wallet.pending().empty() && !fault) continue;
+    const wallet::Progress progress = wallet.follower().progress();
+    lines.push_back(fmt::format(
+        "{} has {} requests and {} transactions in hand, and has read {} of {} records; {}",
+        stage_.workload.name_of(id), wallet.pending().size(),
+        wallet.client().transactions_in_hand(), progress.reached, progress.confirmed,
+        fault ? fault->message : "it has no fault"));
+  }
+  return lines;
+}
+
 std::vector<uint32_t> Lane::feed_sources() const {
   std::vector<uint32_t> sources;
   sources.reserve(parties_.size());

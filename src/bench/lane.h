@@ -44,6 +44,8 @@ class Lane {
   // Adds a step for each payment that a bank has seen and has not decided.
   void await_decisions();
 
+  // How each wallet that has unanswered requests or a fault stands, in a line for the log.
+  std::vector<std::string> describe_stuck() const;
   // For each wallet, the relay that last gave it a seal.
   std::vector<uint32_t> feed_sources() const;
   Measures measures() const;
