@@ -177,6 +177,26 @@ class LinesTest(unittest.TestCase):
         # As when its answer was lost: the same call starts no third round.
         self.assertTrue(self.mill("drawAndPay", again)["pay"]["repeat"])
 
+    def test_a_second_draw_and_pay_beyond_the_line_draws_nothing(self) -> None:
+        def pair(ref: str, amount: str) -> dict[str, str]:
+            return {"ref": ref, "amount": amount, "counterparty": "bank-01"}
+
+        self.mill("drawAndPay", pair("PENDING", "600"))
+        self.assertEqual(self.mill.refusal("drawAndPay", pair("B", "600"))["code"], "over_line")
+        self.mill("drawAndPay", pair("PENDING", "600"), wait=60)
+        self.mill("setPolicy", {"approval_above": "100"})
+        self.mill("drawAndPay", pair("HELD", "300"))
+        self.assertEqual(self.mill.refusal("drawAndPay", pair("B", "300"))["code"], "over_line")
+
+        wallet(self.bank, "stop", "S-1", "--to", MILL)
+        self.mill.hire("approver", "approve")("approve", {"requests": [
+            {"operation": "draw", "ref": "HELD", "amount": "300"},
+            {"operation": "pay", **pair("HELD", "300")}]})
+        answer = self.mill("drawAndPay", pair("HELD", "300"), wait=60)
+        self.assertEqual([answer[half]["reason"]["code"] for half in ("draw", "pay")],
+                         ["no_room", "withdrawn"])
+        self.assertEqual(self.mill("showBalances")["drawn"], "600.00")
+
     def test_a_release_that_the_bank_does_not_keep_is_no_success(self) -> None:
         wallet(self.mill, "release", "R-1", "400", "--to", "bank-01")
         told = wallet(self.mill, "release", "R-2", "700", "--to", "bank-01", exits=2)

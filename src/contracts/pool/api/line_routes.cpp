@@ -89,6 +89,14 @@ struct DrawAndPay {
   Duration wait{};
 };
 
+std::string why_not_taken(const pool::Engine& engine, notes::MemberId bank) {
+  const CreditLine line = engine.book().borrowed_from(bank);
+  if (line.is_stopped) return "the bank has stopped this line";
+  const notes::Amount left = engine.left_on_line(bank);
+  return "the line at this bank has only " + to_string(left) + " available" +
+         (left < line.available() ? ", after the payments that are pending or await approval" : "");
+}
+
 // For each request to enter, whether it is new. Nothing is drawn for a payment that could not be
 // made. After a payment was returned its cash is still there, so only the payment is new.
 Result<std::vector<bool>> check_pair(const Context& context, const DrawAndPay& asked) {
@@ -107,11 +115,10 @@ Result<std::vector<bool>> check_pair(const Context& context, const DrawAndPay& a
     return fail("conflict", "this reference was already used for a payment with no draw");
   }
   if (!is_new_draw && status_of(**draw) > Status::committed) return std::vector{false};
-  const CreditLine line = engine_of(context).book().borrowed_from(*asked.pay.to);
-  if (asked.pay.amount <= line.available()) return std::vector{is_new_draw, true};
-  return fail("over_line", line.is_stopped ? "the bank has stopped this line"
-                                           : "the line at this bank has only " +
-                                                 to_string(line.available()) + " available");
+  if (asked.pay.amount <= engine_of(context).left_on_line(*asked.pay.to)) {
+    return std::vector{is_new_draw, true};
+  }
+  return fail("over_line", why_not_taken(engine_of(context), *asked.pay.to));
 }
 
 // Both are entered in one task, so they are saved together. The wallet keeps the payment back until
@@ -119,6 +126,7 @@ Result<std::vector<bool>> check_pair(const Context& context, const DrawAndPay& a
 Result<> enter_pair(Context& context, const Call::Ptr& call, const DrawAndPay& asked) {
   const Result<std::vector<bool>> is_new = check_pair(context, asked);
   PLEDGER_TRY(is_new);
+  if (is_new->front()) context.wallet.contract<pool::Engine>().pair(asked.pay);
   const std::array both{asked.draw, asked.pay};
   return enter_all(context, call, std::span(both).first(is_new->size()), *is_new, asked.wait,
                    [](const json& views) -> json {

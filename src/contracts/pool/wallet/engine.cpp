@@ -61,6 +61,8 @@ Result<> Engine::open(wallet::Host& host) {
   tidy_later();
   PLEDGER_TRY(book_.emplace(host.store()).load());
   admission_.emplace(host, *book_, std::bind_front(&Engine::admit, this));
+  PLEDGER_TRY(admission_->load());
+  PLEDGER_TRY(overtakers_.emplace(host.store()).load());
   return holdings_.emplace(host.store()).load().map([&](const std::vector<Piece>& pieces) {
     for (const Piece& piece : pieces) add_note(piece);
   });
@@ -77,6 +79,10 @@ Amount Engine::stake(const wallet::Request& request) const {
   if (!is_switch(from_wallet(request.operation)) || !request.to) return request.amount;
   const CreditLine line = book().lent_to(*request.to);
   return std::max(line.limit, line.paid_out);
+}
+
+Amount Engine::left_on_line(MemberId bank) const {
+  return std::max(Amount{}, book().borrowed_from(bank).available() - admission_->paying(bank));
 }
 
 bool Engine::is_payment_to_a_bank(const wallet::RequestState& state) const {
@@ -108,33 +114,60 @@ std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& st
   return holds ? std::nullopt : std::optional(undoing_of_switch(request.operation));
 }
 
-void Engine::on_entered(const wallet::RecordView& record) { admission_->on_entered(record); }
+void Engine::on_entered(const wallet::RecordView& record) {
+  admission_->on_entered(record, overtakers_->contains(*record));
+}
 
-void Engine::admit(const wallet::RecordView& record) {
+void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
   const auto& [ticket, file, state, ruling] = record->saved;
   records_[ticket] = record;
   const Request request = from_wallet(state.request);
+  if (request.operation == Operation::release) releases_.insert(ticket);
+  if (is_kept_back || state.is_held || !state.approver.empty()) overtakers_->on_kept_back(ticket);
+  const bool was_sent = !ruling && overtakers_->contains(*record);
   const auto note = request.operation == Operation::return_release
                         ? released_.find(parse_place(request.ref).value().position)
                         : released_.end();
   planner_.enter({.ticket = ticket,
                   .request = request,
                   .lane = file != 0 ? file : std::hash<std::string>{}(state.clerk),
-                  .in_file = file != 0,
-                  .is_held = state.is_held,
+                  .in_file = file != 0 && !was_sent,
+                  .is_held = state.is_held || is_kept_back,
                   .ruling = ruling ? std::optional(from_wallet(*ruling)) : std::nullopt,
                   .reserved = reserved_for(*book_, request),
-                  .note = note != released_.end() ? std::optional(note->second) : std::nullopt});
+                  .note = note != released_.end() ? std::optional(note->second) : std::nullopt,
+                  .was_sent = was_sent});
   host_->wake();
+}
+
+// A release may have been entered before the cut that it serves was read.
+void Engine::share_reserve() {
+  planner_.set_reserve(book_->reserve());
+  for (const wallet::Ticket ticket : releases_) {
+    planner_.set_reserved(ticket,
+                          reserved_for(*book_, from_wallet(records_.at(ticket)->request())));
+  }
+}
+
+// A release that awaits approval does not count, nor a row that may be waiting for one.
+bool Engine::is_releasing_to(MemberId bank) const {
+  return std::ranges::any_of(releases_, [&](wallet::Ticket ticket) {
+    const wallet::RequestRecord& record = *records_.at(ticket);
+    return record.request().to == bank && !record.state().is_held &&
+           (record.saved.file == 0 || record.has_attempt);
+  });
 }
 
 void Engine::on_settled(const wallet::RequestRecord& record) {
   planner_.settle(record.ticket());
   records_.erase(record.ticket());
+  releases_.erase(record.ticket());
+  overtakers_->on_settled(record.ticket());
   admission_->on_settled(record);
 }
 
 std::optional<wallet::Draft> Engine::next(const wallet::SealView& head) {
+  admission_->advance();
   const notes::KeyNumber key_number = host_->follower().self()->key_number();
   std::optional<Job> job = planner().renew(holdings_->under_keys_before(key_number));
   if (!job) job = planner_.next(head.registry(), host_->cores());
@@ -143,11 +176,27 @@ std::optional<wallet::Draft> Engine::next(const wallet::SealView& head) {
   }
   save_rulings();
   if (!job) return std::nullopt;
-  host_->confirm(lifetime_.guard([this, mark = planner_.mark()] {
+  confirm(*job);
+  for (const auto& [ticket, outcome] : job->items) {
+    if (outcome == Outcome::committed) overtakers_->on_drafted(*records_.at(ticket));
+  }
+  return draft_of(*job, head);
+}
+
+// Both a refusal and a request that must fit a line are sent only once this has been answered.
+void Engine::confirm(const Job& job) {
+  const auto check = std::make_shared<LineCheck>();
+  for (const auto& [ticket, outcome] : job.items) {
+    if (outcome == Outcome::committed && admission_->must_fit(ticket)) {
+      check->tickets.push_back(ticket);
+    }
+  }
+  if (!check->tickets.empty()) line_checks_[job.id] = check;
+  host_->confirm(lifetime_.guard([this, check, mark = planner_.mark()] {
+    check->is_confirmed = true;
     planner_.on_confirmed(mark);
     host_->wake();
   }));
-  return draft_of(*job, head);
 }
 
 // Later requests are judged without these, so a file's order and the reserve depend on them.
@@ -196,6 +245,9 @@ void Engine::enter_unasked() {
        unasked_requests(book(), holdings_->total(), kMostUnaskedAtOnce)) {
     if (is_answer(from_wallet(request.operation))) admission_->withdraw_held_answer(request.ref);
     if (host_->find_unsealed(request.operation, request.ref)) continue;
+    // A clerk's release that is on its way pays the cut off too.
+    if (request.operation == to_wallet(Operation::release) && is_releasing_to(*request.to))
+      continue;
     // The wallet is full or cannot write, and the next turn of the timer will try again.
     if (!host_->enter_unasked(request)) return;
   }
@@ -204,10 +256,30 @@ void Engine::enter_unasked() {
 Engine::Review Engine::review(wallet::Draft::Id draft) {
   const plan::Planner::Review review = planner().review(draft);
   if (review == plan::Planner::Review::wait) return Review::wait;
-  return review == plan::Planner::Review::send ? Review::send : Review::drop;
+  return review == plan::Planner::Review::send ? review_on_lines(draft) : Review::drop;
 }
 
-void Engine::on_dropped(wallet::Draft::Id draft) { planner_.fail(draft); }
+// Another copy of the wallet, or the other side, may have changed a line unseen.
+Engine::Review Engine::review_on_lines(wallet::Draft::Id draft) {
+  const auto found = line_checks_.find(draft);
+  if (found == line_checks_.end()) return Review::send;
+  if (!found->second->is_confirmed) return Review::wait;
+  Review review = Review::send;
+  for (const wallet::Ticket ticket : found->second->tickets) {
+    const std::optional<Outcome> refusal = admission_->refusal_of(ticket);
+    if (!refusal) continue;
+    planner_.finish(draft);
+    admission_->refuse(wallet::RecordView(records_.at(ticket)), *refusal);
+    review = Review::drop;
+  }
+  line_checks_.erase(found);
+  return review;
+}
+
+void Engine::on_dropped(wallet::Draft::Id draft) {
+  line_checks_.erase(draft);
+  planner_.fail(draft);
+}
 
 std::optional<std::vector<wallet::HistoryLine>> Engine::read(
     const wallet::SealView& seal, const wallet::Finding& finding,
@@ -225,7 +297,8 @@ std::optional<std::vector<wallet::HistoryLine>> Engine::read(
   for (const OpeningLine& opening : effects->opened_lines) book.open(opening);
   book.apply({seal.registry(), finding.scan->format, finding.position, seal.header.unix_time_ms},
              lines);
-  planner_.set_reserve(book.reserve());
+  share_reserve();
+  admission_->on_book_changed();
   move_notes(finding.position, *effects);
   return lines;
 }

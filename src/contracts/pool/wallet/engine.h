@@ -6,6 +6,7 @@
 
 #include "contracts/pool/wallet/admission.h"
 #include "contracts/pool/wallet/holdings.h"
+#include "contracts/pool/wallet/overtakers.h"
 #include "contracts/pool/wallet/plan/planner.h"
 #include "wallet/wallet.h"
 
@@ -36,6 +37,12 @@ class Engine final : public wallet::Contract {
   Standing standing() const;
   // As of the newest seal.
   const LineBook& book() const { return current_book(); }
+  // The largest payment that the bank's line would take, after those that are pending or held.
+  Amount left_on_line(MemberId bank) const;
+  // Makes a draw-and-pay of this payment and the draw of the same reference and amount. Enter both
+  // in this task, the draw first. The draw is refused if the line would not take the payment.
+  void pair(const wallet::Request& pay) { admission_->pair(pay); }
+
   // Whether the request is a payment to a bank that has committed.
   bool is_payment_to_a_bank(const wallet::RequestState& state) const;
   // Where such a payment stands. None until its seal has been read.
@@ -59,7 +66,11 @@ class Engine final : public wallet::Contract {
  private:
   plan::Planner& planner() const;
   LineBook& current_book() const;
-  void admit(const wallet::RecordView& record);
+  void admit(const wallet::RecordView& record, bool is_kept_back);
+  void share_reserve();
+  bool is_releasing_to(MemberId bank) const;
+  void confirm(const plan::Job& job);
+  Review review_on_lines(wallet::Draft::Id draft);
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);
   void save_rulings();
@@ -72,6 +83,15 @@ class Engine final : public wallet::Contract {
   std::optional<Holdings> holdings_;
   mutable std::optional<LineBook> book_;  // The first look may have to rebuild it.
   std::optional<Admission> admission_;
+  std::optional<Overtakers> overtakers_;
+  // For each draft that has any: its requests that must fit their lines, and whether the wallet has
+  // read all that had committed when the draft was made.
+  struct LineCheck {
+    std::vector<wallet::Ticket> tickets;
+    bool is_confirmed = false;
+  };
+  std::map<wallet::Draft::Id, std::shared_ptr<LineCheck>> line_checks_;
+  std::set<wallet::Ticket> releases_;
   // Released notes with room to be returned. In a freeze, a return has to spend that very note.
   std::map<ledger::Position, plan::Piece> released_;
   std::map<wallet::Ticket, wallet::RecordView> records_;

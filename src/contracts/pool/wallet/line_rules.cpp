@@ -8,14 +8,6 @@ wallet::Request return_of(const LineBook::Excess& excess) {
           excess.borrower};
 }
 
-Amount sum_of(std::span<const Request> requests, Operation operation) {
-  Amount sum;
-  for (const Request& request : requests) {
-    if (request.operation == operation) sum = std::min(sum + request.amount, notes::kMaxAmount);
-  }
-  return sum;
-}
-
 }  // namespace
 
 wallet::Request answer_to(const Payment& payment, Operation operation) {
@@ -49,25 +41,27 @@ Result<> check_answer(const LineBook& book, const wallet::Request& request) {
   return fail("bad_amount", request.ref + " is a payment of " + to_string(payment->amount));
 }
 
-std::optional<Outcome> refusal_on_line(const LineBook& book, const Request& request,
-                                       std::span<const Request> earlier) {
-  const CreditLine line = book.lent_to(request.to.value());
-  const Amount with_earlier = request.amount + sum_of(earlier, request.operation);
-  if (request.operation == Operation::write_off) {
-    return with_earlier > line.exposure() ? std::optional(Outcome::no_debt) : std::nullopt;
+std::optional<Outcome> refusal_on_line(const LineBook& book, const Request& request) {
+  const Operation operation = request.operation;
+  const MemberId other = request.to.value();
+  if (operation == Operation::write_off && request.amount > book.lent_to(other).exposure()) {
+    return Outcome::no_debt;
   }
-  if (request.operation == Operation::cut) {
-    const Amount most = line.cuttable() + sum_of(earlier, Operation::grant);
-    return with_earlier > most ? std::optional(Outcome::no_room) : std::nullopt;
-  }
-  const bool is_barred = book.payments_to_return().contains(parse_place(request.ref).value()) ||
-                         std::ranges::count(earlier, Operation::stop, &Request::operation) > 0;
-  return is_barred ? std::optional(Outcome::no_room) : std::nullopt;
+  const bool is_beyond =
+      (operation == Operation::cut && request.amount > book.lent_to(other).cuttable()) ||
+      (operation == Operation::draw && request.amount > book.borrowed_from(other).available()) ||
+      (operation == Operation::accept &&
+       book.payments_to_return().contains(parse_place(request.ref).value()));
+  return is_beyond ? std::optional(Outcome::no_room) : std::nullopt;
 }
 
 Balances reserved_for(const LineBook& book, const Request& request) {
   if (request.operation == Operation::release) {
     return {.room = std::min(request.amount, book.borrowed_from(request.to.value()).cut)};
+  }
+  if (request.operation == Operation::accept) {
+    const auto payment = book.payments().open().find(parse_place(request.ref).value());
+    return {.cash = payment != book.payments().open().end() ? payment->second.amount : Amount{}};
   }
   return is_answer(request.operation) ? change_for_receiver(request.operation, request.amount)
                                       : Balances{};

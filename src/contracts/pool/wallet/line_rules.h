@@ -15,12 +15,16 @@ Result<Payment> received_payment(const LineBook& book, std::string_view id);
 // that passes once always does, since it is its request key that stops a second one.
 Result<> check_answer(const LineBook& book, const wallet::Request& request);
 
-// The refusal that the request has earned on the line as it stands, after `earlier`, which are the
-// member's requests on that line that come before it and are still to commit.
-std::optional<Outcome> refusal_on_line(const LineBook& book, const Request& request,
-                                       std::span<const Request> earlier);
+// A draw counts only as half of a draw-and-pay, and `to` is then the bank.
+constexpr bool must_fit_line(Operation operation) {
+  using enum Operation;
+  return operation == accept || operation == cut || operation == write_off || operation == draw;
+}
+// The refusal that the request has earned on the line as it stands.
+std::optional<Outcome> refusal_on_line(const LineBook& book, const Request& request);
 
-// The part of the book's reserve that the request may take.
+// The part of the book's reserve that the request may take or, for an acceptance, sets free. A
+// release's part changes with the cut.
 Balances reserved_for(const LineBook& book, const Request& request);
 
 // Up to `most` returns, and the releases of cuts that the bank will keep. `held` covers them all.

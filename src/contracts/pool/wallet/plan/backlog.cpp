@@ -107,6 +107,7 @@ void Backlog::enter(Want want) {
   entry.change = Sums::of(change_for_sender(want.request.operation, want.request.amount));
   entry.from_reserve = {};
   entry.mark = ++entered_;
+  want.was_sent ? void(sent_.insert(want.ticket)) : void(sent_.erase(want.ticket));
   entry.want = std::move(want);
 }
 
@@ -115,6 +116,7 @@ void Backlog::erase(Ticket ticket) {
   if (found == entries_.end()) return;
   PLEDGER_CHECK(!found->second.job);
   entries_.erase(found);
+  sent_.erase(ticket);
 }
 
 void Backlog::assign(const Job& job) {
@@ -142,16 +144,25 @@ void Backlog::set_in_flight(Entry& entry, bool is_in_flight) {
   count(in_flight_.from_reserve, entry.from_reserve);
 }
 
+// What a transaction from before a restart may take for this entry, and no job of this run counts.
+Sums Backlog::owed_to(Ticket ticket) const {
+  const Entry& entry = entries_.at(ticket);
+  return entry.is_in_flight ? Sums{} : entry.change_of_notes().losses();
+}
+
 void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
                     std::vector<Job::Item>& rulings) {
   Sums balance = sealed + in_flight_.change;
   Sums reserve_left = (reserve - in_flight_.from_reserve).gains();
   Sums needed;
+  Sums owed;  // To the entries that were sent, of those that the loop has yet to reach.
+  for (const Ticket ticket : sent_) owed += parts_with_reserve(owed_to(ticket), reserve);
   absl::flat_hash_map<uint64_t, OpenRows> files;
   totals_ = {};
   for (auto& [ticket, entry] : entries_) {
     const Want& want = entry.want;
     const std::optional<Outcome> fixed = want.ruling ? want.ruling : bar(want.request.operation);
+    if (want.was_sent) owed -= parts_with_reserve(owed_to(ticket), reserve);
     entry.is_ready = true;
     entry.is_certain = want.ruling || (fixed && entry.mark <= confirmed_);
     entry.needed_before = needed;
@@ -164,8 +175,14 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
       totals_.amounts += want.request.amount.cents;
       continue;
     }
-    if (want.reserved != Balances{}) draw_on_reserve(entry, balance, reserve_left);
-    if (want.is_held || (!fixed && want.in_file && !earlier.can_decide(entry, balance))) {
+    if (want.reserved != Balances{} || entry.from_reserve != Sums{}) {
+      draw_on_reserve(entry, balance, reserve_left);
+    }
+    const bool must_yield =
+        !want.was_sent && owed != Sums{} &&
+        outcome_against(balance - owed, entry) != outcome_against(balance, entry);
+    if (want.is_held ||
+        (!fixed && (must_yield || (want.in_file && !earlier.can_decide(entry, balance))))) {
       entry.outcome.reset();
       earlier.add_undecided(entry, balance);
       continue;

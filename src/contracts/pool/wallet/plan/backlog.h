@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <functional>
+#include <set>
 
 #include "contracts/pool/wallet/plan/job.h"
 #include "contracts/pool/wallet/plan/sums.h"
@@ -57,7 +58,8 @@ struct Entry {
 //
 // Where there is a reserve, no request takes what an earlier one lacks until that refusal is
 // certain. A restart could otherwise commit the earlier one while the later is still in flight, and
-// the reserve's notes would cover both.
+// the reserve's notes would cover both. For the same reason, a request waits after a restart if it
+// needs what a later one that `was_sent` takes.
 class Backlog {
  public:
   // What the requests that are to commit add up to.
@@ -77,6 +79,9 @@ class Backlog {
   // Replaces a request with the same ticket, which must have no job.
   void enter(Want want);
   void erase(Ticket ticket);
+  void set_reserved(Ticket ticket, const Balances& reserved) {
+    entries_.at(ticket).want.reserved = reserved;
+  }
   void assign(const Job& job);
   void release(const Job& job);
   Mark mark() const { return entered_; }
@@ -94,8 +99,10 @@ class Backlog {
  private:
   void set_in_flight(Entry& entry, bool is_in_flight);
   void judge_refusal(Entry& entry, const Sums& sealed, std::vector<Job::Item>& rulings) const;
+  Sums owed_to(Ticket ticket) const;
 
   Entries entries_;
+  std::set<Ticket> sent_;  // The entries that `was_sent`.
   Totals totals_;
   InFlight in_flight_;
   Mark entered_ = 0;

@@ -26,6 +26,8 @@ struct Want {
   std::optional<Outcome> ruling;  // An outcome that is already fixed. Never `committed`.
   Balances reserved{};            // The part of the reserve that is kept for this request.
   std::optional<Piece> note{};    // One that was set aside, which it must spend, alone.
+  // It overtook an earlier request before a restart, and that transaction may still commit.
+  bool was_sent = false;
 };
 
 // One transaction. With no requests it only merges notes.

@@ -41,6 +41,11 @@ void Planner::set_reserve(const Balances& reserve) {
   is_judged_ = false;
 }
 
+void Planner::set_reserved(Ticket ticket, const Balances& reserved) {
+  backlog_.set_reserved(ticket, reserved);
+  is_judged_ = false;
+}
+
 void Planner::set_aside(const Piece& piece) {
   free_.remove(piece);
   set_aside_[piece.id];

@@ -31,6 +31,8 @@ class Planner {
   // The part of the balance that only the requests for which it is kept may take. Others are
   // judged as if it were not there.
   void set_reserve(const Balances& reserve);
+  // Changes Want::reserved, even of a request that is in a job.
+  void set_reserved(Ticket ticket, const Balances& reserved);
   // Keeps a note that was just added for the request that will name it, and that one alone.
   void set_aside(const Piece& piece);
   void set_bar(Bar bar);

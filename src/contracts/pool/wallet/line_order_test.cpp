@@ -1,0 +1,291 @@
+// When a wallet judges a request on a line, and in which order. Alder has granted the mill 100,000,
+// of which the mill has drawn 30,000 and holds it as cash.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "contracts/pool/wallet/test_lines.h"
+
+namespace pledger::pool {
+namespace {
+
+using consortium::kAlder;
+using consortium::kBirch;
+using consortium::kMill;
+using consortium::kPress;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using enum Operation;
+using enum Outcome;
+
+Order held(Order order) {
+  order.needs_approval = true;
+  return order;
+}
+
+class LineOrder : public ::testing::Test {
+ protected:
+  void rest() { world.loop.run_for(15s); }
+  Payment paid(std::string ref, int64_t cents) {
+    world.ledger.commit(kMill, {pay, std::move(ref), {cents}, kAlder});
+    world.loop.run_for(1s);
+    return book_of(alder).payments().open().rbegin()->second;
+  }
+  static void approve(TestParty& party, const Order& order) {
+    const wallet::Request request = order.request();
+    ASSERT_TRUE(party->approve({&request, 1}, "approver"));
+  }
+  static std::vector<std::optional<Outcome>> outcomes(TestParty& party,
+                                                      const std::vector<Order>& orders) {
+    std::vector<std::optional<Outcome>> all;
+    all.reserve(orders.size());
+    for (const Order& order : orders) {
+      all.push_back(outcome_of(party.state_of(from_wallet(order.operation), order.ref)));
+    }
+    return all;
+  }
+  std::vector<std::optional<Outcome>> run_file(TestParty& party, const std::vector<Order>& rows) {
+    EXPECT_TRUE(party->enter_file(rows, {}, {}));
+    rest();
+    return outcomes(party, rows);
+  }
+  // The wallets can still call the validators, but read no new seal.
+  void cut_off_feed(bool is_cut_off) {
+    for (auto& relay : world.network.relays) {
+      relay.stuck_at = is_cut_off ? std::optional(world.ledger.seals().size() - 1) : std::nullopt;
+    }
+  }
+  void delay_calls(Duration delay) {
+    for (auto& validator : world.network.validators) validator.extra_delay = delay;
+  }
+  CreditLine line() { return book_of(alder).lent_to(kMill); }
+
+  TestWorld world;
+  TestParty alder{world, kAlder};
+};
+
+TEST_F(LineOrder, AReleaseTakesItsShareOfACutThatIsReadAfterIt) {
+  TestWorld one_core(consortium::sample_consortium(), 1);
+  TestParty mill(one_core, kMill);
+  mill.enter(pool::repay("KEEPS THE PROVER BUSY", 1));
+  one_core.loop.run_for(100ms);
+  const SharedTold told = mill.enter(send(release, "R", 60'000, kAlder));
+  one_core.ledger.commit(kAlder, {cut, "C", {60'000}, kMill});
+  one_core.loop.run_for(15s);
+  EXPECT_EQ(told->outcome(), committed);
+  EXPECT_EQ(mill.balances().limit(), Amount{40'000});
+}
+
+TEST_F(LineOrder, AnAcceptanceAtACopyThatHasNotReadAStopIsRefused) {
+  const Payment payment = paid("A", 5'000);
+  cut_off_feed(true);
+  world.ledger.commit(kAlder, {stop, "S", {}, kMill});
+  world.loop.run_for(10s);
+  const SharedTold told = alder.enter(answer(accept, payment));
+  world.loop.run_for(3s);
+  cut_off_feed(false);
+  rest();
+  EXPECT_EQ(told->outcome(), no_room);
+  EXPECT_EQ(line().paid_out, Amount{});
+  EXPECT_EQ(payments_of(alder, true).at(0).status, PaymentStatus::returned);
+}
+
+TEST_F(LineOrder, AnAcceptanceThatIsApprovedWhileAStopIsPendingIsRefused) {
+  const Order acceptance = answer(accept, paid("A", 5'000));
+  const SharedTold told = alder.enter(held(acceptance));
+  alder.enter(send(stop, "S", 0, kMill));
+  world.loop.run_for(500ms);
+  approve(alder, acceptance);
+  rest();
+  EXPECT_EQ(told->outcome(), no_room);
+  EXPECT_EQ(line().paid_out, Amount{});
+}
+
+TEST_F(LineOrder, AWriteOffAtACopyThatHasNotReadARepaymentIsRefused) {
+  alder.ask(answer(accept, paid("A", 5'000)));
+  rest();
+  cut_off_feed(true);
+  world.ledger.commit(kAlder, {pay, "BACK", {5'000}, kMill});
+  const SharedTold told = alder.enter(send(write_off, "W", 5'000, kMill));
+  world.loop.run_for(3s);
+  cut_off_feed(false);
+  rest();
+  EXPECT_EQ(told->outcome(), no_debt);
+}
+
+TEST_F(LineOrder, AFilesRowsMayUseWhatAnEarlierRowAccepts) {
+  EXPECT_THAT(run_file(alder, {answer(accept, paid("A", 1'000)), send(write_off, "W", 100, kMill),
+                               send(pay, "ELSEWHERE", 1'000, kPress)}),
+              Each(committed));
+  EXPECT_EQ(line().exposure(), Amount{900});
+}
+
+TEST_F(LineOrder, AFilesRowsMayNotUseWhatALaterRowGives) {
+  EXPECT_THAT(run_file(alder, {send(write_off, "W", 100, kMill), answer(accept, paid("A", 1'000)),
+                               send(cut, "C", 100'001, kMill), send(grant, "G", 1, kMill)}),
+              ElementsAre(no_debt, committed, no_room, committed));
+}
+
+TEST_F(LineOrder, ACutDoesNotCountOnAGrantThatIsRefused) {
+  EXPECT_THAT(
+      run_file(alder, {send(grant, "G", 900'000'000, kMill), send(cut, "C", 200'000, kMill)}),
+      ElementsAre(no_room, no_room));
+}
+
+TEST_F(LineOrder, AnAcceptanceFollowsTheCutBeforeIt) {
+  run_file(alder, {send(cut, "C", 99'000, kMill), answer(accept, paid("A", 5'000))});
+  EXPECT_EQ(line().cut, Amount{99'000});
+  EXPECT_EQ(line().paid_out, Amount{});
+}
+
+TEST_F(LineOrder, AFilesRowsWaitForAnEarlierOneThatAwaitsApproval) {
+  const std::vector rows{held(answer(accept, paid("A", 1'000))), send(write_off, "W", 100, kMill),
+                         send(stop, "S", 0, kMill), send(stop, "OTHER LINE", 0, kPress)};
+  EXPECT_THAT(run_file(alder, rows),
+              ElementsAre(std::nullopt, std::nullopt, std::nullopt, committed));
+  alder.cut_power_and_restart();
+  alder.wait_until_ready();
+  approve(alder, rows[0]);
+  rest();
+  EXPECT_THAT(outcomes(alder, rows), Each(committed));
+}
+
+TEST_F(LineOrder, AStopIsNotHeldUpByAFileThatAwaitsApproval) {
+  run_file(alder, {held(answer(accept, paid("A", 1'000))), send(resume, "R", 0, kMill)});
+  EXPECT_EQ(alder.ask(send(stop, "S", 0, kMill)).outcome(), committed);
+}
+
+TEST_F(LineOrder, TheLastOfSeveralStopsAndResumptionsHolds) {
+  delay_calls(3s);
+  alder.enter(send(stop, "0", 0, kMill));
+  world.loop.run_for(50ms);
+  alder.enter(send(resume, "1", 0, kMill));
+  world.loop.run_for(970ms);
+  delay_calls({});
+  alder.enter(send(stop, "2", 0, kMill));
+  alder.settle();
+  std::vector<std::string> order;
+  for (const HistoryEntry& entry : alder.history()) {
+    if (const auto* own = std::get_if<wallet::Decision>(&entry.what))
+      order.push_back(own->request.ref);
+  }
+  EXPECT_THAT(order, ElementsAre("0", "1", "2"));
+  EXPECT_TRUE(line().is_stopped);
+}
+
+TEST_F(LineOrder, OfAFilesPaymentsThatDoNotBothFitTheLaterIsReturned) {
+  TestParty mill(world, kMill);
+  world.ledger.commit(kBirch, {grant, "G", {10'000}, kMill});
+  rest();
+  const std::vector rows{held(send(pay, "FIRST", 8'000, kBirch)),
+                         send(pay, "SECOND", 8'000, kBirch)};
+  run_file(mill, rows);
+  approve(mill, rows[0]);
+  rest();
+  const std::vector<Payment> sent = payments_of(mill, false);
+  ASSERT_EQ(sent.size(), 2U);
+  EXPECT_EQ(std::pair(sent[0].ref, sent[0].status),
+            std::pair(std::string("FIRST"), PaymentStatus::awaiting));
+}
+
+// The later request is still on its way from before the restart, so the two would together take
+// more than the bank has beyond its reserve.
+TEST_F(LineOrder, ARequestApprovedAtARestartLeavesTheReserveWhole) {
+  paid("A", 700);
+  world.ledger.commit(kAlder, {Operation::draw, "D", {1'000}});
+  world.loop.run_for(1s);
+  const std::vector orders{held(send(pay, "EARLY", 700, kPress)), send(pay, "LATE", 1'000, kPress)};
+  delay_calls(5s);
+  for (const Order& order : orders) alder.enter(order);
+  world.loop.run_for(1500ms);
+  delay_calls({});
+  world.ledger.commit(kMill, {pay, "B", {5'000}, kAlder});
+  alder.cut_power_and_restart();
+  alder->when_ready([&] { approve(alder, orders[0]); });
+  rest();
+  EXPECT_GE(alder.on_ledger().cash, book_of(alder).reserve().cash);
+  EXPECT_THAT(outcomes(alder, orders), ElementsAre(no_cash, committed));
+}
+
+// A bank's random rows on one line, of which some await approval.
+class RandomFile {
+ public:
+  explicit RandomFile(uint32_t seed) : random_(seed) {
+    world_.ledger.commit(kMill, {Operation::draw, "D", {60'000}});
+    for (int index = 0; index < 6; ++index) {
+      world_.ledger.commit(kMill, {pay, std::to_string(index), {up_to(15) * 1'000}, kAlder});
+    }
+    world_.loop.run_for(3s);
+    std::vector<Payment> payments = payments_of(bank_, true);
+    constexpr std::array kOperations{accept, accept, grant, pay, cut, write_off, write_off, resume};
+    for (int index = 0; index < 12; ++index) {
+      const Operation operation = index > 6 && up_to(6) == 1 ? stop : kOperations.at(up_to(8) - 1);
+      const int64_t cents = is_switch(operation) ? 0 : up_to(operation == cut ? 70 : 10) * 1'000;
+      if (operation != accept) {
+        rows_.push_back(send(operation, std::to_string(index), cents, kMill));
+      } else if (!payments.empty()) {
+        rows_.push_back(answer(accept, payments.back()));
+        payments.pop_back();
+      }
+    }
+  }
+
+  // Both give the balances and the line that result, and the requests that committed.
+  auto run_one_by_one() {
+    for (Order row : rows_) {
+      row.try_again = false;
+      bank_.ask(row);
+      bank_.settle();
+    }
+    return result();
+  }
+  auto run_as_a_file() {
+    for (Order& row : rows_) row.needs_approval = up_to(4) == 1;
+    EXPECT_TRUE(bank_->enter_file(rows_, {}, {}));
+    while (!bank_->held().empty()) {
+      world_.loop.run_for(up_to(30) * 100ms);
+      if (up_to(3) == 1) {
+        world_.loop.run_for(wallet::Store::kLinger);
+        bank_.cut_power_and_restart();
+        bank_.wait_until_ready();
+      }
+      if (bank_->held().empty()) break;
+      const auto chosen = std::next(bank_->held().begin(), up_to(bank_->held().size()) - 1);
+      const wallet::Request request = chosen->second->request();
+      EXPECT_TRUE(bank_->approve({&request, 1}, "approver"));
+    }
+    bank_.settle();
+    return result();
+  }
+
+ private:
+  // From 1.
+  int64_t up_to(size_t most) { return 1 + int64_t(random_() % most); }
+
+  std::tuple<Balances, CreditLine, std::multiset<std::pair<Operation, int64_t>>> result() {
+    world_.loop.run_for(10s);
+    std::multiset<std::pair<Operation, int64_t>> done;
+    for (const HistoryEntry& entry : bank_.history({.with_labels = wallet::kCommittedLabel})) {
+      if (const auto* own = std::get_if<wallet::Decision>(&entry.what)) {
+        done.emplace(from_wallet(own->request.operation), own->request.amount.cents);
+      }
+    }
+    CreditLine line = book_of(bank_).lent_to(kMill);
+    line.cut_since = {};
+    return {bank_.balances(), line, done};
+  }
+
+  std::mt19937 random_;
+  TestWorld world_;
+  TestParty bank_{world_, kAlder};
+  std::vector<Order> rows_;
+};
+
+TEST(LineOrderProperty, AFileEndsAsItsRowsWouldOneByOne) {
+  for (uint32_t seed = 1; seed <= 20; ++seed) {
+    EXPECT_EQ(RandomFile(seed).run_as_a_file(), RandomFile(seed).run_one_by_one()) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace pledger::pool

@@ -1,0 +1,41 @@
+// The requests that went ahead of an earlier one, while that was kept back.
+//
+// A restart forgets the transactions in flight, which may still commit, and judges requests in
+// order of entry. The earlier request could then take the money that the later one is spending, and
+// the notes of a reserve would cover both. So the wallet saves which requests overtook.
+#pragma once
+
+#include <set>
+
+#include "wallet/requests/record.h"
+#include "wallet/store/store.h"
+
+namespace pledger::pool {
+
+class Overtakers {
+ public:
+  explicit Overtakers(wallet::Store& store) : store_(store) {}
+  Result<> load();
+
+  // The request awaits, or has awaited, an approval or its turn on a line.
+  void on_kept_back(wallet::Ticket ticket) { kept_back_.insert(ticket); }
+  // A transaction that commits the request is about to be proved. The outbox sends none before the
+  // store's writes so far are on disk.
+  void on_drafted(const wallet::RequestRecord& record);
+  void on_settled(wallet::Ticket ticket);
+
+  bool contains(const wallet::RequestRecord& record) const;
+
+ private:
+  // Release 0.2 leaves these rows behind and may use a ticket again, so each names its request.
+  struct Row {
+    wallet::Ticket ticket = 0;
+    wallet::Request request;
+  };
+
+  wallet::Store& store_;
+  std::set<wallet::Ticket> kept_back_;
+  std::map<wallet::Ticket, wallet::Request> saved_;
+};
+
+}  // namespace pledger::pool
