@@ -62,7 +62,7 @@ class LinesAcrossActsTest(unittest.TestCase):
         self.assertEqual(world.ask("cedar", "wallet", "balances")["available"], "0.00")
         self.assertIn("is locked", world.refusal("cedar", "wallet", "accept", self.first))
         self.assertEqual(world.ask("alder", "govern", "agenda")["proposals"], [])
-        world.ask("mill", "wallet", "release", "TOO-MUCH", "900", "--to", "cedar")
+        world.ask("mill", "wallet", "release", "TOO-MUCH", "900", "--to", "cedar", exits=2)
         world.carry(world.propose("freeze"))
         books = {name: self.book(name) for name in ("cedar", "mill")}
 
@@ -75,7 +75,10 @@ class LinesAcrossActsTest(unittest.TestCase):
 
         self.assertIn("already accepted", world.refusal("cedar-2", "wallet", "return", self.paid))
         self.assertIn("has a new key", world.refusal("cedar", "wallet", "accept", self.second))
-        world.ask("cedar-2", "wallet", "accept", self.paid, self.first)
+        # The new wallet cannot know who accepted the earlier one, so it does not say to wire it.
+        answers = world.ask("cedar-2", "wallet", "accept", self.paid, self.first, exits=1)
+        self.assertEqual([(one["status"], one["repeat"]) for one in answers["requests"]],
+                         [("committed", True), ("committed", False)])
         world.ask("cedar-2", "wallet", "return", self.second)
         self.await_line("cedar-2", "mill-2", limit="300.00", paid_out="200.00", awaiting="0.00")
         world.ask("mill-2", "wallet", "repay", "C", "100")
@@ -115,9 +118,9 @@ class LinesAcrossActsTest(unittest.TestCase):
         world.processes["cedar"].terminate()
         world.processes["cedar"].wait()
         self.carry_by_posts(world.propose("retire", "cedar"))
-        world.ask("mill", "wallet", "release", "TOO-MUCH", "900", "--to", "cedar")
+        world.ask("mill", "wallet", "release", "TOO-MUCH", "900", "--to", "cedar", exits=2)
         world.ask("mill", "wallet", "draw", "OVER", "50")
-        world.ask("mill", "wallet", "pay", "OVER", "50", "--to", "cedar")
+        world.ask("mill", "wallet", "pay", "OVER", "50", "--to", "cedar", exits=2)
         world.start_wallet("cedar")
         self.await_limit("mill", "2300.00")
         eventually(lambda: self.book("mill")[1][0]["status"] == "returned", "the return")

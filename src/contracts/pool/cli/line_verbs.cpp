@@ -108,11 +108,11 @@ Result<> check_accepted_by_caller(const Caller& caller, const std::vector<json>&
     const std::string clerk = text_of(request, "entered_by");
     if (!is_repeat(request) || clerk == text_of(*session, "name")) continue;
     taken.push_back(fmt::format("{} by {}", text_of(request, "ref"),
-                                clerk.empty() ? "another copy of the wallet" : clerk));
+                                clerk.empty() ? "a clerk of another copy of the wallet" : clerk));
   }
   if (taken.empty()) return {};
-  return fail("conflict", fmt::format("do not wire what someone else has accepted: {}",
-                                      fmt::join(taken, ", ")));
+  return fail("conflict",
+              fmt::format("someone else accepted, and may have wired, {}", fmt::join(taken, ", ")));
 }
 
 // Exits as a verb for one request does, with the code of the first that did not commit.
