@@ -1,10 +1,35 @@
 // Uploaded spreadsheets. Whatever is accepted must be a request that a wallet would take.
+#include <absl/strings/str_split.h>
+
 #include "base/check.h"
 #include "sheets/sheet.h"
+#include "sheets/xlsx/zipped_test.h"
+
+namespace {
+
+// A mutated archive fails its checksums before most of its XML is read. So an input that begins
+// with a tag is taken as a sheet, styles and strings, with a form feed after each.
+std::string file_of(const std::string& input) {
+  if (!input.starts_with('<')) return input;
+  std::vector<std::string> parts = absl::StrSplit(input, '\f');
+  parts.resize(3);
+  return pledger::sheets::zipped(
+      {{"_rels/.rels", R"(<r><Relationship Type="officeDocument" Target="book"/></r>)"},
+       {"_rels/book.rels", R"(<r><Relationship Id="1" Type="worksheet" Target="1"/>
+          <Relationship Id="2" Type="styles" Target="2"/>
+          <Relationship Id="3" Type="sharedStrings" Target="3"/></r>)"},
+       {"book", R"(<w><sheet id="1"/></w>)"},
+       {"1", parts[0]},
+       {"2", parts[1]},
+       {"3", parts[2]}});
+}
+
+}  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace pledger;
-  const auto sheet = sheets::read_sheet({data, size}, {});
+  const std::string file = file_of({data, data + size});
+  const auto sheet = sheets::read_sheet(as_bytes(file), {});
   if (!sheet) return 0;
   size_t counted = 0;
   for (const sheets::Sum& sum : sheet->sums) counted += sum.count;

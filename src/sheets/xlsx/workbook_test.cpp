@@ -1,28 +1,12 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
-#include <zip.h>
 
 #include "sheets/reading_test.h"
 #include "sheets/xlsx/workbook.h"
+#include "sheets/xlsx/zipped_test.h"
 
 namespace pledger::sheets {
 namespace {
-
-std::string zipped(const std::map<std::string, std::string>& parts) {
-  zip_source_t* file = zip_source_buffer_create(nullptr, 0, 0, nullptr);
-  zip_source_keep(file);
-  zip_t* archive = zip_open_from_source(file, ZIP_TRUNCATE, nullptr);
-  for (const auto& [name, text] : parts) {
-    zip_file_add(archive, name.c_str(), zip_source_buffer(archive, text.data(), text.size(), 0), 0);
-  }
-  zip_close(archive);
-  std::string bytes(1 << 20, '\0');
-  zip_source_open(file);
-  bytes.resize(zip_source_read(file, bytes.data(), bytes.size()));
-  zip_source_close(file);
-  zip_source_free(file);
-  return bytes;
-}
 
 enum Style : uint8_t { kPlain, kZeros, kDate, kYen, kDollars, kStruck, kUnderTest };
 
