@@ -81,7 +81,7 @@ class Table:
         if "Amount" in self.columns:
             self.put(row, "Operation", Cell(heading))
             heading = "Amount"
-        elif dice.random() < 0.3 and "US" not in self.amount_code:
+        elif dice.random() < 0.3:
             self.put(row, other, Cell(0, Style(self.amount_code)))
         self.put(row, heading, amount)
         return heading
