@@ -21,7 +21,7 @@ class WorkbookWriter {
  public:
   struct Heading {
     std::string text;
-    double width_in_characters = 0;
+    double width_in_characters = 12;  // A width of 0 would hide the column.
   };
 
   explicit WorkbookWriter(std::vector<Heading> headings) : headings_(std::move(headings)) {}
