@@ -1,6 +1,7 @@
 #include "sheets/lines.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -62,7 +63,7 @@ class SplitFinder {
 
 // Reports fill the column that a row does not use with a zero or a dash.
 bool is_nil(std::string_view amount) {
-  const std::string text = fold(amount);
+  const std::string text = absl::StrReplaceAll(fold(amount), {{"usd", ""}, {"us$", ""}});
   return text.find_first_not_of("0.,-$ ") == text.npos || text == "–" || text == "—";
 }
 

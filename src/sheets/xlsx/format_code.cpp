@@ -16,7 +16,7 @@ constexpr size_t kMaxSections = 4;
 
 // The locales, by Windows id or by name, in which "$" is the US dollar.
 bool has_us_dollars(const std::string& locale) {
-  static const RE2 kLocales("(?i)[01]{0,2}(?:0?409|0?45C|0?475|300A|440A|500A|540A)|\\w+-US|");
+  static const RE2 kLocales("(?i)[01]{0,4}(?:0?409|0?45C|0?475|300A|440A|500A|540A)|\\w+-US|");
   return RE2::FullMatch(locale, kLocales);
 }
 

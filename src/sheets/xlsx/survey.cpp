@@ -55,7 +55,7 @@ class Surveyor {
     if (is_in_rule_ && is_among(name, {"formula", "f"}) && rules_.back().formulas.size() < 2) {
       rules_.back().formulas.push_back(text.size() <= kMaxFormulaBytes ? text : "");
     }
-    if (name == "conditionalFormatting") add_rules();
+    if (name == "conditionalFormatting" && !is_in_rule_) add_rules();
     return fits();
   }
 

@@ -223,6 +223,15 @@ TEST(Workbook, MarkupThatIsNotKnownIsNeverPassedOver) {
               HasSubstr("the cell C7 is stored out of its place"));
 }
 
+TEST(Workbook, KnownElementsInTheWrongPlacesAreNotRead) {
+  auto parts = parts_of("", {});
+  parts["xl/1.xml"] = "<c/>";
+  EXPECT_EQ(failure(zipped(parts)).error.code, "columns_unclear");
+  EXPECT_THAT(outcome(draw(text("A"), number("1")), {.after_rows = R"(<conditionalFormatting
+      sqref="A2"><cfRule><dxf><conditionalFormatting/><font/></dxf></cfRule></conditionalFormatting>)"}),
+              HasSubstr("A2 may be struck"));
+}
+
 TEST(Workbook, NamesAndAddressesAreReadAsOtherProgramsSpellThem) {
   std::map<std::string, std::string> parts;
   const std::string row = draw(text("A"), R"(<c r="c2"><v>5</v></c>)");

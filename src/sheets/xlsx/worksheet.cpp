@@ -41,7 +41,7 @@ class SheetReader {
 
   bool on_end(std::string_view name, const std::string& text) {
     if (!outcome_) return false;
-    if (name == "c") {
+    if (stored_ && name == "c") {
       finish_cell();
     } else if (stored_) {
       stored_->on_end(name, text);
