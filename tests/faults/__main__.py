@@ -14,6 +14,7 @@ from faults.network import Network
 from faults.rig import Rig
 from promises.evidence import Evidence
 from promises.parties import PARTIES, workload_lines
+from promises.plan import state_plan
 from promises.report import report
 
 SCHEDULES = {
@@ -66,6 +67,15 @@ def soak(options: argparse.Namespace) -> bool:
     return not failed
 
 
+def occasions(options: argparse.Namespace, rig: Rig) -> set[str]:
+    """Those that the run is sure to have. A storm draws its faults at random."""
+    toured = schedules.faults_for(rig, options.only) if options.schedule == "tour" else []
+    has = {"audits": True, "acts": True, "no-other-load": not options.rate,
+           "splits": options.schedule == "edge", "ended-tokens": options.groups,
+           "coded-history": options.whole_history_mib is not None and options.validators >= 7}
+    return {name for name in has if has[name]} | {fault.brings for fault in toured}
+
+
 def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     crowd = Crowd(folder, options.rate, options.seconds, options.seed) if options.rate else None
     members = (crowd.members() if crowd else "") + workload_lines()
@@ -77,6 +87,7 @@ def try_schedule(options: argparse.Namespace, folder: Path) -> bool:
     rig.replaces_validators = options.replace_validators
     rig.start_servers()
     rig.start_clients(options.groups)
+    state_plan(rig.tape, occasions(options, rig))
     schedule = {"tour": partial(schedules.tour, rig, options.seed, options.only),
                 "storm": partial(schedules.storm, rig, options.seed, options.seconds),
                 "edge": partial(quorum.walk_the_edge, rig)}[options.schedule]

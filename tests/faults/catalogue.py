@@ -162,13 +162,13 @@ def rejoin_over_a_slow_link(chance: Chance) -> Lasting:
     await_trust(chance.rig, victims)
 
 
-@fault("network")
+@fault("network", brings="splits")
 def cut_off_a_minority(chance: Chance) -> Lasting:
     with harms.split(chance.rig, *chance.sides(chance.rig.minority)):
         yield
 
 
-@fault("network", keeps_quorum=False)
+@fault("network", keeps_quorum=False, brings="splits")
 def split_evenly(chance: Chance) -> Lasting:
     """With an odd number, one validator is a third side."""
     half = len(chance.rig.validators) // 2
@@ -177,7 +177,7 @@ def split_evenly(chance: Chance) -> Lasting:
         yield
 
 
-@fault("network")
+@fault("network", brings="splits")
 def deafen_a_minority(chance: Chance) -> Lasting:
     side, rest = chance.sides(chance.rig.minority)
     with harms.cut(chance.rig, list(product(rest, side)), [side]):
@@ -244,7 +244,7 @@ def kill_wallets(chance: Chance) -> Lasting:
         yield
 
 
-@fault("clients")
+@fault("clients", brings="ended-tokens")
 def roll_back_wallets(chance: Chance) -> Lasting:
     victims = chance.some(chance.rig.wallets, 3)
     aged_images(chance, victims)
@@ -254,7 +254,7 @@ def roll_back_wallets(chance: Chance) -> Lasting:
     yield
 
 
-@fault("clients")
+@fault("clients", brings="ended-tokens")
 def roll_back_a_wallet_unannounced(chance: Chance) -> Lasting:
     """Its old disk has a clerk who has left since. It must notice that by itself."""
     rig = chance.rig

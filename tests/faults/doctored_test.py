@@ -1,12 +1,14 @@
 """Each check finds its fault, once that is written into the record of a sound run."""
 
 import copy
+import io
 import pickle
 import subprocess
 import sys
 import tempfile
 import unittest
 from collections.abc import Callable
+from contextlib import redirect_stdout
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, TypeVar
@@ -16,12 +18,12 @@ from promises.clerks import FINAL, REF_MARK
 from promises.evidence import Evidence, entries_in, key_of
 from promises.ledger_checks import wallets_rows
 from promises.parties import to_cents, to_text
-from promises.record import (AgendaRead, Audit, BalanceRead, Call, Enacted, EventsRead, FeedRead,
-                             GovernanceRead, HistoryRead, Knock, LinesRead, Minority, Mishap,
-                             Proposed, Request, Search, Start, StatementRead, StatusRead, Theft,
-                             TotalRead, Upload)
-from promises.recorder import RESTORED, search
-from promises.report import CHECKS, examine
+from promises.record import (AgendaRead, Audit, BalanceRead, Call, Calm, Enacted, EventsRead,
+                             FeedRead, GovernanceRead, HistoryRead, Knock, LinesRead, Minority,
+                             Mishap, Proposed, Request, Search, Start, StatementRead, StatusRead,
+                             Theft, TotalRead, Upload, Wait)
+from promises.recorder import RESTORED, SOON_S, search
+from promises.report import CHECKS, examine, report
 from promises.time_checks import statements_given
 
 Event = TypeVar("Event")
@@ -305,6 +307,18 @@ def call_a_repeat_new(seen: Evidence) -> None:
 def leave_a_request_pending(seen: Evidence) -> None:
     for request in seen.requests_of[key_of(last(seen, Request))]:
         request.status = "pending" if request.status in FINAL else request.status
+
+
+@breaks("requests_end_soon")
+def answer_long_after_the_last_fault(seen: Evidence) -> None:
+    last(seen, Wait, party="check-exporter-3").end += SOON_S
+
+
+@breaks("requests_end_soon")
+def stall_until_the_next_fault(seen: Evidence) -> None:
+    calm, wait = seen.record.of(Calm)[0], last(seen, Wait, party="check-exporter-3")
+    wait.start, wait.end = calm.start - 1, calm.start + SOON_S + 1
+    calm.end = wait.end
 
 
 @breaks("saved_requests_are_kept")
@@ -646,6 +660,13 @@ class Doctored(unittest.TestCase):
                 doctor(doctored)
                 seen = Evidence(doctored.record, Ledger(doctored.ledger.seals))
                 self.assertTrue(examine(checks[name], seen).broken)
+
+    def test_a_promise_that_the_run_was_meant_to_try_must_meet_a_case(self) -> None:
+        seen = Evidence.load(Path(SCRATCH.name) / "record")
+        seen.record.of(Minority).clear()
+        with redirect_stdout(io.StringIO()) as output:
+            self.assertFalse(report(seen))
+        self.assertRegex(output.getvalue(), "(?s)UNTRIED minorities_refuse.*No promise was broken")
 
 
 if __name__ == "__main__":

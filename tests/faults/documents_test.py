@@ -5,6 +5,7 @@ import unittest
 from pathlib import Path
 
 from faults.schedules import FAULTS
+from promises.plan import NEEDING
 from promises.report import CHECKS
 
 SOURCE = Path(__file__).parents[2]
@@ -20,6 +21,10 @@ class Documents(unittest.TestCase):
     def test_the_named_checks_and_faults_exist(self) -> None:
         named = set(re.findall(r"(?:checks?|fault|`,) `([a-z_]+)`", TESTING))
         self.assertLessEqual(named, CHECK_NAMES | {fault.name for fault in FAULTS})
+
+    def test_the_plan_names_checks_and_faults_name_its_occasions(self) -> None:
+        self.assertLessEqual({name for names in NEEDING.values() for name in names}, CHECK_NAMES)
+        self.assertLessEqual({fault.brings for fault in FAULTS}, {"", *NEEDING})
 
     def test_the_named_tests_exist(self) -> None:
         code = "".join(file.read_text() for file in SOURCE.glob("src/**/*_test.cpp"))

@@ -50,6 +50,7 @@ class Fault:
     lane: str  # Faults of one lane never overlap.
     keeps_quorum: bool  # Then, if it comes alone, service must go on throughout.
     weight: int  # In a storm's choice.
+    brings: str  # The occasion that it gives some promises, if any: see promises/plan.py.
 
     @contextmanager
     def lasting(self, chance: Chance) -> Iterator[None]:
@@ -60,8 +61,9 @@ FAULTS: list[Fault] = []
 Act = Callable[[Chance], Lasting]
 
 
-def fault(lane: str, keeps_quorum: bool = True, weight: int = 1) -> Callable[[Act], Act]:
+def fault(lane: str, keeps_quorum: bool = True, weight: int = 1,
+          brings: str = "") -> Callable[[Act], Act]:
     def enlist(act: Act) -> Act:
-        FAULTS.append(Fault(act.__name__, act, lane, keeps_quorum, weight))
+        FAULTS.append(Fault(act.__name__, act, lane, keeps_quorum, weight, brings))
         return act
     return enlist

@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from faults import catalogue, group_faults, validator_changes
@@ -14,9 +14,10 @@ FAULTS = catalogue.FAULTS
 WITHOUT_QUORUM_S = 2.5  # Longer than any validator holds a call.
 
 
-def faults_for(rig: Rig) -> list[Fault]:
+def faults_for(rig: Rig, only: Sequence[str] = ()) -> list[Fault]:
     return [fault for fault in FAULTS if (rig.groups or fault.lane != group_faults.LANE)
-            and (rig.replaces_validators or fault.act != validator_changes.replace_a_validator)]
+            and (rig.replaces_validators or fault.act != validator_changes.replace_a_validator)
+            and (not only or fault.name in only or fault.lane in only)]
 
 
 def inflict(fault: Fault, chance: Chance, meanwhile: Callable[[], None]) -> None:
@@ -28,13 +29,13 @@ def inflict(fault: Fault, chance: Chance, meanwhile: Callable[[], None]) -> None
 def tour(rig: Rig, seed: int, only: list[str]) -> None:
     """Each fault once, alone. Service goes on where there is a quorum, and resumes afterwards."""
     dice = random.Random(seed)
-    faults = [fault for fault in faults_for(rig)
-              if not only or fault.name in only or fault.lane in only]
+    faults = faults_for(rig, only)
     for fault in dice.sample(faults, len(faults)):
         inflict(fault, Chance(rig, dice), partial(rig.await_progress, fault.name)
                 if fault.keeps_quorum else partial(time.sleep, WITHOUT_QUORUM_S))
-        rig.await_calm()
-        rig.await_progress(f"the calm after {fault.name}")
+        with rig.recorder.calm():
+            rig.await_calm()
+            rig.await_progress(f"the calm after {fault.name}")
 
 
 def storm(rig: Rig, seed: int, seconds: float) -> None:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from promises.evidence import Evidence
 from promises.parties import workload_lines
+from promises.plan import NEEDING, state_plan
 from promises.record import Audit
 from promises.recorder import Recorder
 from promises.report import report
@@ -25,6 +26,8 @@ def parse() -> argparse.Namespace:
     recording.add_argument("--proving-ms", type=int, default=50, help="a proof's CPU time")
     recording.add_argument("--patience", type=float, default=180,
                            help="seconds to wait for anything that must happen")
+    recording.add_argument("--with", dest="occasions", nargs="*", choices=NEEDING, default=["acts"],
+                           help="what the run will have, so that more promises must meet a case")
     checking = verbs.add_parser("check", help="check a record again")
     checking.add_argument("folder", type=Path)
     checking.add_argument("audits", type=Path, nargs="*",
@@ -35,6 +38,7 @@ def parse() -> argparse.Namespace:
 def record(options: argparse.Namespace) -> None:
     recorder = Recorder(options.layout.absolute(), options.folder.absolute(), options.seed,
                         options.proving_ms, options.patience)
+    state_plan(recorder.tape, options.occasions)
     try:
         recorder.open_offices()
         recorder.start(moves_a_second=40)

@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 
 from promises.orders import Order, draw_and_pay, exchange, upload
 from promises.parties import OUTCOMES, PARTIES, PLANTED_AMOUNT, Party
@@ -25,6 +26,7 @@ class Office:
     def __init__(self, party: Party, wallets: list[Wallet], seed: int) -> None:
         self.party, self.wallets = party, wallets
         self.dice = random.Random(f"{seed} {party.name}")
+        self.waiting = partial(wallets[0].tape.waiting, party.name)
         self.clerks = [f"clerk-{number}" for number in range(party.clerks)]
         self.serials = itertools.count()
         self.orders: list[Order] = []
@@ -63,19 +65,21 @@ class Office:
                decisions: Sequence[str] = DECISIONS) -> str:
         """Keeps at it until the answer is final."""
         wallet = self.dice.choice(self.wallets)
-        while True:
-            status = exchange(wallet, clerk, verb, order, self.dice.choice([0, WAIT_S])).status
-            self.answers += status in ["committed", "refused"]
-            if status in OUTCOMES:
-                self.answered.append(order)
-            if status in FINAL or time.monotonic() > self.give_up_at:
-                return status
-            verb = "ask" if status in ["pending", "awaiting_approval"] else "enter"
-            if status != "pending" or wallet not in self.wallets:
-                time.sleep(0.2)
-                wallet = self.dice.choice(self.wallets)
-            if status == "awaiting_approval":
-                exchange(wallet, clerk, self.dice.choice(decisions), order, 0)
+        with self.waiting(f"{order.operation} {order.ref}"):
+            while True:
+                wait_s = self.dice.choice([0, WAIT_S])
+                status = exchange(wallet, clerk, verb, order, wait_s).status
+                self.answers += status in ["committed", "refused"]
+                if status in OUTCOMES:
+                    self.answered.append(order)
+                if status in FINAL or time.monotonic() > self.give_up_at:
+                    return status
+                verb = "ask" if status in ["pending", "awaiting_approval"] else "enter"
+                if status != "pending" or wallet not in self.wallets:
+                    time.sleep(0.2)
+                    wallet = self.dice.choice(self.wallets)
+                if status == "awaiting_approval":
+                    exchange(wallet, clerk, self.dice.choice(decisions), order, 0)
 
     def settle_file(self, clerk: str) -> None:
         """Some of its rows may have been entered before, singly or in another file."""
@@ -92,11 +96,12 @@ class Office:
 
     def settle_rows(self, clerk: str, orders: list[Order]) -> None:
         wallet, status, known_as = self.wallets[0], "", ""
-        while status != "finished" and time.monotonic() < self.give_up_at:
-            if not known_as or wallet not in self.wallets:
-                wallet, known_as = self.dice.choice(self.wallets), ""
-            status, known_as = upload(wallet, clerk, orders, known_as)
-            time.sleep(0.2)
+        with self.waiting(f"the file with {orders[0].ref}"):
+            while status != "finished" and time.monotonic() < self.give_up_at:
+                if not known_as or wallet not in self.wallets:
+                    wallet, known_as = self.dice.choice(self.wallets), ""
+                status, known_as = upload(wallet, clerk, orders, known_as)
+                time.sleep(0.2)
         for order in orders:
             self.settle(clerk, order, "ask")
 
@@ -123,9 +128,10 @@ class Office:
     def ask_for_money(self) -> None:
         """As a borrower, by a draw and a payment in one call."""
         pay = Order("pay", self.next_ref(), self.dice.randint(1, 40_000), self.party.bank)
-        while time.monotonic() < self.give_up_at and not set(
-                draw_and_pay(self.dice.choice(self.wallets), self.clerks[0], pay)) <= set(FINAL):
-            time.sleep(0.2)
+        with self.waiting(f"draw-and-pay {pay.ref}"):
+            while time.monotonic() < self.give_up_at and not set(FINAL).issuperset(
+                    draw_and_pay(self.dice.choice(self.wallets), self.clerks[0], pay)):
+                time.sleep(0.2)
 
     def enter_and_leave(self) -> None:
         """Nobody repeats it or asks after it, so only the wallet can bring it to its answer."""

@@ -10,7 +10,7 @@ from promises.clerks import REF_MARK
 from promises.council import ROUTES, Council
 from promises.parties import Party, to_text
 from promises.program import PLEDGER, run
-from promises.record import Theft
+from promises.record import Locked, Theft
 from promises.wallets import Wallet
 
 MOST_NEW_KEYS = 10
@@ -52,6 +52,7 @@ class KeyChanges:
         if len(self.seeds) == MOST_NEW_KEYS:
             return
         council, office, dice = self.council, self.office, self.council.dice
+        start = time.monotonic()
         if dice.random() < 0.5:
             council.require(office, "POST", f"{ROUTES}/lock")
         else:
@@ -70,4 +71,5 @@ class KeyChanges:
         new.start()
         office.wallets[0] = new
         council.require(office, "GET", "/v1/balances")
+        council.tape.add(Locked(office.party.name, start, time.monotonic()))
         old.read_history()

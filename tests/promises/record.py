@@ -2,7 +2,10 @@
 
 import json
 import threading
+import time
 from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
@@ -225,6 +228,36 @@ class Minority:
 
 
 @dataclass
+class Calm:
+    """No fault was in force throughout this time."""
+    start: float
+    end: float
+
+
+@dataclass
+class Wait:
+    """A client waited for a final answer from `start`, and at `end` had it or gave up."""
+    party: str
+    what: str
+    start: float
+    end: float
+
+
+@dataclass
+class Locked:
+    """From before a party's lock until its new wallet served."""
+    party: str
+    start: float
+    end: float
+
+
+@dataclass
+class Plan:
+    """The promises that the run is meant to try, stated before it starts."""
+    promises: list[str]
+
+
+@dataclass
 class Audit:
     """What `pledger audit` printed for a validator's folder."""
     name: str
@@ -253,7 +286,8 @@ class Mishap:
 KINDS = {kind.__name__: kind for kind in [
     Made, Call, FeedRead, StatusRead, Start, Request, BalanceRead, HistoryRead, Upload, EventsRead,
     StatementRead, Decision, LinesRead, Proposed, Enacted, AgendaRead, GovernanceRead, TotalRead,
-    Theft, Knock, Calendar, WrongClock, Minority, Audit, Search, Note, Mishap]}
+    Theft, Knock, Calendar, WrongClock, Minority, Calm, Wait, Locked, Plan, Audit, Search, Note,
+    Mishap]}
 Event = TypeVar("Event")
 
 
@@ -263,12 +297,23 @@ class Tape:
     def __init__(self, file: Path) -> None:
         self.file = file
         self.lock = threading.Lock()
+        self.open_waits: dict[object, str] = {}  # The party of each.
 
     def add(self, event: Event) -> Event:
         line = json.dumps({"kind": type(event).__name__, **vars(event)})
         with self.lock, self.file.open("a") as output:
             print(line, file=output)
         return event
+
+    @contextmanager
+    def waiting(self, party: str, what: str) -> Iterator[None]:
+        ticket, start = object(), time.monotonic()
+        self.open_waits[ticket] = party
+        try:
+            yield
+        finally:
+            self.add(Wait(party, what, start, time.monotonic()))
+            del self.open_waits[ticket]
 
 
 class Record:

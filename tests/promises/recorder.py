@@ -1,9 +1,11 @@
 """Drives clerks and the raw client against a running cluster, then lets everything settle."""
 
 import base64
+import math
 import mmap
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -17,7 +19,7 @@ from promises.parties import PARTIES, PLANTED_AMOUNT, Party, to_text
 from promises.payments import decide_a_payment
 from promises.processes import Place
 from promises.raw_client import RawClient
-from promises.record import Calendar, Mishap, Note, Search, Tape
+from promises.record import Calendar, Calm, Mishap, Note, Search, Tape
 from promises.validators import Validators
 from promises.wallets import Wallet
 from promises.wire import counted, number
@@ -29,6 +31,8 @@ PLANTED = [REF_MARK.encode(), REF_MARK.upper().encode(), REF_MARK.encode().hex()
            base64.b64encode(REF_MARK.encode()[:12]), str(PLANTED_AMOUNT).encode(),
            to_text(PLANTED_AMOUNT).encode(), number(PLANTED_AMOUNT)]
 PATIENCE_ONCE_FAILED_S = 10
+# In a calm no request may stay open longer than this.
+SOON_S = 30
 QUIET_S = 1  # Several times the gap between seals.
 
 
@@ -141,17 +145,32 @@ class Recorder:
         self.clerks.repeat(changes.steal, 0.3)
         self.note("recording")
 
+    @contextmanager
+    def calm(self) -> Iterator[None]:
+        """Between two faults. It lasts until the open requests have ended or are overdue, since the
+        next fault could heal a stall. A party that may be locked is not waited for."""
+        start = time.monotonic()
+        spared = [party.name for party in PARTIES if party.changes_keys]
+        due = {wait for wait, party in self.tape.open_waits.copy().items() if party not in spared}
+        yield
+        wait_until(lambda: due.isdisjoint(self.tape.open_waits.copy()),
+                   start + SOON_S - time.monotonic())
+        self.tape.add(Calm(start, time.monotonic()))
+
     def finish(self) -> None:
-        """Every fault must be over, or end within the patience."""
+        """Every fault must be over."""
         self.note("settling")
+        self.tape.add(Calm(time.monotonic(), math.inf))
         self.council.finish(self.patience_s)
         for office in self.offices:
             office.give_up_at = time.monotonic() + self.patience_s
         self.clerks.finish()
         logs = [wallet.log for wallet in self.wallets]
         self.close_replaced_wallets()
-        self.raw_client.finish(self.patience_s)
-        self.expect(self.wallets_are_idle, "the wallets to have nothing pending")
+        with self.tape.waiting("", "the raw client's transactions"):
+            self.raw_client.finish(self.patience_s)
+        with self.tape.waiting("", "the requests that nobody asks after"):
+            self.expect(self.wallets_are_idle, "the wallets to have nothing pending")
         self.together(office.come_back for office in self.offices)
         time.sleep(QUIET_S)
         self.expect(lambda: all(wallet.has_returned_all() for wallet in self.wallets),

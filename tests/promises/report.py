@@ -8,7 +8,7 @@ from itertools import pairwise
 from promises import (governance_checks, ledger_checks, line_checks, service_checks, time_checks,
                       wallet_checks)
 from promises.evidence import Cases, Evidence
-from promises.record import Call, Request
+from promises.record import Call, Plan, Request
 
 CHECKS = [check for part in [ledger_checks, wallet_checks, service_checks, time_checks, line_checks,
                              governance_checks] for check in part.CHECKS]
@@ -44,15 +44,21 @@ def summarise(seen: Evidence) -> None:
 
 
 def report(seen: Evidence) -> bool:
-    """Whether every promise was kept. One that met no case is shown as untried."""
+    """Whether no promise was broken, and each that the run was meant to try met a case."""
     summarise(seen)
-    broken = 0
+    plans = seen.record.of(Plan)
+    broken = untried = 0
     for check in CHECKS:
         finding = examine(check, seen)
         broken += bool(finding.broken)
-        verdict = "BROKEN" if finding.broken else "kept" if finding.cases else "untried"
+        is_meant = all(check.__name__ in plan.promises for plan in plans)
+        untried += is_meant and not finding.cases
+        verdict = ("BROKEN" if finding.broken else "kept" if finding.cases
+                   else "UNTRIED" if is_meant else "spared")
         print(f"{verdict:8}{check.__name__:33}{len(finding.broken)} wrong of {finding.cases}")
         for case in finding.broken[:EXAMPLES]:
             print(f"    {str(case)[:2000]}")
+    if untried:
+        print(f"UNTRIED: {untried} of the promises that this run was meant to try met no case.")
     print(f"BROKEN: {broken} of the promises." if broken else "No promise was broken.", flush=True)
-    return broken == 0
+    return broken + untried == 0

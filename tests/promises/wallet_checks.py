@@ -8,7 +8,8 @@ from promises.chain import WINDOW
 from promises.clerks import FINAL
 from promises.evidence import Cases, Evidence, Floor, entries_in, group, key_of, place_in
 from promises.parties import ANSWERS, BARS, OUTCOMES, PARTIES, SHORTFALLS, after, balances_in
-from promises.record import BalanceRead, HistoryRead, Request, Start
+from promises.record import BalanceRead, Calm, HistoryRead, Locked, Request, Start, Wait
+from promises.recorder import SOON_S
 
 SAVED = ["pending", "awaiting_approval"]
 # After these the call may be made again. Any other would show a clerk a failure.
@@ -139,6 +140,18 @@ def every_request_is_answered(seen: Evidence) -> Cases:
                or is_locked), request
 
 
+def requests_end_soon(seen: Evidence) -> Cases:
+    """A locked party's clerks are waiting for its new key, and that time does not count."""
+    def overlap(*spans: Calm | Locked | Wait) -> float:
+        return max(min(span.end for span in spans) - max(span.start for span in spans), 0)
+    locks = group(seen.record.of(Locked), lambda lock: lock.party)
+    for calm in seen.record.of(Calm):
+        for wait in seen.record.of(Wait):
+            if open_s := overlap(calm, wait):
+                open_s -= sum(overlap(calm, wait, lock) for lock in locks[wait.party])
+                yield open_s < SOON_S, (wait, calm)
+
+
 def saved_requests_are_kept(seen: Evidence) -> Cases:
     for requests in seen.requests_of.values():
         for asked in requests:
@@ -244,6 +257,6 @@ def copies_agree(seen: Evidence) -> Cases:
 CHECKS = [
     exactly_once, answers_are_the_ledgers, commits_stay_shown, refusals_stay_shown,
     expired_keys_change_nothing, receipts_name_transactions, conflicts_are_real,
-    repeats_are_flagged, every_request_is_answered, saved_requests_are_kept,
+    repeats_are_flagged, every_request_is_answered, requests_end_soon, saved_requests_are_kept,
     saved_requests_finish_alone, limits_hold, refusals_are_deserved, what_is_sent_arrives,
     balances_are_a_prefix, history_is_a_prefix, copies_agree]
