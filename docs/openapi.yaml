@@ -615,7 +615,7 @@ paths:
     get:
       operationId: listSetbacks
       x-role: view
-      summary: The rows that now stand refused, rejected or in conflict.
+      summary: The rows that now stand refused, rejected, in conflict, returned or not kept.
       parameters: &page-of-rows
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200000}}
         - {name: after, in: query, description: The last row of a page., schema: {type: integer}}
@@ -662,7 +662,7 @@ paths:
       parameters:
         - name: rows
           in: query
-          description: Any of `refused`, `rejected` and `corrected`, with commas between.
+          description: Any of `refused`, `rejected`, `returned` and `corrected`, with commas between.
           schema: {type: string, default: refused}
       responses:
         "200":
@@ -1566,6 +1566,8 @@ components:
         may_try_again:
           description: Only in a conflict. The request that holds the reference came to nothing.
           type: boolean
+        payment: {$ref: "#/components/schemas/PaymentNow"}
+        undone: {$ref: "#/components/schemas/Undone"}
         reason: {anyOf: [{$ref: "#/components/schemas/Reason"}, {type: "null"}]}
         receipt: {anyOf: [{$ref: "#/components/schemas/Receipt"}, {type: "null"}]}
     Request:
@@ -1711,7 +1713,8 @@ components:
       type: object
       allOf: [{$ref: "#/components/schemas/Totals"}]
       required: [id, name, retry, entered_by, entered_at, rows, awaiting_approval,
-                 awaiting_from_others, left_out, pending, committed, refused, rejected, conflicts]
+                 awaiting_from_others, left_out, pending, committed, refused, rejected, conflicts,
+                 payments_awaiting, payments_accepted, payments_returned, releases_not_kept]
       properties:
         id: {type: string}
         name: {type: string}
@@ -1729,6 +1732,10 @@ components:
         refused: *count
         rejected: *count
         conflicts: *count
+        payments_awaiting: {<<: *count, description: This and the next three are parts of `committed`.}
+        payments_accepted: *count
+        payments_returned: {<<: *count, description: With those that are `returning`.}
+        releases_not_kept: *count
     Member:
       type: object
       required: [name, role, suspended, locked, retired]

@@ -17,9 +17,18 @@ const counts = [
   ["rejected", "rejected", "rejected"],
   ["conflicts", "conflicts", "in conflict"],
   ["left_out", "refused", "left out"],
+  ["payments_awaiting", "pending", "awaiting the bank"],
+  ["payments_accepted", "committed", "accepted by the bank"],
+  ["payments_returned", "refused", "returned by the bank"],
+  ["releases_not_kept", "refused", "not kept by the bank"],
 ];
 // The rows that can be tried again together, with the count that may hold some.
-const retries = { refused: "refused", rejected: "rejected", corrected: "conflicts" };
+const retries = {
+  refused: "refused",
+  rejected: "rejected",
+  returned: "payments_returned",
+  corrected: "conflicts",
+};
 
 function progress(upload) {
   const answered = upload.rows - upload.pending - upload.awaiting_approval;
@@ -32,7 +41,19 @@ function progress(upload) {
 }
 
 function setbacksIn(upload) {
-  return upload.refused + upload.rejected + upload.conflicts;
+  const { refused, rejected, conflicts, payments_returned: returned } = upload;
+  return refused + rejected + conflicts + returned + upload.releases_not_kept;
+}
+
+// The two halves of a draw-and-pay are shown and tried again as one, with the draw's reason.
+function withPairsJoined(rows) {
+  return rows.flatMap((each, index) => {
+    if (rows[index - 1]?.row === each.row) return [];
+    const pay = rows[index + 1];
+    if (pay?.row !== each.row) return [each];
+    const lastReceipt = each.receipt && Math.max(each.receipt.position, pay.receipt?.position ?? 0);
+    return [{ ...each, operation: "draw-and-pay", counterparty: pay.counterparty, lastReceipt }];
+  });
 }
 
 // A row that was corrected after its refusal is in conflict with that refusal until it is tried.
@@ -41,14 +62,15 @@ const setbackColumn = {
   cell: (row) => [statusColumn.cell(row), row.may_try_again && retryButton(row)],
 };
 
-// The rows of one upload that did not commit. They are read again whenever its counts change.
+// The rows of one upload that did not commit, or were returned. They are read again whenever its counts change.
 function setbacksPanel(problem) {
   let upload;
   let wanted;
   const load = async () => {
     const asked = upload;
     const { rows } = await get(`/v1/imports/${asked.id}/setbacks`, { limit: wanted });
-    if (asked === upload) update({ name: asked.name, rows, hasMore: rows.length === wanted });
+    if (asked !== upload) return;
+    update({ name: asked.name, rows: withPairsJoined(rows), hasMore: rows.length >= wanted });
   };
   const open = (chosen, limit = setbacksAtOnce) =>
     problem.attempt(async () => {
@@ -65,7 +87,7 @@ function setbacksPanel(problem) {
   const { row, operation, ref, amount } = column;
   const { element, update } = live(
     ({ name, rows, hasMore }) => [
-      h("h3", {}, `Rows of ${name || "the file"} that did not commit`),
+      h("h3", {}, `Rows of ${name || "the file"} that failed`),
       table([row, operation, ref, amount, setbackColumn], rows, "There are none now."),
       hasMore && button("Show more", () => open(upload, Math.min(wanted * 2, 200000))),
     ],

@@ -74,7 +74,10 @@ function drawChoice(preview, enter, confirmEncoding) {
   const { earlier } = preview;
   if (earlier) {
     const upload = `${earlier.entered_by} uploaded these rows on ${when(earlier.entered_at)}`;
-    return h("p", { class: "done" }, `${upload}. They are not entered twice.`);
+    const hasFailures = earlier.committed < earlier.rows || earlier.payments_returned > 0;
+    const advice = hasFailures ? " Not all have gone through: see that upload below." : "";
+    const words = `${upload}. They are not entered twice.${advice}`;
+    return h("p", { class: hasFailures ? "notice" : "done" }, words);
   }
   if (preview.ref_to_check) return drawDoubt(preview, confirmEncoding);
   const label = preview.new > 0 ? `Enter ${count(preview.new, "request")}` : "Add to uploads";

@@ -19,6 +19,11 @@ struct Row {
   pool::Request request;
 };
 
+// Whether the row at `index` is the draw of a draw-and-pay, whose payment is the next.
+inline bool begins_pair(std::span<const Row> rows, size_t index) {
+  return index + 1 < rows.size() && rows[index].number == rows[index + 1].number;
+}
+
 struct Sum {
   pool::Operation operation{};
   size_t count = 0;

@@ -9,7 +9,7 @@ from pathlib import Path
 import openpyxl
 
 from described import Client
-from local_cluster import LocalCluster, pledger, running_cluster
+from local_cluster import LocalCluster, eventually, pledger, running_cluster
 from promises.program import PATIENCE_S
 
 # A spreadsheet takes each but the last two for a number, date, time, truth value or formula.
@@ -30,7 +30,7 @@ class SpreadsheetsTest(unittest.TestCase):
 
     @classmethod
     def setUpClass(cls) -> None:
-        cls.cluster = cls.enterClassContext(running_cluster(exporters=3))
+        cls.cluster = cls.enterClassContext(running_cluster(exporters=5))
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
 
     def become(self, party: str) -> None:
@@ -119,6 +119,39 @@ class SpreadsheetsTest(unittest.TestCase):
         grant = self.clerk("showRequest", operation="grant", ref="L-1")
         self.assertEqual((grant["amount"], grant["counterparty"]), ("250.00", "exporter-0001"))
         self.assertEqual(self.drawn(), "0.00")
+
+    def test_a_file_says_what_became_of_its_payments(self) -> None:
+        self.become("exporter-0004")
+        bank = Client(self.cluster.login_file("bank-01"))
+        head, result = "Ref,Type,Amount,To\n", self.folder / "paid.csv"
+        file = self.write("pay.csv", head + "K,draw,30,\nK,pay,10,bank-01\nR,pay,20,bank-01\n")
+        self.assertIn("await the bank: 2", self.run_as_clerk("import", file, "--result", result))
+        self.assertEqual([row["payment"] for row in rows_in(result)], ["", "awaiting", "awaiting"])
+        for answer, row in zip(("acceptPayments", "returnPayments"), rows_in(result)[1:]):
+            bank(answer, {"ids": [row["payment id"]]}, wait=60)
+        eventually(lambda: self.clerk("listImports")["imports"][0]["payments_returned"],
+                   "the return")
+        said = self.run_as_clerk("import", file, "--result", result, exits=2)
+        self.assertRegex(said, "(?s)accepted: 1. Payments returned: 1.*row 4: .*returned")
+        self.assertEqual([row["payment"] for row in rows_in(result)], ["", "accepted", "returned"])
+
+        self.assertIn("accepted: 1", self.run_as_clerk("import", file, "--try-again"))
+        self.cluster.run("stop", "--only=wallets/exporter-0004")
+        self.cluster.run("start")
+        counts = self.clerk("beginImport", file.read_bytes())
+        self.assertEqual([counts[f"payments_{state}"]
+                          for state in ("awaiting", "accepted", "returned")], [1, 1, 0])
+        self.assertEqual(self.drawn(), "30.00")
+
+    def test_a_stop_that_was_resumed_is_no_success_when_its_file_comes_again(self) -> None:
+        self.become("bank-01")
+        stop = "Ref,Type,Amount,To\nSTOP,stop,,exporter-0005\n"
+        self.run_as_clerk("import", self.write("stop.csv", stop))
+        both = self.write("both.csv", stop + "GO,resume,,exporter-0005\n")
+        for _ in range(2):
+            self.run_as_clerk("import", both)
+        self.assertIn("would change nothing",
+                      self.run_as_clerk("import", self.folder / "stop.csv", exits=1))
 
 
 if __name__ == "__main__":

@@ -10,24 +10,57 @@ namespace {
 
 using MaybeState = std::optional<RequestState>;
 
+constexpr std::chrono::seconds kPatienceForQuorum{5};
+
+bool is_a_switch(const sheets::Row& row) { return is_switch(row.request.operation); }
+
+// Takes the rows that concern it in order, each with whatever holds its reference.
 class Checks {
  public:
   Checks(const pool::Engine& engine, const sheets::Sheet& sheet)
       : engine_(engine), marked_as_entered_(sheet.marked_as_entered) {}
 
-  bool concern(const sheets::Row& row) const {
-    return is_marked(row) || is_answer(row.request.operation);
+  std::vector<sheets::Row> rows_of_concern(std::span<const sheets::Row> rows) const {
+    std::vector<sheets::Row> chosen;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const sheets::Row& row = rows[index];
+      const bool is_paired =
+          sheets::begins_pair(rows, index) || (index > 0 && sheets::begins_pair(rows, index - 1));
+      if (is_paired || is_marked(row) || is_answer(row.request.operation) || is_a_switch(row)) {
+        chosen.push_back(row);
+      }
+    }
+    return chosen;
   }
 
   void check(const sheets::Row& row, const MaybeState& state) {
-    if (!bad_rows.empty() && bad_rows.back().number == row.number) return;
     std::string problem = problem_with(row, state);
-    if (!problem.empty()) bad_rows.push_back({row.number, std::move(problem)});
+    if (problem.empty() && row.number == previous_.number) problem = problem_with_pair(state);
+    if (!problem.empty()) problems_.try_emplace(row.number, std::move(problem));
+    if (is_a_switch(row)) note_switch(row, state);
+    previous_ = row;
+    previous_state_ = state;
   }
 
-  std::vector<sheets::BadRow> bad_rows;
+  std::vector<sheets::BadRow> finish() {
+    for (const auto& [borrower, line] : switched_) {
+      if (!line.empty_repeat) continue;
+      problems_.try_emplace(*line.empty_repeat,
+                            "this was entered before and the line has been switched back since, so "
+                            "it would change nothing: give it a new reference");
+    }
+    std::vector<sheets::BadRow> bad_rows;
+    for (auto& [number, problem] : problems_) bad_rows.push_back({number, std::move(problem)});
+    return bad_rows;
+  }
 
  private:
+  // What the file's stops and resumptions so far do to one line.
+  struct Switched {
+    std::optional<pool::Operation> newest_fresh;
+    std::optional<uint32_t> empty_repeat;  // The last of them, if it would not leave the line so.
+  };
+
   bool is_marked(const sheets::Row& row) const {
     return std::ranges::binary_search(marked_as_entered_, row.number);
   }
@@ -45,8 +78,35 @@ class Checks {
     return fits ? "" : fits.error().message;
   }
 
+  // Half of a draw-and-pay may be new only if it pays out a draw that stands.
+  std::string problem_with_pair(const MaybeState& pay) const {
+    const MaybeState& draw = previous_state_;
+    if (draw.has_value() == pay.has_value()) return "";
+    if (pay) return "the reference was already used for a payment with no draw";
+    const Ending ending = ending_of(previous_.request, *draw).value_or(Ending::committed);
+    if (ending == Ending::committed) return "";
+    return ending == Ending::conflict
+               ? "the reference was already used for a draw of another amount"
+               : "the draw with this reference came to nothing: try that again first";
+  }
+
+  // A result lists what once happened, so its rows claim nothing about the line as it is now.
+  void note_switch(const sheets::Row& row, const MaybeState& state) {
+    Switched& line = switched_[row.request.to.value()];
+    line.empty_repeat.reset();
+    if (!state) line.newest_fresh = row.request.operation;
+    if (!state || is_marked(row) || ending_of(row.request, *state) != Ending::committed) return;
+    const bool holds = line.newest_fresh ? line.newest_fresh == row.request.operation
+                                         : !engine_.undoing_of(*state);
+    if (!holds) line.empty_repeat = row.number;
+  }
+
   const pool::Engine& engine_;
   std::vector<uint32_t> marked_as_entered_;
+  sheets::Row previous_;
+  MaybeState previous_state_;
+  std::map<notes::MemberId, Switched> switched_;
+  std::map<uint32_t, std::string> problems_;
 };
 
 }  // namespace
@@ -54,18 +114,24 @@ class Checks {
 void check_against_wallet(Context& context, const sheets::Sheet& sheet,
                           Callback<Result<std::vector<sheets::BadRow>>> done) {
   const auto checks = std::make_shared<Checks>(engine_of(context), sheet);
-  std::vector<sheets::Row> rows;
-  std::ranges::copy_if(sheet.rows, std::back_inserter(rows),
-                       std::bind_front(&Checks::concern, checks));
-  imports_of(context).walk(
-      Imports::rows_in(std::move(rows)),
-      [checks](const sheets::Row& row, const MaybeState& state) {
-        checks->check(row, state);
-        return true;
-      },
-      [checks, done = std::move(done)](const Result<>& walked) mutable {
-        done(walked.map([&] { return std::move(checks->bad_rows); }));
-      });
+  auto walk = [&context, checks, rows = checks->rows_of_concern(sheet.rows),
+               done = std::move(done)]() mutable {
+    imports_of(context).walk(
+        Imports::rows_in(std::move(rows)),
+        [checks](const sheets::Row& row, const MaybeState& state) {
+          checks->check(row, state);
+          return true;
+        },
+        [checks, done = std::move(done)](const Result<>& walked) mutable {
+          done(walked.map([&] { return checks->finish(); }));
+        });
+  };
+  if (std::ranges::none_of(sheet.rows, is_a_switch)) return walk();
+  // Another copy of the wallet may have switched the line. If the ledger is out of reach the file
+  // is taken all the same, since a stop is urgent.
+  context.fresh_seal.await(
+      kPatienceForQuorum,
+      [walk = std::move(walk)](const Result<uint64_t>& /*read*/) mutable { walk(); });
 }
 
 }  // namespace pledger::service

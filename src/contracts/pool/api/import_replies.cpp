@@ -3,6 +3,7 @@
 #include "contracts/pool/wallet/codes.h"
 
 namespace pledger::service {
+namespace {
 
 using nlohmann::json;
 
@@ -26,12 +27,65 @@ json import_json(const Context& context, const Import& import) {
   return view;
 }
 
-bool came_to_nothing(const RequestState& state) {
-  return state.outcome && status_of(state) != Status::committed;
+json with_counts(json view, const ImportAftermath::Counts& counts) {
+  view.update({{"payments_awaiting", counts.awaiting},
+               {"payments_accepted", counts.accepted},
+               {"payments_returned", counts.returned},
+               {"releases_not_kept", counts.releases_not_kept}});
+  return view;
 }
 
-json row_json(const Views& views, const sheets::Row& row, const std::optional<RequestState>& state,
-              std::string_view unentered) {
+struct Showing {
+  Context& context;
+  Call::Ptr call;
+  std::vector<Import> imports;
+  json views;
+  std::function<void(json)> answer;
+};
+
+// One import at a time, so that other calls are served in between.
+void count_from(const std::shared_ptr<Showing>& showing, size_t index) {
+  Context& context = showing->context;
+  for (; index < showing->imports.size(); ++index) {
+    if (ImportAftermath::concerns(showing->imports[index])) break;
+  }
+  if (index == showing->imports.size()) return showing->answer(std::move(showing->views));
+  pool_of(context).import_aftermath->count(showing->imports[index], [&context, showing,
+                                                                     index](const auto& counts) {
+    if (!counts) return showing->call->send_error(counts.error());
+    showing->views[index] = with_counts(std::move(showing->views[index]), *counts);
+    context.loop.post(context.lifetime.guard([showing, index] { count_from(showing, index + 1); }));
+  });
+}
+
+}  // namespace
+
+void when_payments_are_known(Context& context, std::span<const Import> imports, Task task) {
+  if (std::ranges::none_of(imports, ImportAftermath::concerns)) return task();
+  context.wallet.when_current(
+      [task = std::move(task)](const Result<>& /*current*/) mutable { task(); });
+}
+
+void show_imports(Context& context, const Call::Ptr& call, std::vector<Import> imports,
+                  std::function<void(json)> answer) {
+  json views = json::array();
+  for (const Import& import : imports)
+    views.push_back(with_counts(import_json(context, import), {}));
+  const auto showing = std::make_shared<Showing>(
+      Showing{context, call, std::move(imports), std::move(views), std::move(answer)});
+  when_payments_are_known(context, showing->imports, [showing] { count_from(showing, 0); });
+}
+
+bool came_to_nothing(const Context& context, const RequestState& state) {
+  // A stop that was resumed may be asked afresh too, but it did what its row was for.
+  const bool has_switched = is_switch(pool::from_wallet(state.request.operation)) &&
+                            state.outcome == wallet::Outcome::committed;
+  return !has_switched && engine_of(context).may_try_again(state);
+}
+
+json row_json(const Context& context, const sheets::Row& row,
+              const std::optional<RequestState>& state, std::string_view unentered) {
+  const Views views = context.views();
   json view = views.request(to_wallet(row.request));
   view.update({{"row", row.number},
                {"ref", state ? state->request.ref : notes::plain_ref(row.request.ref)},
@@ -41,17 +95,19 @@ json row_json(const Views& views, const sheets::Row& row, const std::optional<Re
   if (!state) return view;
   if (ending_of(row.request, *state) == Ending::conflict) {
     view["status"] = "conflict";
-    view["may_try_again"] = came_to_nothing(*state);
+    const bool may_try_again = came_to_nothing(context, *state);
+    view["may_try_again"] = may_try_again;
     view["reason"] = {
         {"code", "conflict"},
-        {"message", came_to_nothing(*state)
-                        ? "The reference was tried with another amount or counterparty, "
-                          "and that came to nothing. Try again to enter this row."
-                        : "The reference was used for another amount or counterparty."}};
+        {"message", may_try_again ? "The reference was tried with another amount or counterparty, "
+                                    "and that came to nothing. Try again to enter this row."
+                                  : "The reference was used for another amount or counterparty."}};
     return view;
   }
   json answer = views.state(*state);
-  for (const char* name : {"status", "reason", "receipt"}) view[name] = std::move(answer[name]);
+  for (const char* name : {"status", "reason", "receipt", "payment", "undone"}) {
+    if (answer.contains(name)) view[name] = std::move(answer[name]);
+  }
   return view;
 }
 
@@ -68,9 +124,15 @@ Result<> begin_once(Context& context, const Call::Ptr& call, const Import& impor
     PLEDGER_TRY(imports_of(context).begin(import, rows));
     imports_of(context).tables().put_source(import.id, source);
   }
-  json view = import_json(context, earlier->value_or(import));
-  view["repeat"] = earlier->has_value();
-  context.reply_when_durable(call, std::move(view), *earlier ? 200 : 202);
+  const auto answer = [&context, call, is_repeat = earlier->has_value()](json view) {
+    view["repeat"] = is_repeat;
+    context.reply_when_durable(call, std::move(view), is_repeat ? 200 : 202);
+  };
+  if (*earlier) {
+    show_imports(context, call, {**earlier}, [answer](const json& views) { answer(views[0]); });
+  } else {
+    answer(with_counts(import_json(context, import), {}));  // No row is counted yet.
+  }
   return {};
 }
 

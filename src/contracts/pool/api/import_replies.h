@@ -6,14 +6,21 @@
 
 namespace pledger::service {
 
-nlohmann::json import_json(const Context& context, const Import& import);
+// A payment shows as over its line only once its seal is read, which is after its outcome. If that
+// seal is late, `task` runs all the same, and the payment shows as awaiting its bank.
+void when_payments_are_known(Context& context, std::span<const Import> imports, Task task);
+
+// Gives `answer` an array with a view of each, once their payments are counted. It answers the
+// call, unless the counting fails.
+void show_imports(Context& context, const Call::Ptr& call, std::vector<Import> imports,
+                  std::function<void(nlohmann::json)> answer);
 
 // Whether its reference may be asked afresh, with any content.
-bool came_to_nothing(const RequestState& state);
+bool came_to_nothing(const Context& context, const RequestState& state);
 
-// With the status, reason and receipt of whatever holds the row's reference now. If nothing does,
-// the status is `unentered`.
-nlohmann::json row_json(const Views& views, const sheets::Row& row,
+// With the status, reason, receipt and aftermath of whatever holds the row's reference now. If
+// nothing does, the status is `unentered`.
+nlohmann::json row_json(const Context& context, const sheets::Row& row,
                         const std::optional<RequestState>& state, std::string_view unentered);
 
 // Saves and begins `import`, unless one has its id already. Either way, that is the answer.

@@ -23,7 +23,9 @@ const std::vector<ResultColumn>& columns() {
       {{"amount", "/amount"}, 20, Type::amount},
       {{"status", "/status"}, 18},
       {{"reason", "/reason/message", true}, 50},
-      {{"receipt", "/receipt/position"}, 16, Type::integer}};
+      {{"receipt", "/receipt/position"}, 16, Type::integer},
+      {{"payment", "/payment/status"}, 12},
+      {{"payment id", "/payment/id"}, 18}};
   return kColumns;
 }
 

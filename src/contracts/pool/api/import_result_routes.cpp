@@ -32,12 +32,15 @@ Result<> answer_from_rows(Context& context, const Call::Ptr& call, Reader reader
   PLEDGER_TRY(import);
   PLEDGER_TRY(slot);
   const auto shared = std::make_shared<Reader>(std::move(reader));
-  imports_of(context).walk(imports_of(context).rows_of(import->id),
-                           std::bind_front(&Reader::visit, shared, *import),
-                           [call, shared, import = *import, held = *slot](Result<> done) {
-                             if (done) done = shared->finish(call, import);
-                             if (!done) call->send_error(done.error());
-                           });
+  const auto read = [&context, call, shared, import = *import, held = *slot] {
+    imports_of(context).walk(imports_of(context).rows_of(import.id),
+                             std::bind_front(&Reader::visit, shared, import),
+                             [call, shared, import, held](Result<> done) {
+                               if (done) done = shared->finish(call, import);
+                               if (!done) call->send_error(done.error());
+                             });
+  };
+  when_payments_are_known(context, {&*import, 1}, read);
   return {};
 }
 
@@ -51,30 +54,34 @@ Result<> list(Context& context, const Call::Ptr& call) {
     before = decode<ImportId>(from_hex(*last_seen).value_or(Bytes{})).value_or(ImportId{});
   const auto newest = imports_of(context).newest(limit, before);
   PLEDGER_TRY(newest);
-  json imports = json::array();
-  for (const Import& import : *newest) imports.push_back(import_json(context, import));
-  call->reply({{"imports", std::move(imports)}});
+  show_imports(context, call, *newest,
+               [call](json views) { call->reply({{"imports", std::move(views)}}); });
   return {};
 }
 
 Result<> show(Context& context, const Call::Ptr& call) {
   return named(context, *call).map([&](const Import& import) {
-    call->reply(import_json(context, import));
+    show_imports(context, call, {import}, [call](const json& views) { call->reply(views[0]); });
   });
 }
 
-bool is_setback(const Import& /*import*/, const sheets::Row& row, const RequestState& state) {
-  return ending_of(row.request, state).value_or(Ending::committed) != Ending::committed;
+// A stop that was resumed since did what its row was for.
+bool is_setback(const Context& context, const Import& /*import*/, const sheets::Row& row,
+                const RequestState& state) {
+  if (ending_of(row.request, state).value_or(Ending::committed) != Ending::committed) return true;
+  return !is_switch(row.request.operation) && engine_of(context).undoing_of(state);
 }
 
 // A decision on one clerk's file must not reach a request that a colleague had entered first.
-bool awaits_approval(const Import& import, const sheets::Row& row, const RequestState& state) {
+bool awaits_approval(const Context& /*context*/, const Import& import, const sheets::Row& row,
+                     const RequestState& state) {
   return state.is_held && state.clerk == import.clerk && !ending_of(row.request, state);
 }
 
 struct RowList {
-  Views views;
-  bool (*is_wanted)(const Import&, const sheets::Row&, const RequestState&) = nullptr;
+  const Context& context;
+  bool (*is_wanted)(const Context&, const Import&, const sheets::Row&,
+                    const RequestState&) = nullptr;
   uint64_t after = 0;
   uint64_t limit = 0;
   uint64_t listed = 0;
@@ -84,9 +91,9 @@ struct RowList {
   bool visit(const Import& import, const sheets::Row& row, const MaybeState& state) {
     // A page never parts a draw from its payment, since the next one starts after their number.
     if (listed >= limit && row.number != last_number) return false;
-    if (row.number <= after || !state || !is_wanted(import, row, *state)) return true;
+    if (row.number <= after || !state || !is_wanted(context, import, row, *state)) return true;
     last_number = row.number;
-    text += (listed++ == 0 ? "" : ",\n") + to_text(row_json(views, row, state, "pending"));
+    text += (listed++ == 0 ? "" : ",\n") + to_text(row_json(context, row, state, "pending"));
     return true;
   }
 
@@ -100,7 +107,7 @@ struct RowList {
 template <auto kIsWanted>
 Result<> list_rows(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
-  RowList list{context.views(), kIsWanted, query.number("after", 0, UINT32_MAX).value_or(0),
+  RowList list{context, kIsWanted, query.number("after", 0, UINT32_MAX).value_or(0),
                query.number("limit", 1, sheets::kMaxRows).value_or(sheets::kMaxRows)};
   PLEDGER_TRY(query.check());
   return answer_from_rows(context, call, std::move(list));
@@ -110,12 +117,13 @@ struct Download {
   Context& context;
   std::vector<sheets::BadRow> left_out;
   ResultFile file;
-  Views views = context.views();
   size_t left_out_added = 0;
 
   bool visit(const Import& /*import*/, const sheets::Row& row, const MaybeState& state) {
     add_left_out_before(row.number);
-    file.add(row_json(views, row, state, "pending"));
+    json view = row_json(context, row, state, "pending");
+    if (view.contains("undone")) view["reason"] = view["undone"];
+    file.add(view);
     return true;
   }
 
@@ -159,10 +167,11 @@ Result<> download(Context& context, const Call::Ptr& call) {
 }
 
 // The name by which a retry asks for the row, if the row can be asked afresh at all.
-std::optional<std::string_view> kind_of_retry(const sheets::Row& row, const RequestState& state) {
-  if (!came_to_nothing(state)) return std::nullopt;
+std::optional<std::string_view> kind_of_retry(const Context& context, const sheets::Row& row,
+                                              const RequestState& state) {
+  if (!came_to_nothing(context, state)) return std::nullopt;
   if (ending_of(row.request, state) == Ending::conflict) return "corrected";
-  return to_string(status_of(state));
+  return status_of(state) == Status::committed ? "returned" : to_string(status_of(state));
 }
 
 // The chosen rows become an import of their own, which keeps their order across a restart. Its id
@@ -172,13 +181,22 @@ struct Retry {
   std::set<std::string, std::less<>> kinds;
   std::vector<sheets::Row> rows;
   std::vector<uint16_t> rounds;
+  uint32_t undrawn = 0;  // The last row that has not committed and is not being tried again.
 
   bool visit(const Import& /*import*/, const sheets::Row& row, const MaybeState& state) {
-    const auto kind = state ? kind_of_retry(row, *state) : std::nullopt;
-    const bool pays_chosen_draw = !rows.empty() && rows.back().number == row.number;
-    if (kind && (pays_chosen_draw || kinds.contains(*kind))) {
+    // The payment of a draw-and-pay is tried with its draw, unless that has committed. Its draw is
+    // never tried alone.
+    if (row.number == undrawn) return true;
+    const bool follows_its_draw = !rows.empty() && rows.back().number == row.number;
+    const auto kind = state ? kind_of_retry(context, row, *state) : std::nullopt;
+    if (kind && (follows_its_draw || kinds.contains(*kind))) {
       rows.push_back(row);
       rounds.push_back(state->request.round);
+    } else if (follows_its_draw) {
+      rows.pop_back();
+      rounds.pop_back();
+    } else if (!state || ending_of(row.request, *state) != Ending::committed) {
+      undrawn = row.number;
     }
     return true;
   }
@@ -202,9 +220,9 @@ Result<> retry(Context& context, const Call::Ptr& call) {
   const std::string stated = query.optional_text("rows").value_or("refused");
   PLEDGER_TRY(query.check());
   Retry retry{context, absl::StrSplit(stated, ',')};
-  const std::set<std::string, std::less<>> known = {"corrected", "refused", "rejected"};
+  const std::set<std::string, std::less<>> known = {"corrected", "refused", "rejected", "returned"};
   if (!std::ranges::includes(known, retry.kinds)) {
-    return fail("bad_request", "`rows` lists any of refused, rejected and corrected");
+    return fail("bad_request", "`rows` lists any of refused, rejected, returned and corrected");
   }
   return answer_from_rows(context, call, std::move(retry));
 }

@@ -122,8 +122,7 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
 
 // What entering a file would do, given the requests that the wallet has.
 struct Forecast {
-  Views views;
-  const pool::Engine& engine;
+  const Context& context;
   std::optional<notes::Amount> approval_above;
   std::vector<sheets::Sum> new_sums;
   size_t new_rows = 0;
@@ -133,14 +132,16 @@ struct Forecast {
   json first_rows = json::array();
 
   void add(const sheets::Row& row, const std::optional<RequestState>& state) {
-    if (first_rows.size() < kPreviewRows) first_rows.push_back(row_json(views, row, state, "new"));
+    if (first_rows.size() < kPreviewRows)
+      first_rows.push_back(row_json(context, row, state, "new"));
     if (state) {
       ++(ending_of(row.request, *state) == Ending::conflict ? conflicts : entered_before);
       return;
     }
     ++new_rows;
     add_to(new_sums, row.request);
-    need_approval += needs_approval(engine.stake(to_wallet(row.request)), approval_above) ? 1 : 0;
+    need_approval +=
+        needs_approval(engine_of(context).stake(to_wallet(row.request)), approval_above) ? 1 : 0;
   }
 
   json to_json() const {
@@ -159,19 +160,24 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   PLEDGER_TRY(earlier);
   PLEDGER_TRY(slot);
   json view = sheets::preview_json(upload.sheet);
-  view["earlier"] = *earlier ? import_json(context, **earlier) : json();
-  const auto forecast = std::make_shared<Forecast>(
-      Forecast{context.views(), engine_of(context), context.approvals.threshold()});
+  const auto forecast =
+      std::make_shared<Forecast>(Forecast{context, context.approvals.threshold()});
   imports_of(context).walk(
       Imports::rows_in(std::move(upload.sheet.rows)),
       [forecast](const sheets::Row& row, const std::optional<RequestState>& state) {
         forecast->add(row, state);
         return true;
       },
-      [call, forecast, view = std::move(view), held = *slot](const Result<>& walked) mutable {
+      [&context, call, forecast, earlier = *earlier, view = std::move(view),
+       held = *slot](const Result<>& walked) mutable {
         if (!walked) return call->send_error(walked.error());
         view.update(forecast->to_json());
-        call->reply(view);
+        std::vector<Import> imports;
+        if (earlier) imports.push_back(*earlier);
+        show_imports(context, call, std::move(imports), [call, view](const json& shown) mutable {
+          view["earlier"] = shown.empty() ? json() : shown[0];
+          call->reply(view);
+        });
       });
   return {};
 }

@@ -92,6 +92,13 @@ Imports::Awaiting Imports::awaiting_approval(const Import& import) const {
   return awaiting;
 }
 
+std::optional<bool> Imports::counts_as_committed(const ImportId& id,
+                                                 const RequestState& state) const {
+  const auto setbacks = tables_.setbacks(filing_name(state.request));
+  if (!setbacks || open_.contains(id)) return std::nullopt;
+  return std::ranges::count(*setbacks, id, &Setback::import) == 0;
+}
+
 Imports::Rows Imports::rows_of(const ImportId& id) const {
   return [this, id](size_t first) { return tables_.slice(id, first); };
 }

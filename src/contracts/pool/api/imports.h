@@ -36,6 +36,10 @@ class Imports {
   };
   Awaiting awaiting_approval(const Import& import) const;
 
+  // Whether the import's tally has the row with this request's reference as committed. That is not
+  // known until the import has finished.
+  std::optional<bool> counts_as_committed(const ImportId& id, const RequestState& state) const;
+
   Rows rows_of(const ImportId& id) const;
   static Rows rows_in(std::vector<sheets::Row> rows);
   // Looks up each row, in order, and pauses between slices so that other calls are served.

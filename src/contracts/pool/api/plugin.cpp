@@ -11,7 +11,14 @@ std::unique_ptr<wallet::Contract> PoolPlugin::make_contract() {
 }
 
 Result<> PoolPlugin::open(Context& context) {
-  return imports.emplace(context.loop, context.approvals, context.wallet).load();
+  imports.emplace(context.loop, context.approvals, context.wallet);
+  import_aftermath.emplace(*imports, context.wallet);
+  return imports->load();
+}
+
+void PoolPlugin::on_outcome(const wallet::RequestState& state) {
+  imports->on_final(state);
+  import_aftermath->on_final(state);
 }
 
 Routes PoolPlugin::routes() const {

@@ -1,7 +1,7 @@
 // The pool's part of the API: balances, lines, payments, statements, spreadsheets and the total.
 #pragma once
 
-#include "contracts/pool/api/imports.h"
+#include "contracts/pool/api/import_aftermath.h"
 #include "contracts/pool/wallet/engine.h"
 #include "disclosure/entries.h"
 #include "service/api/context.h"
@@ -25,9 +25,10 @@ class PoolPlugin final : public Plugin {
                    nlohmann::json& view) const override;
   void add_present(const wallet::Wallet& wallet, const RequestState& state,
                    nlohmann::json& view) const override;
-  void on_outcome(const wallet::RequestState& state) override { imports->on_final(state); }
+  void on_outcome(const wallet::RequestState& state) override;
 
   std::optional<Imports> imports;
+  std::optional<ImportAftermath> import_aftermath;
   const Slots upload_slots{4};
   const Slots import_walk_slots{4};  // For calls that look up each row of a file.
   const Slots statement_slots{2};

@@ -25,7 +25,7 @@ struct ImportOptions {
   std::string file;
   bool only_preview = false;
   bool try_again = false;
-  std::vector<std::string> rows_to_try = {"refused", "corrected"};
+  std::vector<std::string> rows_to_try = {"refused", "corrected", "returned"};
   std::string result_file;
   std::string decimal;
   sheets::ReadOptions read;
@@ -93,7 +93,9 @@ Result<json> upload(const Caller& caller, const ImportOptions& options, const By
 std::string path_of(const json& import) { return "/v1/imports/" + text_of(import, "id"); }
 
 bool is_success(const json& import) {
-  return import["committed"] == import["rows"] && import.value("left_out", 0) == 0;
+  return import["committed"] == import["rows"] &&
+         std::ranges::all_of(std::array{"left_out", "payments_returned", "releases_not_kept"},
+                             [&](const char* count) { return import.value(count, 0) == 0; });
 }
 
 // The wallet has the whole file, so its being away only delays this.
@@ -197,12 +199,13 @@ void add_import_verb(CLI::App& app) {
   verb.add_flag("--preview", options->only_preview, "Only show its totals. This needs no wallet");
   verb.add_flag("--leave-out-bad-rows", options->read.leaves_out_bad_rows,
                 "Enter the other rows, and list the bad ones");
-  CLI::Option* again = verb.add_flag("--try-again", options->try_again,
-                                     "Ask afresh for the rows that were refused or corrected");
+  CLI::Option* again =
+      verb.add_flag("--try-again", options->try_again,
+                    "Ask afresh for the rows that were refused, corrected or returned");
   verb.add_option("--rows", options->rows_to_try, "Which rows to try again instead")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->check(CLI::IsMember({"refused", "corrected", "rejected"}))
+      ->check(CLI::IsMember({"refused", "corrected", "returned", "rejected"}))
       ->needs(again);
   verb.add_option("--result", options->result_file,
                   "Save each row's status and receipt, as .csv or .xlsx");
@@ -218,7 +221,8 @@ void add_import_verb(CLI::App& app) {
   }
   options->caller.add_to(verb);
   verb.footer(
-      "Exits 1 if the file cannot be read, 2 if a row did not commit, and 3 if rows await "
+      "Exits 1 if the file cannot be read, 2 if a row did not commit or was returned, and 3 if "
+      "rows await "
       "approval.");
   on_run(verb, [options] { return run_import(*options); });
 }
