@@ -13,7 +13,7 @@ from local_cluster import eventually
 
 
 class UploadTest(ClerkCase):
-    exporters = 7
+    exporters = 8
 
     def write(self, name: str, text: str) -> Path:
         (self.folder / name).write_text(text)
@@ -128,6 +128,25 @@ class UploadTest(ClerkCase):
         page.click("Retry corrected rows")
         page.agree()
         eventually(lambda: self.balances()["drawn"] == "4.00", "the corrected row")
+
+    def test_a_files_payments_are_followed_and_a_failed_pair_is_tried_again_whole(self) -> None:
+        page = self.page
+        self.start_as("exporter-0008")
+        page.go("Upload")
+        page.choose_file(self.write("pay.csv", "Ref,Type,Amount,To\nA,draw and pay,9,bank-01\n"
+                                               "B,draw and pay,2000000,bank-01\n"))
+        page.click("Enter 4 requests")
+        page.expect("(?s)2 committed.*1 refused.*1 awaiting the bank", "#imports")
+        page.click("See why")
+        page.click("Try again B", "#setbacks")
+        page.fill("dialog", amount="20")
+        page.agree()
+        bank = Client(self.cluster.login_file("bank-01"))
+        eventually(lambda: len(bank("listPayments")["payments"]) == 2, "the second payment")
+        bank("returnPayments", {"ids": [bank("listPayments", search="A")["payments"][-1]["id"]]})
+        page.go("Upload")
+        page.expect("(?s)1 returned by the bank.*Retry returned rows", "#imports")
+        page.look("upload-payments")
 
     def test_a_bank_grants_limits_from_a_workbook(self) -> None:
         page = self.page

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "contracts/pool/wallet/codes.h"
+#include "contracts/pool/wallet/engine.h"
 
 namespace pledger::service {
 namespace {
@@ -162,17 +162,15 @@ Result<> Imports::feed(Open& open) {
     feed_later(id, kBetweenSlices);
     return {};
   }
-  const auto rows = tables_.slice(id, first);
+  auto rows = tables_.slice(id, first);
   PLEDGER_TRY(rows);
   PLEDGER_CHECK(!rows->empty());
+  // The halves of a draw-and-pay go to the desk together, so a slice never ends between them.
+  const bool is_last = first + rows->size() == open.import.rows();
+  if (!is_last && rows->back().request.operation == pool::Operation::draw) rows->pop_back();
   const size_t end = first + rows->size();
   if (open.entered < end) {
-    std::vector<wallet::Request> requests;
-    for (const sheets::Row& row : std::span(*rows).subspan(open.entered - first)) {
-      requests.push_back(to_wallet(row.request));
-    }
-    PLEDGER_TRY(
-        approvals_.enter_many(requests, open.import.clerk, file_of(id), open.import.is_retry));
+    PLEDGER_TRY(enter(open.import, std::span(*rows).subspan(open.entered - first)));
     open.entered = end;
     tables_.set_entered(id, end);
   }
@@ -187,6 +185,16 @@ Result<> Imports::feed(Open& open) {
     follow({id, index, (*rows)[index - first].request}, *state);  // The last may destroy `open`.
   }
   return {};
+}
+
+Result<> Imports::enter(const Import& import, std::span<const sheets::Row> rows) {
+  std::vector<wallet::Request> requests;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    requests.push_back(to_wallet(rows[index].request));
+    if (!sheets::begins_pair(rows, index)) continue;
+    wallet_.contract<pool::Engine>().pair(to_wallet(rows[index + 1].request));
+  }
+  return approvals_.enter_many(requests, import.clerk, file_of(import.id), import.is_retry);
 }
 
 // Counts the row if it has ended, and otherwise waits for that.

@@ -70,6 +70,7 @@ class Imports {
   Result<std::vector<std::optional<RequestState>>> look_up(std::span<const sheets::Row> rows) const;
   void feed_later(const ImportId& id, Duration delay);
   Result<> feed(Open& open);
+  Result<> enter(const Import& import, std::span<const sheets::Row> rows);
   void follow(const Place& place, const RequestState& state);
   void revise_setbacks(const RequestState& state);
   void recount(const Setback& setback, Ending ending);

@@ -229,6 +229,67 @@ TEST_F(Import, ARowWaitsForAnEarlierOneThatItDependsOnAndThatAwaitsApproval) {
   EXPECT_EQ(get(path)["committed"], 2);
 }
 
+class Pairs : public Story {
+ protected:
+  Response upload_with_banks(const std::string& rows) {
+    return send(request_by("enterer", "POST /v1/imports", "ref,type,amount,to\n" + rows));
+  }
+  std::string path_of(const Response& begun) {
+    return "/v1/imports/" + begun.json().at("id").get<std::string>();
+  }
+};
+
+// The line at alder is 1,000.00, and the party has 700.00 of room and 300.00 of cash.
+TEST_F(Pairs, ADrawThatTheLineWouldNotPayOutIsNotMadeEvenAtTheEdgeOfASlice) {
+  std::string rows = "first,draw,0.01,\n";
+  for (int row = 0; row < 255; ++row) rows += fmt::format("r{},draw-and-pay,0.01,alder\n", row);
+  const std::string path = path_of(upload_with_banks(rows + "no line,draw-and-pay,5,birch\n"));
+  for (int look = 0; look < 300 && get(path)["pending"] != 0; ++look) loop.run_for(1s);
+  EXPECT_EQ(drawn(), "302.56");
+  EXPECT_EQ(get(path)["payments_awaiting"], 255);
+  const json failed = get(path + "/setbacks?limit=1")["rows"];
+  ASSERT_EQ(failed.size(), 2);
+  EXPECT_EQ(failed[0]["reason"]["code"], "no_room");
+  EXPECT_EQ(failed[1]["reason"]["code"], "withdrawn");
+}
+
+TEST_F(Pairs, ARefusedDrawPaysNothingOutOfOtherCashAndIsRetriedWithItsPayment) {
+  enter(draw("nearly all", "650"));
+  const std::string path = path_of(upload_with_banks("a,draw-and-pay,100,alder\n"));
+  EXPECT_EQ(drawn(), "950.00");
+  EXPECT_EQ(to_string(on_ledger().cash), "950.00");
+  enter({{"operation", "repay"}, {"ref", "r"}, {"amount", "650"}});
+  call("enterer", "POST " + path + "/retry");
+  EXPECT_EQ(drawn(), "400.00");
+  EXPECT_EQ(get(path)["payments_awaiting"], 1);
+}
+
+TEST_F(Pairs, HalfOfOneIsNeverEnteredBesideAReferenceThatWasUsedOtherwise) {
+  enter(draw("other amount", "1"));
+  enter(draw("refused", "900"));
+  enter(draw("drawn", "2"));
+  enter({{"operation", "pay"}, {"ref", "paid"}, {"amount", "3"}, {"counterparty", "alder"}});
+  const json error = upload_with_banks(
+                         "other amount,draw-and-pay,5,alder\nrefused,draw-and-pay,900,alder\n"
+                         "drawn,draw-and-pay,2,alder\npaid,draw-and-pay,3,alder\n")
+                         .json()["error"];
+  std::vector<int> bad_rows;
+  for (const json& row : error["rows"]) bad_rows.push_back(row["row"]);
+  EXPECT_THAT(bad_rows, ::testing::ElementsAre(2, 3, 5));
+}
+
+TEST_F(Pairs, APaymentOverItsLineCountsAsReturnedAsSoonAsTheFileHasFinished) {
+  const std::string path = path_of(upload_with_banks("a,pay,5,birch\n"));
+  json import = get(path);
+  for (int look = 0; look < 1'000 && import["pending"] != 0; ++look) {
+    loop.run_for(10ms);
+    import = get(path);
+  }
+  EXPECT_EQ(import["payments_returned"], 1);
+  EXPECT_THAT(call("viewer", "GET " + path + "/result").text,
+              ::testing::HasSubstr("\"returning\""));
+}
+
 TEST_F(Import, RowsKeepTheirOrderAcrossSlicesAndRestarts) {
   std::string rows;
   for (int pair = 0; pair < 300; ++pair) {
