@@ -1,6 +1,8 @@
 // Signing in, and a clerk's own password.
 import { call, get } from "./api.js";
 import { card, field, form, h, hint, input, submitButton } from "./dom.js";
+import { count } from "./format.js";
+import { otherMembers } from "./group.js";
 
 function passwordInput(name, isNew, attributes = {}) {
   return input(name, {
@@ -21,9 +23,11 @@ export function newPasswordFields(label, name, attributes) {
   return [field(label, first), field("The same again", again)];
 }
 
-// `why` says what ended the last session, and `unsent` shows what its clerk had not got saved.
-export function signInScreen(onSignedIn, why, unsent) {
-  const signIn = async (values) => onSignedIn(await call("POST", "/v1/session", values));
+// `why` says what ended the last session, and `unsaved` counts what its clerk had not got saved.
+// Anyone may see this screen, so it shows nothing of those entries.
+export function signInScreen(onSignedIn, why, unsaved) {
+  const signIn = async ({ name, password }) =>
+    onSignedIn(await call("POST", "/v1/session", { name: name.trim(), password }));
   return h(
     "main",
     { class: "sign-in" },
@@ -40,7 +44,14 @@ export function signInScreen(onSignedIn, why, unsent) {
         field("Password", passwordInput("password", false)),
         submitButton("Sign in"),
       ),
-      unsent && [hint("The wallet does not have these yet. Sign in again to go on."), unsent],
+      unsaved > 0 &&
+        h(
+          "p",
+          { class: "notice" },
+          `The last clerk has ${count(unsaved, "request")} that the wallet has not saved. ` +
+            "That clerk must sign in again on this page to go on.",
+        ),
+      hint(otherMembers()),
     ),
   );
 }

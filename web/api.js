@@ -14,8 +14,8 @@ export function isSignedInAs(name) {
   return session?.name === name;
 }
 
-export function forgetSession() {
-  session = null;
+export function useSession(current) {
+  session = current;
 }
 
 // If it `passes`, the same call may succeed later. One that got no answer may have taken effect.
@@ -28,8 +28,8 @@ class ApiError extends Error {
   }
 }
 
-function unreachable() {
-  return new ApiError({ code: "unreachable", message: "The wallet cannot be reached." }, true);
+function unreachable(message = "The wallet cannot be reached.") {
+  return new ApiError({ code: "unreachable", message }, true);
 }
 
 export function withQuery(path, query = {}) {
@@ -38,44 +38,57 @@ export function withQuery(path, query = {}) {
   return pairs.length ? `${path}?${pairs.join("&")}` : path;
 }
 
-function abortAfter(ms) {
+function abortAfter(ms, sooner) {
   const controller = new AbortController();
-  setTimeout(() => controller.abort(), ms);
+  const abort = () => {
+    sooner?.removeEventListener("abort", abort);
+    controller.abort();
+  };
+  setTimeout(abort, ms);
+  sooner?.addEventListener("abort", abort);
   return controller.signal;
 }
 
 // Returns `read(response)`, or throws an ApiError.
 async function exchange(target, request, read) {
+  const token = session?.csrf_token;
   let response, answer;
   try {
-    const headers = { ...request.headers, "X-CSRF-Token": session?.csrf_token ?? "" };
+    const headers = { ...request.headers, "X-CSRF-Token": token ?? "" };
     response = await fetch(target, { ...request, headers });
     answer = await (response.ok ? read(response) : response.json());
   } catch {
-    throw unreachable();
+    throw unreachable(request.signal?.aborted ? "The wallet did not answer in time." : undefined);
   }
   if (response.ok) return answer;
   // Then it is a proxy's own error, and the wallet may have acted.
   if (!answer?.error?.code) throw unreachable();
   // A stale token means that another tab has signed in afresh, perhaps as another clerk.
   const isSignedOut = ["not_signed_in", "bad_csrf_token"].includes(answer.error.code);
-  if (isSignedOut) hooks.onSignedOut(answer.error);
+  if (isSignedOut && session?.csrf_token === token) hooks.onSignedOut(answer.error);
   throw new ApiError(answer.error, isSignedOut || response.status >= 500);
 }
 
-// A Blob is sent as it is, for as long as that takes. Any other body is sent as JSON.
-export async function call(method, target, body) {
+// A Blob is sent as it is, for as long as that takes. Any other body is sent as JSON. The call
+// hangs up once the signal `unwanted` aborts.
+export function call(method, target, body, unwanted) {
   const request =
     body instanceof Blob
       ? { body, headers: { "Content-Type": "application/octet-stream" } }
       : {
           body: JSON.stringify(body),
           headers: { "Content-Type": "application/json" },
-          signal: abortAfter(patienceMs),
+          signal: abortAfter(patienceMs, unwanted),
         };
-  const answer = await exchange(target, { method, ...request }, (response) => response.json());
-  if (answer.csrf_token) session = answer;
-  return answer;
+  return exchange(target, { method, ...request }, (response) => response.json());
+}
+
+// For a decision that the page does not send again by itself.
+export function sendDecision(target, body) {
+  return call("POST", target, body).catch((error) => {
+    if (error.code !== "unreachable") throw error;
+    throw new Error(`${error.message} It may have saved this decision: see what the list shows.`);
+  });
 }
 
 // Saves the answer, by default under the name that the wallet gives it. A plain link would fail in
@@ -93,8 +106,13 @@ export async function download(target, name) {
   setTimeout(() => URL.revokeObjectURL(link.href), 60000);
 }
 
-export function get(path, query) {
-  return call("GET", withQuery(path, query));
+export function get(path, query, unwanted) {
+  return call("GET", withQuery(path, query), undefined, unwanted);
+}
+
+// Every answer that comes later has a higher one in the history. It is -1 if there is no entry.
+export async function newestSequence() {
+  return (await get("/v1/history", { limit: 1 })).entries[0]?.sequence ?? -1;
 }
 
 export function pause(ms) {

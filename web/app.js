@@ -1,13 +1,14 @@
 // The frame around the screens, and the choice between them.
 import { accountScreen, signInScreen } from "./account.js";
-import { call, forgetSession, get, hooks, keepFresh } from "./api.js";
+import { call, get, hooks, keepFresh, useSession } from "./api.js";
 import { approvalsScreen } from "./approvals.js";
 import { clerksScreen } from "./clerks.js";
 import { changesFor } from "./consents.js";
-import { button, h, problemBox, show } from "./dom.js";
-import { enteredBy, unsentBy } from "./entered.js";
+import { button, h, live, problemBox, show } from "./dom.js";
+import { countUnsaved, enteredBy } from "./entered.js";
 import { count, sentence } from "./format.js";
 import { governanceScreen, signaturesDue } from "./governance.js";
+import { otherMembers } from "./group.js";
 import { historyScreen } from "./history.js";
 import { linesScreen } from "./lines.js";
 import { overviewScreen } from "./overview.js";
@@ -55,7 +56,12 @@ const restrictions = {
     "Go on in a wallet with the party's new key.",
 };
 
-const trouble = h("p", { class: "banner trouble sticky", role: "status" });
+const signedInElsewhere = "Someone signed in again in another tab.";
+const banners = live(drawBanners);
+const trouble = live(
+  (why) => why && [`What is shown may be out of date. ${sentence(why)}`, otherMembers()],
+  { class: "banner trouble sticky", role: "status" },
+);
 let session = null;
 let visit = new AbortController();
 
@@ -75,6 +81,13 @@ function dueCount({ due, dueEveryMs }, signal) {
   return badge;
 }
 
+async function signOut() {
+  const { name } = session;
+  await call("DELETE", "/v1/session");
+  enteredBy(name).draft = {};
+  leave(undefined, name);
+}
+
 function header(allowed, current, signal) {
   const link = (screen) =>
     h(
@@ -84,7 +97,6 @@ function header(allowed, current, signal) {
       screen.due && dueCount(screen, signal),
     );
   const problem = problemBox();
-  const signOut = () => problem.attempt(() => call("DELETE", "/v1/session").then(() => leave()));
   return [
     h(
       "header",
@@ -96,10 +108,52 @@ function header(allowed, current, signal) {
         session.party?.name ?? "pledger",
       ),
       h("nav", { "aria-label": "Screens" }, allowed.map(link)),
-      h("div", { class: "who" }, session.name, button("Sign out", signOut)),
+      h(
+        "div",
+        { class: "who" },
+        session.name,
+        button("Sign out", () => problem.attempt(signOut)),
+      ),
     ),
     problem.element,
   ];
+}
+
+function drawBanners({ ledger, party, restored }) {
+  return [
+    ledger.test && h("p", { class: "banner" }, "This is a test ledger: no real money."),
+    Object.entries(restrictions).map(
+      ([name, words]) => party?.[name] && h("p", { class: "banner trouble" }, words),
+    ),
+    restored &&
+      h(
+        "p",
+        { class: "banner trouble" },
+        "This wallet was restored, and takes no new request until an administrator has confirmed " +
+          "its clerks.",
+      ),
+  ];
+}
+
+// What the screens depend on. A suspension changes only a banner, and so disturbs nobody's work.
+function powersIn({ roles, party, restored }) {
+  return JSON.stringify([roles, restored, party?.role, party?.locked, party?.retired]);
+}
+
+async function followSession(signal) {
+  const newer = await get("/v1/session");
+  if (signal.aborted) return;
+  if (newer.csrf_token !== session.csrf_token) return leave(signedInElsewhere);
+  const isSameWork = powersIn(newer) === powersIn(session);
+  useSession((session = newer));
+  banners.update(session);
+  if (isSameWork) return;
+  // Clerks type without looking, so their next keys must reach the field that they were in.
+  const typingIn = document.activeElement.getAttribute("name");
+  showScreen();
+  [...document.querySelectorAll("input")]
+    .find(({ name, type }) => name === typingIn && type !== "radio")
+    ?.focus();
 }
 
 function showScreen() {
@@ -112,55 +166,46 @@ function showScreen() {
   const screen = allowed.find(({ id }) => location.hash.split("?")[0] === `#${id}`) ?? allowed[0];
   const title = h("h1", { tabindex: "-1" }, screen.title);
   document.title = `${screen.title} · pledger`;
+  banners.update(session);
   show(
     document.body,
     header(allowed, screen, signal),
-    session.ledger.test && h("p", { class: "banner" }, "This is a test ledger: no real money."),
-    Object.entries(restrictions).map(
-      ([name, words]) => session.party?.[name] && h("p", { class: "banner trouble" }, words),
-    ),
-    session.restored &&
-      h(
-        "p",
-        { class: "banner trouble" },
-        "This wallet was restored, and takes no new request until an administrator has confirmed " +
-          "its clerks.",
-      ),
-    trouble,
+    banners.element,
+    trouble.element,
     h("main", {}, title, screen.draw(session, signal)),
   );
   (document.querySelector("[data-first]") ?? title).focus();
+  keepFresh(signal, () => followSession(signal));
 }
 
 function enter(newSession) {
-  session = newSession;
+  useSession((session = newSession));
   showScreen();
 }
 
-// `why` is given if the clerk did not choose to.
-function leave(why) {
-  const unsent = session && unsentBy(session.name);
-  session = null;
-  forgetSession();
+// `why` is given if the clerk did not choose to. Filters may hold references, so they leave the
+// address with their clerk.
+function leave(why, clerk = session?.name) {
+  if (clerk) history.replaceState(null, "", location.hash.split("?")[0]);
+  useSession((session = null));
   beginVisit();
-  show(trouble);
+  hooks.onTrouble();
   document.title = "Sign in · pledger";
-  show(document.body, signInScreen(enter, why, unsent));
+  show(document.body, signInScreen(enter, why, clerk ? countUnsaved(clerk) : 0));
   document.querySelector("input").focus();
 }
 
 hooks.onSignedOut = ({ code, message }) =>
-  session &&
-  leave(code === "bad_csrf_token" ? "Someone signed in again in another tab." : sentence(message));
+  session && leave(code === "bad_csrf_token" ? signedInElsewhere : sentence(message));
 retryHooks.enter = (order) => {
   const entered = enteredBy(session.name);
   entered.add(order);
   if (!entered.element.isConnected) location.hash = "#overview";
 };
-hooks.onTrouble = (message) =>
-  session && show(trouble, message && `What is shown may be out of date. ${message}`);
+hooks.onTrouble = (message) => trouble.update(session && message);
 addEventListener("hashchange", showScreen);
 // A browser that never had a session needs no reason.
-get("/v1/session").then(enter, ({ message }) =>
-  leave(message.startsWith("your session ended") && sentence(message)),
-);
+get("/v1/session").then(enter, ({ code, message }) => {
+  const isNewcomer = code === "not_signed_in" && !message.startsWith("your session ended");
+  leave(!isNewcomer && sentence(message));
+});

@@ -1,9 +1,22 @@
 // Requests that wait for a second clerk.
-import { call, get, keepFresh } from "./api.js";
+import { get, keepFresh, sendDecision } from "./api.js";
 import { answersPayment, column, contentOf, describe, hasAmount, refOf } from "./columns.js";
 import { consentsCard } from "./consents.js";
 import { ask } from "./dialog.js";
-import { button, card, h, hint, live, problemBox, reveal, show, table } from "./dom.js";
+import {
+  button,
+  card,
+  field,
+  h,
+  hint,
+  input,
+  live,
+  problemBox,
+  reveal,
+  show,
+  table,
+} from "./dom.js";
+import { filterForm } from "./filters.js";
 import { count, money, totalOf } from "./format.js";
 import { outcomesCard } from "./outcomes.js";
 import { selection } from "./selection.js";
@@ -11,10 +24,12 @@ import { selection } from "./selection.js";
 const pageSize = 200;
 const maxAtOnce = 1000;
 const filesRefreshMs = 10000;
+const notFinal = "That is saved, and is final once the ledger has answered.";
+// `rest` is said while the ledger has yet to answer.
 const decisions = {
-  Approve: { path: "/v1/approvals/approve", past: "Approved" },
-  Reject: { path: "/v1/approvals/reject", past: "Rejected" },
-  Withdraw: { path: "/v1/approvals/withdraw", past: "Withdrew" },
+  Approve: { path: "/v1/approvals/approve", past: "Approved", rest: "See the outcome below." },
+  Reject: { path: "/v1/approvals/reject", past: "Rejected", rest: notFinal },
+  Withdraw: { path: "/v1/approvals/withdraw", past: "Withdrew", rest: notFinal },
 };
 
 export function policyText({ approval_above: above }) {
@@ -57,7 +72,7 @@ function filesCard(signal, verbsFor, decide) {
       problem.attempt(async () => {
         const { rows } = await get(`/v1/imports/${upload.id}/approvals`);
         if (rows.length === 0) throw new Error("No row of this file awaits approval now.");
-        decide(verb, rows);
+        decide(verb, rows.map((row) => ({ entered_by: upload.entered_by, ...row })));
       });
     return button(verb, onclick, { "aria-label": `${verb} ${upload.name}` });
   };
@@ -81,7 +96,7 @@ function filesCard(signal, verbsFor, decide) {
 
 export function approvalsScreen(session, signal) {
   const problem = problemBox();
-  const done = h("p", { class: "done", role: "status" });
+  const done = h("p", { class: "said", role: "status" });
   const outcomes = outcomesCard("Approved by you");
   const isApprover = session.roles.includes("approve");
   const isOwn = (entered) => entered.entered_by === session.name;
@@ -92,12 +107,19 @@ export function approvalsScreen(session, signal) {
   const send = async (verb, requests) => {
     show(done);
     await problem.attempt(async () => {
-      for (let end = 0; end < requests.length;) {
+      let isFinal = true;
+      for (let end = 0; end < requests.length; ) {
         const some = requests.slice(end, (end += maxAtOnce));
-        await call("POST", decisions[verb].path, { requests: some.map(contentOf) });
+        const decide = async () => {
+          const body = { requests: some.map(contentOf) };
+          const answer = await sendDecision(decisions[verb].path, body);
+          isFinal &&= answer.final;
+          return some.map((each) => ({ ...each, status: "pending" }));
+        };
+        await (verb === "Approve" ? outcomes.watch(decide) : decide());
         chosen.untick(some);
-        if (verb === "Approve") outcomes.add(some.map((each) => ({ ...each, status: "pending" })));
-        reveal(done, `${decisions[verb].past}: ${summarise(requests.slice(0, end))}.`);
+        const what = `${decisions[verb].past}: ${summarise(requests.slice(0, end))}.`;
+        reveal(done, what, !isFinal && ` ${decisions[verb].rest}`);
       }
     });
     refresh();
@@ -119,7 +141,7 @@ export function approvalsScreen(session, signal) {
       ),
   );
   const list = live(
-    ({ policy, count: all, requests }) => {
+    ({ policy, count: all, requests, next_after: next, page, isFiltered }) => {
       const others = isApprover ? requests.filter((request) => !isOwn(request)) : [];
       const { time, operation, ref, amount, clerk } = column;
       const cell = (request) => verbsFor(request).map(action(request));
@@ -133,16 +155,46 @@ export function approvalsScreen(session, signal) {
       ];
       return [
         hint(policyText(policy)),
-        table([...chosen.columnsFor(others), ...columns], requests, "Nothing awaits approval."),
-        all > requests.length && hint(`These are the oldest ${requests.length} of ${count(all)}.`),
+        table(
+          [...chosen.columnsFor(others), ...columns],
+          requests,
+          isFiltered ? "Nothing matches." : "Nothing awaits approval.",
+        ),
+        (page > 0 || next !== null) && [
+          hint(`This is page ${page + 1}, with the oldest first. ${count(all)} await approval.`),
+          h(
+            "div",
+            { class: "buttons" },
+            page > 0 && button("Previous page", () => turnTo(starts.slice(0, page - 1))),
+            next !== null && button("Next page", () => turnTo([...starts.slice(0, page), next])),
+          ),
+        ],
       ];
     },
     { id: "approvals" },
   );
+  let starts = []; // Where each page after the first starts, up to the one that is shown.
+  const turnTo = (newer) => {
+    starts = newer;
+    refresh();
+  };
+  const filters = filterForm(
+    () => turnTo([]),
+    field("Reference or name", input("search", { type: "search" })),
+  );
+  const readPage = async () => {
+    const [query, page] = [filters.values(), starts.length];
+    const waiting = await get("/v1/approvals", { ...query, limit: pageSize, after: starts.at(-1) });
+    if (waiting.requests.length > 0 || page === 0) {
+      return { ...waiting, page, isFiltered: query.search !== "" };
+    }
+    starts = starts.slice(0, page - 1);
+    return readPage();
+  };
   const files = filesCard(signal, verbsFor, decide);
   const payments = new Map();
   const refresh = keepFresh(signal, async () => {
-    const waiting = await get("/v1/approvals", { limit: pageSize });
+    const waiting = await readPage();
     await addPayments(waiting.requests, payments);
     list.update({ policy: await get("/v1/policy"), ...waiting });
     await outcomes.follow();
@@ -150,7 +202,15 @@ export function approvalsScreen(session, signal) {
   return [
     isApprover && consentsCard(session, signal),
     files.element,
-    h("section", { class: "card" }, list.element, chosen.element, problem.element, done),
+    h(
+      "section",
+      { class: "card" },
+      filters.element,
+      list.element,
+      chosen.element,
+      problem.element,
+      done,
+    ),
     outcomes.element,
   ];
 }

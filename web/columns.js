@@ -1,6 +1,7 @@
 // The words, columns and figures that screens share.
 import { h } from "./dom.js";
 import { capitalise, money, when } from "./format.js";
+import { standingOf } from "./standing.js";
 
 // What comes before the counterparty's name: in the party's own request, and in one that it received.
 const phrases = {
@@ -21,10 +22,6 @@ export function answersPayment({ operation }) {
   return ["accept", "return"].includes(operation);
 }
 
-export function isOpen({ status }) {
-  return ["pending", "awaiting_approval"].includes(status);
-}
-
 export function describe(request) {
   const name = request.operation === "opening" ? "Opening limit" : capitalise(request.operation);
   if (!request.counterparty) return name;
@@ -39,11 +36,8 @@ function particulars({ details }) {
 }
 
 export function status(request) {
-  const receipt = request.receipt && `Receipt ${request.receipt.position}`;
-  return [
-    h("span", { class: `badge ${request.status}` }, capitalise(request.status)),
-    h("span", { class: "detail" }, request.reason?.message ?? receipt),
-  ];
+  const { kind, label, detail } = standingOf(request);
+  return [h("span", { class: `badge ${kind}` }, label), h("span", { class: "detail" }, detail)];
 }
 
 function clerks(request) {

@@ -1,170 +1,143 @@
 // What a clerk entered on this page, each followed to its final answer. A list outlasts changes
 // of screen, and rests while its clerk is signed out.
-import { call, get, isSignedInAs, pause, withQuery } from "./api.js";
-import { column, describe, hasAmount, isOpen, status } from "./columns.js";
+import { isSignedInAs, pause, withQuery } from "./api.js";
+import { column, describe, hasAmount, status } from "./columns.js";
+import { deliver, readAgain } from "./delivery.js";
 import { button, h, show } from "./dom.js";
-import { money, parseAmount, requireAmount, sentence, when } from "./format.js";
-import { canBeRetried, retryButton } from "./retry.js";
+import { money, parseAmount, requireAmount, sentence } from "./format.js";
+import { retryButton } from "./retry.js";
+import { awaitsBank, canBeRetried, earlierEntryOf, hasFailed, isOpen } from "./standing.js";
 
 const keptLines = 3;
 const lists = new Map();
-let undelivered = 0;
-
-// The wallet finishes whatever it has taken, so only what it has not confirmed needs this page.
-addEventListener("beforeunload", (event) => undelivered > 0 && event.preventDefault());
 
 // A draw with its payment is shown as one request. It stands as the draw does until that has
-// committed, and then as the payment does.
-function asOne({ draw, pay }, { operation, counterparty }) {
-  const part = draw.status === "committed" && pay ? pay : draw;
+// committed, and then as the payment does. If the draw fails, it is pending until the payment has
+// been withdrawn, since only then can both be tried again.
+function asOne([draw, pay], { operation, counterparty }) {
+  if (operation !== "draw-and-pay") return draw;
+  const isDrawn = draw.status === "committed";
+  const followsPay = pay && (isDrawn || (hasFailed(draw) && pay.status === "pending"));
+  const positions = [draw, pay].map((part) => part?.receipt?.position ?? 0);
   return {
-    ...part,
+    ...(followsPay ? pay : draw),
     operation,
     counterparty: pay?.counterparty ?? counterparty,
-    repeat: draw.repeat,
+    repeat: draw.repeat && (pay?.repeat ?? true),
+    isDrawn,
+    lastReceipt: Math.max(...positions),
   };
 }
 
-async function send(order) {
-  const { operation, ...content } = order;
-  if (operation !== "draw-and-pay") return call("POST", "/v1/requests", order);
-  return asOne(await call("POST", "/v1/draw-and-pay", content), order);
+// A bank may take days, so the more lines a list has, the less often each of them asks.
+function pauseFor(request, list) {
+  if (request.status === "pending") return pause(200);
+  return pause(Math.max(2000, 200 * list.element.childElementCount));
 }
 
-async function readAgain(request) {
-  const wait = request.status === "pending" ? 10 : 0;
-  const read = (operation) => get("/v1/requests", { operation, ref: request.ref, wait });
-  if (request.operation !== "draw-and-pay") return read(request.operation);
-  const draw = await read("draw");
-  return asOne({ draw, pay: draw.status === "committed" && (await read("pay")) }, request);
+function remarkOn(request) {
+  if (!hasFailed(request)) return null;
+  return [
+    request.isDrawn && "The amount is still drawn: pay it again, or repay it. ",
+    request.repeat && `This is the earlier answer, to the entry ${earlierEntryOf(request)}.`,
+  ];
 }
 
-// Sending an order twice enters it once, so it is sent until the wallet answers.
-async function deliver(clerk, order, onLost) {
-  ++undelivered;
-  try {
-    for (; ; await pause(1000)) {
-      try {
-        if (isSignedInAs(clerk)) return await send(order);
-      } catch (error) {
-        if (!error.passes) throw error;
-        if (error.code === "unreachable") onLost();
-      }
-    }
-  } finally {
-    --undelivered;
-  }
-}
-
-async function follow(clerk, request, onState) {
-  onState(request);
-  while (isOpen(request)) {
-    await pause(request.status === "pending" ? 200 : 2000);
-    if (document.hidden || !isSignedInAs(clerk)) continue;
-    const newer = await readAgain(request).catch(() => request);
-    if (newer.status !== request.status) onState(newer);
-    request = newer;
-  }
-}
-
-function explainRepeat(request) {
-  return canBeRetried(request)
-    ? `This is the earlier answer, to the entry of ${when(request.entered_at)}.`
-    : "Entered before, so it counts once.";
-}
-
-// Committed is not yet paid out.
-function paymentLink({ operation, status, ref }) {
-  const href = withQuery("#payments", { search: ref });
-  return (
-    operation === "draw-and-pay" &&
-    status === "committed" &&
-    h("a", { href }, "See the bank's answer")
-  );
+function paymentLink({ payment, ref }) {
+  return payment && h("a", { href: withQuery("#payments", { search: ref }) }, "See the payment");
 }
 
 function explainConflict(holder) {
   const what = `${describe(holder)} ${money(holder.amount)}`;
   return canBeRetried(holder)
-    ? `Under this reference, ${what} was ${holder.status} earlier.`
+    ? `Under this reference, ${what} was ${holder.undone ? "undone" : holder.status} earlier.`
     : `This reference is taken: ${what}.`;
 }
 
+function draw(line, request, remark, action) {
+  const amount = parseAmount(request.amount);
+  const needsALook = hasFailed(request) || request.repeat;
+  line.classList.toggle("failed", hasFailed(request));
+  line.dataset.key = `${request.operation} ${request.ref}`;
+  show(
+    line,
+    h("div", {}, h("strong", {}, describe(request)), " ", column.ref.cell({ ref: request.ref })),
+    h("div", { class: "number" }, hasAmount(request) && (amount ? money(amount) : request.amount)),
+    h(
+      "div",
+      { class: "outcome" },
+      status(request),
+      h("span", { class: "detail" }, remark),
+      action,
+      needsALook && button("Dismiss", () => line.remove(), { class: "link" }),
+    ),
+  );
+}
+
+async function follow(line, list, order, parts) {
+  for (let shown; ; ) {
+    const request = asOne(parts, order);
+    const text = JSON.stringify(request);
+    if (text !== shown) {
+      const action = canBeRetried(request) ? retryButton(request) : paymentLink(request);
+      draw(line, request, remarkOn(request), action);
+      list.onAnswer();
+    }
+    shown = text;
+    if (!line.parentNode || !(parts.some(isOpen) || awaitsBank(request))) return;
+    await pauseFor(request, list);
+    if (document.hidden || !isSignedInAs(list.clerk)) continue;
+    parts = await readAgain(parts).catch(() => parts);
+  }
+}
+
 // `typed` is an order with its amount as the clerk wrote it.
-function lineFor(clerk, typed, list, isFromForm) {
-  const line = h("li");
-  const draw = (request, remark, action) => {
-    const amount = parseAmount(request.amount);
-    const hasFailed = canBeRetried(request) || request.status === "not_entered";
-    line.classList.toggle("failed", hasFailed);
-    line.dataset.key = `${request.operation} ${request.ref}`;
-    show(
-      line,
-      h("div", {}, h("strong", {}, describe(request)), " ", column.ref.cell(request)),
-      h(
-        "div",
-        { class: "number" },
-        hasAmount(request) && (amount ? money(amount) : request.amount),
-      ),
-      h(
-        "div",
-        { class: "outcome" },
-        status(request),
-        h("span", { class: "detail" }, remark),
-        action,
-        hasFailed && button("Dismiss", () => line.remove(), { class: "link" }),
-      ),
-    );
-  };
+async function enter(line, list, typed, isFromForm) {
   const correct = () => {
     line.remove();
     list.draft = typed;
     location.hash = "#overview";
     list.onCorrect(typed);
   };
-  const run = async () => {
-    let mayBeSaved = false;
-    try {
-      const order = { ...typed, amount: requireAmount(typed.amount) };
-      draw({ ...order, status: "not_saved_yet" }, "Keep this page open.");
-      const first = await deliver(clerk, order, () => (mayBeSaved = true));
-      await follow(clerk, first, (request) => {
-        const remark = first.repeat && !mayBeSaved && explainRepeat(request);
-        draw(request, remark, canBeRetried(request) ? retryButton(request) : paymentLink(request));
-        list.onAnswer();
-      });
-    } catch (error) {
-      const holder = error.details?.request;
-      const doubt = mayBeSaved ? " An earlier try may have been saved: look in History." : "";
-      draw(
-        { ...typed, status: "not_entered" },
-        holder ? explainConflict(holder) : sentence(error.message) + doubt,
-        holder && canBeRetried(holder)
-          ? retryButton({ ...typed, ref: holder.ref, amount: parseAmount(typed.amount) })
-          : isFromForm && button("Correct", correct, { class: "link" }),
-      );
-    }
-  };
-  run();
-  return line;
+  try {
+    const order = { ...typed, amount: requireAmount(typed.amount) };
+    const drawUnsaved = (why = "") =>
+      draw(line, { ...order, status: "not_saved_yet" }, `Keep this page open. ${why}`);
+    drawUnsaved();
+    const parts = await deliver(list.clerk, order, (error) => drawUnsaved(sentence(error.message)));
+    await follow(line, list, order, parts);
+  } catch (error) {
+    const holder = error.details?.request;
+    const doubt = error.mayBeSaved ? " An earlier try may have been saved: look in History." : "";
+    const isConflict = holder && error.code === "conflict";
+    draw(
+      line,
+      { ...typed, ref: holder?.ref ?? typed.ref, status: "not_entered" },
+      isConflict ? explainConflict(holder) : sentence(error.message) + doubt,
+      holder && canBeRetried(holder)
+        ? retryButton({ ...holder, ...typed, ref: holder.ref, amount: parseAmount(typed.amount) })
+        : isFromForm && button("Correct", correct, { class: "link" }),
+    );
+  }
 }
 
 function newList(clerk) {
   const element = h("ul", { class: "entered", "aria-live": "polite" });
   const add = (typed, { isFromForm = false } = {}) => {
-    const line = lineFor(clerk, typed, list, isFromForm);
-    // A failure stays until it is dealt with, so that none goes unseen.
+    const line = h("li");
+    // Only successes make way, so that nothing else goes unseen.
     for (const [index, old] of [...element.children].entries()) {
-      const isRetried = typed.try_again && old.dataset.key === line.dataset.key;
-      const isDone = index + 1 >= keptLines && old.querySelector(".committed");
+      const isRetried = typed.try_again && old.dataset.key === `${typed.operation} ${typed.ref}`;
+      const isDone = index + 1 >= keptLines && old.querySelector(".committed, .accepted");
       if (isDone || (isRetried && old.matches(".failed"))) old.remove();
     }
     element.prepend(line);
+    enter(line, list, typed, isFromForm);
     element.scrollTop = 0;
     element.scrollIntoView({ block: "nearest" });
   };
   // `draft` is what the entry form holds.
-  const list = { element, add, draft: {}, onAnswer() {}, onCorrect(_typed) {} };
+  const list = { clerk, element, add, draft: {}, onAnswer() {}, onCorrect(_typed) {} };
   return list;
 }
 
@@ -173,14 +146,8 @@ export function enteredBy(clerk) {
   return lists.get(clerk);
 }
 
-// A copy of what the clerk has typed or entered and the wallet has not saved, or null.
-export function unsentBy(clerk) {
+// How many entries the clerk has typed or entered that the wallet has not saved.
+export function countUnsaved(clerk) {
   const { element, draft } = enteredBy(clerk);
-  const lines = [...element.children]
-    .filter((line) => line.querySelector(".not_saved_yet"))
-    .map((line) => line.cloneNode(true));
-  if (draft.ref || draft.amount) {
-    lines.push(h("li", {}, `${describe(draft)} ${draft.ref} ${draft.amount}: typed, not entered`));
-  }
-  return lines.length > 0 ? h("ul", { class: "entered" }, lines) : null;
+  return element.querySelectorAll(".not_saved_yet").length + (draft.ref || draft.amount ? 1 : 0);
 }

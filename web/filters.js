@@ -3,12 +3,17 @@ import { get, withQuery } from "./api.js";
 import { field, h, input, select, show } from "./dom.js";
 import { capitalise } from "./format.js";
 
+let memberLists = 0;
+
 // `onChange` runs once the clerk pauses.
 export function filterForm(onChange, ...fields) {
   const [screen, kept] = location.hash.split("?");
   let timer;
+  let applied;
+  // Leaving a field reports a change too, which must not redraw the row that is being clicked.
   const apply = () => {
-    if (!element.isConnected) return;
+    if (!element.isConnected || applied === JSON.stringify(values())) return;
+    applied = JSON.stringify(values());
     history.replaceState(null, "", withQuery(screen, values()));
     onChange();
   };
@@ -22,7 +27,8 @@ export function filterForm(onChange, ...fields) {
     { class: "fields", role: "search", oninput, onchange: oninput, onsubmit },
     fields,
   );
-  const values = () => Object.fromEntries(new FormData(element));
+  const values = () =>
+    Object.fromEntries([...new FormData(element)].map(([name, text]) => [name, `${text}`.trim()]));
   for (const [name, value] of new URLSearchParams(kept)) {
     if (element.elements[name]) element.elements[name].value = value;
   }
@@ -35,7 +41,7 @@ export function anyOf(name, values) {
 
 // It suggests the members with which `party` may deal.
 export function memberField(label, name, party) {
-  const names = h("datalist", { id: "members" });
+  const names = h("datalist", { id: `members-${++memberLists}` });
   const mayDeal = (member) =>
     member.name !== party?.name && (party?.role === "bank" || member.role === "bank");
   const load = async () => {
@@ -46,5 +52,5 @@ export function memberField(label, name, party) {
     );
   };
   const onfocus = () => names.childElementCount || load();
-  return field(label, [input(name, { list: "members", onfocus }), names]);
+  return field(label, [input(name, { list: names.id, onfocus }), names]);
 }

@@ -26,8 +26,11 @@ const amountFaults = [
   { shape: /^/, why: "Digits are grouped in threes: write the amount like 12,500.00." },
 ];
 
+// Only the width of digits and spaces is ignored. NFKC as a whole would read 10² as 102.
 function withoutDollars(text) {
-  return text.normalize("NFKC").replace(/^\s*(usd|us\$|\$)?\s*|\s*(usd|\$)?\s*$/gi, "");
+  return text
+    .replace(/[\uFF01-\uFF5E\p{Zs}]/gu, (wide) => wide.normalize("NFKC"))
+    .replace(/^\s*(usd|us\$|\$)?\s*|\s*(usd|\$)?\s*$/gi, "");
 }
 
 // What a clerk typed, as the API takes it, or null. The decimal mark is always a point.

@@ -1,12 +1,14 @@
-// Searching the history, and the requests that have no answer yet.
-import { get } from "./api.js";
+// Searching the history, and the requests that have no answer yet. The results stay current.
+import { get, keepFresh, newestSequence } from "./api.js";
 import { column, moneyColumn } from "./columns.js";
-import { button, field, h, hint, input, problemBox, show, table } from "./dom.js";
+import { button, field, h, hint, input, live, problemBox, show, table } from "./dom.js";
 import { anyOf, filterForm, memberField } from "./filters.js";
-import { count, periodOf } from "./format.js";
+import { periodOf, sentence } from "./format.js";
 import { statusColumn } from "./retry.js";
+import { awaitsBank } from "./standing.js";
 
-const maxOpen = 1000;
+const pageSize = 50;
+const maxAtOnce = 1000;
 const openLists = { awaiting_approval: "/v1/approvals", pending: "/v1/requests/pending" };
 const operations = [
   ...["draw", "repay", "grant", "release", "pay", "accept", "return", "return-release"],
@@ -22,63 +24,95 @@ const columns = [
   moneyColumn("Drawn after", (entry) => entry.balances?.drawn),
 ];
 
-// As the wallet filters the history.
-function matches(request, { search, operation, clerk, counterparty, from, until }) {
-  const fold = (text) => (text ?? "").normalize("NFKC").trim().toUpperCase();
-  const isAmong = (name, ...names) => !name || names.map(fold).includes(fold(name));
-  const { ref, entered_by, approved_by, entered_at: time } = request;
-  return (
-    fold([ref, entered_by, approved_by, request.counterparty].join("\n")).includes(fold(search)) &&
-    isAmong(operation, request.operation) &&
-    isAmong(clerk, entered_by, approved_by) &&
-    isAmong(counterparty, request.counterparty) &&
-    (!from || time >= from) &&
-    (!until || time < until)
-  );
-}
-
-async function findOpen(query) {
+async function findOpen({ status, ...query }, wanted, signal) {
+  const limit = Math.min(wanted, maxAtOnce);
   const lists = await Promise.all(
     Object.entries(openLists)
-      .filter(([status]) => !query.status || query.status === status)
-      .map(([, path]) => get(path, { limit: maxOpen, order: "newest" })),
+      .filter(([name]) => !status || status === name)
+      .map(([, path]) => get(path, { ...query, limit, order: "newest" }, signal)),
   );
   return {
-    entries: lists.flatMap((list) => list.requests).filter((request) => matches(request, query)),
-    unsearched: lists.reduce((sum, list) => sum + list.count - list.requests.length, 0),
+    requests: lists.flatMap((list) => list.requests),
+    hasMore: lists.some((list) => list.next_after !== null),
   };
 }
 
-export function historyScreen(session) {
+// Returns a function that gives the newest entries that match. A search may be slow, so after the
+// first it looks only at what is new, and back to the oldest payment that may have been decided.
+function historyFinder(query, signal) {
+  let entries = [];
+  let hasOlder = false;
+  let readTo = -1;
+  const read = (bounds, most) =>
+    get("/v1/history", { ...query, ...bounds, limit: Math.min(most, maxAtOnce) }, signal);
+  return async (wanted) => {
+    const newest = await newestSequence();
+    if (newest > readTo) {
+      const undecided = entries.filter(awaitsBank).at(-1);
+      const settledTo = undecided ? undecided.sequence - 1 : readTo;
+      const after = settledTo < 0 ? undefined : settledTo;
+      const page = await read({ after, before: newest + 1 }, wanted);
+      const isWhole = page.next_before === null;
+      const kept = entries.filter(({ sequence }) => isWhole && sequence <= settledTo);
+      hasOlder ||= !isWhole || page.entries.length + kept.length > wanted;
+      entries = [...page.entries, ...kept].slice(0, wanted);
+      readTo = newest;
+    }
+    while (hasOlder && entries.length < wanted) {
+      const page = await read({ before: entries.at(-1).sequence }, wanted - entries.length);
+      entries = [...entries, ...page.entries];
+      hasOlder = page.next_before !== null;
+    }
+    return { entries, hasOlder };
+  };
+}
+
+function resultsOf(query, signal) {
+  let wanted = pageSize;
+  const findEntries =
+    query.status in openLists
+      ? async () => ({ entries: [], hasOlder: false })
+      : historyFinder(query, signal);
+  const showOlder = () => {
+    wanted *= 2;
+    refresh();
+  };
+  const list = live(({ open, entries, hasOlder, error }) =>
+    error
+      ? h("p", { class: "problem", role: "alert" }, error)
+      : [
+          open.hasMore && hint("Only the newest of the requests with no answer yet are shown."),
+          table(columns, [...open.requests, ...entries], "Nothing matches."),
+          (hasOlder || (open.hasMore && wanted < maxAtOnce)) && button("Show older", showOlder),
+        ],
+  );
+  // A request that gets its answer meanwhile is in the history by the time that is read.
+  const refresh = keepFresh(signal, async () => {
+    try {
+      const open = await findOpen(query, wanted, signal);
+      list.update({ open, ...(await findEntries(wanted)) });
+    } catch (error) {
+      if (error.passes) throw error;
+      list.update({ error: sentence(error.message) });
+    }
+  });
+  return list.element;
+}
+
+export function historyScreen(session, signal) {
   const results = h("div", { id: "history" });
   const problem = problemBox();
-  let searches = 0;
+  // Hanging up on a search that is no longer wanted ends it in the wallet too.
+  let current = new AbortController();
+  signal.addEventListener("abort", () => current.abort());
 
-  const load = (query, earlier) =>
-    problem.attempt(async () => {
-      const search = ++searches;
-      const above = earlier ?? (await findOpen(query));
-      const page =
-        query.status in openLists
-          ? { entries: [], next_before: null }
-          : await get("/v1/history", query);
-      if (search !== searches) return;
-      const found = { ...above, entries: [...above.entries, ...page.entries] };
-      const more = () => load({ ...query, before: page.next_before }, found);
-      show(
-        results,
-        found.unsearched > 0 &&
-          hint(`${count(found.unsearched)} older requests with no answer yet were not searched.`),
-        table(columns, found.entries, "Nothing matches."),
-        page.next_before !== null && button("Show older", more),
-      );
-    });
   const search = () =>
     problem.attempt(() => {
-      ++searches;
+      current.abort();
+      current = new AbortController();
       show(results);
       const { first, last, ...rest } = filters.values();
-      load({ ...rest, ...periodOf(first, last) });
+      show(results, resultsOf({ ...rest, ...periodOf(first, last) }, current.signal));
     });
   const filters = filterForm(
     search,

@@ -1,34 +1,132 @@
-// What a clerk's decisions on this visit came to, since the ledger may still refuse one.
-import { get } from "./api.js";
-import { column, isOpen } from "./columns.js";
-import { card, hint, live, table } from "./dom.js";
+// What a clerk's decisions on this visit came to, since the ledger may still refuse one. They are
+// followed in the history, so a whole file costs a call for each thousand rows.
+import { get, newestSequence } from "./api.js";
+import { answersPayment, column, contentOf } from "./columns.js";
+import { button, card, h, hint, live, table } from "./dom.js";
 import { count } from "./format.js";
+import { awaitsBank, hasFailed, isOpen, standingOf } from "./standing.js";
 
-const maxFollowed = 200;
+const pageSize = 200;
+const maxAtOnce = 1000;
+const { operation, ref, amount, status, clerk } = column;
+const columns = [operation, ref, amount, status, clerk];
+
+// Accepting and returning a payment are one request.
+function keyOf(request) {
+  return `${answersPayment(request) ? "answer" : request.operation} ${request.ref}`;
+}
+
+// The oldest first.
+async function entriesAfter(sequence) {
+  const entries = [];
+  for (let before; before !== null; ) {
+    const after = sequence < 0 ? undefined : sequence;
+    const page = await get("/v1/history", { after, before, limit: maxAtOnce });
+    entries.push(...page.entries);
+    before = page.next_before;
+  }
+  return entries.reverse();
+}
+
+function settle(request, entry) {
+  const isSame = JSON.stringify(contentOf(entry)) === JSON.stringify(contentOf(request));
+  const reason = { message: "Another copy of the wallet used this reference first." };
+  Object.assign(request, isSame ? entry : { status: "conflict", reason });
+}
+
+function summarise(requests, wanted) {
+  const tally = new Map();
+  const rank = (request) => (hasFailed(request) ? 0 : isOpen(request) ? 1 : 2);
+  const ranked = [0, 1, 2].flatMap((first) => requests.filter((each) => rank(each) === first));
+  for (const { kind, label } of ranked.map(standingOf)) {
+    tally.set(label, { kind, label, number: (tally.get(label)?.number ?? 0) + 1 });
+  }
+  return { counts: [...tally.values()], shown: ranked.slice(0, wanted), all: ranked.length };
+}
+
+function drawOwn(title, { counts, shown, all }, showMore) {
+  const badge = ({ kind, label, number }) =>
+    h("span", { class: `badge ${kind}` }, `${count(number)} ${label.toLowerCase()}`);
+  return card(
+    title,
+    all > 1 && h("p", { class: "counts" }, counts.map(badge)),
+    table(columns, shown),
+    all > shown.length && [
+      hint(`These are ${count(shown.length)} of ${count(all)}, with failures first.`),
+      button("Show more", showMore),
+    ],
+  );
+}
+
+function drawRepeats(repeats) {
+  return card(
+    "Decided before",
+    h(
+      "p",
+      { class: "notice" },
+      "Your decision changed nothing for these. Do not wire them: " +
+        "that is for the clerk who decided first.",
+    ),
+    table(columns, repeats),
+  );
+}
 
 export function outcomesCard(title) {
   let requests = [];
-  const { operation, ref, amount, status } = column;
-  const list = live(
-    ({ shown, older }) =>
-      shown.length > 0 &&
-      card(
-        title,
-        table([operation, ref, amount, status], shown),
-        older > 0 && hint(`History has the other ${count(older)}.`),
-      ),
-    { id: "outcomes" },
-  );
-  const add = (decided) => (requests = [...decided, ...requests]);
-  const follow = async () => {
-    const shown = requests.slice(0, maxFollowed);
-    for (const request of shown.filter(isOpen)) {
-      const key = { operation: request.operation, ref: request.ref };
-      Object.assign(request, await get("/v1/requests", key));
-    }
-    const isRefused = (request) => Number(request.status === "refused");
-    shown.sort((one, other) => isRefused(other) - isRefused(one));
-    list.update({ shown, older: requests.length - shown.length });
+  let wanted = pageSize;
+  const followed = new Map(); // By key: a request, and the history's end before it was decided.
+  let unreadAfter = Infinity;
+
+  const showMore = () => {
+    wanted *= 2;
+    draw();
   };
-  return { element: list.element, add, follow };
+  const list = live(
+    ({ own, repeats }) => [
+      repeats.length > 0 && drawRepeats(repeats),
+      own.all > 0 && drawOwn(title, own, showMore),
+    ],
+    { id: "outcomes", class: "stack" },
+  );
+  const draw = () =>
+    list.update({
+      own: summarise(requests.filter(({ repeat }) => !repeat), wanted),
+      repeats: requests.filter(({ repeat }) => repeat),
+    });
+
+  // `decide()` makes the call and gives its requests, which this returns too.
+  const watch = async (decide) => {
+    const since = await newestSequence();
+    const decided = await decide();
+    for (const request of decided.filter(isOpen)) followed.set(keyOf(request), { request, since });
+    unreadAfter = Math.min(unreadAfter, since);
+    requests = decided.concat(requests);
+    draw();
+    list.element.scrollIntoView({ block: "nearest" });
+    return decided;
+  };
+  const take = (entry) => {
+    const isBanksAnswer = entry.received && answersPayment(entry);
+    const key = isBanksAnswer ? `pay ${entry.payment?.ref}` : !entry.received && keyOf(entry);
+    const { request, since } = followed.get(key) ?? {};
+    if (!request || entry.sequence <= since) return;
+    if (!isBanksAnswer) settle(request, entry);
+    else if (entry.payment.id === request.payment?.id) request.payment = entry.payment;
+    if (!isOpen(request) && !awaitsBank(request)) followed.delete(key);
+  };
+  // A decision that is made while it reads lowers `unreadAfter` again, and so misses no entry.
+  const follow = async () => {
+    let readTo = unreadAfter;
+    unreadAfter = Infinity;
+    if (followed.size === 0) return;
+    try {
+      const entries = await entriesAfter(readTo);
+      entries.forEach(take);
+      readTo = entries.at(-1)?.sequence ?? readTo;
+      draw();
+    } finally {
+      unreadAfter = Math.min(unreadAfter, readTo);
+    }
+  };
+  return { element: list.element, watch, follow };
 }

@@ -26,7 +26,7 @@ function drawTiles(balances) {
         "in-flight",
         "In flight",
         balances.in_flight,
-        `${count(balances.pending ?? 0, "request")} pending`,
+        balances.in_flight && `${count(balances.pending, "request")} pending`,
       ),
     ),
   ];

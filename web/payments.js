@@ -1,5 +1,5 @@
 // Payments to banks: where each stands, and the bank's decision on those that await it.
-import { call, download, get, keepFresh, withQuery } from "./api.js";
+import { download, get, keepFresh, sendDecision, withQuery } from "./api.js";
 import { column } from "./columns.js";
 import { ask } from "./dialog.js";
 import {
@@ -10,7 +10,6 @@ import {
   input,
   live,
   problemBox,
-  reveal,
   select,
   show,
   table,
@@ -24,15 +23,16 @@ const pageSize = 50;
 const maxShown = 1000;
 const reasons = { over_line: "Over the line", stopped: "The line was stopped" };
 const effects = {
-  accept: "The bank then owes the money. Wire it only once the payment shows as accepted.",
+  accept: "The bank then owes the money. Wire it only once it shows as accepted by you.",
   return: "The borrower gets its cash back, and no money is wired.",
 };
 
-function standing({ status, reason, answer, decided_at: decided }) {
+function standing({ status, reason, answer, decided_at: decided, decided_by: clerk }) {
   const underWay =
     answer &&
     `${answer.operation === "accept" ? "Acceptance" : "Return"} ${answer.status.replace("_", " ")}`;
-  const remarks = [reasons[reason], underWay, decided && when(decided)];
+  const by = answer?.entered_by ?? clerk;
+  const remarks = [reasons[reason], underWay, by && `by ${by}`, decided && when(decided)];
   return [
     h("span", { class: `badge ${status}` }, capitalise(status)),
     h("span", { class: "detail" }, remarks.filter((remark) => remark).join(" · ")),
@@ -61,7 +61,7 @@ function summarise(payments) {
 export function paymentsScreen(session, signal) {
   const isBank = session.party?.role === "bank";
   const problem = problemBox();
-  const done = h("p", { class: "done", role: "status" });
+  const done = h("p", { class: "said", role: "status" });
   const outcomes = outcomesCard("Decided by you");
   let wanted = pageSize;
 
@@ -70,10 +70,13 @@ export function paymentsScreen(session, signal) {
     await problem.attempt(async () => {
       // An earlier decision that an approver rejected must not stand in for this one.
       const body = { ids: payments.map(({ id }) => id), try_again: true };
-      const { requests } = await call("POST", `/v1/payments/${decision}`, body);
-      outcomes.add(requests.map((request, index) => ({ ...request, payment: payments[index] })));
+      const decided = await outcomes.watch(async () => {
+        const { requests } = await sendDecision(`/v1/payments/${decision}`, body);
+        return requests.map((request, index) => ({ ...request, payment: payments[index] }));
+      });
       chosen.untick(payments);
-      reveal(done, `Entered: ${decision} ${summarise(payments)}. The outcome is below.`);
+      const own = payments.filter((_payment, index) => !decided[index].repeat);
+      show(done, own.length > 0 && `Entered: ${decision} ${summarise(own)}. The outcome is below.`);
     });
     refresh();
   };

@@ -1,9 +1,11 @@
-// Asking afresh for a request that was refused or rejected, perhaps with another amount.
+// Asking afresh for a request that came to nothing, perhaps with another amount or at another bank.
 import { currentSession } from "./api.js";
 import { answersPayment, contentOf, describe, hasAmount, refOf, status } from "./columns.js";
 import { ask } from "./dialog.js";
 import { button, field, h, hint, input } from "./dom.js";
+import { memberField } from "./filters.js";
 import { money, requireAmount } from "./format.js";
+import { canBeRetried } from "./standing.js";
 
 // The frame replaces it with one that enters the order and shows its answer.
 export const retryHooks = { enter(_order) {} };
@@ -12,25 +14,34 @@ function openDialog(request) {
   const amount = input("amount", {
     value: money(request.amount),
     inputmode: "decimal",
-    readonly: answersPayment(request),
+    readonly: answersPayment(request) || request.isDrawn,
   });
+  const isPayment = ["pay", "draw-and-pay"].includes(request.operation);
+  const to = memberField("To", "counterparty", currentSession().party);
+  const counterparty = to.querySelector("input");
+  counterparty.value = request.counterparty;
+  // It names the failure that the clerk saw, so sending it twice asks afresh only once.
   const send = () =>
     retryHooks.enter({
       ...contentOf(request),
+      ...(isPayment && { counterparty: counterparty.value }),
       amount: requireAmount(amount.value),
       try_again: true,
+      after_receipt: request.lastReceipt ?? request.receipt?.position,
     });
+  const what = describe(isPayment ? { operation: request.operation } : request);
   ask(
-    [describe(request), " ", h("bdi", {}, refOf(request))],
+    [what, " ", h("bdi", {}, refOf(request))],
     "Enter it again",
     send,
+    isPayment && to,
     hasAmount(request) && field("Amount", amount),
-    hint("It is asked afresh under the same reference, and still counts at most once."),
+    hint(
+      request.isDrawn
+        ? "Nothing more is drawn. The payment is sent afresh under the same reference."
+        : "It is asked afresh under the same reference, and still counts at most once.",
+    ),
   );
-}
-
-export function canBeRetried(request) {
-  return ["refused", "rejected"].includes(request.status);
 }
 
 export function retryButton(request) {

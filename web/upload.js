@@ -18,9 +18,12 @@ export function uploadScreen(session, signal) {
   // Only the bytes and options that were previewed are entered.
   const enter = (query, content) =>
     problem.attempt(async () => {
-      await call("POST", withQuery("/v1/imports", query), content);
+      const upload = await call("POST", withQuery("/v1/imports", query), content);
       file = undefined;
-      show(result, h("p", { class: "done" }, `${query.name} is entered. You may leave this page.`));
+      const [kind, words] = upload.repeat
+        ? ["notice", `was entered before, by ${upload.entered_by}, and counts once.`]
+        : ["said", "is entered, and its outcome is below. You may leave this page."];
+      show(result, h("p", { class: kind }, `${query.name} ${words}`));
       imports.refresh();
     });
   const preview = async (confirmed = {}) => {

@@ -3,24 +3,28 @@
 import json
 import tempfile
 import unittest
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 from browser import Browser
-from local_cluster import LocalCluster, pledger, running_cluster
+from described import Client
+from local_cluster import LocalCluster, pledger
 
 PASSWORD = "a long enough password"
 
 
 class ClerkCase(unittest.TestCase):
     exporters: int
+    banks = 1
     cluster: LocalCluster
     folder: Path
     page: Browser
 
     @classmethod
     def setUpClass(cls) -> None:
-        cls.cluster = cls.enterClassContext(running_cluster(exporters=cls.exporters))
+        cls.cluster = cls.enterClassContext(closing(LocalCluster(cls.exporters, banks=cls.banks)))
+        cls.cluster.run("start")
         cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         cls.page = Browser(cls.folder)
         cls.addClassCleanup(cls.page.driver.quit)
@@ -58,6 +62,10 @@ class ClerkCase(unittest.TestCase):
     def command(self, *words: str | Path, exits: int = 0) -> str:
         """Runs `pledger` as the administrator of the party that was visited last."""
         return pledger(*words, "--login", self.cluster.login_file(self.party), exits=exits).stdout
+
+    def api(self, party: str = "") -> Client:
+        """The administrator's calls, by default at the party that was visited last."""
+        return Client(self.cluster.login_file(party or self.party))
 
     def balances(self) -> Any:
         return json.loads(self.command("wallet", "balances", "--json"))

@@ -116,7 +116,8 @@ class EntryTest(ClerkCase):
         self.sign_in("ann", PASSWORD)
         page.fill("#entry", ref="half typed", amount="12")
         self.command("wallet", "clerks", "remove", "ann")
-        page.expect("(?s)an administrator removed.*half typed 12", ".sign-in")
+        page.expect("(?s)an administrator removed.*has 1 request that the wallet has not saved")
+        self.assertNotIn("half typed", page.driver.page_source)
         page.look("session-ended")
 
     def test_a_phone_shows_all_that_a_decision_needs(self) -> None:

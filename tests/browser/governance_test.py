@@ -8,7 +8,7 @@ from local_cluster import pledger
 
 
 class GovernanceTest(ClerkCase):
-    exporters = 2
+    exporters = 3
 
     def test_approvers_see_whose_keys_it_names_and_the_last_signature_enacts_it(self) -> None:
         page, keys, proposal = self.page, self.folder / "loom", self.folder / "proposal.json"
@@ -36,10 +36,30 @@ class GovernanceTest(ClerkCase):
         after = json.loads(self.command("govern", "show", "--json"))
         self.assertEqual(after["members"], before["members"] + 1)
 
+    def test_an_open_page_follows_a_suspension_and_its_end(self) -> None:
+        page, party, bank = self.page, "exporter-0003", self.api("bank-01")
+
+        def enact(measure: str) -> None:
+            proposal = self.folder / f"{measure}.json"
+            self.party = "bank-01"
+            self.command("govern", "propose", measure, party, "--out", proposal)
+            self.command("govern", "post", proposal)
+            [posted] = bank("showAgenda")["proposals"]
+            bank("signPosted", id=posted["hash"])
+
+        self.start_as(party)
+        page.fill("#entry", ref="inv-1", amount="12")
+        enact("suspend")
+        page.expect("This party is suspended")
+        page.look("suspended")
+        enact("reinstate")
+        page.persist(lambda: "suspended" not in page.text(), "the banner to go")
+        page.type("50\n")
+        self.expect_answer(r"INV-1\s.*\$1,250.00.*Committed")
+
     def test_clerks_see_that_their_party_is_locked(self) -> None:
         self.start_as("exporter-0002")
         self.command("member", "lock")
-        self.page.driver.refresh()
         self.page.expect("key is locked", ".banner.trouble")
         self.page.expect(r"Available\s+\$0.00", ".tiles")
         self.enter("INV-1", "5")

@@ -42,13 +42,13 @@ class LinesPageTest(ClerkCase):
         page.click("Dismiss")
         for ref, amount in (("inv-1", "1,000"), ("inv-2", "200"), ("inv-3", "30")):
             self.enter(ref, amount)
-            self.expect_answer(f"Draw and pay to {BANK} {ref.upper()}.*Committed")
+            self.expect_answer(f"Draw and pay to {BANK} {ref.upper()}.*Awaits the bank")
         page.look("draw-and-pay")
         page.go("Lines")
         page.click(f"Draw and pay {BANK}")
         page.fill("dialog", ref="inv-4", amount="4")
         page.agree()
-        self.expect_answer("INV-4.*Committed")
+        self.expect_answer("INV-4.*Awaits the bank")
         page.expect(r"bank-01.*\$1,234.00", "#borrowed")
         page.look("lines-borrowed")
 
@@ -92,8 +92,8 @@ class LinesPageTest(ClerkCase):
         page.click("Try again", ".entered")
         page.fill("dialog", amount="100")
         page.agree()
-        self.expect_answer(r"LATE.*\$100.00.*Committed")
-        page.click("See the bank")
+        self.expect_answer(r"LATE.*\$100.00.*Awaits the bank")
+        page.click("See the payment")
         page.expect(r"(?s)LATE.*\$100.00.*Awaiting", "#payments")
 
     def test_a_bank_finds_stops_cuts_and_writes_off_a_line(self) -> None:

@@ -1,3 +1,5 @@
+#include "service/api/search.h"
+
 #include <fmt/format.h>
 
 #include "service/testing/story.h"
@@ -51,6 +53,18 @@ TEST(Search, AMembersNameIsFoundInAnyCase) {
   for (const std::string text : {"m%C3%BCller", "M%C3%9CLLER", "ller-bank"}) {
     EXPECT_EQ(service.call("viewer", "GET /v1/history?search=" + text).json()["entries"].size(), 1);
   }
+}
+
+// Otherwise each entry of a clerk whose name only holds the text would be read and decoded.
+TEST_F(Searches, TheStoreAloneRulesOutAPartOfAClerksName) {
+  const wallet::HistoryRow row = wallet::to_row(
+      {.what = wallet::Decision{{.ref = "A"}}, .clerk = "joanna", .approver = "admin"},
+      *notes::Registry::read(ledger.fields()).value());
+  const auto is_given = [&](const std::string& clerk) {
+    return Search{.clerk = clerk}.to_query().accepts(row.labels, row.text);
+  };
+  EXPECT_TRUE(is_given("joanna") && is_given("admin"));
+  for (const char* part : {"a", "jo", "anna", "adm", "min"}) EXPECT_FALSE(is_given(part)) << part;
 }
 
 TEST_F(Searches, EveryWaitingRequestCanBeReachedByPagesOrByItsReference) {

@@ -1,0 +1,59 @@
+// Where a request stands, as a clerk needs to know it. That the ledger committed it is a success
+// only if the clerk's own entry did it, and nothing has undone it since.
+import { capitalise, when } from "./format.js";
+
+const paymentLabels = {
+  awaiting: "Awaits the bank",
+  returning: "Being returned",
+  accepted: "Accepted",
+  returned: "Returned",
+};
+const undoneLabels = { resumed: "Resumed since", stopped: "Stopped since" };
+
+// The bank's acceptance or return names the payment too, but is a request of its own.
+function paymentStatusOf({ operation, payment }) {
+  return ["pay", "draw-and-pay"].includes(operation) ? payment?.status : undefined;
+}
+
+export function isOpen({ status }) {
+  return ["pending", "awaiting_approval"].includes(status);
+}
+
+export function awaitsBank(request) {
+  return ["awaiting", "returning"].includes(paymentStatusOf(request));
+}
+
+export function hasFailed(request) {
+  return (
+    ["refused", "rejected", "conflict", "not_entered"].includes(request.status) ||
+    ["returning", "returned"].includes(paymentStatusOf(request)) ||
+    Boolean(request.undone)
+  );
+}
+
+// What a member received is not its own to try again.
+export function canBeRetried({ status, undone, received }) {
+  return !received && (["refused", "rejected"].includes(status) || Boolean(undone?.may_try_again));
+}
+
+export function earlierEntryOf({ entered_by: clerk, entered_at: time }) {
+  return `${clerk ? `by ${clerk}` : "elsewhere"}${time ? ` on ${when(time)}` : ""}`;
+}
+
+// `kind` is the class that colours the label.
+export function standingOf(request) {
+  const { status, undone, reason, receipt } = request;
+  const paid = paymentStatusOf(request);
+  const detail = undone?.message ?? reason?.message ?? (receipt && `Receipt ${receipt.position}`);
+  const label =
+    paymentLabels[paid] ??
+    (undone ? (undoneLabels[undone.code] ?? capitalise(undone.code)) : capitalise(status));
+  if (!request.repeat || hasFailed(request)) {
+    return { kind: undone ? "undone" : (paid ?? status), label, detail };
+  }
+  return {
+    kind: "repeat",
+    label: "Already entered",
+    detail: `It was entered ${earlierEntryOf(request)} (${label.toLowerCase()}), and counts once.`,
+  };
+}
