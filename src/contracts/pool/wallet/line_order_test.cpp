@@ -155,21 +155,14 @@ TEST_F(LineOrder, AStopIsNotHeldUpByAFileThatAwaitsApproval) {
   EXPECT_EQ(alder.ask(send(stop, "S", 0, kMill)).outcome(), committed);
 }
 
-TEST_F(LineOrder, TheLastOfSeveralStopsAndResumptionsHolds) {
+TEST_F(LineOrder, AStopDoesNotOvertakeTheResumptionBeforeIt) {
   delay_calls(3s);
-  alder.enter(send(stop, "0", 0, kMill));
-  world.loop.run_for(50ms);
-  alder.enter(send(resume, "1", 0, kMill));
-  world.loop.run_for(970ms);
+  alder.enter(send(resume, "SLOW", 0, kMill));
+  world.loop.run_for(400ms);
+  alder.enter(send(stop, "QUICK", 0, kMill));
+  world.loop.run_for(850ms);
   delay_calls({});
-  alder.enter(send(stop, "2", 0, kMill));
   alder.settle();
-  std::vector<std::string> order;
-  for (const HistoryEntry& entry : alder.history()) {
-    if (const auto* own = std::get_if<wallet::Decision>(&entry.what))
-      order.push_back(own->request.ref);
-  }
-  EXPECT_THAT(order, ElementsAre("0", "1", "2"));
   EXPECT_TRUE(line().is_stopped);
 }
 
@@ -188,18 +181,24 @@ TEST_F(LineOrder, OfAFilesPaymentsThatDoNotBothFitTheLaterIsReturned) {
             std::pair(std::string("FIRST"), PaymentStatus::awaiting));
 }
 
+// The parameter is how long the transaction from before the restart is on its way.
+class LateTransaction : public LineOrder, public ::testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, LateTransaction,
+                         ::testing::Values(1'000, 1'400, 1'600, 5'000));
+
 // The later request is still on its way from before the restart, so the two would together take
 // more than the bank has beyond its reserve.
-TEST_F(LineOrder, ARequestApprovedAtARestartLeavesTheReserveWhole) {
-  paid("A", 700);
+TEST_P(LateTransaction, ARequestApprovedAtARestartLeavesTheReserveWhole) {
+  for (int index = 0; index < 8; ++index) {
+    world.ledger.commit(kMill, {pay, std::to_string(index), {700}, kAlder});
+  }
   world.ledger.commit(kAlder, {Operation::draw, "D", {1'000}});
   world.loop.run_for(1s);
   const std::vector orders{held(send(pay, "EARLY", 700, kPress)), send(pay, "LATE", 1'000, kPress)};
-  delay_calls(5s);
+  delay_calls(GetParam() * 1ms);
   for (const Order& order : orders) alder.enter(order);
   world.loop.run_for(1500ms);
   delay_calls({});
-  world.ledger.commit(kMill, {pay, "B", {5'000}, kAlder});
   alder.cut_power_and_restart();
   alder->when_ready([&] { approve(alder, orders[0]); });
   rest();
