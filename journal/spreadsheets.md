@@ -92,7 +92,16 @@ Debian 12 has one C or C++ library that reads the format, Orcus 0.17 (its FreeXL
 three-row workbook from openpyxl, Orcus returned no cell and no error, and it dropped the strike-through
 of a font. That workbook has inline strings, as many report generators write. So the archive is unpacked
 by libzip and parsed by Expat, as streams with limits, and we interpret the few elements that hold cells.
-That also lets a format count: `[$¥-411]#,##0` makes a number yen, and `000000` gives a reference its zeros.
+What we make of them is in [workbooks-as-shown.md](workbooks-as-shown.md).
+
+## Time that grew with the square of a cell
+
+ICU sorts a run of combining marks by insertion, so a preview of one 400 kB cell took 54 s. A limit on a
+cell's size would only have moved the cost: 4,000 references of 4 kB still took 13.5 s once the long cell
+was mended. So runs are folded 30 marks at a time, and a reference whose decomposition cannot fit is
+refused before it is respelt. Trying other shapes found that the first heading was folded again for every
+row. A cell of 16 MB, those 4,000 references, and a heading of 8 MB over 199,000 rows now each take
+under 1.5 s of CPU. Release 0.2 took 17 s for the last, and was stopped after 20 s on the others.
 
 ## What a layout remembers
 

@@ -31,7 +31,8 @@ int32_t size_to_fold_at_once(std::string_view utf8, const icu::Normalizer2& fold
   int32_t at = 0;
   for (int run = 0; at < size && run <= kLongestRun;) {
     UChar32 character = 0;
-    U8_NEXT_OR_FFFD(utf8.data(), at, size, character);
+    // NOLINTNEXTLINE(bugprone-inc-dec-in-conditions): that is inside ICU's macro.
+    U8_NEXT_OR_FFFD(utf8, at, size, character);
     run = character < 0x80 || folder.hasBoundaryBefore(character) ? 0 : run + 1;
   }
   return at;
@@ -74,7 +75,7 @@ std::string fold(std::string_view utf8) {
   PLEDGER_CHECK(U_SUCCESS(status));
   while (!utf8.empty()) {
     const int32_t size = size_to_fold_at_once(utf8, *folder);
-    folder->normalizeUTF8(0, {utf8.data(), size}, sink, nullptr, status);
+    folder->normalizeUTF8(0, utf8.substr(0, size), sink, nullptr, status);
     utf8.remove_prefix(size);
   }
   absl::StripAsciiWhitespace(&folded);

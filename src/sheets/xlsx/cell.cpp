@@ -34,9 +34,8 @@ Then StoredCell::on_start(const Element& element) {
     return text_.on_start(element);
   } else if (element.name == "f") {
     has_formula_ = true;
-  } else if (element.name == "v" && !value_) {
-    return Then::enter;
-  } else if (element.name == "is" && !std::exchange(has_inline_text_, true)) {
+  } else if ((element.name == "v" && !value_) || (element.name == "is" && !has_inline_text_)) {
+    has_inline_text_ |= element.name == "is";
     return Then::enter;
   } else if (element.name != "extLst") {
     text_.text = unknown();
@@ -66,7 +65,7 @@ std::variant<std::string, double> StoredCell::take_value() {
     text_.flaws.add(Flaw::no_result);
     return kUnknown;
   }
-  const std::string stored = value_.value_or("");
+  std::string stored = value_.value_or("");
   if (stored.empty() || (type_ == "inlineStr" && has_inline_text_)) return std::move(text_.text);
   if (has_inline_text_) return unknown();
   if (type_ == "str" || type_ == "inlineStr") return unescaped(stored);

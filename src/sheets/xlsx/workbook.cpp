@@ -47,7 +47,7 @@ std::optional<std::string> part_of_type(const std::map<std::string, Relation>& r
 // A writer may name a part that it had no need to write. Cells that do need it are refused.
 Result<std::shared_ptr<Book>> read_book(Package& package,
                                         const std::map<std::string, Relation>& relations) {
-  const auto book = std::make_shared<Book>(Book{package, package});
+  auto book = std::make_shared<Book>(Book{package, package});
   if (const auto part = part_of_type(relations, "styles"); part && package.has(*part)) {
     auto styles = read_styles(package, *part);
     PLEDGER_TRY(styles);
