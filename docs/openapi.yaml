@@ -432,10 +432,13 @@ paths:
           content:
             application/json:
               schema:
-                required: [payments, awaiting, next_before]
+                required: [payments, awaiting, decided_by, next_before]
                 properties:
                   payments: {type: array, items: {$ref: "#/components/schemas/Payment"}}
                   awaiting: {type: integer, description: How many in this direction await their bank.}
+                  decided_by:
+                    description: At a bank, the clerk who entered each decision, by the id of the payment.
+                    additionalProperties: {type: string}
                   next_before: {type: [string, "null"]}
             text/csv:
               schema: {type: string}

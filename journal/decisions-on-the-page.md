@@ -14,7 +14,8 @@ order, for a list that the number of members already bounds. Payments have no su
 **Whole names in History.** The store finds rows by a part of their text, which made "ann" match "joanna". A column for
 the clerk would have meant rewriting history. At first the route compared whole names in what the store gave back, but
 a half-typed name then had it decode every row, which took 57 s for a million. The store now looks for the name with the
-separators that stand around it in a row's text, so its summaries rule out whole blocks.
+separators that stand around it in a row's text, so its summaries rule out whole blocks. With 400,000
+entries, four such searches had kept all others out for 23 s, and now the next one is answered at once.
 
 **Requests with no answer** are not in the history. At first the page searched the newest thousand itself, to spare the
 loop that answers clerks. Its copy of the rules for references drifted from the wallet's, and the rest could not be
@@ -29,3 +30,6 @@ costs one call for each entry.
 long file. The page reads the history's new entries instead. An event stream would do too, but a wallet has few of those.
 With failures first, a screenshot still showed only successes, because the browser stayed at the foot of the long list. So
 the list scrolls inside its card, below the counts.
+
+**Who decided a payment** was first a field of the payment. Tests that compare a restored wallet's payments with the
+original's then failed, since clerks' names are not on the ledger. So the list gives the names beside the payments.

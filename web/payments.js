@@ -146,6 +146,7 @@ export function paymentsScreen(session, signal) {
       if (error.passes) throw error;
       return { payments: [], error: sentence(error.message) };
     });
+    for (const payment of page.payments) payment.decided_by = page.decided_by[payment.id];
     list.update({ ...page, isReceived: query.direction === "received" });
     await outcomes.follow();
   });

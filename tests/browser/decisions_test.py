@@ -32,11 +32,21 @@ class DecisionsTest(ClerkCase):
         page.go("Payments")
         page.click("Accept TWICE")
         [payment] = self.api()("listPayments", search="twice")["payments"]
-        self.api().hire("ann", "enter")("acceptPayments", {"ids": [payment["id"]]}, wait=30)
+        ann = self.api().hire("ann", "enter")
+        ann("acceptPayments", {"ids": [payment["id"]]}, wait=30)
         page.agree()
         page.expect("(?s)Do not wire.*TWICE.*Already entered.*by ann", "#outcomes")
         self.assertNotRegex(page.text("main"), "Decided by you|Entered: accept|Committed")
+        page.expect(r"Accepted\s*by ann", "#payments")
         page.look("decided-before")
+
+        self.party = "exporter-0001"
+        self.command("wallet", "draw-and-pay", "crossed", "70", "--to", BANK)
+        page.click("Accept CROSSED")
+        [payment] = self.api()("listPayments", search="crossed")["payments"]
+        ann("returnPayments", {"ids": [payment["id"]]}, wait=30)
+        page.agree()
+        page.expect("was already returned by ann")
 
     def test_a_colleagues_request_is_not_shown_as_the_clerks_own_success(self) -> None:
         self.start_as("exporter-0002")

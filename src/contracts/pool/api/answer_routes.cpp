@@ -38,8 +38,9 @@ Result<bool> check_open_to(const Context& context, const pool::Payment& payment,
                                                                    : "it is over its line"));
   }
   if (!*earlier || has_failed) return true;
+  const std::string by = (*earlier)->clerk.empty() ? "" : " by " + (*earlier)->clerk;
   return fail("conflict", request.ref + ((*earlier)->outcome ? " was already " : " is being ") +
-                              (is_accepting ? "returned" : "accepted"));
+                              (is_accepting ? "returned" : "accepted") + by);
 }
 
 Result<> enter_answers(Context& context, const Call::Ptr& call, const Answers& answers) {

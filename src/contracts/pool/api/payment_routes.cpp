@@ -81,6 +81,19 @@ Result<Query> read_query(const Context& context, Input input) {
   });
 }
 
+// Clerks' names are not on the ledger, so they stand apart from the payments, which are the same in
+// every copy of a wallet.
+json deciders_of(const Context& context, const std::vector<Payment>& payments) {
+  json clerks = json::object();
+  for (const Payment& payment : payments) {
+    if (!payment.is_received || payment.is_open()) continue;
+    const std::string id = to_string(payment.place);
+    const auto answer = context.wallet.find(to_wallet(pool::Operation::accept), id);
+    if (answer && *answer && !(*answer)->clerk.empty()) clerks[id] = (*answer)->clerk;
+  }
+  return clerks;
+}
+
 // `found` has one more than the limit if there is a next page, unless a search gave up at a place.
 void reply_with_page(Context& context, Call& call, const Query& query, std::vector<Payment> found,
                      std::optional<Place> next = std::nullopt) {
@@ -91,6 +104,7 @@ void reply_with_page(Context& context, Call& call, const Query& query, std::vect
   json payments = json::array();
   for (const Payment& payment : found) payments.push_back(payment_json(context, payment));
   call.reply({{"payments", std::move(payments)},
+              {"decided_by", deciders_of(context, found)},
               {"awaiting", engine_of(context).book().count_awaiting(query.filter.is_received)},
               {"next_before", next ? json(to_string(*next)) : json()}});
 }
