@@ -26,3 +26,17 @@ answer.
 Retrying the refused rows could have reopened the upload. Its counts are rebuilt after a restart by going
 through its rows, which would then need a second cursor and a saved starting count. A retry is instead an
 upload of its own, so it gets order, approvals and restarts from the same code.
+
+## What became of a file's payments
+
+An upload's counts stopped at `committed`, so a file whose payment the bank had returned read as a success.
+A bank may answer weeks after the file has finished.
+
+| Option | Why not, or why |
+| --- | --- |
+| Save the counts, and change them at each answer | Older imports would have none. In a group, a leader on release 0.2 would miss answers, and the counts would stay wrong |
+| Look up every row at each call | The page asks every two seconds, and a file may have 200,000 rows |
+| Read the rows once, and keep in memory those that can still change | Chosen. Later calls compare them with the book's open payments, and read only those that have moved |
+
+A payment shows as over its line only once its seal is read, which is after its outcome. So a call waits for
+that seal, or `pledger import` could exit 0 just before the counts changed.

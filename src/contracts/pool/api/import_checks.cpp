@@ -50,6 +50,7 @@ class Checks {
                             "it would change nothing: give it a new reference");
     }
     std::vector<sheets::BadRow> bad_rows;
+    bad_rows.reserve(problems_.size());
     for (auto& [number, problem] : problems_) bad_rows.push_back({number, std::move(problem)});
     return bad_rows;
   }
