@@ -20,12 +20,16 @@ Outcome outcome_against(const Sums& balance, const Entry& entry) {
 
 bool can_be_barred(Operation operation) { return bar(true, {}, operation).has_value(); }
 
-// Lets the entry take its part of the reserve, unless the member's whole balance lacks the amount.
+// The part of the reserve that the entry may take: none if the whole balance lacks the amount.
+Sums share_of_reserve(const Entry& entry, const Sums& balance, const Sums& reserve) {
+  const Sums wanted = Sums::of(entry.want.reserved);
+  const bool is_covered = (balance + reserve).can_take(entry.change_of_notes());
+  return is_covered ? wanted - (wanted - reserve).gains() : Sums{};
+}
+
 void draw_on_reserve(Entry& entry, const Sums& balance, const Sums& reserve) {
   const Sums change = entry.change_of_notes();
-  const Sums wanted = Sums::of(entry.want.reserved);
-  const bool is_covered = (balance + reserve).can_take(change);
-  entry.from_reserve = is_covered ? wanted - (wanted - reserve).gains() : Sums{};
+  entry.from_reserve = share_of_reserve(entry, balance, reserve);
   entry.change = change + entry.from_reserve;
 }
 
@@ -201,7 +205,7 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
       earlier.add_undecided(entry, balance);
       needed += parts_with_reserve(entry.change.losses(), reserve);
     } else if (!fixed) {
-      judge_refusal(entry, sealed, rulings);
+      judge_refusal(entry, sealed, reserve, rulings);
       if (entry.is_certain) continue;
       earlier.add_doubtful_refusal(entry, balance);
       needed += parts_with_reserve(entry.change.losses(), reserve);
@@ -215,10 +219,14 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
 
 // A refusal that turns out false takes its whole job with it. So before it is certain, it joins
 // other requests only if nothing but another member's payment can make it so.
-void Backlog::judge_refusal(Entry& entry, const Sums& sealed,
+void Backlog::judge_refusal(Entry& entry, const Sums& sealed, const Sums& reserve,
                             std::vector<Job::Item>& rulings) const {
   const size_t part = std::ranges::find(kReasons, *entry.outcome) - kReasons.begin();
-  const auto is_true_of = [&](const Sums& balance) { return (balance + entry.change)[part] < 0; };
+  // It is judged with its whole share of the reserve, which earlier requests have yet to take.
+  const auto is_true_of = [&](const Sums& balance) {
+    const Sums change = entry.change_of_notes() + share_of_reserve(entry, balance, reserve);
+    return change[part] < 0 && (balance + change)[part] < 0;
+  };
   entry.is_certain = entry.mark <= confirmed_ && is_true_of(sealed);
   entry.is_ready = entry.is_certain || is_true_of(sealed + in_flight_.gains);
   if (!entry.is_certain) return;

@@ -98,7 +98,8 @@ class Backlog {
 
  private:
   void set_in_flight(Entry& entry, bool is_in_flight);
-  void judge_refusal(Entry& entry, const Sums& sealed, std::vector<Job::Item>& rulings) const;
+  void judge_refusal(Entry& entry, const Sums& sealed, const Sums& reserve,
+                     std::vector<Job::Item>& rulings) const;
   Sums owed_to(Ticket ticket) const;
 
   Entries entries_;

@@ -274,6 +274,19 @@ TEST(Planner, WithAReserveNothingOvertakesARefusalThatIsNotCertain) {
   EXPECT_EQ(planner.take_rulings(), (std::vector<Job::Item>{{1, Outcome::no_cash}}));
 }
 
+TEST(Planner, AReleaseIsNotRefusedBeforeTheOneThatTakesItsShareOfACutIsSealed) {
+  const auto registry = registry_of({notes::Role::exporter, notes::Role::bank});
+  Planner planner;
+  planner.add({{1}, {{1000}}});
+  planner.set_reserve({{600}});
+  planner.enter({.ticket = 1, .request = {release, "A", {600}, 1}, .reserved = {{600}}});
+  planner.enter({.ticket = 2, .request = {release, "B", {500}, 1}, .reserved = {{500}}});
+  planner.on_confirmed(planner.mark());
+  EXPECT_EQ(planner.next(*registry, 8).value().items,
+            (std::vector<Job::Item>{{1, Outcome::committed}}));
+  EXPECT_TRUE(planner.take_rulings().empty());
+}
+
 TEST(Renewing, SpendsEachOfTheNotesOnceAndKeepsTheirSum) {
   Planner planner;
   std::vector<Piece> old;
