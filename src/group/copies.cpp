@@ -103,9 +103,15 @@ void CopyTaker::need(order::Index index, std::optional<NodeId> leader) {
   needed_ = index;
   if (was_needed || !is_needed()) return;
   spdlog::info("this member's store is too far behind, so it asks for a copy");
+  turn_to(leader);
+}
+
+// The last leader may be dead, and only a member that gives a copy keeps the log that follows it.
+// It asks in a later task, since a replica that is being opened has no links yet.
+void CopyTaker::turn_to(std::optional<NodeId> leader) {
   if (leader && leader != self_) giver_ = *leader;
   heard_at_ = ports_.loop.now();
-  ask();
+  ports_.loop.post(lifetime_.guard([this] { ask(); }));
 }
 
 void CopyTaker::ask() {

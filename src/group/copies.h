@@ -45,6 +45,8 @@ class CopyTaker {
 
   // It takes a copy unless the applier gets this far by other means.
   void need(order::Index index, std::optional<NodeId> leader);
+  // Asks this leader from now on, if it needs a copy.
+  void turn_to(std::optional<NodeId> leader);
   void on_part(NodeId giver, CopyPart part);
   bool is_needed() const { return needed_ > ports_.applier.received(); }
 

@@ -157,7 +157,12 @@ void Replica::on_applied() {
 void Replica::notice_leader() {
   const auto leader = std::pair(core_.term(), core_.leader());
   if (std::exchange(known_leader_, leader) == leader) return;
-  if (leader.second) spdlog::info("member {} leads term {}", *leader.second, leader.first);
+  if (leader.second) {
+    spdlog::info("member {} leads term {}", *leader.second, leader.first);
+    // The store must reach this member's own log. The new leader will say if it needs more.
+    taker_.need(status().base, leader.second);
+    taker_.turn_to(leader.second);
+  }
   if (std::exchange(runs_wallet_, false)) {
     commit_.reset();
     confirmations_.clear();

@@ -39,11 +39,11 @@ class GroupTest : public ::testing::Test {
     }
   }
 
-  void start(NodeId id) {
+  void start(NodeId id, size_t kept_log_bytes = kKeptLogBytes) {
     Machine& machine = machines[id];
     testing::VirtualProcess& process =
         *(machine.process = std::make_unique<testing::VirtualProcess>(loop));
-    machine.replica = Replica::open({id, kGroup, key, kKeptLogBytes},
+    machine.replica = Replica::open({id, kGroup, key, kept_log_bytes},
                                     {process, process, process, process, *machine.disk,
                                      std::bind_front(&GroupTest::send, this, id)},
                                     {[&machine](auto) { machine.leads = true; },
@@ -58,7 +58,9 @@ class GroupTest : public ::testing::Test {
   }
 
   void send(NodeId from, NodeId to, Message message) {
+    EXPECT_TRUE(machines[from].replica) << "a server has no links until its replica is open";
     if (machines[from].is_cut_off || machines[to].is_cut_off) return;
+    if (loses_copies && std::holds_alternative<CopyWanted>(message)) return;
     machines[to].process->after(
         1ms, [this, from, to, message] { machines[to].replica->receive(from, message); });
   }
@@ -86,10 +88,31 @@ class GroupTest : public ::testing::Test {
     return leader().value();
   }
 
+  // Returns the member that wants it and the new leader, once the one has heard of the other.
+  std::pair<NodeId, NodeId> depose_while_a_copy_is_wanted(NodeId first) {
+    const NodeId behind = (first + 1) % kMembers;
+    const NodeId successor = (first + 2) % kMembers;
+    const Replica& replica = *machines[behind].replica;
+    machines[behind].is_cut_off = true;
+    for (int index = 0; index < 40; ++index) {
+      EXPECT_TRUE(commit(first, row(std::to_string(index), kKeptLogBytes / 8)));
+    }
+    loses_copies = true;
+    machines[behind].is_cut_off = false;
+    EXPECT_TRUE(loop.run_until([&] { return replica.needs_copy(); }, 5s));
+    loop.run_for(1ms);
+    machines[first].is_cut_off = true;
+    loses_copies = false;
+    EXPECT_TRUE(loop.run_until([&] { return replica.leader() == successor; }, 5s));
+    loop.run_for(500us);
+    return {behind, successor};
+  }
+
   testing::VirtualLoop loop;
   const crypto::Key key = crypto::random_key();
   MemoryDisk::Copies copies;
   std::array<Machine, kMembers> machines;
+  bool loses_copies = false;
 };
 
 TEST_F(GroupTest, ASuccessorStartsFromAllThatCommitted) {
@@ -137,6 +160,26 @@ TEST_F(GroupTest, AMemberThatIsEmptyOrFarBehindTakesACopy) {
     EXPECT_EQ(machines[other].replica->status().standing, order::Standing::trusted);
   }
   EXPECT_LT(disk.folder().used_bytes(), 4 * kKeptLogBytes);
+}
+
+// The group can commit nothing until that member has caught up.
+TEST_F(GroupTest, AMemberThatNeedsACopyTurnsToTheNewLeader) {
+  const auto [behind, successor] = depose_while_a_copy_is_wanted(settled_leader());
+  loop.run_for(1s);
+  EXPECT_TRUE(has(behind, "39"));
+  EXPECT_TRUE(machines[successor].leads);
+}
+
+TEST_F(GroupTest, AMemberForgetsACopyThatOnlyADeposedLeaderCalledFor) {
+  const NodeId first = settled_leader();
+  stop((first + 2) % kMembers);
+  start((first + 2) % kMembers, 100 * kKeptLogBytes);
+  ASSERT_EQ(settled_leader(), first);
+  const auto [behind, successor] = depose_while_a_copy_is_wanted(first);
+  EXPECT_FALSE(machines[behind].replica->needs_copy());
+  loop.run_for(1s);
+  EXPECT_TRUE(has(behind, "39"));
+  EXPECT_EQ(machines[behind].disk->copies_adopted(), 0U);
 }
 
 // The new leader holds entries up to 40, but cannot apply them until this member acknowledges.

@@ -131,5 +131,14 @@ def empty_a_members_store_and_log(chance: Chance) -> Lasting:
 
 
 @fault(LANE)
+def delete_a_members_store(chance: Chance) -> Lasting:
+    """It keeps its log, which begins later than an empty store ends."""
+    def delete(victim: Part, _: list[Part]) -> None:
+        for file in victim.data.glob("wallet.db*"):
+            file.unlink()
+    yield from lose_disk(chance, delete)
+
+
+@fault(LANE)
 def replace_a_member(chance: Chance) -> Lasting:
     yield from lose_disk(chance, partial(replace, chance))
