@@ -107,7 +107,16 @@ function staffCard(signal) {
     { title: "Roles", cell: (clerk) => roleBoxes(clerk.roles, { onchange: setRoles(clerk) }) },
     { title: "Access", class: "actions", cell: actions },
   ];
-  const list = live(({ clerks }) => table(columns, clerks), { id: "staff" });
+  const unrecorded =
+    "The latest changes to clerks and approvals are in force, but the ledger has no record of " +
+    "them yet. If this wallet's machine is put back to an earlier state meanwhile, make them again.";
+  const list = live(
+    ({ clerks, recorded }) => [
+      recorded === false && h("p", { class: "notice", role: "status" }, unrecorded),
+      table(columns, clerks),
+    ],
+    { id: "staff" },
+  );
   const refresh = keepFresh(signal, async () =>
     list.update({ ...(await get("/v1/clerks")), changes }),
   );

@@ -12,6 +12,11 @@ namespace {
 
 using nlohmann::json;
 
+constexpr const char* kNotRecorded =
+    "pledger: a change of clerks or policy is in force, but the ledger has no mark of it yet. If\n"
+    "the wallet's machine is put back from an image before it has, make the change again.\n"
+    "`pledger wallet clerks list` says this for as long as it holds.\n";
+
 struct ClerkOptions {
   std::string name;
   std::vector<std::string> roles;
@@ -25,6 +30,16 @@ void print_clerk(const json& clerk) {
              fmt::join(clerk["roles"].get<std::vector<std::string>>(), ", "));
 }
 
+// Prints the answer to a change of clerks or policy.
+Result<> print_change(const Caller& caller, const Result<json>& answer,
+                      const std::function<void(const json&)>& for_people) {
+  PLEDGER_TRY(caller.print(answer, for_people));
+  if (answer->value("recorded", true)) return {};
+  std::fflush(stdout);
+  fmt::print(stderr, "{}", kNotRecorded);
+  throw CLI::RuntimeError(kExitNotFinal);
+}
+
 Result<> save(const Caller& caller, const ClerkOptions& clerk, bool is_new) {
   json body = json::object();
   if (is_new) body["name"] = clerk.name;
@@ -34,7 +49,8 @@ Result<> save(const Caller& caller, const ClerkOptions& clerk, bool is_new) {
     PLEDGER_TRY(content);
     body["password"] = std::string(absl::StripAsciiWhitespace(*content));
   }
-  return caller.print(is_new ? caller.api.call("POST", "/v1/clerks", body)
+  return print_change(caller,
+                      is_new ? caller.api.call("POST", "/v1/clerks", body)
                              : caller.api.call("PATCH", clerk.path(), body),
                       print_clerk);
 }
@@ -58,9 +74,10 @@ void add_bodiless(CLI::App& clerks, const char* name, const char* help, const ch
                   const char* suffix) {
   auto clerk = std::make_shared<ClerkOptions>();
   on_call(add_named(clerks, *clerk, name, help), [=](const Caller& caller) {
-    return caller.print(caller.api.call(method, clerk->path() + suffix, {}), [](const json& done) {
-      if (done.contains("token")) fmt::print("{}\n", text_of(done, "token"));
-    });
+    return print_change(caller, caller.api.call(method, clerk->path() + suffix, {}),
+                        [](const json& done) {
+                          if (done.contains("token")) fmt::print("{}\n", text_of(done, "token"));
+                        });
   });
 }
 
@@ -76,7 +93,8 @@ void add_policy(CLI::App& wallet) {
   verb->add_option("--approval-above", *above, "An amount, or none");
   on_call(*verb, [above](const Caller& caller) {
     const json body = {{"approval_above", *above == "none" ? json() : json(*above)}};
-    return caller.print(
+    return print_change(
+        caller,
         above->empty() ? caller.api.get("/v1/policy") : caller.api.call("PUT", "/v1/policy", body),
         print_policy);
   });
@@ -111,8 +129,12 @@ Result<> confirm_restore(const Caller& caller, bool is_sure) {
   for (const json& clerk : listed->at("clerks")) {
     (*stated)["clerks"].push_back({{"name", clerk["name"]}, {"roles", clerk["roles"]}});
   }
-  if (is_sure) PLEDGER_TRY(caller.api.call("POST", "/v1/restore/confirm", *stated));
-  return caller.print(stated, [&](const json& shown) {
+  if (is_sure) {
+    const auto confirmed = caller.api.call("POST", "/v1/restore/confirm", *stated);
+    PLEDGER_TRY(confirmed);
+    stated->update(*confirmed);
+  }
+  return print_change(caller, stated, [&](const json& shown) {
     for (const json& clerk : shown["clerks"]) print_clerk(clerk);
     print_policy(shown);
     fmt::print("{}\n", is_sure
@@ -137,6 +159,7 @@ void add_clerk_verbs(CLI::App& wallet) {
   on_call(*clerks.add_subcommand("list", "List the clerks"), [](const Caller& caller) {
     return caller.print(caller.api.get("/v1/clerks"), [](const json& list) {
       for (const json& clerk : list["clerks"]) print_clerk(clerk);
+      if (!list.value("recorded", true)) fmt::print(stderr, "{}", kNotRecorded);
     });
   });
   add_saving(clerks, "add", "Add a clerk", true);

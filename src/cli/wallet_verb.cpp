@@ -5,6 +5,7 @@
 #include "cli/options.h"
 #include "cli/stop_signal.h"
 #include "contracts/list.h"
+#include "group/folder/folders.h"
 #include "group/server/server.h"
 #include "service/approvals/approvals.h"
 #include "service/check.h"
@@ -13,6 +14,7 @@
 #include "service/folder/seed_file.h"
 #include "service/folder/store_file.h"
 #include "service/server.h"
+#include "wallet/marks.h"
 
 namespace pledger::cli {
 namespace {
@@ -94,13 +96,29 @@ Result<> run(const fs::path& file) {
   return {};
 }
 
+void report_repair(bool is_made) {
+  if (is_made) return fmt::print("The group has made the change.\n");
+  fmt::print("The change is not made yet. It will be once this member runs and has a leader.\n");
+  throw CLI::RuntimeError(kExitNotFinal);
+}
+
+Result<> reset_admin(const fs::path& file, bool is_restore) {
+  const auto config = config::load<Config>(file);
+  PLEDGER_TRY(config);
+  if (!service::is_in_group(config->data)) return service::reset_administrator(file, is_restore);
+  return group::reset_administrator(file, is_restore).map(report_repair);
+}
+
 // For when no approver can sign in to consent. Whoever can do this has the seed anyway.
 Result<> end_approvals(const fs::path& file) {
-  const auto config = config::load<service::Config>(file);
+  const auto config = config::load<Config>(file);
   PLEDGER_TRY(config);
-  return service::load_seed(*config)
-      .and_then([&](const notes::Seed& seed) { return service::open_storage(config->data, seed); })
-      .and_then([](const auto& storage) { return service::Approvals::remove_threshold(*storage); });
+  if (service::is_in_group(config->data)) return group::end_approvals(file).map(report_repair);
+  const auto storage = service::load_seed(*config).and_then(
+      [&](const notes::Seed& seed) { return service::open_storage(config->data, seed); });
+  PLEDGER_TRY(storage);
+  PLEDGER_TRY(wallet::Marks::want(**storage));
+  return service::Approvals::remove_threshold(**storage);
 }
 
 Result<> print_seed(const fs::path& file) {
@@ -130,13 +148,14 @@ void add_wallet_verb(CLI::App& app) {
                  check);
   add_configured(wallet, "seed", "Print the seed. Whoever has it can act as the party", print_seed);
   auto is_restore = std::make_shared<bool>();
-  add_configured(wallet, "reset-admin", "While it is stopped, write new credentials to admin.toml",
-                 [is_restore](const fs::path& file) {
-                   return service::reset_administrator(file, *is_restore);
-                 })
+  add_configured(
+      wallet, "reset-admin",
+      "While it is stopped, or on a member of a group, write new credentials to admin.toml",
+      [is_restore](const fs::path& file) { return reset_admin(file, *is_restore); })
       .add_flag("--restored", *is_restore,
                 "The data is an older copy, such as a machine's snapshot");
-  add_configured(wallet, "end-approvals", "While it is stopped, remove the approval amount",
+  add_configured(wallet, "end-approvals",
+                 "While it is stopped, or on a member of a group, remove the approval amount",
                  end_approvals);
   add_configured(wallet, "renew", "Renew the certificate that clerks see, for the next start",
                  service::renew_certificate);

@@ -16,7 +16,10 @@ class App;
 #include "contracts/list.inc"
 #undef PLEDGER_CONTRACT
 
-// Governance and disclosure build on the pool, so the service cannot include them either.
+// Marks, governance and disclosure build on the pool, so the service cannot include them either.
+namespace pledger::pool {
+std::unique_ptr<service::Plugin> make_marks_plugin();
+}
 namespace pledger::consortium {
 std::unique_ptr<service::Plugin> make_plugin();
 }
@@ -28,6 +31,7 @@ namespace pledger::contracts {
 
 inline service::Plugins make_plugins() {
   service::Plugins plugins;
+  plugins.add(pool::make_marks_plugin());
 #define PLEDGER_CONTRACT(name) plugins.add(name::make_plugin());
 #include "contracts/list.inc"
 #undef PLEDGER_CONTRACT

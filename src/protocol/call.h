@@ -12,6 +12,10 @@ struct Confirm {
   ledger::SealNumber wanted_seal = 0;
 };
 
+// Also asks whether a record would be taken: a validator whose disk has no room answers `busy`.
+// No seal has this number, so release 0.2 takes it for a plain Confirm.
+inline constexpr Confirm kConfirmWithRoom{.wanted_seal = ~ledger::SealNumber{0}};
+
 using Call = std::variant<Confirm, ledger::Record>;
 
 enum class Answer : uint8_t {

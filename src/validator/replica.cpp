@@ -215,6 +215,9 @@ void Replica::submit(ledger::Act act, Respond respond) {
 
 void Replica::confirm(const protocol::Confirm& call, Respond respond) {
   if (!is_ready()) return respond({protocol::Answer::unavailable});
+  if (call.wanted_seal == protocol::kConfirmWithRoom.wanted_seal && !upkeep_.has_disk_space()) {
+    return respond({protocol::Answer::busy});
+  }
   sealing_.want(call.wanted_seal);
   confirmations_.confirm(std::move(respond));
 }

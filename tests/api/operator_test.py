@@ -5,11 +5,12 @@ import os
 import shutil
 import unittest
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 
 from described import Client
-from local_cluster import eventually, pledger
-from promises.program import run, run_exiting
+from local_cluster import eventually, pledger, running_cluster, validator_name
+from promises.program import configure, run, run_exiting
 from wallet_case import WalletCase
 
 PASSWORD = "a long enough password"
@@ -19,9 +20,13 @@ def draw(ref: str, amount: str = "5") -> dict[str, str]:
     return {"operation": "draw", "ref": ref, "amount": amount}
 
 
-class OperatorTest(WalletCase):
-    exporters = 9
+def said_by_readyz(client: Client) -> bytes:
+    with closing(client.connect()) as connection:
+        connection.request("GET", "/readyz")
+        return connection.getresponse().read()
 
+
+class OperatorCase(WalletCase):
     def offline(self, *arguments: str, exits: int = 0) -> str:
         done = pledger("wallet", *arguments, "--config", self.config, exits=exits)
         return done.stdout + done.stderr
@@ -33,6 +38,10 @@ class OperatorTest(WalletCase):
     def put_back(self, copy: Path) -> None:
         shutil.rmtree(self.data)
         shutil.copytree(copy, self.data)
+
+
+class RestoreTest(OperatorCase):
+    exporters = 6
 
     def back_up(self) -> Path:
         return Path(self.admin("backUp")["folder"]).rename(self.folder / "backup")
@@ -92,6 +101,21 @@ class OperatorTest(WalletCase):
             return copy
         self.check_restore(snapshot_and_go_on, self.forget_generation)
 
+    def test_a_snapshot_of_the_machine_is_known_with_no_request_since(self) -> None:
+        self.check_restore(self.copy_while_stopped, self.forget_generation)
+
+    def test_a_snapshot_does_not_bring_back_credentials_that_the_operator_reset(self) -> None:
+        copy, leaked = self.copy_while_stopped(), self.admin
+        self.stop()
+        self.reset_admin()
+        self.start()
+        eventually(lambda: self.admin("listClerks").get("recorded", True), "the ledger's mark")
+        self.stop()
+        self.put_back(copy)
+        self.forget_generation()
+        self.start()
+        self.assertEqual(leaked.refusal("showSession")["code"], "not_signed_in")
+
     def test_a_wallet_that_is_only_moved_goes_on_as_it_was(self) -> None:
         self.admin("enterRequest", draw("a"), wait=60)
         self.back_up()
@@ -115,6 +139,10 @@ class OperatorTest(WalletCase):
         self.assertEqual(self.admin("showReady"), "restored\n")
         eventually(lambda: "confirm-restore" in (self.folder / "log").read_text(), "the log")
 
+
+class OperatorTest(OperatorCase):
+    exporters = 4
+
     def test_a_seed_that_is_no_members_is_not_ready(self) -> None:
         self.stop()
         other = self.folder / "other"
@@ -125,10 +153,7 @@ class OperatorTest(WalletCase):
         self.enterContext(self.cluster.wallet_run_by_hand(self.folder))
         eventually(lambda: "wrong seed" in (self.folder / "log").read_text(), "the log")
         self.assertEqual(self.admin.refusal("showBalances")["code"], "not_a_member")
-        connection = self.admin.connect()
-        self.addCleanup(connection.close)
-        connection.request("GET", "/readyz")
-        self.assertEqual(connection.getresponse().read(), b"not_a_member\n")
+        self.assertEqual(said_by_readyz(self.admin), b"not_a_member\n")
 
     def test_check_names_a_charter_of_another_ledger(self) -> None:
         self.assertIn("test ledger", self.offline("check"))
@@ -158,6 +183,28 @@ class OperatorTest(WalletCase):
                                {**client.headers, "Content-Length": str(16 << 20)})
             connection.sock.settimeout(30)
             self.assertEqual(connection.getresponse().status, status)
+
+
+class FullValidatorsTest(unittest.TestCase):
+    def test_a_wallet_is_ready_only_while_some_validator_has_room(self) -> None:
+        cluster = self.enterContext(running_cluster(exporters=1))
+        login = cluster.login_file("exporter-0001")
+        admin = Client(login)
+
+        def reserve(validator: int, mib: int) -> None:
+            name = validator_name(validator)
+            cluster.run("stop", "--only", name)
+            configure(cluster.folder / name / "validator.toml", disk_reserve_mib=mib)
+            cluster.run("start", "--only", name)
+        for validator in range(3):
+            reserve(validator, 1 << 30)
+        eventually(lambda: said_by_readyz(admin) == b"busy\n", "the wallet to say why")
+        added = pledger("wallet", "clerks", "add", "ann", "--login", login, exits=3)
+        self.assertIn("is in force", added.stderr)
+
+        reserve(1, 1)
+        eventually(lambda: said_by_readyz(admin) == b"ready\n", "the wallet to be ready")
+        eventually(lambda: admin("listClerks")["recorded"], "the ledger's mark")
 
 
 def expire(file: Path, authority: Path) -> None:

@@ -179,7 +179,8 @@ class WalletGroupTest(unittest.TestCase):
         go_alone: list[str | Path] = ["wallet", "group", "go-alone", "--config", config]
         self.assertIn("running", pledger(*go_alone, "--accept-loss", exits=1).stderr)
         self.cluster.run("stop", "--only", *(f"wallets/{name}" for name in self.names))
-        self.assertIn("group", pledger("wallet", "reset-admin", "--config", config, exits=1).stderr)
+        self.assertIn("not made yet",
+                      pledger("wallet", "end-approvals", "--config", config, exits=3).stdout)
         self.assertIn("answered 202", pledger(*go_alone, exits=1).stdout)
 
         pledger(*go_alone, "--accept-loss")
@@ -200,6 +201,62 @@ class WalletGroupTest(unittest.TestCase):
             (folder / "old").rename(folder / "data")
         self.start()
         self.assertEqual(self.call(0, "GET", "/v1/session")[0], 401)
+        self.confirm_restore_from_a_follower()
+
+    def test_a_group_whose_machines_are_all_put_back_misses_a_removal(self) -> None:
+        self.start()
+        self.wallet("clerks", "add", "leaver", "--roles=enter")
+        leaver = {"Authorization": "Bearer " + self.wallet("clerks", "token", "leaver").strip()}
+        self.cluster.run("stop")
+        for folder in self.folders:
+            shutil.copytree(folder / "data", folder / "old")
+        self.start()
+        self.wallet("clerks", "remove", "leaver")
+        self.cluster.run("stop")
+        for folder in self.folders:
+            shutil.rmtree(folder / "data")
+            (folder / "old").rename(folder / "data")
+            (folder / "data.generation").unlink(missing_ok=True)
+        self.start()
+        self.assertEqual(self.call(0, "GET", "/v1/session", None, leaver)[0], 401)
+        self.confirm_restore_from_a_follower()
+
+    def confirm_restore_from_a_follower(self) -> None:
+        """The group must then outlast its leader as before."""
+        first = self.leader()
+        follower = (first + 1) % 3
+        pledger("wallet", "reset-admin", "--config", self.folders[follower] / "wallet.toml")
+        self.login = self.folders[follower] / "admin.toml"
+        self.assertTrue(self.call(first, "GET", "/v1/session")[1]["restored"])
+        self.wallet("confirm-restore", "--yes")
+        self.strike(first, signal.SIGKILL)
+        self.assertIn("committed", self.wallet("draw", "A", "1.00"))
+
+    def test_a_repair_on_a_stopped_member_is_made_once(self) -> None:
+        self.start()
+        self.wallet("policy", "--approval-above", "100")
+        member, only = self.folders[2], f"--only=wallets/{self.names[2]}"
+        repair = member / "data/group.repair"
+        self.cluster.run("stop", only)
+        pledger("wallet", "end-approvals", "--config", member / "wallet.toml", exits=3)
+        asked = repair.read_bytes()
+        self.cluster.run("start", only)
+        eventually(lambda: not repair.exists(), "the repair")
+        self.assertIn("No request needs approval", self.wallet("policy"))
+
+        self.wallet("policy", "--approval-above", "200")
+        repair.write_bytes(asked)
+        eventually(lambda: not repair.exists(), "the repair to be sent again")
+        self.assertIn("200.00", self.wallet("policy"))
+
+    def test_a_member_that_has_lost_only_its_store_catches_up(self) -> None:
+        self.start()
+        self.wallet("draw", "A", "1.00")
+        self.cluster.run("stop", f"--only=wallets/{self.names[2]}")
+        for file in self.folders[2].glob("data/wallet.db*"):
+            file.unlink()
+        self.start()
+        self.assertIn("took a copy", (self.folders[2] / "log").read_text())
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ from promises.program import PLEDGER, configure, run
 from promises.record import BalanceRead, HistoryRead, Knock, LinesRead, Start, StatementRead, Tape
 
 NEWEST_PAGE = 12
+IN_FORCE = (200, 202)  # A change of clerks holds whether or not the ledger has its mark yet.
 TOKENS_TRIED = 3
 
 
@@ -78,12 +79,12 @@ class Wallet(Part):
         clerks = [{"name": one["name"], "roles": one["roles"]} for one in listed["clerks"]]
         for name in {clerk["name"] for clerk in clerks} - {"admin"}:
             status, issued = self.send("POST", f"/v1/clerks/{name}/token")
-            if status != 200:
+            if status not in IN_FORCE:
                 return False
             self.tokens[name] = issued["token"]
         stated = {"clerks": clerks, **self.send("GET", "/v1/policy")[1]}
         self.must_refuse = False
-        return self.send("POST", "/v1/restore/confirm", stated)[0] == 200
+        return self.send("POST", "/v1/restore/confirm", stated)[0] in IN_FORCE
 
     def knocked(self, what: str, status: int) -> None:
         if status != LOST and status < 500:
@@ -93,14 +94,14 @@ class Wallet(Part):
         name = next(self.passers_by)
         self.ask("POST", "/v1/clerks", {"name": name, "roles": ["view"]})
         status, issued = self.ask("POST", f"/v1/clerks/{name}/token")
-        if status == 200:
+        if status in IN_FORCE:
             self.hired.append((name, issued["token"]))
 
     def remove_passer_by(self, sparing: int = 0) -> bool:
         if len(self.hired) <= sparing:
             return False
         name, token = self.hired.pop(0)
-        is_removed = self.ask("DELETE", f"/v1/clerks/{name}")[0] == 200
+        is_removed = self.ask("DELETE", f"/v1/clerks/{name}")[0] in IN_FORCE
         self.ended_tokens += [token] * is_removed
         return is_removed
 

@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/files.h"
 #include "crypto/random.h"
 #include "group/folder/member_disk.h"
+#include "group/folder/repair_file.h"
 #include "service/clerks/provenance.h"
 #include "service/client/login.h"
 #include "service/folder/folder.h"
@@ -162,6 +164,19 @@ Result<std::shared_ptr<wallet::Storage>> open_for_forming(const Source& source) 
   return fail("restored", "this wallet was restored: run it and confirm its clerks first");
 }
 
+Result<bool> repair(const Source& source, const service::Repair& repair) {
+  using namespace std::chrono_literals;
+  const RepairFile file(source.config.data, source.seed);
+  PLEDGER_TRY(file.add(repair));
+  const bool is_running = !open_member_disk(source.config.data, source.seed);
+  const auto give_up_at = std::chrono::steady_clock::now() + (is_running ? 30s : 0s);
+  for (;; std::this_thread::sleep_for(50ms)) {
+    const auto waiting = file.load();
+    PLEDGER_TRY(waiting);
+    if (!*waiting || std::chrono::steady_clock::now() >= give_up_at) return !*waiting;
+  }
+}
+
 }  // namespace
 
 Result<> form(const fs::path& config_file, const NewGroup& group) {
@@ -218,6 +233,23 @@ Result<> replace(const fs::path& config_file, NodeId id, const NewMember& member
   return file.save(*survivor);
 }
 
+Result<bool> reset_administrator(const fs::path& config_file, bool is_restore) {
+  const auto source = Source::open(config_file);
+  PLEDGER_TRY(source);
+  const auto member = MemberFile(source->config.data, source->seed).load();
+  PLEDGER_TRY(member);
+  const auto administrator = service::NewAdministrator::of(source->config);
+  PLEDGER_TRY(administrator.write_login(source->folder));
+  PLEDGER_TRY(write_login(source->folder, source->folder, *member));
+  return repair(*source, {.administrator = administrator.clerk, .is_restore = is_restore});
+}
+
+Result<bool> end_approvals(const fs::path& config_file) {
+  return Source::open(config_file).and_then([](const Source& source) {
+    return repair(source, {.ends_approvals = true});
+  });
+}
+
 Result<uint64_t> go_alone(const fs::path& config_file) {
   const auto source = Source::open(config_file);
   PLEDGER_TRY(source);
@@ -235,6 +267,7 @@ Result<uint64_t> go_alone(const fs::path& config_file) {
   PLEDGER_TRY(service::mark_as_backup(data, source->seed));
   PLEDGER_TRY(remove_tree(data / service::kMemberFile));
   PLEDGER_TRY(remove_tree(data / kLogFolder));
+  PLEDGER_TRY(remove_tree(data / kRepairFile));
   PLEDGER_TRY(service::reset_administrator(config_file, true));
   return applied->unix_time_ms;
 }

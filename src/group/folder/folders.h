@@ -24,6 +24,12 @@ Result<> form(const std::filesystem::path& config_file, const NewGroup& group);
 // running, then shuts the old machine out and tells the third member.
 Result<> replace(const std::filesystem::path& config_file, NodeId id, const NewMember& member);
 
+// As `reset-admin` and `end-approvals` on one machine, but the member may be running, and the
+// leader makes the change. Each returns whether it has, and otherwise the change waits in this
+// member's folder until the member runs and has a leader.
+Result<bool> reset_administrator(const std::filesystem::path& config_file, bool is_restore);
+Result<bool> end_approvals(const std::filesystem::path& config_file);
+
 // Makes a stopped member a wallet on one machine. It counts as restored, since the other two may
 // have committed more. Returns when the newest change that it holds was made, or 0.
 Result<uint64_t> go_alone(const std::filesystem::path& config_file);

@@ -3,6 +3,7 @@
 #include "group/folder/member_disk.h"
 #include "group/server/forwarder.h"
 #include "group/server/links.h"
+#include "group/server/repairs.h"
 #include "group/server/status.h"
 #include "group/server/tenure.h"
 #include "service/check.h"
@@ -81,8 +82,10 @@ class Process final : public service::Server {
                                    std::bind_front(&Process::on_parcel, this),
                                    std::bind_front(&Reach::receive, &*reach_),
                                    std::bind_front(&Process::on_closed, this)});
+    PLEDGER_TRY(links_->open());
     note_generation_later();
-    return links_->open();
+    repairs_.emplace(loop_, RepairFile(config_.data, materials_.seed), forwarder_);
+    return {};
   }
 
   // The leader's service does the same for itself. So whoever leads next can tell if all three
@@ -177,6 +180,7 @@ class Process final : public service::Server {
   std::optional<Reach> reach_;
   std::optional<Links> links_;
   Forwarder forwarder_;
+  std::optional<Repairs> repairs_;
   // Calls that came once it was elected, and before its store had caught up.
   std::vector<std::pair<NodeId, Parcel>> before_tenure_;
   std::unique_ptr<Tenure> tenure_;

@@ -14,6 +14,11 @@ std::string_view state_of(const Replica& replica, const order::Status& status) {
   return status.standing == order::Standing::trusted ? "trusted" : "recovering";
 }
 
+// A member with a log and no store votes, but could not run the wallet.
+NodeId may_fail(const Replica& replica, const order::Status& status) {
+  return replica.needs_copy() ? 0 : status.may_fail;
+}
+
 std::string metrics_text(NodeId self, const Replica& replica) {
   const order::Status status = replica.status();
   std::vector<prometheus::MetricFamily> families;
@@ -25,7 +30,8 @@ std::string metrics_text(NodeId self, const Replica& replica) {
   };
   add("leads", status.leader == self,
       "Whether this member leads. The other metrics are the leader's.");
-  add("may_fail", status.may_fail, "How many more members may fail with the wallet going on.");
+  add("may_fail", may_fail(replica, status),
+      "How many more members may fail with the wallet going on.");
   add("term", status.term, "It rises with each election.");
   add("unapplied_entries",
       status.commit - std::min(status.commit, replica.applier().applied().index),
@@ -60,7 +66,7 @@ net::HttpReply status_reply(NodeId self, const Replica& replica) {
                            {"leader", status.leader ? nlohmann::json(*status.leader) : nullptr},
                            {"term", status.term},
                            {"state", state_of(replica, status)},
-                           {"may_fail", status.may_fail},
+                           {"may_fail", may_fail(replica, status)},
                            {"waiting_for", status.waiting_for}},
                           status.in_quorum ? kOk : kUnavailable));
 }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "group/server/repairs.h"
+
 namespace pledger::group {
 namespace {
 
@@ -127,7 +129,12 @@ void Tenure::serve(CallId id, net::HttpRequest request) {
   auto channel = std::make_unique<Channel>(*this, id, call->second.is_wanted);
   runtime_.loop().post(
       [this, request = std::move(request), channel = std::move(channel)]() mutable {
-        runtime_.service().handle(std::move(request), std::move(channel));
+        service::Service& service = runtime_.service();
+        if (request.method != kRepairMethod) {
+          return service.handle(std::move(request), std::move(channel));
+        }
+        const auto repair = decode<service::Repair>(request.body);
+        if (repair) service.repair(*repair, std::move(channel));
       });
 }
 

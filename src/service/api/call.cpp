@@ -63,9 +63,13 @@ void Call::send_error(const Error& error, const nlohmann::json& details, net::He
   send(error_reply(error, details, std::move(headers)));
 }
 
-void Call::send(net::HttpReply reply) { channel_->send(guarded(std::move(reply))); }
+void Call::send(net::HttpReply reply) {
+  if (!is_answered_.exchange(true)) channel_->send(guarded(std::move(reply)));
+}
 
 void Call::begin_stream(std::string content_type) {
+  if (is_answered_.exchange(true)) return;
+  is_streaming_ = true;
   channel_->begin_stream(with_guards({{"Content-Type", std::move(content_type)}}));
 }
 

@@ -1,6 +1,7 @@
 // One HTTP request and the way to answer it, with no socket in sight.
 #pragma once
 
+#include <atomic>
 #include <nlohmann/json.hpp>
 
 #include "net/http.h"
@@ -18,7 +19,7 @@ class Channel {
   virtual bool is_open() const = 0;  // Whether the client still waits. Any thread may ask.
 };
 
-// Any one thread may answer it.
+// Any thread may answer it. Only the first answer is sent.
 class Call {
  public:
   using Ptr = std::shared_ptr<Call>;
@@ -32,7 +33,8 @@ class Call {
   void send(net::HttpReply reply);
 
   void begin_stream(std::string content_type);
-  bool write(std::string_view chunk) { return channel_->write(chunk); }
+  bool write(std::string_view chunk) { return is_streaming_ && channel_->write(chunk); }
+  bool is_answered() const { return is_answered_; }
   // False once the caller has gone, so that long work for it can stop.
   bool is_wanted() const { return channel_->is_open(); }
 
@@ -42,6 +44,8 @@ class Call {
 
  private:
   std::unique_ptr<Channel> channel_;
+  std::atomic<bool> is_answered_ = false;
+  bool is_streaming_ = false;
 };
 
 net::HttpReply json_reply(const nlohmann::json& body, unsigned status = 200,

@@ -60,7 +60,13 @@ Result<> prepare(Context& context, const Call::Ptr& call, const Change& change, 
   return context.offload(
       context.setup.hashing, context.password_slots, call,
       [change] { return change.password ? hash_password(*change.password) : ""; },
-      [change, then](const std::string& hash) {
+      [&context, call, change, then](const std::string& hash) -> Result<> {
+        // The caller may have been removed meanwhile, or a restore may have come to light.
+        const auto caller = context.authenticator.identify(call->request);
+        PLEDGER_TRY(caller);
+        if (!caller->may(Role::administer)) {
+          return fail("forbidden", "you are no longer an administrator");
+        }
         return then([&](Clerk clerk) {
           if (change.roles) clerk.roles = *change.roles;
           if (change.password) clerk.password_hash = hash;
@@ -72,7 +78,7 @@ Result<> prepare(Context& context, const Call::Ptr& call, const Change& change, 
 Result<> list(Context& context, const Call::Ptr& call) {
   json clerks = json::array();
   for (const auto& [name, clerk] : context.staff.all()) clerks.push_back(clerk_json(clerk));
-  call->reply({{"clerks", std::move(clerks)}});
+  call->reply({{"clerks", std::move(clerks)}, {"recorded", context.marks.are_recorded()}});
   return {};
 }
 
@@ -168,7 +174,7 @@ Result<> confirm_restore(Context& context, const Call::Ptr& call) {
                 "these are not the clerks, roles and approval amount that are in force");
   }
   PLEDGER_TRY(context.restore.confirm());
-  context.reply_when_durable(call, json::object());
+  context.reply_to_change_of_access(call, json::object());
   return {};
 }
 

@@ -9,14 +9,16 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       wallet(wallet),
       proving(proving),
       plugins(plugins),
+      marks(wallet.contract<wallet::Marks>()),
       staff(wallet.store()),
       consents(loop, staff),
       sessions(loop),
       throttle(loop),
       handover(loop, wallet.store(), sessions, throttle, consents),
       authenticator(staff, sessions, this->setup.seed),
-      restore(wallet.store(), staff, sessions, this->setup.data),
+      restore(wallet.store(), marks, staff, sessions, this->setup.data),
       health(loop, wallet, restore),
+      disk_watch(loop, wallet.store()),
       backups(loop, wallet, restore, this->setup.workers, this->setup.seed, this->setup.data,
               this->setup.backups),
       fresh_seal(loop, wallet.client(), wallet.follower()),
@@ -49,8 +51,19 @@ void Context::reply_when_handed_over(Call::Ptr call, nlohmann::json body, net::H
 }
 
 void Context::reply_to_change_of_access(Call::Ptr call, nlohmann::json body, unsigned status) {
-  restore.advance_generation();
-  reply_when_durable(std::move(call), std::move(body), status);
+  constexpr std::chrono::seconds kPatience{10};
+  restore.on_change_of_access();
+  handover.save();
+  wallet.store().when_durable([] {});
+  const std::optional<Error> problem = health.problem();
+  const bool may_come = !problem || problem->code == "catching_up";
+  marks.when_recorded(
+      may_come ? kPatience : Duration{},
+      [this, call = std::move(call), body = std::move(body), status](bool is_recorded) mutable {
+        if (is_recorded) return call->reply(body, status);
+        body["recorded"] = false;
+        reply_when_durable(std::move(call), std::move(body), 202);
+      });
 }
 
 Result<wallet::SharedSeal> current_seal(const Context& context) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "service/api/backups.h"
+#include "service/api/disk_watch.h"
 #include "service/api/events.h"
 #include "service/api/health.h"
 #include "service/api/slots.h"
@@ -40,7 +41,8 @@ struct Context {
                           net::Headers headers = {});
   // For a call that changed only what `handover` keeps, which on one machine waits for no disk.
   void reply_when_handed_over(Call::Ptr call, nlohmann::json body, net::Headers headers = {});
-  // As `reply_when_durable`, for a call that changed a clerk or the policy.
+  // For a call that changed a clerk or the policy, which is in force already. It answers once the
+  // ledger has a mark of the change, or else with 202.
   void reply_to_change_of_access(Call::Ptr call, nlohmann::json body, unsigned status = 200);
 
   // Runs `work()` on `workers`, then `done(its result)` here. An error from `done` becomes the
@@ -63,6 +65,7 @@ struct Context {
   wallet::Wallet& wallet;
   wallet::Proving& proving;
   const Plugins& plugins;
+  wallet::Marks& marks;
   Staff staff;
   Consents consents;
   Sessions sessions;
@@ -71,6 +74,7 @@ struct Context {
   Authenticator authenticator;
   Restore restore;
   Health health;
+  DiskWatch disk_watch;
   Backups backups;
   wallet::FreshSeal fresh_seal;
   Approvals approvals;

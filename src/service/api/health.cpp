@@ -12,6 +12,8 @@ constexpr Duration kBetweenLooks = 2s;
 constexpr Duration kBetweenProbes = 1s;
 constexpr Duration kBetweenIdleProbes = 30s;
 constexpr Duration kPatience = 3s;  // Longer than an election, which costs clerks only time.
+// A proof is good for less than this, so a transaction that waits so long has been wasted.
+constexpr Duration kLongestCommit = 20s;
 constexpr Duration kBetweenReminders = 1min;
 
 }  // namespace
@@ -34,6 +36,9 @@ std::optional<Error> Health::problem() const {
   if (!wallet_.ready()) {
     return Error{"catching_up", fmt::format("catching up: {} of {} records read", progress.reached,
                                             progress.confirmed)};
+  }
+  if (wallet_.client().longest_wait() > kLongestCommit) {
+    return Error{"no_commits", "validators answer, but do not commit this wallet's transactions"};
   }
   if (wallet_.follower().self() != nullptr) return std::nullopt;
   return Error{"not_a_member",
@@ -62,11 +67,12 @@ void Health::probe_if_older_than(Duration age) {
   if (!wallet_.ready() || is_probing_ || loop_.now() - probed_at_ < age) return;
   is_probing_ = true;
   probed_at_ = loop_.now();
-  wallet_.client().confirm(lifetime_.guard([this](const protocol::Reply&) {
+  const auto on_confirmed = [this](const protocol::Reply&) {
     is_probing_ = false;
     probed_at_ = loop_.now();
     release_waiters();
-  }));
+  };
+  wallet_.client().confirm(lifetime_.guard(on_confirmed), protocol::kConfirmWithRoom);
   loop_.after(kPatience, lifetime_.guard([this] {
     if (!is_ledger_reachable()) release_waiters();
   }));

@@ -43,6 +43,48 @@ TEST_F(Readiness, AskingOftenCostsTheLedgerOneCallASecond) {
   EXPECT_LT(network.envelopes.size() - before, 15);
 }
 
+TEST_F(Readiness, AWalletWhoseTransactionsAreNotTakenIsNotReady) {
+  network.longest_queue = -1ms;
+  begin(request_by("enterer", "POST /v1/requests", draw("a", "1").dump()));
+  loop.run_for(30s);
+  expect_said(503, "no_commits");
+  network.longest_queue = 1s;
+  loop.run_for(30s);
+  expect_said(200, "ready");
+}
+
+using Line = std::pair<std::string, std::string>;
+class TheFirstCallToMeetAFullDisk : public Story, public ::testing::WithParamInterface<Line> {};
+
+TEST_P(TheFirstCallToMeetAFullDisk, IsAnsweredAsItsWaitEnds) {
+  storage->set_full(true);
+  const auto answer = begin(request_by("almighty", GetParam().first, GetParam().second));
+  loop.run_for(GetParam().first.ends_with("wait=2") ? 2200ms : 200ms);
+  ASSERT_NE(answer->status, 0);
+  EXPECT_THAT(answer->code(), ::testing::AnyOf("no_answer", "storage"));
+  storage->set_full(false);
+  loop.run_for(20s);
+  EXPECT_TRUE(answer->is_over);
+}
+
+INSTANTIATE_TEST_SUITE_P(Readiness, TheFirstCallToMeetAFullDisk,
+                         ::testing::Values(Line{"POST /v1/requests?wait=2", draw("a", "1").dump()},
+                                           Line{"POST /v1/requests", draw("a", "1").dump()},
+                                           Line{"POST /v1/imports",
+                                                "reference,operation,amount\na,draw,1\n"},
+                                           Line{"DELETE /v1/clerks/nobody", ""}));
+
+TEST_F(Readiness, ARequestThatWasSavedBeforeTheDiskFilledGetsItsOwnAnswer) {
+  set_validators(Validator::unavailable);
+  const auto answer =
+      begin(request_by("enterer", "POST /v1/requests?wait=5", draw("a", "1").dump()));
+  loop.run_for(2s);
+  storage->set_full(true);
+  begin(request_by("enterer", "POST /v1/requests", draw("b", "1").dump()));
+  loop.run_for(4s);
+  EXPECT_EQ(answer->status, 202);
+}
+
 TEST_F(Readiness, AFullDiskIsNamedAndNoCallHangs) {
   storage->set_full(true);
   begin(request_by("enterer", "POST /v1/requests", draw("a", "1").dump()));

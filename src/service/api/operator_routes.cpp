@@ -39,6 +39,8 @@ Result<> show_metrics(Context& context, const Call::Ptr& call) {
   const wallet::Progress progress = wallet.follower().progress();
   add("ready", !context.health.problem(), "Whether /readyz answers 200.");
   add("restored", context.restore.is_unconfirmed(), "Whether a restore awaits confirmation.");
+  add("access_recorded", context.marks.are_recorded(),
+      "Whether the ledger has a mark of every change of clerks and policy.");
   add("fault", wallet.fault().has_value(), "Whether it needs an operator.");
   const std::optional<Duration> backup_age = context.backups.age();
   add("backup_age_seconds",

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "service/api/orders.h"
 #include "service/api/routes.h"
 
 namespace pledger::service {
@@ -37,14 +38,39 @@ Result<Clerk> authorise(Authenticator& authenticator, const Route& route,
   return clerk;
 }
 
+bool needs_disk(const Route& route) {
+  const Role* role = std::get_if<Role>(&route.need);
+  return route.method != "GET" && role != nullptr && *role != Role::view;
+}
+
+// Until it has caught up, a wallet cannot tell whether its store was put back, and so whether the
+// caller is still a clerk. Only its own housekeeping goes on, so that a clerk can always be
+// removed.
+Result<> check_knows_caller(const Context& context, const Route& route) {
+  constexpr std::array kHousekeeping{"/v1/clerks", "/v1/policy", "/v1/consents", "/v1/backups"};
+  const auto is_route = [&](const char* path) { return route.path.starts_with(path); };
+  if (route.method == "GET" || !std::holds_alternative<Role>(route.need) ||
+      std::ranges::any_of(kHousekeeping, is_route)) {
+    return {};
+  }
+  return current_seal(context).map([](const auto&) {});
+}
+
 // A call that changes something would hang on a full disk, and must not act for the party while a
 // restore is unconfirmed.
 Result<> check_can_change(Context& context, const Route& route) {
-  const Role* role = std::get_if<Role>(&route.need);
-  if (route.method == "GET" || role == nullptr || *role == Role::view) return {};
-  if (const auto& failure = context.wallet.store().failure()) return fail(*failure);
-  if (*role == Role::administer || route.answers_repeats) return {};
+  if (!needs_disk(route)) return {};
+  if (const auto failure = context.wallet.store().failure()) return fail(*failure);
+  if (std::get<Role>(route.need) == Role::administer || route.answers_repeats) return {};
   return context.restore.check_confirmed();
+}
+
+// How long a call may stay open while the disk fails. One that may not need it has time to finish.
+Duration patience_with_disk(const Route& route, const Call& call) {
+  constexpr std::chrono::seconds kLongestWithoutDisk{5};
+  Input query = query_of(call);
+  const Duration wait = read_wait(query);
+  return wait > Duration{} || needs_disk(route) ? wait : kLongestWithoutDisk;
 }
 
 Result<> admit(Context& context, const Route& route, Call& call) {
@@ -54,7 +80,8 @@ Result<> admit(Context& context, const Route& route, Call& call) {
   if (call.request.body.size() > body_limit(route)) {
     return fail("body_too_large", fmt::format("the body is over {} KiB", body_limit(route) >> 10));
   }
-  return check_can_change(context, route);
+  PLEDGER_TRY(check_can_change(context, route));
+  return check_knows_caller(context, route);
 }
 
 }  // namespace
@@ -106,7 +133,8 @@ void Router::dispatch(Context& context, const Call::Ptr& call) const {
   call->parameter = *match(route->path, call->request.path());
   const Result<> handled =
       admit(context, *route, *call).and_then([&] { return route->handle(context, call); });
-  if (!handled) call->send_error(handled.error());
+  if (!handled) return call->send_error(handled.error());
+  if (!call->is_answered()) context.disk_watch.watch(call, patience_with_disk(*route, *call));
 }
 
 }  // namespace pledger::service

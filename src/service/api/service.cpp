@@ -29,7 +29,7 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
 }
 
 void Service::on_outcome(const wallet::RequestState& state) {
-  if (state.clerk.empty()) context_->restore.on_unknown_request();
+  if (state.clerk.empty()) context_->restore.on_other_store();
   for (const auto& plugin : plugins_.all()) plugin->on_outcome(state);
 }
 
@@ -40,6 +40,27 @@ std::optional<net::HttpReply> Service::screen(const net::HttpRequest& head) cons
 void Service::handle(net::HttpRequest request, std::unique_ptr<Channel> channel) {
   router_.dispatch(*context_, std::make_shared<Call>(std::move(request), std::move(channel)));
   context_->handover.save();
+}
+
+void Service::repair(const Repair& repair, std::unique_ptr<Channel> channel) {
+  const auto call = std::make_shared<Call>(net::HttpRequest(), std::move(channel));
+  const Result<> made = make_once(repair);
+  made ? context_->reply_when_durable(call, nlohmann::json::object())
+       : call->send_error(made.error());
+}
+
+Result<> Service::make_once(const Repair& repair) {
+  constexpr const char* kMadeTable = "repairs.1";
+  const auto made_before = wallet_->store().get(kMadeTable, encode(repair.id));
+  PLEDGER_TRY(made_before);
+  if (*made_before) return {};
+  if (repair.administrator) {
+    PLEDGER_TRY(context_->restore.reset_administrator(*repair.administrator, repair.is_restore));
+  }
+  if (repair.ends_approvals) context_->approvals.set_threshold(std::nullopt);
+  context_->restore.on_change_of_access();
+  wallet_->store().put(kMadeTable, encode(repair.id), encode(true));
+  return {};
 }
 
 }  // namespace pledger::service

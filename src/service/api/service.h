@@ -2,6 +2,7 @@
 
 #include "service/api/context.h"
 #include "service/api/router.h"
+#include "service/clerks/repair.h"
 
 namespace pledger::service {
 
@@ -14,6 +15,8 @@ class Service {
   // Refuses a call by its header alone, if its clerk may not make it. Thread-safe.
   std::optional<net::HttpReply> screen(const net::HttpRequest& head) const;
   void handle(net::HttpRequest request, std::unique_ptr<Channel> channel);
+  // Answers 200 once it is durable. Only the wallet's operator may ask for this.
+  void repair(const Repair& repair, std::unique_ptr<Channel> channel);
 
   const Router& router() const { return router_; }
   wallet::Wallet& wallet() { return *wallet_; }
@@ -22,6 +25,7 @@ class Service {
   explicit Service(Plugins plugins) : plugins_(std::move(plugins)), router_(plugins_) {}
 
   Result<> start(Setup setup, wallet::Ports ports);
+  Result<> make_once(const Repair& repair);
   void on_outcome(const wallet::RequestState& state);
 
   Plugins plugins_;

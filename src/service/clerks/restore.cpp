@@ -6,6 +6,10 @@ namespace pledger::service {
 
 using enum Provenance::Stage;
 
+// The other members' files may be a little ahead of the one that showed a restore. The count leaps
+// past them all, so that the next leader does not find the same restore again.
+constexpr uint64_t kLeap = 1'000'000;
+
 Result<> Restore::load() {
   const auto loaded = Provenance::load(store_);
   PLEDGER_TRY(loaded);
@@ -14,20 +18,26 @@ Result<> Restore::load() {
   if (const uint64_t seen = store_.is_replicated() ? read_generation(data_) : 0;
       provenance_.generation < seen) {
     provenance_.note_put_back();
-    provenance_.generation = seen;
+    provenance_.generation = seen + kLeap;
   }
   if (provenance_.stage == put_back) end_credentials();
   advance_generation();
+  marks_.observe({.on_lost = [this] { on_put_back("a change of clerks or policy"); },
+                  .on_foreign = [this] { on_other_store(); }});
   return {};
 }
 
-void Restore::on_unknown_request() {
+void Restore::on_other_store() {
   if (provenance_.has_met_other_copy || (!has_caught_up_ && is_unconfirmed())) return;
   if (has_caught_up_) {
     provenance_.has_met_other_copy = true;
     return provenance_.save(store_);
   }
-  spdlog::warn("the ledger holds requests of this party that the wallet's store did not make");
+  on_put_back("a transaction of this party");
+}
+
+void Restore::on_put_back(std::string_view sign) {
+  spdlog::warn("the ledger shows {} that the wallet's store does not know of", sign);
   end_credentials();
   advance_generation();
 }
@@ -35,6 +45,19 @@ void Restore::on_unknown_request() {
 void Restore::on_caught_up() {
   has_caught_up_ = true;
   if (std::exchange(provenance_.has_new_administrator, false)) provenance_.save(store_);
+}
+
+void Restore::on_change_of_access() {
+  marks_.want();
+  advance_generation();
+}
+
+Result<> Restore::reset_administrator(const Clerk& administrator, bool is_restore) {
+  if (is_restore) end_credentials();
+  PLEDGER_TRY(staff_.update(administrator));
+  sessions_.end_all_of(administrator.name, "the operator set a new password for you");
+  provenance_.has_new_administrator = !has_caught_up_;
+  return {};
 }
 
 // The store goes first, so that a crash never leaves the file ahead of it.
@@ -60,7 +83,6 @@ Result<> Restore::check_confirmed() const {
 Result<> Restore::confirm() {
   PLEDGER_TRY(staff_.return_passwords());
   provenance_.stage = current;
-  advance_generation();
   return {};
 }
 
@@ -70,6 +92,7 @@ void Restore::end_credentials() {
     sessions_.end_all_of(name, "the wallet was restored");
   }
   provenance_.stage = unconfirmed;
+  marks_.become_another_store();
 }
 
 }  // namespace pledger::service

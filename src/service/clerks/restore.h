@@ -6,34 +6,42 @@
 #include "service/clerks/provenance.h"
 #include "service/clerks/sessions.h"
 #include "service/clerks/staff.h"
+#include "wallet/marks.h"
 
 namespace pledger::service {
 
 // Used from the wallet's loop.
 class Restore {
  public:
-  Restore(wallet::Store& store, Staff& staff, Sessions& sessions, std::filesystem::path data)
-      : store_(store), staff_(staff), sessions_(sessions), data_(std::move(data)) {}
+  Restore(wallet::Store& store, wallet::Marks& marks, Staff& staff, Sessions& sessions,
+          std::filesystem::path data)
+      : store_(store), marks_(marks), staff_(staff), sessions_(sessions), data_(std::move(data)) {}
 
   // The staff must be loaded. If the store was put back, this ends their credentials.
   Result<> load();
 
-  // The ledger holds a request under the party's key that this store knew nothing of.
-  void on_unknown_request();
+  // The ledger holds a request or a mark under the party's key that another store made.
+  void on_other_store();
   void on_caught_up();
   // Call it in the task that changes a clerk or the policy.
-  void advance_generation();
+  void on_change_of_access();
+  // What `reset-admin` does to a stopped wallet's store, for one that is running. It is a
+  // change of access.
+  Result<> reset_administrator(const Clerk& administrator, bool is_restore);
 
   bool is_unconfirmed() const { return provenance_.stage != Provenance::Stage::current; }
   // Fails with `restored` while it is unconfirmed.
   Result<> check_confirmed() const;
-  // Clerks get their passwords back. Tokens stay ended.
+  // Clerks get their passwords back. Tokens stay ended. It is a change of access.
   Result<> confirm();
 
  private:
+  void on_put_back(std::string_view sign);
   void end_credentials();
+  void advance_generation();
 
   wallet::Store& store_;
+  wallet::Marks& marks_;
   Staff& staff_;
   Sessions& sessions_;
   std::filesystem::path data_;

@@ -7,9 +7,9 @@
 #include "service/clerks/password.h"
 #include "service/clerks/provenance.h"
 #include "service/clerks/staff.h"
-#include "service/client/login.h"
 #include "service/folder/seed_file.h"
 #include "service/folder/store_file.h"
+#include "wallet/marks.h"
 
 namespace pledger::service {
 namespace {
@@ -27,11 +27,7 @@ net::Address local_address(const net::Address& listen) {
 
 Result<> make_administrator(const fs::path& folder, const Config& config, const notes::Seed& seed,
                             AfterRestore after_restore) {
-  const Login login{.wallet = local_address(config.listen),
-                    .authority = kAuthorityFile,
-                    .token = random_token(),
-                    .name = kFirstAdministrator,
-                    .password = random_token().substr(0, kFirstPasswordLength)};
+  const NewAdministrator administrator = NewAdministrator::of(config);
   const auto storage = open_storage(config.data, seed);
   PLEDGER_TRY(storage);
   auto provenance = Provenance::load(**storage);
@@ -42,14 +38,15 @@ Result<> make_administrator(const fs::path& folder, const Config& config, const 
       (after_restore == AfterRestore::if_store_is_empty && !*has_clerks)) {
     provenance->note_put_back();
   }
-  PLEDGER_TRY(Staff::install(**storage, {.name = login.name,
-                                         .roles = {kAllRoles.begin(), kAllRoles.end()},
-                                         .password_hash = hash_password(login.password),
-                                         .token = hash_token(login.token)}));
+  // A new wallet has no earlier credentials, and confirming a restore makes a mark of its own.
+  if (*has_clerks && provenance->stage == Provenance::Stage::current) {
+    PLEDGER_TRY(wallet::Marks::want(**storage));
+  }
+  PLEDGER_TRY(Staff::install(**storage, administrator.clerk));
   provenance->has_new_administrator = true;
   ++provenance->generation;
   PLEDGER_TRY(provenance->save(**storage));
-  return write_file(folder / kAdminLoginFile, as_bytes(config::to_toml(login)), Access::owner_only);
+  return administrator.write_login(folder);
 }
 
 bool is_there(const fs::path& path) {
@@ -58,6 +55,23 @@ bool is_there(const fs::path& path) {
 }
 
 }  // namespace
+
+NewAdministrator NewAdministrator::of(const Config& config) {
+  const Login login{.wallet = local_address(config.listen),
+                    .authority = kAuthorityFile,
+                    .token = random_token(),
+                    .name = kFirstAdministrator,
+                    .password = random_token().substr(0, kFirstPasswordLength)};
+  return {{.name = login.name,
+           .roles = {kAllRoles.begin(), kAllRoles.end()},
+           .password_hash = hash_password(login.password),
+           .token = hash_token(login.token)},
+          login};
+}
+
+Result<> NewAdministrator::write_login(const fs::path& folder) const {
+  return write_file(folder / kAdminLoginFile, as_bytes(config::to_toml(login)), Access::owner_only);
+}
 
 Result<> make_certificates(const fs::path& folder, const Config& config,
                            const std::vector<std::string>& more_hosts) {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "notes/keys.h"
+#include "service/clerks/clerk.h"
+#include "service/client/login.h"
 #include "service/folder/config.h"
 
 namespace pledger::service {
@@ -18,6 +20,15 @@ struct NewWallet {
   std::vector<std::string> hosts;  // By which clerks reach it, beside the one it listens on.
   // Without it, the wallet counts as restored only if it finds its requests on the ledger.
   bool is_restore = false;
+};
+
+// The clerk `admin`, with every role, a new password and a new token.
+struct NewAdministrator {
+  Clerk clerk;
+  Login login;
+
+  static NewAdministrator of(const Config& config);
+  Result<> write_login(const std::filesystem::path& folder) const;
 };
 
 // A new authority, and from it the certificate that clerks see.

@@ -42,8 +42,7 @@ Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
                                                       const notes::Seed& seed) {
   if (is_in_group(data)) {
     return fail("in_group",
-                "this wallet is a member of a group, whose stores change only together. Make the "
-                "change through the running group, or run `pledger wallet group go-alone` first");
+                "this wallet is a member of a group, whose stores change only together");
   }
   const bool was_written_once = looks_like_a_backup(data);  // Opening it would hide that.
   auto storage = open_store_file(data, seed);

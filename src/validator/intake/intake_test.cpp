@@ -169,8 +169,10 @@ TEST(Intake, BelowTheDiskReserveItSaysBusyAndStaysUp) {
 
   EXPECT_EQ(story.call(0, story.transaction()).answer, Answer::busy);
   EXPECT_EQ(story.call(0, protocol::Confirm{}).answer, Answer::confirmed);
+  EXPECT_EQ(story.call(0, protocol::kConfirmWithRoom).answer, Answer::busy);
   story.cluster.disk(0).set_capacity(1 << 30);
   story.loop.run_for(1s);
+  EXPECT_EQ(story.call(0, protocol::kConfirmWithRoom).answer, Answer::confirmed);
   EXPECT_TRUE(is_committed(story.call(0, story.transaction())));
 }
 

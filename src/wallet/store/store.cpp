@@ -4,6 +4,7 @@ namespace pledger::wallet {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
+constexpr Duration kLongestWrite = std::chrono::seconds(30);
 
 const WriteBatch::Table* table_in(const WriteBatch* batch, std::string_view name) {
   if (batch == nullptr) return nullptr;
@@ -96,6 +97,11 @@ void Store::back_up(std::filesystem::path file, Callback<Result<>> done) {
                     std::move(done));
 }
 
+std::optional<Error> Store::failure() const {
+  if (failure_ || !writing_ || loop_.now() - writing_since_ < kLongestWrite) return failure_;
+  return Error{"storage", "a write has not ended in 30 seconds"};
+}
+
 WriteBatch::Table& Store::open_table(std::string_view table) {
   write_within(kLinger);
   const auto found = open_.tables.find(table);
@@ -121,6 +127,7 @@ void Store::write_next() {
   due_.reset();
   writing_ = std::make_shared<const WriteBatch>(std::exchange(open_, {}));
   writing_waiters_ = std::exchange(open_waiters_, {});
+  writing_since_ = loop_.now();
   if (writing_->empty()) {
     on_written({});
   } else if (replication_ != nullptr) {

@@ -83,8 +83,8 @@ class Store {
   void back_up(std::filesystem::path file, Callback<Result<>> done);
 
   // Why writes are not reaching the disk. A failed write is tried again; a failed sync needs a
-  // restart. Take no new work meanwhile: unsaved writes stay in memory.
-  const std::optional<Error>& failure() const { return failure_; }
+  // restart; a write may also hang. Take no new work meanwhile: unsaved writes stay in memory.
+  std::optional<Error> failure() const;
 
  private:
   struct Written {
@@ -110,6 +110,7 @@ class Store {
   std::vector<Task> open_waiters_;
   std::shared_ptr<const WriteBatch> writing_;
   std::vector<Task> writing_waiters_;
+  Instant writing_since_;
   std::optional<Instant> due_;  // When the open batch should be written.
   std::map<uint64_t, Callback<const Error&>> waiting_reads_;
   uint64_t next_read_ = 0;

@@ -109,7 +109,8 @@ protocol::Reply FakeNetwork::answer(Health health, const Result<protocol::Call>&
   committed_ = std::max(committed_, ledger_.seals().back().header.end);
   const auto* record = std::get_if<ledger::Record>(&call.value());
   if (record == nullptr) {
-    wanted_seal_ = std::max(wanted_seal_, std::get<protocol::Confirm>(*call).wanted_seal);
+    const ledger::SealNumber wanted = std::get<protocol::Confirm>(*call).wanted_seal;
+    if (wanted == ledger_.seals().size() + 1) wanted_seal_ = wanted;
     return {Answer::confirmed, {.position = committed_}};
   }
   const auto receipt = ledger_.submit(*record);

@@ -1,0 +1,30 @@
+// Takes an operator's repair from this member's folder to the leader.
+#pragma once
+
+#include "group/folder/repair_file.h"
+#include "group/server/forwarder.h"
+
+namespace pledger::group {
+
+// A repair travels as a forwarded call. HTTP has no method with a space, so no clerk can send one.
+inline constexpr const char* kRepairMethod = "operator's repair";
+
+// It tries again until the leader has saved the repair. Used from one loop.
+class Repairs {
+ public:
+  Repairs(Loop& loop, RepairFile file, Forwarder& forwarder);
+
+ private:
+  class Channel;
+
+  void look();
+  void look_later();
+  void complain(const Error& error);
+
+  Loop& loop_;
+  const RepairFile file_;
+  Forwarder& forwarder_;
+  std::string complaint_;
+};
+
+}  // namespace pledger::group

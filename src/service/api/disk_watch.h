@@ -1,0 +1,34 @@
+// Answers the calls that wait for a disk which is not taking writes.
+#pragma once
+
+#include "base/alarm.h"
+#include "service/api/call.h"
+#include "wallet/store/store.h"
+
+namespace pledger::service {
+
+// New calls are refused once the store has failed. This is for those that it had already taken,
+// whose writes stay in memory and are tried again. Used from the wallet's loop.
+class DiskWatch {
+ public:
+  DiskWatch(Loop& loop, const wallet::Store& store)
+      : loop_(loop), store_(store), alarm_(loop, [this] { look(); }) {}
+
+  // The call gets `no_answer` if it is still open after `patience`, while the store has a failure.
+  void watch(const Call::Ptr& call, Duration patience);
+
+ private:
+  struct Watched {
+    std::weak_ptr<Call> call;
+    Instant due;
+  };
+
+  void look();
+
+  Loop& loop_;
+  const wallet::Store& store_;
+  std::vector<Watched> watched_;
+  Alarm alarm_;
+};
+
+}  // namespace pledger::service

@@ -1,0 +1,143 @@
+// A wallet whose whole machine is put back from an image, so that only the ledger can tell it so.
+#include "service/testing/story.h"
+
+namespace pledger::service {
+namespace {
+
+using Image = std::shared_ptr<wallet::MemoryStorage>;
+
+class PutBack : public Story {
+ protected:
+  Image take_image() {
+    loop.run_for(2s);
+    return storage->after_power_cut();
+  }
+  void start_on(const Image& image) {
+    storage = image;
+    cut_power_and_restart();
+  }
+  bool is_restored_on(const Image& image) {
+    start_on(image);
+    wait_until_ready();
+    return call("", "GET /readyz").text == "restored\n";
+  }
+  Response administer(std::string_view line, const json& body = {}) {
+    return call("administrator", line, body);
+  }
+  json are_changes_recorded() { return administer("GET /v1/clerks").json()["recorded"]; }
+
+  std::vector<wallet::FakeNetwork::Envelope> transactions_sent() {
+    auto sent = network.envelopes;
+    std::erase_if(sent,
+                  [](auto& one) { return !std::holds_alternative<ledger::Record>(one.call); });
+    return sent;
+  }
+};
+
+using Change = std::pair<std::string, json>;
+class EachChange : public PutBack, public ::testing::WithParamInterface<Change> {};
+
+TEST_P(EachChange, IsMissedByAnEarlierImageAndByNoLaterOne) {
+  const Image before = take_image();
+  const Response changed = administer(GetParam().first, GetParam().second);
+  ASSERT_THAT(changed.status, ::testing::AnyOf(200, 201));
+  EXPECT_FALSE(is_restored_on(storage->after_power_cut()));
+  EXPECT_TRUE(is_restored_on(before));
+  EXPECT_EQ(enter(draw("a", "1")).code(), "not_signed_in");
+}
+
+INSTANTIATE_TEST_SUITE_P(PutBack, EachChange,
+                         ::testing::Values(Change{"DELETE /v1/clerks/enterer", {}},
+                                           Change{"POST /v1/clerks", {{"name", "joiner"}}},
+                                           Change{"PATCH /v1/clerks/both", {{"roles", {"view"}}}},
+                                           Change{"POST /v1/clerks/enterer/token", {}},
+                                           Change{"DELETE /v1/clerks/enterer/token", {}},
+                                           Change{"PUT /v1/policy",
+                                                  {{"approval_above", "100.00"}}}));
+
+TEST_F(PutBack, AClerkIsRemovedAtOnceWithNoLedgerAndTheMarkFollowsEvenAfterARestart) {
+  const Image before = take_image();
+  set_validators(Validator::unavailable);
+  const auto removal = begin(request_by("administrator", "DELETE /v1/clerks/enterer"));
+  EXPECT_EQ(enter(draw("a", "1")).code(), "not_signed_in");
+  loop.run_for(11s);
+  EXPECT_EQ(removal->status, 202);
+  EXPECT_EQ(removal->json()["recorded"], false);
+
+  cut_power_and_restart();
+  EXPECT_EQ(are_changes_recorded(), false);
+  EXPECT_EQ(administer("DELETE /v1/clerks/both").status, 202);
+  set_validators(Validator::up);
+  loop.run_for(30s);
+  EXPECT_EQ(are_changes_recorded(), true);
+  EXPECT_TRUE(is_restored_on(before));
+}
+
+TEST_F(PutBack, AChangeMadeWhileAMarkIsProvedGetsAMarkOfItsOwn) {
+  begin(request_by("administrator", "DELETE /v1/clerks/nobody"));
+  loop.run_for(900ms);
+  const Image between = storage->after_power_cut();
+  ASSERT_EQ(administer("DELETE /v1/clerks/enterer").status, 200);
+  EXPECT_TRUE(is_restored_on(between));
+}
+
+TEST_F(PutBack, ChangesMadeOnTheImageBeforeItReachesTheLedgerHideNothing) {
+  const Image before = take_image();
+  ASSERT_EQ(administer("DELETE /v1/clerks/almighty").status, 200);
+  for (auto& relay : network.relays) relay.silent = true;
+  start_on(before);
+  EXPECT_EQ(call("almighty", "POST /v1/disclosure/viewing-key").code(), "catching_up");
+  for (const std::string name : {"nobody", "viewer", "both"}) {
+    EXPECT_EQ(call("almighty", "DELETE /v1/clerks/" + name).status, 202);
+  }
+  for (auto& relay : network.relays) relay.silent = false;
+  wait_until_ready();
+  EXPECT_EQ(call("almighty", "GET /v1/session").code(), "not_signed_in");
+}
+
+TEST_F(PutBack, ACrashAtAnyMomentOfAChangeIsNoRestore) {
+  for (Duration moment{}; moment < 2s; moment += 100ms) {
+    begin(request_by("administrator", "POST /v1/clerks/nobody/token"));
+    loop.run_for(moment);
+    ASSERT_FALSE(is_restored_on(storage));
+    loop.run_for(5s);
+    ASSERT_EQ(are_changes_recorded(), true);
+  }
+}
+
+TEST_F(PutBack, AWalletWithASecondCopyMissesItsOwnChangesAndNotTheOthers) {
+  Image first = take_image();
+  ASSERT_TRUE(Provenance{.has_met_other_copy = true}.save(*first));
+  const Image second = std::make_shared<wallet::MemoryStorage>();
+  ASSERT_TRUE(Staff::install(*second, {"other", {Role::administer}, "", hash_token("other")}));
+  ASSERT_FALSE(is_restored_on(second));
+  ASSERT_EQ(call("other", "POST /v1/clerks", {{"name", "joiner"}}).status, 201);
+
+  EXPECT_FALSE(is_restored_on(first));
+  first = take_image();
+  ASSERT_EQ(administer("DELETE /v1/clerks/enterer").status, 200);
+  EXPECT_TRUE(is_restored_on(first));
+}
+
+TEST_F(PutBack, AMarkLooksLikeADrawAndIsInNoHistory) {
+  const json history = get("/v1/history");
+  ASSERT_EQ(administer("DELETE /v1/clerks/nobody").status, 200);
+  EXPECT_EQ(get("/v1/history"), history);
+  ASSERT_EQ(enter(draw("a", "1")).status, 200);
+
+  const auto sent = transactions_sent();
+  ASSERT_EQ(sent.size(), 2U);
+  const auto statement_of = [](const auto& envelope) {
+    return std::get<ledger::Transaction>(std::get<ledger::Record>(envelope.call)).statement;
+  };
+  const ledger::Statement mark = statement_of(sent[0]);
+  const ledger::Statement drawn = statement_of(sent[1]);
+  EXPECT_EQ(mark.contract, drawn.contract);
+  EXPECT_EQ(encoded_size(mark), encoded_size(drawn));
+  ASSERT_EQ(mark.transcript.size(), 3U);
+  EXPECT_EQ(encode(mark.transcript[0], mark.transcript[1]),
+            encode(drawn.transcript[0], drawn.transcript[1]));
+}
+
+}  // namespace
+}  // namespace pledger::service

@@ -1,0 +1,146 @@
+#include "wallet/marks.h"
+
+#include <algorithm>
+
+#include "crypto/hash.h"
+#include "crypto/random.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr const char* kTable = "marks.1";
+const Bytes kOnlyRow = {0};
+
+struct Mark {
+  uint32_t store = 0;
+  uint32_t number = 0;
+};
+
+// A salt is a nonce, a check, and the mark under a pad that comes from both, as in SIV mode. The
+// nonce keeps two copies of one store from making the same transaction.
+using Nonce = std::array<uint8_t, 3>;
+using Check = std::array<uint8_t, 5>;
+using Masked = std::array<uint8_t, 8>;
+struct SaltParts {
+  Nonce nonce;
+  Check check;
+  Masked mark;
+};
+
+template <class Out>
+Out derive(std::string_view domain, const notes::SpendingKey& key, const auto&... values) {
+  const auto digest = crypto::hash<std::array<uint8_t, 32>>(domain, key.reveal(), values...);
+  Out out;
+  std::copy_n(digest.begin(), out.size(), out.begin());
+  return out;
+}
+
+Check check_of(const notes::SpendingKey& key, const Nonce& nonce, const Mark& mark) {
+  return derive<Check>("pledger.wallet.mark.check", key, nonce, mark);
+}
+
+Masked with_pad(const notes::SpendingKey& key, const Nonce& nonce, const Check& check,
+                ByteView bytes) {
+  auto pad = derive<Masked>("pledger.wallet.mark.pad", key, nonce, check);
+  std::ranges::transform(pad, bytes, pad.begin(), std::bit_xor<uint8_t>());
+  return pad;
+}
+
+ledger::Salt salt_of(const notes::SpendingKey& key, const Mark& mark) {
+  const auto nonce = crypto::random<Nonce>();
+  const Check check = check_of(key, nonce, mark);
+  return decode<ledger::Salt>(encode(nonce, check, with_pad(key, nonce, check, encode(mark))))
+      .value();
+}
+
+std::optional<Mark> mark_in(const notes::SpendingKey& key, const ledger::Salt& salt) {
+  const auto [nonce, check, masked] = decode<SaltParts>(encode(salt)).value();
+  const Mark mark = decode<Mark>(with_pad(key, nonce, check, masked)).value();
+  return check == check_of(key, nonce, mark) ? std::optional(mark) : std::nullopt;
+}
+
+}  // namespace
+
+Result<> Marks::open(Host& host) {
+  host_ = &host;
+  return host.store().get_as<Saved>(kTable, kOnlyRow).map([&](const std::optional<Saved>& saved) {
+    saved_ = saved.value_or(Saved());
+    if (saved_.store == 0) become_another_store();
+  });
+}
+
+void Marks::want() {
+  saved_.wanted = saved_.drafted + 1;
+  save();
+  host_->wake();
+}
+
+Result<> Marks::want(Storage& storage) {
+  auto saved = storage.get(kTable, kOnlyRow).and_then([](const std::optional<Bytes>& row) {
+    return row ? decode<Saved>(*row) : Saved();
+  });
+  PLEDGER_TRY(saved);
+  saved->wanted = saved->drafted + 1;
+  return storage.apply_and_sync({.tables = {{kTable, {{kOnlyRow, encode(*saved)}}}}});
+}
+
+void Marks::when_recorded(Duration patience, Callback<bool> done) {
+  const uint64_t id = next_waiter_++;
+  waiters_[id] = {saved_.wanted, std::move(done)};
+  host_->loop().after(are_recorded() ? Duration{} : patience,
+                      lifetime_.guard([this, id] { answer(id); }));
+}
+
+void Marks::become_another_store() {
+  saved_.store = 1 + crypto::random_below(UINT32_MAX);
+  save();
+}
+
+// The outbox sends nothing before the writes behind it are durable, and so not before its number.
+std::optional<Draft> Marks::next(const SealView& head) {
+  if (are_recorded() || std::exchange(is_in_flight_, true)) return std::nullopt;
+  ++saved_.drafted;
+  save();
+  const ledger::Salt salt = salt_of(host_->key(), {saved_.store, saved_.drafted});
+  return Draft{
+      saved_.drafted, {}, [built = build_blank_(head, host_->key(), salt)] { return built; }};
+}
+
+std::optional<std::vector<HistoryLine>> Marks::read(const SealView&, const Finding& finding,
+                                                    std::optional<Draft::Id> draft) {
+  if (draft) {
+    is_in_flight_ = false;
+    on_recorded(static_cast<uint32_t>(*draft));
+    return std::vector<HistoryLine>();
+  }
+  if (finding.sender != host_->follower().self()->id) return std::nullopt;
+  const std::optional<Mark> mark = mark_in(host_->key(), finding.scan->delivery.salt);
+  if (!mark) return std::nullopt;
+  if (mark->store != saved_.store) {
+    observer_.on_foreign();
+  } else if (mark->number > saved_.drafted) {
+    observer_.on_lost();
+  } else {
+    on_recorded(mark->number);
+  }
+  return std::nullopt;
+}
+
+void Marks::save() { host_->store().put(kTable, kOnlyRow, encode(saved_)); }
+
+void Marks::on_recorded(uint32_t number) {
+  saved_.recorded = std::max(saved_.recorded, number);
+  save();
+  for (const auto& [id, waiter] : waiters_) {
+    if (waiter.wanted > number) break;
+    host_->loop().post(lifetime_.guard([this, id = id] { answer(id); }));
+  }
+}
+
+void Marks::answer(uint64_t waiter) {
+  if (auto found = waiters_.extract(waiter)) {
+    found.mapped().done(saved_.recorded >= found.mapped().wanted);
+  }
+}
+
+}  // namespace pledger::wallet

@@ -1,0 +1,85 @@
+// A mark is a transaction that does nothing, and says that the wallet's store had reached some
+// state. A store that finds one of its own marks which it does not remember has been put back.
+//
+// Its salt holds the store's id and the mark's number, encrypted. So to anyone without the spending
+// key, and to a release that knows no marks, it is an ordinary transaction.
+#pragma once
+
+#include <map>
+
+#include "wallet/contract.h"
+
+namespace pledger::wallet {
+
+// It answers no request, and is a contract only so that the outbox asks it for drafts. It must come
+// before the contract whose transactions it borrows, which reads the marks that were not made here.
+class Marks final : public Contract {
+ public:
+  // Builds a transaction of that contract, with this salt, which spends and makes nothing.
+  using BuildBlank = Result<Built> (*)(const SealView&, const notes::SpendingKey&,
+                                       const ledger::Salt&);
+  // Both run while the seal is being read, so their writes are atomic with it.
+  struct Observer {
+    Task on_lost = [] {};     // This store made a mark, and has forgotten it.
+    Task on_foreign = [] {};  // Another store of the same member made one.
+  };
+
+  Marks(const ledger::ContractId& borrowed, BuildBlank build_blank)
+      : vocabulary_{"marks", borrowed}, build_blank_(build_blank) {}
+
+  void observe(Observer observer) { observer_ = std::move(observer); }
+
+  // Has a mark made for this task's writes, as soon as the ledger allows, and across restarts.
+  void want();
+  // The same, in the storage of a wallet that is not running.
+  static Result<> want(Storage& storage);
+  // Whether the ledger holds every mark that was wanted.
+  bool are_recorded() const { return saved_.recorded >= saved_.wanted; }
+  // Tells `done` whether the marks wanted so far were recorded within `patience`.
+  void when_recorded(Duration patience, Callback<bool> done);
+  // For a store that was put back. Its original may still be running, or be put back in turn, and
+  // the two must not take each other's marks for their own.
+  void become_another_store();
+
+  const Vocabulary& vocabulary() const override { return vocabulary_; }
+  Result<> open(Host& host) override;
+  Result<> check(const SealView&, const notes::Member&, const Request&) const override {
+    return fail("bad_operation", "no such operation");
+  }
+  void on_entered(const RecordView&) override {}
+  void on_settled(const RequestRecord&) override {}
+  std::optional<Draft> next(const SealView& head) override;
+  void on_dropped(Draft::Id) override { is_in_flight_ = false; }
+  std::optional<std::vector<HistoryLine>> read(const SealView& seal, const Finding& finding,
+                                               std::optional<Draft::Id> draft) override;
+
+ private:
+  // Marks are numbered as they are drafted, which is only after catching up. So a store that was
+  // put back meets the marks that it lost before it can use their numbers again.
+  struct Saved {
+    uint32_t store = 0;  // Zero until the wallet first runs.
+    uint32_t drafted = 0;
+    uint32_t wanted = 0;  // This mark, or any later one, covers all that was asked for.
+    uint32_t recorded = 0;
+  };
+  struct Waiter {
+    uint32_t wanted = 0;
+    Callback<bool> done;
+  };
+
+  void save();
+  void on_recorded(uint32_t number);
+  void answer(uint64_t waiter);
+
+  const Vocabulary vocabulary_;
+  const BuildBlank build_blank_;
+  Observer observer_;
+  Host* host_ = nullptr;
+  Saved saved_;
+  bool is_in_flight_ = false;
+  std::map<uint64_t, Waiter> waiters_;
+  uint64_t next_waiter_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::wallet
