@@ -10,7 +10,8 @@ install(SCRIPT examples.cmake)
 
 if(PLEDGER_TESTS)
   add_test(NAME Package.AnInstalledBuildRunsTheDemo
-           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed_test.sh ${CMAKE_BINARY_DIR})
+           COMMAND ${PROJECT_SOURCE_DIR}/tests/watch_children
+                   ${CMAKE_CURRENT_SOURCE_DIR}/installed_test.sh ${CMAKE_BINARY_DIR})
   set_tests_properties(Package.AnInstalledBuildRunsTheDemo PROPERTIES TIMEOUT 600 PROCESSORS 4)
 endif()
 

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from promises.crew import wait_until
-from promises.program import PATIENCE_S, PLEDGER, met_sanitizer, run_exiting
+from promises.program import PATIENCE_S, PLEDGER, run_exiting
 
 SOURCE = Path(__file__).parents[2]
 
@@ -125,8 +125,6 @@ class LocalCluster:
     def close(self) -> None:
         with self.scratch, self.ports:
             self.run("stop")
-            if met_sanitizer(logs := self.logs()):
-                raise AssertionError(logs)
 
 
 @contextmanager

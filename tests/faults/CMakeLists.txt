@@ -1,5 +1,6 @@
 function(pledger_fault_test name)
-  add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m ${ARGN})
+  add_test(NAME ${name} COMMAND ${PROJECT_SOURCE_DIR}/tests/watch_children
+                                /usr/bin/python3 -B -m ${ARGN})
   set_tests_properties(${name} PROPERTIES TIMEOUT 1500 PROCESSORS 4 ENVIRONMENT
                        "PLEDGER=${CMAKE_BINARY_DIR}/pledger;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests")
 endfunction()

@@ -12,7 +12,7 @@ from promises.chain import PARTS
 from promises.forge import Forged
 from promises.groups import Group
 from promises.processes import Part, Place
-from promises.program import PATIENCE_S, PLEDGER, configure, met_sanitizer, run
+from promises.program import PATIENCE_S, PLEDGER, configure, run
 from promises.record import Audit, Call
 from promises.recorder import Recorder, search
 
@@ -146,9 +146,6 @@ class Rig:
 
     def stop_servers(self) -> None:
         self.recorder.together(part.stop for part in self.validators + self.relays)
-        for part in [*self.validators, *self.leavers, *self.relays, *self.recorder.wallets]:
-            if met_sanitizer(part.log.read_text()):
-                part.complain("met a sanitizer's error")
 
     def unmount(self) -> None:
         for disk in self.disks.values():

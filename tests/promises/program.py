@@ -38,7 +38,3 @@ def configure(file: Path, **settings: object) -> None:
         text, count = re.subn(rf"(?m)^{name} = (\[[^]]*\]$|.*)", lambda _: line, text)
         assert count == 1, f"{file} has no setting {name}"
     file.write_text(text)
-
-
-def met_sanitizer(log: str) -> bool:
-    return "Sanitizer" in log or "runtime error" in log
