@@ -95,6 +95,14 @@ TEST_F(PutBack, ChangesMadeOnTheImageBeforeItReachesTheLedgerHideNothing) {
   EXPECT_EQ(call("almighty", "GET /v1/session").code(), "not_signed_in");
 }
 
+TEST_F(PutBack, AnAdministratorWhoIsRemovedWhileAPasswordIsHashedAddsNobody) {
+  const json heir = {
+      {"name", "heir"}, {"roles", {"administer"}}, {"password", "long enough to do"}};
+  const auto added = begin(request_by("almighty", "POST /v1/clerks", heir.dump()));
+  ASSERT_EQ(administer("DELETE /v1/clerks/almighty").status, 200);
+  EXPECT_EQ(added->code(), "not_signed_in");
+}
+
 TEST_F(PutBack, ACrashAtAnyMomentOfAChangeIsNoRestore) {
   for (Duration moment{}; moment < 2s; moment += 100ms) {
     begin(request_by("administrator", "POST /v1/clerks/nobody/token"));

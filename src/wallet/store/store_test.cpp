@@ -10,11 +10,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Starts each piece of work 5 ms later.
+// Starts each piece of work a little later.
 class SlowDisk final : public Workers {
  public:
   explicit SlowDisk(Loop& loop) : loop_(loop) {}
-  void run(Task work) override { loop_.after(5ms, std::move(work)); }
+  void run(Task work) override { loop_.after(delay, std::move(work)); }
+
+  Duration delay = 5ms;
 
  private:
   Loop& loop_;
@@ -27,6 +29,17 @@ class StoreTest : public ::testing::Test {
   std::shared_ptr<MemoryStorage> storage = std::make_shared<MemoryStorage>();
   Store store{loop, disk, storage};
 };
+
+TEST_F(StoreTest, AWriteThatHangsIsAFailureUntilItEnds) {
+  disk.delay = 60s;
+  store.put("t", {1}, {1});
+  loop.run_for(10s);
+  EXPECT_FALSE(store.failure());
+  loop.run_for(30s);
+  EXPECT_EQ(store.failure().value().code, "storage");
+  loop.run_for(30s);
+  EXPECT_FALSE(store.failure());
+}
 
 TEST_F(StoreTest, ReadsSeeSavedAndUnsavedWrites) {
   for (const uint8_t key : {1, 2, 3}) store.put("t", {key}, {0});
