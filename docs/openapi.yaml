@@ -216,6 +216,7 @@ paths:
       requestBody: {required: true, content: *policy}
       responses:
         "200": {description: The new policy., content: *policy}
+        "202": {$ref: "#/components/responses/NotRecorded"}
         default: *error
 
   /v1/balances:
@@ -722,6 +723,7 @@ paths:
                 new_password: &password {type: [string, "null"], minLength: 12, maxLength: 256}
       responses:
         "200": *done
+        "202": {$ref: "#/components/responses/NotRecorded"}
         default: *error
 
   /v1/clerks:
@@ -735,8 +737,11 @@ paths:
           content:
             application/json:
               schema:
-                required: [clerks]
+                required: [clerks, recorded]
                 properties:
+                  recorded:
+                    type: boolean
+                    description: Whether the ledger has a mark of every change of clerks and policy.
                   clerks: {type: array, items: {$ref: "#/components/schemas/Clerk"}}
         default: *error
     post:
@@ -755,6 +760,7 @@ paths:
                 password: *password
       responses:
         "201": {$ref: "#/components/responses/Clerk"}
+        "202": {$ref: "#/components/responses/NotRecorded"}
         default: *error
   /v1/clerks/{name}:
     parameters: &clerk
@@ -773,6 +779,7 @@ paths:
                 password: *password
       responses:
         "200": {$ref: "#/components/responses/Clerk"}
+        "202": {$ref: "#/components/responses/NotRecorded"}
         default: *error
     delete:
       operationId: removeClerk
@@ -780,6 +787,7 @@ paths:
       summary: Remove a clerk, whose sessions and token end at once.
       responses:
         "200": *done
+        "202": {$ref: "#/components/responses/NotRecorded"}
         default: *error
   /v1/clerks/{name}/token:
     parameters: *clerk
@@ -795,6 +803,7 @@ paths:
               schema:
                 required: [token]
                 properties: {token: {type: string}}
+        "202": {$ref: "#/components/responses/NotRecorded"}
         default: *error
     delete:
       operationId: revokeToken
@@ -802,6 +811,7 @@ paths:
       summary: End a clerk's token.
       responses:
         "200": *done
+        "202": {$ref: "#/components/responses/NotRecorded"}
         default: *error
 
   /v1/restore/confirm:
@@ -824,6 +834,7 @@ paths:
                 approval_above: {anyOf: [{$ref: "#/components/schemas/Amount"}, {type: "null"}]}
       responses:
         "200": *done
+        "202": {$ref: "#/components/responses/NotRecorded"}
         default: *error
   /v1/backups:
     get:
