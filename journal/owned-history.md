@@ -16,7 +16,7 @@ Only the chosen ones were built.
 | --- | --- | --- |
 | Where the value comes from | An empty genesis with filler that opens balances would leave the pool's capacity and its encrypted total wrong | Filler spends the opening notes and cuts them again. One genesis serves both kinds of history |
 | Whose transactions | A grant needs a key exchange for each pair, and scanning for each counterparty | The member's own, three notes a row |
-| How wallets get them | Each restores: 16 GB for each of 250. Or the benchmark writes their tables, which copies the store's format and skips the follower | The driver makes the rows, and each wallet's follower finds its own by tag |
+| How wallets get them | Each restores: 16 GB for each of 250. Or the benchmark writes their tables, which copies the store's format and skips the follower | The driver makes the rows, and each wallet's follower finds its own by tag. [Prepared stores](own-feeds.md) have since replaced that |
 | How a driver starts sooner | Keep the frontier, or ready wallets, from the last run. A driver's parties change with the workload | It makes the rows and fetches one seal, whose signed root checks them. Nothing is kept |
 | The values | Equal notes are the worst case. Values like 1/k would pass, since five notes then hold a quarter | The workload's own law, with half as change. The spread is an option |
 

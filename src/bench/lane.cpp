@@ -201,11 +201,11 @@ std::vector<std::string> Lane::describe_stuck() const {
     wallet::Wallet& wallet = *party.wallet;
     const std::optional<Error> fault = wallet.fault();
     if (wallet.ready() && wallet.pending().empty() && !fault) continue;
-    const wallet::Progress progress = wallet.follower().progress();
     lines.push_back(fmt::format(
-        "{} has {} requests and {} transactions in hand, and has read {} of {} records; {}",
-        stage_.workload.name_of(id), wallet.pending().size(),
-        wallet.client().transactions_in_hand(), progress.reached, progress.confirmed,
+        "{} is at seal {}, with {} requests, {} transactions in hand and a call {} s old; {}",
+        stage_.workload.name_of(id), wallet.follower().head()->header.number,
+        wallet.pending().size(), wallet.client().transactions_in_hand(),
+        wallet.client().longest_wait() / std::chrono::seconds(1),
         fault ? fault->message : "it has no fault"));
   }
   return lines;
