@@ -47,11 +47,11 @@ class Auditor {
     PLEDGER_TRY(records);
     for (const ledger::Record& record : *records) PLEDGER_TRY(count_and_verify(number, record));
     const ledger::Fields before = ledger_.sealed_fields();
-    const bool is_filler = records->empty() && !seal->scan.rows.empty();
-    PLEDGER_TRY(number == 1 ? found(*seal)
-                : is_filler ? absorb_filler(*seal)
-                            : replay(*seal, std::move(*records)));
+    PLEDGER_TRY(number == 1        ? found(*seal)
+                : is_filler(*seal) ? absorb_filler(*seal)
+                                   : replay(*seal, std::move(*records)));
     if (ledger_.head() != seal->header) return invalid(number, "is not what its records give");
+    PLEDGER_TRY(ledger_.understood());
     if (number > 1) {
       const Result<> allowed = check_acts_(id_, before, ledger_.sealed_fields(), seal->scan.acts);
       if (!allowed) return invalid(number, "has a forbidden act: " + allowed.error().message);
@@ -91,7 +91,7 @@ class Auditor {
       return invalid(number, "has rows with no proofs, and is not the ageing of a test ledger");
     }
     report_.filler_rows += rows;
-    return ledger_.absorb(seal);
+    return ledger_.absorb(seal, ledger::filler_rule_of(genesis_.charter));
   }
 
   Result<> replay(const Seal& seal, std::vector<ledger::Record> records) {

@@ -31,7 +31,10 @@ class AuditTest : public ::testing::Test {
   AuditTest() { EXPECT_TRUE(store::age(disk_, genesis_, 30)); }
 
   ledger::Checkpoint checkpoint(MemoryFileSystem& disk) const {
-    return store::StoredLedger::open(disk, id_).value()->ledger().checkpoint();
+    return store::StoredLedger::open(disk, id_, {}, ledger::FillerRule::allowed)
+        .value()
+        ->ledger()
+        .checkpoint();
   }
 
   ledger::Transaction transaction(uint64_t serial) {
@@ -153,6 +156,21 @@ TEST_F(AuditTest, FindsANoteHiddenInFiller) {
   put(disk_, ledger::encode_seal(forged));
   ASSERT_EQ(checkpoint(disk_).header.number, 3);
   EXPECT_EQ(run().error().code, "invalid_seal");
+}
+
+TEST_F(AuditTest, FindsFillerOnARealLedger) {
+  genesis_.charter.test = false;
+  const ledger::LedgerId real = id_of(genesis_.charter);
+  ledger::MemorySpentSet spent;
+  ledger::Ledger ledger(real, spent);
+  disk_ = {};
+  put(disk_, ledger.found(genesis_.founding).value().files);
+  ASSERT_TRUE(run());
+  ledger::Seal filler = store::make_filler(real, 2, 1).seal;
+  filler.header.end = ledger.end() + 1;
+  put(disk_, ledger::encode_seal(filler));
+  EXPECT_EQ(run().error().message,
+            "seal 2 has rows with no proofs, and is not the ageing of a test ledger");
 }
 
 TEST_F(AuditTest, NamesCopiesThatDifferOrAreDamaged) {

@@ -10,6 +10,7 @@
 #include "ledger/draft.h"
 #include "ledger/recent_keys.h"
 #include "ledger/spends.h"
+#include "ledger/system_fields.h"
 #include "ledger/transcript_runner.h"
 #include "ledger/window.h"
 
@@ -62,6 +63,7 @@ class Ledger::State {
     PLEDGER_CHECK(header.number == head.number + 1 && header.end == grown.size);
     const Format before = format();
     fields.advance(changes);
+    if (understood) understood = check_understood(changes);
     window.advance(header.root, aborts);
     // The formats catch repeated requests in different ways. So a proof in the new one must name a
     // root that covers every transaction of the old one.
@@ -150,6 +152,7 @@ class Ledger::State {
   TranscriptRunner fields;
   Draft draft{Format::v1, {}};
   std::optional<Snapshot> snapshot;
+  Result<> understood;
 
  private:
   Receipt judge_transaction(const Prepared& prepared) {
@@ -250,6 +253,7 @@ Ledger::Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoi
   state_->sealed_spent = state_->unsealed_spent = checkpoint->spent;
   state_->window = Window(checkpoint->header.number, checkpoint->window, checkpoint->aborts);
   state_->fields.advance(checkpoint->fields);
+  state_->understood = check_understood(checkpoint->fields);
   state_->keys = RecentKeys(head().number);
   if (format() != Format::v1) state_->newest_unrecalled = head().number;
   state_->draft = Draft(format(), checkpoint->frontier);
@@ -352,7 +356,8 @@ void Ledger::record(const FieldChange& change) {
 
 std::optional<Snapshot> Ledger::take_snapshot() { return std::exchange(state_->snapshot, {}); }
 
-Result<> Ledger::absorb(const Seal& seal) {
+Result<> Ledger::absorb(const Seal& seal, FillerRule filler) {
+  PLEDGER_TRY(check(seal, filler));
   const SealHeader& header = seal.header;
   const Frontier grown = state_->grown_by(seal.scan);
   if (header.number != head().number + 1 || header.previous != head_hash() ||
@@ -380,6 +385,8 @@ Result<> Ledger::absorb(const Seal& seal) {
   state_->draft = Draft(format(), grown);
   return {};
 }
+
+const Result<>& Ledger::understood() const { return state_->understood; }
 
 std::optional<Position> Ledger::position_of(const Prepared::Effects& transaction) const {
   const std::optional<Spend> first = state_->spent.find(transaction.spends.front());

@@ -5,6 +5,7 @@
 
 #include "ledger/batch_sums.h"
 #include "ledger/coded_history.h"
+#include "ledger/filler_rule.h"
 #include "ledger/genesis.h"
 #include "ledger/seal.h"
 #include "ledger/spent_set.h"
@@ -91,7 +92,10 @@ class Ledger {
 
   // Takes the next seal as another replica made it, in place of any unsealed work, without
   // judging again. Changes nothing if it does not follow the last.
-  Result<> absorb(const Seal& seal);
+  Result<> absorb(const Seal& seal, FillerRule filler = FillerRule::refused);
+
+  // Fails once a seal has given a system field a value that only a later release can read.
+  const Result<>& understood() const;
 
   // For a validator that decides whether to take a record. Unsealed records count.
   std::optional<Position> position_of(const Prepared::Effects& transaction) const;  // If committed.

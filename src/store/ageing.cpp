@@ -84,7 +84,7 @@ class Ager {
     for (const ledger::ScanRow& row : filler.seal.scan.rows) frontier_.append(row.leaf);
     link_filler(filler.seal.header, ledger.head(), frontier_);
     ledger::write_header(filler.seal.header, filler.files);
-    PLEDGER_TRY(ledger.absorb(filler.seal));
+    PLEDGER_TRY(ledger.absorb(filler.seal, ledger::FillerRule::allowed));
     if (writing_.valid()) PLEDGER_TRY(writing_.get());
     PLEDGER_TRY(stored_.hold(std::make_shared<const ledger::SealFiles>(std::move(filler.files))));
     writing_ = std::async(std::launch::async, [this] { return stored_.archive().write_held(); });
@@ -177,7 +177,7 @@ Result<> age(FileSystem& disk, const ledger::Genesis& genesis, uint64_t notes,
   const ledger::LedgerId id = id_of(genesis.charter);
   Sizes sizes = kBulkSizes;
   if (shards) sizes.segment_bytes = shards->sizes.segment_bytes;
-  const auto stored = StoredLedger::open(disk, id, sizes);
+  const auto stored = StoredLedger::open(disk, id, sizes, ledger::FillerRule::allowed);
   PLEDGER_TRY(stored);
   PLEDGER_TRY(found_if_empty(**stored, genesis));
 

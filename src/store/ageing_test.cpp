@@ -19,7 +19,7 @@ constexpr uint64_t kNotes = kRows * ledger::kNotesPerTx - 1;
 class AgeingTest : public ::testing::Test {
  protected:
   std::unique_ptr<StoredLedger> open(FileSystem& disk) const {
-    return StoredLedger::open(disk, id_).value();
+    return StoredLedger::open(disk, id_, {}, ledger::FillerRule::allowed).value();
   }
 
   void commit_one(FileSystem& disk, uint64_t serial) const {
@@ -60,7 +60,10 @@ TEST_F(AgeingTest, OldFillerIsCodedAsItIsMadeEvenIfInterrupted) {
                AgedShards{HistorySizes::keeping_whole(1), {{4, &disk}}});
   };
   const auto head_of = [&](MemoryFileSystem& disk) {
-    return StoredLedger::open(disk, id_of(genesis_.charter)).value()->ledger().head();
+    return StoredLedger::open(disk, id_of(genesis_.charter), {}, ledger::FillerRule::allowed)
+        .value()
+        ->ledger()
+        .head();
   };
   MemoryFileSystem straight;
   ASSERT_TRUE(age_coded(straight));

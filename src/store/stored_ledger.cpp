@@ -20,8 +20,9 @@ struct SavedState {
 
 Result<std::unique_ptr<StoredLedger>> StoredLedger::open(FileSystem& disk,
                                                          const ledger::LedgerId& id,
-                                                         const Sizes& sizes) {
-  std::unique_ptr<StoredLedger> stored(new StoredLedger(disk, id, sizes));
+                                                         const Sizes& sizes,
+                                                         ledger::FillerRule filler) {
+  std::unique_ptr<StoredLedger> stored(new StoredLedger(disk, id, sizes, filler));
   auto archive = Archive::open(disk, sizes.segment_bytes);
   PLEDGER_TRY(archive);
   stored->archive_ = std::move(*archive);
@@ -84,7 +85,7 @@ Result<> StoredLedger::absorb_tail() {
     const auto files = archive_->read(ledger_->head().number + 1);
     if (!files && files.error().code == kDamaged) break;
     PLEDGER_TRY(files.and_then(ledger::read_seal).and_then([&](const ledger::Seal& seal) {
-      return ledger_->absorb(seal);
+      return ledger_->absorb(seal, filler_);
     }));
     cut_checkpoint_if_due();
     while (overloaded()) PLEDGER_TRY(maintain());

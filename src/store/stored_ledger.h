@@ -23,8 +23,9 @@ class StoredLedger {
   // Loads the checkpoint and absorbs the seals after it, from the first if the checkpoint or the
   // nullifiers are damaged. It stops before a damaged seal, so the head may be below
   // archive().last(): go on from the head. On an empty disk the head is 0: `found`, then `keep`.
-  static Result<std::unique_ptr<StoredLedger>> open(FileSystem& disk, const ledger::LedgerId& id,
-                                                    const Sizes& sizes = {});
+  static Result<std::unique_ptr<StoredLedger>> open(
+      FileSystem& disk, const ledger::LedgerId& id, const Sizes& sizes = {},
+      ledger::FillerRule filler = ledger::FillerRule::refused);
 
   ledger::Ledger& ledger() { return *ledger_; }          // It may throw NullifiersUnreadable.
   NullifierStore& nullifiers() { return *nullifiers_; }  // For what any thread may call.
@@ -77,8 +78,9 @@ class StoredLedger {
     std::shared_ptr<const ledger::Snapshot> snapshot;
   };
 
-  StoredLedger(FileSystem& disk, const ledger::LedgerId& id, const Sizes& sizes)
-      : disk_(disk), id_(id), sizes_(sizes) {}
+  StoredLedger(FileSystem& disk, const ledger::LedgerId& id, const Sizes& sizes,
+               ledger::FillerRule filler)
+      : disk_(disk), id_(id), sizes_(sizes), filler_(filler) {}
   Result<> restore();
   Result<> absorb_tail();
   Result<> recall_request_keys();
@@ -89,6 +91,7 @@ class StoredLedger {
   FileSystem& disk_;
   const ledger::LedgerId id_;
   const Sizes sizes_;
+  const ledger::FillerRule filler_;
   std::unique_ptr<Archive> archive_;
   std::unique_ptr<NullifierStore> nullifiers_;
   std::optional<ledger::Ledger> ledger_;

@@ -1,6 +1,8 @@
 #include "validator/messages.h"
 
+#include "base/check.h"
 #include "base/codec.h"
+#include "ledger/system_fields.h"
 
 namespace pledger::validator {
 
@@ -14,16 +16,21 @@ Result<Message> decode_message(ByteView bytes) {
 
 Bytes encode_command(const Command& command) { return encode(command); }
 
-Command decode_command(ByteView bytes) {
-  if (Result<Command> command = decode<Command>(bytes)) return std::move(*command);
+Result<Command> decode_command(ByteView bytes) {
+  if (Result<Command> command = decode<Command>(bytes)) return command;
   // In a log of version 1, bodies were ordered with no time.
   using Undated = std::variant<std::vector<BodyId>>;
-  return OrderBodies{std::get<0>(decode<Undated>(bytes).value_or(Undated{}))};
+  if (Result<Undated> old = decode<Undated>(bytes)) return OrderBodies{std::get<0>(*old)};
+  return fail(ledger::kNeedsUpgrade,
+              "the log has a command that this release does not know; install the newest release");
 }
 
 Command command_of(const order::Payload& payload) {
   const auto* command = std::get_if<order::Command>(&payload);
-  return command != nullptr ? decode_command(command->bytes) : OrderBodies{};
+  if (command == nullptr) return OrderBodies{};
+  Result<Command> decoded = decode_command(command->bytes);
+  PLEDGER_CHECK(decoded.has_value());
+  return std::move(*decoded);
 }
 
 std::vector<BodyId> bodies_of(Command command) {

@@ -151,8 +151,10 @@ struct RecordUpdate {
 using Command = std::variant<OrderBodies, CloseSeal, SwitchFormat, RecordSegment, RecordUpdate>;
 
 Bytes encode_command(const Command& command);
-// Bytes that are no command order nothing, on every validator alike.
-Command decode_command(ByteView bytes);
+// Fails on a later release's command. A validator that passed over one would go on with another
+// ledger than those that carried it out.
+Result<Command> decode_command(ByteView bytes);
+// For an entry of this validator's log, which admits only commands that decode.
 Command command_of(const order::Payload& payload);
 std::vector<BodyId> bodies_of(Command command);
 

@@ -34,7 +34,7 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, ShardServer& sha
       cross_check_(context, head(), known_leader(),
                    std::bind_front(&Replica::release_cross_checked, this)),
       catch_up_(context,
-                {head(), std::bind_front(&Replay::overloaded, &replay_),
+                {head(), [this] { return replay_.overloaded() || ordering_.halt().has_value(); },
                  std::bind_front(&Replay::absorb, &replay_)},
                 history_of(storage), known_leader()),
       ordering_(context, pace_, bodies_, exchange_, replay_, storage.log,
@@ -239,7 +239,8 @@ Status Replica::status() const {
       .seal_hash = head().seal_hash,
       .position = head().end,
       .change = reconfiguration_.obstacle(),
-      .format_awaits = format_switch_.awaited()};
+      .format_awaits = format_switch_.awaited(),
+      .problem = ordering_.halt()};
 }
 
 // The core trusts this node once its rejoin has committed, which is cross-checked a little later.
@@ -254,7 +255,7 @@ bool Replica::is_ready() const {
 
 bool Replica::is_current() const {
   return is_trusted() && ordering_.core().available(context_.now()) && !catch_up_.is_behind() &&
-         !cross_check_.is_stuck();
+         !cross_check_.is_stuck() && !ordering_.halt();
 }
 
 // While it fetches seals, a new body would reach it in one of them before any entry named it.

@@ -31,8 +31,8 @@ struct Status {
   ledger::SharedSet validators;
   std::optional<std::string> change;  // What a change of the validators waits for, if there is one.
   std::vector<std::string> format_awaits;  // The voters that a new format waits for, if it leads.
-  std::optional<std::string> problem;  // Why its storage is not open, if an error is the reason.
-  uint64_t challenge = 0;              // For the operator's next command to sign.
+  std::optional<std::string> problem;      // The error that keeps it from working, if one does.
+  uint64_t challenge = 0;                  // For the operator's next command to sign.
 
   bool trusted() const { return order.standing == order::Standing::trusted; }
   // How many more validators may fail, or lose their disks, with commits and history safe.

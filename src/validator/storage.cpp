@@ -2,6 +2,7 @@
 
 #include "store/identity.h"
 #include "store/names.h"
+#include "validator/messages.h"
 
 namespace pledger::validator {
 namespace {
@@ -23,9 +24,11 @@ Result<std::unique_ptr<store::StoredLedger>> open_founded(store::FileSystem& dis
                                                           const ledger::Genesis& genesis,
                                                           const store::Sizes& sizes,
                                                           const proof::Verifier& verifier) {
-  auto stored = store::StoredLedger::open(disk, ledger::id_of(genesis.charter), sizes);
+  auto stored = store::StoredLedger::open(disk, ledger::id_of(genesis.charter), sizes,
+                                          ledger::filler_rule_of(genesis.charter));
   PLEDGER_TRY(stored);
   ledger::Ledger& ledger = (*stored)->ledger();
+  PLEDGER_TRY(ledger.understood());
   if (ledger.head().number == 0) {
     PLEDGER_TRY(verify_proofs(genesis, verifier));
     const auto sealed = ledger.found(genesis.founding, genesis.charter.founded_unix_ms);
@@ -53,6 +56,10 @@ Result<Storage> open_storage(store::FileSystem& disk, const Setup& setup,
   auto log = open_log(disk, ledger::id_of(genesis.charter), setup.policy.log_segment_bytes,
                       storage.log_contents);
   PLEDGER_TRY(log);
+  for (const order::Entry& entry : storage.log_contents.saved.entries) {
+    const auto* command = std::get_if<order::Command>(&entry.payload);
+    if (command != nullptr) PLEDGER_TRY(decode_command(command->bytes));
+  }
   storage.log = std::make_shared<store::OrderLog>(std::move(*log));
   auto stored = open_founded(disk, genesis, setup.policy.sizes, verifier);
   PLEDGER_TRY(stored);

@@ -163,7 +163,8 @@ ledger::Verdict TestLedger::force(ledger::Motion motion) {
 }
 
 void TestLedger::absorb(const ledger::SealFiles& files) {
-  PLEDGER_CHECK(ledger_.absorb(ledger::read_seal(files).value()).has_value());
+  PLEDGER_CHECK(
+      ledger_.absorb(ledger::read_seal(files).value(), ledger::FillerRule::allowed).has_value());
   keep({.files = files});
 }
 

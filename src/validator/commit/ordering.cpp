@@ -74,9 +74,10 @@ void Ordering::unblock() {
 }
 
 // Holding a body is enough, since it is written together with the entry.
-bool Ordering::admits(ByteView command) const {
-  return !replay_.overloaded() && !writer_.overloaded() &&
-         std::ranges::all_of(bodies_of(decode_command(command)),
+bool Ordering::admits(ByteView bytes) const {
+  Result<Command> command = decode_command(bytes);
+  return command && !replay_.overloaded() && !writer_.overloaded() &&
+         std::ranges::all_of(bodies_of(std::move(*command)),
                              [&](const BodyId& id) { return bodies_.holds(id); });
 }
 
@@ -143,13 +144,19 @@ void Ordering::note_waiting(bool for_bodies, Instant now) {
     fetch_alarm_.ring_by(now + MissingBodies::kPollGap);
   } else if (const auto since = std::exchange(waiting_since_, std::nullopt)) {
     context_.metrics.observe(Stage::body_wait, now - *since);
+    halt_.reset();
   }
 }
 
 void Ordering::fetch_missing_bodies() {
   std::vector<BodyId> ids;
-  for (const Bytes& command : core_.missing(kMaxIdsInMessage)) {
-    for (const BodyId& id : bodies_of(decode_command(command))) {
+  for (const Bytes& bytes : core_.missing(kMaxIdsInMessage)) {
+    Result<Command> command = decode_command(bytes);
+    if (!command) {
+      if (!std::exchange(halt_, command.error().message)) spdlog::error("halted: {}", *halt_);
+      break;
+    }
+    for (const BodyId& id : bodies_of(std::move(*command))) {
       if (!bodies_.holds(id) && ids.size() < kMaxIdsInMessage) ids.push_back(id);
     }
   }

@@ -34,6 +34,9 @@ class Ordering {
   // For telling the core something. Its output follows in a later task, shared with other events.
   order::Core& tell();
   bool waits_for_bodies() const { return waiting_since_.has_value(); }
+  // Why it will not take the leader's next entry, if that has a command that it does not know. It
+  // neither saves nor acknowledges that entry, so the command commits only if a majority knows it.
+  const std::optional<std::string>& halt() const { return halt_; }
   bool leads() const { return core_.leader() == context_.self(); }
 
   void receive(ValidatorId from, order::Message message);
@@ -41,7 +44,7 @@ class Ordering {
   void unblock();
 
  private:
-  bool admits(ByteView command) const;
+  bool admits(ByteView bytes) const;
   void drain();
   void write(order::Write write);
   void hand_to_replay(const std::vector<order::Committed>& committed);
@@ -63,6 +66,7 @@ class Ordering {
   bool started_ = false;
   uint64_t set_version_ = 0;              // Of the members that the core was last told.
   std::optional<Instant> waiting_since_;  // For bodies.
+  std::optional<std::string> halt_;
   std::pair<order::Term, std::optional<ValidatorId>> known_leader_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "crypto/hash.h"
+#include "ledger/system_fields.h"
 #include "ledger/wanted_format.h"
 #include "validator/batches/body_exchange.h"
 
@@ -66,7 +67,7 @@ class Replay::Runner {
   Result<> step(CommittedEntry& entry) {
     if (entry.point.index <= ledger_.head().closed_at.index) return {};
     if (!is_known(ledger_.format())) {
-      return fail("unknown_version", "the ledger has a newer format; upgrade this validator");
+      return fail(ledger::kNeedsUpgrade, "the ledger has a newer format; upgrade this validator");
     }
     PLEDGER_CHECK(entry.point.index > applied_);  // No entry is replayed twice.
     applied_ = entry.point.index;
@@ -124,7 +125,7 @@ class Replay::Runner {
 
   Result<> step(FetchedSeal& fetched) {
     if (fetched.seal.header.number <= ledger_.head().number) return {};
-    if (!ledger_.absorb(fetched.seal)) {
+    if (!ledger_.absorb(fetched.seal, ledger::filler_rule_of(context_.setup.genesis->charter))) {
       progress_.mismatched = true;
       return {};
     }
@@ -148,6 +149,7 @@ class Replay::Runner {
   void mark(const ReplayHash& hash) { progress_.marks.back().mark.hash = hash_ = hash; }
 
   Result<> keep(ledger::Sealed sealed) {
+    PLEDGER_TRY(ledger_.understood());
     const auto shared = std::make_shared<const ledger::Sealed>(std::move(sealed));
     PLEDGER_TRY(stored_->hold({shared, &shared->files}));
     unsealed_bytes_ = 0;

@@ -70,7 +70,9 @@ void CatchUp::receive(ValidatorId from, SealCopies copies) {
   request = {std::max<uint32_t>(copies.seals.size(), 1), from};
   offload(
       context_.threads.readers, context_.threads.loop,
-      [copies = std::move(copies)]() mutable { return read_copies(std::move(copies)); },
+      [copies = std::move(copies), genesis = context_.setup.genesis]() mutable {
+        return read_copies(std::move(copies), genesis->charter);
+      },
       lifetime_.guard(std::bind_front(&CatchUp::accept, this, from, first)));
   advance();
 }

@@ -5,8 +5,8 @@
 
 namespace pledger::validator {
 
-// Checks that the files hold whole seals with these numbers.
-Result<std::vector<FetchedSeal>> read_copies(SealCopies copies);
+// Checks that the files hold whole seals with these numbers, which this ledger may have.
+Result<std::vector<FetchedSeal>> read_copies(SealCopies copies, const ledger::Charter& charter);
 
 Result<ledger::SealHeader> archived_header(const store::Archive& archive,
                                            ledger::SealNumber number);

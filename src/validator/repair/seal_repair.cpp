@@ -10,8 +10,8 @@ namespace {
 constexpr size_t kMaxDamaged = 16;  // Further ones are reported again by their next reader.
 constexpr Duration kAskGap = 500ms;
 
-Result<> repair(store::Archive& archive, SealCopies copies) {
-  const auto seals = read_copies(std::move(copies));
+Result<> repair(store::Archive& archive, SealCopies copies, const ledger::Charter& charter) {
+  const auto seals = read_copies(std::move(copies), charter);
   PLEDGER_TRY(seals);
   const FetchedSeal& copy = seals->front();
   const auto next = archived_header(archive, copy.seal.header.number + 1);
@@ -35,8 +35,8 @@ void SealRepair::receive(SealCopies copies) {
   const ledger::SealNumber number = copies.first;
   offload(
       context_.threads.replay, context_.threads.loop,
-      [archive = archive_, copies = std::move(copies)]() mutable {
-        return repair(*archive, std::move(copies));
+      [archive = archive_, copies = std::move(copies), genesis = context_.setup.genesis]() mutable {
+        return repair(*archive, std::move(copies), genesis->charter);
       },
       lifetime_.guard([this, number](const Result<>& repaired) {
         if (!repaired) {

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/system_fields.h"
+
 namespace pledger::validator {
 namespace {
 
@@ -101,6 +103,10 @@ void Supervisor::fetched_snapshot(const Result<>& fetched) {
 
 void Supervisor::restart(const Error& error) {
   close();
+  if (error.code == ledger::kNeedsUpgrade) {  // Starting again would only meet it again.
+    problem_ = error.message;
+    return spdlog::error("halted: {}", error.message);
+  }
   must_erase_ |= error.code == kDiverged;
   if (std::exchange(problem_, error.message) != error.message) {
     spdlog::error("{}; {}", error.message,

@@ -7,7 +7,7 @@ namespace pledger::validator {
 
 // Opens the storage and runs a replica on it. After a fault it starts another, which is the same
 // as restarting the process; after divergence it erases the disk first. In place of a replica that
-// is far behind, it fetches a snapshot.
+// is far behind, it fetches a snapshot. At what only a later release can read, it halts.
 class Supervisor {
  public:
   Supervisor(Context& context, Feed& feed);
