@@ -8,16 +8,15 @@
 #include "base/percentile.h"
 #include "cases.h"
 #include "testing/seeded_random.h"
-#include "wallet/outbox/pacer.h"
-#include "wallet/testing/fake_network.h"
+#include "wallet/testing/paced_party.h"
 
 namespace pledger::wallet_bench {
 namespace {
 
 using namespace std::chrono_literals;
+using wallet::PacedParty;
 
 constexpr Duration kSpan = 30s;
-constexpr Duration kProving = 1s;
 constexpr Duration kSealGap = 250ms;
 constexpr size_t kScale = 20;  // The real ledger has so many times the parties and the rates.
 constexpr size_t kExporters = 3000 / kScale;
@@ -32,92 +31,6 @@ struct Load {
   size_t most_requests;
 };
 
-struct Waits {
-  std::vector<Duration> of_requests;  // From entry to verdict.
-  std::vector<Duration> of_records;   // From submission to verdict.
-};
-
-class Cores final : public wallet::Proving {
- public:
-  explicit Cores(size_t count) : count_(count) {}
-  size_t slots() const override { return count_; }
-  Duration proof_time() const override { return kProving; }
-  void prove(const ledger::LedgerId&, wallet::Built,
-             Callback<Result<ledger::Transaction>>) override {}
-
- private:
-  size_t count_;
-};
-
-// It starts proofs as the outbox does, and never lacks notes.
-class Party {
- public:
-  Party(Loop& loop, wallet::FakeNetwork& network, const ledger::Transaction& transaction,
-        Waits& waits, const Load& load, bool is_bank)
-      : client_(loop, network, network.directory()),
-        cores_(is_bank ? 4 * load.cores : load.cores),
-        most_requests_(is_bank ? 1 : load.most_requests),
-        full_at_(is_bank ? std::min<size_t>(2, load.most_requests) : load.most_requests),
-        loop_(loop),
-        transaction_(transaction),
-        waits_(waits) {}
-
-  void enter() {
-    entered_.push_back(loop_.now());
-    dispatch();
-  }
-  void on_seal(size_t records) { pacer_.on_seal(loop_.now(), records, kSealGap); }
-  bool is_idle() const { return entered_.empty() && unanswered_ == 0; }
-
- private:
-  void dispatch() {
-    std::optional<Duration> wait;
-    while (!entered_.empty() && (wait = pacer_.wait(loop_.now(), false)) == Duration{}) prove();
-    if (entered_.empty() || !wait || std::exchange(has_alarm_, true)) return;
-    loop_.after(*wait, [this] {
-      has_alarm_ = false;
-      dispatch();
-    });
-  }
-
-  void prove() {
-    const auto end = entered_.begin() + std::min(entered_.size(), most_requests_);
-    const std::vector batch(entered_.begin(), end);
-    const bool is_full = entered_.size() >= full_at_;
-    loop_.after(kProving, [=, this] { submit(batch, is_full); });
-    pacer_.on_start(loop_.now(), batch.size(), is_full);
-    entered_.erase(entered_.begin(), end);
-    ++unanswered_;
-  }
-
-  void submit(const std::vector<Instant>& batch, bool is_full) {
-    pacer_.on_end();
-    client_.submit(
-        transaction_,
-        [this, batch, sent = loop_.now()](const auto&) {
-          --unanswered_;
-          pacer_.on_commit(loop_.now(), loop_.now() - sent);
-          waits_.of_records.push_back(loop_.now() - sent);
-          for (const Instant entered : batch) waits_.of_requests.push_back(loop_.now() - entered);
-          dispatch();
-        },
-        wallet::Pacer::weight_of(batch.size(), is_full));
-    dispatch();
-  }
-
-  wallet::Client client_;
-  Cores cores_;
-  wallet::Pacer pacer_{cores_, client_};
-  size_t most_requests_;
-  size_t full_at_;  // A grant travels alone, but the planner sees that only when another waits.
-  Loop& loop_;
-  const ledger::Transaction& transaction_;
-  Waits& waits_;
-  std::deque<Instant> entered_;
-  size_t unanswered_ = 0;
-  bool has_alarm_ = false;
-};
-
 void measure(const Load& load, int ceiling, Duration longest_queue) {
   const testing::SeededRandom seeded(7);
   testing::VirtualLoop loop;
@@ -127,23 +40,25 @@ void measure(const Load& load, int ceiling, Duration longest_queue) {
   network.longest_queue = longest_queue;
   const auto merge = ledger.prove(consortium::kMill, ledger.plan(consortium::kMill, {})).value();
 
-  Waits waits;
-  std::deque<Party> parties;
+  PacedParty::Waits waits;
+  std::deque<PacedParty> parties;
   std::vector<double> shares;
+  const PacedParty::Shape exporter{load.cores, load.most_requests, load.most_requests};
+  const PacedParty::Shape bank{4 * load.cores, 1, std::min<size_t>(2, load.most_requests)};
   while (parties.size() < kExporters) {
-    parties.emplace_back(loop, network, merge, waits, load, false);
+    parties.emplace_back(loop, network, merge, waits, exporter);
     shares.push_back(std::pow(parties.size(), -load.zipf));
   }
   shares.resize(kExporters + kBanks,
                 kShareOfGrants / kBanks * std::reduce(shares.begin(), shares.end()));
   while (parties.size() < shares.size()) {
-    parties.emplace_back(loop, network, merge, waits, load, true);
+    parties.emplace_back(loop, network, merge, waits, bank);
   }
   size_t sealed = 0;
   std::function<void()> seal = [&] {
     const size_t records = waits.of_records.size() - sealed;
     sealed += records;
-    for (Party& party : parties) party.on_seal(kScale * records);
+    for (PacedParty& party : parties) party.on_seal(kScale * records, kSealGap);
     loop.after(kSealGap, seal);
   };
   seal();
@@ -156,7 +71,7 @@ void measure(const Load& load, int ceiling, Duration longest_queue) {
     network.envelopes.clear();
   }
   const double used = 1.0 * std::ssize(waits.of_records) / (ceiling * kSpan / 1s);
-  loop.run_until([&] { return std::ranges::all_of(parties, &Party::is_idle); }, 10min);
+  loop.run_until([&] { return std::ranges::all_of(parties, &PacedParty::is_idle); }, 10min);
   std::ranges::sort(waits.of_requests);
   std::ranges::sort(waits.of_records);
   fmt::print("{:<10}{:8}{:6} ms{:8.2f}{:11.2f}{:10} ms{:10} ms{:10} ms\n", load.name, ceiling,

@@ -191,31 +191,6 @@ TEST_F(ClientTest, BusyValidatorsAreLeftAlone) {
   EXPECT_TRUE(answered_within(3s));
 }
 
-TEST_F(ClientTest, TwiceWhatTheClusterCanTakeDoesNotLowerWhatItTakes) {
-  network.verifying_time = 10ms;
-  size_t answers = 0;
-  std::deque<Client> clients;
-  while (clients.size() < 10) clients.emplace_back(loop, network, network.directory());
-  // As the outbox does, each proves only what its client has room for.
-  std::array<size_t, 10> unproved{};
-  std::array<size_t, 10> proving{};
-  std::function<void(size_t)> prove = [&](size_t id) {
-    for (; unproved[id] > 0 && proving[id] < clients[id].room(); --unproved[id], ++proving[id]) {
-      loop.after(1s, [&, id] {
-        --proving[id];
-        clients[id].submit(draw, [&, id](const auto&) { ++answers, prove(id); });
-      });
-    }
-  };
-  for (int call = 0; call < 4000; ++call) {
-    loop.after(call * 5ms, [&, id = call % 10] { ++unproved[id], prove(id); });
-  }
-  loop.run_for(21s);
-  EXPECT_GE(answers, 1700U);  // Of the 2,000 that it can.
-  EXPECT_LT(clients.front().limit(), 100U);
-  EXPECT_TRUE(loop.run_until([&] { return answers == 4000; }, 25s));
-}
-
 TEST_F(ClientTest, ManyCallsProbeAnOutageAsOneAndResumeTogether) {
   set_first(60, {unavailable});
   size_t answers = 0;

@@ -59,9 +59,7 @@ Duration Pace::Latencies::usual(Instant now, Duration life) const {
 
 void Pace::on_answer(CallKind kind, Instant now, Duration latency) {
   (kind == CallKind::record ? records_ : confirms_).add(now, latency);
-  if (kind == CallKind::confirm) {
-    quickest_confirm_ = std::min(quickest_confirm_.value_or(latency), latency);
-  }
+  if (kind == CallKind::confirm) quickest_confirm_.add(now, latency);
 }
 
 // A validator's own word on how slow it is cannot put a copy off for longer than a lost one.
@@ -81,7 +79,7 @@ Duration Pace::lost_after(Instant now) const {
 
 // Distance lengthens both a commit and an election, and neither is a queue.
 Duration Pace::late_after() const {
-  const Duration quickest = quickest_confirm_.value_or(Duration{});
+  const Duration quickest = quickest_confirm_.get();
   return kLate + (quickest > kQuickestInOneSite ? std::min(4 * quickest, kMostForDistance) : 0ms);
 }
 

@@ -1,10 +1,9 @@
 // When to send a call again.
 #pragma once
 
-#include <optional>
 #include <vector>
 
-#include "base/loop.h"
+#include "wallet/link/quickest.h"
 
 namespace pledger::wallet {
 
@@ -46,7 +45,7 @@ class Pace {
     Instant newest_;
   };
 
-  std::optional<Duration> quickest_confirm_;
+  Quickest quickest_confirm_;
   Latencies records_;
   Latencies confirms_;
 };

@@ -14,7 +14,6 @@ constexpr double kWideOpen = 16'384;
 constexpr double kCut = 0.2;
 // A transaction with more requests than this makes a smaller cut, in proportion.
 constexpr double kFewRequests = 8;
-constexpr double kLeastShareOfAnswers = 0.7;
 constexpr double kGrowthForAnswer = 0.25;
 constexpr Duration kDoublesIn = 10s;
 constexpr Duration kCautionLasts = 2s;
@@ -50,15 +49,17 @@ void Limit::on_submitted(Instant now) {
 }
 
 // A proof takes a second, so the rate is also about how many are in hand, unless it has just risen.
-// The first cut leaves more than that, since one sign may be a few slow validators or an election.
+// The cut starts from more than that, since one sign may be a few slow validators or an election.
+// That margin is a larger share of a small rate, so each cut brings wallets nearer to equal shares.
+// With unequal ones, the ledger would idle while the last wallets worked off their backlogs.
 void Limit::on_strain(Instant now, Instant sent, size_t requests, size_t proofs_running) {
   if (cut_at_ && sent < *cut_at_) return;
-  const double in_use =
-      1.2 * std::max(submitted_.per_second(now), static_cast<double>(proofs_running)) + 2;
+  const double rate = std::max(submitted_.per_second(now), static_cast<double>(proofs_running));
+  const double in_use = rate + 2 * std::sqrt(rate);
   const double cut = kCut * kFewRequests / std::max(kFewRequests, static_cast<double>(requests));
-  // Proofs that began before a cut go on meeting strain for a second, and must not cut it to
-  // nothing.
-  const double least = std::clamp(kLeastShareOfAnswers * answered_.per_second(now), 1.0, size(now));
+  // Proofs that began before a cut go on meeting strain for a second. A limit as low as the rate of
+  // answers leaves nothing to queue, so a lower one would only idle the ledger.
+  const double least = std::clamp(answered_.per_second(now), 1.0, size(now));
   size_ = std::max(std::min(size(now), in_use) * (1 - cut), least);
   cut_at_ = needed_at_ = now;
 }

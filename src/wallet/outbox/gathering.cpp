@@ -58,9 +58,10 @@ void Gathering::on_seal(Instant now, size_t records, Duration span) {
 }
 
 void Gathering::on_commit(Instant now, Duration wait) {
-  quickest_ = std::min(quickest_, wait);
+  quickest_.add(now, wait);
+  const Duration quickest = quickest_.get();
   // Across sites the quickest commit makes one long round trip, and others make up to three.
-  const Duration usual = quickest_ + std::max(kUsualDelay, quickest_ * 5 / 2);
+  const Duration usual = quickest + std::max(kUsualDelay, quickest * 5 / 2);
   const Duration queue = std::clamp(wait - usual, Duration{}, kMostOfOne);
   const double weight = 1 - fading(std::min(now - committed_at_, kMostOfOne), kQueueMemory);
   for_queue_ = std::min(for_queue(now) + times(kGain * weight, queue), kLongest);

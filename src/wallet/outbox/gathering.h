@@ -3,7 +3,7 @@
 
 #include <cstddef>
 
-#include "base/loop.h"
+#include "wallet/link/quickest.h"
 
 namespace pledger::wallet {
 
@@ -33,7 +33,7 @@ class Gathering {
   double records_per_second_ = 0;
   Instant sealed_at_;
 
-  Duration quickest_ = Duration::max();
+  Quickest quickest_;
   Duration for_queue_{};
   double prompt_commits_ = 0;
   Instant committed_at_;

@@ -52,6 +52,24 @@ TEST_F(GatheringTest, CommitsThatCrossBetweenSitesOnceOrThreeTimesAreNoQueue) {
   EXPECT_TRUE(gathering.is_ledger_busy(now));
 }
 
+TEST_F(GatheringTest, CommitsThatBecomeSlowerForGoodAreSoonNoQueue) {
+  for (const Duration wait : {20ms, 160ms, 900ms}) {
+    commit_for(80s, wait);
+    EXPECT_EQ(time(), 50ms);
+    EXPECT_FALSE(gathering.is_ledger_busy(now));
+  }
+  commit_for(2s, 4s);
+  EXPECT_TRUE(gathering.is_ledger_busy(now));
+}
+
+TEST_F(GatheringTest, AQueueThatLastsIsNotTakenForDistanceWhileSomeCommitsAreQuick) {
+  for (int swing = 0; swing < 30; ++swing) {
+    commit_for(125ms, 20ms);
+    commit_for(10s, 400ms);
+    EXPECT_GT(time(), 400ms);
+  }
+}
+
 TEST_F(GatheringTest, AFloodOnTheLedgerWidensTheGapAndThePeakDoesNot) {
   seal_for(10s, 3000);
   EXPECT_EQ(time(), 50ms);
