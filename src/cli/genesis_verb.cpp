@@ -6,6 +6,7 @@
 #include "cli/verbs.h"
 #include "consortium/ceremony.h"
 #include "consortium/documents.h"
+#include "consortium/founder_list.h"
 #include "crypto/random.h"
 #include "proof/mock.h"
 #include "service/cli/document_files.h"
@@ -20,11 +21,31 @@ using namespace consortium;
 void print_draft(const Founding& founding) {
   const auto banks = std::ranges::count_if(
       founding.members, [](const Enrolment& one) { return one.bank.has_value(); });
+  for (const std::string& line : list_of(founding)) fmt::print("{}\n", line);
   fmt::print("{}: {} banks, {} exporters and {} validators, with a capacity of {}.\n",
              founding.charter.name, banks, founding.members.size() - banks,
              founding.charter.validators.size(), to_string(founding.capacity));
   fmt::print("The pool's total can be opened once in {:g} days.\n",
              static_cast<double>(founding.opening_interval_ms) / kDayMs);
+}
+
+Result<> check_founders(const Founding& founding, const fs::path& list) {
+  if (list.empty()) return {};
+  return read_text_file(list).and_then(
+      [&](const std::string& text) { return check_against_list(founding, text); });
+}
+
+void print_check(const fs::path& list) {
+  fmt::print("{}\n", list.empty() ? "Nothing has checked the keys above. Compare them with what "
+                                    "their owners told you, or give a list with --expect."
+                                  : "The names and keys are just those of " + list.string() + ".");
+}
+
+void add_expect(CLI::App& verb, fs::path& list) {
+  verb.add_option(
+          "--expect", list,
+          "Refuse a draft that differs from this list, with FINGERPRINT ROLE NAME on each line")
+      ->check(CLI::ExistingFile);
 }
 
 struct DraftOptions {
@@ -63,6 +84,7 @@ Result<> draft(const DraftOptions& options) {
 
 struct OpenOptions {
   fs::path draft;
+  fs::path expected;
   fs::path keys;
   std::string share;
   fs::path out;
@@ -97,17 +119,20 @@ Result<> open(const OpenOptions& options) {
   PLEDGER_TRY(share);
   PLEDGER_TRY(seed);
   PLEDGER_TRY(check_not_in_future(*founding));
+  PLEDGER_TRY(check_founders(*founding, options.expected));
   const auto opening =
       open_share(*founding, notes::spending_key(*seed), *share, proof::MockProver());
   PLEDGER_TRY(opening);
   PLEDGER_TRY(hold_to_one_share(options.keys, *founding, *share));
   print_draft(*founding);
+  print_check(options.expected);
   fmt::print("Publish {}, which hides your share.\n", options.out.string());
   return write_json(options.out, to_document(OpeningFile{*opening}));
 }
 
 struct AssembleOptions {
   fs::path draft;
+  fs::path expected;
   Paths openings;
   fs::path folder;
 };
@@ -121,12 +146,14 @@ Result<> assemble(const AssembleOptions& options) {
   });
   PLEDGER_TRY(founding);
   PLEDGER_TRY(openings);
+  PLEDGER_TRY(check_founders(*founding, options.expected));
   const Result<Assembled> assembled =
       consortium::assemble(*founding, *openings, proof::MockVerifier());
   PLEDGER_TRY(assembled);
   PLEDGER_TRY(write_file(options.folder / "genesis", ledger::encode_genesis(assembled->genesis)));
   PLEDGER_TRY(write_file(options.folder / "charter", ledger::encode_charter(founding->charter)));
   print_draft(*founding);
+  print_check(options.expected);
   fmt::print("The shares add up to the capacity. Every founder should get this first seal:\n{}\n",
              to_hex(assembled->first_seal));
   return {};
@@ -163,6 +190,7 @@ void add_open(CLI::App& genesis) {
       ->required()
       ->envname("PLEDGER_SHARE");
   verb->add_option("--out", options->out, "The opening to write")->required();
+  add_expect(*verb, options->expected);
   on_run(*verb, [options] { return open(*options); });
 }
 
@@ -173,6 +201,7 @@ void add_assemble(CLI::App& genesis) {
   verb->add_option("draft", options->draft, "The draft")->required();
   verb->add_option("openings", options->openings, "Every bank's opening")->required();
   verb->add_option("--dir", options->folder, "Where to write them")->required();
+  add_expect(*verb, options->expected);
   on_run(*verb, [options] { return assemble(*options); });
 }
 

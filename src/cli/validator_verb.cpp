@@ -2,6 +2,7 @@
 
 #include "cli/options.h"
 #include "cli/stop_signal.h"
+#include "consortium/enrolment.h"
 #include "validator/server/keys.h"
 #include "validator/server/member.h"
 #include "validator/server/server.h"
@@ -49,9 +50,11 @@ void add_keys(CLI::App& parent) {
   verb->add_option("--operator", options->operator_name, "Who runs it")->required();
   on_run(*verb, [options] {
     return validator::make_keys(options->folder, options->name, options->operator_name)
-        .map([&](const ledger::ValidatorInfo&) {
+        .map([&](const ledger::ValidatorInfo& info) {
           fmt::print("Publish {}, and keep the other files secret.\n",
                      (options->folder / validator::kPublicFile).string());
+          fmt::print("Its fingerprint is {}. Tell the banks that by another channel.\n",
+                     consortium::fingerprint_of(info));
         });
   });
 }

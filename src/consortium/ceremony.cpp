@@ -1,5 +1,7 @@
 #include "consortium/ceremony.h"
 
+#include <absl/strings/ascii.h>
+
 #include <set>
 
 #include "ledger/ledger.h"
@@ -19,6 +21,14 @@ Result<pool::State::Ptr> checked_state(const Founding& founding) {
   if (founding.charter.test) return fail("bad_founding", "this draft is marked as a test");
   PLEDGER_TRY(ledger::check(founding.charter));
   PLEDGER_TRY(check_new_names(founding.members, {}));
+  // A control character could forge lines of the list that the founders read.
+  for (const ledger::ValidatorInfo& one : founding.charter.validators) {
+    if (std::ranges::any_of(founding.charter.name + one.name + one.operator_name,
+                            absl::ascii_iscntrl)) {
+      return fail("bad_name",
+                  "the name of the ledger, a validator or an operator has a control character");
+    }
+  }
   std::set<crypto::SignerKey> governors;
   for (const Enrolment& member : founding.members) {
     PLEDGER_TRY(check(member));

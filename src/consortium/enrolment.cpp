@@ -66,6 +66,10 @@ std::string fingerprint_of(const Enrolment& enrolment) {
   return fingerprint_of(encode(enrolment.keys, bank.governor, bank.opener));
 }
 
+std::string fingerprint_of(const ledger::ValidatorInfo& validator) {
+  return fingerprint_of(encode(validator));
+}
+
 std::string fingerprint_of(ByteView keys) {
   constexpr size_t kBytes = 16;
   const auto hash = crypto::hash<Digest<struct FingerprintTag>>("fingerprint", keys);

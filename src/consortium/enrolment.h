@@ -2,6 +2,7 @@
 #pragma once
 
 #include "consortium/equal_logs.h"
+#include "ledger/genesis.h"
 #include "notes/registry.h"
 
 namespace pledger::consortium {
@@ -34,6 +35,7 @@ Result<> check_new_names(std::span<const Enrolment> newcomers,
                          std::span<const notes::Member> members);
 // Stands for all its public keys, in a form that two people can compare by telephone.
 std::string fingerprint_of(const Enrolment& enrolment);
+std::string fingerprint_of(const ledger::ValidatorInfo& validator);  // With its operator.
 std::string fingerprint_of(ByteView keys);
 notes::Member member_of(const Enrolment& enrolment, notes::MemberId id);
 

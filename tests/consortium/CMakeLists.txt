@@ -1,5 +1,6 @@
 if(PLEDGER_TESTS)
   pledger_python_test(consortium_stories_test)
+  pledger_python_test(founding_test)
   pledger_python_test(leaked_seed_test)
   pledger_python_test(changing_banks_test)
   pledger_python_test(lines_across_acts_test)

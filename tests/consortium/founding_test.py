@@ -1,0 +1,96 @@
+"""A founder holds a draft against the fingerprints that the others gave it by another channel."""
+
+import json
+import re
+import tempfile
+import unittest
+from pathlib import Path
+
+from local_cluster import pledger
+
+MEMBERS = {"alder": "bank", "Mill & Söhne": "exporter"}
+
+
+class FoundingTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.lines = [self.make_keys(name, role, name) for name, role in MEMBERS.items()]
+        self.lines.append(self.make_keys("alder-1", "validator", "alder-1"))
+        self.list = self.folder / "founders.txt"
+        self.list.write_text("\n".join(self.lines))
+        self.opening = self.folder / "opening"
+
+    def make_keys(self, name: str, role: str, folder: str) -> str:
+        """Gives its line of the list."""
+        verb = (["validator", "keys", "--operator=alder"] if role == "validator"
+                else ["member", "keys", "--role", role])
+        said = pledger(*verb, "--name", name, "--dir", self.folder / folder).stdout
+        return f"{re.findall(r'fingerprint is ([-0-9a-f]+)', said)[0]} {role} {name}"
+
+    def draft(self, *members: str, validator: str = "alder-1") -> Path:
+        draft = self.folder / "draft.json"
+        pledger("genesis", "draft", "--name=tessaly", "--capacity=100", "--verifiers=1",
+                "--out", draft, "--validators", self.folder / validator / "validator.json",
+                "--members", *(self.folder / one / "member.json" for one in members))
+        return draft
+
+    def open(self, draft: Path, *options: str | Path, exits: int = 0) -> str:
+        done = pledger("genesis", "open", draft, "--keys", self.folder / "alder", "--share=100",
+                       "--out", self.opening, *options, exits=exits)
+        return done.stdout + done.stderr
+
+    def expect_refusal(self, draft: Path, cause: str) -> None:
+        self.assertIn(cause, self.open(draft, "--expect", self.list, exits=1))
+        self.assertFalse(self.opening.exists())
+
+    def test_a_founder_sees_every_name_with_its_fingerprint(self) -> None:
+        shown = re.sub(" +", " ", self.open(self.draft(*MEMBERS))).splitlines()
+        self.assertLessEqual(set(self.lines), set(shown))
+
+    def test_a_list_is_read_as_people_save_it(self) -> None:
+        typed = ["\t".join([mark.upper(), role.title(), name]) + " "
+                 for mark, role, name in (line.split(" ", 2) for line in reversed(self.lines))]
+        self.list.write_text("\r\n".join(["# By telephone", "", *typed]), encoding="utf-8-sig")
+        draft = self.draft(*MEMBERS)
+        self.assertIn("are just those of", self.open(draft, "--expect", self.list))
+        pledger("genesis", "assemble", draft, self.opening, "--dir", self.folder,
+                "--expect", self.list)
+
+    def test_a_list_that_cannot_be_read_passes_no_draft(self) -> None:
+        draft = self.draft(*MEMBERS)
+        self.list.write_text("\n".join(self.lines), encoding="utf-16")
+        self.expect_refusal(draft, "line 1 of the list")
+        self.list.write_text("")
+        self.expect_refusal(draft, "the bank alder is not on the list")
+
+    def test_another_key_under_a_members_name_is_refused(self) -> None:
+        self.make_keys("Mill & Söhne", "exporter", "false")
+        draft = self.draft("alder", "false")
+        self.expect_refusal(draft, "the exporter Mill & Söhne has another fingerprint")
+        self.open(draft)
+        self.assertIn("another fingerprint", pledger(
+            "genesis", "assemble", draft, self.opening, "--dir", self.folder,
+            "--expect", self.list, exits=1).stderr)
+
+    def test_any_other_key_or_operator_of_a_validator_is_refused(self) -> None:
+        self.make_keys("alder-1", "validator", "false")
+        true, false = (self.folder / one / "validator.json" for one in ("alder-1", "false"))
+        other = json.loads(false.read_text()) | {"operator": "birch"}
+        for field in ("signer", "envelope", "authority", "operator"):
+            false.write_text(json.dumps(json.loads(true.read_text()) | {field: other[field]}))
+            self.expect_refusal(self.draft(*MEMBERS, validator="false"),
+                                "the validator alder-1 has another fingerprint")
+
+    def test_a_member_that_was_slipped_in_or_left_out_is_refused(self) -> None:
+        self.make_keys("sham", "bank", "sham")
+        self.expect_refusal(self.draft(*MEMBERS, "sham"), "the bank sham is not on the list")
+        self.expect_refusal(self.draft("alder"), "Mill & Söhne is not in the draft")
+
+    def test_a_name_cannot_add_a_line_to_what_a_founder_sees(self) -> None:
+        draft = self.draft(*MEMBERS)
+        draft.write_text(draft.read_text().replace('"alder-1"', r'"alder-1\nsecond line"'))
+        self.assertIn("control character", self.open(draft, exits=1))
+
+
+if __name__ == "__main__":
+    unittest.main()
