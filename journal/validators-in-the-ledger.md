@@ -83,3 +83,26 @@ restarts. Both histories that the rule was made for are thus found unaided.
 The core's random storms met the loss once in 1,500 seeds. So the simulator of the whole system has a fault that
 waits for a change, cuts the leader off with a bare majority of the new voters, and then rolls its disk back.
 With the one-entry change planted, four of the first hundred seeds gave one seal two hashes.
+
+## A joiner's addresses
+
+Release 0.2 enacted a joiner at a live validator's address, which then held up every later change. The rule cannot be
+part of replay: founders' addresses are settings, and acts that 0.2 carried out must keep their effect. So it is policy, before
+an act is ordered. But a wallet behind a relay does not know where the founders are.
+
+| Way for the wallet to find out | Why not |
+| --- | --- |
+| Connect to the address | Wallets cannot reach validators, and any clerk could make one dial anywhere |
+| A new route that lists the addresses | Relays of 0.2 would not pass it on |
+| A new kind of call | Validators of 0.2 would call it invalid, and the relay would then limit the member |
+
+So it sends the act with no signatures. A validator judges the addresses before it counts signatures, and one of 0.2
+just answers `under_signed`. The same check then stops a signed act, whichever release made it.
+
+## A command from a later release
+
+An unknown command in the log used to order nothing, so an older validator would have gone on with another ledger.
+Halting the process at the first sight of one would let one upgraded leader take down all the others, and a cluster that has
+stopped needs nearly every validator to restart. So a follower only declines the entry, says why, and fetches no seals past it.
+It goes on by itself if another leader drops that entry. A value that has already committed cannot go away, so
+there the validator halts until it is started again.

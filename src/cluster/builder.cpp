@@ -141,6 +141,7 @@ class Builder {
     config.peer_listen = listen_address(peers_[part.index], remote);
     config.client_listen = listen_address(layout_.addresses().validators[part.index], remote);
     config.peers = peers_;
+    config.join = layout_.addresses().validators;
     config.validators_on_machine =
         std::ranges::count(peers_, peers_[part.index].host, &net::Address::host);
     config.whole_history_mib = plan_.history.whole_mib;

@@ -10,6 +10,7 @@
 #include "contracts/pool/wallet/state_of.h"
 #include "disclosure/locate.h"
 #include "discovery/discovery.h"
+#include "discovery/joiner_addresses.h"
 
 namespace pledger::cluster {
 namespace {
@@ -29,7 +30,10 @@ std::vector<net::Address> member_addresses(const Layout& layout) {
 
 Result<ledger::Act> sign_as_the_banks(const Layout& layout, const ledger::Fields& fields,
                                       const ledger::ValidatorChange& change) {
-  PLEDGER_TRY(ledger::WantedValidators(layout.charter(), fields).apply(change));
+  ledger::WantedValidators wanted(layout.charter(), fields);
+  PLEDGER_TRY(wanted.apply(change));
+  PLEDGER_TRY(discovery::check_joiner_addresses(change, wanted,
+                                                {.clients = layout.addresses().validators}));
   const auto pool = pool::State::read(ledger::id_of(layout.charter()), fields);
   PLEDGER_TRY(pool);
   const consortium::PublicView view{fields, *pool};
@@ -74,7 +78,8 @@ Result<> enact(const Layout& layout, const ledger::ValidatorChange& change) {
   const auto after = read_head();
   PLEDGER_TRY(after);
   if (consortium::is_enacted({(*after)->fields, pool::state_of(**after)}, act->motion)) return {};
-  return fail("out_of_turn", "another act came first; try again");
+  return fail("out_of_turn",
+              "another act came first, or a validator that stays has a joiner's address");
 }
 
 // Gives the layout as it is once `is_done` holds for the ledger's set.
@@ -102,7 +107,7 @@ Result<ledger::Joiner> make_joiner(const Layout& layout, Part part, const net::A
   config->data = validator::Config{}.data;
   config->peer_listen = peer;
   config->client_listen = peer.plus(kPortsOfValidator - 1);
-  config->join = member_addresses(layout);
+  config->join = layout.addresses().validators;
 
   std::error_code ignored;
   remove_all(layout.folder_of(part), ignored);  // What an earlier try left.

@@ -1,1 +1,1 @@
-pledger_part(discovery DEPS pledger_net pledger_protocol)
+pledger_part(discovery DEPS pledger_net pledger_protocol absl::strings)

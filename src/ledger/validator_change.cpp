@@ -107,4 +107,15 @@ Script script_of(const ValidatorChange& change, const Fields& fields) {
            Insert{kValidatorChangesField, encode(number), encode(change)}}};
 }
 
+std::optional<ValidatorChange> change_in(const Motion& motion) {
+  for (const Step& step : motion.steps) {
+    const auto* script = std::get_if<Script>(&step);
+    if (script == nullptr || script->contract != kSystem || script->transcript.empty()) continue;
+    const auto* insert = std::get_if<Insert>(&script->transcript.back());
+    if (insert == nullptr || insert->field != kValidatorChangesField) continue;
+    if (auto change = decode<ValidatorChange>(insert->value)) return std::move(*change);
+  }
+  return std::nullopt;
+}
+
 }  // namespace pledger::ledger

@@ -53,5 +53,7 @@ class WantedValidators {
 
 // The script that makes `change` the next after those in `fields`.
 Script script_of(const ValidatorChange& change, const Fields& fields);
+// The change that such a script among the steps would make.
+std::optional<ValidatorChange> change_in(const Motion& motion);
 
 }  // namespace pledger::ledger

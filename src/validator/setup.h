@@ -1,5 +1,6 @@
 #pragma once
 
+#include "discovery/joiner_addresses.h"
 #include "ledger/genesis.h"
 #include "ledger/validator_set.h"
 #include "order/config.h"
@@ -52,6 +53,7 @@ struct Setup {
   std::chrono::sys_seconds certificate_expiry;  // Only shown.
   // The newest that this machine knows of. Null stands for the founders, so a joiner needs one.
   ledger::SharedSet validators;
+  discovery::ConfiguredAddresses addresses;  // Only for judging those of joiners.
 };
 
 }  // namespace pledger::validator

@@ -1,11 +1,13 @@
 """Real validators join and leave under load, with no relay or wallet restarted or edited."""
 
 import shutil
+import tomllib
 import unittest
 from collections.abc import Sequence
 from contextlib import closing
+from pathlib import Path
 
-from local_cluster import LocalCluster, eventually, pledger, validator_name
+from local_cluster import LocalCluster, eventually, pledger, reserve_address, validator_name
 from steady_load import ask, history_of, steady_load
 
 CLERK, RESTORED = "exporter-0001", "exporter-0002"
@@ -79,6 +81,38 @@ class ChangingValidatorsTest(unittest.TestCase):
         config.write_text(pledger("config", "status", "charter=charter",
                                   f"validators={founders}").stdout)
         pledger("status", "--config", config, "--gone=validator-02", "--settled", "--wait=120")
+
+    def test_a_joiner_needs_addresses_of_its_own(self) -> None:
+        self.start(3)
+        folder = self.cluster.folder
+        pledger("validator", "keys", "--dir", folder / "larch", "--name=larch", "--operator=larch")
+        founder = tomllib.loads((folder / validator_name(1) / "validator.toml").read_text())
+        peer, client = founder["peer_listen"], founder["client_listen"]
+        free_peer, free_client = (reserve_address(self.cluster.ports) for _ in range(2))
+        add = ["--add", str(folder / "larch/validator.json")]
+        proposal = folder / "proposal.json"
+
+        def govern(*arguments: str | Path, exits: int = 0) -> str:
+            done = pledger("govern", *arguments, "--login", self.cluster.login_file("bank-01"),
+                           exits=exits)
+            return done.stdout + done.stderr
+
+        for addresses, cause in (((peer, free_client), "a validator that stays"),
+                                 ((free_peer, client), "a validator that stays"),
+                                 (("0.0.0.0:7400", free_client), "nobody can connect"),
+                                 ((free_peer, free_peer), "is taken by larch")):
+            self.assertIn(cause, govern("propose", "validators", *add, *addresses,
+                                        "--out", proposal, exits=1))
+        govern("propose", "validators", "--remove=validator-01", *add, peer, client,
+               "--out", proposal)
+        govern("propose", "validators", *add, free_peer, free_client, "--out", proposal)
+
+        # A proposal that was written some other way gets no further.
+        proposal.write_text(proposal.read_text().replace(free_peer, peer))
+        self.assertIn("a validator that stays", govern("review", proposal, exits=1))
+        self.assertIn("a validator that stays", pledger(
+            "cluster", "change-validators", folder, *add, peer, free_client, exits=1).stderr)
+        self.assertEqual(self.members(), [0, 1, 2])
 
     def test_wallets_and_relays_outlive_every_founder(self) -> None:
         self.start(3)

@@ -30,7 +30,7 @@ std::vector<ledger::ValidatorChange> plan_changes(Founding& founding, size_t way
     while (change.add.size() < joiners) {
       const auto [info, secrets] = validator::testing::make_validator(founding.validators.size());
       founding.validators.push_back(secrets);
-      change.add.push_back({info, "host:1", "host:2"});
+      change.add.push_back({info, info.name + ":1", info.name + ":2"});
     }
     for (const size_t id : leavers) change.remove.push_back("validator-" + std::to_string(id));
   }

@@ -3,6 +3,7 @@
 
 #include "consortium/act_check.h"
 #include "consortium/api/lock.h"
+#include "consortium/api/validator_checks.h"
 #include "consortium/member_keys.h"
 #include "consortium/sums.h"
 #include "contracts/list.h"
@@ -17,23 +18,6 @@ constexpr uint64_t kDefaultLifeMs = 14 * kDayMs;
 Json with(Json object, const char* key, Json value) {
   object[key] = std::move(value);
   return object;
-}
-
-// The validators would pass over a change that cannot work, so it is refused before anyone signs.
-Result<> check_validators(const ledger::Charter& charter, const PublicView& view,
-                          const Measure& measure) {
-  const auto* change = std::get_if<ledger::ValidatorChange>(&measure);
-  if (change == nullptr) return {};
-  for (const ledger::Joiner& joiner : change->add) {
-    const Result<> usable =
-        net::parse_address(joiner.peer_address)
-            .and_then([&](const auto&) { return net::parse_address(joiner.client_address); })
-            .and_then([&](const auto&) {
-              return net::check_current(joiner.info.authority_pem, "its authority");
-            });
-    if (!usable) return fail("bad_proposal", joiner.info.name + ": " + usable.error().message);
-  }
-  return ledger::WantedValidators(charter, view.fields).apply(*change);
 }
 
 Json newcomers_json(const NewKey& change) {
@@ -82,8 +66,10 @@ Result<> draft(Context& context, const Call::Ptr& call) {
   return with_fresh_view(
       context, call, [&context, call, measure, expires](const PublicView& view) -> Result<> {
         PLEDGER_TRY(check_validators(context.setup.charter, view, *measure));
-        return propose(view, *measure, *expires).map([&](const Proposal& proposal) {
-          call->reply(with(summary_of(proposal), "proposal", to_document(proposal)));
+        return propose(view, *measure, *expires).and_then([&](const Proposal& proposal) {
+          return reply_if_addresses_are_free(
+              context, call, view, proposal,
+              with(summary_of(proposal), "proposal", to_document(proposal)));
         });
       });
 }
@@ -92,8 +78,8 @@ Result<> review(Context& context, const Call::Ptr& call) {
   const Result<Proposal> proposal = proposal_in(json_in(*call));
   PLEDGER_TRY(proposal);
   return with_present_view(context, call, [&context, call, proposal](const PublicView& view) {
-    return Reviewer(context).review(view, *proposal).map([&](const Json& answer) {
-      call->reply(answer);
+    return Reviewer(context).review(view, *proposal).and_then([&](const Json& answer) {
+      return reply_if_addresses_are_free(context, call, view, *proposal, answer);
     });
   });
 }
@@ -200,6 +186,7 @@ Error refusal_of(const protocol::Reply& reply) {
   }
   return {"act_refused",
           "the validators refused the act. Another may have changed the same thing first. "
+          "A new validator cannot have the address of one that stays. "
           "For a raise, each bank's opening must be there once, "
           "and the shares must add up to the amount; to change a share, propose it again"};
 }
@@ -281,6 +268,12 @@ Result<Json> Reviewer::review(const PublicView& view, const Proposal& proposal) 
     for (const Enrolment& member : admit->members) {
       answer["newcomers"].push_back(
           {{"name", member.name}, {"fingerprint", fingerprint_of(member)}});
+    }
+  }
+  if (const auto* change = std::get_if<ledger::ValidatorChange>(&proposal.measure)) {
+    for (const ledger::Joiner& joiner : change->add) {
+      answer["newcomers"].push_back(
+          {{"name", joiner.info.name}, {"fingerprint", fingerprint_of(joiner.info)}});
     }
   }
   if (const NewKey* change = std::get_if<NewKey>(&proposal.measure)) {

@@ -30,6 +30,20 @@ Result<Submission> check_signers(const ledger::LedgerId& ledger, ledger::Act act
   return fail(has_forgery ? "invalid" : "under_signed", "too few governors have signed it");
 }
 
+// This comes before the signatures, so that a wallet can ask about a proposal that has none yet.
+ledger::Turn turn_of(const Setup& setup, const ledger::Ledger& ledger,
+                     const ledger::Motion& motion) {
+  ledger::Turn turn = ledger.turn_of(motion);
+  const std::optional<ledger::ValidatorChange> change = ledger::change_in(motion);
+  if (turn.objection || !change) return turn;
+  ledger::WantedValidators wanted(setup.genesis->charter, ledger.sealed_fields());
+  if (wanted.apply(*change) &&
+      !discovery::check_joiner_addresses(*change, wanted, setup.addresses)) {
+    turn.objection = ledger::Verdict::transcript_failed;
+  }
+  return turn;
+}
+
 }  // namespace
 
 // A caller whose record counts towards the limit for as long as this lives.
@@ -122,8 +136,11 @@ void Precheck::check_turn(ledger::Act act, std::unique_ptr<Waiting> waiting) {
           refuse_act({ledger::Verdict::under_signed, end}, std::move(waiting));
         }));
   };
-  replay_.inspect([shared](const ledger::Ledger& ledger) { return ledger.turn_of(shared->motion); },
-                  lifetime_.guard(std::move(go_on)));
+  replay_.inspect(
+      [&setup = context_.setup, shared](const ledger::Ledger& ledger) {
+        return turn_of(setup, ledger, shared->motion);
+      },
+      lifetime_.guard(std::move(go_on)));
 }
 
 // Like any verdict, it leaves only once a peer has vouched for the state that it rests on.

@@ -22,7 +22,7 @@ class Changes {
     while (ids.size() < joiners) {
       const auto [info, secrets] = make_validator(story_.cluster.size());
       ids.push_back(story_.cluster.add_joiner(secrets));
-      change.add.push_back({info, "host:1", "host:2"});
+      change.add.push_back({info, info.name + ":1", info.name + ":2"});
     }
     for (const ValidatorId id : leavers) change.remove.push_back("validator-" + std::to_string(id));
     const ledger::Script script = script_of(change, fields_);

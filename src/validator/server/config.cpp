@@ -14,7 +14,8 @@ config::Settings settings_of(Config& config) {
        "those of validators that joined later.",
        config::kRequired},
       {"join", &config.join,
-       "The HTTPS addresses of some validators. One that is not in the genesis asks them who the "
+       "The validators' HTTPS addresses, in the order of `peers`, or just a few of them. One that "
+       "is not in the genesis asks them who the "
        "validators are, when its disk is empty."},
       {"cores", &config.cores, "The cores to plan for. With 0, all that the process may use."},
       {"validators_on_machine", &config.validators_on_machine,

@@ -93,6 +93,8 @@ Result<Member> load_member(const Config& config) {
   Member member{{std::make_shared<const ledger::Genesis>(std::move(*genesis)), *self, keys->secrets,
                  Policy{.disk_reserve_bytes = config.disk_reserve_mib << 20}, *expiry, validators},
                 keys->certificate};
+  member.setup.addresses.peers = config.peers;
+  if (config.join.size() == config.peers.size()) member.setup.addresses.clients = config.join;
   plan_cores(config, member);
   if (member.setup.genesis->charter.test) {
     spdlog::warn("this is a test ledger: one tool made all its keys, so nothing on it is private");
