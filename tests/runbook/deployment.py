@@ -1,8 +1,10 @@
 """A consortium that is set up by following the runbook."""
 
 import shutil
+import ssl
 import tempfile
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
+from http.client import HTTPSConnection
 from pathlib import Path
 
 from local_cluster import eventually, is_ready, pledger, reserve_address
@@ -33,7 +35,7 @@ class Deployment:
 
     def add_machine(self, name: str, **variables: str) -> Machine:
         machine = Machine(Path(tempfile.mkdtemp(dir=self.folder)), self.folder / f"{name}-safe",
-                          **variables | {"NAME": name, "HOST": HOST})
+                          **{"HOLDER": name} | variables | {"NAME": name, "HOST": HOST})
         self.cleanup.callback(machine.switch_off)
         return machine
 
@@ -78,9 +80,25 @@ class Deployment:
         validator.follow("Configure a validator")
 
     def issue(self, kind: str, to: Machine) -> None:
-        self.office.follow(f"Issue a {kind}'s certificate", NAME=to.variables["NAME"])
+        self.office.follow(f"Issue a {kind}'s certificate", HOLDER=to.variables["HOLDER"])
         to.receive(self.office.home / f"{kind}.pem", *self.public.iterdir())
         (self.office.home / f"{kind}.pem").unlink()
+
+    def send_nonsense(self, relay: Machine, certificate: Path) -> int:
+        """Gives the relay's HTTP status, or 0 if it has none."""
+        tls = ssl.create_default_context(cafile=self.public / "office.crt")
+        tls.load_cert_chain(certificate)
+        with closing(HTTPSConnection(relay.variables["LISTEN"], context=tls)) as connection:
+            try:
+                connection.request("POST", "/v1/call/0", b"nonsense")
+                return connection.getresponse().status
+            except OSError:
+                return 0
+
+    def bar(self, certificate: Path, *holders: str) -> None:
+        for relay in self.relays:
+            relay.follow("Barring a certificate", BARRED=", ".join(f'"{one}"' for one in holders))
+            eventually(lambda: self.send_nonsense(relay, certificate) == 403, "the bar")
 
     def configure_wallet(self, wallet: Machine | None = None) -> None:
         wallet = wallet or self.wallet

@@ -6,18 +6,18 @@ RUNBOOK_VALIDATORS sets the size, a multiple of 3 from 6 up.
 import itertools
 import json
 import os
-import ssl
+import re
 import subprocess
 import sys
 import unittest
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager
-from http.client import HTTPSConnection
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
 from threading import Event
 
 from deployment import Deployment
-from local_cluster import eventually
+from local_cluster import SOURCE, eventually
 from machine import Machine
 from validator_changes import ValidatorChanges
 from wallet_group import WalletGroup
@@ -107,6 +107,8 @@ class RunbookTest(unittest.TestCase):
         group = WalletGroup(self.site)
         group.form()
         with self.clerks_at_work():
+            group.renew_certificates()
+        with self.clerks_at_work():
             group.replace_the_leader(self.await_commits)
             self.await_commits()
         group.lose_two()
@@ -147,23 +149,12 @@ class RunbookTest(unittest.TestCase):
         relay = site.relays[0]
         flooder = site.add_machine("flooder")
         site.issue("member", flooder)
-        tls = ssl.create_default_context(cafile=flooder.home / "office.crt")
-        tls.load_cert_chain(flooder.home / "member.pem")
-
-        def send_nonsense() -> int:
-            with closing(HTTPSConnection(relay.variables["LISTEN"], context=tls)) as connection:
-                try:
-                    connection.request("POST", "/v1/call/0", b"nonsense")
-                    return connection.getresponse().status
-                except OSError:
-                    return 0
-
-        eventually(lambda: send_nonsense() == 429, "the limit")
+        certificate = flooder.home / "member.pem"
+        eventually(lambda: site.send_nonsense(relay, certificate) == 429, "the limit")
         report = relay.follow(heading)
         self.assertIn("member flooder sent an invalid call", report)
         self.assertNotIn("alder", report)
-        relay.follow(heading, 1, BARRED='"flooder"')
-        eventually(lambda: send_nonsense() == 403, "the bar")
+        site.bar(certificate, "flooder")
 
     def renew_certificates(self) -> None:
         validator = self.site.validators[2]
@@ -222,15 +213,33 @@ class RunbookTest(unittest.TestCase):
         site.wallet.follow("A leaked seed")
         site.wallet.follow("A leaked seed", 1, ROLE="bank")
         self.enact_the_proposal()
+        site.bar(site.wallet.state / "member.pem", "flooder", "alder")
         site.wallet.follow("Moving to the new seed")
         site.wallet.switch_off()
-        site.wallet = site.add_machine("alder", **site.wallet.variables)
+        site.wallet = site.add_machine("alder", **site.wallet.variables | {"HOLDER": "alder-2"})
         site.configure_wallet()
         site.wallet.follow("Start a wallet")
         site.await_wallet()
         site.wallet.follow("Confirming a restore", 1)
         self.assertTrue(json.loads(site.ask_wallet(f"draw {self.drawn[0]} 1.00"))["repeat"])
         self.expect_each_draw_once()
+
+    def lose_the_backups_for_a_while(self) -> None:
+        """The wallet starts all the same, and a restore that finds no backup leaves it running."""
+        site = self.site
+        # Every use of a link to itself fails, as on a stale mount.
+        site.wallet.run('mv "$BACKUPS" "$BACKUPS-away" && ln -s "$BACKUPS" "$BACKUPS"')
+        site.wallet.run("""sed -i "s|^backup_folder .*|backup_folder = '$BACKUPS'|" """
+                        "/var/lib/pledger/wallet/wallet.toml && systemctl restart pledger-wallet")
+        site.await_wallet()
+        with self.assertRaises(AssertionError):
+            site.wallet.follow("Restoring a backup")
+        self.assertEqual(list(site.wallet.state.glob("wallet/data-until-*")), [])
+        self.expect_each_draw_once()
+        site.wallet.run("sed -i /^backup_folder/d /var/lib/pledger/wallet/wallet.toml && "
+                        "systemctl restart pledger-wallet")
+        site.await_wallet()
+        site.wallet.run('rm "$BACKUPS" && mv "$BACKUPS-away" "$BACKUPS"')
 
     def restore_the_wallet(self) -> None:
         """A command gives up on a wallet that it never reached, so the clerks rest meanwhile."""
@@ -253,12 +262,24 @@ class RunbookTest(unittest.TestCase):
         site.wallet.follow("Start a wallet")
         site.await_wallet()
         self.expect_each_draw_once()
+        self.lose_the_backups_for_a_while()
+        site.wallet.run('mkdir "$BACKUPS/lost+found"')
         site.wallet.follow("Restoring a backup")
         site.await_wallet()
         site.wallet.follow("Confirming a restore")
         site.wallet.follow("Confirming a restore", 1)
         self.assertTrue(json.loads(site.ask_wallet(f"draw {self.drawn[-1]} 1.00"))["repeat"])
         self.expect_each_draw_once()
+
+
+class UnitTest(unittest.TestCase):
+    def test_the_wallet_may_write_backups_but_does_not_name_their_mount(self) -> None:
+        """systemd starts no unit that names a path which it cannot examine."""
+        unit = (SOURCE / "packaging/pledger-wallet.service").read_text()
+        (writable,) = re.findall(r"(?m)^\w+Paths=-?(.*)", unit)
+        (backups,) = re.findall(r"\| `BACKUPS` .* `(.*)` \|",
+                                (SOURCE / "docs/runbook.md").read_text())
+        self.assertIn(Path(writable), Path(backups).parents)
 
 
 if __name__ == "__main__":

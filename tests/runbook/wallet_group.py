@@ -36,7 +36,8 @@ class WalletGroup:
 
     def start_member(self, number: int) -> Machine:
         """All members have the same paths, which here lie under different roots."""
-        machine = self.site.add_machine("alder", MEMBER=str(number))
+        machine = self.site.add_machine("alder", MEMBER=str(number),
+                                        HOLDER=self.members[0].variables["HOLDER"])
         config = Path(machine.safe, f"members/member-{number}/wallet.toml")
         text = config.read_text()
         for member in self.members:
@@ -49,6 +50,15 @@ class WalletGroup:
         for address in [*self.addresses, self.settings["FRONT"]]:
             eventually(lambda: group_status(address, self.authority).get("may_fail") == 1,
                        "the group to be whole")
+
+    def renew_certificates(self) -> None:
+        for member in self.members:
+            self.site.issue("member", member)
+            member.follow("A wallet's certificates")
+            self.await_all()
+            folder = member.state / "wallet"
+            in_use = tomllib.loads((folder / "wallet.toml").read_text())["relay_certificate"]
+            assert (folder / in_use).read_text() == (member.home / "member.pem").read_text(), in_use
 
     def replace_the_leader(self, await_commits: Callable[[], None]) -> None:
         dead = group_status(self.addresses[0], self.authority)["leader"]
