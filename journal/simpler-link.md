@@ -76,3 +76,33 @@ used again. Three runs each on a busy machine, in microseconds of the client's t
 Either is cheap enough for one wallet, but a benchmark's driver plays thousands. libcurl would replace
 about 600 lines, less an adapter to our loop. The TLS channel and both wire formats would stay, since
 the servers use them. So we kept ours.
+
+## Equal shares
+
+The test of twice the load had gained a second, and had no pacer. With the pacer and its first limit of 20 s, it failed on
+15 of 100 seeds, always in draining the backlog, which can take 21 s and may take 25. A trace showed why. Limits grew and
+were cut by shares, which keeps their ratios, so wallets that chance had left with 10 and 23 kept them. The lucky ones
+finished first, and the ledger idled while the others climbed back.
+
+The first two columns are over 30 seeds. The p99 waits, in seconds, are from `wallet_bench overload` with shared transactions.
+
+| Design | Fewest answers in 20 s, of 1,900 | Longest drain, s | p99 at a ceiling of 900 | At 600 |
+| --- | --- | --- | --- | --- |
+| Release 0.2 | 1,770 | over 25 | 3.4 | 24.8 |
+| Grow by 4 a second, and not by a share | 1,788 | 24.0 | 7.2 | 29.4 |
+| Grow by a tenth and by up to 3 a second | 1,789 | 24.0 | 4.9 | 27.3 |
+| Never cut below the rate of answers, in place of 70% of it | 1,817 | over 25 | 3.0 | 18.4 |
+| Cut from the rate plus twice its root, in place of 1.2 times the rate plus 2 | 1,845 | 22.7 | 3.9 | 23.8 |
+| **Both of the last two** | 1,846 | 22.3 | 3.7 | 20.0 |
+
+We had guessed that additive growth was the cure, as in TCP. It evens the shares, but banks then take too long to regain
+limits of hundreds. The root evens them at each cut, and with the simpler floor it leaves two constants fewer.
+
+## Forgetting the quickest wait
+
+The quickest commit and the quickest Confirm stand for distance, and both were kept for ever. So after validators moved to
+three sites, a wallet took every commit for a queue. Each is now the least of the last 30 to 60 s. The price is that a
+queue which no commit escapes for that long passes for distance, and only the limit then holds the wallet back.
+
+Switching off the sign of a queue altogether changed no p99 of `wallet_bench overload` by more than 2%. We kept it, since that
+model queues only for proofs, and validators bound that queue themselves.
