@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "notes/boxes.h"
+#include "sim/senders.h"
 
 namespace pledger::sim {
 namespace {
@@ -19,19 +20,21 @@ struct OnLedger {
 };
 
 std::vector<OnLedger> read_moves(const Founding& founding, const std::vector<ledger::Seal>& seals) {
+  const Senders senders(founding);
   std::vector<OnLedger> moves;
   for (const ledger::Seal& seal : seals) {
     const size_t rows = seal.scan.rows.size();
     for (size_t row = 0; row < rows; ++row) {
       if (seal.detail.rows[row].contract != auction::contract()) continue;
-      for (MemberId member = 0; member < kMembers; ++member) {
-        const auto key = notes::viewing_key(notes::spending_key(founding.seeds[member]));
-        const auto own = open_own({founding.id, auction::contract()}, founding.pool->registry(),
-                                  key, member, seal.scan.rows[row], seal.detail.rows[row]);
-        if (!own) continue;
-        moves.push_back({member, decode_versioned<wallet::Decision>(1, own->record.memo).value(),
-                         seal.header.end - rows + row, own->record.sent.has_value()});
-      }
+      const Sender* sender = senders.of(seal.scan.rows[row]);
+      if (sender == nullptr) continue;
+      const notes::OwnRecord own =
+          open_own({founding.id, auction::contract()}, founding.last_pool->registry(), sender->key,
+                   sender->member, seal.scan.rows[row], seal.detail.rows[row])
+              .value()
+              .record;
+      moves.push_back({sender->member, decode_versioned<wallet::Decision>(1, own.memo).value(),
+                       seal.header.end - rows + row, own.sent.has_value()});
     }
   }
   return moves;
@@ -113,7 +116,9 @@ void Auctions::attend(Move& move, wallet::Wallet& wallet) {
                           "a saved move of an auction is gone");
     wallet::Order order = order_of(move.request, "clerk");
     order.needs_approval = world_.dice.one_in(3);
-    const auto on_saved = [&move](const auto&) { move.saved_at = move.office->restores(); };
+    const auto on_saved = [&move, at = move.office->restores()](const auto&) {
+      move.saved_at = at;
+    };
     // In the storm, what the move waits for may yet come: the contract, the lot, or a bid.
     move.is_over = !wallet.enter(std::move(order), {.saved = on_saved}) && world_.is_calm;
   }

@@ -8,31 +8,64 @@ namespace pledger::sim {
 namespace {
 
 using pool::Balances;
+using pool::Operation;
 using pool::Outcome;
 
-bool is_short(const Balances& balances, Outcome reason) {
-  return (reason == Outcome::no_room && balances.room.cents < 0) ||
-         (reason == Outcome::no_debt && balances.drawn.cents < 0) ||
-         (reason == Outcome::no_cash && balances.cash.cents < 0);
+// What is reserved or cut counts only for the request that gives it back.
+bool is_short(const Moment& moment, MemberId member, const pool::Decision& refusal) {
+  const auto& [request, reason] = refusal;
+  if (must_fit_line(request)) return moment.lines.is_beyond(member, request);
+  Balances kept =
+      moment.lines.reserved_by(member) + Balances{.room = moment.lines.cut_from(member)};
+  if (request.operation == Operation::release) {
+    const Amount cut = moment.lines.of(*request.to, member).cut;
+    kept.room = request.amount <= cut ? Amount{} : kept.room - cut;
+  }
+  if (is_answer(request.operation)) kept = {};
+  const Balances left = after_sending(moment.balances[member] - kept, request);
+  return (reason == Outcome::no_room && left.room.cents < 0) ||
+         (reason == Outcome::no_debt && left.drawn.cents < 0) ||
+         (reason == Outcome::no_cash && left.cash.cents < 0);
 }
 
-// A refusal for want of money needs some moment, from `entered_at` on, at which that was so.
-bool is_justified(const Account& account, const Decided& decided, ledger::Position entered_at) {
-  const Outcome outcome = decided.decision.outcome;
-  if (outcome == Outcome::committed || outcome == Outcome::frozen ||
-      outcome == Outcome::suspended || outcome == Outcome::withdrawn) {
-    return true;
+// Whether a wallet may have made the request with no clerk.
+bool may_be_unasked(const FinalLedger& final, const Decided& decided) {
+  const pool::Request& request = decided.decision.request;
+  if (request.operation != Operation::return_payment) {
+    return request.operation == Operation::return_release || releases_a_cut(request);
   }
-  const auto& balances = account.spendable_before;
-  return std::any_of(
-      std::prev(balances.upper_bound(entered_at)),
-      balances.upper_bound(std::max(decided.position + 1, entered_at)), [&](const auto& moment) {
-        return is_short(after_sending(moment.second, decided.decision.request), outcome);
-      });
+  return final.at_some_moment(decided.place.position, 0, [&](const Moment& moment) {
+    const auto payment = moment.lines.undecided().find(pool::parse_place(request.ref).value());
+    return payment != moment.lines.undecided().end() && payment->second.must_go_back;
+  });
+}
+
+// After a commit there is another round only for a payment that came back, or for a stop or a
+// resumption that was reversed.
+bool may_follow(const FinalLedger& final, MemberId member, const Decided& earlier,
+                ledger::Position position) {
+  const auto& [request, outcome] = earlier.decision;
+  if (outcome != Outcome::committed) return true;
+  if (request.operation == Operation::pay) {
+    const auto& of_receiver = final.decided[*request.to];
+    const auto answers = of_receiver.find({Operation::accept, to_string(earlier.place)});
+    if (answers == of_receiver.end()) return false;
+    const auto& [answer, place] = answers->second.back();
+    return answer.request.operation == Operation::return_payment &&
+           answer.outcome == Outcome::committed && place.position < position;
+  }
+  const bool stops = request.operation == Operation::stop;
+  const auto is_reversed = [&, to = request.to](const Moment& moment) {
+    return moment.lines.of(member, *to).is_stopped != stops;
+  };
+  return (stops || request.operation == Operation::resume) &&
+         final.at_some_moment(earlier.place.position + 1, position, is_reversed);
 }
 
 bool asks_for(const wallet::Order& order, const pool::Request& request) {
-  return order.amount == request.amount && order.to == request.to;
+  const pool::Request asked = pool::from_wallet(order.request());
+  return asked.operation == request.operation && asked.amount == request.amount &&
+         asked.to == request.to;
 }
 
 // A restored wallet knows no clerks' names.
@@ -44,19 +77,26 @@ bool is_same_line(const wallet::HistoryEntry& first, const wallet::HistoryEntry&
 }  // namespace
 
 Books::Key Books::key_of(const wallet::Order& order) {
-  return {pool::from_wallet(order.operation),
-          absl::AsciiStrToUpper(absl::StripAsciiWhitespace(order.ref))};
+  return name_of({pool::from_wallet(order.operation),
+                  absl::AsciiStrToUpper(absl::StripAsciiWhitespace(order.ref))});
 }
 
 void Books::on_entered(MemberId member, const wallet::Order& order, ledger::Position told_end) {
   parties_[member]
       .entered.try_emplace(key_of(order), told_end)
       .first->second.orders.push_back(order);
+  if (!order.needs_approval) on_approved(member, order, told_end);
+}
+
+void Books::on_approved(MemberId member, const wallet::Order& order, ledger::Position told_end) {
+  std::optional<ledger::Position>& cleared_at =
+      parties_[member].entered.at(key_of(order)).cleared_at;
+  cleared_at = cleared_at.value_or(told_end);
 }
 
 void Books::on_answer(MemberId member, const wallet::Order& order, const wallet::Answer& answer) {
   const pool::Request request = pool::from_wallet(answer.state.request);
-  report_.require(answer.state.outcome && Key(request.operation, request.ref) == key_of(order) &&
+  report_.require(answer.state.outcome && name_of(request) == key_of(order) &&
                       answer.is_conflict() != asks_for(order, request),
                   Promise::exactly_once, "an answer is not to the order that was entered");
   parties_[member].entered.at(key_of(order)).answers.push_back(answer.state);
@@ -76,75 +116,145 @@ void Books::on_history(MemberId member, const History& history,
   parties_[member].histories.push_back(history);
 }
 
-void Books::on_closing(MemberId member, const History& history, const Balances& balances) {
-  parties_[member].closings.emplace_back(history, balances);
+void Books::on_closing(MemberId member, Closing closing) {
+  parties_[member].closings.push_back(std::move(closing));
 }
 
-void Books::check_rounds(const Party& party, const Account& account, const Key& key) {
-  const std::vector<Decided>& rounds = account.decided.at(key);
-  const auto entered = party.entered.find(key);
-  if (entered == party.entered.end()) {
-    return report_.require(false, Promise::exactly_once, "nobody entered a request in the ledger");
-  }
+void Books::on_old_history(size_t key_number, const History& history) {
+  ledger::Position& last = last_read_with_key_[key_number];
+  for (const wallet::HistoryEntry& line : history) last = std::max(last, line.position);
+}
+
+void Books::check_rounds(const FinalLedger& final, MemberId member, const Key& key) {
+  const std::vector<Decided>& rounds = final.decided[member].at(key);
+  const Entered& entered = parties_[member].entered[key];
   for (size_t round = 0; round < rounds.size(); ++round) {
-    const auto& [request, outcome] = rounds[round].decision;
+    const Decided& decided = rounds[round];
+    const pool::Request& request = decided.decision.request;
     const auto is_its_order = [&](const wallet::Order& order) {
       return asks_for(order, request) && (round == 0 || order.try_again);
     };
-    report_.require(request.round == round &&
-                        std::ranges::any_of(entered->second.orders, is_its_order) &&
-                        (outcome != Outcome::committed || round + 1 == rounds.size()),
-                    Promise::exactly_once, "a request was decided twice, or not as entered");
-    report_.require(is_justified(account, rounds[round], entered->second.told_end),
-                    Promise::refusal_is_true,
-                    fmt::format("{} was covered from its entry to its refusal", request.ref));
+    report_.require(
+        request.round == round &&
+            (std::ranges::any_of(entered.orders, is_its_order) || may_be_unasked(final, decided)) &&
+            (round == 0 || may_follow(final, member, rounds[round - 1], decided.place.position)),
+        Promise::exactly_once, fmt::format("{} was decided twice, or not as entered", request.ref));
+    check_outcome(final, member, decided, entered);
   }
 }
 
-void Books::check_answers(const Party& party, const Account& account) {
-  for (const auto& [key, entered] : party.entered) {
+// Each outcome must have been right at some moment between the request's entry and its commit.
+void Books::check_outcome(const FinalLedger& final, MemberId member, const Decided& decided,
+                          const Entered& entered) {
+  const pool::Request& request = decided.decision.request;
+  const Outcome outcome = decided.decision.outcome;
+  const ledger::Position position = decided.place.position;
+  // A clerk may see a payment in the feed before anyone has been told of it.
+  const ledger::Position came =
+      is_answer(request.operation) ? pool::parse_place(request.ref).value().position + 1 : 0;
+  if (outcome == Outcome::committed && must_fit_line(request)) {
+    const auto fits = [&](const Moment& moment) {
+      return !moment.lines.is_beyond(member, request);
+    };
+    report_.require(entered.cleared_at && final.at_some_moment(*entered.cleared_at, position, fits),
+                    Promise::lines_hold,
+                    fmt::format("{} was beyond its line from its entry or approval to its commit",
+                                request.ref));
+  } else if (outcome == Outcome::no_room || outcome == Outcome::no_debt ||
+             outcome == Outcome::no_cash) {
+    const auto is_true = [&](const Moment& moment) {
+      return is_short(moment, member, decided.decision);
+    };
+    report_.require(final.at_some_moment(std::max(entered.told_end, came), position + 1, is_true),
+                    Promise::refusal_is_true,
+                    fmt::format("{} was covered from its entry to its refusal", request.ref));
+  } else {
+    report_.require(outcome != Outcome::rejected, Promise::decision_holds,
+                    "a request was rejected, which no approver asked for");
+  }
+}
+
+void Books::check_answers(const FinalLedger& final, MemberId member) {
+  const auto& all = final.decided[member];
+  for (const auto& [key, entered] : parties_[member].entered) {
     for (const wallet::RequestState& answer : entered.answers) {
       const auto is_it = [&](const Decided& decided) {
-        return to_wallet(decided.decision.request) == answer.request &&
+        return decided.decision.request == pool::from_wallet(answer.request) &&
                to_wallet(decided.decision.outcome) == answer.outcome &&
-               decided.position == answer.position;
+               decided.place.position == answer.position;
       };
-      report_.require(
-          account.decided.contains(key) && std::ranges::any_of(account.decided.at(key), is_it),
-          Promise::exactly_once,
-          fmt::format("the ledger does not hold the answer to {}", key.second));
+      report_.require(all.contains(key) && std::ranges::any_of(all.at(key), is_it),
+                      Promise::exactly_once,
+                      fmt::format("the ledger does not hold the answer to {}", key.second));
     }
   }
 }
 
-void Books::check_histories(const Party& party, const Account& account) {
+void Books::check_histories(const FinalLedger& final, MemberId member) {
   size_t decisions = 0;
-  for (const auto& [key, rounds] : account.decided) decisions += rounds.size();
-  const Balances& closing = account.balances_before.rbegin()->second;
-  for (const auto& [history, balances] : party.closings) {
+  for (const auto& [key, rounds] : final.decided[member]) decisions += rounds.size();
+  const auto& [all_balances, lines] = final.end();
+  const Balances& balances = all_balances[member];
+  const Amount available = balances.room - lines.reserved_by(member).room - lines.cut_from(member);
+  for (const Closing& closing : parties_[member].closings) {
+    const History& history = closing.history;
     const size_t shown = std::ranges::count_if(history, [](const wallet::HistoryEntry& line) {
       const auto* decision = std::get_if<wallet::Decision>(&line.what);
       return decision != nullptr && pool::is_pools(decision->request.operation);
     });
-    report_.require(
-        balances == closing && shown == decisions && history.back().after == closing.values(),
-        Promise::books_balance, "a wallet's balances or history differ from the ledger");
-    for (const History& earlier : party.histories) {
+    report_.require(closing.standing.balances == balances && shown == decisions &&
+                        history.back().after == balances.values(),
+                    Promise::books_balance,
+                    "a wallet's balances or history differ from the ledger");
+    report_.require(closing.standing.available == std::max(Amount{}, available),
+                    Promise::books_balance, "an idle wallet has notes locked");
+    for (const History& earlier : parties_[member].histories) {
       report_.require(std::ranges::mismatch(earlier, history, is_same_line).in1 == earlier.end(),
                       Promise::reads_own_writes, "a history was not a prefix of the last one");
     }
   }
 }
 
+void Books::check_lines(const Moment& end, MemberId member) {
+  report_.require(!end.lines.has_due(member, end.balances[member]), Promise::lines_hold,
+                  "a wallet kept what it should have returned or released");
+  std::map<pool::Place, bool> must_go_back;
+  for (const auto& [place, payment] : end.lines.undecided()) {
+    if (payment.bank == member || payment.borrower == member) {
+      must_go_back[place] = payment.must_go_back;
+    }
+  }
+  for (Closing& closing : parties_[member].closings) {
+    const auto agrees = [&](MemberId lender, MemberId borrower) {
+      const pool::CreditLine& shown = closing.lines[{lender, borrower}];
+      Line line = end.lines.of(lender, borrower);
+      if (lender != member) line.written_off = {};  // Only the bank knows it.
+      return line == Line{shown.limit, shown.paid_out,    shown.awaiting,
+                          shown.cut,   shown.written_off, shown.is_stopped};
+    };
+    for (MemberId other = 0; other < kMembers; ++other) {
+      report_.require(agrees(member, other) && agrees(other, member), Promise::lines_agree,
+                      fmt::format("member {} has a wrong line with member {}", member, other));
+    }
+    std::map<pool::Place, bool> shown;
+    for (const auto& [place, payment] : closing.undecided) {
+      shown[place] = payment.status == pool::PaymentStatus::returning;
+    }
+    report_.require(shown == must_go_back, Promise::lines_agree,
+                    fmt::format("member {} has other payments undecided than the ledger", member));
+  }
+}
+
 void Books::check_against(const FinalLedger& final) {
   for (MemberId member = 0; member < kMembers; ++member) {
-    const Party& party = parties_[member];
-    const Account& account = final.accounts[member];
-    for (const auto& [key, rounds] : account.decided) {
-      if (!is_answer(key.first)) check_rounds(party, account, key);
-    }
-    check_answers(party, account);
-    check_histories(party, account);
+    for (const auto& [key, rounds] : final.decided[member]) check_rounds(final, member, key);
+    check_answers(final, member);
+    check_histories(final, member);
+    check_lines(final.end(), member);
+  }
+  for (const auto& [key_number, position] : last_read_with_key_) {
+    report_.require(position < final.key_changes.at(key_number), Promise::locks_hold,
+                    "a replaced key read a later transaction");
   }
 }
 

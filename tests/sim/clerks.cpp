@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include "contracts/pool/wallet/line_rules.h"
+
 namespace pledger::sim {
 namespace {
 
@@ -21,16 +23,61 @@ class Clerks {
     std::vector<Order>& earlier = earlier_[office.member()];
     while (orders.size() < count) {
       const bool repeats = !earlier.empty() && dice_.one_in(5);
-      const Order& order = orders.emplace_back(repeats ? again(earlier) : fresh(office));
-      world_.trace("{} enters {} {} of {}{}", office.name(),
-                   to_string(pool::from_wallet(order.operation)), order.ref, order.amount.cents,
-                   order.try_again ? " again" : "");
-      world_.leaks.plant(order.amount);
-      earlier.push_back(order);
+      earlier.push_back(orders.emplace_back(repeats ? again(earlier) : fresh(office)));
     }
-    world_.report[Count::requests] += count;
-    office.enter(orders);
+    hand_in(office, orders);
     if (dice_.one_in(8)) office.look_at_history();
+  }
+
+  // A draw and its payment, which mostly fits the line, so that the bank has it to decide.
+  void ask_for_money(Office& office, const pool::LineBook& book) {
+    MemberId bank = dice_.below(kBanks);
+    if (bank == office.member() || book.borrowed_from(bank).available().cents == 0) bank ^= 1;
+    const Amount available = book.borrowed_from(bank).available();
+    if (bank == office.member() || available.cents == 0) return;
+    Order draw = any_order(Operation::draw);
+    draw.amount.cents = std::min<int64_t>(kUnit + dice_.below(kUnit), available.cents);
+    if (dice_.one_in(8)) draw.amount = just_about(available);
+    Order pay = draw;
+    pay.operation = to_wallet(Operation::pay);
+    pay.to = bank;
+    earlier_[office.member()].push_back(pay);
+    hand_in(office, {draw, pay});
+  }
+
+  // From this copy's own list, which may be out of date. Two clerks may decide one payment.
+  void decide_payments(Office& office, const pool::LineBook& book) {
+    std::vector<Order> orders;
+    for (const auto& [place, payment] : book.payments().open()) {
+      const bool is_awaiting = payment.status == pool::PaymentStatus::awaiting;
+      if (!payment.is_received || !dice_.one_in(is_awaiting ? 3 : 12)) continue;
+      const auto operation = dice_.one_in(5) ? Operation::return_payment : Operation::accept;
+      Order& order = orders.emplace_back(order_of(answer_to(payment, operation), "clerk"));
+      order.try_again = dice_.one_in(2);
+      order.needs_approval = dice_.one_in(4);
+    }
+    hand_in(office, orders);
+  }
+
+  // Mostly on a line that has undecided payments, since those are what a change races with.
+  void change_a_line(Office& office, const pool::LineBook& book) {
+    using enum Operation;
+    MemberId borrower = any_other(office.member());
+    for (const auto& [place, payment] : book.payments().open()) {
+      if (payment.is_received && dice_.one_in(2)) borrower = payment.line.borrower;
+    }
+    const pool::CreditLine line = book.lent_to(borrower);
+    const Operation operation = line.is_stopped && !dice_.one_in(4) ? resume
+                                : line.exposure().cents > 0 && dice_.one_in(2)
+                                    ? write_off
+                                    : dice_.any_of({stop, stop, resume, cut, cut, write_off});
+    Order order = any_order(operation);
+    order.to = borrower;
+    const Amount all = operation == cut ? line.cuttable() : line.exposure();
+    if (dice_.one_in(4)) order.amount = just_about(all);
+    if (!has_amount(operation)) order.amount = {};
+    earlier_[office.member()].push_back(order);
+    hand_in(office, {order});
   }
 
   // The clerk of the old wallet never got an answer, and enters the order again.
@@ -39,10 +86,8 @@ class Clerks {
                       .ref = request.ref,
                       .amount = request.amount,
                       .clerk = "clerk"};
-    world_.trace("{} enters {} of {}", office.name(), order.ref, order.amount.cents);
     earlier_[office.member()].push_back(order);
-    ++world_.report[Count::requests];
-    office.enter({order});
+    hand_in(office, {order});
   }
 
  private:
@@ -50,23 +95,47 @@ class Clerks {
     return {static_cast<int64_t>(kUnit + dice_.below(dice_.any_of({2, 8, 40}) * kUnit))};
   }
 
+  notes::Amount just_about(notes::Amount all) {
+    return {std::max<int64_t>(all.cents + dice_.below(2), 1)};
+  }
+
+  MemberId any_other(MemberId self) { return (self + 1 + dice_.below(kMembers - 1)) % kMembers; }
+
+  void hand_in(Office& office, const std::vector<Order>& orders) {
+    for (const Order& order : orders) {
+      world_.trace("{} enters {} {} of {} to {}{}{}", office.name(),
+                   to_string(pool::from_wallet(order.operation)), order.ref, order.amount.cents,
+                   order.to.value_or(office.member()), order.try_again ? " again" : "",
+                   order.needs_approval ? " for approval" : "");
+      world_.leaks.plant(order.amount);
+    }
+    world_.report[Count::requests] += orders.size();
+    if (!orders.empty()) office.enter(orders);
+  }
+
+  Order any_order(Operation operation) {
+    return {.operation = to_wallet(operation),
+            .ref = fmt::format("{}{}", kRefMark, ++refs_),
+            .amount = any_amount(),
+            .clerk = "clerk",
+            .needs_approval = dice_.one_in(16)};
+  }
+
   Order fresh(const Office& office) {
     const MemberId self = office.member();
     const bool is_bank = self < kBanks;
     using enum Operation;
     const Operation operation = dice_.any_of({draw, draw, repay, pay, is_bank ? grant : release});
-    Order order{.operation = to_wallet(operation),
-                .ref = fmt::format("{}{}", kRefMark, ++refs_),
-                .amount = any_amount(),
-                .clerk = "clerk"};
+    Order order = any_order(operation);
     if (pool::has_counterparty(operation)) {
-      order.to = is_bank ? (self + 1 + dice_.below(kMembers - 1)) % kMembers : dice_.below(kBanks);
+      // An exporter mostly deals with the bank that opened its line.
+      order.to = is_bank ? any_other(self) : dice_.one_in(2) ? self - kBanks : dice_.below(kBanks);
     }
     if (const auto balances = office.balances(); balances && dice_.one_in(10)) {
       const notes::Amount all = operation == repay ? balances->drawn
                                 : operation == pay ? balances->cash
                                                    : balances->room;
-      order.amount.cents = std::max<int64_t>(all.cents + dice_.below(2), 1);
+      order.amount = just_about(all);
     }
     return order;
   }
@@ -76,7 +145,7 @@ class Clerks {
     const size_t span = dice_.one_in(2) ? std::min<size_t>(earlier.size(), 3) : earlier.size();
     Order order = earlier[earlier.size() - 1 - dice_.below(span)];
     if (dice_.one_in(3)) order.ref = absl::AsciiStrToLower(order.ref) + " ";
-    if (dice_.one_in(3)) order.amount = any_amount();
+    if (order.amount.cents > 0 && dice_.one_in(3)) order.amount = any_amount();
     order.try_again = dice_.one_in(3);
     return order;
   }
@@ -112,6 +181,21 @@ void schedule_orders(World& world, std::deque<Office>& offices, Duration span) {
     world.scheduler.after(any_time(), [clerks, &office = dice.pick(offices), count] {
       clerks->enter(office, count);
     });
+  }
+  for (Office& office : offices) {
+    const auto schedule = [&](auto work, size_t count) {
+      const auto use = [=, &office, &world](wallet::Wallet& wallet) {
+        if (!world.is_calm)
+          std::invoke(work, *clerks, office, wallet.contract<pool::Engine>().book());
+      };
+      while (count-- > 0) {
+        world.scheduler.after(any_time(), [use, &office] { office.with_ready_wallet(use); });
+      }
+    };
+    schedule(&Clerks::ask_for_money, wanted / 16);
+    if (office.member() >= kBanks) continue;
+    schedule(&Clerks::decide_payments, wanted / 4);
+    schedule(&Clerks::change_a_line, dice.any_of({0, 2, 4, 10}));
   }
 }
 

@@ -78,7 +78,7 @@ void Faults::back_up() {
     disk_images_[id] = {validators_.disk(id), validators_[id].has_damaged_seals};
   }
   for (Office& office : offices_) {
-    wallet_backups_[office.name()] = office.storage().after_power_cut();
+    wallet_backups_[{office.name(), office.key_number()}] = office.storage().after_power_cut();
   }
 }
 
@@ -88,7 +88,11 @@ void Faults::calm() {
   world_.trace("calm");
   world_.is_calm = true;
   undos_.run_all();
-  for (Office& office : offices_) office.start();
+  for (Office& office : offices_) {
+    // One slow prover could need minutes for its backlog, and a limit that long would hide stalls.
+    office.slowest_proof = std::min<Duration>(office.slowest_proof, 100ms);
+    office.start();
+  }
 }
 
 ValidatorId Faults::victim() {
@@ -165,9 +169,10 @@ void Faults::crash_wallet_while_saving() {
 
 void Faults::restore_wallet() {
   Office& office = dice_.pick(offices_);
-  const bool has_backup = dice_.one_in(2);
+  const auto backup = wallet_backups_.find({office.name(), office.key_number()});
+  const bool has_backup = dice_.one_in(2) && backup != wallet_backups_.end();
   world_.trace("restore {} from {}", office.name(), has_backup ? "a backup" : "its seed");
-  office.replace_storage(has_backup ? wallet_backups_.at(office.name())->after_power_cut()
+  office.replace_storage(has_backup ? backup->second->after_power_cut()
                                     : std::make_shared<wallet::MemoryStorage>());
   undo_later([&office] { office.start(); });
 }

@@ -75,7 +75,8 @@ class Faults {
   Undos undos_{world_.scheduler};
   std::set<ValidatorId> spoiled_;
   std::map<ValidatorId, DiskImage> disk_images_;
-  std::map<std::string, Office::Storage> wallet_backups_;
+  // By office and key number, since a store opens only with the seed that made it.
+  std::map<std::pair<std::string, size_t>, Office::Storage> wallet_backups_;
 };
 
 }  // namespace pledger::sim

@@ -1,10 +1,7 @@
 #include "sim/final_ledger.h"
 
-#include <algorithm>
-#include <set>
-
+#include "contracts/auction/rules/lot.h"
 #include "contracts/pool/rules/reader.h"
-#include "notes/scanner.h"
 
 namespace pledger::sim {
 namespace {
@@ -15,29 +12,12 @@ using pool::Outcome;
 
 constexpr ledger::SealNumber kPromisedRoots = 64;
 
-// Only the senders' own boxes are read: what receivers get follows from those.
-class Reader {
- public:
-  explicit Reader(const Founding& founding) : state_(*founding.pool) {
-    for (MemberId member = 0; member < kMembers; ++member) {
-      keys_.push_back(notes::viewing_key(notes::spending_key(founding.seeds[member])));
-      scanners_.emplace_back(keys_.back(), member);
-    }
-  }
-
-  std::pair<MemberId, pool::Effects> read(const ledger::Seal& seal, size_t row) const {
-    const ledger::ScanRow& scan = seal.scan.rows[row];
-    if (scan.delivery.own_tag == ledger::Tag{}) return {};  // A straggler's copy.
-    MemberId sender = 0;
-    while (scanners_.at(sender).find(notes::tags_of({&scan, 1})).empty()) ++sender;
-    return {sender, read_own(state_, keys_[sender], sender, scan, seal.detail.rows[row]).value()};
-  }
-
- private:
-  const pool::State& state_;
-  std::vector<notes::ViewingKey> keys_;
-  std::vector<notes::Scanner> scanners_;
-};
+bool is_lock(const ledger::Statement& statement) {
+  return statement.contract == pool::contract() &&
+         std::ranges::any_of(statement.transcript, [](const auto& query) {
+           return std::holds_alternative<ledger::Clear>(query);
+         });
+}
 
 void check_times(const std::vector<ledger::Seal>& seals, World& world) {
   const auto time_of = [](const ledger::Seal& seal) { return seal.header.unix_time_ms; };
@@ -61,79 +41,79 @@ Balances after_sending(const Balances& balances, const pool::Request& request) {
     case Operation::pay:
     case Operation::return_payment:
       return balances - Balances{.cash = amount};
-    default:
+    case Operation::grant:
+    case Operation::release:
+    case Operation::return_release:
       return balances - Balances{.room = amount};
+    default:
+      return balances;
   }
+}
+
+RequestName name_of(const pool::Request& request) {
+  return {is_answer(request.operation) ? Operation::accept : request.operation, request.ref};
 }
 
 FinalLedger::FinalLedger(World& world, const std::vector<ledger::Seal>& seals)
     : founding_(world.founding), report_(world.report), seal_ends_{seals.front().header.end} {
-  for (MemberId member = 0; member < kMembers; ++member) {
-    accounts[member].balances_before[0] = founding_.opening[member];
-  }
+  moments_.emplace(0, Moment{founding_.opening, Lines(founding_, report_)});
   check_times(seals, world);
   for (const ledger::Seal& seal : seals) {
     if (seal.header.format == ledger::Format::v1) switch_ = seal.header.number;
   }
-  const Reader reader(founding_);
+  const Senders senders(founding_);
   for (const ledger::Seal& seal : std::span(seals).subspan(1)) {
     const std::vector<ledger::Record> records = ledger::records_of(seal).value();
-    for (size_t row = 0; row < records.size(); ++row) {
-      const ledger::Position position = seal_ends_.back() + row;
-      if (const auto* transaction = std::get_if<ledger::Transaction>(&records[row])) {
-        add(transaction->statement, position);
-        if (transaction->statement.contract != pool::contract()) continue;
-        const auto [sender, effects] = reader.read(seal, row);
-        pool::Place place{position};
-        for (const pool::Decision& decision : effects.decisions) {
-          decide(sender, decision, position);
-          if (!is_addressed(decision) || seal.header.format == ledger::Format::v1) continue;
-          sent_[place] = {sender, decision.request};
-          ++place.index;
-        }
+    size_t row = 0;
+    for (const ledger::Record& record : records) {
+      if (const auto* transaction = std::get_if<ledger::Transaction>(&record)) {
+        add(transaction->statement, seal_ends_.back() + row);
+        if (const Sender* sender = senders.of(seal.scan.rows[row])) read(*sender, seal, row);
+        if (is_lock(transaction->statement)) enact(seal_ends_.back() + row);
       } else {
-        acts_.push_back(position);
+        row += ledger::transactions_of(record).size();  // An old key's consent comes first.
+        enact(seal_ends_.back() + row);
       }
+      ++row;
     }
     seal_ends_.push_back(seal.header.end);
   }
   report_[Count::acts] = acts_.size();
-  set_reserves_aside(world);
+  report_[Count::new_keys] = key_changes.size();
+  check_reserves(world);
 }
 
-// No clerk of the simulator answers a payment, so every answer is a wallet's unasked return.
-void FinalLedger::set_reserves_aside(const World& world) {
-  for (Account& account : accounts) account.spendable_before = account.balances_before;
-  const auto reserve = [&](MemberId bank, const pool::Place& from, const Balances& amounts) {
-    auto& spendable = accounts[bank].spendable_before;
-    for (auto at = spendable.upper_bound(from.position); at != spendable.end(); ++at) {
-      at->second -= amounts;
-    }
-  };
-  std::set<pool::Place> answered;
-  for (const auto& [place, sent] : sent_) {
-    const pool::Request& request = sent.request;
-    if (request.operation == Operation::pay && request.to < kBanks) {
-      reserve(*request.to, place, {.cash = request.amount});
-    }
-    if (!is_answer(request.operation)) continue;
-    const auto original = sent_.find(pool::parse_place(request.ref).value());
-    const bool is_cash = request.operation == Operation::return_payment;
-    const bool fits = original != sent_.end() && original->second.from == request.to &&
-                      original->second.request.to == sent.from &&
-                      (is_cash ? original->second.request.amount == request.amount
-                               : original->second.request.operation == Operation::release);
-    report_.require(fits && answered.insert(original->first).second, Promise::exactly_once,
-                    "a bank returned something twice, or that it never got");
-    if (!fits) continue;
-    reserve(sent.from, place, after_sending({}, request));
-    if (!is_cash) reserve(sent.from, original->first, {.room = request.amount});
+void FinalLedger::enact(ledger::Position position) {
+  const Bars before = std::exchange(bars_, founding_.acts.at(acts_.size()).bars);
+  acts_.push_back(position);
+  if (bars_.key_number > before.key_number) key_changes.push_back(position);
+  report_[Count::locks] += bars_.is_locked && !before.is_locked;
+}
+
+// Only the senders' own boxes are read: what receivers get follows from those.
+void FinalLedger::read(const Sender& sender, const ledger::Seal& seal, size_t row) {
+  report_.require(sender.member != founding_.changes_keys ||
+                      (!bars_.is_locked && sender.key_number == bars_.key_number),
+                  Promise::locks_hold, "a locked member or a replaced key made a transaction");
+  if (seal.detail.rows[row].contract == auction::contract()) return;
+  const pool::Effects effects = read_own(*founding_.last_pool, sender.key, sender.member,
+                                         seal.scan.rows[row], seal.detail.rows[row])
+                                    .value();
+  pool::Place place{seal_ends_.back() + row};
+  Moment& now = moments_.emplace(place.position + 1, end()).first->second;
+  for (const pool::Decision& decision : effects.decisions) {
+    decide(sender.member, decision, place, now);
+    if (is_addressed(decision)) ++place.index;
   }
+}
+
+void FinalLedger::check_reserves(const World& world) const {
   for (MemberId bank = 0; bank < kBanks; ++bank) {
     if (world.was_copied[bank]) continue;
-    for (const auto& [position, spendable] : accounts[bank].spendable_before) {
+    for (const auto& [position, moment] : moments_) {
+      const Balances spendable = moment.balances[bank] - moment.lines.reserved_by(bank);
       report_.require(std::min(spendable.room, spendable.cash).cents >= 0, Promise::books_balance,
-                      "a bank spent what it had reserved");
+                      fmt::format("bank {} spent what it had reserved before {}", bank, position));
     }
   }
 }
@@ -187,33 +167,28 @@ void FinalLedger::add(const ledger::Statement& statement, ledger::Position posit
                   "a transaction committed on a root outside the window");
 }
 
-void FinalLedger::decide(MemberId member, const pool::Decision& decision,
-                         ledger::Position position) {
+void FinalLedger::decide(MemberId member, const pool::Decision& decision, const pool::Place& place,
+                         Moment& now) {
   const auto& [request, outcome] = decision;
-  accounts[member].decided[{request.operation, request.ref}].push_back({decision, position});
-  if (outcome == Outcome::committed) take_effect(member, request, position);
+  decided[member][name_of(request)].push_back({decision, place});
   report_[Count::refusals] += outcome != Outcome::committed;
 
-  const Bars bars = acts_.empty() ? Bars{} : founding_.acts.at(acts_.size() - 1).bars;
   const bool takes_credit =
       request.operation == Operation::draw || request.operation == Operation::grant;
-  const bool is_frozen = takes_credit && bars.frozen;
-  const bool is_suspended = takes_credit && bars.suspended == member;
+  const bool is_frozen = takes_credit && bars_.frozen;
+  const bool is_suspended = takes_credit && bars_.suspended == member;
   report_.require((outcome != Outcome::committed || !(is_frozen || is_suspended)) &&
                       (outcome != Outcome::frozen || is_frozen) &&
                       (outcome != Outcome::suspended || is_suspended),
                   Promise::acts_bind_at_once, "an outcome is at odds with the terms in force");
-}
+  if (outcome != Outcome::committed) return;
 
-void FinalLedger::take_effect(MemberId member, const pool::Request& request,
-                              ledger::Position position) {
-  const auto balances_of = [&](MemberId id) -> Balances& {
-    auto& balances = accounts[id].balances_before;
-    return balances.try_emplace(position + 1, balances.rbegin()->second).first->second;
-  };
-  Balances& sender = balances_of(member);
+  Balances& sender = now.balances[member];
   const Balances before = std::exchange(sender, after_sending(sender, request));
-  if (request.to) balances_of(*request.to) += before - sender;
+  if (request.to) {
+    now.balances[*request.to] += before - sender;
+    now.lines.apply(member, request, place);
+  }
   report_.require(std::min({sender.room, sender.drawn, sender.cash}).cents >= 0,
                   Promise::books_balance, "a party spent more than it had");
 }

@@ -1,27 +1,29 @@
 // What the ledger holds at the end of a run, worked out with arithmetic of its own.
 #pragma once
 
-#include "contracts/pool/rules/place.h"
+#include <algorithm>
+
 #include "ledger/seal.h"
-#include "sim/world.h"
+#include "sim/final_lines.h"
+#include "sim/senders.h"
 
 namespace pledger::sim {
 
-using notes::MemberId;
 using RequestName = std::pair<pool::Operation, std::string>;
+// A bank's answers to one payment share a name.
+RequestName name_of(const pool::Request& request);
 
 pool::Balances after_sending(const pool::Balances& balances, const pool::Request& request);
 
 struct Decided {
   pool::Decision decision;
-  ledger::Position position = 0;
+  pool::Place place;  // Its index counts only for a committed request to another member.
 };
 
-struct Account {
-  std::map<RequestName, std::vector<Decided>> decided;
-  std::map<ledger::Position, pool::Balances> balances_before;  // Where they change.
-  // The same, less what a bank has reserved: undecided payments, and room that it will return.
-  std::map<ledger::Position, pool::Balances> spendable_before;
+// The whole pool between two transactions.
+struct Moment {
+  std::array<pool::Balances, kMembers> balances;
+  Lines lines;
 };
 
 class FinalLedger {
@@ -34,31 +36,36 @@ class FinalLedger {
   // Whether one of its keys was used before `position`, in a seal that may still have counted.
   bool has_recent_key(const ledger::Statement& statement, ledger::Position position) const;
   bool has_act_between(const ledger::Anchor& anchor, ledger::Position position) const;
+  // Whether `holds` for the moment before some position from `first` to `last`.
+  bool at_some_moment(ledger::Position first, ledger::Position last, auto holds) const {
+    return std::any_of(std::prev(moments_.upper_bound(first)),
+                       moments_.upper_bound(std::max(first, last)),
+                       [&](const auto& moment) { return holds(moment.second); });
+  }
+  const Moment& end() const { return moments_.rbegin()->second; }
 
   std::map<ledger::RecordId, ledger::Position> positions;
   std::map<ledger::Nullifier, ledger::Position> spent_at;
-  std::array<Account, kMembers> accounts;
+  std::array<std::map<RequestName, std::vector<Decided>>, kMembers> decided;
+  std::vector<ledger::Position> key_changes;  // The acts that replaced key 0, and so on.
 
  private:
   ledger::SealNumber newest_seal_at(ledger::Position position) const;
   void add(const ledger::Statement& statement, ledger::Position position);
-  void decide(MemberId member, const pool::Decision& decision, ledger::Position position);
-  void take_effect(MemberId member, const pool::Request& request, ledger::Position position);
-  void set_reserves_aside(const World& world);
-
-  // A committed request from one member to another.
-  struct Sent {
-    MemberId from = 0;
-    pool::Request request;
-  };
+  void read(const Sender& sender, const ledger::Seal& seal, size_t row);
+  void enact(ledger::Position position);
+  void decide(MemberId member, const pool::Decision& decision, const pool::Place& place,
+              Moment& now);
+  void check_reserves(const World& world) const;
 
   const Founding& founding_;
   Report& report_;
   std::vector<ledger::Position> seal_ends_;
-  std::vector<ledger::Position> acts_;
+  std::vector<ledger::Position> acts_;  // A member's own lock counts as one.
+  Bars bars_;
   std::multimap<ledger::RequestKey, ledger::Position> key_uses_;
-  std::map<pool::Place, Sent> sent_;  // Since the switch.
-  ledger::SealNumber switch_ = 0;     // The last seal in format 1, or 0.
+  std::map<ledger::Position, Moment> moments_;  // Each is before its position.
+  ledger::SealNumber switch_ = 0;               // The last seal in format 1, or 0.
 };
 
 }  // namespace pledger::sim

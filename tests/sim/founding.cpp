@@ -1,9 +1,12 @@
 #include "sim/founding.h"
 
+#include <deque>
 #include <map>
 
+#include "consortium/member_keys.h"
 #include "consortium/testing/test_ledger.h"
 #include "contracts/auction/rules/lot.h"
+#include "contracts/pool/rules/key_control.h"
 #include "sim/old_format.h"
 #include "testing/seeded_random.h"
 #include "validator/testing/machines.h"
@@ -37,36 +40,110 @@ std::vector<ledger::ValidatorChange> plan_changes(Founding& founding, size_t way
   return changes;
 }
 
-std::vector<PlannedAct> plan_acts(consortium::TestLedger& rehearsal,
-                                  std::vector<ledger::ValidatorChange> changes) {
-  using namespace consortium;
-  const Enrolment newcomer =
-      enrolment_of("loom", notes::Role::exporter, notes::spending_key(notes::random_seed()));
-  const std::vector<std::pair<Measure, Bars>> measures{{Deploy{auction::kRelation}, {}},
-                                                       {SetFrozen{true}, {true}},
-                                                       {SetFrozen{false}, {}},
-                                                       {SetSuspended{"mill", true}, {false, 2}},
-                                                       {Admit{{newcomer}}, {false, 2}},
-                                                       {SetSuspended{"mill", false}, {}},
-                                                       {SetSuspended{"alder", true}, {false, 0}},
-                                                       {SetSuspended{"alder", false}, {}}};
-  std::vector<PlannedAct> acts;
-  const auto enact = [&](const Measure& measure, const Bars& bars) {
-    rehearsal.enact(measure);
-    acts.push_back(
-        {std::get<ledger::Act>(rehearsal.seals().back().evidence.records.at(0)), bars,
-         ledger::WantedValidators(rehearsal.genesis().genesis.charter, rehearsal.fields()).ids()});
-  };
-  for (size_t at = 0; at < measures.size(); ++at) {
-    const auto& [measure, bars] = measures[at];
-    enact(measure, bars);
-    if (at < changes.size()) enact(changes[at], bars);
-  }
-  return acts;
-}
+// Signs the acts beforehand, on a ledger that has nothing else.
+class ActPlanner {
+ public:
+  ActPlanner(Founding& founding, consortium::TestLedger& rehearsal,
+             std::vector<ledger::ValidatorChange> changes)
+      : founding_(founding), rehearsal_(rehearsal), changes_(changes.begin(), changes.end()) {}
 
-Founding found(size_t validators, bool everyone_verifies, uint16_t pieces, ledger::Format format,
-               size_t changes) {
+  void plan() {
+    using namespace consortium;
+    add(Deploy{auction::kRelation});
+    if (founding_.changes_keys) lock_and_replace_key(*founding_.changes_keys);
+    freeze(true);
+    freeze(false);
+    if (founding_.changes_keys) replace_key(*founding_.changes_keys);
+    suspend(kMill, true);
+    add(Admit{{enrolment_of("loom", notes::Role::exporter, spending_key(notes::random_seed()))}});
+    suspend(kMill, false);
+    suspend(kAlder, true);
+    suspend(kAlder, false);
+  }
+
+ private:
+  notes::SpendingKey key_of(notes::MemberId member) const {
+    return notes::spending_key(founding_.seeds[member].back());
+  }
+  notes::Member record_of(notes::MemberId member) const {
+    return *rehearsal_.state()->registry().find(member);
+  }
+  ledger::Transaction prove(const Result<pool::Built>& built) const {
+    return pool::prove(rehearsal_.prover(), *rehearsal_.state(), built.value()).value();
+  }
+
+  void freeze(bool frozen) {
+    bars_.frozen = frozen;
+    add(consortium::SetFrozen{frozen});
+  }
+
+  void suspend(notes::MemberId member, bool suspended) {
+    bars_.suspended = suspended ? std::optional(member) : std::nullopt;
+    add(consortium::SetSuspended{record_of(member).name, suspended});
+  }
+
+  void lock_and_replace_key(notes::MemberId member) {
+    bars_.is_locked = true;
+    if (member < kBanks) {
+      add(consortium::Lock{record_of(member).name});
+    } else {
+      commit(prove(build_lock(rehearsal_.state(), key_of(member), rehearsal_.anchor())));
+    }
+    replace_key(member);
+  }
+
+  void replace_key(notes::MemberId member) {
+    const notes::Seed seed = notes::random_seed();
+    const notes::Member record = record_of(member);
+    consortium::NewKey change = consortium::new_key_of(record.name, record.role, spending_key(seed),
+                                                       viewing_key(key_of(member)));
+    change.consent = prove(consent_to(rehearsal_.view(), change, key_of(member)));
+    bars_.is_locked = false;
+    ++bars_.key_number;
+    commit(signed_act(change));
+    founding_.seeds[member].push_back(seed);
+  }
+
+  // A change of the validators follows each of the first few.
+  void add(const consortium::Measure& measure) {
+    commit(signed_act(measure));
+    if (changes_.empty()) return;
+    commit(signed_act(changes_.front()));
+    changes_.pop_front();
+  }
+
+  // The rehearsal's own way of signing knows only the first keys, and no locks.
+  ledger::Act signed_act(const consortium::Measure& measure) const {
+    const consortium::PublicView view = rehearsal_.view();
+    const consortium::Proposal proposal = propose(view, measure).value();
+    std::vector<ledger::Endorsement> endorsements;
+    for (notes::MemberId bank = 0; bank < kBanks; ++bank) {
+      if (record_of(bank).locked) continue;
+      endorsements.push_back(endorse(view, proposal, key_of(bank)).value());
+    }
+    return act_of(view, proposal, endorsements).value();
+  }
+
+  void commit(const ledger::Record& record) {
+    PLEDGER_CHECK(rehearsal_.submit(record).value().verdict == ledger::Verdict::committed);
+    rehearsal_.seal();
+    const auto* act = std::get_if<ledger::Act>(&record);
+    founding_.acts.push_back(
+        {act != nullptr ? std::optional(*act) : std::nullopt, bars_,
+         ledger::WantedValidators(founding_.genesis->charter, rehearsal_.fields()).ids()});
+  }
+
+  static constexpr notes::MemberId kAlder = 0;
+  static constexpr notes::MemberId kMill = 2;
+
+  Founding& founding_;
+  consortium::TestLedger& rehearsal_;
+  std::deque<ledger::ValidatorChange> changes_;
+  Bars bars_;
+};
+
+Founding found(const Shape& shape) {
+  const auto [validators, everyone_verifies, pieces, format, changes, key_change] = shape;
   const testing::SeededRandom seeded(0);
   Founding founding;
   const uint32_t verifiers = everyone_verifies ? ledger::kEveryValidatorVerifies : 2;
@@ -81,13 +158,18 @@ Founding found(size_t validators, bool everyone_verifies, uint16_t pieces, ledge
       .limits = {{"mill", "alder", units(100), units(30)}, {"press", "birch", units(40)}},
       .pieces = pieces};
   founding.opening = {{{units(200)}, {units(160)}, {units(70), units(30), units(30)}, {units(40)}}};
+  founding.opening_lines = {{0, 2, units(100)}, {1, 3, units(40)}};
 
   consortium::TestLedger rehearsal(consortium::make_test_genesis(charter, members, 1).value());
   founding.id = rehearsal.id();
   founding.genesis = std::make_shared<const ledger::Genesis>(rehearsal.genesis().genesis);
-  founding.seeds = rehearsal.genesis().seeds;
+  for (notes::MemberId member = 0; member < kMembers; ++member) {
+    founding.seeds[member] = {rehearsal.genesis().seeds[member]};
+  }
+  if (key_change != KeyChange::none) founding.changes_keys = key_change == KeyChange::bank ? 1 : 2;
   founding.pool = rehearsal.state();
-  founding.acts = plan_acts(rehearsal, plan_changes(founding, changes));
+  ActPlanner(founding, rehearsal, plan_changes(founding, changes)).plan();
+  founding.last_pool = rehearsal.state();
   for (const PlannedAct& act : founding.acts) founding.voter_sets.insert(act.voters);
   if (format == ledger::Format::v1) turn_back_to_format1(founding);
   return founding;
@@ -99,12 +181,10 @@ size_t Founding::fewest_voters() const {
   return std::ranges::min(voter_sets, {}, &ledger::ValidatorIds::size).size();
 }
 
-const Founding& founding_for(size_t validators, bool everyone_verifies, uint16_t pieces,
-                             ledger::Format format, size_t changes) {
-  static std::map<std::tuple<size_t, bool, uint16_t, ledger::Format, size_t>, Founding> made;
-  const auto [at, is_new] =
-      made.try_emplace({validators, everyone_verifies, pieces, format, changes});
-  if (is_new) at->second = found(validators, everyone_verifies, pieces, format, changes);
+const Founding& founding_for(const Shape& shape) {
+  static std::map<Shape, Founding> made;
+  const auto [at, is_new] = made.try_emplace(shape);
+  if (is_new) at->second = found(shape);
   return at->second;
 }
 

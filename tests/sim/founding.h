@@ -18,10 +18,13 @@ inline constexpr int64_t kUnit = 1'000'000'000'000'000;
 struct Bars {
   bool frozen = false;
   std::optional<notes::MemberId> suspended;
+  // Both are of the member that changes its keys.
+  bool is_locked = false;
+  size_t key_number = 0;
 };
 
 struct PlannedAct {
-  ledger::Act act;
+  std::optional<ledger::Act> act;  // None where the member that changes its keys locks itself.
   // Both are as they will be once it has committed, and the validators have carried it out.
   Bars bars;
   ledger::ValidatorIds voters;
@@ -39,9 +42,12 @@ struct Founding {
   ledger::LedgerId id;
   std::vector<validator::Secrets> validators;  // The founders, and then those whom acts will admit.
   std::set<ledger::ValidatorIds> voter_sets;   // The founders, and each set that acts will ask for.
-  std::vector<notes::Seed> seeds;
+  std::array<std::vector<notes::Seed>, kMembers> seeds;  // By key number.
+  std::optional<notes::MemberId> changes_keys;
   std::array<pool::Balances, kMembers> opening;
+  std::vector<pool::OpeningLine> opening_lines;
   pool::State::Ptr pool;
+  pool::State::Ptr last_pool;            // After every act, so it knows all keys.
   std::vector<PlannedAct> acts;          // Signed, and in the order in which they may commit.
   std::vector<OldRequest> old_requests;  // Only if it was founded in format 1.
 
@@ -53,8 +59,21 @@ struct Founding {
 // The ways in which acts may change three or more validators. Way 0 changes none.
 inline constexpr size_t kWaysToChange = 4;
 
+// Whose key is replaced. An exporter locks itself first, and a bank is locked by an act. Each then
+// gets a second new key with no lock.
+enum class KeyChange : uint8_t { none, exporter, bank };
+
+struct Shape {
+  size_t validators = 0;
+  bool everyone_verifies = false;
+  uint16_t pieces = 1;
+  ledger::Format format{};
+  size_t changes = 0;
+  KeyChange key_change{};
+  auto operator<=>(const Shape&) const = default;
+};
+
 // Made once for each shape, and the same in every process. It reseeds crypto/random.h.
-const Founding& founding_for(size_t validators, bool everyone_verifies, uint16_t pieces,
-                             ledger::Format format, size_t changes = 0);
+const Founding& founding_for(const Shape& shape);
 
 }  // namespace pledger::sim

@@ -1,15 +1,17 @@
-// The banks' officers, who put the founding's acts through one after another.
+// The banks' officers, who put the founding's acts through one after another, and the operators of
+// the member whose key they replace.
 #pragma once
 
-#include "sim/relay.h"
+#include "sim/office.h"
 #include "wallet/link/client.h"
 
 namespace pledger::sim {
 
 class Governors {
  public:
-  Governors(World& world, Relays& relays)
+  Governors(World& world, Relays& relays, std::deque<Office>& offices)
       : world_(world),
+        offices_(offices),
         process_(world.start_process("gov")),
         transport_(relays.connect(process_)),
         client_(process_, *transport_,
@@ -23,38 +25,19 @@ class Governors {
     return world_.founding.acts[std::max<size_t>(enacted_, 1) - 1].voters;
   }
 
-  void enact_next() {
-    if (wanted_ == world_.founding.acts.size()) return;
-    if (wanted_++ == enacted_) submit();
-  }
+  void enact_next();
+  // Asks for as many more acts as it takes to leave nobody locked.
+  void end_any_lock();
 
  private:
-  // A copy of an act that has committed is out of turn, so either answer means that it is done.
-  // One that came before the switch of formats is sent again.
-  void submit() {
-    const ledger::Act& act = world_.founding.acts[enacted_].act;
-    world_.trace("{}", act.motion.title);
-    client_.submit(act, [this](const protocol::Reply& reply) {
-      if (reply.receipt.verdict == ledger::Verdict::stale_root) {
-        return process_.after(100ms, [this] { submit(); });
-      }
-      // The act is in the seal after the validator's newest, which its reply may not yet name.
-      await_seal(reply.seal + 2, reply.seal);
-    });
-  }
-
-  // Banks sign an act only once the one before it is in a seal, and wallets rely on that.
-  void await_seal(ledger::SealNumber number, ledger::SealNumber newest) {
-    const auto on_reply = [this, number](const protocol::Reply& reply) {
-      if (reply.seal < number) {
-        return process_.after(100ms, [=, this] { await_seal(number, reply.seal); });
-      }
-      if (++enacted_ < wanted_) submit();
-    };
-    client_.confirm(on_reply, {.wanted_seal = newest + 1});
-  }
+  void begin();
+  void submit();
+  void lock_self();
+  void await_seal(ledger::SealNumber number, ledger::SealNumber newest);
+  void hand_out_seed();
 
   World& world_;
+  std::deque<Office>& offices_;
   Process& process_;
   std::unique_ptr<wallet::Transport> transport_;
   wallet::Client client_;

@@ -9,6 +9,13 @@ namespace {
 
 constexpr Duration kAttendGap = 300ms;
 
+void read_history(wallet::Wallet& wallet, Callback<const History&> done) {
+  wallet.history({.newest_first = false, .limit = 10'000},
+                 [done = std::move(done)](const Result<History>& history) mutable {
+                   if (history) done(*history);
+                 });
+}
+
 }  // namespace
 
 Office::Office(World& world, Relays& relays, const CallCheck& calls, Books& books, MemberId member,
@@ -51,7 +58,7 @@ Office::Running Office::open(std::shared_ptr<wallet::Storage> storage, wallet::R
                       consortium::check_acts};
   ports.replication = group;
   auto opened =
-      wallet::Wallet::open(world_.founding.seeds[member_],
+      wallet::Wallet::open(world_.founding.seeds[member_][key_number_],
                            wallet::Client::Validators::of(world_.founding.genesis->charter),
                            std::move(contracts), ports);
   if (opened) {
@@ -120,6 +127,20 @@ void Office::replace_storage(Storage storage) {
   ++world_.report[Count::wallet_restores];
 }
 
+void Office::change_seed(size_t key_number) {
+  if (key_number == key_number_) return;
+  world_.trace("{} gets seed {}", name_, key_number);
+  const bool was_up = wallet_ != nullptr;
+  if (was_up) with_old_keys_[key_number_] = leave();
+  key_number_ = key_number;
+  replace_storage(std::make_shared<wallet::MemoryStorage>());
+  if (was_up) start();
+}
+
+const wallet::SealView* Office::head() const {
+  return wallet_ && wallet_->ready() ? &*wallet_->follower().head() : nullptr;
+}
+
 std::optional<pool::Balances> Office::balances() const {
   if (!wallet_ || !wallet_->ready()) return std::nullopt;
   return pool::standing_of(*wallet_).value().balances;
@@ -144,6 +165,7 @@ void Office::attend() {
   std::vector<uint64_t> unsaved;
   std::vector<uint64_t> saved;
   for (const auto& [id, ticket] : tickets_) {
+    if (ticket.order.needs_approval) approve_sometimes(ticket.order);
     if (!ticket.is_entered) (ticket.is_saved ? saved : unsaved).push_back(id);
   }
   for (const uint64_t id : saved) ask_after(id);
@@ -151,11 +173,21 @@ void Office::attend() {
   for (const uint64_t id : unsaved) enter_one(id);
 }
 
+// Only a ticket's own approver sees to it, so that those of a group and of auctions are left alone.
+void Office::approve_sometimes(const wallet::Order& order) {
+  if (!world_.is_calm && !world_.dice.one_in(3)) return;
+  const auto state = wallet_->find(order.operation, order.ref).value();
+  if (!state || !state->is_held) return;
+  world_.trace("{} approves {}", name_, order.ref);
+  books_.on_approved(member_, order, calls_.told_end());
+  (void)wallet_->approve(std::array{state->request}, "approver");  // The next look tries again.
+}
+
 void Office::enter_one(uint64_t id) {
   Ticket& ticket = tickets_.at(id);
-  const auto entered =
-      wallet_->enter(ticket.order, {[this, id](const wallet::Answer&) { on_saved(id); },
-                                    while_current(std::bind_front(&Office::answer, this, id))});
+  const auto entered = wallet_->enter(
+      ticket.order, {[this, id, at = restores_](const wallet::Answer&) { on_saved(id, at); },
+                     while_current(std::bind_front(&Office::answer, this, id))});
   ticket.is_entered = entered.has_value();
   if (!entered) world_.leaks.scan_text(entered.error().message, "an error");
 }
@@ -166,16 +198,18 @@ void Office::enter_file(const std::vector<uint64_t>& ids) {
   for (const uint64_t id : ids) orders.push_back(tickets_.at(id).order);
   const auto entered = wallet_->enter_file(
       std::move(orders),
-      [this, ids](const std::vector<wallet::Novelty>&) {
-        for (const uint64_t id : ids) on_saved(id);
+      [this, ids, at = restores_](const std::vector<wallet::Novelty>&) {
+        for (const uint64_t id : ids) on_saved(id, at);
       },
       while_current(
           [this, ids](size_t row, const wallet::Answer& given) { answer(ids[row], given); }));
   for (const uint64_t id : ids) tickets_.at(id).is_entered = entered.has_value();
 }
 
-// A deposed leader's word counts too, though its successor may have answered by then.
-void Office::on_saved(uint64_t id) {
+// A deposed leader's word counts too, though its successor may have answered by then. That of a
+// wallet with an old seed does not.
+void Office::on_saved(uint64_t id, size_t restores) {
+  if (restores != restores_) return;
   if (const auto ticket = tickets_.find(id); ticket != tickets_.end())
     ticket->second.is_saved = true;
 }
@@ -185,7 +219,7 @@ void Office::ask_after(uint64_t id) {
   const auto state = wallet_->find(order.operation, order.ref).value();
   world_.report.require(state.has_value(), Promise::saved_is_kept, "a saved request is gone");
   if (!state || !state->outcome) return;
-  const bool is_same = state->request.amount == order.amount && state->request.to == order.to;
+  const bool is_same = same_content(state->request, order.request());
   answer(id, {is_same ? wallet::Novelty::repeat : wallet::Novelty::conflict, *state});
 }
 
@@ -202,17 +236,12 @@ void Office::answer(uint64_t id, const wallet::Answer& answer) {
   answered_.push_back(answer.state);
 }
 
-void Office::read_history(Callback<const History&> done) {
-  wallet_->history({.newest_first = false, .limit = 10'000},
-                   [done = std::move(done)](const Result<History>& history) mutable {
-                     if (history) done(*history);
-                   });
-}
-
 void Office::look_at_history() {
   if (!wallet_) return;
   process_->post(while_current([this] {
-    read_history([this, answered = answered_](const History& history) {
+    // Until the act, a wallet with a new seed is a stranger's.
+    if (wallet_->follower().self() == nullptr) return;
+    read_history(*wallet_, [this, answered = answered_](const History& history) {
       books_.on_history(member_, history, answered);
     });
   }));
@@ -231,14 +260,24 @@ bool Office::has_answered_all() const {
 
 void Office::catch_up() {
   closing_step_ = &Office::catch_up;
+  has_caught_up_ = false;
+  read_old_histories();
   if (!wallet_) return;
   process_->post(while_current(
       [this] { wallet_->catch_up(while_current([this] { has_caught_up_ = true; })); }));
 }
 
+void Office::read_old_histories() {
+  for (auto& [number, old] : with_old_keys_) {
+    old.process->post([this, number = number, &wallet = *old.wallet] {
+      read_history(wallet, std::bind_front(&Books::on_old_history, &books_, number));
+    });
+  }
+}
+
 bool Office::has_returned_all() const {
   const std::optional<pool::Balances> held = balances();
-  return has_caught_up_ && held &&
+  return has_caught_up_ && held && has_answered_all() &&
          unasked_requests(wallet_->contract<pool::Engine>().book(), *held, 1).empty();
 }
 
@@ -249,16 +288,16 @@ void Office::close_books() {
     // A disk that was full just now refuses reads until the store has tried its write again.
     if (wallet_->store().failure()) return process_->after(100ms, [this] { close_books(); });
     wallet_->catch_up(while_current([this] {
-      read_history(while_current([this](const History& history) {
+      read_history(*wallet_, while_current([this](const History& history) {
         if (has_closed_books_) return;
-        const pool::Standing standing = pool::standing_of(*wallet_).value();
-        world_.report.require(
-            standing.available == standing.balances.room && wallet_->pending().empty(),
-            Promise::books_balance, "an idle wallet has notes locked");
+        world_.report.require(wallet_->pending().empty(), Promise::books_balance,
+                              "an idle wallet has requests pending");
         world_.report.require(wallet_->counters().faults == 0, Promise::verdict_is_right,
                               "a wallet made a proof that failed");
         books_.on_history(member_, history, answered_);
-        books_.on_closing(member_, history, standing.balances);
+        const pool::LineBook& book = wallet_->contract<pool::Engine>().book();
+        books_.on_closing(member_, {history, pool::standing_of(*wallet_).value(), book.lines(),
+                                    book.payments().open()});
         has_closed_books_ = true;
       }));
     }));

@@ -23,6 +23,8 @@ class Office {
   LateProving* proving() { return proving_.get(); }  // While the wallet is up.
   wallet::MemoryStorage& storage() { return *storage_; }
   std::optional<pool::Balances> balances() const;
+  const wallet::SealView* head() const;  // Null unless the wallet is ready.
+  size_t key_number() const { return key_number_; }
 
   // As one file, if there are several. Clerks keep trying until the wallet takes them.
   void enter(const std::vector<wallet::Order>& orders);
@@ -35,6 +37,9 @@ class Office {
   void stop(bool cuts_power);
   // From a backup, or from the seed alone. Clerks enter again whatever is unanswered.
   void replace_storage(Storage storage);
+  // Unless it has that seed, the clerks turn to a new wallet with it. The old one runs on, as a
+  // thief's would.
+  void change_seed(size_t key_number);
 
   // From then on only a group's leaders open its wallet, and `start` and `stop` do nothing.
   void join_group();
@@ -44,6 +49,7 @@ class Office {
   void close_for_leader(Process& process);
   bool is_in_group() const { return is_in_group_; }
 
+  bool has_open_orders() const { return !tickets_.empty(); }
   bool has_answered_all() const;
   void catch_up();
   // Whether it has since made every return that its lines call for and its balances cover.
@@ -85,10 +91,11 @@ class Office {
   void keep_attending();
   void enter_one(uint64_t id);
   void enter_file(const std::vector<uint64_t>& ids);
-  void on_saved(uint64_t id);
+  void on_saved(uint64_t id, size_t restores);
+  void approve_sometimes(const wallet::Order& order);
   void ask_after(uint64_t id);
   void answer(uint64_t id, const wallet::Answer& answer);
-  void read_history(Callback<const History&> done);
+  void read_old_histories();
 
   World& world_;
   Relays& relays_;
@@ -99,6 +106,8 @@ class Office {
   const Duration slowest_scan_ = 500us;
   Storage storage_ = std::make_shared<wallet::MemoryStorage>();
 
+  size_t key_number_ = 0;
+  std::map<size_t, Running> with_old_keys_;
   size_t restores_ = 0;
   uint64_t next_ticket_ = 0;
   std::map<uint64_t, Ticket> tickets_;

@@ -85,7 +85,7 @@ class OldWriter {
 
  private:
   notes::ViewingKey key_of(MemberId member) const {
-    return notes::viewing_key(notes::spending_key(founding_.seeds.at(member)));
+    return notes::viewing_key(notes::spending_key(founding_.seeds.at(member).front()));
   }
 
   void add_draw(const OldNote& note, uint16_t index, const ledger::Anchor& anchor) {
@@ -140,6 +140,7 @@ ledger::Transaction with_proof(const ledger::LedgerId& ledger, ledger::Statement
 
 void turn_back_to_format1(Founding& founding) {
   OldWriter writer(founding);
+  founding.opening_lines.clear();  // Format 1 recorded none.
   ledger::Genesis genesis = *founding.genesis;
   genesis.founding.format = ledger::Format::v1;
   ledger::Position position = 0;

@@ -9,32 +9,36 @@
 namespace pledger::sim {
 
 enum class Promise : uint8_t {
-  commit_survives,    // What a client was told is committed stays so, at that position.
-  history_survives,   // Whole seals go only once every majority has their shards, which mend.
-  one_history,        // Every copy of a seal is the same.
-  nullifier_once,     // No nullifier is accepted twice.
-  key_once,           // A request key is accepted again only under a root that covers its last use.
-  verdict_is_right,   // A transaction is refused only for its stated reason, and for good.
-  root_window,        // The last 64 roots are accepted, and no older one.
-  reads_are_fresh,    // A confirmed position covers every commit told before the call.
-  minority_refuses,   // A minority judges and confirms nothing, and soon says so.
-  exactly_once,       // A request takes effect once, as entered, with one answer for ever.
-  refusal_is_true,    // A request is refused only if its party was short.
-  saved_is_kept,      // A request that a wallet called saved outlasts a crash.
-  decision_holds,     // The approval or withdrawal that a group saved decides its request.
-  reads_own_writes,   // A wallet shows a prefix of its history, with all that it has answered.
-  books_balance,      // Each wallet ends with the balances that the ledger implies.
+  commit_survives,   // What a client was told is committed stays so, at that position.
+  history_survives,  // Whole seals go only once every majority has their shards, which mend.
+  one_history,       // Every copy of a seal is the same.
+  nullifier_once,    // No nullifier is accepted twice.
+  key_once,          // A request key is accepted again only under a root that covers its last use.
+  verdict_is_right,  // A transaction is refused only for its stated reason, and for good.
+  root_window,       // The last 64 roots are accepted, and no older one.
+  reads_are_fresh,   // A confirmed position covers every commit told before the call.
+  minority_refuses,  // A minority judges and confirms nothing, and soon says so.
+  exactly_once,      // A request takes effect once, as entered, with one answer for ever.
+  refusal_is_true,   // A request is refused only if its party was short.
+  saved_is_kept,     // A request that a wallet called saved outlasts a crash.
+  decision_holds,    // The approval or withdrawal that a group saved decides its request.
+  reads_own_writes,  // A wallet shows a prefix of its history, with all that it has answered.
+  books_balance,     // Each wallet ends with the balances that the ledger implies.
+  lines_hold,        // A bank takes only what fits a line when it asks, and returns the rest.
+  lines_agree,       // Each wallet ends with the lines and payments that the ledger implies.
+  locks_hold,        // A locked member, or a replaced key, commits nothing. That key reads no more.
   acts_bind_at_once,  // A freeze or suspension holds from its own commit to that of its lifting.
   time_is_true,       // Seals' times rise, and a minority of clocks cannot advance them.
   nothing_leaks,      // No amount or reference is in a log, a message or a validator's disk.
-  all_are_answered,   // In the calm, every request gets its answer and every validator recovers.
+  all_are_answered,   // Soon after the faults end, no request is open and all have recovered.
 };
 
 inline constexpr std::array kPromiseNames{
-    "commit_survives",   "history_survives", "one_history",     "nullifier_once",   "key_once",
-    "verdict_is_right",  "root_window",      "reads_are_fresh", "minority_refuses", "exactly_once",
-    "refusal_is_true",   "saved_is_kept",    "decision_holds",  "reads_own_writes", "books_balance",
-    "acts_bind_at_once", "time_is_true",     "nothing_leaks",   "all_are_answered"};
+    "commit_survives",  "history_survives", "one_history",     "nullifier_once",    "key_once",
+    "verdict_is_right", "root_window",      "reads_are_fresh", "minority_refuses",  "exactly_once",
+    "refusal_is_true",  "saved_is_kept",    "decision_holds",  "reads_own_writes",  "books_balance",
+    "lines_hold",       "lines_agree",      "locks_hold",      "acts_bind_at_once", "time_is_true",
+    "nothing_leaks",    "all_are_answered"};
 
 // Counts that show what the seeds reached.
 enum class Count : uint8_t {
@@ -59,6 +63,13 @@ enum class Count : uint8_t {
   takeovers,
   store_copies,
   withdrawals,
+  acceptances,
+  returns,
+  stops,
+  cuts,
+  write_offs,
+  locks,
+  new_keys,
   auction_moves,
   auction_crashes,
   set_updates,
@@ -87,6 +98,13 @@ inline constexpr std::array kCountNames{"requests",
                                         "takeovers",
                                         "store_copies",
                                         "withdrawals",
+                                        "acceptances",
+                                        "returns",
+                                        "stops",
+                                        "cuts",
+                                        "write_offs",
+                                        "locks",
+                                        "new_keys",
                                         "auction_moves",
                                         "auction_crashes",
                                         "set_updates",

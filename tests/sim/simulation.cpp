@@ -15,13 +15,14 @@
 namespace pledger::sim {
 namespace {
 
-// A hundred orders may wait on one prover that takes up to 1.5 s.
-constexpr Duration kLongestCalm = 180s;
+// From the end of the faults. A proof of 10 s may have just begun, and then a backlog follows.
+constexpr Duration kAnsweredWithin = 90s;
 constexpr Duration kLongestRecovery = 20s;
 constexpr Duration kLongestScrub = 60s;
 // Whole seals begin to go after a window of 16 s.
 constexpr Duration kStormWithCoding = 40s;
 constexpr Duration kLookGap = 100ms;
+constexpr size_t kMostClosingTurns = 20;
 
 class Simulation {
  public:
@@ -31,7 +32,10 @@ class Simulation {
     // A second copy of a wallet competes for the same notes and references.
     if (world_.dice.one_in(2)) open_office(world_.dice.below(kMembers));
     if (!has_group) return;
-    Office& office = offices_[world_.dice.below(kMembers)];
+    // A group's disks cannot be given a new seed.
+    MemberId member = world_.dice.below(kMembers);
+    while (member == founding.changes_keys) member = world_.dice.below(kMembers);
+    Office& office = offices_[member];
     approvals_.emplace(world_, books_, calls_, office, group_.emplace(world_, office));
   }
 
@@ -49,6 +53,8 @@ class Simulation {
     pass(storm_);
     faults_.calm();
     if (group_) group_->calm();
+    governors_.end_any_lock();
+    world_.scheduler.after(kAnsweredWithin, [this] { require_answers(); });
     if (finish_changes() && settle()) check_ledger();
     report_[Count::virtual_seconds] = world_.now() / 1s;
     report_[Count::steps] = world_.scheduler.steps();
@@ -63,11 +69,25 @@ class Simulation {
   }
 
   void schedule_acts(Duration span) {
-    const bool changes = world_.founding.changes_validators();
-    for (size_t count = changes ? world_.dice.any_of({4, 6, 11}) : world_.dice.any_of({0, 0, 3, 8});
+    const Founding& founding = world_.founding;
+    const size_t for_keys = founding.changes_keys ? 3 : 0;
+    for (size_t count =
+             for_keys + (founding.changes_validators() ? world_.dice.any_of({4, 6, 11})
+                                                       : world_.dice.any_of({0, 0, 3, 8}));
          count > 0; --count) {
       world_.scheduler.after(world_.dice.up_to(span), [this] { governors_.enact_next(); });
     }
+  }
+
+  bool has_open_requests() const {
+    return std::ranges::any_of(offices_, &Office::has_open_orders) || !auctions_.is_idle() ||
+           (group_ && !approvals_->is_idle());
+  }
+
+  void require_answers() {
+    report_.require(!has_open_requests(), Promise::all_are_answered,
+                    fmt::format("a request is open {} s after the faults ended:{}",
+                                kAnsweredWithin / 1s, describe()));
   }
 
   void pass(Duration span) {
@@ -79,7 +99,7 @@ class Simulation {
   }
 
   template <class Done>
-  bool wait_until(Done done, std::string_view what, Duration limit = kLongestCalm,
+  bool wait_until(Done done, std::string_view what, Duration limit = kAnsweredWithin,
                   Promise promise = Promise::all_are_answered) {
     for (const Duration end = world_.now() + limit; !done(); pass(kLookGap)) {
       if (world_.now() < end && !is_stuck_) continue;
@@ -126,9 +146,15 @@ class Simulation {
                    kLongestScrub, Promise::history_survives) &&
         wait_until([&] { return validators_agree(); }, "validators differ");
     if (!is_quiet) return false;
-    for (Office& office : offices_) office.catch_up();
-    if (!wait_until(all_offices(&Office::has_returned_all), "a bank keeps what it must return")) {
-      return false;
+    // What one wallet returns may let another release a cut, so they go on until nothing commits.
+    for (ledger::Position seen = 0, turns = 0; seen != calls_.told_end(); ++turns) {
+      seen = calls_.told_end();
+      report_.require(turns < kMostClosingTurns, Promise::all_are_answered, "wallets never rest");
+      for (Office& office : offices_) office.catch_up();
+      if (turns == kMostClosingTurns || !wait_until(all_offices(&Office::has_returned_all),
+                                                    "a wallet keeps what it must return")) {
+        return false;
+      }
     }
     for (Office& office : offices_) office.close_books();
     return wait_until(all_offices(&Office::has_closed_books), "wallets do not catch up");
@@ -192,10 +218,10 @@ class Simulation {
   HistoryCheck history_{world_, validators_};
   CallCheck calls_{world_};
   Relays relays_{world_, validators_, calls_};
-  Governors governors_{world_, relays_};
   Stragglers stragglers_{world_, relays_, calls_, storm_};
   Books books_{world_};
   std::deque<Office> offices_;
+  Governors governors_{world_, relays_, offices_};
   Auctions auctions_{world_, offices_};
   Faults faults_{world_, validators_, relays_, calls_, offices_};
   std::optional<Group> group_;
@@ -213,7 +239,10 @@ Report simulate(size_t validators, uint64_t seed, bool is_traced) {
   const uint64_t random_seed = dice.next();
   const bool has_group = dice.one_in(3);
   const size_t changes = validators >= 3 && dice.one_in(2) ? dice.below(kWaysToChange) : 0;
-  const Founding& founding = founding_for(validators, everyone_verifies, pieces, format, changes);
+  using enum KeyChange;
+  const KeyChange key_change = dice.any_of({none, none, none, exporter, bank});
+  const Founding& founding =
+      founding_for({validators, everyone_verifies, pieces, format, changes, key_change});
   const testing::SeededRandom seeded(random_seed);
   return Simulation(founding, seed, has_group, is_traced).run();
 }

@@ -1,0 +1,84 @@
+// The lines and payments that the final ledger implies, worked out with arithmetic of its own.
+#pragma once
+
+#include "contracts/pool/rules/place.h"
+#include "sim/world.h"
+
+namespace pledger::sim {
+
+using notes::Amount;
+using notes::MemberId;
+
+// docs/lines.md says what each amount is.
+struct Line {
+  Amount limit;
+  Amount paid_out;
+  Amount awaiting;
+  Amount cut;
+  Amount written_off;
+  bool is_stopped = false;
+  bool operator==(const Line&) const = default;
+
+  Amount releasable() const {
+    return std::max(Amount{}, limit - std::max(Amount{}, paid_out + awaiting));
+  }
+};
+
+// All lines, as they are at one place in the ledger's order.
+class Lines {
+ public:
+  struct Payment {
+    MemberId bank = 0;
+    MemberId borrower = 0;
+    Amount amount;
+    bool was_within_line = false;  // When it came.
+    bool must_go_back = false;
+  };
+
+  Lines(const Founding& founding, Report& report);
+
+  // Applies a committed request that has a counterparty, and reports the rules that it breaks.
+  void apply(MemberId from, const pool::Request& request, const pool::Place& place);
+
+  const Line& of(MemberId lender, MemberId borrower) const { return lines_[lender][borrower]; }
+  const std::map<pool::Place, Payment>& undecided() const { return undecided_; }
+  // The cash of a bank's undecided payments, and the room that it must return.
+  pool::Balances reserved_by(MemberId bank) const;
+  Amount cut_from(MemberId borrower) const;
+  // Whether its line has no place for a bank's acceptance, cut or write-off.
+  bool is_beyond(MemberId bank, const pool::Request& request) const;
+  // Whether the member's wallet should return or release something unasked, out of `held`.
+  bool has_due(MemberId member, const pool::Balances& held) const;
+
+ private:
+  struct Excess {
+    MemberId bank = 0;
+    MemberId borrower = 0;
+    Amount amount;
+  };
+
+  void release(MemberId borrower, const pool::Request& request, ledger::Position position);
+  void return_release(MemberId bank, const pool::Request& request);
+  void pay(MemberId from, const pool::Request& request, const pool::Place& place);
+  void answer(MemberId bank, const pool::Request& request);
+  void pay_back(MemberId lender, MemberId borrower, Amount amount);
+  void object_beyond(MemberId bank, MemberId borrower, Amount allowed);
+
+  Report* report_;
+  std::array<std::array<Line, kMembers>, kMembers> lines_{};  // By lender and borrower.
+  // What was ever cut, less what the borrower's wallet has released unasked.
+  std::array<std::array<Amount, kMembers>, kMembers> unreleased_{};
+  std::map<pool::Place, Payment> undecided_;
+  std::map<ledger::Position, Excess> excesses_;
+};
+
+inline bool must_fit_line(const pool::Request& request) {
+  using enum pool::Operation;
+  return request.operation == accept || request.operation == cut || request.operation == write_off;
+}
+
+inline bool releases_a_cut(const pool::Request& request) {
+  return request.operation == pool::Operation::release && request.ref.starts_with("CUT P");
+}
+
+}  // namespace pledger::sim
