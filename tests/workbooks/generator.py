@@ -71,7 +71,9 @@ class Table:
         self.put(row, "Date", Cell(46000 + row, Style("dd/mm/yyyy")))
         self.put(row, "Status", Cell(dice.choice(["open", "agreed", None])))
         amount = Cell(cents / 100, Style(self.amount_code, fill=dice.choice(["", "FFF2CC"])))
-        if self.saves_results and "0.00" in self.amount_code and dice.random() < 0.5:
+        if self.saves_results and dice.random() < 0.5:
+            # LibreOffice gives a formula that has no format the format of what it refers to.
+            self.at(row, "Invoiced").style = Style(self.amount_code)
             amount.value = invoiced - prepaid
             amount.formula = "={}-{}".format(*(name_of(row, self.columns[heading])
                                                for heading in ("Invoiced", "Prepaid")))

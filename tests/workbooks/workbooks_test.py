@@ -21,6 +21,8 @@ from libreoffice import Grid, Shown, convert
 
 SEEDS = range(*map(int, os.environ.get("SEEDS", "0:72").split(":")))
 SEEDS_AT_ONCE = 100  # LibreOffice drops the files past a few hundred arguments.
+# With no format, LibreOffice shows the noise of a subtraction, as in 445.710000000079.
+NOISE = Decimal("0.000005")
 OPERATIONS = {"drawdown": "draw", "repayment": "repay"}
 
 
@@ -62,7 +64,7 @@ def requests_shown(grid: Grid) -> Iterator[list[str] | str]:
         else:
             (name, amount), = amounts.items()
             word = cells.get("operation", Shown(text=name)).text.strip().lower()
-            is_in_cents = amount is not None and amount == round(amount, 2)
+            is_in_cents = amount is not None and abs(amount - round(amount, 2)) <= NOISE
             yield [cells["reference"].text.strip().upper(), OPERATIONS.get(word, word),
                    f"{amount:.2f}" if is_in_cents else cells[name].text]
         seen |= set(cells.values())
