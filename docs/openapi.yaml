@@ -1485,6 +1485,14 @@ components:
           schema: {type: string}
 
   responses:
+    NotRecorded:
+      description: >-
+        The change is in force and saved, and the body is as usual. But the ledger has no mark of it
+        yet, so an earlier image of the wallet's machine would undo it unnoticed. The wallet sends
+        the mark when it can.
+      content:
+        application/json:
+          schema: {required: [recorded], properties: {recorded: {const: false}}}
     Done:
       description: It is done, and saved.
       content:

@@ -134,7 +134,9 @@ Result<> confirm_restore(const Caller& caller, bool is_sure) {
     PLEDGER_TRY(confirmed);
     stated->update(*confirmed);
   }
-  return print_change(caller, stated, [&](const json& shown) {
+  // This is no reason to fail: a wallet whose key was replaced is restored, and can send no mark.
+  if (!stated->value("recorded", true)) fmt::print(stderr, "{}", kNotRecorded);
+  return caller.print(stated, [&](const json& shown) {
     for (const json& clerk : shown["clerks"]) print_clerk(clerk);
     print_policy(shown);
     fmt::print("{}\n", is_sure

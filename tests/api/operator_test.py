@@ -201,6 +201,7 @@ class FullValidatorsTest(unittest.TestCase):
         eventually(lambda: said_by_readyz(admin) == b"busy\n", "the wallet to say why")
         added = pledger("wallet", "clerks", "add", "ann", "--login", login, exits=3)
         self.assertIn("is in force", added.stderr)
+        self.assertEqual(admin("issueToken", name="ann").keys(), {"token", "recorded"})
 
         reserve(1, 1)
         eventually(lambda: said_by_readyz(admin) == b"ready\n", "the wallet to be ready")
