@@ -42,3 +42,7 @@ with the relays, and a process may be allowed only 20,000, so a local run starts
 With 13,100 transactions, a driver used 21.7 CPU seconds for 152 wallets, and 49.2 for 608, whose run
 took 29 s and not 11. That is at most 4.6 µs for each wallet and transaction, with the polls included: 18 cores
 for 3,040 wallets at 1,300 transactions a second. The machine was too busy to say anything of waits.
+
+Three runs with all 3,040 wallets had only two or three cores for the driver, which polls alone filled. One gave every
+answer, after 167 s. Two gave up after 20 and 30 s with no answer, with banks prominent among those waiting. The cause was not traced. A
+driver that gives up now says how its stuck wallets stand.
