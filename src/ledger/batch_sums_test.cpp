@@ -5,6 +5,7 @@
 #include <random>
 
 #include "ledger/sample.h"
+#include "testing/seeds.h"
 
 namespace pledger::ledger {
 namespace {
@@ -44,7 +45,7 @@ Record any_record(std::mt19937& random, const Chain& chain, std::vector<Record>&
 }
 
 TEST(BatchSums, TheLedgerComesOutAsIfEachRecordWereAddedInTurn) {
-  std::mt19937 random(1);
+  std::mt19937 random(test_seed(1));
   Chain plain;
   Chain summed;
   std::vector<Record> sent;

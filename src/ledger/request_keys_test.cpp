@@ -4,6 +4,7 @@
 
 #include "ledger/recent_keys.h"
 #include "ledger/sample.h"
+#include "testing/seeds.h"
 
 namespace pledger::ledger {
 namespace {
@@ -99,7 +100,7 @@ TEST(RequestKeysDeathTest, ALedgerJudgesNothingUntilItHasRecalledThem) {
 
 // It runs past the point at which the stamps come round.
 TEST(RecentKeys, AgreesWithAPlainMap) {
-  std::mt19937_64 random(1);
+  std::mt19937_64 random(test_seed(1));
   RecentKeys keys;
   std::map<RequestKey, SealNumber> sealed_in;
   for (SealNumber open = 1; open < 70'000; ++open, keys.advance()) {

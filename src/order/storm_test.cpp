@@ -2,12 +2,14 @@
 
 #include <gmock/gmock.h>
 
+#include "testing/seeds.h"
+
 namespace pledger::order::testing {
 namespace {
 
 void expect_promises_kept(NodeId voters, uint64_t seeds) {
   size_t commits = 0;
-  for (uint64_t seed = 1; seed <= seeds; ++seed) {
+  for (const uint64_t seed : test_seeds(1, seeds)) {
     const StormReport report = run_storm(voters, seed);
     EXPECT_THAT(report.broken, ::testing::IsEmpty()) << voters << " voters, seed " << seed;
     commits += report.commits;
@@ -21,7 +23,7 @@ TEST(Storm, SmallClustersKeepEveryPromise) {
 
 TEST(Storm, ChangesOfVotersKeepEveryPromise) {
   size_t changes = 0;
-  for (uint64_t seed = 1; seed <= 120; ++seed) {
+  for (const uint64_t seed : test_seeds(1, 120)) {
     const StormReport report = run_storm(3 + seed % 4, seed, 4);
     EXPECT_THAT(report.broken, ::testing::IsEmpty()) << "seed " << seed;
     changes += report.changes;

@@ -8,6 +8,7 @@
 #include "store/memory_file_system.h"
 #include "store/names.h"
 #include "store/sample_history.h"
+#include "testing/seeds.h"
 
 namespace pledger::store {
 namespace {
@@ -72,7 +73,7 @@ TEST_F(ArchiveTest, RefusesGapsAndOtherHistories) {
 TEST_F(ArchiveTest, DamageIsNeverServedAndAPeersCopyRepairsIt) {
   MemoryFileSystem sound;
   fill_and_check(sound);
-  for (uint64_t seed = 0; seed < 200; ++seed) {
+  for (const uint64_t seed : test_seeds(0, 199)) {
     MemoryFileSystem disk = sound;
     ASSERT_TRUE(disk.damage(seed));
     const auto archive = open(disk);

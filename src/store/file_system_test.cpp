@@ -10,6 +10,7 @@
 #include "store/checked_file.h"
 #include "store/identity.h"
 #include "store/memory_file_system.h"
+#include "testing/seeds.h"
 
 namespace pledger::store {
 namespace {
@@ -44,7 +45,7 @@ TEST(FileSystem, BulkWritesOfAnySizeAndPlaceReadBack) {
   const TempDir temp;
   const auto disk = open_folder(temp.path()).value();
   const auto file = disk->open("bulk", Open::create).value();
-  std::mt19937 random(1);
+  std::mt19937 random(test_seed(1));
   Bytes expected;
   for (const size_t size : {1 << 17, 4095, 1 << 16, 1, 2'500'000, 0, 70'001, 1 << 20}) {
     Bytes bytes(size);
@@ -70,7 +71,7 @@ TEST(MemoryFileSystem, APowerCutKeepsLosesOrTearsOnlyWhatWasNotSynced) {
   const Bytes synced(1000, 1);
   const Bytes unsynced(4000, 2);
   std::set<std::string> outcomes;
-  for (uint64_t seed = 0; seed < 50; ++seed) {
+  for (const uint64_t seed : test_seeds(0, 49)) {
     MemoryFileSystem disk;
     ASSERT_TRUE(replace_whole(disk, "file", synced));
     const auto file = disk.open("file", Open::update).value();
@@ -117,7 +118,7 @@ TEST(Identity, OnlyInitMakesAFreshDiskThatIsNotBlank) {
 }
 
 TEST(Identity, ADamagedOneIsBlank) {
-  for (uint64_t seed = 0; seed < 100; ++seed) {
+  for (const uint64_t seed : test_seeds(0, 99)) {
     MemoryFileSystem disk;
     ASSERT_TRUE(init_disk(disk, kLedger));
     ASSERT_TRUE(disk.damage(seed));

@@ -4,6 +4,7 @@
 
 #include "store/memory_file_system.h"
 #include "store/names.h"
+#include "testing/seeds.h"
 
 namespace pledger::store {
 namespace {
@@ -61,7 +62,7 @@ std::pair<size_t, size_t> held_groups(const Opened& opened) {
 TEST(Log, APowerCutAtAnyWriteLosesNoAcknowledgedGroup) {
   size_t acknowledged = 0;
   for (uint64_t changes = 0; acknowledged < kGroups; ++changes) {
-    for (uint64_t seed = 1; seed <= 20; ++seed) {
+    for (const uint64_t seed : test_seeds(1, 20)) {
       SCOPED_TRACE(testing::Message() << changes << " changes, seed " << seed);
       MemoryFileSystem disk;
       Opened before(disk);
@@ -120,7 +121,7 @@ TEST(Log, DamageIsReportedUnlessItLooksLikeATornLastGroup) {
   Opened written(sound);
   for (size_t number = 0; number < 9; ++number) ASSERT_TRUE(write_group(*written.log, number));
   size_t reported = 0;
-  for (uint64_t seed = 0; seed < 500; ++seed) {
+  for (const uint64_t seed : test_seeds(0, 499)) {
     MemoryFileSystem disk = sound;
     ASSERT_TRUE(disk.damage(seed, kLogPrefix));
     const Opened opened(disk);

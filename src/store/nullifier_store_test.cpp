@@ -9,6 +9,7 @@
 #include "store/memory_file_system.h"
 #include "store/names.h"
 #include "store/sample_entries.h"
+#include "testing/seeds.h"
 
 namespace pledger::store {
 namespace {
@@ -68,7 +69,7 @@ class CountingDisk final : public FileSystem {
 };
 
 TEST(NullifierStore, IsExactThroughAnyMixOfSavesMergesAndPowerCuts) {
-  for (uint64_t seed = 0; seed < 8; ++seed) {
+  for (const uint64_t seed : test_seeds(0, 7)) {
     // Half of the seeds have room for all their filters, and the rest for few or none.
     const NullifierSizes sizes{kRunEntries,
                                seed < 4 ? kSizes.filter_budget_bytes : (seed - 4) * 4000};

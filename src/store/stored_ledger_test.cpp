@@ -6,6 +6,7 @@
 #include "store/memory_file_system.h"
 #include "store/names.h"
 #include "store/sample_history.h"
+#include "testing/seeds.h"
 
 namespace pledger::store {
 namespace {
@@ -103,7 +104,7 @@ TEST_F(StoredLedgerTest, AFullDiskStillOpensAndFreeingSpaceIsEnough) {
 TEST_F(StoredLedgerTest, DamagedNullifiersAreNeverBelievedAndAreRebuiltFromTheArchive) {
   const MemoryFileSystem sound = full_history();
   size_t found_while_running = 0;
-  for (uint64_t seed = 0; seed < 200; ++seed) {
+  for (const uint64_t seed : test_seeds(0, 199)) {
     SCOPED_TRACE(seed);
     MemoryFileSystem disk = sound;
     ASSERT_TRUE(disk.damage(seed, seed % 4 == 0 ? kCheckpointName : kRunPrefix));
@@ -119,7 +120,7 @@ TEST_F(StoredLedgerTest, DamagedNullifiersAreNeverBelievedAndAreRebuiltFromTheAr
 
 TEST_F(StoredLedgerTest, ARebuildStopsAtADamagedSealAndGoesOnWithAPeersCopy) {
   const MemoryFileSystem sound = full_history();
-  for (uint64_t seed = 0; seed < 50; ++seed) {
+  for (const uint64_t seed : test_seeds(0, 49)) {
     MemoryFileSystem disk = sound;
     ASSERT_TRUE(disk.remove(kCheckpointName));
     ASSERT_TRUE(disk.damage(seed, seed % 2 == 0 ? kSealsPrefix : kIndexPrefix));

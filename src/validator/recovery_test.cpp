@@ -6,6 +6,7 @@
 #include "protocol/routes.h"
 #include "store/ageing.h"
 #include "store/names.h"
+#include "testing/seeds.h"
 #include "validator/messages.h"
 #include "validator/operator_command.h"
 #include "validator/testing/story.h"
@@ -168,7 +169,7 @@ TEST(Recovery, LongSealsTravelInPiecesAndALostPieceCostsOnlyItsRun) {
 }
 
 TEST(Recovery, DamageAnywhereIsRepairedFromPeers) {
-  for (uint64_t seed = 0; seed < 24; ++seed) {
+  for (const uint64_t seed : test_seeds(0, 23)) {
     Story story(3);
     const ledger::Transaction first = story.transaction();
     const protocol::Reply receipt = story.call(0, first);

@@ -10,6 +10,7 @@
 #include "store/memory_file_system.h"
 #include "store/names.h"
 #include "store/sample_history.h"
+#include "testing/seeds.h"
 
 namespace pledger::store {
 namespace {
@@ -91,7 +92,7 @@ TEST_F(SegmentTest, OneSealsScanFileTakesOnlyItsOwnStripes) {
 TEST_F(SegmentTest, ARottedShardIsPassedOver) {
   std::vector<MemoryFileSystem> disks(7);
   ASSERT_TRUE(code(plan_after({}, kSeals, 7, kTinyBlock), disks));
-  for (uint64_t seed = 0; seed < 20; ++seed) {
+  for (const uint64_t seed : test_seeds(0, 19)) {
     std::vector<MemoryFileSystem> three(disks.begin(), disks.begin() + 3);
     ASSERT_TRUE(three[seed % 3].damage(seed));
     const auto seals = CodedFolders(some_of(three, 3, seed)).read(1, SIZE_MAX).value();

@@ -7,6 +7,7 @@
 #include "crypto/hash.h"
 #include "store/identity.h"
 #include "store/memory_file_system.h"
+#include "testing/seeds.h"
 
 namespace pledger::validator {
 namespace {
@@ -47,7 +48,7 @@ store::LogChange random_change(std::mt19937& random, const order::Saved& saved, 
 }
 
 TEST(OrderLog, ReopensAsTheCoreLeftItWithEveryBody) {
-  for (uint32_t seed = 0; seed < 40; ++seed) {
+  for (const uint32_t seed : test_seeds(0, 39)) {
     std::mt19937 random(seed);
     store::MemoryFileSystem disk;
     ASSERT_TRUE(store::init_disk(disk, kLedger));

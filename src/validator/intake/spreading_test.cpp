@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "testing/seeds.h"
 #include "validator/testing/story.h"
 
 namespace pledger::validator::testing {
@@ -101,7 +102,7 @@ TEST(Spreading, MemoryAndTheLogDoNotGrowWithTheLedger) {
 }
 
 TEST(Spreading, EveryRecordCommitsOnceOverANetworkThatLosesAndReorders) {
-  for (uint32_t seed = 0; seed < 6; ++seed) {
+  for (const uint32_t seed : test_seeds(0, 5)) {
     Story story(5);
     const ledger::Position before = story.status(0).position;
     std::mt19937 random(seed);

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/files.h"
 #include "base/temp_dir.h"
+#include "testing/seeds.h"
 #include "wallet/store/database.h"
 #include "wallet/store/history_table.h"
 #include "wallet/store/memory_storage.h"
@@ -45,7 +46,7 @@ TEST_F(DatabaseTest, OpensAfterTheLibrarysDefaultsHaveChanged) {
 }
 
 TEST_F(DatabaseTest, AgreesWithTheFakeOnRandomWritesAndQueries) {
-  std::mt19937 random(1);
+  std::mt19937 random(test_seed(1));
   const auto below = [&](uint32_t bound) -> uint32_t { return random() % bound; };
   const auto word = [&] { return std::string("aAb%_").substr(below(5), below(3)); };
   auto database = open();

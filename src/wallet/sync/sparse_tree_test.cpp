@@ -5,6 +5,7 @@
 #include <random>
 
 #include "crypto/hash.h"
+#include "testing/seeds.h"
 #include "testing/virtual_loop.h"
 #include "wallet/store/memory_storage.h"
 
@@ -41,7 +42,7 @@ class SparseTreeTest : public ::testing::TestWithParam<uint32_t> {
 };
 
 TEST_P(SparseTreeTest, PathsGiveTheLedgersRootAndForgettingLeavesNothing) {
-  std::mt19937 random(GetParam());
+  std::mt19937 random(test_seed(GetParam()));
   std::vector<ledger::Position> kept;
   for (int seal = 0; seal < 100; ++seal) {
     const size_t leaves = 1 + random() % (random() % 8 == 0 ? 300 : 5);

@@ -2,6 +2,7 @@
 #include <random>
 
 #include "contracts/pool/wallet/test_party.h"
+#include "testing/seeds.h"
 
 namespace pledger::pool {
 namespace {
@@ -20,7 +21,7 @@ struct LosingProvers final : Workers {
 };
 
 TEST(FileOrder, PowerCutsLostRepliesAndStaleRootsChangeNoOutcome) {
-  for (uint32_t seed = 1; seed <= 16; ++seed) {
+  for (const uint32_t seed : test_seeds(1, 16)) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     TestWorld world;
@@ -63,7 +64,7 @@ TEST(FileOrder, PowerCutsLostRepliesAndStaleRootsChangeNoOutcome) {
 // A row that the freeze refuses changes nothing, and every other row is judged without it.
 TEST(FileOrder, ShortFreezesChangeNoOutcomeOfTheRowsThatTheyMiss) {
   size_t frozen = 0;
-  for (uint32_t seed = 1; seed <= 60; ++seed) {
+  for (const uint32_t seed : test_seeds(1, 60)) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     TestWorld world(consortium::sample_consortium(8), 1 + seed % 8);

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "contracts/pool/wallet/test_lines.h"
+#include "testing/seeds.h"
 
 namespace pledger::pool {
 namespace {
@@ -281,7 +282,7 @@ class RandomFile {
 };
 
 TEST(LineOrderProperty, AFileEndsAsItsRowsWouldOneByOne) {
-  for (uint32_t seed = 1; seed <= 20; ++seed) {
+  for (const uint32_t seed : test_seeds(1, 20)) {
     EXPECT_EQ(RandomFile(seed).run_as_a_file(), RandomFile(seed).run_one_by_one()) << seed;
   }
 }

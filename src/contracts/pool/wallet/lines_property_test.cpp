@@ -5,6 +5,7 @@
 #include <random>
 
 #include "contracts/pool/wallet/test_lines.h"
+#include "testing/seeds.h"
 
 namespace pledger::pool {
 namespace {
@@ -123,7 +124,7 @@ class LinesProperty : public ::testing::TestWithParam<uint64_t> {
     return all;
   }
 
-  std::mt19937_64 dice{GetParam()};
+  std::mt19937_64 dice{test_seed(GetParam())};
   TestWorld world;
   std::deque<std::optional<TestParty>> parties;
   std::array<std::shared_ptr<MemoryStorage>, kStock.size()> backups;

@@ -3,6 +3,7 @@
 
 #include "contracts/pool/wallet/test_party.h"
 #include "testing/seeded_random.h"
+#include "testing/seeds.h"
 
 namespace pledger::pool {
 namespace {
@@ -213,7 +214,7 @@ TEST(WalletRestarts, SmallNotesAreDrawnInStepsThatSurviveRestarts) {
 }
 
 TEST(WalletRestarts, AFilesRowsGetTheOutcomesOfRunningThemInOrder) {
-  for (uint32_t seed = 1; seed <= 10; ++seed) {
+  for (const uint32_t seed : test_seeds(1, 10)) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     TestWorld world(consortium::sample_consortium(1 + seed % 8), 1 + seed % 4);
@@ -246,7 +247,7 @@ TEST(WalletRestarts, AFilesRowsGetTheOutcomesOfRunningThemInOrder) {
 }
 
 TEST(WalletRestarts, AnIdleWalletMergesItsDustAndThenRests) {
-  for (uint64_t seed = 1; seed <= 3; ++seed) {
+  for (const uint64_t seed : test_seeds(1, 3)) {
     SCOPED_TRACE(seed);
     const testing::SeededRandom random(seed);
     auto members = consortium::sample_consortium();
@@ -261,7 +262,7 @@ TEST(WalletRestarts, AnIdleWalletMergesItsDustAndThenRests) {
 }
 
 TEST(WalletRestarts, TwoCopiesUnderRandomFaultsAgreeWithTheLedger) {
-  for (uint32_t seed = 1; seed <= 12; ++seed) {
+  for (const uint32_t seed : test_seeds(1, 12)) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     TestWorld world(consortium::sample_consortium(seed % 2 == 0 ? 1 : 64), 1 + seed % 4);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "contracts/pool/wallet/plan/testing/party.h"
+#include "testing/seeds.h"
 
 namespace pledger::pool::plan {
 namespace {
@@ -36,7 +37,7 @@ class Dice {
 };
 
 TEST(Planner, AnswersEveryRequestWhateverFailsAndArrives) {
-  for (uint32_t seed = 1; seed <= 300; ++seed) {
+  for (const uint32_t seed : test_seeds(1, 300)) {
     SCOPED_TRACE(seed);
     Dice dice(seed);
     Party party(dice.settings());
@@ -61,7 +62,7 @@ TEST(Planner, AnswersEveryRequestWhateverFailsAndArrives) {
 // Rows come in slices, as an import feeds them. Some await approval, and get it or not.
 TEST(Planner, AFilesRowsGetTheOutcomesOfRunningThemInOrder) {
   size_t refused = 0;
-  for (uint32_t seed = 1; seed <= 1800; ++seed) {
+  for (const uint32_t seed : test_seeds(1, 1800)) {
     SCOPED_TRACE(seed);
     Dice dice(seed);
     Party party(dice.settings());
