@@ -547,6 +547,18 @@ def accept_a_payment_that_was_returned(seen: Evidence) -> None:
         append(seen, "check-bank-1", verb, "P7-0")
 
 
+@breaks("payments_are_shown_truly")
+def show_a_payment_as_decided_otherwise(seen: Evidence) -> None:
+    payment = next(entry["payment"] for entry in history(seen) if "payment" in entry)
+    payment["status"] = "returned" if payment["status"] == "accepted" else "accepted"
+
+
+@breaks("only_reversed_repeats_fail")
+def call_a_stop_undone_that_nothing_followed(seen: Evidence) -> None:
+    seen.outcomes.append(replace(seen.outcomes[-1], operation="stop", is_undone=True,
+                                 position=seen.ledger.ends[-1]))
+
+
 @breaks("lines_agree")
 def show_a_borrower_another_line(seen: Evidence) -> None:
     line = last(seen, LinesRead, party="check-exporter-3").book["borrowed"][0]

@@ -5,7 +5,7 @@ from dataclasses import astuple, replace
 from promises.evidence import Cases, Entry, Evidence, group
 from promises.lines import BANKS, Lender
 from promises.parties import PARTIES, to_cents
-from promises.record import Decision, LinesRead
+from promises.record import Decision, EventsRead, HistoryRead, LinesRead
 
 AMOUNTS = ["limit", "paid_out", "awaiting", "cut", "available"]
 
@@ -24,6 +24,34 @@ def payments_are_decided_once(seen: Evidence) -> Cases:
         if decision.has_committed:
             entries = answers[decision.party].get(decision.payment, [])
             yield [entry.operation for entry in entries] == [decision.verb], (decision, entries)
+
+
+def payments_are_shown_truly(seen: Evidence) -> Cases:
+    """An entry shows no decision but the bank's, and in the end shows that one."""
+    decided = {ref: entries[0].operation + "ed" for bank in BANKS
+               for ref, entries in answers_of(seen, bank).items()}
+    reads: list[HistoryRead | EventsRead] = [*seen.record.of(HistoryRead),
+                                             *seen.record.of(EventsRead)]
+    for read in reads:
+        is_last = isinstance(read, HistoryRead) and read.is_last
+        for view in (view for view in read.entries if "payment" in view):
+            status = view["payment"].get("status")
+            truth = decided.get(view["payment"]["id"].lower())
+            is_open = status in ["awaiting", "returning"] and not (is_last and truth)
+            is_undone = status in ["returning", "returned"] and (
+                view["operation"], view["received"]) == ("pay", False)
+            yield ((is_open or status == truth)
+                   and view.get("undone", {}).get("code") == (status if is_undone else None),
+                   (read.party, view, truth))
+
+
+def only_reversed_repeats_fail(seen: Evidence) -> Cases:
+    """A repeated stop or resumption gets `undone` only if the bank made the opposite one later."""
+    for request in seen.outcomes:
+        yield not request.is_undone or any(
+            {entry.operation, request.operation} == {"stop", "resume"} and not entry.received
+            and entry.counterparty == request.counterparty and entry.position > request.position
+            for entry in seen.books[request.party].entries), request
 
 
 def lender_of(seen: Evidence, bank: str) -> Lender:
@@ -91,4 +119,5 @@ def payments_wait_for_their_draws(seen: Evidence) -> Cases:
 
 
 CHECKS = [payments_are_decided_once, lines_agree, lines_are_not_exceeded, the_excess_goes_back,
-          cuts_are_released_once, payments_wait_for_their_draws]
+          cuts_are_released_once, payments_wait_for_their_draws, payments_are_shown_truly,
+          only_reversed_repeats_fail]

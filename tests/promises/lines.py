@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from promises.evidence import Entry, place_in
+from promises.evidence import Book, Entry, place_in
 from promises.parties import PARTIES
 
 BANKS = [party.name for party in PARTIES if not party.bank]
@@ -63,3 +63,13 @@ class Lender:
             line.stopped = entry.operation == "stop"
         elif entry.operation == "cut":
             line.cut += min(entry.amount, max(line.limit - line.cut, 0))
+
+
+def available_over_time(bank: str, book: Book, borrower: str) -> list[int]:
+    """What the line would take after each prefix of the bank's entries, like `Book.states`."""
+    lender = Lender(bank)
+    amounts = [lender.lines[borrower].available()]
+    for entry in book.entries:
+        lender.apply(entry)
+        amounts.append(lender.lines[borrower].available())
+    return amounts

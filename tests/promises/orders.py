@@ -58,11 +58,14 @@ def draw_and_pay(wallet: Wallet, clerk: str, pay: Order) -> list[str]:
 
 def record(wallet: Wallet, store: int, sent: float, clerk: str, verb: str, order: Order, code: int,
            view: Any) -> Request:
+    is_undone = status_in(code, view) == "undone"
+    if is_undone:
+        code, view = 200, view["error"]["request"] | {"repeat": True}
     return wallet.tape.add(Request(
         wallet.party.name, wallet.name, wallet.store_since(store), clerk, verb, order.operation,
         order.ref, order.amount, order.counterparty, sent, time.monotonic(), status_in(code, view),
         to_cents(view.get("amount") or "0"), (view.get("receipt") or {}).get("position", 0),
-        (view.get("reason") or {}).get("code", ""), view.get("repeat")))
+        (view.get("reason") or {}).get("code", ""), view.get("repeat"), is_undone))
 
 
 def upload(wallet: Wallet, clerk: str, orders: list[Order], known_as: str) -> tuple[str, str]:

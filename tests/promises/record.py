@@ -87,6 +87,7 @@ class Request:
     position: int = 0
     reason: str = ""
     repeat: bool | None = None
+    is_undone: bool = False  # It came inside the error `undone`, as a repeated stop may.
 
 
 @dataclass

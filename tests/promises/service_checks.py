@@ -117,6 +117,8 @@ def lasting_part(view: dict[str, Any]) -> dict[str, Any]:
     lasting = view | {"entered_by": None, "approved_by": None}
     if view["status"] == "rejected":  # Its message names whoever rejected it.
         lasting["reason"] = view["reason"]["code"]
+    if "payment" in view:  # Where it stands now is held by `payments_are_shown_truly`.
+        lasting |= {"payment": (view["payment"]["id"], view["payment"]["ref"]), "undone": None}
     return lasting
 
 

@@ -6,7 +6,8 @@ from collections.abc import Iterator
 
 from promises.chain import WINDOW
 from promises.clerks import FINAL
-from promises.evidence import Cases, Evidence, Floor, entries_in, group, key_of, place_in
+from promises.evidence import Cases, Entry, Evidence, Floor, entries_in, group, key_of, place_in
+from promises.lines import available_over_time
 from promises.parties import ANSWERS, BARS, OUTCOMES, PARTIES, SHORTFALLS, after, balances_in
 from promises.record import BalanceRead, Calm, HistoryRead, Locked, Request, Start, Wait
 from promises.recorder import SOON_S
@@ -176,6 +177,17 @@ def limits_hold(seen: Evidence) -> Cases:
             yield min(state) >= 0, (party, entry, state)
 
 
+def was_beyond_its_line(seen: Evidence, party: str, draw: Entry, entered: float) -> bool:
+    """Whether it is the draw of a draw-and-pay, whose line fell short between entry and answer."""
+    banks = {pay.counterparty or "" for pay in seen.requests_of.get((party, "pay", draw.ref), [])
+             if (pay.verb, pay.amount) == ("draw_and_pay", draw.amount)}
+    return (draw.operation, draw.reason) == ("draw", "no_room") and any(
+        available < draw.amount for bank in banks
+        for available in available_over_time(bank, seen.books[bank], party)[
+            seen.books[bank].count_below(seen.taken.before(entered)):
+            seen.books[bank].count_below(draw.position) + 1])
+
+
 def refusals_are_deserved(seen: Evidence) -> Cases:
     """At some moment between entry and answer, the balance named did not cover the request."""
     spendable = {party.name: seen.books[party.name].states if party.bank
@@ -189,9 +201,11 @@ def refusals_are_deserved(seen: Evidence) -> Cases:
                                if request.amount == entry.amount), default=0)
                 states = spendable[key[0]][book.count_below(seen.taken.before(entered)):
                                            book.count_below(entry.position + 1) + 1]
-                yield entry.reason in SHORTFALLS and any(
+                fell_short = entry.reason in SHORTFALLS and any(
                     after(state, entry.operation, entry.amount)[SHORTFALLS.index(entry.reason)] < 0
-                    for state in states), (key, entry, states)
+                    for state in states)
+                yield (fell_short or was_beyond_its_line(seen, key[0], entry, entered),
+                       (key, entry, states))
 
 
 def what_is_sent_arrives(seen: Evidence) -> Cases:

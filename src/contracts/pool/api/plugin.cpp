@@ -66,7 +66,6 @@ void PoolPlugin::when_presentable(Context& context, const RequestState& state, b
 void PoolPlugin::add_present(const wallet::Wallet& wallet, const wallet::HistoryEntry& entry,
                              nlohmann::json& view) const {
   add_aftermath(wallet.contract<pool::Engine>(), entry, view);
-  explain_refused_draw(wallet, view);
 }
 
 void PoolPlugin::add_present(const wallet::Wallet& wallet, const RequestState& state,
