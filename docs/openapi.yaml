@@ -1694,7 +1694,7 @@ components:
         stopped: {type: boolean}
       unevaluatedProperties: false
     Payment:
-      required: [id, from, to, ref, amount, time, status, reason, decided_at, answer]
+      required: [id, from, to, ref, amount, time, status, reason, decided_at, decided_by, answer]
       properties:
         id: {type: string, description: "Its place in the ledger, such as P1042-0. Both sides have the same."}
         from: {type: string}
@@ -1705,6 +1705,7 @@ components:
         status: {$ref: "#/components/schemas/PaymentStatus"}
         reason: {enum: [over_line, stopped, null], description: Why the bank's wallet returns it unasked.}
         decided_at: *text-or-null
+        decided_by: {type: [string, "null"], description: "At the bank, the clerk who accepted or returned it, if known."}
         answer:
           description: The bank's own acceptance or return, while that is pending or awaits approval.
           anyOf: [{$ref: "#/components/schemas/Request"}, {type: "null"}]

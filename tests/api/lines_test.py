@@ -134,7 +134,7 @@ class LinesTest(unittest.TestCase):
         eventually(lambda: self.line("stopped") == [True], "the stop")
 
     def test_every_view_of_a_returned_payment_says_so_and_it_can_be_sent_afresh(self) -> None:
-        pair = {"ref": "INV-1", "amount": "600", "counterparty": "bank-01"}
+        pair: dict[str, Any] = {"ref": "INV-1", "amount": "600", "counterparty": "bank-01"}
         paid = self.mill("drawAndPay", pair, wait=60)["pay"]
         first = paid["payment"]["id"]
         self.assertEqual(paid["payment"]["status"], "awaiting")
@@ -223,6 +223,8 @@ class LinesTest(unittest.TestCase):
         self.bank.hire("bea", "enter")("acceptPayments", {"ids": [payment]}, wait=60)
         told = pledger("wallet", "accept", payment, "--login", self.bank.login_file, exits=1)
         self.assertIn(f"{payment} by bea", told.stderr)
+        self.assertEqual(self.bank("showPayment", id=payment)["decided_by"], "bea")
+        self.assertIn("by bea", self.bank.refusal("returnPayments", {"ids": [payment]})["message"])
         own = self.ask_for("INV-2", "100")
         wallet(self.bank, "accept", own)
         wallet(self.bank, "accept", own)

@@ -28,10 +28,16 @@ json payment_json(const Context& context, const Payment& payment) {
             {"status", to_string(payment.status)},
             {"reason", payment.objection ? json(to_string(*payment.objection)) : json()},
             {"decided_at", payment.decided_ms ? json(time_text(*payment.decided_ms)) : json()},
+            {"decided_by", nullptr},
             {"answer", nullptr}};
-  if (!payment.is_received || !payment.is_open()) return view;
+  if (!payment.is_received) return view;
   const auto answer = context.wallet.find(to_wallet(pool::Operation::accept), id);
-  if (answer && *answer && !(*answer)->outcome) view["answer"] = context.views().state(**answer);
+  if (!answer || !*answer) return view;
+  const RequestState& state = **answer;
+  if (payment.is_open() && !state.outcome) view["answer"] = context.views().state(state);
+  if (!payment.is_open() && status_of(state) == Status::committed && !state.clerk.empty()) {
+    view["decided_by"] = state.clerk;
+  }
   return view;
 }
 
