@@ -18,6 +18,12 @@ std::filesystem::path generation_file(const std::filesystem::path& data) {
   return (data / "").parent_path().concat(".generation");
 }
 
+Result<uint64_t> load_generation(const std::filesystem::path& file) {
+  if (std::error_code missing; !std::filesystem::exists(file, missing)) return 0;
+  return read_file(file).and_then(
+      [](const Bytes& bytes) { return decode_versioned<uint64_t>(kFileVersion, bytes); });
+}
+
 }  // namespace
 
 Result<Provenance> Provenance::load(wallet::Storage& storage) {
@@ -34,10 +40,17 @@ Result<> Provenance::save(wallet::Storage& storage) const {
 
 void Provenance::save(wallet::Store& store) const { store.put(kTable, kOnlyRow, encode(*this)); }
 
+Result<> check_generation_is_readable(const std::filesystem::path& data) {
+  const std::filesystem::path file = generation_file(data);
+  const Result<uint64_t> generation = load_generation(file);
+  if (generation) return {};
+  return fail(generation.error().code, file.string() + ": " + generation.error().message +
+                                           ". If no later release wrote it, remove it and run "
+                                           "`pledger wallet reset-admin --restored`");
+}
+
 uint64_t read_generation(const std::filesystem::path& data) {
-  return read_file(generation_file(data))
-      .and_then([](const Bytes& bytes) { return decode_versioned<uint64_t>(kFileVersion, bytes); })
-      .value_or(0);
+  return load_generation(generation_file(data)).value_or(0);
 }
 
 Result<> write_generation(const std::filesystem::path& data, uint64_t generation) {

@@ -36,6 +36,8 @@ struct Provenance {
   }
 };
 
+// For before a store is opened. A file that was taken for none could hide a restore.
+Result<> check_generation_is_readable(const std::filesystem::path& data);
 // The generation that was last recorded beside the folder `data`, or 0.
 uint64_t read_generation(const std::filesystem::path& data);
 Result<> write_generation(const std::filesystem::path& data, uint64_t generation);

@@ -34,6 +34,7 @@ bool is_in_group(const fs::path& data) {
 
 Result<std::shared_ptr<wallet::Storage>> open_store_file(const fs::path& folder,
                                                          const notes::Seed& seed) {
+  PLEDGER_TRY(check_generation_is_readable(folder));
   const crypto::Key key(crypto::hash<crypto::KeyBytes>("pledger.wallet.store", seed.reveal()));
   return wallet::open_database(folder / kStoreFile, key);
 }

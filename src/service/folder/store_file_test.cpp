@@ -50,5 +50,15 @@ TEST_F(UnmarkedStore, OnceTheWalletHasBeenUpgradedAnyIsKnown) {
   EXPECT_TRUE(is_put_back(live));
 }
 
+TEST_F(UnmarkedStore, AGenerationThatCannotBeReadIsNotTakenForNone) {
+  const fs::path file = folder.path() / "data.generation";
+  for (const Bytes& content : {encode_versioned(2, uint64_t{9}), Bytes{1, 9}}) {
+    ASSERT_TRUE(write_file(file, content));
+    const auto storage = open_storage(live, seed);
+    ASSERT_FALSE(storage);
+    EXPECT_NE(storage.error().message.find(file), std::string::npos);
+  }
+}
+
 }  // namespace
 }  // namespace pledger::service
