@@ -1792,7 +1792,7 @@ components:
           description: When a raise is reviewed or signed, what this bank's opening in it takes up.
         newcomers:
           type: array
-          description: When an admission is reviewed or signed, each new member with its keys' fingerprint.
+          description: When a proposal is reviewed or signed, each member or validator that it brings keys for, with their fingerprint.
           items:
             type: object
             required: [name, fingerprint]
