@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/loop.h"
 #include "net/shared_bytes.h"
 
 namespace pledger::net {
@@ -35,6 +36,18 @@ struct HttpResponse {
   Headers headers;
   Bytes body;
 };
+
+// Lets a caller watch one request, and give it up. Use it on the client's loop.
+struct RequestControl {
+  bool has_begun = false;  // Some of the response has arrived.
+  Task on_cancel;          // Set while the request can be stopped.
+
+  // The request's callback still runs, with an error unless the response was already there.
+  void cancel() {
+    if (on_cancel) std::exchange(on_cancel, nullptr)();
+  }
+};
+using SharedControl = std::shared_ptr<RequestControl>;
 
 // What a server sends.
 struct HttpReply {

@@ -22,6 +22,7 @@ struct HttpClientOptions {
   // Then one connection carries all requests, `max_waiting` at most, and a stall costs no new
   // handshakes. The server must speak HTTP/2, as an HttpServer and a relay do.
   bool http2 = false;
+  bool is_urgent = false;  // With `http2`. See HttpServerOptions::urgent_loop.
 };
 
 // Errors: `unreachable` and `busy` mean that the request was never sent. After `timeout`,
@@ -38,7 +39,15 @@ class HttpClient {
   virtual ~HttpClient() = default;
 
   // `done` runs once, on the loop, and never from inside this call.
-  virtual void request(const HttpRequest& request, Duration timeout, HttpDone done) = 0;
+  // Only HTTP/2 heeds a `control`, since HTTP/1.1 could cancel only by closing the connection.
+  virtual void request(const HttpRequest& request, Duration timeout, HttpDone done,
+                       const SharedControl& control) = 0;
+  void request(const HttpRequest& request, Duration timeout, HttpDone done) {
+    this->request(request, timeout, std::move(done), nullptr);
+  }
+
+  // Closes the connections, and fails the requests that they carry.
+  virtual void hang_up() = 0;
 };
 
 // One request on a connection of its own, for commands and tests. It blocks.

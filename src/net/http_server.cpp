@@ -16,13 +16,11 @@ struct Load {
 };
 
 // One thread and the connections that it serves.
-class Shard final : ServerSession::Owner {
+class Shard final : public ServerSession::Owner {
  public:
-  Shard(const HttpServerOptions& options, const HttpHandler& handler, Load& load)
-      : options_(options),
-        handler_(handler),
-        load_(load),
-        loop_(std::make_shared<EventLoop>(options.thread_name)) {
+  Shard(const HttpServerOptions& options, const HttpHandler& handler, Load& load,
+        std::shared_ptr<EventLoop> loop, Shard* urgent)
+      : options_(options), handler_(handler), load_(load), loop_(std::move(loop)), urgent_(urgent) {
     loop_->post([this] { sweep(); });
   }
 
@@ -31,24 +29,27 @@ class Shard final : ServerSession::Owner {
     for (const Session& session : copy_sessions()) session->abort({"closed", "the server stops"});
   }
 
-  EventLoop& loop() { return *loop_; }
+  EventLoop& loop() override { return *loop_; }
 
   void serve(Descriptor socket) {
+    std::string network = network_of(socket);
+    if (options_.doorman != nullptr && !options_.doorman->admits_network(network)) return;
     const auto slot = std::make_shared<std::weak_ptr<ServerSession>>();
-    // The loop owns the session, so the seat must not own the loop. Only the listener evicts, and
-    // it stops before any shard is destroyed.
-    auto seat = load_.occupancy->admit(network_of(socket), [loop = loop_.get(), slot] {
-      loop->post([slot] {
-        if (const Session session = slot->lock()) session->abort({"idle", "it made no request"});
+    // Only the listener evicts, and it stops before any shard is destroyed.
+    auto seat = load_.occupancy->admit(network, [this, slot] {
+      loop_->post([this, slot] {
+        const Session session = slot->lock();
+        if (sessions_.contains(session)) session->abort({"idle", "it made no request"});
       });
     });
     if (!seat) {
       if (load_.refusals >= kMostRefusalsAtOnce) return;
       ++load_.refusals;
     }
-    loop_->post([this, slot, socket = std::move(socket), seat = std::move(seat)]() mutable {
-      const auto session = std::make_shared<ServerSession>(
-          *loop_, options_, static_cast<Owner&>(*this), std::move(seat));
+    loop_->post([this, slot, socket = std::move(socket), seat = std::move(seat),
+                 network = std::move(network)]() mutable {
+      const auto session =
+          std::make_shared<ServerSession>(options_, *this, std::move(seat), std::move(network));
       *slot = session;
       sessions_.insert(session);
       session->accept(std::move(socket));
@@ -79,10 +80,20 @@ class Shard final : ServerSession::Owner {
     sessions_.erase(&session);
   }
 
+  Owner* hand_over(ServerSession& session) override {
+    if (urgent_ != nullptr) sessions_.erase(&session);
+    return urgent_;
+  }
+
+  void take_over(ServerSession& session) override {
+    sessions_.insert(std::static_pointer_cast<ServerSession>(session.shared_from_this()));
+  }
+
   const HttpServerOptions& options_;
   const HttpHandler& handler_;
   Load& load_;
   const std::shared_ptr<EventLoop> loop_;  // Responders may outlive the server.
+  Shard* const urgent_;
   absl::flat_hash_set<Session> sessions_;
 };
 
@@ -92,8 +103,14 @@ class ShardedServer final : public HttpServer {
       : options_(std::move(options)),
         handler_(std::move(handler)),
         load_{std::make_shared<Occupancy>(options_.max_connections, options_.max_incoming_bytes)} {
+    if (options_.urgent_loop) {
+      urgent_ = std::make_unique<Shard>(options_, handler_, load_, options_.urgent_loop, nullptr);
+    }
     while (shards_.size() < std::max(options_.threads, 1U)) {
-      shards_.push_back(std::make_unique<Shard>(options_, handler_, load_));
+      auto loop = std::make_shared<EventLoop>(options_.thread_name);
+      loop->post([priority = options_.priority] { lower_this_thread_to(priority); });
+      shards_.push_back(
+          std::make_unique<Shard>(options_, handler_, load_, std::move(loop), urgent_.get()));
     }
   }
 
@@ -117,6 +134,7 @@ class ShardedServer final : public HttpServer {
   const HttpServerOptions options_;
   const HttpHandler handler_;
   Load load_;
+  std::unique_ptr<Shard> urgent_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::optional<Listener> listener_;
   uint16_t port_ = 0;

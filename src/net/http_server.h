@@ -2,9 +2,10 @@
 
 #include <functional>
 
-#include "base/loop.h"
 #include "net/address.h"
+#include "net/event_loop.h"
 #include "net/http.h"
+#include "net/priority.h"
 #include "net/tls.h"
 
 namespace pledger::net {
@@ -30,11 +31,32 @@ class Responder {
   std::shared_ptr<Exchange> exchange_;
 };
 
+// Lets a server turn clients away at each stage, as cheaply as that stage allows. It is called from
+// all of the server's threads. A network is an IPv4 address, or the /64 of an IPv6 address.
+class Doorman {
+ public:
+  virtual ~Doorman() = default;
+
+  // Before the handshake.
+  virtual bool admits_network(const std::string& network) = 0;
+  // After it, with the name in the client's certificate. The server keeps the result until the
+  // connection closes, and closes it at once if that is null.
+  virtual std::shared_ptr<void> admit_client(const std::string& name,
+                                             const std::string& network) = 0;
+  // For each request's header. False closes the connection.
+  virtual bool admits_request(const std::string& name) = 0;
+};
+
 struct HttpServerOptions {
   std::string thread_name = "http";
   Address listen;  // Port 0 takes any free port.
   Tls tls;
   unsigned threads = 1;
+  Priority priority = Priority::normal;  // Of those threads.
+  // If set, it takes over the connections of `urgent` clients once their handshakes have ended. The
+  // server stops it as it ends.
+  std::shared_ptr<EventLoop> urgent_loop;
+  Doorman* doorman = nullptr;  // It must outlive the server.
   size_t max_header_bytes = 16 << 10;
   size_t max_body_bytes = 1 << 20;
   // If set, it may lower `max_body_bytes` for a request, of which only the header has come.
@@ -48,6 +70,8 @@ struct HttpServerOptions {
   size_t max_stream_backlog_bytes = 4 << 20;
   // The longest wait for a whole request, or for the client to take more of a reply.
   Duration idle_limit = std::chrono::seconds(60);
+  // How long an HTTP/2 connection may go without a request, if that is not `idle_limit`.
+  std::optional<Duration> keep_alive_limit;
 };
 
 // Runs on the server's threads, several at once, and must not block.

@@ -98,6 +98,45 @@ class HttpTest : public ::testing::Test {
   std::unique_ptr<HttpServer> server;
 };
 
+TEST_F(HttpTest, AnUrgentClientIsServedOnItsOwnLoop) {
+  options.urgent_loop = std::make_shared<EventLoop>("urgent");
+  std::thread::id urgent_thread;
+  options.urgent_loop->call([&] { urgent_thread = std::this_thread::get_id(); });
+  server = HttpServer::open(options, [&](const HttpRequest& request, const Responder& responder) {
+             const bool is_apart = std::this_thread::get_id() == urgent_thread;
+             responder.send({is_apart ? 201U : 200U, {}, {share(request.body)}});
+           }).value();
+  for (const bool is_urgent : {true, false, true}) {
+    const auto client = HttpClient::open(
+        loop, {.server = address, .tls = trust, .http2 = true, .is_urgent = is_urgent});
+    const HttpResponse response = begin(*client, post(50'000)).get().value();
+    EXPECT_EQ(response.status, is_urgent ? 201 : 200);
+    EXPECT_EQ(response.body, post(50'000).body);
+  }
+  server.reset();
+}
+
+TEST_F(HttpTest, ACancelledRequestEndsAtBothEndsAndKeepsItsConnection) {
+  serve();
+  const auto client = HttpClient::open(loop, {.server = address, .tls = trust, .http2 = true});
+  const auto control = std::make_shared<RequestControl>();
+  std::promise<bool> was_answered;
+  loop.call([&] {
+    client->request(
+        {.target = "/hold"}, 60s,
+        [&](const Result<HttpResponse>& response) { was_answered.set_value(response.has_value()); },
+        control);
+  });
+  const Responder responder = await_held(1).at(0);
+  auto other = begin(*client, {.target = "/hold"});
+  const Responder others_responder = await_held(1).at(0);
+  loop.call([&] { control->cancel(); });
+  EXPECT_FALSE(was_answered.get_future().get());
+  EXPECT_TRUE(eventually([&] { return !responder.is_open(); }));
+  others_responder.send({});
+  EXPECT_TRUE(other.get());
+}
+
 class EitherVersion : public HttpTest, public ::testing::WithParamInterface<bool> {
  protected:
   std::unique_ptr<HttpClient> open(HttpClientOptions client_options) {
@@ -304,7 +343,7 @@ TEST_F(HttpTest, ARequestThatNeverFinishesEndsNoOtherOnItsHttp2Connection) {
   const auto client = std::make_shared<RawClient>(loop, trust);
   using namespace std::string_literals;
   loop.call([&] {
-    client->offer_only_http2();
+    client->offer_http2(false);
     client->connect(address, address.host);
     client->send("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"s);
     client->send("\0\0\14\1\5\0\0\0\1\x82\x87\4\5/hold\1\1x"s);  // A whole GET, as stream 1.

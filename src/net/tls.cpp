@@ -1,7 +1,7 @@
 #include "net/tls.h"
 
 #include "base/check.h"
-#include "net/detail/openssl.h"
+#include "net/detail/tls_session.h"
 
 namespace pledger::net {
 namespace {
@@ -35,16 +35,13 @@ int admit_stranger(int is_verified, X509_STORE_CTX* check) {
          (error != X509_V_ERR_CERT_HAS_EXPIRED && error != X509_V_ERR_CERT_NOT_YET_VALID);
 }
 
-// A client gets HTTP/2 only if it offers nothing else, so browsers and curl keep to HTTP/1.1.
-int choose_protocol(SSL*, const uint8_t** chosen, uint8_t* size, const uint8_t* offered,
-                    unsigned offered_size, void*) {
-  if (as_text({offered, offered_size}) != "\x02h2") return SSL_TLSEXT_ERR_NOACK;
-  *size = offered[0];
-  *chosen = offered + 1;
-  return SSL_TLSEXT_ERR_OK;
-}
-
 }  // namespace
+
+Tls Tls::none() {
+  Tls tls;
+  tls.is_none_ = true;
+  return tls;
+}
 
 Result<Tls> Tls::make(const TlsOptions& options) {
   Tls tls;
@@ -61,7 +58,7 @@ Result<Tls> Tls::make(const TlsOptions& options) {
   // Connections last long, and a resumed one would skip the check of its certificate.
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
+  SSL_CTX_set_alpn_select_cb(context, TlsSession::choose_protocol, nullptr);
 
   if (options.identity) PLEDGER_TRY(show(context, *options.identity));
   for (const std::string& roots : options.roots_pem) PLEDGER_TRY(trust(context, roots));

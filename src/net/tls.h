@@ -29,9 +29,12 @@ class Tls {
  public:
   Tls() = default;
   static Result<Tls> make(const TlsOptions& options);
+  // No encryption at all, for a server whose replies are public, such as metrics.
+  static Tls none();
 
   ssl_ctx_st* context() const { return context_.get(); }
   bool accepts_any_host() const { return any_host_; }
+  bool is_none() const { return is_none_; }
 
   const ParsedIdentity* own_identity() const { return own_identity_.get(); }
 
@@ -41,6 +44,7 @@ class Tls {
   std::shared_ptr<ssl_ctx_st> context_;
   std::shared_ptr<const ParsedIdentity> own_identity_;  // In place of the context's.
   bool any_host_ = false;
+  bool is_none_ = false;
 };
 
 // For a process that plays thousands of clients. They share one context that trusts the authority,

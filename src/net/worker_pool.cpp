@@ -1,26 +1,14 @@
 #include "net/worker_pool.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include "net/detail/thread_name.h"
 
 namespace pledger::net {
-namespace {
-
-// Linux keeps a nice value for each thread.
-void lower_this_threads_priority(int niceness) {
-  const auto thread = static_cast<id_t>(gettid());
-  setpriority(PRIO_PROCESS, thread, getpriority(PRIO_PROCESS, thread) + niceness);
-}
-
-}  // namespace
 
 WorkerPool::WorkerPool(const std::string& thread_name, unsigned threads, Priority priority) {
   for (unsigned count = 0; count < std::max(threads, 1U); ++count) {
     threads_.emplace_back([this, thread_name, priority] {
       name_this_thread(thread_name);
-      lower_this_threads_priority(static_cast<int>(priority));
+      lower_this_thread_to(priority);
       while (Task work = take()) work();
     });
   }

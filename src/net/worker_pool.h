@@ -8,11 +8,9 @@
 #include <vector>
 
 #include "base/loop.h"
+#include "net/priority.h"
 
 namespace pledger::net {
-
-// As nice values. Beside busy normal threads, `lower` gets half as much time, and `low` a tenth.
-enum class Priority { normal = 0, lower = 3, low = 10 };
 
 // Threads that take work in the order given. The callers bound how much of it is waiting.
 class WorkerPool final : public Workers {

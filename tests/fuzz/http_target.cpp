@@ -34,8 +34,8 @@ class Server final : ServerSession::Owner {
 
   void serve(Descriptor socket) {
     loop_->call([&] {
-      session_ = std::make_shared<ServerSession>(*loop_, options_, static_cast<Owner&>(*this),
-                                                 occupancy_->admit("fuzzer", [] {}));
+      session_ = std::make_shared<ServerSession>(options_, static_cast<Owner&>(*this),
+                                                 occupancy_->admit("fuzzer", [] {}), "fuzzer");
       session_->accept(std::move(socket));
     });
   }
@@ -53,6 +53,10 @@ class Server final : ServerSession::Owner {
   }
 
  private:
+  EventLoop& loop() override { return *loop_; }
+  Owner* hand_over(ServerSession&) override { return nullptr; }
+  void take_over(ServerSession&) override {}
+
   void on_request(ServerSession& session, RequestId id, std::shared_ptr<RequestGauge> gauge,
                   HttpRequest request) override {
     PLEDGER_CHECK(!options_.screen(request));
@@ -82,7 +86,7 @@ class Client {
  public:
   Client(Descriptor socket, const Tls& tls, HttpVersion version)
       : socket_(std::move(socket)), tls_(tls) {
-    if (version == HttpVersion::two) tls_.offer_only_http2();
+    if (version == HttpVersion::two) tls_.offer_http2(false);
     tls_.begin_as_client("");
     while (flush(), !tls_.is_established()) PLEDGER_CHECK(receive());
   }

@@ -21,7 +21,7 @@ ByteView Channel::Piece::next() const {
 }
 
 Channel::Channel(EventLoop& loop, const Tls& tls, Limits limits)
-    : loop_(loop), limits_(limits), socket_(loop), tls_(tls) {}
+    : loop_(&loop), limits_(limits), socket_(loop), tls_(tls) {}
 
 void Channel::accept(Descriptor descriptor) {
   socket_.adopt(std::move(descriptor));
@@ -57,15 +57,18 @@ void Channel::read() {
   if (read_buffer_.empty()) read_buffer_.resize(limits_.least_read_bytes);
   socket_.read_some(read_buffer_, [self = shared_from_this()](const Result<size_t>& received) {
     if (self->closed_) return;
-    if (!received) return self->abort(received.error());
-    self->decrypt(*received);
-    if (!self->closed_) self->read();
+    received ? self->on_received(*received) : self->abort(received.error());
   });
 }
 
-void Channel::decrypt(size_t received) {
+void Channel::on_received(size_t received) {
   received_bytes_ += received;
+  last_read_bytes_ = received;
   tls_.receive(ByteView(read_buffer_).first(received));
+  decrypt();
+}
+
+void Channel::decrypt() {
   std::array<uint8_t, TlsSession::kRecordBytes> plain;
   while (!closed_) {
     const Result<size_t> size = tls_.decrypt(plain);
@@ -75,18 +78,39 @@ void Channel::decrypt(size_t received) {
     }
     if (!established_ && tls_.is_established()) {
       established_ = true;
+      if (EventLoop* other = writing_ ? nullptr : leave_for()) {
+        unused_.assign(plain.begin(), plain.begin() + *size);
+        return move_to(*other);
+      }
       on_established();
     }
     if (*size == 0) break;
     if (!closed_) offer(ByteView(plain).first(*size));
   }
   if (!tls_.outgoing().empty() || !queue_.empty()) flush();
+  if (closed_) return;
 
-  if (received < limits_.least_read_bytes && read_buffer_.size() > limits_.least_read_bytes) {
+  if (last_read_bytes_ < limits_.least_read_bytes &&
+      read_buffer_.size() > limits_.least_read_bytes) {
     read_buffer_ = Bytes();
-  } else if (received == read_buffer_.size()) {
-    read_buffer_.resize(std::min(4 * received, kMostBytesPerCall));
+  } else if (last_read_bytes_ == read_buffer_.size()) {
+    read_buffer_.resize(std::min(4 * last_read_bytes_, kMostBytesPerCall));
   }
+  read();
+}
+
+// The other loop may run the task at once, so this one must not touch the connection afterwards.
+void Channel::move_to(EventLoop& other) {
+  Descriptor descriptor = socket_.release();
+  socket_ = Socket(other);
+  loop_ = &other;
+  other.post([self = shared_from_this(), descriptor = std::move(descriptor)]() mutable {
+    self->socket_.adopt(std::move(descriptor));
+    self->on_arrived();
+    self->on_established();
+    self->offer_unused();
+    self->decrypt();
+  });
 }
 
 void Channel::offer(ByteView plain) {
@@ -111,7 +135,7 @@ void Channel::send(std::string head, SharedBytes body) {
   queued_bytes_ += head.size() + (body ? body->size() : 0);
   queue_.push_back({std::move(head), std::move(body)});
   if (writing_ || !established_ || std::exchange(flush_posted_, true)) return;
-  loop_.post([self = shared_from_this()] {
+  loop_->post([self = shared_from_this()] {
     self->flush_posted_ = false;
     self->flush();
   });

@@ -21,7 +21,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   virtual ~Channel() = default;
 
   void accept(Descriptor descriptor);
-  void offer_only_http2() { tls_.offer_only_http2(); }
+  void offer_http2(bool is_urgent) { tls_.offer_http2(is_urgent); }
   // The server's certificate must name `expected_host`, unless that is empty.
   void connect(const Address& address, const std::string& expected_host);
 
@@ -41,7 +41,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Offers the unused bytes again now. Not from inside `on_data`.
   void offer_unused();
 
-  EventLoop& loop() const { return loop_; }
+  EventLoop& loop() const { return *loop_; }
   const Socket& socket() const { return socket_; }
   const TlsSession& tls() const { return tls_; }
   uint64_t received_bytes() const { return received_bytes_; }
@@ -51,6 +51,10 @@ class Channel : public std::enable_shared_from_this<Channel> {
   size_t queued_bytes() const { return queued_bytes_; }
 
  protected:
+  // Asked once, as the handshake ends. With another loop the connection leaves this one, and that
+  // loop runs `on_arrived` and then `on_established`.
+  virtual EventLoop* leave_for() { return nullptr; }
+  virtual void on_arrived() {}
   virtual void on_established() = 0;
   // Returns how many bytes it used. The rest are offered again with the next that arrive.
   virtual size_t on_data(ByteView bytes) = 0;
@@ -67,12 +71,14 @@ class Channel : public std::enable_shared_from_this<Channel> {
   };
 
   void read();
-  void decrypt(size_t received);
+  void on_received(size_t received);
+  void decrypt();
+  void move_to(EventLoop& other);
   void offer(ByteView plain);
   Result<> encrypt_queue();
   void write(size_t offset);
 
-  EventLoop& loop_;
+  EventLoop* loop_;
   const Limits limits_;
   Socket socket_;
   TlsSession tls_;
@@ -80,6 +86,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool closed_ = false;
 
   Bytes read_buffer_;
+  size_t last_read_bytes_ = 0;
   Bytes unused_;
   uint64_t received_bytes_ = 0;
 

@@ -28,7 +28,8 @@ class Http1Client final : public HttpClient, Http1Connection::Owner {
     });
   }
 
-  void request(const HttpRequest& request, Duration timeout, HttpDone done) override {
+  void request(const HttpRequest& request, Duration timeout, HttpDone done,
+               const SharedControl&) override {
     if (waiting_.size() >= options_.max_waiting) {
       return loop_.post(lifetime_->guard([this, done = std::move(done)]() mutable {
         done(fail_at(options_.server, "busy", "too many requests are waiting"));
@@ -43,6 +44,11 @@ class Http1Client final : public HttpClient, Http1Connection::Owner {
     pending->timeout.start(timeout, [this, overdue = pending.get()] { give_up(overdue); });
     waiting_.push_back(std::move(pending));
     assign_waiting();
+  }
+
+  // A failed request's callback may destroy this client.
+  void hang_up() override {
+    for (const Session& session : std::vector(sessions_)) session->abort({"closed", "we hung up"});
   }
 
  private:

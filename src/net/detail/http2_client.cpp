@@ -16,7 +16,8 @@ class Http2Client final : public HttpClient, Http2Connection::Owner {
     });
   }
 
-  void request(const HttpRequest& request, Duration timeout, HttpDone done) override {
+  void request(const HttpRequest& request, Duration timeout, HttpDone done,
+               const SharedControl& control) override {
     auto call = std::make_unique<Http2Call>(loop_);
     call->done = std::move(done);
     if (++open_calls_ > options_.max_waiting) {
@@ -26,11 +27,18 @@ class Http2Client final : public HttpClient, Http2Connection::Owner {
     call->head = head_of(request);
     if (!request.body.empty()) call->body = share(request.body);
     call->repeatable = is_repeatable(request, options_);
-    call->timeout.start(timeout, [overdue = call.get()] {
-      overdue->is_overdue = true;
-      if (overdue->connection != nullptr) overdue->connection->give_up(overdue->stream);
-    });
+    const auto give_up = [unwanted = call.get()] {
+      unwanted->is_overdue = true;
+      if (unwanted->connection != nullptr) unwanted->connection->give_up(unwanted->stream);
+    };
+    call->timeout.start(timeout, give_up);
+    call->control = control;
+    if (control) control->on_cancel = give_up;
     connection().carry(std::move(call));
+  }
+
+  void hang_up() override {
+    for (const auto& connection : connections_) connection->abort({"closed", "we hung up"});
   }
 
  private:

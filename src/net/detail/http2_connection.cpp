@@ -4,7 +4,7 @@ namespace pledger::net {
 
 void Http2Connection::dial() {
   await_sign_of_life();
-  offer_only_http2();
+  offer_http2(options_.is_urgent);
   connect(options_.server, expected_host(options_));
 }
 
@@ -77,6 +77,7 @@ Http2Call* Http2Connection::find(StreamId id) {
 void Http2Connection::on_header(StreamId id, std::string_view name, std::string_view value) {
   Http2Call* call = find(id);
   if (call == nullptr) return;
+  if (call->control) call->control->has_begun = true;
   call->header_bytes += add_field(call->response, name, value);
   if (call->header_bytes <= kMaxResponseHeaderBytes) return;
   cancel(id, "bad_response", header_too_large(kMaxResponseHeaderBytes).message);

@@ -11,6 +11,9 @@ class Http2Connection;
 // One request, from when it is made until its callback runs.
 struct Http2Call {
   explicit Http2Call(EventLoop& loop) : timeout(loop) {}
+  ~Http2Call() {
+    if (control) control->on_cancel = nullptr;
+  }
 
   Headers head;
   SharedBytes body;
@@ -19,6 +22,7 @@ struct Http2Call {
   bool is_overdue = false;
   HttpDone done;
   Timer timeout;
+  SharedControl control;  // Or null.
 
   // Of the present attempt.
   Http2Connection* connection = nullptr;

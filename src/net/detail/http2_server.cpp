@@ -12,7 +12,7 @@ class Http2Server final : public ServerProtocol, Http2Wire::Observer {
   explicit Http2Server(ServerSession& session)
       : session_(session),
         wire_(Http2Wire::End::server, session, *this),
-        idle_deadline_(session.idle_deadline()) {}
+        idle_deadline_(session.keep_alive_deadline()) {}
 
   size_t on_data(ByteView bytes) override {
     wire_.receive(bytes);
@@ -143,7 +143,7 @@ class Http2Server final : public ServerProtocol, Http2Wire::Observer {
     request->gauge->open = false;
     session_.count_body(request->counted_bytes, 0);
     requests_.erase(id);
-    idle_deadline_ = session_.idle_deadline();
+    idle_deadline_ = session_.keep_alive_deadline();
   }
 
   HttpMessage take_message(Request& request) {

@@ -14,18 +14,38 @@ unsigned status_for(const Error& error) {
 
 }  // namespace
 
-ServerSession::ServerSession(EventLoop& loop, const HttpServerOptions& options, Owner& owner,
-                             std::unique_ptr<Occupancy::Seat> seat)
-    : Channel(loop, options.tls, {kReadBytes, options.max_header_bytes + (64 << 10)}),
+ServerSession::ServerSession(const HttpServerOptions& options, Owner& owner,
+                             std::unique_ptr<Occupancy::Seat> seat, std::string network)
+    : Channel(owner.loop(), options.tls, {kReadBytes, options.max_header_bytes + (64 << 10)}),
       options_(options),
-      owner_(owner),
+      owner_(&owner),
       seat_(std::move(seat)),
-      handshake_deadline_(loop.now() + std::min(kHandshakeLimit, options.idle_limit)) {}
+      handshake_deadline_(loop().now() + std::min(kHandshakeLimit, options.idle_limit)),
+      network_(std::move(network)) {}
+
+EventLoop* ServerSession::leave_for() {
+  Owner* next = seat_ && tls().has_urgent_client() ? owner_->hand_over(*this) : nullptr;
+  if (next == nullptr) return nullptr;
+  seat_->keep();  // Only the first owner could evict it.
+  owner_ = next;
+  return &next->loop();
+}
 
 void ServerSession::on_established() {
   client_name_ = tls().peer_name();
   client_host_ = socket().remote_host();
+  if (options_.doorman != nullptr) {
+    admission_ = options_.doorman->admit_client(client_name_, network_);
+    if (!admission_) return abort({"unwanted", "the client was turned away"});
+  }
   protocol_ = tls().speaks_http2() ? serve_http2(*this) : serve_http1(*this);
+}
+
+// A protocol cannot be closed from inside its parser, so `screen` only leaves a mark.
+size_t ServerSession::on_data(ByteView bytes) {
+  const size_t used = protocol_->on_data(bytes);
+  if (is_unwanted_) abort({"unwanted", "the client was turned away"});
+  return used;
 }
 
 void ServerSession::on_written() {
@@ -34,7 +54,8 @@ void ServerSession::on_written() {
 
 void ServerSession::on_closed(const Error&) {
   if (protocol_) protocol_->on_closed();
-  owner_.on_ended(*this);
+  admission_.reset();
+  owner_->on_ended(*this);
 }
 
 void ServerSession::close_if_overdue(Instant now) {
@@ -50,6 +71,10 @@ Result<> ServerSession::check_admitted() const {
 }
 
 std::optional<HttpReply> ServerSession::screen(const HttpMessage& head) {
+  if (options_.doorman != nullptr && !options_.doorman->admits_request(client_name_)) {
+    is_unwanted_ = true;
+    return error_reply(429, "unwanted", "this client sends too much");
+  }
   std::optional<HttpReply> refusal;
   if (options_.screen) refusal = options_.screen(describe(head));
   if (!refusal) seat_->keep();
@@ -69,7 +94,7 @@ Result<> ServerSession::count_body(size_t& counted, size_t size) {
 
 void ServerSession::dispatch(RequestId id, std::shared_ptr<RequestGauge> gauge,
                              HttpMessage message) {
-  owner_.on_request(*this, id, std::move(gauge), describe(std::move(message)));
+  owner_->on_request(*this, id, std::move(gauge), describe(std::move(message)));
 }
 
 HttpRequest ServerSession::describe(HttpMessage message) const {

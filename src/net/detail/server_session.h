@@ -43,11 +43,15 @@ class ServerSession final : public Channel {
     virtual void on_request(ServerSession& session, RequestId id,
                             std::shared_ptr<RequestGauge> gauge, HttpRequest request) = 0;
     virtual void on_ended(ServerSession& session) = 0;
+    // Lets go of the session, and returns the owner of urgent ones. Null if there is none.
+    virtual Owner* hand_over(ServerSession& session) = 0;
+    virtual void take_over(ServerSession& session) = 0;
+    virtual EventLoop& loop() = 0;
   };
 
   // One with no `seat` only tells the client that the server is full.
-  ServerSession(EventLoop& loop, const HttpServerOptions& options, Owner& owner,
-                std::unique_ptr<Occupancy::Seat> seat);
+  ServerSession(const HttpServerOptions& options, Owner& owner,
+                std::unique_ptr<Occupancy::Seat> seat, std::string network);
 
   ServerProtocol& protocol() { return *protocol_; }
   void close_if_overdue(Instant now);
@@ -55,6 +59,9 @@ class ServerSession final : public Channel {
   // For the protocols.
   const HttpServerOptions& options() const { return options_; }
   Instant idle_deadline() const { return loop().now() + options_.idle_limit; }
+  Instant keep_alive_deadline() const {
+    return loop().now() + options_.keep_alive_limit.value_or(options_.idle_limit);
+  }
   Result<> check_admitted() const;
   // The refusal of a request, if its header alone earns one.
   std::optional<HttpReply> screen(const HttpMessage& head);
@@ -66,16 +73,21 @@ class ServerSession final : public Channel {
   static HttpReply refusal_for(const Error& error);
 
  private:
+  EventLoop* leave_for() override;
+  void on_arrived() override { owner_->take_over(*this); }
   void on_established() override;
-  size_t on_data(ByteView bytes) override { return protocol_->on_data(bytes); }
+  size_t on_data(ByteView bytes) override;
   void on_written() override;
   void on_closed(const Error& reason) override;
   HttpRequest describe(HttpMessage message) const;
 
   const HttpServerOptions& options_;
-  Owner& owner_;
+  Owner* owner_;
   const std::unique_ptr<Occupancy::Seat> seat_;
   const Instant handshake_deadline_;
+  const std::string network_;
+  std::shared_ptr<void> admission_;  // From the doorman.
+  bool is_unwanted_ = false;
   std::string client_name_;
   std::string client_host_;
   std::unique_ptr<ServerProtocol> protocol_;

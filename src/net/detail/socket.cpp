@@ -54,6 +54,8 @@ struct Socket::State {
 
 Socket::Socket(EventLoop& loop) : state_(std::make_unique<State>(loop.reactor().context)) {}
 
+Socket& Socket::operator=(Socket&&) noexcept = default;
+
 Socket::~Socket() = default;
 
 void Socket::adopt(Descriptor descriptor) {
@@ -106,6 +108,11 @@ void Socket::close() {
   state_->closed = true;
   if (state_->resolver) state_->resolver->cancel();
   state_->socket.close(ignored);
+}
+
+Descriptor Socket::release() {
+  ErrorCode ignored;
+  return Descriptor(state_->socket.release(ignored));
 }
 
 std::string Socket::remote_host() const {

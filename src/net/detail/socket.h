@@ -12,6 +12,7 @@ namespace pledger::net {
 class Socket {
  public:
   explicit Socket(EventLoop& loop);
+  Socket& operator=(Socket&& other) noexcept;
   ~Socket();
 
   void adopt(Descriptor descriptor);
@@ -21,6 +22,8 @@ class Socket {
   void limit_rate(uint32_t bytes_per_s);  // Of sending. 0 lifts the limit.
   void end_sending();
   void close();
+  // Gives up the connection, so that another loop can adopt it. Nothing may be under way.
+  Descriptor release();
 
   std::string remote_host() const;
 

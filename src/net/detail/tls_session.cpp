@@ -5,13 +5,24 @@
 #include "base/check.h"
 
 namespace pledger::net {
+namespace {
 
-TlsSession::TlsSession(const Tls& tls) : ssl_(SSL_new(tls.context())) {
+// ALPN lists. The second name only marks the client, so a server that does not know it still
+// agrees.
+constexpr std::string_view kHttp2 = "\x02h2";
+constexpr std::string_view kUrgentHttp2 = "\x02h2\x06urgent";
+
+}  // namespace
+
+TlsSession::TlsSession(const Tls& tls) {
+  if (tls.is_none()) return;
+  ssl_.reset(SSL_new(tls.context()));
   BIO* memory = BIO_new(memory_method());
   PLEDGER_CHECK(ssl_ && memory != nullptr);
   BIO_set_data(memory, this);
   BIO_set_init(memory, 1);
   SSL_set_bio(ssl_.get(), memory, memory);
+  SSL_set_app_data(ssl_.get(), this);
   if (const ParsedIdentity* own = tls.own_identity()) {
     PLEDGER_CHECK(
         SSL_use_cert_and_key(ssl_.get(), own->certificate(), own->key.get(), nullptr, 1) == 1);
@@ -23,16 +34,14 @@ const BIO_METHOD* TlsSession::memory_method() {
   static const BIO_METHOD* const kMethod = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "session");
     BIO_meth_set_read(method, [](BIO* bio, char* out, int wanted) {
-      ByteView& incoming = static_cast<TlsSession*>(BIO_get_data(bio))->incoming_;
+      auto& session = *static_cast<TlsSession*>(BIO_get_data(bio));
       BIO_clear_retry_flags(bio);
-      if (incoming.empty()) {
+      if (session.incoming_.empty()) {
         BIO_set_retry_read(bio);
         return -1;
       }
-      const size_t size = std::min(incoming.size(), static_cast<size_t>(wanted));
-      std::memcpy(out, incoming.data(), size);
-      incoming = incoming.subspan(size);
-      return static_cast<int>(size);
+      return static_cast<int>(
+          session.take_incoming({reinterpret_cast<uint8_t*>(out), static_cast<size_t>(wanted)}));
     });
     BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
       Bytes& outgoing = static_cast<TlsSession*>(BIO_get_data(bio))->outgoing_;
@@ -47,9 +56,19 @@ const BIO_METHOD* TlsSession::memory_method() {
   return kMethod;
 }
 
-void TlsSession::begin_as_server() { SSL_set_accept_state(ssl_.get()); }
+size_t TlsSession::take_incoming(std::span<uint8_t> into) {
+  const size_t size = std::min(incoming_.size(), into.size());
+  std::copy_n(incoming_.begin(), size, into.begin());
+  incoming_ = incoming_.subspan(size);
+  return size;
+}
+
+void TlsSession::begin_as_server() {
+  if (ssl_) SSL_set_accept_state(ssl_.get());
+}
 
 void TlsSession::begin_as_client(const std::string& host) {
+  PLEDGER_CHECK(ssl_ != nullptr);
   SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
   X509_VERIFY_PARAM* checks = SSL_get0_param(ssl_.get());
   if (!host.empty() && X509_VERIFY_PARAM_set1_ip_asc(checks, host.c_str()) != 1) {
@@ -60,13 +79,26 @@ void TlsSession::begin_as_client(const std::string& host) {
   SSL_connect(ssl_.get());
 }
 
-bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }
+bool TlsSession::is_established() const { return !ssl_ || SSL_is_init_finished(ssl_.get()) == 1; }
 
-void TlsSession::offer_only_http2() {
-  PLEDGER_CHECK(SSL_set_alpn_protos(ssl_.get(), as_bytes("\x02h2").data(), 3) == 0);
+void TlsSession::offer_http2(bool is_urgent) {
+  const ByteView offer = as_bytes(is_urgent ? kUrgentHttp2 : kHttp2);
+  PLEDGER_CHECK(SSL_set_alpn_protos(ssl_.get(), offer.data(), offer.size()) == 0);
+}
+
+// A client gets HTTP/2 only if it offers no other version, so browsers and curl keep to HTTP/1.1.
+int TlsSession::choose_protocol(SSL* ssl, const uint8_t** chosen, uint8_t* size,
+                                const uint8_t* offered, unsigned offered_size, void*) {
+  const std::string_view offer = as_text({offered, offered_size});
+  if (offer != kHttp2 && offer != kUrgentHttp2) return SSL_TLSEXT_ERR_NOACK;
+  static_cast<TlsSession*>(SSL_get_app_data(ssl))->has_urgent_client_ = offer == kUrgentHttp2;
+  *size = offered[0];
+  *chosen = offered + 1;
+  return SSL_TLSEXT_ERR_OK;
 }
 
 bool TlsSession::speaks_http2() const {
+  if (!ssl_) return false;
   const uint8_t* name = nullptr;
   unsigned size = 0;
   SSL_get0_alpn_selected(ssl_.get(), &name, &size);
@@ -74,6 +106,7 @@ bool TlsSession::speaks_http2() const {
 }
 
 Result<size_t> TlsSession::decrypt(std::span<uint8_t> plain) {
+  if (!ssl_) return take_incoming(plain);
   if (incoming_.empty() && SSL_pending(ssl_.get()) == 0) return 0;
   size_t size = 0;
   ERR_clear_error();
@@ -85,6 +118,10 @@ Result<size_t> TlsSession::decrypt(std::span<uint8_t> plain) {
 }
 
 Result<> TlsSession::encrypt(ByteView plain) {
+  if (!ssl_) {
+    outgoing_.insert(outgoing_.end(), plain.begin(), plain.end());
+    return {};
+  }
   size_t written = 0;
   if (plain.empty() || SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) == 1) {
     return {};
@@ -119,7 +156,7 @@ std::optional<Fingerprint> TlsSession::peer_root() const {
 }
 
 std::string TlsSession::peer_name() const {
-  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  const X509* certificate = ssl_ ? SSL_get0_peer_certificate(ssl_.get()) : nullptr;
   return certificate != nullptr ? common_name_of(certificate) : std::string();
 }
 

@@ -19,8 +19,13 @@ class TlsSession {
   // With an empty `host`, any name will do.
   void begin_as_client(const std::string& host);
   bool is_established() const;
-  void offer_only_http2();
+
+  // An urgent client asks the server to keep its connection apart from bulk transfers.
+  void offer_http2(bool is_urgent);
+  static int choose_protocol(SSL* ssl, const uint8_t** chosen, uint8_t* size,
+                             const uint8_t* offered, unsigned offered_size, void*);
   bool speaks_http2() const;
+  bool has_urgent_client() const { return has_urgent_client_; }
 
   // The view must last until `decrypt` has returned 0.
   void receive(ByteView encrypted) { incoming_ = encrypted; }
@@ -36,9 +41,11 @@ class TlsSession {
 
  private:
   static const BIO_METHOD* memory_method();
+  size_t take_incoming(std::span<uint8_t> into);
   Error describe_failure() const;
 
-  Owned<SSL, SSL_free> ssl_;
+  Owned<SSL, SSL_free> ssl_;  // Null with Tls::none, and the bytes then pass unchanged.
+  bool has_urgent_client_ = false;
   ByteView incoming_;
   Bytes outgoing_;
 };

@@ -1,0 +1,10 @@
+#pragma once
+
+namespace pledger::net {
+
+// As nice values. Beside busy normal threads, `lower` gets half as much time, and `low` a tenth.
+enum class Priority { normal = 0, lower = 3, low = 10 };
+
+void lower_this_thread_to(Priority priority);
+
+}  // namespace pledger::net
