@@ -12,4 +12,3 @@ write_example(validator.toml config validator peers=a.example:7400,b.example:740
 write_example(relay.toml config relay ${validators})
 write_example(status.toml config status ${validators})
 write_example(wallet.toml config wallet relays=relay-1.example:7500,relay-2.example:7500)
-write_example(haproxy.cfg relay show --config ${folder}/relay.toml)

@@ -2,9 +2,9 @@
 #include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
+#include <fstream>
 #include <random>
 
-#include "../meters.h"
 #include "base/percentile.h"
 #include "protocol/routes.h"
 #include "relay/test_rig.h"
@@ -35,7 +35,8 @@ class Driver {
     for (uint32_t member = index; member < options.members; member += options.loops) {
       clients_.push_back(net::HttpClient::open(loop_, {.server = rig.config.listen,
                                                        .tls = rig.member(std::to_string(member)),
-                                                       .http2 = !options.http1}));
+                                                       .http2 = !options.http1,
+                                                       .is_urgent = true}));
     }
   }
 
@@ -102,6 +103,19 @@ void report(const Options& options, const std::vector<std::unique_ptr<Driver>>& 
       relay_cpu_s / options.seconds);
 }
 
+// The relay runs in this process, so its threads are told apart by name.
+double relay_cpu_seconds() {
+  double seconds = 0;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    double running_ns = 0;
+    std::ifstream(thread.path() / "comm") >> name;
+    std::ifstream(thread.path() / "schedstat") >> running_ns;
+    if (name == "calls" || name == "feed" || name == "readers") seconds += running_ns / 1e9;
+  }
+  return seconds;
+}
+
 void run(const Options& options) {
   net::EventLoop holder("holder");
   relay::TestRig rig(
@@ -112,17 +126,15 @@ void run(const Options& options) {
   for (uint32_t id = 0; id < options.paused; ++id) rig.pause(id);
   rig.config.threads = options.relay_threads;
   PLEDGER_CHECK(rig.start());
-  clockid_t relay_clock{};
-  clock_getcpuclockid(rig.haproxy->id(), &relay_clock);
 
   std::vector<std::unique_ptr<Driver>> drivers;
   while (drivers.size() < options.loops)
     drivers.push_back(std::make_unique<Driver>(options, rig, drivers.size()));
   for (const auto& driver : drivers) driver->start();
   std::this_thread::sleep_for(std::chrono::seconds(options.warm_up_seconds));
-  const double before = seconds_of(relay_clock);
+  const double before = relay_cpu_seconds();
   std::this_thread::sleep_for(std::chrono::seconds(options.seconds));
-  const double relay_cpu_s = seconds_of(relay_clock) - before;
+  const double relay_cpu_s = relay_cpu_seconds() - before;
   std::this_thread::sleep_for(2500ms);
   report(options, drivers, relay_cpu_s);
 }

@@ -146,6 +146,8 @@ void add_plan_options(CLI::App& verb, Options& options) {
                   "History that each validator keeps whole. The run ends once the rest is coded")
       ->check(CLI::NonNegativeNumber);
   verb.add_option("--relays", options.plan.relays, "How many; default 2");
+  verb.add_option("--relay-mbit", options.plan.relay_mbit,
+                  "Each relay sends at most this many megabits of feed a second");
   verb.add_flag("--real-wallet", options.serves_busiest,
                 "The busiest party is a pledger wallet process, called over HTTPS");
   verb.add_flag("--wallet-group", options.is_group, "The same, as a group of three processes");

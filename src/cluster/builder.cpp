@@ -158,7 +158,8 @@ class Builder {
                          .metrics_listen = listen_address(address.plus(1), remote),
                          .member_authority = kOfficeCertificateFile,
                          .charter = kCharterFile,
-                         .validators = layout_.addresses().validators};
+                         .validators = layout_.addresses().validators,
+                         .feed_mbit = plan_.relay_mbit};
     // A wallet's rate follows its prover's.
     if (plan_.has_fast_senders || plan_.proving_time < Plan{}.proving_time) {
       config.calls_per_second = kCallsOfFastSenders;

@@ -36,6 +36,7 @@ struct Plan {
   consortium::TestConsortium consortium;
   uint32_t validators = 5;
   uint32_t relays = 2;
+  uint32_t relay_mbit = 0;  // Each one's `feed_mbit`.
   // If given, these replace the counts: each part's host and first port, at which it listens on
   // every interface. Otherwise parts listen on free ports of the loopback interface.
   std::vector<net::Address> validator_hosts;

@@ -42,15 +42,23 @@ Result<net::Tls> trust_members(const ledger::ValidatorSet& set) {
   return net::Tls::make(options);
 }
 
-ledger::SharedSet ask_for_updates(ledger::SharedSet set, std::span<const net::Address> addresses) {
+Result<net::Tls> trust_one(const ledger::ValidatorInfo& validator) {
+  return net::Tls::make({.roots_pem = {validator.authority_pem}, .any_host = true});
+}
+
+const net::Tls& trust_anyone() {
   static const net::Tls kAnyone =
       net::Tls::make({.any_host = true, .admits_strangers = true}).value();
+  return kAnyone;
+}
+
+ledger::SharedSet ask_for_updates(ledger::SharedSet set, std::span<const net::Address> addresses) {
   const net::HttpRequest request{.target = protocol::updates_path(set->version())};
   std::vector<std::future<Bytes>> bodies;
   bodies.reserve(addresses.size());
   for (const net::Address& address : addresses) {
     bodies.push_back(std::async(std::launch::async, [&] {
-      const auto response = net::fetch(address, kAnyone, request, kPatience);
+      const auto response = net::fetch(address, trust_anyone(), request, kPatience);
       return response ? response->body : Bytes{};
     }));
   }

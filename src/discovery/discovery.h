@@ -19,6 +19,9 @@ net::Address address_of(const ledger::ValidatorSet& set, std::span<const net::Ad
 
 // Trusts each member by its root, wherever it runs.
 Result<net::Tls> trust_members(const ledger::ValidatorSet& set);
+Result<net::Tls> trust_one(const ledger::ValidatorInfo& validator);
+// Only for fetching updates, which prove themselves.
+const net::Tls& trust_anyone();
 
 // Asks these HTTPS addresses at once, and blocks for two seconds at most. Updates prove themselves,
 // so it does not matter who answers.

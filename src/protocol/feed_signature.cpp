@@ -35,14 +35,16 @@ std::string sign_feed(uint32_t validator, const crypto::Signer& signer,
   return to_hex(encode_versioned(kFeedSignatureVersion, made));
 }
 
-bool is_signed_feed(const ledger::ValidatorSet& validators, std::span<const ByteView> scan_files,
-                    std::string_view signature) {
+std::optional<uint32_t> signer_of_feed(const ledger::ValidatorSet& validators,
+                                       std::span<const ByteView> scan_files,
+                                       std::string_view signature) {
   const auto given =
       decode_versioned<FeedSignature>(kFeedSignatureVersion, from_hex(signature).value_or(Bytes{}));
-  if (!given || !validators.is_member(given->validator)) return false;
+  if (!given || !validators.is_member(given->validator)) return std::nullopt;
   const auto last = end_of_chain(scan_files);
-  return last && crypto::is_signed_by(validators.ever()[given->validator].info.signer,
-                                      message_of(*last), given->signature);
+  const bool holds = last && crypto::is_signed_by(validators.ever()[given->validator].info.signer,
+                                                  message_of(*last), given->signature);
+  return holds ? std::optional(given->validator) : std::nullopt;
 }
 
 }  // namespace pledger::protocol

@@ -15,9 +15,10 @@ inline constexpr const char* kFeedSignatureHeader = "Seal-Signature";
 std::string sign_feed(uint32_t validator, const crypto::Signer& signer,
                       const ledger::SealHeader& last);
 
-// Whether the files' headers form a chain, and a present member signed the last. One that has been
-// removed counts for nothing, even for old seals, since its key may have leaked.
-bool is_signed_feed(const ledger::ValidatorSet& validators, std::span<const ByteView> scan_files,
-                    std::string_view signature);
+// The present member that signed the last file's header, if the headers form a chain. One that has
+// been removed counts for nothing, even for old seals, since its key may have leaked.
+std::optional<uint32_t> signer_of_feed(const ledger::ValidatorSet& validators,
+                                       std::span<const ByteView> scan_files,
+                                       std::string_view signature);
 
 }  // namespace pledger::protocol

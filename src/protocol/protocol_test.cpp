@@ -38,18 +38,18 @@ TEST(FeedSignature, CoversEverySealOfTheReplyAndOnlyAValidatorCanMakeIt) {
   const ledger::SealHeader& last = chain.seals.back().header;
   std::array<ByteView, 2> files{chain.seals.front().files[0], chain.seals.back().files[0]};
   const std::string signature = sign_feed(1, validator, last);
-  EXPECT_TRUE(is_signed_feed(keys, files, signature));
-  EXPECT_FALSE(is_signed_feed(keys, files, ""));
-  EXPECT_FALSE(is_signed_feed(keys, files, sign_feed(2, validator, last)));
+  EXPECT_EQ(signer_of_feed(keys, files, signature), 1);
+  EXPECT_FALSE(signer_of_feed(keys, files, ""));
+  EXPECT_FALSE(signer_of_feed(keys, files, sign_feed(2, validator, last)));
   EXPECT_FALSE(
-      is_signed_feed(keys, files, sign_feed(1, crypto::Signer(crypto::random_key()), last)));
-  EXPECT_FALSE(is_signed_feed(keys, std::span(files).first(1), signature));
+      signer_of_feed(keys, files, sign_feed(1, crypto::Signer(crypto::random_key()), last)));
+  EXPECT_FALSE(signer_of_feed(keys, std::span(files).first(1), signature));
 
   ledger::Seal forged = ledger::read_seal(chain.seals.front().files).value();
   ++forged.header.unix_time_ms;
   const ledger::SealFiles forged_files = ledger::encode_seal(forged);
   files[0] = forged_files[0];
-  EXPECT_FALSE(is_signed_feed(keys, files, signature));
+  EXPECT_FALSE(signer_of_feed(keys, files, signature));
 }
 
 TEST(Envelope, RepliesHaveOneSizeAndBelongToOneCall) {

@@ -15,6 +15,7 @@ constexpr std::string_view kUpdatesPrefix = "/v1/validators/";
 constexpr std::string_view kFeedPrefix = "/v1/seals/";
 constexpr std::array<std::string_view, ledger::kParts.size()> kPartNames{"scan", "detail",
                                                                          "evidence"};
+constexpr std::string_view kHeaderName = "header";
 
 template <class Number>
 std::optional<Number> parse_number(std::string_view text) {
@@ -42,7 +43,7 @@ std::optional<uint64_t> parse_updates_path(std::string_view path) {
 
 std::string feed_path(const FeedRange& range) {
   return fmt::format("{}{}/{}/{}", kFeedPrefix, range.first, range.count,
-                     kPartNames[index_of(range.part)]);
+                     range.is_header_only ? kHeaderName : kPartNames[index_of(range.part)]);
 }
 
 std::optional<FeedRange> parse_feed_path(std::string_view path) {
@@ -52,12 +53,13 @@ std::optional<FeedRange> parse_feed_path(std::string_view path) {
   if (words.size() != 3) return std::nullopt;
   const auto first = parse_number<ledger::SealNumber>(words[0]);
   const auto count = parse_number<uint32_t>(words[1]);
-  const auto* part = std::ranges::find(kPartNames, words[2]);
+  const bool is_header_only = words[2] == kHeaderName;
+  const auto* part = is_header_only ? kPartNames.begin() : std::ranges::find(kPartNames, words[2]);
   if (!first || *first == 0 || *first > UINT64_MAX - kMaxFeedSeals || !count || *count == 0 ||
       *count > kMaxFeedSeals || part == kPartNames.end()) {
     return std::nullopt;
   }
-  return FeedRange{*first, *count, ledger::kParts[part - kPartNames.begin()]};
+  return FeedRange{*first, *count, ledger::kParts[part - kPartNames.begin()], is_header_only};
 }
 
 void append_feed_file(Bytes& body, ByteView file) { append_encoded(body, file); }

@@ -19,21 +19,27 @@ inline constexpr const char* kFaultHeader = "Pledger-Fault";
 // one, at most COUNT, and no more once kMaxFeedBytes is passed. If FIRST is not sealed yet, the
 // validator holds the request for up to kFeedHoldMs, and then answers 204. A reply with all COUNT
 // seals is immutable, and any HTTP cache may keep it. Scan files come with a feed signature.
+// The PART `header` gives scan files that end after their headers.
 struct FeedRange {
   ledger::SealNumber first = 1;
   uint32_t count = 1;
   ledger::Part part = ledger::Part::scan;
-  bool operator==(const FeedRange&) const = default;
+  bool is_header_only = false;
+  auto operator<=>(const FeedRange&) const = default;
 };
 
 inline constexpr size_t kMaxFeedBytes = 4 << 20;
 inline constexpr uint32_t kMaxFeedSeals = 1024;
 inline constexpr int kFeedHoldMs = 1000;
-// Ask another validator. Unlike 503, it does not make a relay take this one for failed.
+// Too many are reading old seals, so ask another validator.
 inline constexpr int kFeedBusyStatus = 425;
 
 std::string feed_path(const FeedRange& range);
 std::optional<FeedRange> parse_feed_path(std::string_view path);
+
+// Relays probe validators with a GET of this. Unless the validator is recovering, the body is the
+// number of its newest seal, in decimal. The status is 200 if it is in a quorum, and otherwise 503.
+inline constexpr const char* kNewestSealPath = "/v1/newest-seal";
 
 // GET /v1/validators/FIRST. Status 200 carries the updates of the validators' set from number FIRST
 // on, as ledger::encode_updates gives them. The feed has them too, but its signer may be a joiner.

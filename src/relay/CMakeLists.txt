@@ -1,1 +1,2 @@
-pledger_part(relay DEPS pledger_config pledger_discovery pledger_process pledger_protocol pledger_net)
+pledger_part(relay
+  DEPS pledger_config pledger_discovery pledger_fanout absl::node_hash_map PkgConfig::prometheus)

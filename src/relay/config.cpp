@@ -1,6 +1,5 @@
 #include "relay/config.h"
 
-#include <fmt/format.h>
 #include "base/files.h"
 #include "discovery/discovery.h"
 
@@ -23,16 +22,21 @@ config::Settings settings_of(Config& config) {
        "Each founder's HTTPS address, in the charter's order, as \"HOST:PORT\". Those who joined "
        "later are found through these, and may be listed after them.",
        kRequired},
-      {"scratch", &config.scratch, "A folder for the files that are written for HAProxy."},
+      {"scratch", &config.scratch, "A folder in which the relay notes who the validators are."},
       {"calls_per_second", &config.calls_per_second,
        "The most that one member may send to validators. More get status 429. A wallet sends about "
        "one for each of its cores."},
       {"feed_mib_per_second", &config.feed_mib_per_second,
        "The most that one member may read of the feed, as it does in a restore."},
+      {"feed_mbit", &config.feed_mbit,
+       "The most megabits of feed that it sends in a second. Set it a little below the link's "
+       "rate, so that calls never wait behind the feed. With 0 it follows the demand."},
+      {"feed_only", &config.feed_only,
+       "Refuse calls. Wallets then list this relay under `feed_relays`."},
       {"barred", &config.barred,
        "Names of certificates to refuse, such as a stolen one's. Issue its successor under a new "
        "name."},
-      {"threads", &config.threads, "0 is one for each core."}};
+      {"threads", &config.threads, "How many threads send the feed. 0 is one for each core."}};
 }
 
 Result<ledger::SharedSet> load_validators(const Config& config) {
@@ -40,15 +44,6 @@ Result<ledger::SharedSet> load_validators(const Config& config) {
   PLEDGER_TRY(charter);
   PLEDGER_TRY(discovery::check_count(*charter, config.validators));
   return discovery::load_set(*charter, config.scratch / kSetFile);
-}
-
-Config with_addresses_of(const ledger::ValidatorSet& validators, Config config) {
-  std::vector<net::Address>& addresses = config.validators;
-  while (addresses.size() < validators.ever().size()) {
-    addresses.push_back(discovery::address_of(validators, addresses, addresses.size()));
-  }
-  addresses.resize(validators.ever().size());
-  return config;
 }
 
 }  // namespace pledger::relay

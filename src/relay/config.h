@@ -16,6 +16,8 @@ struct Config {
   std::filesystem::path scratch = "scratch";
   uint32_t calls_per_second = 200;
   uint32_t feed_mib_per_second = 192;
+  uint32_t feed_mbit = 0;
+  bool feed_only = false;
   std::vector<std::string> barred;
   uint32_t threads = 0;
 };
@@ -26,7 +28,5 @@ inline constexpr const char* kSetFile = "validator-set";  // In the scratch fold
 
 // As this relay last knew them.
 Result<ledger::SharedSet> load_validators(const Config& config);
-// Its `validators` then has one address for every id that there has been.
-Config with_addresses_of(const ledger::ValidatorSet& validators, Config config);
 
 }  // namespace pledger::relay

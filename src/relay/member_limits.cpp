@@ -1,114 +1,145 @@
 #include "relay/member_limits.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
-#include <algorithm>
-
-#include "protocol/routes.h"
+#include <nlohmann/json.hpp>
 
 namespace pledger::relay {
 namespace {
 
+using namespace std::chrono_literals;
+
 // Counts that are not said to be per second, or at once, are over this period.
-constexpr uint32_t kPeriodSeconds = 10;
+constexpr Duration kPeriod = 10s;
 constexpr uint32_t kWastedHandshakes = 1000;
 constexpr uint32_t kUsualHandshakes = 100;
-constexpr uint32_t kConnectionsAtOnce = 64;
-constexpr uint32_t kFaultsAtOneValidator = 5;
+constexpr int kConnectionsAtOnce = 64;
+constexpr uint32_t kInvalidCallsAtOneValidator = 5;
 constexpr uint32_t kReadsPerSecond = 100;
-constexpr uint32_t kReadsAtOnce = 24;
+constexpr int kReadsAtOnce = 24;
 // Only an act is larger. The relay cannot see what one will cost, so it counts them apart.
-constexpr uint32_t kLargeCallBytes = 16 << 10;
+constexpr size_t kLargeCallBytes = 16 << 10;
 constexpr uint32_t kCallsForEachLargeCall = 100;
-constexpr uint32_t kFeedPeriodSeconds = 4;
+constexpr uint32_t kSecondsOfFeedAtOnce = 4;
 
-constexpr std::string_view kConnectionRules =
-    R"(  # Only rules that raise the level are logged, and they name a member at most once in a period.
-  log global
-  log-format "member %[ssl_c_s_dn(CN),json(utf8s)] %[var(txn.offence)]"
-  timeout tarpit 250ms
-  # A handshake costs the relay more than its sender. One is wasted unless it proves a member in
-  # good standing, so any number of members may share an address.
-  tcp-request connection track-sc0 src,ipmask(32,64) table addresses
-  tcp-request connection set-var(sess.useful) sc_gpc1_rate(0)
-  tcp-request connection reject if {{ sc_gpc0_rate(0),sub(sess.useful) ge {wasted_handshakes} }}
-  tcp-request connection sc-inc-gpc0(0)
-  acl is_flooding sc_http_req_rate(1) gt {flood}
-  tcp-request session track-sc1 ssl_c_s_dn(CN) table by-member
-  tcp-request session reject if is_flooding or {{ sc_conn_cur(1) gt {connections} }}
-  tcp-request session sc-inc-gpc1(0) if {{ sc_conn_rate(1) le {usual_handshakes} }}
-  acl is_offending var(txn.offence) -m found
-  acl was_named sc_get_gpt0(1),sub(txn.period) eq 0
-  http-request set-var(txn.period) date,div({period})
-  # Even refusals take time, so a member that ignores them loses its connections.
-  http-request set-var(txn.offence) str("is cut off: it floods the relay") if is_flooding
-  http-request set-log-level warning if is_flooding !was_named
-  http-request sc-set-gpt0(1) var(txn.period) if is_flooding
-  http-request reject if is_flooding)";
-
-constexpr std::string_view kRequestRules =
-    R"(  acl is_large req.hdr_val(content-length) gt {large_bytes}
-  # Faults count for one validator, so one that lies can turn a member away only from itself.
-  http-request set-var-fmt(txn.pair) "%[path] %[ssl_c_s_dn(CN)]" if is_call
-  http-request set-var(txn.offence) str("is limited: too many calls") if is_call {{ sc_gpc_rate(0,1) ge {calls} }}
-  http-request set-var(txn.offence) str("is limited: too many large calls") if is_large {{ sc_gpc_rate(1,1) ge {large_calls} }}
-  http-request set-var(txn.offence) str("is limited: too many invalid calls") if is_call {{ var(txn.pair),table_gpc0_rate(faults) ge {faults} }}
-  http-request set-var(txn.offence) str("is limited: too many feed requests") if is_feed {{ sc_gpc_rate(2,1) ge {reads} }}
-  http-request set-var(txn.offence) str("is limited: too many feed requests at once") if is_feed {{ ssl_c_s_dn(CN),table_conn_cur(readers) ge {reads_at_once} }}
-  http-request set-var(txn.offence) str("is limited: too many bytes of the feed") if is_feed {{ sc_bytes_out_rate(1) gt {feed_bytes} }}
-  http-request set-log-level warning if is_offending !was_named
-  http-request sc-set-gpt0(1) var(txn.period) if is_offending
-  http-request tarpit {too_fast} if is_offending
-  # Only what is passed on counts, so a member that asks for too much still gets its share.
-  http-request sc-inc-gpc(0,1) if is_call
-  http-request sc-inc-gpc(1,1) if is_large
-  http-request sc-inc-gpc(2,1) if is_feed
-  http-request track-sc2 var(txn.pair) table faults if is_call
-  http-request track-sc2 ssl_c_s_dn(CN) table readers if is_feed
-  http-response set-var(txn.offence) str("sent an invalid call") if {{ res.hdr({fault_header}) -m found }}
-  http-response sc-inc-gpc0(2) if is_offending
-  http-response set-log-level warning if is_offending !was_named
-  http-response sc-set-gpt0(1) var(txn.period) if is_offending)";
-
-constexpr std::string_view kTables = R"(backend addresses
-  stick-table type ipv6 size 1m expire {expiry}s store gpc0_rate({period}s),gpc1_rate({period}s)
-
-backend by-member
-  stick-table type string len 256 size 1m expire {expiry}s store conn_cur,conn_rate({period}s),http_req_rate({period}s),bytes_out_rate({feed_period}s),gpc_rate(3,1s),gpt0
-
-backend faults
-  stick-table type string len 288 size 1m expire {expiry}s store gpc0_rate({period}s)
-
-backend readers
-  stick-table type string len 256 size 1m expire {expiry}s store conn_cur)";
+// A certificate's name may hold anything, and must not break the log's lines.
+std::string printable(const std::string& name) {
+  const std::string quoted =
+      nlohmann::json(name).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  return quoted.substr(1, quoted.size() - 2);
+}
 
 }  // namespace
 
-MemberLimits member_limits(const Config& config) {
-  using fmt::arg;
-  const uint64_t calls = config.calls_per_second;
-  return {
-      fmt::format(kConnectionRules, arg("period", kPeriodSeconds),
-                  arg("wasted_handshakes", kWastedHandshakes),
-                  arg("usual_handshakes", kUsualHandshakes), arg("connections", kConnectionsAtOnce),
-                  arg("flood", 2 * (calls + kReadsPerSecond) * kPeriodSeconds)),
-      fmt::format(
-          kRequestRules, arg("calls", calls), arg("large_bytes", kLargeCallBytes),
-          arg("large_calls", 1 + calls / kCallsForEachLargeCall),
-          arg("faults", kFaultsAtOneValidator), arg("fault_header", protocol::kFaultHeader),
-          arg("reads", kReadsPerSecond), arg("reads_at_once", kReadsAtOnce),
-          arg("feed_bytes", uint64_t{config.feed_mib_per_second} * kFeedPeriodSeconds << 20),
-          arg("too_fast",
-              error_reply(429, "too_many_calls", "this member is past a limit; slow down"))),
-      fmt::format(kTables, arg("period", kPeriodSeconds), arg("expiry", 2 * kPeriodSeconds),
-                  arg("feed_period", kFeedPeriodSeconds)),
-      static_cast<uint32_t>(std::clamp<uint64_t>(2 * calls, 512, 2048))};
+MemberLimits::Member::Member(const Options& options)
+    : handshakes(kUsualHandshakes, kPeriod),
+      requests(2.0 * (options.calls_per_second + kReadsPerSecond) * (kPeriod / 1s), kPeriod),
+      calls(options.calls_per_second, 1s),
+      large_calls(1 + std::floor(1.0 * options.calls_per_second / kCallsForEachLargeCall), 1s),
+      reads(kReadsPerSecond, 1s),
+      bytes_read(0x1p20 * options.feed_mib_per_second * kSecondsOfFeedAtOnce,
+                 kSecondsOfFeedAtOnce * 1s),
+      log_lines(1, kPeriod) {}
+
+MemberLimits::Member& MemberLimits::find(const std::string& name) {
+  return members_.try_emplace(name, options_).first->second;
 }
 
-std::string error_reply(int status, std::string_view code, std::string_view message) {
-  return fmt::format(
-      R"(status {} content-type application/json string '{{"error":{{"code":"{}","message":"{}"}}}}')",
-      status, code, message);
+bool MemberLimits::report(const std::string& name, Member& member, std::string_view offence) {
+  if (!member.log_lines.has_room(clock_.now())) return false;
+  member.log_lines.use(clock_.now());
+  spdlog::warn("member {} {}", printable(name), offence);
+  return false;
+}
+
+// A handshake costs the relay more than its sender. Each counts as wasted until it has proved a
+// member in good standing, so any number of members may share an address.
+bool MemberLimits::admits_network(const std::string& network) {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = clock_.now();
+  if (now >= next_sweep_) {
+    next_sweep_ = now + kPeriod;
+    absl::erase_if(wasted_handshakes_,
+                   [&](const auto& entry) { return entry.second.is_unused(now); });
+  }
+  Allowance& wasted =
+      wasted_handshakes_.try_emplace(network, kWastedHandshakes, kPeriod).first->second;
+  if (!wasted.has_room(now)) return false;
+  wasted.use(now);
+  return true;
+}
+
+std::shared_ptr<void> MemberLimits::admit_client(const std::string& name,
+                                                 const std::string& network) {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = clock_.now();
+  Member& member = find(name);
+  if (!member.requests.has_room(now) || member.connections.use_count() > kConnectionsAtOnce)
+    return nullptr;
+  const auto wasted = wasted_handshakes_.find(network);
+  if (wasted != wasted_handshakes_.end() && member.handshakes.has_room(now))
+    wasted->second.give_back();
+  member.handshakes.use(now);
+  return member.connections;
+}
+
+// Even refusals take time, so a member that ignores them loses its connections for a while.
+bool MemberLimits::admits_request(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = clock_.now();
+  Member& member = find(name);
+  if (member.requests.has_room(now)) {
+    member.requests.use(now);
+    return true;
+  }
+  member.requests.use(now, HUGE_VAL);
+  return report(name, member, "is cut off: it floods the relay");
+}
+
+bool MemberLimits::admits_call(const std::string& name, uint32_t validator, size_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = clock_.now();
+  Member& member = find(name);
+  const bool is_large = bytes > kLargeCallBytes;
+  const auto invalid = member.invalid_calls.find(validator);
+  if (invalid != member.invalid_calls.end() && !invalid->second.has_room(now))
+    return report(name, member, "is limited: too many invalid calls");
+  if (is_large && !member.large_calls.has_room(now))
+    return report(name, member, "is limited: too many large calls");
+  if (!member.calls.has_room(now)) return report(name, member, "is limited: too many calls");
+  member.calls.use(now);
+  if (is_large) member.large_calls.use(now);
+  return true;
+}
+
+void MemberLimits::on_invalid_call(const std::string& name, uint32_t validator) {
+  const std::scoped_lock lock(mutex_);
+  Member& member = find(name);
+  member.invalid_calls.try_emplace(validator, kInvalidCallsAtOneValidator, kPeriod)
+      .first->second.use(clock_.now());
+  report(name, member, "sent an invalid call");
+}
+
+std::shared_ptr<void> MemberLimits::admit_read(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  const Instant now = clock_.now();
+  Member& member = find(name);
+  if (!member.bytes_read.has_room(now)) {
+    report(name, member, "is limited: too many bytes of the feed");
+  } else if (member.open_reads.use_count() > kReadsAtOnce) {
+    report(name, member, "is limited: too many feed requests at once");
+  } else if (!member.reads.has_room(now)) {
+    report(name, member, "is limited: too many feed requests");
+  } else {
+    member.reads.use(now);
+    return member.open_reads;
+  }
+  return nullptr;
+}
+
+void MemberLimits::on_read(const std::string& name, size_t bytes) {
+  const std::scoped_lock lock(mutex_);
+  find(name).bytes_read.use(clock_.now(), static_cast<double>(bytes));
 }
 
 }  // namespace pledger::relay

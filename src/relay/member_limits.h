@@ -1,20 +1,66 @@
-// The part of HAProxy's configuration that keeps one member from harming the others.
 #pragma once
 
-#include "relay/config.h"
+#include <absl/container/node_hash_map.h>
+
+#include <map>
+#include <mutex>
+
+#include "net/http_server.h"
+#include "relay/allowance.h"
 
 namespace pledger::relay {
 
-struct MemberLimits {
-  std::string connection_rules;  // For the frontend, before any rule on requests.
-  std::string request_rules;     // For requests that match the ACL `is_call` or `is_feed`.
-  std::string tables;            // Sections of their own.
-  uint32_t streams = 0;          // At once, on one connection.
+// Keeps one member from harming the others. Members are counted by the names in their certificates.
+// The log names one only if it breaks a limit, since a record of who called when is what the relay
+// exists to avoid. Any thread may use it.
+class MemberLimits final : public net::Doorman {
+ public:
+  struct Options {
+    uint32_t calls_per_second = 0;
+    uint32_t feed_mib_per_second = 0;
+  };
+
+  MemberLimits(const Loop& clock, const Options& options) : clock_(clock), options_(options) {}
+
+  bool admits_network(const std::string& network) override;
+  std::shared_ptr<void> admit_client(const std::string& name, const std::string& network) override;
+  bool admits_request(const std::string& name) override;
+
+  // Only what is admitted counts, so a member that asks for too much still gets its share.
+  bool admits_call(const std::string& name, uint32_t validator, size_t bytes);
+  void on_invalid_call(const std::string& name, uint32_t validator);
+  // Null if it is refused. The request counts as open for as long as the result lives.
+  std::shared_ptr<void> admit_read(const std::string& name);
+  void on_read(const std::string& name, size_t bytes);
+
+ private:
+  struct Member {
+    explicit Member(const Options& options);
+
+    // Each has one more owner for every connection, or request for the feed, that is open.
+    std::shared_ptr<bool> connections = std::make_shared<bool>();
+    std::shared_ptr<bool> open_reads = std::make_shared<bool>();
+    Allowance handshakes;
+    Allowance requests;
+    Allowance calls;
+    Allowance large_calls;
+    Allowance reads;
+    Allowance bytes_read;
+    Allowance log_lines;
+    // For each validator apart, so one that lies can turn a member away only from itself.
+    std::map<uint32_t, Allowance> invalid_calls;
+  };
+
+  Member& find(const std::string& name);
+  // Returns false, for the caller to pass on.
+  bool report(const std::string& name, Member& member, std::string_view offence);
+
+  const Loop& clock_;
+  const Options options_;
+  std::mutex mutex_;
+  absl::node_hash_map<std::string, Member> members_;
+  absl::node_hash_map<std::string, Allowance> wasted_handshakes_;  // By network.
+  Instant next_sweep_;
 };
-
-MemberLimits member_limits(const Config& config);
-
-// The arguments of an HAProxy rule that answers with an error in JSON.
-std::string error_reply(int status, std::string_view code, std::string_view message);
 
 }  // namespace pledger::relay

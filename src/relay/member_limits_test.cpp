@@ -14,10 +14,10 @@ using ::testing::HasSubstr;
 using ::testing::Not;
 
 constexpr unsigned kLimited = 429;
-const net::HttpRequest kPoll{.target = "/v1/seals/9/1/scan"};
-const net::HttpRequest kNeverEnds{.target = "/v1/seals/1/8/scan"};
-const net::HttpRequest kAllAreBusy{.target = "/v1/seals/2/8/scan"};
-const net::HttpRequest kMegabyte{.target = "/v1/seals/3/8/scan"};
+const net::HttpRequest kPoll{.target = "/v1/seals/1/1/scan"};
+const net::HttpRequest kNeverEnds{.target = "/v1/seals/1/7/evidence"};
+const net::HttpRequest kAllAreBusy{.target = "/v1/seals/1/8/evidence"};
+const net::HttpRequest kMegabyte{.target = "/v1/seals/1/9/evidence"};
 
 net::HttpRequest call(uint32_t validator, const std::string& body) {
   return {"POST", protocol::call_path(validator), {}, to_bytes(as_bytes(body))};
@@ -34,7 +34,7 @@ class MemberLimitsTest : public ::testing::Test, public TestRig {
     }
     net::HttpReply reply;
     if (request.target == kAllAreBusy.target) reply.status = protocol::kFeedBusyStatus;
-    if (request.target == kMegabyte.target) reply.body = {net::share(Bytes(1 << 20))};
+    if (request.target == kMegabyte.target) reply.body = {net::share(encode(Bytes(1 << 20)))};
     if (as_text(request.body) == "bad") reply.headers = {{protocol::kFaultHeader, "1"}};
     responder.send(reply);
   }
@@ -45,7 +45,7 @@ class MemberLimitsTest : public ::testing::Test, public TestRig {
   }
 
   void begin() {
-    ASSERT_TRUE(start()) << process::end_of_log(log);
+    ASSERT_TRUE(start()) << log();
     mill = connect("mill");
     loom = connect("loom");
   }
@@ -76,9 +76,9 @@ class MemberLimitsTest : public ::testing::Test, public TestRig {
     EXPECT_EQ(ask(*loom, kPoll).get(), 200);
     EXPECT_EQ(ask(*loom, call(0, "good")).get(), 200);
     EXPECT_TRUE(eventually([&] {
-      return read_text_file(log).value().find("member mill " + offence) != std::string::npos;
-    })) << process::end_of_log(log);
-    EXPECT_THAT(read_text_file(log).value(), Not(::testing::ContainsRegex("loom|is DOWN")));
+      return log().find("member mill " + offence) != std::string::npos;
+    })) << log();
+    EXPECT_THAT(log(), Not(::testing::ContainsRegex("loom|is lost")));
   }
 
   void TearDown() override { validators.clear(); }
@@ -96,12 +96,34 @@ TEST_F(MemberLimitsTest, AMemberThatHoldsFeedRepliesOpenGetsOnlyAFew) {
   expect_only_mill_is_named("is limited: too many feed requests at once");
 }
 
+TEST_F(MemberLimitsTest, AMemberThatNeverReadsItsRepliesGetsOnlyAFew) {
+  begin();
+  ASSERT_EQ(ask(*mill, kPoll).get(), 200);
+  net::EventLoop deaf_loop("deaf");
+  const auto deaf = net::HttpClient::open(
+      deaf_loop, {.server = config.listen, .tls = member("mill"), .http2 = true});
+  std::promise<void> may_read;
+  deaf_loop.call([&] {
+    deaf->request(kPoll, std::chrono::seconds(60), [&](const auto&) {
+      for (int count = 0; count < 60; ++count)
+        deaf->request(kMegabyte, std::chrono::seconds(60), [](const auto&) {});
+      deaf_loop.post([&] { may_read.get_future().wait(); });
+    });
+  });
+  expect_only_mill_is_named("is limited: too many feed requests at once");
+  EXPECT_EQ(ask(*loom, kMegabyte).get(), 200);
+  // A few fit into the kernel's buffers, and count as read.
+  std::future<unsigned> last;
+  for (int count = 0; count < 20; ++count) last = ask(*mill, {.target = "/v1/seals/99/1/scan"});
+  EXPECT_EQ(last.get(), kLimited);
+  may_read.set_value();
+}
+
 TEST_F(MemberLimitsTest, ValidatorsThatAreBusyWithReadersAreNotTakenForFailed) {
   begin();
-  for (int count = 0; count < 4; ++count) {
-    EXPECT_EQ(ask(*mill, kAllAreBusy).get(), protocol::kFeedBusyStatus);
-    EXPECT_EQ(ask(*loom, kPoll).get(), 200);
-  }
+  EXPECT_EQ(ask(*mill, kAllAreBusy).get(), 503);
+  EXPECT_EQ(ask(*loom, kPoll).get(), 200);
+  EXPECT_THAT(log(), Not(HasSubstr("is lost")));
 }
 
 TEST_F(MemberLimitsTest, AMemberGetsOnlySoManyBytesOfTheFeed) {
@@ -137,7 +159,7 @@ TEST_F(MemberLimitsTest, AMemberThatIgnoresRefusalsLosesItsConnectionsAndFillsNo
   }));
   EXPECT_EQ(ask(*connect("mill"), kPoll).get(), 0);
   expect_only_mill_is_named("is cut off");
-  EXPECT_LT(std::ranges::count(read_text_file(log).value(), '\n'), 10);
+  EXPECT_LT(std::ranges::count(log(), '\n'), 10);
 }
 
 TEST_F(MemberLimitsTest, AnAddressThatWastesHandshakesIsTurnedAwayAndOpenConnectionsStay) {

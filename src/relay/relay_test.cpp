@@ -1,192 +1,233 @@
-#include <gmock/gmock.h>
-#include <netinet/in.h>
+// The relay's own logic, on virtual time.
+#include "relay/relay.h"
 
-#include <future>
+#include <gtest/gtest.h>
 
-#include "protocol/envelope.h"
-#include "relay/addresses.h"
-#include "relay/test_rig.h"
+#include "relay/test_validators.h"
+#include "testing/seeded_random.h"
+#include "testing/virtual_loop.h"
+#include "testing/virtual_process.h"
 
 namespace pledger::relay {
 namespace {
 
-using testing::eventually;
-using ::testing::HasSubstr;
-using ::testing::Not;
+using namespace std::chrono_literals;
+using ledger::Part;
 
-// Each of three validators answers with its id and all that it saw.
-class RelayTest : public ::testing::Test, public TestRig {
+constexpr uint32_t kValidators = 5;
+
+net::HttpResponse response_of(const net::HttpReply& reply) {
+  net::HttpResponse response{reply.status, reply.headers};
+  for (const auto& piece : reply.body)
+    response.body.insert(response.body.end(), piece->begin(), piece->end());
+  return response;
+}
+
+class RelayCoreTest : public ::testing::Test, public Upstream {
  protected:
-  RelayTest() : TestRig(3, std::bind_front(&RelayTest::echo, this)) {}
+  struct Validator {
+    Duration delay = 1ms;
+    Duration feed_delay{};
+    std::function<void(ledger::SealFiles&)> alter;
+  };
 
-  void echo(uint32_t id, const net::HttpRequest& request, const net::Responder& responder) const {
-    std::string seen = std::to_string(id) + " " + request.target + request.client_name;
-    for (const auto& [name, value] : request.headers) {
-      seen.append(" ").append(name).append("=").append(value);
-    }
-    responder.send(
-        {id == unready ? 503U : 200U, {}, {net::share(seen + " "), net::share(request.body)}});
+  void request(const ledger::SharedSet&, ValidatorId to, const net::HttpRequest& request,
+               Duration timeout, net::HttpDone done, const net::SharedControl& control) override {
+    const auto finish = [done = std::make_shared<net::HttpDone>(std::move(done))](
+                            Result<net::HttpResponse> outcome) {
+      if (*done) std::exchange(*done, nullptr)(std::move(outcome));
+    };
+    const auto fail_now = [this, finish] {
+      process.post([finish] { finish(fail("closed", "")); });
+    };
+    if (control) control->on_cancel = fail_now;
+    if (request.method == "POST") calls_out[to].emplace_back(fail_now);
+    ++asked[request.target];
+    const Validator& validator = validators[to];
+    const auto reply = feed.answer(to, request.path(), validator.alter).value_or(net::HttpReply{});
+    const bool is_feed = protocol::parse_feed_path(request.path()).has_value();
+    process.after(validator.delay + (is_feed ? validator.feed_delay : 0s),
+                  [finish, reply] { finish(response_of(reply)); });
+    process.after(timeout, [finish] { finish(fail("timeout", "")); });
   }
 
-  void TearDown() override { validators.clear(); }
-
-  Result<net::HttpResponse> send(const net::Tls& as, const net::HttpRequest& request) const {
-    std::promise<Result<net::HttpResponse>> outcome;
-    net::EventLoop loop("member");
-    const auto client =
-        net::HttpClient::open(loop, {.server = config.listen, .tls = as, .http2 = true});
-    loop.call([&] {
-      client->request(request, std::chrono::seconds(30),
-                      [&](auto response) { outcome.set_value(std::move(response)); });
-    });
-    return outcome.get_future().get();
+  void hang_up(ValidatorId validator) override {
+    ++hang_ups;
+    for (const auto& fail_now : std::exchange(calls_out[validator], {})) fail_now();
   }
 
-  // While the result lives, attempts to connect get no reply, since its listener's queue is full.
-  std::array<Descriptor, 2> fall_silent(uint32_t id) {
-    validators[id].reset();
-    std::array sockets{Descriptor(::socket(AF_INET, SOCK_STREAM, 0)),
-                       Descriptor(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0))};
-    const sockaddr_in place{AF_INET, htons(config.validators[id].port), {htonl(INADDR_LOOPBACK)}};
-    const auto* address = reinterpret_cast<const sockaddr*>(&place);
-    const int yes = 1;
-    PLEDGER_CHECK(::setsockopt(sockets[0].get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes) == 0 &&
-                  ::bind(sockets[0].get(), address, sizeof place) == 0 &&
-                  ::listen(sockets[0].get(), 0) == 0);
-    PLEDGER_CHECK(::connect(sockets[1].get(), address, sizeof place) == 0 || errno == EINPROGRESS);
-    return sockets;
+  void start() {
+    loop.clear();
+    relay.emplace(Policy{.limits = {200, 192}},
+                  Ports{process, *this, process, *this, *this, [](const auto&) {}},
+                  ledger::ValidatorSet::of_founders(feed.charter));
+    loop.run_for(1s);
   }
 
-  bool logged(std::string_view text) const {
-    return read_text_file(log).value().find(text) != std::string::npos;
+  void send(net::HttpRequest request, Callback<net::HttpResponse> done) {
+    request.client_name = std::to_string(++members);
+    relay->handle(std::move(request),
+                  {[done = std::move(done)](const net::HttpReply& reply) mutable {
+                    done(response_of(reply));
+                  }});
   }
 
-  static net::HttpRequest call(const std::string& id, size_t size = 3) {
-    return {"POST", "/v1/call/" + id, {}, Bytes(size, 'x')};
+  net::HttpResponse fetch(net::HttpRequest request) {
+    std::optional<net::HttpResponse> response;
+    send(std::move(request), [&](net::HttpResponse given) { response = std::move(given); });
+    EXPECT_TRUE(loop.run_until([&] { return response.has_value(); }, 20s));
+    return response.value();
   }
 
-  const net::HttpRequest kFeed{.target = "/v1/seals/1/1/scan"};
-  std::atomic<uint32_t> unready = UINT32_MAX;
+  net::HttpResponse fetch(const protocol::FeedRange& range) {
+    return fetch({.target = protocol::feed_path(range)});
+  }
+  unsigned call(uint32_t to) { return fetch({"POST", protocol::call_path(to)}).status; }
+
+  void expect_true_files(const protocol::FeedRange& range) {
+    Bytes expected;
+    for (uint32_t index = 0; index < range.count; ++index)
+      protocol::append_feed_file(expected,
+                                 feed.files_of(range.first + index)[index_of(range.part)]);
+    EXPECT_EQ(fetch(range).body, expected) << protocol::feed_path(range);
+  }
+
+  static void redate(ledger::SealFiles& files) {
+    ledger::SealHeader header = ledger::read_header(files.front()).value();
+    ++header.unix_time_ms;
+    ledger::write_header(header, files);
+  }
+
+  testing::SeededRandom random{1};
+  testing::VirtualLoop loop;
+  testing::VirtualProcess process{loop};
+  TestValidators feed{kValidators};
+  std::array<Validator, kValidators> validators;
+  std::array<std::vector<std::function<void()>>, kValidators> calls_out;
+  std::map<std::string, size_t> asked;
+  size_t hang_ups = 0;
+  size_t members = 0;
+  std::optional<Relay> relay;
 };
 
-TEST_F(RelayTest, ACallReachesItsValidatorWithNothingThatNamesTheMember) {
-  ASSERT_TRUE(start()) << process::end_of_log(log);
-  net::HttpRequest request = call("2?from=bank-01");
-  request.headers = {
-      {"User-Agent", "bank-01"}, {"X-Forwarded-For", "bank-01"}, {"Cookie", "bank-01"}};
-  EXPECT_EQ(as_text(send(member("bank-01"), request).value().body),
-            "2 /v1/call/2 content-length=3 host=validator xxx");
-  EXPECT_EQ(send(member("bank-01"), call("1", protocol::kMaxEnvelopeBytes)).value().status, 200);
-  EXPECT_THAT(process::end_of_log(log), Not(::testing::ContainsRegex("bank-01|xxx|v1/call")));
-}
-
-TEST_F(RelayTest, ReachesAValidatorOnIpv4ByANameThatHasAnIpv6AddressToo) {
-  for (net::Address& address : config.validators) address.host = "localhost";
-  ASSERT_TRUE(start()) << process::end_of_log(log);
-  EXPECT_EQ(send(member("bank-01"), call("0")).value().status, 200);
-}
-
-TEST_F(RelayTest, RefusesStrangersAndAllButCallsAndSeals) {
-  config.barred = {"stolen #1"};
-  ASSERT_TRUE(start()) << process::end_of_log(log);
-  EXPECT_FALSE(send(net::Tls::make({{}, {office.certificate_pem}}).value(), call("0")));
-  const auto forged =
-      net::issue(net::make_authority("office"), net::client_leaf("bank-01")).value();
-  EXPECT_FALSE(send(net::Tls::make({forged, {office.certificate_pem}}).value(), call("0")));
-  EXPECT_EQ(send(member("stolen #1"), call("0")).value().status, 403);
-  const net::Tls bank = member("bank-01");
-  EXPECT_EQ(send(bank, call("3")).value().status, 404);
-  EXPECT_EQ(send(bank, {.target = "/metrics"}).value().status, 404);
-  EXPECT_EQ(send(bank, {.target = "/v1/call/0"}).value().status, 404);
-  EXPECT_EQ(send(bank, call("0", protocol::kMaxEnvelopeBytes + 1)).value().status, 413);
-}
-
-TEST_F(RelayTest, AnswersAWalletsPingByWhetherAnyValidatorIsReady) {
-  ASSERT_TRUE(start()) << process::end_of_log(log);
-  const net::Tls bank = member("bank-01");
-  EXPECT_EQ(send(bank, {.target = "/readyz"}).value().status, 200);
-  validators.clear();
-  EXPECT_TRUE(eventually([&] { return send(bank, {.target = "/readyz"}).value().status == 503; }));
-}
-
-TEST_F(RelayTest, LimitsEachMemberApart) {
-  config.calls_per_second = 1;
-  ASSERT_TRUE(start()) << process::end_of_log(log);
-  const net::Tls eager = member("bank-01");
-  EXPECT_TRUE(eventually([&] { return send(eager, call("0")).value().status == 429; }));
-  EXPECT_EQ(send(eager, kFeed).value().status, 200);
-  EXPECT_EQ(send(member("bank-02"), call("0")).value().status, 200);
-}
-
-TEST_F(RelayTest, TheFeedComesFromWhicheverValidatorIsReady) {
-  ASSERT_TRUE(start()) << process::end_of_log(log);
-  validators[0].reset();
-  unready = 1;
-  const net::Tls bank = member("bank-01");
-  for (int count = 0; count < 10; ++count) {
-    EXPECT_THAT(std::string(as_text(send(bank, kFeed).value().body)), ::testing::StartsWith("2 "));
+TEST_F(RelayCoreTest, ASealIsReadOnceAndReachesItsReadersInAFreshOrder) {
+  start();
+  std::set<std::vector<int>> orders;
+  for (ledger::SealNumber seal = 2; seal < 6; ++seal) {
+    std::vector<int> order;
+    for (int reader = 0; reader < 500; ++reader) {
+      send({.target = protocol::feed_path({seal})}, [&, reader](const net::HttpResponse& response) {
+        if (response.status == 200) order.push_back(reader);
+      });
+    }
+    loop.run_for(100ms);
+    feed.close_seal();
+    loop.run_for(100ms);
+    EXPECT_EQ(order.size(), 500);
+    EXPECT_EQ(asked[protocol::feed_path({seal})], 1);
+    EXPECT_EQ(asked[protocol::feed_path({seal, 1, Part::detail})], 1);
+    orders.insert(order);
   }
-  EXPECT_EQ(send(bank, call("0")).value().status, 503);
+  EXPECT_EQ(orders.size(), 4);
 }
 
-TEST_F(RelayTest, CallsToAValidatorThatStopsAcceptingFailAtOnceUntilItIsBack) {
-  ASSERT_TRUE(start()) << process::end_of_log(log);
-  const net::Tls bank = member("bank-01");
-  ASSERT_EQ(send(bank, call("0")).value().status, 200);
-  {
-    const auto backlog = fall_silent(0);
-    EXPECT_TRUE(eventually([&] { return logged("call-0/validator-0 is DOWN"); }));
-    EXPECT_EQ(send(bank, call("0")).value().status, 503);
-    EXPECT_EQ(send(bank, call("1")).value().status, 200);
-    EXPECT_THAT(std::string(as_text(send(bank, kFeed).value().body)),
-                Not(::testing::StartsWith("0 ")));
-  }
-  serve(0, authorities[0]);
-  EXPECT_TRUE(eventually([&] { return send(bank, call("0")).value().status == 200; }));
-}
-
-TEST_F(RelayTest, TheFeedGoesRoundAValidatorThatAcceptsAndNeverAnswers) {
-  pause(0);
-  EXPECT_TRUE(start()) << process::end_of_log(log);
-  const net::Tls bank = member("bank-01");
-  for (int count = 0; count < 4; ++count) {
-    const auto response = send(bank, kFeed);
-    EXPECT_TRUE(response && response->status == 200);
+TEST_F(RelayCoreTest, OneValidatorsFalseSealsReachNobody) {
+  const std::vector<std::function<void(ledger::SealFiles&)>> lies{redate,
+                                                                  [](ledger::SealFiles& files) {
+                                                                    files[0].back() ^= 1;
+                                                                    files[1].back() ^= 1;
+                                                                  }};
+  for (int seal = 0; seal < 40; ++seal) feed.close_seal();
+  for (int trial = 0; trial < 20; ++trial) {
+    validators.fill({.delay = 5ms});
+    validators[trial % kValidators] = {.alter = lies[trial % 2]};  // And it is the quickest.
+    start();
+    for (const Part part : {Part::scan, Part::detail}) {
+      expect_true_files({1, 1, part});
+      expect_true_files({feed.close_seal(), 1, part});
+    }
+    for (ledger::SealNumber seal = 2; seal < 12; ++seal) expect_true_files({seal, 1 + trial % 3U});
   }
 }
 
-TEST_F(RelayTest, PassesNothingToAServerThatTheCharterDoesNotVouchFor) {
-  serve(1, net::make_authority("validator"));
-  ASSERT_TRUE(start()) << process::end_of_log(log);
-  EXPECT_EQ(send(member("bank-01"), call("1")).value().status, 503);
+TEST_F(RelayCoreTest, ASealThatOnlyOneValidatorHasSignedIsNotServed) {
+  for (int seal = 0; seal < 20; ++seal) feed.close_seal();
+  start();
+  for (size_t id = 1; id < kValidators; ++id) validators[id].feed_delay = 1h;
+  loop.run_for(1s);
+  EXPECT_EQ(fetch({feed.close_seal()}).status, 204);
+  EXPECT_EQ(fetch({2}).status, 503);
+  validators[3] = {};
+  loop.run_for(4s);
+  expect_true_files({22});
 }
 
-TEST_F(RelayTest, TheCheckFindsWhatWouldStopAStart) {
-  EXPECT_TRUE(check(config));
-  EXPECT_FALSE(exists(config.scratch));
-  config.member_authority = folder / "absent.pem";
-  EXPECT_THAT(check(config).error().message, HasSubstr("absent.pem"));
-  config.validators.pop_back();
-  EXPECT_THAT(check(config).error().message, HasSubstr("3 validators, but 2"));
+TEST_F(RelayCoreTest, TheGenesisIsReadOnceAndOtherOldRangesOnceForAllWhoWait) {
+  for (int seal = 0; seal < 20; ++seal) feed.close_seal();
+  start();
+  for (int reader = 0; reader < 9; ++reader)
+    send({.target = protocol::feed_path({2, 5})}, [](const auto&) {});
+  expect_true_files({2, 5});
+  for (int reader = 0; reader < 9; ++reader) expect_true_files({1});
+  EXPECT_EQ(asked[protocol::feed_path({2, 5})], 1);
+  EXPECT_EQ(asked[protocol::feed_path({1})], 1);
 }
 
-TEST_F(RelayTest, TheCheckFindsAnExpiredCertificateAndAnotherLedgersValidator) {
-  serve(1, net::make_authority("validator"));
-  EXPECT_THAT(check(config).error().message, HasSubstr("another ledger"));
-  const net::Leaf expired{.name = "relay", .lifetime = std::chrono::days(-3)};
-  ASSERT_TRUE(net::write_identity(config.certificate, net::issue(office, expired).value()));
-  EXPECT_THAT(check(config).error().message, HasSubstr("relay.pem: the certificate expired"));
+TEST_F(RelayCoreTest, OldRangesPastTheBoundAreRefusedAtOnceAndNewSealsStillFlow) {
+  for (int seal = 0; seal < 200; ++seal) feed.close_seal();
+  start();
+  validators.fill({.feed_delay = 200ms});
+  size_t refused = 0;
+  for (ledger::SealNumber seal = 2; seal < 102; ++seal) {
+    send({.target = protocol::feed_path({seal})},
+         [&](const auto& response) { refused += response.status == 429; });
+  }
+  loop.run_for(1ms);
+  EXPECT_EQ(refused, 52);
+  expect_true_files({feed.close_seal()});
 }
 
-TEST_F(RelayTest, UsesValidatorsWhoseNamesAreFoundOnlyAfterItHasStarted) {
-  // It is no legal name, so the resolver fails without asking any server.
-  for (net::Address& address : config.validators) address.host = "not!yet";
-  ASSERT_TRUE(start()) << process::end_of_log(log);
-  const net::Tls bank = member("bank-01");
-  EXPECT_EQ(send(bank, call("2")).value().status, 503);
-  ASSERT_TRUE(refresh_addresses(config, [](const std::string&) { return "127.0.0.1"; }));
-  EXPECT_EQ(send(bank, call("2")).value().status, 200);
-  EXPECT_TRUE(eventually([&] { return send(bank, kFeed).value().status == 200; }));
+TEST_F(RelayCoreTest, AValidatorThatIsSilentWhileOthersAnswerIsLostWithItsCalls) {
+  start();
+  validators[2].delay = 1h;
+  const Instant began = loop.now();
+  EXPECT_EQ(call(2), 503);
+  EXPECT_LT(loop.now() - began, 600ms);
+  EXPECT_EQ(asked[protocol::call_path(2)], 1);
+  EXPECT_EQ(call(2), 503);
+  EXPECT_EQ(asked[protocol::call_path(2)], 1);
+  validators[2] = {};
+  loop.run_for(2500ms);
+  EXPECT_EQ(call(2), 200);
+}
+
+TEST_F(RelayCoreTest, NobodyIsBlamedForALateFeedOrForTheRelaysOwnDelay) {
+  start();
+  validators[1].feed_delay = 1h;
+  for (int seal = 0; seal < 20; ++seal) expect_true_files({feed.close_seal()});
+  for (Validator& validator : validators) validator.delay = 900ms;
+  loop.run_for(5s);
+  validators.fill({});
+  for (int stall = 0; stall < 20; ++stall) {
+    loop.run_for(1013ms);
+    process.pause();
+    loop.run_for(3s);
+    process.resume();
+  }
+  EXPECT_EQ(hang_ups, 0);
+}
+
+TEST_F(RelayCoreTest, ItSkipsToTheNewestSealsAfterAnOutage) {
+  start();
+  validators.fill({.delay = 1h});
+  loop.run_for(5s);
+  EXPECT_EQ(fetch({2}).status, 503);
+  for (int seal = 0; seal < 500; ++seal) feed.close_seal();
+  validators.fill({});
+  loop.run_for(3s);
+  expect_true_files({feed.close_seal()});
+  EXPECT_EQ(asked[protocol::feed_path({250})], 0);
+  expect_true_files({250});
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "crypto/random.h"
+#include "fanout/seal_replies.h"
 #include "validator/intake/calls.h"
 #include "validator/membership/set_gossip.h"
 #include "validator/operator_command.h"
@@ -81,9 +82,7 @@ struct Node::Parts {
     context.threads.loop.post([this, first, respond = std::move(respond)]() mutable {
       context.threads.feed_loop.post(
           [set = context.validators(), first, respond = std::move(respond)]() mutable {
-            respond({200,
-                     {{"Content-Type", "application/octet-stream"}, {"Cache-Control", "no-store"}},
-                     {net::share(ledger::encode_updates(set->updates_from(first)))}});
+            respond(fanout::updates_reply(*set, first));
           });
     });
   }
@@ -93,6 +92,8 @@ struct Node::Parts {
       feed.get(*range, std::move(respond));
     } else if (const auto first = protocol::parse_updates_path(path)) {
       serve_updates(*first, std::move(respond));
+    } else if (path == protocol::kNewestSealPath) {
+      feed.get_newest(std::move(respond));
     } else if (path == "/livez") {
       reply_from_loop(std::move(respond), [] { return text_reply("live\n"); });
     } else if (path == "/readyz") {

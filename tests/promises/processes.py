@@ -85,8 +85,7 @@ class Part:
             return self.kill()
         self.signal(signal.SIGTERM)
         try:
-            # HAProxy ends by the signal.
-            if self.process.wait(TIME_TO_STOP_S) != 0 and self.kind != "relay":
+            if self.process.wait(TIME_TO_STOP_S) != 0:
                 self.complain(f"exited {self.process.returncode} when told to stop")
         except subprocess.TimeoutExpired:
             self.complain("did not stop when told to")

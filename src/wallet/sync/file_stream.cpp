@@ -180,7 +180,7 @@ bool FileStream::accept(const Ask& asked, Response& response) {
   const uint32_t count = requests_.at(first).count;
   if (!files || files->empty() || files->size() > count) return false;
   if (part_ == ledger::Part::scan &&
-      !protocol::is_signed_feed(*signers_->set(), *files, response.feed_signature)) {
+      !protocol::signer_of_feed(*signers_->set(), *files, response.feed_signature)) {
     signers_->ask(transport_, asked.source, loop_.now());  // The signer may be a joiner.
     return false;
   }

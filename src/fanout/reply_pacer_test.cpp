@@ -1,13 +1,17 @@
-#include "validator/feed/reply_pacer.h"
+#include "fanout/reply_pacer.h"
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "testing/virtual_loop.h"
 
-namespace pledger::validator {
+namespace pledger::fanout {
 namespace {
 
 using namespace std::chrono_literals;
+
+using Age = ReplyPacer::Age;
 
 constexpr size_t kSealBytes = 120'000;
 
@@ -23,9 +27,10 @@ class ReplyPacerTest : public ::testing::Test {
     const net::SharedBytes seal = net::share(Bytes(bytes));
     const auto sent = std::make_shared<std::vector<Sent>>();
     for (size_t count = 0; count < subscribers; ++count) {
-      pacer_.send({.body = {seal}}, [this, sent, start = loop_.now()](const net::HttpReply& reply) {
-        sent->push_back({loop_.now() - start, reply.bytes_per_s});
-      });
+      pacer_.send(Age::newest, {.body = {seal}},
+                  {[this, sent, start = loop_.now()](const net::HttpReply& reply) {
+                    sent->push_back({loop_.now() - start, reply.bytes_per_s});
+                  }});
     }
     loop_.run_for(span);
     return *sent;
@@ -36,7 +41,7 @@ class ReplyPacerTest : public ::testing::Test {
   }
 
   pledger::testing::VirtualLoop loop_;
-  ReplyPacer pacer_{loop_};
+  ReplyPacer pacer_{loop_, {}};
 };
 
 TEST_F(ReplyPacerTest, SpreadsASteadyCrowdEvenlyAndInTimeForTheNextSeal) {
@@ -73,5 +78,39 @@ TEST_F(ReplyPacerTest, HardlyDelaysAFew) {
   EXPECT_EQ(sent.at(1).bytes_per_s, 0);
 }
 
+class SlowLinkTest : public ::testing::Test {
+ protected:
+  void ask(Age age, bool stays = true) {
+    if (!pacer_.has_room_for(age)) return statuses_[age].push_back(0);
+    pacer_.send(
+        age, {.body = {net::share(Bytes(kSealBytes))}},
+        {[this, age](const net::HttpReply& reply) { statuses_[age].push_back(reply.status); },
+         [stays] { return stays; }});
+  }
+
+  pledger::testing::VirtualLoop loop_;
+  ReplyPacer pacer_{loop_, {.link_bytes_per_s = 100 * kSealBytes, .busy_status = 429}};
+  std::map<Age, std::vector<unsigned>> statuses_;  // 0 for one that found no room.
+};
+
+TEST_F(SlowLinkTest, TheNewestSealsTakeTheWholeLinkAndOlderOnesAreToldSo) {
+  ask(Age::older);
+  for (int round = 0; round < 20; ++round) {
+    for (int reader = 0; reader < 30; ++reader) ask(Age::newest);
+    loop_.run_for(250ms);
+  }
+  EXPECT_NEAR(std::ranges::count(statuses_[Age::newest], 200), 500, 2);
+  EXPECT_GT(std::ranges::count(statuses_[Age::newest], 0), 0);
+  EXPECT_EQ(statuses_[Age::older], std::vector<unsigned>{429});
+}
+
+TEST_F(SlowLinkTest, AReaderThatHasLeftCostsNothing) {
+  for (int reader = 0; reader < 40; ++reader) ask(Age::newest, false);
+  ask(Age::older);
+  loop_.run_for(1ms);
+  EXPECT_EQ(statuses_[Age::older], std::vector<unsigned>{200});
+  EXPECT_EQ(pacer_.bytes_sent(), kSealBytes);
+}
+
 }  // namespace
-}  // namespace pledger::validator
+}  // namespace pledger::fanout

@@ -1,0 +1,1 @@
+pledger_part(fanout DEPS pledger_net pledger_protocol)

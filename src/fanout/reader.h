@@ -1,0 +1,17 @@
+#pragma once
+
+#include <functional>
+
+#include "net/http.h"
+
+namespace pledger::fanout {
+
+// Somebody who waits for a reply.
+struct Reader {
+  Callback<net::HttpReply> respond;
+  std::function<bool()> is_waiting = nullptr;  // Null if the server cannot tell.
+
+  bool has_left() const { return is_waiting && !is_waiting(); }
+};
+
+}  // namespace pledger::fanout

@@ -1,0 +1,123 @@
+#include "fanout/recent_seals.h"
+
+#include <random>
+
+#include "base/check.h"
+#include "crypto/random.h"
+#include "fanout/seal_replies.h"
+
+namespace pledger::fanout {
+namespace {
+
+using ledger::Part;
+
+// A wallet that has just left a lost relay is this far behind, and its clerks are waiting.
+constexpr size_t kNewestSeals = 8;
+constexpr Duration kHold = std::chrono::milliseconds(protocol::kFeedHoldMs);
+constexpr Duration kExpiryGap = std::chrono::milliseconds(20);
+
+net::SharedBytes framed(const protocol::FeedRange& kind, ByteView file) {
+  Bytes body;
+  append_file(body, kind, file);
+  return net::share(std::move(body));
+}
+
+}  // namespace
+
+RecentSeals::RecentSeals(Loop& loop, const Options& options, ReplyPacer& pacer, ServeOld serve_old)
+    : loop_(loop),
+      options_(options),
+      pacer_(pacer),
+      serve_old_(std::move(serve_old)),
+      expiry_(loop, [this] { expire_held(); }) {}
+
+void RecentSeals::reset(ledger::SealNumber last) {
+  last_ = last;
+  seals_.clear();
+  bytes_ = 0;
+  answer_held();
+}
+
+void RecentSeals::set_state(State state, size_t most_waiting) {
+  most_waiting_ = most_waiting;
+  if (std::exchange(state_, state) != state) answer_held();
+  for (; held_.size() > most_waiting_; held_.pop_back())
+    held_.back().reader.respond(pacer_.busy_reply());
+}
+
+void RecentSeals::add(ledger::SealNumber number, ByteView scan, ByteView detail,
+                      std::string signature) {
+  PLEDGER_CHECK(number == ++last_);  // `seals_` is indexed by number.
+  const Seal& added =
+      seals_.emplace_back(Seal{framed({.is_header_only = true}, scan), framed({}, scan),
+                               framed({}, detail), std::move(signature)});
+  bytes_ += added.scan->size() + added.detail->size();
+  while (seals_.size() > options_.most_seals ||
+         (bytes_ > options_.most_bytes && seals_.size() > 1)) {
+    bytes_ -= seals_.front().scan->size() + seals_.front().detail->size();
+    seals_.pop_front();
+  }
+  answer_held();
+}
+
+bool RecentSeals::must_wait(const protocol::FeedRange& range) const {
+  return state_ == State::live && range.first > last_;
+}
+
+void RecentSeals::get(const protocol::FeedRange& range, Reader reader) {
+  // Polls that are held take nothing of the link yet, so they keep out only other polls.
+  const size_t waiting = pacer_.waiting() + (range.first > last_ ? held_.size() : 0);
+  if (state_ != State::closed && waiting >= most_waiting_)
+    return reader.respond(pacer_.busy_reply());
+  if (!must_wait(range)) return answer(range, std::move(reader));
+  held_.push_back({range, std::move(reader), loop_.now() + kHold});
+  expiry_.ring_by(held_.back().until);
+}
+
+void RecentSeals::answer(const protocol::FeedRange& range, Reader reader) {
+  if (state_ == State::closed) return reader.respond(ask_another("this server is starting"));
+  if (range.first > last_) return reader.respond(ask_another("this server reaches no quorum"));
+  if (range.first + seals_.size() <= last_ || range.part == Part::evidence)
+    return serve_old_(range, std::move(reader));
+  // A header is tiny, and a whole relay waits for it.
+  if (range.is_header_only) return reader.respond(from_memory(range));
+  const auto age =
+      range.first + kNewestSeals > last_ ? ReplyPacer::Age::newest : ReplyPacer::Age::older;
+  if (!pacer_.has_room_for(age)) return reader.respond(pacer_.busy_reply());
+  pacer_.send(age, from_memory(range), std::move(reader));
+}
+
+// In a fresh order each time: a wallet that was always last would name recognisably older roots.
+void RecentSeals::answer_held() {
+  std::vector<Poll> due;
+  for (Poll& poll : std::exchange(held_, {})) {
+    if (poll.reader.has_left()) continue;
+    must_wait(poll.range) ? held_.push_back(std::move(poll)) : due.push_back(std::move(poll));
+  }
+  if (due.size() > 1) std::ranges::shuffle(due, std::mt19937_64(crypto::random<uint64_t>()));
+  for (Poll& poll : due) answer(poll.range, std::move(poll.reader));
+}
+
+void RecentSeals::expire_held() {
+  for (; !held_.empty() && held_.front().until <= loop_.now(); held_.pop_front())
+    held_.front().reader.respond({204, {{"Cache-Control", "no-store"}}});
+  if (!held_.empty()) expiry_.ring_by(std::max(held_.front().until, loop_.now() + kExpiryGap));
+}
+
+net::HttpReply RecentSeals::from_memory(const protocol::FeedRange& range) const {
+  const auto file = range.is_header_only       ? &Seal::header
+                    : range.part == Part::scan ? &Seal::scan
+                                               : &Seal::detail;
+  std::vector<net::SharedBytes> body;
+  size_t bytes = 0;
+  auto seal = seals_.end() - (last_ - range.first + 1);
+  for (; seal != seals_.end(); ++seal) {
+    if (body.size() == range.count || bytes > protocol::kMaxFeedBytes) break;
+    bytes += body.emplace_back((*seal).*file)->size();
+  }
+  const bool is_complete = body.size() == range.count;
+  return seals_reply(std::move(body), is_complete,
+                     range.part == Part::scan ? std::prev(seal)->signature : "");
+}
+
+}  // namespace pledger::fanout

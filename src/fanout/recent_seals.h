@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+
+#include "fanout/reply_pacer.h"
+#include "protocol/routes.h"
+
+namespace pledger::fanout {
+
+// Serves the last seals from buffers that all readers share, and holds polls for seals to come.
+// Validators and relays both use it. For one loop.
+class RecentSeals {
+ public:
+  enum class State {
+    closed,   // Nothing may be served.
+    cut_off,  // Newer seals may exist, so a reader that waits for one should ask elsewhere.
+    live,
+  };
+  struct Options {
+    size_t most_seals = 0;
+    size_t most_bytes = 0;
+  };
+  // Gets the requests for seals that exist and are not in memory.
+  using ServeOld = std::function<void(const protocol::FeedRange&, Reader)>;
+
+  RecentSeals(Loop& loop, const Options& options, ReplyPacer& pacer, ServeOld serve_old);
+
+  // Forgets every file, and expects the seal after `last`.
+  void reset(ledger::SealNumber last);
+  // Readers past `most_waiting` are told that the server is busy.
+  void set_state(State state, size_t most_waiting = SIZE_MAX);
+  void add(ledger::SealNumber number, ByteView scan, ByteView detail, std::string signature);
+
+  void get(const protocol::FeedRange& range, Reader reader);
+
+  State state() const { return state_; }
+  ledger::SealNumber last() const { return last_; }
+  size_t polls() const { return held_.size(); }
+
+ private:
+  struct Poll {
+    protocol::FeedRange range;
+    Reader reader;
+    Instant until;
+  };
+  // The files are ready to send. Wallets do not read the evidence, so it is not kept.
+  struct Seal {
+    net::SharedBytes header;
+    net::SharedBytes scan;
+    net::SharedBytes detail;
+    std::string signature;
+  };
+
+  bool must_wait(const protocol::FeedRange& range) const;
+  void answer(const protocol::FeedRange& range, Reader reader);
+  void answer_held();
+  void expire_held();
+  net::HttpReply from_memory(const protocol::FeedRange& range) const;
+
+  Loop& loop_;
+  const Options options_;
+  ReplyPacer& pacer_;
+  ServeOld serve_old_;
+  State state_ = State::closed;
+  size_t most_waiting_ = 0;
+  ledger::SealNumber last_ = 0;
+  std::deque<Seal> seals_;
+  size_t bytes_ = 0;
+  std::deque<Poll> held_;  // Oldest first.
+  Alarm expiry_;
+};
+
+}  // namespace pledger::fanout

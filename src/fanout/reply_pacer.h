@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+
+#include "base/alarm.h"
+#include "fanout/reader.h"
+
+namespace pledger::fanout {
+
+// Every reader wants a seal at the same moment, and in bursts their replies would fill the
+// machine's link and hold up calls or votes. This spaces them out. The newest seals go first, and
+// older ones get the time that is left. For one loop.
+class ReplyPacer {
+ public:
+  struct Options {
+    // If the link's rate is not known, it sends `headroom` times as fast as the newest seals have
+    // lately been wanted. A large seal then takes longer, and not more of the link.
+    std::optional<double> link_bytes_per_s;
+    double least_bytes_per_s = 20e6;
+    double headroom = 1.1;
+    unsigned busy_status = 503;  // For replies that would wait too long.
+  };
+  enum class Age : uint8_t { newest, older };
+
+  // How long a crowd takes at most, unless the link's rate is known to be too low for that.
+  static constexpr Duration kLongestWait = std::chrono::milliseconds(330);
+
+  ReplyPacer(Loop& loop, const Options& options)
+      : loop_(loop), options_(options), alarm_(loop, [this] { send_due(); }) {}
+
+  bool has_room_for(Age age) const;
+  void send(Age age, net::HttpReply reply, Reader reader);
+  net::HttpReply busy_reply() const;
+
+  size_t waiting() const { return newest_.replies.size() + older_.replies.size(); }
+  uint64_t bytes_sent() const { return bytes_sent_; }
+
+ private:
+  struct Queued {
+    net::HttpReply reply;
+    Reader reader;
+    size_t bytes = 0;
+    Instant since;
+  };
+  struct Queue {
+    std::deque<Queued> replies;
+    size_t bytes = 0;
+
+    Queued pop();
+  };
+
+  void note_demand(size_t bytes);
+  void send_due();
+  double bytes_per_s() const;
+
+  Loop& loop_;
+  const Options options_;
+  Queue newest_;
+  Queue older_;
+  // The most of the newest that have waited since none did.
+  size_t crowd_ = 0;
+  size_t crowd_bytes_ = 0;
+  double wanted_bytes_per_s_ = 0;
+  Instant wanted_at_;
+  Instant next_;
+  uint64_t bytes_sent_ = 0;
+  Alarm alarm_;
+};
+
+}  // namespace pledger::fanout

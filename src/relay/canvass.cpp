@@ -1,0 +1,79 @@
+#include "relay/canvass.h"
+
+#include <algorithm>
+
+namespace pledger::relay {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMostHedges = 3;
+constexpr Duration kPauseAfterFailure = 20ms;
+constexpr Duration kLongestSilence = 3s;
+constexpr Duration kLongestTransfer = 2min;
+
+}  // namespace
+
+Canvass::Canvass(const FeedPorts& ports, Plan plan, OnReply on_reply)
+    : ports_(ports),
+      plan_(std::move(plan)),
+      on_reply_(std::move(on_reply)),
+      retry_(ports.loop, [this] { fill(); }),
+      review_(ports.loop, [this] { review(); }) {
+  if (plan_.first) ask(*plan_.first);
+  fill();
+  review_.ring_by(ports_.loop.now() + plan_.patience);
+}
+
+void Canvass::stop() {
+  is_stopped_ = true;
+  for (const auto& [id, ask] : std::exchange(asks_, {})) ask.control->cancel();
+}
+
+bool Canvass::is_receiving() const {
+  return std::ranges::any_of(asks_, [](const auto& ask) { return ask.second.control->has_begun; });
+}
+
+void Canvass::fill() {
+  while (!is_stopped_ && asks_.size() < plan_.at_once + hedges_) {
+    const auto id = ports_.roster.choose([this](ValidatorId other) {
+      return asks_.contains(other) || plan_.heard.contains(other) || failed_.contains(other);
+    });
+    if (id) {
+      ask(*id);
+    } else if (failed_.empty()) {
+      return;
+    } else {
+      failed_.clear();
+    }
+  }
+}
+
+void Canvass::ask(ValidatorId id) {
+  const Ask& ask = asks_[id] = {std::make_shared<net::RequestControl>(), ports_.loop.now()};
+  ports_.upstream.request(ports_.roster.validators(), id,
+                          {.target = protocol::feed_path(plan_.range)}, kLongestTransfer,
+                          lifetime_.guard(std::bind_front(&Canvass::on_response, this, id)),
+                          ask.control);
+}
+
+void Canvass::on_response(ValidatorId id, Result<net::HttpResponse> response) {
+  if (asks_.erase(id) == 0) return;
+  const bool is_heard = response && response->status == 200 && on_reply_(id, *response);
+  (is_heard ? plan_.heard : failed_).insert(id);
+  if (!is_stopped_) retry_.ring_by(ports_.loop.now() + kPauseAfterFailure);
+}
+
+void Canvass::review() {
+  if (is_stopped_) return;
+  const Instant now = ports_.loop.now();
+  for (const auto& [id, ask] : asks_) {
+    const bool is_silent = !ask.control->has_begun && now - ask.sent_at > kLongestSilence;
+    if (is_silent || ports_.roster.standing_of(id).is_lost) ask.control->cancel();
+  }
+  if (hedges_ < kMostHedges && (!plan_.is_due || plan_.is_due())) ++hedges_;
+  fill();
+  review_.ring_by(now + plan_.patience);
+}
+
+}  // namespace pledger::relay

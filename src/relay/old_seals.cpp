@@ -1,0 +1,96 @@
+#include "relay/old_seals.h"
+
+#include "fanout/seal_replies.h"
+#include "ledger/seal_file.h"
+#include "protocol/feed_signature.h"
+
+namespace pledger::relay {
+namespace {
+
+using namespace std::chrono_literals;
+using ledger::Part;
+
+constexpr auto kOlder = fanout::ReplyPacer::Age::older;
+// Twice what one member may have open, so that one alone shuts nobody out.
+constexpr size_t kMostFetches = 48;
+constexpr Duration kPatience = 1s;
+constexpr Duration kLongestWithoutProgress = 5s;
+constexpr Duration kWatchGap = 250ms;
+
+bool is_genesis(const protocol::FeedRange& range) {
+  return range.first == 1 && range.count == 1 && range.part != Part::evidence;
+}
+
+}  // namespace
+
+void OldSeals::get(const protocol::FeedRange& range, fanout::Reader reader) {
+  const bool is_new = !fetches_.contains(range) && !genesis_.contains(range);
+  if (!pacer_.has_room_for(kOlder) || (is_new && fetches_.size() >= kMostFetches))
+    return reader.respond(pacer_.busy_reply());
+  if (const auto kept = genesis_.find(range); kept != genesis_.end())
+    return pacer_.send(kOlder, kept->second, std::move(reader));
+  Fetch& fetch = fetches_[range];
+  fetch.readers.push_back(std::move(reader));
+  if (!is_new) return;
+  fetch.range = range;
+  fetch.give_up_at = ports_.loop.now() + kLongestWithoutProgress;
+  begin(fetch);
+  keep_watch(fetch);
+}
+
+void OldSeals::begin(Fetch& fetch) {
+  fetch.canvass.emplace(
+      ports_, Canvass::Plan{.range = fetch.range, .patience = kPatience},
+      [this, &fetch](ValidatorId, net::HttpResponse& reply) { return on_reply(fetch, reply); });
+}
+
+// Scan files need a second validator's word for the last of them. Wallets check the other parts
+// against those, so the relay checks only what it keeps.
+bool OldSeals::on_reply(Fetch& fetch, net::HttpResponse& reply) {
+  const protocol::FeedRange& range = fetch.range;
+  const auto signed_last = signed_header_in(*ports_.roster.validators(), range, reply);
+  if (range.part == Part::scan ? !signed_last : !files_in(range, reply)) return false;
+  fetch.canvass->stop();
+  fetch.reply = std::move(reply);
+  if (range.part != Part::scan && !is_genesis(range)) {
+    ports_.loop.post(fetch.lifetime.guard([this, &fetch] { finish(fetch); }));
+    return true;
+  }
+  fetch.witnesses.emplace(
+      ports_, signed_last ? signed_last->header.number : 1, signed_last,
+      [this, &fetch, signed_last](const SignedHeader& agreed) {
+        const ByteView last_file = files_in(fetch.range, fetch.reply)->back();
+        const bool is_true =
+            signed_last
+                ? signed_last->header == agreed.header
+                : ledger::checked_content(agreed.header, fetch.range.part, last_file).has_value();
+        is_true ? finish(fetch) : begin(fetch);
+      });
+  return true;
+}
+
+void OldSeals::keep_watch(Fetch& fetch) {
+  const Instant now = ports_.loop.now();
+  std::erase_if(fetch.readers, std::mem_fn(&fanout::Reader::has_left));
+  if (fetch.canvass->is_receiving()) fetch.give_up_at = now + kLongestWithoutProgress;
+  if (now < fetch.give_up_at && (!fetch.readers.empty() || is_genesis(fetch.range))) {
+    return ports_.loop.after(kWatchGap,
+                             fetch.lifetime.guard([this, &fetch] { keep_watch(fetch); }));
+  }
+  for (fanout::Reader& reader : fetch.readers)
+    reader.respond(fanout::ask_another("two validators did not give those seals in time"));
+  fetches_.erase(protocol::FeedRange(fetch.range));
+}
+
+void OldSeals::finish(Fetch& fetch) {
+  const protocol::FeedRange range = fetch.range;
+  const bool is_complete = files_in(range, fetch.reply)->size() == range.count;
+  const auto signature = net::find_header(fetch.reply.headers, protocol::kFeedSignatureHeader);
+  const net::HttpReply reply = fanout::seals_reply(
+      {net::share(std::move(fetch.reply.body))}, is_complete, std::string(signature.value_or("")));
+  if (is_genesis(range)) genesis_[range] = reply;
+  for (fanout::Reader& reader : fetch.readers) pacer_.send(kOlder, reply, std::move(reader));
+  fetches_.erase(range);
+}
+
+}  // namespace pledger::relay

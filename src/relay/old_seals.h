@@ -1,0 +1,40 @@
+#pragma once
+
+#include "fanout/reply_pacer.h"
+#include "relay/witnesses.h"
+
+namespace pledger::relay {
+
+// Fetches the ranges that the relay does not hold, a bounded number at once, and each once for all
+// who are waiting for it. It keeps the genesis, which every new store reads.
+class OldSeals {
+ public:
+  OldSeals(const FeedPorts& ports, fanout::ReplyPacer& pacer) : ports_(ports), pacer_(pacer) {}
+
+  void get(const protocol::FeedRange& range, fanout::Reader reader);
+  // As it must when the genesis's signer may have left.
+  void forget_genesis() { genesis_.clear(); }
+
+ private:
+  struct Fetch {
+    protocol::FeedRange range;
+    std::vector<fanout::Reader> readers;
+    Instant give_up_at;
+    std::optional<Canvass> canvass;
+    std::optional<Witnesses> witnesses;
+    net::HttpResponse reply;
+    Lifetime lifetime;
+  };
+
+  void begin(Fetch& fetch);
+  bool on_reply(Fetch& fetch, net::HttpResponse& reply);
+  void keep_watch(Fetch& fetch);
+  void finish(Fetch& fetch);
+
+  const FeedPorts ports_;
+  fanout::ReplyPacer& pacer_;
+  std::map<protocol::FeedRange, Fetch> fetches_;
+  std::map<protocol::FeedRange, net::HttpReply> genesis_;
+};
+
+}  // namespace pledger::relay

@@ -1,0 +1,92 @@
+#include "relay/roster.h"
+
+#include <algorithm>
+
+#include "crypto/random.h"
+
+namespace pledger::relay {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLongestElection = 1500ms;
+// Less than the way to another site, and more than a busy moment adds.
+constexpr Duration kAsNear = 25ms;
+constexpr Duration kUnknownDistance = 1min;
+
+}  // namespace
+
+size_t witnesses_needed(const ledger::ValidatorSet& validators) {
+  return std::min<size_t>(2, validators.voters().size());
+}
+
+Roster::Roster(ledger::SharedSet validators) { follow(std::move(validators)); }
+
+ledger::SharedSet Roster::validators() const {
+  const std::scoped_lock lock(mutex_);
+  return validators_;
+}
+
+void Roster::follow(ledger::SharedSet validators) {
+  const std::scoped_lock lock(mutex_);
+  validators_ = std::move(validators);
+  standings_.resize(validators_->ever().size());
+}
+
+Roster::Standing Roster::standing_of(ValidatorId id) const {
+  const std::scoped_lock lock(mutex_);
+  return standings_.at(id);
+}
+
+void Roster::set_standing(ValidatorId id, const Standing& standing, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  standings_.at(id) = standing;
+  if (standing.is_ready) ready_at_ = now;
+}
+
+Roster::Counts Roster::counts() const {
+  const std::scoped_lock lock(mutex_);
+  Counts counts;
+  for (const ValidatorId id : validators_->members()) {
+    counts.reachable += !standings_[id].is_lost && standings_[id].round_trip ? 1 : 0;
+    counts.ready += standings_[id].is_ready ? 1 : 0;
+  }
+  return counts;
+}
+
+bool Roster::reaches_quorum(Instant now) const {
+  const std::scoped_lock lock(mutex_);
+  return ready_at_ && now - *ready_at_ < kLongestElection;
+}
+
+std::optional<ledger::SealNumber> Roster::newest_seal() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<ledger::SealNumber> named;
+  for (const ValidatorId id : validators_->members()) {
+    if (const auto seal = standings_[id].newest_seal) named.push_back(*seal);
+  }
+  const size_t needed = witnesses_needed(*validators_);
+  if (named.size() < needed) return std::nullopt;
+  std::ranges::sort(named, std::greater());
+  return named[needed - 1];
+}
+
+std::optional<ValidatorId> Roster::choose(
+    const std::function<bool(ValidatorId)>& is_excluded) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<ValidatorId> choices;
+  for (const ValidatorId id : validators_->members()) {
+    if (!standings_[id].is_lost && !is_excluded(id)) choices.push_back(id);
+  }
+  if (choices.empty()) return std::nullopt;
+  const auto is_ready = [&](ValidatorId id) { return standings_[id].is_ready; };
+  if (std::ranges::any_of(choices, is_ready)) std::erase_if(choices, std::not_fn(is_ready));
+  const auto distance = [&](ValidatorId id) {
+    return standings_[id].round_trip.value_or(kUnknownDistance);
+  };
+  const Duration nearest = distance(std::ranges::min(choices, {}, distance));
+  std::erase_if(choices, [&](ValidatorId id) { return distance(id) > nearest + kAsNear; });
+  return choices[crypto::random_below(choices.size())];
+}
+
+}  // namespace pledger::relay

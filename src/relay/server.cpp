@@ -1,0 +1,163 @@
+#include "relay/server.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+
+#include "base/cores.h"
+#include "base/files.h"
+#include "discovery/discovery.h"
+#include "protocol/envelope.h"
+#include "relay/https_upstream.h"
+#include "relay/relay.h"
+
+namespace pledger::relay {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Thousands of polls arrive between two seals, and none is in a hurry.
+constexpr Duration kRestOfFeedLoop = 500us;
+
+Result<net::Tls> members_tls(const Config& config) {
+  const auto identity = net::read_identity(config.certificate);
+  PLEDGER_TRY(identity);
+  PLEDGER_TRY(net::check_current(identity->certificate_pem, config.certificate.string()));
+  const auto authority = read_text_file(config.member_authority);
+  PLEDGER_TRY(authority);
+  PLEDGER_TRY(net::check_current(*authority, config.member_authority.string()));
+  return net::Tls::make({.identity = *identity, .roots_pem = {*authority}});
+}
+
+Policy policy_of(const Config& config) {
+  return {.limits = {config.calls_per_second, config.feed_mib_per_second},
+          .barred = {config.barred.begin(), config.barred.end()},
+          .feed_mbit = config.feed_mbit,
+          .is_feed_only = config.feed_only,
+          .configured_validators = config.validators.size()};
+}
+
+Callback<net::HttpReply> sending_to(const net::Responder& responder) {
+  return [responder](net::HttpReply reply) { responder.send(std::move(reply)); };
+}
+
+class RunningServer final : public Server {
+ public:
+  RunningServer(const Config& config, const ledger::SharedSet& validators)
+      : calls_(open_https_upstream(*call_loop_, config.validators, Trust::charter)),
+        feed_(open_https_upstream(feed_loop_, config.validators, Trust::charter)),
+        anyone_(open_https_upstream(feed_loop_, config.validators, Trust::anyone)) {
+    // If the file is not written, the validators say the same at the next start.
+    const auto save = [file = config.scratch / kSetFile](const ledger::SharedSet& set) {
+      std::ignore = discovery::save_set(*set, file);
+    };
+    // Both loops are held, so that neither runs a part before the others exist.
+    call_loop_->call([&] {
+      feed_loop_.call([&] {
+        relay_.emplace(policy_of(config),
+                       Ports{*call_loop_, *calls_, feed_loop_, *feed_, *anyone_, save}, validators);
+      });
+    });
+  }
+
+  ~RunningServer() override {
+    operators_.reset();
+    members_.reset();
+    call_loop_->stop();
+    feed_loop_.stop();
+  }
+
+  Result<> listen_to_members(const Config& config, const net::Tls& tls) {
+    return net::HttpServer::open(
+               {.thread_name = "readers",
+                .listen = config.listen,
+                .tls = tls,
+                .threads = config.threads > 0 ? config.threads : usable_cores(),
+                .priority = net::Priority::lower,
+                .urgent_loop = call_loop_,
+                .doorman = &relay_->doorman(),
+                .max_body_bytes = protocol::kMaxEnvelopeBytes,
+                .screen = std::bind_front(&Relay::screen, &*relay_),
+                .max_connections = 250'000,
+                .keep_alive_limit = 5min},  // Longer than a wallet keeps an idle connection.
+               [this](net::HttpRequest request, const net::Responder& responder) {
+                 relay_->handle(std::move(request), {sending_to(responder),
+                                                     [responder] { return responder.is_open(); }});
+               })
+        .map([&](std::unique_ptr<net::HttpServer>&& server) { members_ = std::move(server); });
+  }
+
+  Result<> listen_to_operators(const Config& config) {
+    return net::HttpServer::open(
+               {.thread_name = "metrics",
+                .listen = config.metrics_listen,
+                .tls = net::Tls::none(),
+                .max_connections = 256},
+               [this](const net::HttpRequest& request, const net::Responder& responder) {
+                 relay_->handle_operator(request, sending_to(responder));
+               })
+        .map([&](std::unique_ptr<net::HttpServer>&& server) { operators_ = std::move(server); });
+  }
+
+ private:
+  const std::shared_ptr<net::EventLoop> call_loop_ = std::make_shared<net::EventLoop>("calls");
+  net::EventLoop feed_loop_{"feed", kRestOfFeedLoop};
+  const std::unique_ptr<Upstream> calls_;
+  const std::unique_ptr<Upstream> feed_;
+  const std::unique_ptr<Upstream> anyone_;
+  std::optional<Relay> relay_;
+  std::unique_ptr<net::HttpServer> members_;
+  std::unique_ptr<net::HttpServer> operators_;
+};
+
+// One that does not answer passes: a relay may be set up before its validators.
+Result<> check_validator(const net::Address& address, const ledger::ValidatorInfo& info) {
+  const auto tls = discovery::trust_one(info);
+  PLEDGER_TRY(tls);
+  const auto response = net::fetch(address, *tls, {.target = protocol::kNewestSealPath}, 2s);
+  if (response && response->status == 404) {
+    return fail(
+        "old_validator",
+        fmt::format("{} runs a release before 0.3; upgrade the validators before the relays",
+                    info.name));
+  }
+  if (response || response.error().code != "untrusted_certificate") return {};
+  return fail(
+      "wrong_validator",
+      fmt::format("{} does not show a current certificate of {}: the charter is of another "
+                  "ledger, `validators` is out of order, or the certificate has expired ({})",
+                  to_string(address), info.name, response.error().message));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> Server::start(const Config& config) {
+  const auto validators = load_validators(config);
+  PLEDGER_TRY(validators);
+  const auto tls = members_tls(config);
+  PLEDGER_TRY(tls);
+  auto server = std::make_unique<RunningServer>(config, *validators);
+  PLEDGER_TRY(server->listen_to_members(config, *tls));
+  PLEDGER_TRY(server->listen_to_operators(config));
+  spdlog::info("the relay listens on {}", net::to_string(config.listen));
+  return server;
+}
+
+Result<> check(const Config& config) {
+  const auto known = load_validators(config);
+  PLEDGER_TRY(known);
+  PLEDGER_TRY(members_tls(config));
+  const ledger::SharedSet set = discovery::ask_for_updates(*known, config.validators);
+  std::vector<std::future<Result<>>> checks;
+  checks.reserve(set->members().size());
+  for (const size_t id : set->members()) {
+    checks.push_back(std::async(std::launch::async, check_validator,
+                                discovery::address_of(*set, config.validators, id),
+                                set->ever()[id].info));
+  }
+  for (auto& one : checks) PLEDGER_TRY(one.get());
+  return {};
+}
+
+}  // namespace pledger::relay

@@ -1,0 +1,52 @@
+#include "relay/set_follower.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "protocol/routes.h"
+
+namespace pledger::relay {
+namespace {
+
+constexpr Duration kBetweenRounds = std::chrono::milliseconds(500);
+constexpr Duration kTimeout = std::chrono::seconds(2);
+
+}  // namespace
+
+SetFollower::SetFollower(Loop& loop, Upstream& anyone, size_t configured, Roster& roster,
+                         OnChange on_change)
+    : loop_(loop),
+      anyone_(anyone),
+      configured_(configured),
+      roster_(roster),
+      on_change_(std::move(on_change)) {
+  loop_.post(lifetime_.guard([this] { keep_asking(); }));
+}
+
+void SetFollower::keep_asking() {
+  const ledger::SharedSet set = roster_.validators();
+  ledger::ValidatorIds ids = set->members();
+  for (size_t id = set->ever().size(); id < configured_; ++id) ids.push_back(id);
+  // All at first, since most may have left while this relay was down.
+  if (rounds_ > 0) ids = {ids[rounds_ % ids.size()]};
+  ++rounds_;
+  for (const ValidatorId id : ids) ask(id);
+  loop_.after(kBetweenRounds, lifetime_.guard([this] { keep_asking(); }));
+}
+
+void SetFollower::ask(ValidatorId id) {
+  const auto on_reply = [this](const Result<net::HttpResponse>& response) {
+    const auto updates = ledger::decode_updates(response ? response->body : Bytes{});
+    const ledger::SharedSet before = roster_.validators();
+    const ledger::SharedSet after = updates ? ledger::advanced(before, *updates) : before;
+    if (after == before) return;
+    roster_.follow(after);
+    spdlog::info("the validators are now {}", fmt::join(after->members(), ", "));
+    on_change_(after);
+  };
+  const ledger::SharedSet set = roster_.validators();
+  anyone_.request(set, id, {.target = protocol::updates_path(set->version())}, kTimeout,
+                  lifetime_.guard(on_reply), nullptr);
+}
+
+}  // namespace pledger::relay

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "relay/roster.h"
+
+namespace pledger::relay {
+
+// Learns of changes of the validators, by asking one after another. For one loop.
+class SetFollower {
+ public:
+  using OnChange = std::function<void(const ledger::SharedSet&)>;
+
+  // Updates prove themselves, so `anyone` need not check who answers. It has addresses for the
+  // first `configured` ids, among which may be joiners that the set does not have yet.
+  SetFollower(Loop& loop, Upstream& anyone, size_t configured, Roster& roster, OnChange on_change);
+
+ private:
+  void keep_asking();
+  void ask(ValidatorId id);
+
+  Loop& loop_;
+  Upstream& anyone_;
+  const size_t configured_;
+  Roster& roster_;
+  OnChange on_change_;
+  size_t rounds_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace pledger::relay

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <mutex>
+
+#include "crypto/random.h"
+#include "fanout/seal_replies.h"
+#include "ledger/sample.h"
+#include "protocol/feed_signature.h"
+
+namespace pledger::relay {
+
+// The feed and the probe, as stand-ins for validators serve them. Any thread may use it.
+class TestValidators {
+ public:
+  explicit TestValidators(uint32_t count) {
+    for (uint32_t id = 0; id < count; ++id) {
+      ledger::ValidatorInfo& info = charter.validators.emplace_back();
+      info.name = info.operator_name = std::to_string(id);
+      info.signer = signers_.emplace_back(crypto::random_key()).key();
+      info.envelope.bytes[0] = static_cast<uint8_t>(id);
+    }
+  }
+
+  // Returns its number.
+  ledger::SealNumber close_seal() {
+    const std::scoped_lock lock(mutex_);
+    chain_.seals.push_back(chain_.ledger.seal({chain_.seals.size(), 1}, 1, true).value());
+    return chain_.seals.size();
+  }
+
+  ledger::SealFiles files_of(ledger::SealNumber seal) const {
+    const std::scoped_lock lock(mutex_);
+    return chain_.seals.at(seal - 1).files;
+  }
+
+  // None if the path is of neither. `alter` changes each seal's files before they are signed.
+  std::optional<net::HttpReply> answer(
+      uint32_t id, std::string_view path,
+      const std::function<void(ledger::SealFiles&)>& alter = nullptr) const {
+    const std::scoped_lock lock(mutex_);
+    const ledger::SealNumber last = chain_.seals.size();
+    if (path == protocol::kNewestSealPath)
+      return net::make_reply(200, "text/plain", std::to_string(last));
+    if (protocol::parse_updates_path(path)) return net::HttpReply{};
+    const auto range = protocol::parse_feed_path(path);
+    if (!range) return std::nullopt;
+    if (range->first > last) return net::HttpReply{204};
+    Bytes body;
+    ledger::SealHeader header;
+    for (auto seal = range->first; seal <= last && seal < range->first + range->count; ++seal) {
+      ledger::SealFiles files = chain_.seals[seal - 1].files;
+      if (alter) alter(files);
+      header = ledger::read_header(files.front()).value();
+      fanout::append_file(body, *range, files[index_of(range->part)]);
+    }
+    return fanout::seals_reply({net::share(std::move(body))}, false,
+                               protocol::sign_feed(id, signers_[id], header));
+  }
+
+  ledger::Charter charter{.name = "test", .verifiers = 1};
+
+ private:
+  mutable std::mutex mutex_;
+  std::deque<crypto::Signer> signers_;
+  ledger::sample::Chain chain_;
+};
+
+}  // namespace pledger::relay
