@@ -35,9 +35,8 @@ class Meddler {
         client_(loop_, *transport_, validators_) {
     const notes::ViewingKey nobody = notes::viewing_key(notes::spending_key(notes::random_seed()));
     loop_.call([&] {
-      follower_ = wallet::Follower::open(
-                      {loop_, workers_, *transport_, client_, store_, consortium::check_acts},
-                      validators_->ledger, nobody, {})
+      follower_ = wallet::Follower::open({loop_, workers_, client_, store_, consortium::check_acts},
+                                         validators_->ledger, nobody, {})
                       .value();
     });
   }

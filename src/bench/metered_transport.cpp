@@ -9,7 +9,7 @@ MeteredTransport::MeteredTransport(net::EventLoop& loop, cluster::SharedEndpoint
 }
 
 void MeteredTransport::get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
-                           Callback<wallet::Response> done) {
+                           const net::SharedControl& control, Callback<wallet::Response> done) {
   auto count = [this, source, part = range.part,
                 done = std::move(done)](wallet::Response response) mutable {
     if (response.status == wallet::Response::kOk) {
@@ -19,7 +19,7 @@ void MeteredTransport::get(uint32_t source, const protocol::FeedRange& range, Du
     }
     done(std::move(response));
   };
-  feed_->get(source, range, timeout, lifetime_.guard(std::move(count)));
+  feed_->get(source, range, timeout, control, lifetime_.guard(std::move(count)));
 }
 
 void MeteredTransport::follow(const ledger::SharedSet& validators) {

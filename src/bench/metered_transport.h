@@ -29,7 +29,7 @@ class MeteredTransport final : public wallet::Transport {
   }
   uint32_t sources() const override { return feed_->sources(); }
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
-           Callback<wallet::Response> done) override;
+           const net::SharedControl& control, Callback<wallet::Response> done) override;
   void get_updates(uint32_t source, uint64_t first, Duration timeout,
                    Callback<wallet::Response> done) override {
     feed_->get_updates(source, first, timeout, std::move(done));

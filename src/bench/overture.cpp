@@ -30,7 +30,7 @@ void Overture::on_reply(const protocol::Reply& reply) {
   if (reply.seal < last_quiet_) {
     return thread_.loop.after(kAskGap, [this, next = reply.seal + 1] { ask(next); });
   }
-  fetch_.emplace(thread_.loop, thread_, *transport_, client_->validators(), last_old_,
+  fetch_.emplace(thread_.loop, thread_, *client_, last_old_,
                  [this](const wallet::FetchedSeal& seal) { found_.set_value(seal.header); });
 }
 

@@ -45,7 +45,8 @@ class GenesisOnly final : public wallet::Transport {
   void post(uint32_t, uint32_t, Bytes, Duration, Callback<Response>) override {}
   void ping(uint32_t, Duration, Callback<Response>) override {}
   void get_updates(uint32_t, uint64_t, Duration, Callback<Response>) override {}
-  void get(uint32_t, const protocol::FeedRange& range, Duration, Callback<Response> done) override {
+  void get(uint32_t, const protocol::FeedRange& range, Duration, const net::SharedControl&,
+           Callback<Response> done) override {
     if (range.first != 1) return;
     const Bytes& file = files_[index_of(range.part)];
     Response response{.status = Response::kOk};

@@ -29,7 +29,7 @@ class Subscriber {
         transport_(wallet::open_https_transport(loop, std::move(endpoints))),
         client_(loop, *transport_, validators),
         scans_(
-            loop, *transport_, ledger::Part::scan, wallet::FileStream::AtEnd::poll,
+            loop, client_.feed_sources(), ledger::Part::scan, wallet::FileStream::AtEnd::poll,
             [this] { take(); }, validators.get()) {
     loop.post([this, delay] { loop_.after(delay, [this] { keep_asking(); }); });
   }

@@ -29,8 +29,8 @@ Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSe
   Result<> going;
   loop_.call([&] {
     on_seal_ = std::move(on_seal);
-    going = wallet::Follower::open({loop_, workers_, *transport_, client_, store_,
-                                    consortium::check_acts, hides_member, /*may_skip=*/false},
+    going = wallet::Follower::open({loop_, workers_, client_, store_, consortium::check_acts,
+                                    hides_member, /*may_skip=*/false},
                                    client_.validators().ledger, key, {this})
                 .map([&](std::unique_ptr<wallet::Follower>&& follower) {
                   follower_ = std::move(follower);
@@ -46,7 +46,7 @@ Result<wallet::SharedSeal> LedgerReader::read(const notes::ViewingKey& key, OnSe
 Result<wallet::FetchedSeal> LedgerReader::fetch(ledger::SealNumber number) {
   const auto seal = std::make_shared<std::optional<wallet::FetchedSeal>>();
   loop_.call([&] {
-    fetch_.emplace(loop_, workers_, *transport_, client_.validators(), number,
+    fetch_.emplace(loop_, workers_, client_, number,
                    [seal](wallet::FetchedSeal fetched) { *seal = std::move(fetched); });
   });
   return wait_until([&] { return seal->has_value(); }).map([&] { return std::move(**seal); });

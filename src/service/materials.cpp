@@ -44,7 +44,10 @@ Result<Materials> read_materials(const Config& config) {
   const auto seed = load_seed(config);
   PLEDGER_TRY(seed);
   PLEDGER_TRY(check_store_is_there(config.data));
-  return Materials{*seed, *charter, *server_tls, {config.relays, config.validators, *client_tls}};
+  return Materials{*seed,
+                   *charter,
+                   *server_tls,
+                   {config.relays, config.validators, *client_tls, config.feed_relays}};
 }
 
 }  // namespace pledger::service

@@ -46,7 +46,6 @@ class RunningWallet final : public Wallet, Host {
     auto follower =
         Follower::open({.loop = ports_.loop,
                         .workers = ports_.scanning,
-                        .transport = ports_.transport,
                         .client = client_,
                         .store = store_,
                         .check_acts = ports_.check_acts,

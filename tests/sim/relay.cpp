@@ -44,6 +44,7 @@ class Relays::Connection final : public wallet::Transport {
   }
 
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
+           const net::SharedControl&,
            Callback<Response> done) override {
     send(source, [&relays = relays_, range, deliver = expect(timeout, std::move(done))] {
       relays.get(protocol::feed_path(range), deliver);

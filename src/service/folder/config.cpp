@@ -20,6 +20,7 @@ config::Settings settings_of(Config& config) {
       {"charter", &config.charter, "The ledger's charter, which names its validators' keys.",
        kRequired},
       {"relays", &config.relays, "The consortium's relays. The wallet fails over between them."},
+      {"feed_relays", &config.feed_relays, "More relays, which serve only the feed."},
       {"validators", &config.validators,
        "Only without relays: each validator, in the charter's order. They then see who sends "
        "what."},

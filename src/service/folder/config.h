@@ -20,6 +20,7 @@ struct Config {
 
   std::filesystem::path charter;
   std::vector<net::Address> relays;
+  std::vector<net::Address> feed_relays;
   std::vector<net::Address> validators;
   std::filesystem::path relay_authority;
   std::filesystem::path relay_certificate;

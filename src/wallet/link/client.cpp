@@ -35,6 +35,7 @@ Client::Client(Loop& loop, Transport& transport, std::shared_ptr<const Validator
       validators_(std::move(validators)),
       picker_(validators_->set()->ever().size()),
       routes_(loop, transport, [this](uint32_t route) { leave_route(route); }),
+      feed_sources_(loop, transport, &routes_),
       budget_(loop.now()) {
   follow_validators();
 }
@@ -96,9 +97,7 @@ std::optional<Client::OpenCall> Client::end(CallId id) {
 void Client::send_again(CallId id, OpenCall& open) {
   const Instant now = loop_.now();
   const bool is_out = !open.waiting_on.empty();
-  if (is_out && !routes_.has_replied_since(open.last_route, open.last_sent)) {
-    routes_.check(open.last_route);
-  }
+  if (!routes_.has_replied_since(open.last_route, open.last_sent)) routes_.check(open.last_route);
   // Under overload a relay is late with pings too.
   const bool is_cut_off = routes_.is_down(open.last_route) && !limit_.was_cut_lately(now);
   const Duration waited = now - open.last_sent;
@@ -187,11 +186,13 @@ void Client::send_copy(CallId id, OpenCall& open) {
 
 // Silence or an error may be the relay's as well as the validator's, unless it has carried a reply
 // meanwhile. A relay might pass on all calls but one, so that excuses it only for a few copies.
-uint32_t Client::next_route(const OpenCall& open) const {
+uint32_t Client::next_route(OpenCall& open) const {
   const bool is_excused = open.copies % kCopiesByOneRoute != 0 &&
                           routes_.has_replied_since(open.last_route, open.last_sent);
   if (open.copies == 0 || is_excused) return routes_.best();
-  const uint32_t next = routes_.after(open.last_route);
+  open.tried_routes.push_back(open.last_route);
+  if (!routes_.best_besides(open.tried_routes)) open.tried_routes = {open.last_route};
+  const uint32_t next = routes_.best_besides(open.tried_routes).value_or(open.last_route);
   return routes_.is_down(next) && open.copies < kCopiesByWorkingRoutes ? routes_.best() : next;
 }
 

@@ -6,6 +6,7 @@
 
 #include "ledger/genesis.h"
 #include "protocol/call.h"
+#include "wallet/link/feed_sources.h"
 #include "wallet/link/known_validators.h"
 #include "wallet/link/obstacles.h"
 #include "wallet/link/pace.h"
@@ -46,8 +47,9 @@ class Client {
   // Stops sending. A record that was already sent may still commit.
   void cancel(CallId call) { end(call); }
 
-  // Tells `observer` of every reply, final or not.
-  void observe(Done observer) { observer_ = std::move(observer); }
+  // Tells `observer` of every reply, final or not, and of the validator that gave it.
+  using Observer = Callback<uint32_t, const protocol::Reply&>;
+  void observe(Observer observer) { observer_ = std::move(observer); }
 
   // How many transactions the wallet should have between the start of a proof and its verdict. It
   // is the one sign that the ledger is busy, and is never below 1.
@@ -62,6 +64,7 @@ class Client {
   // Why calls get no answer, once none has had one for a while.
   std::optional<Error> obstacle() const;
   const Validators& validators() const { return *validators_; }
+  FeedSources& feed_sources() { return feed_sources_; }
   const Counts& counts() const { return counts_; }
 
  private:
@@ -76,6 +79,7 @@ class Client {
     size_t on_lost_route = 0;  // How many of `waiting_on` were out when a relay was lost.
     uint32_t first_route = 0;
     uint32_t last_route = 0;
+    std::vector<uint32_t> tried_routes;  // Since all were last tried.
     uint32_t failures = 0;
     uint32_t busy_answers = 0;
     uint32_t searches = 0;  // Confirms before this one that found only slow validators.
@@ -98,7 +102,7 @@ class Client {
   bool is_in_outage() const;
   void follow_validators();
   void send_copy(CallId id, OpenCall& open);
-  uint32_t next_route(const OpenCall& open) const;
+  uint32_t next_route(OpenCall& open) const;
   Duration hedge_delay(const OpenCall& open) const;
   void send_after(CallId id, OpenCall& open, Duration delay);
   void encrypt_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call);
@@ -114,6 +118,7 @@ class Client {
   ledger::SharedSet set_;  // As the picker and the transport know it.
   ValidatorPicker picker_;
   Routes routes_;
+  FeedSources feed_sources_;
   Obstacles obstacles_;
   Instant answered_at_;
   Instant record_answered_at_;
@@ -126,7 +131,7 @@ class Client {
   size_t proofs_running_ = 0;
   std::deque<std::pair<CallId, uint64_t>> overdue_;  // Waiting for `budget_`, with their timers.
   bool will_send_overdue_ = false;
-  Done observer_;
+  Observer observer_;
   Counts counts_;
   Lifetime lifetime_;
 };

@@ -40,7 +40,7 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
     return on_copy_failed(copy, is_limited);
   }
   routes_.on_reply(copy.route);
-  if (observer_) observer_(*reply);
+  if (observer_) observer_(copy.validator, *reply);
   if (is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);
   obstacles_.on_declined(reply->answer, loop_.now());
   picker_.on_declined(copy.validator, loop_.now());

@@ -17,46 +17,59 @@ Response response_of(net::HttpResponse response) {
           std::string(signature.value_or(""))};
 }
 
+net::HttpDone responding_to(Callback<Response> done) {
+  return [done = std::move(done)](Result<net::HttpResponse> response) mutable {
+    done(response ? response_of(std::move(*response)) : Response{.failure = response.error()});
+  };
+}
+
 class HttpsTransport final : public Transport {
  public:
   HttpsTransport(net::EventLoop& loop, std::shared_ptr<const Endpoints> endpoints)
-      : loop_(loop), endpoints_(std::move(endpoints)), clients_(servers().size()) {}
+      : loop_(loop), endpoints_(std::move(endpoints)) {}
 
-  uint32_t routes() const override { return is_direct() ? 1 : sources(); }
-  uint32_t sources() const override { return servers().size(); }
+  uint32_t routes() const override { return is_direct() ? 1 : endpoints_->relays.size(); }
+  uint32_t sources() const override {
+    return is_direct() ? endpoints_->validators.size() : routes() + endpoints_->feed_relays.size();
+  }
 
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<Response> done) override {
-    send(is_direct() ? validator : route,
-         {.method = "POST", .target = protocol::call_path(validator), .body = std::move(envelope)},
-         timeout, std::move(done));
+    client(Use::calls, is_direct() ? validator : route)
+        .request({.method = "POST",
+                  .target = protocol::call_path(validator),
+                  .body = std::move(envelope)},
+                 timeout, responding_to(std::move(done)));
   }
 
   void ping(uint32_t route, Duration timeout, Callback<Response> done) override {
-    send(route, {.target = "/readyz"}, timeout, std::move(done));
+    client(Use::calls, route)
+        .request({.target = "/readyz"}, timeout, responding_to(std::move(done)));
   }
 
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
-           Callback<Response> done) override {
-    send(server_of(source), {.target = protocol::feed_path(range)}, timeout, std::move(done));
+           const net::SharedControl& control, Callback<Response> done) override {
+    client(Use::feed, server_of(source))
+        .request({.target = protocol::feed_path(range)}, timeout, responding_to(std::move(done)),
+                 control);
   }
 
   void get_updates(uint32_t source, uint64_t first, Duration timeout,
                    Callback<Response> done) override {
-    send(server_of(source), {.target = protocol::updates_path(first)}, timeout, std::move(done));
+    client(Use::feed, server_of(source))
+        .request({.target = protocol::updates_path(first)}, timeout,
+                 responding_to(std::move(done)));
   }
 
   void follow(const ledger::SharedSet& validators) override {
-    if (!is_direct() || validators->version() == 0) return;
-    validators_ = validators;
-    clients_.resize(std::max(clients_.size(), validators->ever().size()));
+    if (is_direct() && validators->version() > 0) validators_ = validators;
   }
 
  private:
+  // Each has its own connections, so that no call waits behind a seal.
+  enum class Use : uint8_t { calls, feed };
+
   bool is_direct() const { return endpoints_->relays.empty(); }
-  const std::vector<net::Address>& servers() const {
-    return is_direct() ? endpoints_->validators : endpoints_->relays;
-  }
 
   // The number of sources never changes, so each stands for one of the present voters.
   uint32_t server_of(uint32_t source) const {
@@ -64,42 +77,35 @@ class HttpsTransport final : public Transport {
   }
 
   net::Address address_of(uint32_t server) const {
-    return validators_ ? discovery::address_of(*validators_, servers(), server) : servers()[server];
+    if (validators_) return discovery::address_of(*validators_, endpoints_->validators, server);
+    if (is_direct()) return endpoints_->validators.at(server);
+    return server < routes() ? endpoints_->relays[server]
+                             : endpoints_->feed_relays.at(server - routes());
   }
 
   net::Tls tls_for(uint32_t server) const {
     if (!validators_ || server < validators_->founders()) return endpoints_->tls;
-    return net::Tls::make(
-               {.roots_pem = {validators_->ever()[server].info.authority_pem}, .any_host = true})
-        .value_or(endpoints_->tls);
+    return discovery::trust_one(validators_->ever()[server].info).value_or(endpoints_->tls);
   }
 
-  net::HttpClient& client(uint32_t server) {
-    auto& client = clients_.at(server);
+  net::HttpClient& client(Use use, uint32_t server) {
+    auto& client = clients_[{use, server}];
     if (!client) {
       client = net::HttpClient::open(loop_, {.server = address_of(server),
                                              .tls = tls_for(server),
                                              .max_body_bytes = kMaxBodyBytes,
                                              .posts_are_idempotent = true,
                                              .idle_limit = kIdleLimit,
-                                             .http2 = true});
+                                             .http2 = true,
+                                             .is_urgent = use == Use::calls && !is_direct()});
     }
     return *client;
-  }
-
-  void send(uint32_t server, const net::HttpRequest& request, Duration timeout,
-            Callback<Response> done) {
-    client(server).request(request, timeout,
-                           [done = std::move(done)](Result<net::HttpResponse> response) mutable {
-                             done(response ? response_of(std::move(*response))
-                                           : Response{.failure = response.error()});
-                           });
   }
 
   net::EventLoop& loop_;
   std::shared_ptr<const Endpoints> endpoints_;
   ledger::SharedSet validators_;  // Null with relays, and until the validators first change.
-  std::vector<std::unique_ptr<net::HttpClient>> clients_;
+  std::map<std::pair<Use, uint32_t>, std::unique_ptr<net::HttpClient>> clients_;
 };
 
 }  // namespace

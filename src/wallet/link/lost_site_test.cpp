@@ -56,8 +56,8 @@ class SiteView final : public Transport {
   }
 
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
-           Callback<Response> done) override {
-    network_.get(source, range, timeout, std::move(done));
+           const net::SharedControl& control, Callback<Response> done) override {
+    network_.get(source, range, timeout, control, std::move(done));
   }
 
   void get_updates(uint32_t source, uint64_t first, Duration timeout,

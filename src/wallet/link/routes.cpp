@@ -68,11 +68,16 @@ std::vector<uint32_t> Routes::ranked() const {
   return ids;
 }
 
-uint32_t Routes::after(uint32_t route) const {
-  const std::vector<uint32_t> ids = ranked();
-  const auto next = std::ranges::find(ids, route) + 1;
-  const bool is_last = next == ids.end() || is_down(route);
-  return is_last ? ids[ids.front() == route ? 1 % ids.size() : 0] : *next;
+std::optional<uint32_t> Routes::best_besides(std::span<const uint32_t> tried) const {
+  for (const uint32_t id : ranked()) {
+    if (std::ranges::count(tried, id) == 0) return id;
+  }
+  return std::nullopt;
+}
+
+// The first ping includes a handshake, and may have met the rush of many wallets starting.
+bool Routes::is_far(uint32_t id) const {
+  return routes_[id].pings_answered > 1 && routes_[id].round_trip > nearest() + kAsNear;
 }
 
 bool Routes::has_replied_since(uint32_t route, Instant then) const {
@@ -152,7 +157,7 @@ void Routes::on_ping(uint32_t id, const Response& response) {
     next_survey_ = std::min(next_survey_, loop_.now() + kShunningLasts);
     return;
   }
-  const bool was_first = !route.round_trip;
+  const bool was_first = route.pings_answered++ == 0;
   // A quick ping proves that a relay is near. A slow one may have met a busy moment.
   route.round_trip = std::min(took, route.round_trip ? 2 * *route.round_trip + 1ms : took);
   // It included a handshake. A quiet wallet would keep that time, and be slow to notice a loss.

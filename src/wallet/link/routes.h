@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "wallet/link/transport.h"
@@ -18,13 +19,15 @@ class Routes {
   Routes(Loop& loop, Transport& transport, std::function<void(uint32_t route)> on_silent);
 
   uint32_t best() const { return ranked().front(); }
-  // The best after `route`, so that a call's copies take all in turn.
-  uint32_t after(uint32_t route) const;
+  // The best that is not in `tried`, so that a call's copies take all in turn. None if all are.
+  std::optional<uint32_t> best_besides(std::span<const uint32_t> tried) const;
   // A copy that was sent before this waited for the connection to open.
   Instant first_heard_at(uint32_t route) const { return routes_[route].first_heard_at; }
   bool has_replied_since(uint32_t route, Instant then) const;
   // Whether it has left a ping unanswered.
   bool is_down(uint32_t route) const;
+  // Whether its pings have shown it to be in another site than the nearest.
+  bool is_far(uint32_t route) const;
   // Whatever answers sooner than this is in a site that has no working relay.
   Duration nearer_than_any() const;
 
@@ -47,6 +50,7 @@ class Routes {
     Instant ping_answered_at = Instant::min();
     bool was_reported = false;  // As silent, since that ping left.
     bool has_failed = false;
+    uint32_t pings_answered = 0;
     Instant replied_at = Instant::min();
     Instant shunned_until = Instant::min();
     uint32_t losses = 0;  // Calls in a row that another route had to carry.

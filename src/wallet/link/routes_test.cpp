@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "testing/seeded_random.h"
 #include "wallet/testing/fake_network.h"
 
 namespace pledger::wallet {
@@ -40,7 +41,32 @@ TEST(Routes, APingThatBecomesLateWhileTheRelaysAreRankedLeavesThemAllInTheRankin
     clock.readings_left = readings;
     EXPECT_LT(routes.best(), 2U);
     clock.readings_left = readings;
-    EXPECT_EQ(routes.after(0), 1U);
+    EXPECT_EQ(routes.best_besides(std::array{0U}), 1U);
+  }
+}
+
+// Whichever are dead, and although the last has just failed its pings too.
+TEST(Routes, AWalletFindsTheOneRelayThatWorks) {
+  for (uint32_t trial = 0; trial < 48; ++trial) {
+    const testing::SeededRandom random(trial);
+    testing::VirtualLoop loop;
+    consortium::TestLedger ledger;
+    FakeNetwork network(loop, ledger, 5, 3 + trial % 3);
+    Client client(loop, network, network.directory());
+    bool is_answered = false;
+    const auto confirm = [&] {
+      is_answered = false;
+      client.confirm([&](const protocol::Reply&) { is_answered = true; });
+    };
+    confirm();
+    loop.run_for(1s);
+    const size_t survivor = trial / 3 % network.relays.size();
+    for (FakeNetwork::Relay& relay : network.relays) relay.refuses = true;
+    network.relays[survivor] = {.silent = true};
+    confirm();
+    loop.run_for(12s);
+    network.relays[survivor] = {};
+    EXPECT_TRUE(loop.run_until([&] { return is_answered; }, 8s)) << "trial " << trial;
   }
 }
 

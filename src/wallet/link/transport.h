@@ -3,6 +3,7 @@
 
 #include "base/loop.h"
 #include "ledger/validator_set.h"
+#include "net/http.h"
 #include "protocol/routes.h"
 
 namespace pledger::wallet {
@@ -34,10 +35,11 @@ class Transport {
   // The relay itself answers, with kOk if it can reach any validator that is ready.
   virtual void ping(uint32_t route, Duration timeout, Callback<Response> done) = 0;
 
-  // How many servers offer the feed: the relays, or the validators without them.
+  // How many servers offer the feed: the routes' relays and then any that serve only the feed, or
+  // the validators without relays.
   virtual uint32_t sources() const = 0;
   virtual void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
-                   Callback<Response> done) = 0;
+                   const net::SharedControl& control, Callback<Response> done) = 0;
   // The updates of the validators' set, from number `first` on.
   virtual void get_updates(uint32_t source, uint64_t first, Duration timeout,
                            Callback<Response> done) = 0;

@@ -3,17 +3,6 @@
 #include "base/check.h"
 
 namespace pledger::wallet {
-namespace {
-
-constexpr size_t kHashesKept = 256;
-
-}  // namespace
-
-Error contradiction(ledger::SealNumber seal) {
-  return {"feed_contradicted",
-          "a validator and the feed disagree about seal " + std::to_string(seal) +
-              "; audit the validators, then restore this wallet from its seed"};
-}
 
 Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t rows, ByteView file) {
   auto detail = ledger::read_detail(header, file);
@@ -25,9 +14,9 @@ Chain::Chain(const ledger::LedgerId& ledger, const SharedSeal& from, ledger::Act
     : ledger_(ledger),
       check_acts_(std::move(check_acts)),
       last_(from),
-      needs_genesis_(from && ledger::format_of(from->fields) == ledger::Format::v1) {
+      needs_genesis_(from && ledger::format_of(from->fields) == ledger::Format::v1),
+      claims_(number(), from ? ledger::hash_of(from->header) : ledger::SealHash{ledger.bytes}) {
   PLEDGER_CHECK(check_acts_ != nullptr);
-  hashes_.push_back(from ? ledger::hash_of(from->header) : ledger::SealHash{ledger.bytes});
 }
 
 Result<> Chain::compare_with_genesis(const FetchedSeal& genesis) {
@@ -46,7 +35,8 @@ Result<SharedSeal> Chain::skip_to(FetchedSeal seal, const SharedSeal& before) {
   PLEDGER_TRY(check_acts_(ledger_, last_->fields, before->fields, {}));
   Chain later(ledger_, before, check_acts_);
   if (later.needs_genesis_) return fail("bad_seal", "it holds a state of format 1");
-  if (awaited_ && awaited_->seal >= later.next()) later.awaited_ = awaited_;
+  later.claims_ = claims_;
+  later.claims_.restart_at(later.number(), ledger::hash_of(before->header));
   auto view = later.append(std::move(seal), before);
   if (view) *this = std::move(later);
   return view;
@@ -63,35 +53,18 @@ Result<SharedSeal> Chain::append(FetchedSeal seal, SharedSeal skipped_through) {
   if (last_) PLEDGER_TRY(check_acts_(ledger_, last_->fields, view->fields, acts));
   view->skipped_through = std::move(skipped_through);
   last_ = std::make_shared<const SealView>(std::move(*view));
-  hashes_.push_back(ledger::hash_of(last_->header));
-  if (hashes_.size() > kHashesKept) hashes_.pop_front();
+  claims_.extend(ledger::hash_of(last_->header));
   return last_;
 }
 
-Result<> Chain::vouch(ledger::SealNumber seal, const ledger::SealHash& hash) {
-  if (seal > number()) {
-    if (!awaited_) awaited_ = {seal, hash};
-    return {};
-  }
-  const size_t back = number() - seal;
-  if (seal == 0 || back >= hashes_.size() || hashes_[hashes_.size() - 1 - back] == hash) return {};
-  return fail(contradiction(seal));
-}
-
 Result<> Chain::check(const ledger::SealHeader& header, const ledger::Frontier& grown) {
-  if (header.number != next() || header.previous != hashes_.back()) {
+  if (header.number != next() || header.previous != claims_.last_hash()) {
     return fail("bad_seal", "it does not follow the seal before it");
   }
   if (grown.size != header.end || grown.root() != header.root) {
     return fail("bad_seal", "its leaves do not give its root");
   }
-  if (awaited_ && awaited_->seal == next()) {
-    if (awaited_->hash != ledger::hash_of(header)) {
-      return fail("bad_seal", "a validator vouches for another seal");
-    }
-    awaited_.reset();
-  }
-  return {};
+  return claims_.check_next(ledger::hash_of(header));
 }
 
 }  // namespace pledger::wallet

@@ -1,15 +1,11 @@
 // The public state of the ledger, rebuilt and checked seal by seal. No I/O.
 #pragma once
 
-#include <deque>
-
 #include "ledger/act_check.h"
+#include "wallet/sync/claims.h"
 #include "wallet/sync/seal_view.h"
 
 namespace pledger::wallet {
-
-// Two different seals with this number have each been signed or vouched for.
-Error contradiction(ledger::SealNumber seal);
 
 // Also checks that the file has a row for each of the scan file's.
 Result<ledger::Detail> read_details(const ledger::SealHeader& header, size_t rows, ByteView file);
@@ -35,16 +31,9 @@ class Chain {
   // between go unseen, so the state is held to what no act may change. It fails as `extend` does.
   Result<SharedSeal> skip_to(FetchedSeal seal, const SharedSeal& before);
 
-  // A validator says that this seal has this hash. Fails if the chain says otherwise, now or in a
-  // later `extend`. One seal vouches for all before it.
-  Result<> vouch(ledger::SealNumber seal, const ledger::SealHash& hash);
+  Claims& claims() { return claims_; }
 
  private:
-  struct Claim {
-    ledger::SealNumber seal = 0;
-    ledger::SealHash hash;
-  };
-
   ledger::SealNumber number() const { return last_ ? last_->header.number : 0; }
   Result<SharedSeal> append(FetchedSeal seal, SharedSeal skipped_through);
   Result<> check(const ledger::SealHeader& header, const ledger::Frontier& grown);
@@ -53,8 +42,7 @@ class Chain {
   ledger::ActCheck check_acts_;
   SharedSeal last_;
   bool needs_genesis_ = false;
-  std::deque<ledger::SealHash> hashes_;  // Of the last seals, newest last.
-  std::optional<Claim> awaited_;
+  Claims claims_;
 };
 
 }  // namespace pledger::wallet

@@ -18,18 +18,17 @@ size_t weight_of(const SealView& seal) { return seal.rows.size() + 50; }
 
 }  // namespace
 
-Feed::Feed(Loop& loop, Workers& workers, Transport& transport, Client& client,
-           ledger::ActCheck check_acts, std::optional<notes::Address> newcomer)
+Feed::Feed(Loop& loop, Workers& workers, Client& client, ledger::ActCheck check_acts,
+           std::optional<notes::Address> newcomer)
     : loop_(loop),
       workers_(workers),
-      transport_(transport),
       client_(client),
       check_acts_(std::move(check_acts)),
       newcomer_(newcomer),
       scans_(
-          loop, transport, ledger::Part::scan, FileStream::AtEnd::poll, [this] { pump(); },
-          &client.validators()),
-      genesis_details_(loop, transport, ledger::Part::detail, FileStream::AtEnd::stop,
+          loop, client.feed_sources(), ledger::Part::scan, FileStream::AtEnd::poll,
+          [this] { pump(); }, &client.validators()),
+      genesis_details_(loop, client.feed_sources(), ledger::Part::detail, FileStream::AtEnd::stop,
                        [this] { pump(); }) {}
 
 void Feed::start(const SharedSeal& from, Receiver receiver) {
@@ -41,7 +40,7 @@ void Feed::start(const SharedSeal& from, Receiver receiver) {
     genesis_details_.seek(1);
     genesis_details_.know(1);
   }
-  client_.observe(lifetime_.guard([this](const protocol::Reply& reply) { on_reply(reply); }));
+  client_.observe(lifetime_.guard(std::bind_front(&Feed::on_reply, this)));
   keep_asking();
 }
 
@@ -56,11 +55,18 @@ void Feed::keep_asking() {
   }));
 }
 
-void Feed::on_reply(const protocol::Reply& reply) {
+void Feed::ask_another_validator() {
+  loop_.post(lifetime_.guard([this] { client_.confirm([](const protocol::Reply&) {}); }));
+}
+
+void Feed::on_reply(uint32_t validator, const protocol::Reply& reply) {
   if (!chain_) return;
-  if (const auto agreed = chain_->vouch(reply.seal, reply.seal_hash); !agreed) {
-    return stop(agreed.error());
-  }
+  Claims& claims = chain_->claims();
+  const size_t dissenters = claims.dissenters();
+  const Result<> stands = claims.add({validator, reply.seal, reply.seal_hash},
+                                     client_.validators().set()->voters().size());
+  if (!stands) return stop(stands.error());
+  if (claims.dissenters() > dissenters) ask_another_validator();
   scans_.know(reply.seal);
   if (reply.state_seal <= reply.seal) state_seal_ = reply.state_seal;
   look_for_state();
@@ -80,7 +86,7 @@ void Feed::look_for_state() {
 }
 
 void Feed::fetch_state(ledger::SealNumber seal) {
-  state_fetch_.emplace(loop_, workers_, transport_, client_.validators(), seal,
+  state_fetch_.emplace(loop_, workers_, client_, seal,
                        [this](FetchedSeal fetched) { on_state(std::move(fetched)); });
 }
 
@@ -156,7 +162,9 @@ void Feed::link_next() {
   Result<FetchedSeal> fetched = std::move(**readings_.front());
   readings_.pop_front();
   if (!fetched) return reject(fetched.error());
+  const size_t dissenters = chain_->claims().dissenters();
   const auto seal = chain_->extend(std::move(*fetched));
+  if (chain_->claims().dissenters() > dissenters) ask_another_validator();
   if (!seal) return seal.error().code == "bad_seal" ? reject(seal.error()) : stop(seal.error());
   client_.validators().learn((*seal)->fields);
   rows_handed_out_ += weight_of(**seal);

@@ -15,8 +15,8 @@ class Feed {
 
   // The feed becomes the client's observer. While `newcomer` is no member's address, it skips to
   // the last seal with a ledger::PublicState in which that is still so.
-  Feed(Loop& loop, Workers& workers, Transport& transport, Client& client,
-       ledger::ActCheck check_acts, std::optional<notes::Address> newcomer = {});
+  Feed(Loop& loop, Workers& workers, Client& client, ledger::ActCheck check_acts,
+       std::optional<notes::Address> newcomer = {});
 
   // Goes on after `from`, or from the genesis if that is null.
   void start(const SharedSeal& from, Receiver receiver);
@@ -33,8 +33,9 @@ class Feed {
   void give(Result<SharedSeal> seal);
   void reject(const Error& error);
   void stop(const Error& error);
-  void on_reply(const protocol::Reply& reply);
+  void on_reply(uint32_t validator, const protocol::Reply& reply);
   void keep_asking();
+  void ask_another_validator();
   bool may_skip_to(ledger::SealNumber seal) const;
   void look_for_state();
   void search_again();
@@ -43,7 +44,6 @@ class Feed {
 
   Loop& loop_;
   Workers& workers_;
-  Transport& transport_;
   Client& client_;
   ledger::ActCheck check_acts_;
   std::optional<notes::Address> newcomer_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "crypto/random.h"
 #include "protocol/feed_signature.h"
 
 namespace pledger::wallet {
@@ -13,37 +12,38 @@ using namespace std::chrono_literals;
 constexpr size_t kRangesAtOnce = 4;
 constexpr size_t kRangeBytes = 2 << 20;
 constexpr size_t kMaxBufferedBytes = 16 << 20;
-// On a slow link ranges shrink to this, or they would be hedged and time out, and so choke it.
+// On a slow link ranges shrink to this, or they would be hedged, and so choke it.
 constexpr Duration kRangeTime = 500ms;
+constexpr size_t kSendersKept = 1024;
 
-// A busy ledger seals every 250 ms, so a poll that takes this long is probably stuck.
-constexpr Duration kPollHedge = 400ms;
-constexpr Duration kBetweenFreshAsks = 250ms;
-constexpr int kMostFreshAsks = 6;
-constexpr Duration kKnownSealHedge = 100ms;
-constexpr Duration kRangeHedge = 1500ms;
+// A busy ledger seals every 250 ms, and a relay takes most of that to serve all of its wallets.
+constexpr Duration kLeastPatience = 400ms;
+constexpr Duration kPatienceForKnownSeal = 250ms;
+// A request of which nothing has come back by then is taken for lost. A relay may need some seconds
+// for seals that validators must rebuild.
+constexpr Duration kLongestSilentPoll = std::chrono::milliseconds(protocol::kFeedHoldMs) + 1s;
+constexpr Duration kLongestSilentRange = 6s;
+constexpr Duration kLongestTransfer = 2min;
 constexpr Duration kPauseAfterBadFile = 200ms;
+constexpr Duration kLongestPause = 250ms;
 
-// It grows, so that a large file gets through a slow link in the end.
-Duration timeout_after(uint32_t failures) {
-  return std::chrono::milliseconds(protocol::kFeedHoldMs) + 2s * (1 + std::min(failures, 30U));
+// The first failure may be one source's own. If several are overloaded, asking faster is no use.
+Duration pause_after(uint32_t failures, int status) {
+  if (failures > 1 && status == Response::kTooManyCalls) return kLongestPause;
+  return std::min<Duration>(20ms * (failures - 1), kLongestPause);
 }
-
-Duration pause_after(uint32_t failures) { return 5ms * std::min(failures, 50U); }
 
 }  // namespace
 
-FileStream::FileStream(Loop& loop, Transport& transport, ledger::Part part, AtEnd at_end,
+FileStream::FileStream(Loop& loop, FeedSources& sources, ledger::Part part, AtEnd at_end,
                        Task on_ready, const KnownValidators* signers)
     : loop_(loop),
-      transport_(transport),
+      sources_(sources),
       part_(part),
       at_end_(at_end),
       on_ready_(std::move(on_ready)),
-      signers_(signers) {
-  sources_.fill(crypto::random_below(transport.sources()));
-  replace_source(1);
-}
+      signers_(signers),
+      alarm_(loop, [this] { review(); }) {}
 
 void FileStream::seek(ledger::SealNumber seal) {
   next_ = unasked_ = seal;
@@ -54,17 +54,18 @@ void FileStream::seek(ledger::SealNumber seal) {
 }
 
 void FileStream::reject(ledger::SealNumber seal) {
-  replace_source(first_lane_);
-  first_lane_ ^= 1;
+  if (const auto later = senders_.upper_bound(seal); later != senders_.begin()) {
+    sources_.on_failed(std::prev(later)->second);
+  }
   paused_until_ = loop_.now() + kPauseAfterBadFile;
-  loop_.after(kPauseAfterBadFile, lifetime_.guard([this] { fill(); }));
   seek(seal);
 }
 
 void FileStream::know(ledger::SealNumber seal) {
   if (seal <= known_) return;
   for (auto poll = requests_.upper_bound(known_); poll != requests_.upper_bound(seal); ++poll) {
-    hedge_after(kKnownSealHedge + fetch_time_, poll->first, poll->second.id);
+    poll->second.is_awaited = false;
+    ask_again_by(poll->second, loop_.now() + kPatienceForKnownSeal);
   }
   known_ = seal;
   fill();
@@ -79,112 +80,166 @@ std::optional<FeedFile> FileStream::take() {
   return std::move(file.mapped());
 }
 
+// On a busy ledger each lane polls for one of the next two seals. So a poll is already waiting when
+// its seal comes, and the time that is allowed for one source's seal starts from the other's.
 void FileStream::fill() {
-  if (next_ == 0 || loop_.now() < paused_until_) return;
-  while (requests_.size() < kRangesAtOnce && buffered_bytes_ < kMaxBufferedBytes) {
-    const bool exists = unasked_ <= known_;
-    if (!exists && (at_end_ == AtEnd::stop || !requests_.empty())) return;
-    // A poll asks for one seal, so that every wallet asks a cache for the same thing.
-    const auto count = exists ? std::min<uint64_t>(seals_per_range_, known_ - unasked_ + 1) : 1;
+  if (next_ == 0) return;
+  if (loop_.now() < paused_until_) return alarm_.ring_by(paused_until_);
+  const size_t most_polls = at_end_ == AtEnd::stop ? 0 : is_ledger_busy_ ? FeedSources::kLanes : 1;
+  while (requests_.size() < (unasked_ <= known_ ? kRangesAtOnce : most_polls) &&
+         buffered_bytes_ < kMaxBufferedBytes) {
+    const auto count =
+        unasked_ <= known_ ? std::min<uint64_t>(seals_per_range_, known_ - unasked_ + 1) : 1;
     begin(std::exchange(unasked_, unasked_ + count), count);
   }
+  if (requests_.empty()) return;
+  auto& [first, soonest] = *requests_.begin();
+  if (first > known_ && soonest.asks.size() == 1)
+    ask_again_by(soonest, loop_.now() + kLeastPatience);
 }
 
 void FileStream::begin(ledger::SealNumber first, uint32_t count) {
-  const uint64_t id = ++requests_made_;
-  requests_[first] = {.id = id, .count = count};
-  send(first, id);
+  Request& request =
+      requests_[first] = {.count = count, .lane = requests_made_++ % FeedSources::kLanes};
+  ask(first, request, sources_.of_lane(request.lane));
+  if (first <= known_) ask_again_by(request, loop_.now() + patience_for(first));
 }
 
-void FileStream::send(ledger::SealNumber first, uint64_t id) {
-  Request* request = find(first, id);
-  if (request == nullptr) return;
-  request->lane = first_lane_;
-  ask(first, id, first_lane_);
+void FileStream::ask(ledger::SealNumber first, Request& request, uint32_t source) {
+  const size_t lane = request.tried.empty() ? request.lane : request.lane ^ 1;
+  if (std::ranges::count(request.tried, source) == 0) request.tried.push_back(source);
+  Ask& ask = request.asks.emplace_back(Ask{source, lane, loop_.now(), first > known_});
+  ask.cancels = {nullptr, [control = ask.control](void*) { control->cancel(); }};
+  alarm_.ring_by(loop_.now() + kLongestSilentPoll);
+  sources_.transport().get(source, {first, request.count, part_}, kLongestTransfer, ask.control,
+                           lifetime_.guard([this, first, control = ask.control](Response response) {
+                             on_response(first, control, std::move(response));
+                           }));
+}
+
+// Every source gets its turn. The first ask is kept, and so is any that is being answered.
+void FileStream::ask_another(ledger::SealNumber first, Request& request) {
+  std::vector<Ask>& asks = request.asks;
+  const bool is_full = asks.size() == 2;
+  if (is_full && request.is_awaited) return;
+  ask_again_by(request, loop_.now() + patience_for(first));
+  if (is_full && asks.back().control->has_begun) return;
+  if (!sources_.best_besides(request.tried)) {
+    request.tried.clear();
+    for (const Ask& ask : asks) request.tried.push_back(ask.source);
+  }
+  const std::optional<uint32_t> source = sources_.best_besides(request.tried);
+  if (!source) return;
+  if (is_full) {
+    sources_.on_overtaken(asks.back().source);
+    asks.pop_back();
+  }
+  ask(first, request, *source);
+}
+
+void FileStream::ask_again_by(Request& request, Instant time) {
+  request.due_at = std::min(request.due_at, time);
+  alarm_.ring_by(request.due_at);
+}
+
+// It is learnt from the quicker lane, so a source cannot teach the wallet to wait for it.
+Duration FileStream::patience_for(ledger::SealNumber first) const {
+  if (first > known_) return kLeastPatience;
   // A range may be twice as long as the last.
-  const Duration least =
-      request->count > 1 ? std::clamp(6 * fetch_time_, kPollHedge, kRangeHedge) : kPollHedge;
-  const Duration hedge = first > known_ ? least : std::max(least, 3 * fetch_time_);
-  hedge_after(hedge, first, id);
-  // On a slow link, or with a file of unknown size, more copies would only delay the first.
-  if (first <= known_ && (first == 1 || hedge >= kRangeHedge)) return;
-  const Duration gap = std::max(kBetweenFreshAsks, 2 * fetch_time_);
-  for (int late = 1; late <= kMostFreshAsks; ++late) {
-    loop_.after(hedge + late * gap, lifetime_.guard([this, first, id] { ask_afresh(first, id); }));
+  return std::max(kLeastPatience, 4 * std::ranges::min(fetch_times_));
+}
+
+void FileStream::review() {
+  const Instant now = loop_.now();
+  for (auto& [first, request] : requests_) {
+    for (size_t index = request.asks.size(); index-- > 0;) {
+      const Ask& ask = request.asks[index];
+      if (ask.control->has_begun) continue;
+      const Instant lost_at =
+          ask.sent_at +
+          (ask.is_poll ? kLongestSilentPoll : std::max(kLongestSilentRange, patience_for(first)));
+      if (now < lost_at) {
+        alarm_.ring_by(lost_at);
+        continue;
+      }
+      const uint32_t source = ask.source;
+      request.asks.erase(request.asks.begin() + index);
+      on_failed(first, request, source, Response::kNone);
+    }
+    if (request.due_at > now) {
+      if (request.due_at != Instant::max()) alarm_.ring_by(request.due_at);
+      continue;
+    }
+    request.due_at = Instant::max();
+    ask_another(first, request);
   }
+  fill();
 }
 
-// When a site is lost, both sources may be in it, or be relays that still use its validators.
-void FileStream::ask_afresh(ledger::SealNumber first, uint64_t id) {
-  const Request* request = find(first, id);
-  if (request == nullptr) return;
-  const size_t spare = request->lane ^ 1;
-  replace_source(spare);
-  ask(first, id, spare, Repeat::never);
-}
-
-void FileStream::hedge_after(Duration delay, ledger::SealNumber first, uint64_t id) {
-  loop_.after(delay, lifetime_.guard([this, first, id] {
-    Request* request = find(first, id);
-    if (request == nullptr || std::exchange(request->hedged, true)) return;
-    ask(first, id, request->lane ^ 1);
-  }));
-}
-
-void FileStream::ask(ledger::SealNumber first, uint64_t id, size_t lane, Repeat repeat) {
-  const Request* request = find(first, id);
-  if (request == nullptr) return;
-  const Ask asked{
-      first, id, lane, sources_[lane], first <= known_ ? std::optional(loop_.now()) : std::nullopt,
-      repeat};
-  transport_.get(asked.source, {first, request->count, part_},
-                 timeout_after(request->failures) + (asked.began ? 3 * fetch_time_ : Duration{}),
-                 lifetime_.guard([this, asked](Response response) {
-                   on_response(asked, std::move(response));
-                 }));
-}
-
-void FileStream::on_response(const Ask& asked, Response response) {
-  const bool is_at_end = response.status == Response::kNotYet && asked.first > known_;
-  Request* request = find(asked.first, asked.request);
-  if (request != nullptr && response.status == Response::kOk && accept(asked, response)) {
-    // Its lane may have gone on to other sources meanwhile.
-    first_lane_ = sources_[asked.lane ^ 1] == asked.source ? asked.lane ^ 1 : asked.lane;
-    sources_[first_lane_] = asked.source;
+void FileStream::on_response(ledger::SealNumber first, const net::SharedControl& control,
+                             Response response) {
+  const auto request = requests_.find(first);
+  if (request == requests_.end()) return;
+  std::vector<Ask>& asks = request->second.asks;
+  const auto found = std::ranges::find(asks, control, &Ask::control);
+  if (found == asks.end()) return;
+  const Ask asked = std::move(*found);
+  asks.erase(found);
+  if (response.status == Response::kOk && accept(request, asked, response)) {
     fill();
-    on_ready_();
-    return;
+    return on_ready_();
   }
-  const bool failed = !is_at_end && (request != nullptr || response.status != Response::kOk);
-  if (failed && sources_[asked.lane] == asked.source) replace_source(asked.lane);
-  if (request == nullptr || asked.repeat == Repeat::never) return;
-  request->failures = failed ? request->failures + 1 : 0;
-  if (response.status == Response::kTooManyCalls && !request->hedged) {
-    // The member is at its allowance, and hedges would spend that on second copies of the files.
-    // So the request starts again at the other source, under an id that its old timers do not know.
-    first_lane_ = asked.lane ^ 1;
-    request->id = ++requests_made_;
-    return loop_.after(
-        pause_after(request->failures),
-        lifetime_.guard([this, first = asked.first, id = request->id] { send(first, id); }));
-  }
-  if (failed) hedge_after({}, asked.first, asked.request);
-  loop_.after(pause_after(request->failures),
-              lifetime_.guard([this, asked] { ask(asked.first, asked.request, asked.lane); }));
+  const bool may_not_exist = at_end_ == AtEnd::poll && files_.upper_bound(first) == files_.end();
+  if (response.status == Response::kNotYet && may_not_exist)
+    return on_not_yet(request, asked.source);
+  on_failed(first, request->second, asked.source, response.status);
 }
 
-bool FileStream::accept(const Ask& asked, Response& response) {
-  const ledger::SealNumber first = asked.first;
+// One validator's word that a seal exists may be false, so it counts only until a source denies it.
+void FileStream::on_not_yet(Requests::iterator request, uint32_t source) {
+  const ledger::SealNumber first = request->first;
+  is_ledger_busy_ = false;
+  if (first <= known_) sources_.on_overtaken(source);
+  known_ = std::min(known_, first - 1);
+  const bool is_kept = request == requests_.begin() && request->second.count == 1;
+  unasked_ = is_kept ? first + 1 : first;
+  requests_.erase(is_kept ? std::next(request) : request, requests_.end());
+  if (is_kept) {
+    request->second.is_awaited = true;
+    request->second.failures = 0;
+    ask(first, request->second, source);
+  }
+  fill();
+}
+
+void FileStream::on_failed(ledger::SealNumber first, Request& request, uint32_t source,
+                           int status) {
+  sources_.on_failed(source);
+  ++request.failures;
+  const Duration pause =
+      request.asks.empty() ? pause_after(request.failures, status) : patience_for(first);
+  if (request.asks.empty()) request.due_at = Instant::max();
+  ask_again_by(request, loop_.now() + pause);
+}
+
+bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& response) {
+  const ledger::SealNumber first = request->first;
+  const uint32_t count = request->second.count;
   const auto reply = std::make_shared<const Bytes>(std::move(response.body));
   const auto files = protocol::split_feed_files(*reply);
-  const uint32_t count = requests_.at(first).count;
   if (!files || files->empty() || files->size() > count) return false;
   if (part_ == ledger::Part::scan &&
       !protocol::signer_of_feed(*signers_->set(), *files, response.feed_signature)) {
-    signers_->ask(transport_, asked.source, loop_.now());  // The signer may be a joiner.
+    signers_->ask(sources_.transport(), asked.source, loop_.now());  // The signer may be a joiner.
     return false;
   }
-  requests_.erase(first);
+  sources_.on_delivered(asked.source);
+  for (const Ask& loser : request->second.asks) {
+    if (loser.sent_at < asked.sent_at) sources_.on_overtaken(loser.source);
+  }
+  requests_.erase(request);
+  senders_[first] = asked.source;
+  if (senders_.size() > kSendersKept) senders_.erase(senders_.begin());
 
   ledger::SealNumber seal = first;
   for (const ByteView file : *files) {
@@ -192,32 +247,21 @@ bool FileStream::accept(const Ask& asked, Response& response) {
     buffered_bytes_ += file.size();
     ++seal;
   }
-  if (asked.began) learn_speed(loop_.now() - *asked.began, files->size(), reply->size());
+  is_ledger_busy_ |= asked.is_poll;
+  if (!asked.is_poll) learn_speed(asked, files->size(), reply->size());
   if (files->size() < count) begin(seal, count - files->size());
+  know(seal - 1);
   return true;
 }
 
-void FileStream::learn_speed(Duration took, size_t seals, size_t bytes) {
-  fetch_time_ = std::clamp<Duration>(took, 1us, 30s);
+void FileStream::learn_speed(const Ask& asked, size_t seals, size_t bytes) {
+  const Duration took = std::clamp<Duration>(loop_.now() - asked.sent_at, 1us, 30s);
+  fetch_times_[asked.lane] = took;
   const size_t by_size = seals * kRangeBytes / bytes;
-  const size_t by_time = seals * kRangeTime / fetch_time_;
+  const size_t by_time = seals * kRangeTime / took;
   // One reply may have had the link to itself, so ranges at most double.
   const size_t most = std::min(2 * seals_per_range_, protocol::kMaxFeedSeals);
   seals_per_range_ = std::clamp<size_t>(std::min(by_size, by_time), 1, most);
-}
-
-// Takes the next source that the other lane does not have, so that all are tried in turn.
-void FileStream::replace_source(size_t lane) {
-  const uint32_t sources = transport_.sources();
-  if (sources == 1) return;
-  do {
-    sources_[lane] = (sources_[lane] + 1) % sources;
-  } while (sources_[lane] == sources_[lane ^ 1]);
-}
-
-FileStream::Request* FileStream::find(ledger::SealNumber first, uint64_t id) {
-  const auto request = requests_.find(first);
-  return request != requests_.end() && request->second.id == id ? &request->second : nullptr;
 }
 
 }  // namespace pledger::wallet

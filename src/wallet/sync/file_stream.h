@@ -3,6 +3,8 @@
 
 #include <map>
 
+#include "base/alarm.h"
+#include "wallet/link/feed_sources.h"
 #include "wallet/link/known_validators.h"
 
 namespace pledger::wallet {
@@ -13,8 +15,9 @@ struct FeedFile {
   ByteView bytes;
 };
 
-// Seals that are known to exist are fetched in ranges, several at once. It keeps two sources: when
-// the first is late, it asks the spare too, and whichever answers becomes the first.
+// Seals that are known to exist are fetched in ranges, several at once, and later ones are polled
+// for. Requests take the two lanes in turn. One that is late goes to a second source as well, never
+// to more at once, and the loser is cancelled.
 // What it asks for depends only on seal numbers and the sizes of public files.
 class FileStream {
  public:
@@ -22,12 +25,12 @@ class FileStream {
 
   // `on_ready` runs when `take` may have something new. Scan files count only if one of `signers`
   // has signed them. The caller checks other files against those.
-  FileStream(Loop& loop, Transport& transport, ledger::Part part, AtEnd at_end, Task on_ready,
+  FileStream(Loop& loop, FeedSources& sources, ledger::Part part, AtEnd at_end, Task on_ready,
              const KnownValidators* signers = nullptr);
 
   // Drops all that was fetched, and goes on from `seal`.
   void seek(ledger::SealNumber seal);
-  // The file of `seal` was bad: after a pause, go on from there with other sources.
+  // The file of `seal` was bad: after a pause, go on from there without its source.
   void reject(ledger::SealNumber seal);
   // Every seal up to this one exists.
   void know(ledger::SealNumber seal);
@@ -36,55 +39,58 @@ class FileStream {
   std::optional<FeedFile> take();
 
  private:
-  struct Request {
-    uint64_t id = 0;
-    uint32_t count = 0;
-    size_t lane = 0;  // Asked first.
-    uint32_t failures = 0;
-    bool hedged = false;
-  };
-  enum class Repeat : uint8_t { until_answered, never };
-  // One GET, and which of the two sources it went to.
+  // One GET. Destroying it cancels it.
   struct Ask {
-    ledger::SealNumber first = 0;
-    uint64_t request = 0;
-    size_t lane = 0;
     uint32_t source = 0;
-    std::optional<Instant> began;  // None for a poll, whose time says nothing of the link.
-    Repeat repeat = Repeat::until_answered;
+    size_t lane = 0;
+    Instant sent_at;
+    bool is_poll = false;  // Its time then says nothing of the link.
+    net::SharedControl control = std::make_shared<net::RequestControl>();
+    std::shared_ptr<void> cancels;
   };
+  struct Request {
+    uint32_t count = 0;
+    size_t lane = 0;        // Asked first.
+    std::vector<Ask> asks;  // Oldest first.
+    std::vector<uint32_t> tried;
+    Instant due_at = Instant::max();  // When to ask another source.
+    uint32_t failures = 0;
+    bool is_awaited = false;  // A source has said that the seal does not exist yet.
+  };
+  using Requests = std::map<ledger::SealNumber, Request>;  // By first seal.
 
   void fill();
   void begin(ledger::SealNumber first, uint32_t count);
-  void send(ledger::SealNumber first, uint64_t request);
-  void ask(ledger::SealNumber first, uint64_t request, size_t lane,
-           Repeat repeat = Repeat::until_answered);
-  void ask_afresh(ledger::SealNumber first, uint64_t request);
-  void hedge_after(Duration delay, ledger::SealNumber first, uint64_t request);
-  void on_response(const Ask& asked, Response response);
-  bool accept(const Ask& asked, Response& response);
-  void learn_speed(Duration took, size_t seals, size_t bytes);
-  void replace_source(size_t lane);
-  Request* find(ledger::SealNumber first, uint64_t request);
+  void ask(ledger::SealNumber first, Request& request, uint32_t source);
+  void ask_another(ledger::SealNumber first, Request& request);
+  void ask_again_by(Request& request, Instant time);
+  void review();
+  Duration patience_for(ledger::SealNumber first) const;
+  void on_response(ledger::SealNumber first, const net::SharedControl& control, Response response);
+  void on_not_yet(Requests::iterator request, uint32_t source);
+  void on_failed(ledger::SealNumber first, Request& request, uint32_t source, int status);
+  bool accept(Requests::iterator request, const Ask& asked, Response& response);
+  void learn_speed(const Ask& asked, size_t seals, size_t bytes);
 
   Loop& loop_;
-  Transport& transport_;
+  FeedSources& sources_;
   ledger::Part part_;
   AtEnd at_end_;
   Task on_ready_;
   const KnownValidators* signers_;
-  std::array<uint32_t, 2> sources_{};
-  size_t first_lane_ = 0;
   ledger::SealNumber next_ = 0;  // Zero until the first `seek`.
   ledger::SealNumber unasked_ = 0;
   ledger::SealNumber known_ = 0;
+  bool is_ledger_busy_ = false;  // The last poll brought a seal.
   Instant paused_until_ = Instant::min();
   uint32_t seals_per_range_ = 1;
-  Duration fetch_time_{};  // Of the last files that were not waited for.
-  uint64_t requests_made_ = 0;
-  std::map<ledger::SealNumber, Request> requests_;  // By first seal.
+  size_t requests_made_ = 0;
+  std::array<Duration, FeedSources::kLanes> fetch_times_{};  // Of each lane's last range.
+  Requests requests_;
   std::map<ledger::SealNumber, FeedFile> files_;
+  std::map<ledger::SealNumber, uint32_t> senders_;  // Of the last replies, by first seal.
   size_t buffered_bytes_ = 0;
+  Alarm alarm_;
   Lifetime lifetime_;
 };
 

@@ -109,9 +109,9 @@ class FeedFollower final : public Follower {
 
   void read_from_waypoint() {
     const bool may_skip = ports_.may_skip && !ports_.hides_member;
-    feed_.emplace(ports_.loop, ports_.workers, ports_.transport, ports_.client, ports_.check_acts,
+    feed_.emplace(ports_.loop, ports_.workers, ports_.client, ports_.check_acts,
                   may_skip ? std::optional(keyring_.first_address()) : std::nullopt);
-    scanner_.emplace(ports_.loop, ports_.workers, ports_.transport, keyring_.keys(),
+    scanner_.emplace(ports_.loop, ports_.workers, ports_.client.feed_sources(), keyring_.keys(),
                      ports_.hides_member, [this] { read_ready_seals(); });
     scanner_->read_details_to(details_.last());
     taken_ = waypoint_;

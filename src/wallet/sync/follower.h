@@ -40,7 +40,6 @@ class Listener {
 struct FollowerPorts {
   Loop& loop;
   Workers& workers;  // For scanning. Not the provers', or seals would wait behind proofs.
-  Transport& transport;
   Client& client;
   Store& store;
   ledger::ActCheck check_acts;

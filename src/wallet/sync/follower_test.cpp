@@ -186,7 +186,8 @@ TEST(FollowerOfThreeRelays, APollThatMeetsTwoSilentOnesAsksTheThird) {
   consortium::TestLedger ledger;
   FakeNetwork network(loop, ledger, 5, 3);
   for (size_t alive = 0; alive < 3; ++alive) {
-    FileStream stream(loop, network, ledger::Part::detail, FileStream::AtEnd::poll, [] {});
+    FeedSources sources(loop, network);
+    FileStream stream(loop, sources, ledger::Part::detail, FileStream::AtEnd::poll, [] {});
     network.relays = {{.silent = true}, {.silent = true}, {.silent = true}};
     network.relays[alive] = {};
     stream.seek(1);
@@ -198,7 +199,8 @@ TEST_F(FollowerTest, AFileThatRelaysLimitIsFetchedOnceFromWhicheverAllowsItFirst
   add_strangers(1, 20);
   const std::vector<std::vector<size_t>> cases{{0}, {1}, {0, 1}};
   for (const std::vector<size_t>& allowing : cases) {
-    FileStream stream(loop, network, ledger::Part::detail, FileStream::AtEnd::stop, [] {});
+    FeedSources sources(loop, network);
+    FileStream stream(loop, sources, ledger::Part::detail, FileStream::AtEnd::stop, [] {});
     network.relays = {{.limits_feed = true}, {.limits_feed = true}};
     network.feed_bytes = 0;
     stream.seek(2);
@@ -259,7 +261,7 @@ TEST_F(FollowerTest, AStoreFromBeforeTheSwitchIsHeldToTheGenesis) {
     add_strangers(1, 1);
 
     Client client(loop, network, network.directory());
-    Feed feed(loop, loop, network, client, consortium::check_acts);
+    Feed feed(loop, loop, client, consortium::check_acts);
     std::string first;
     feed.start(from.value(), [&](const Result<SharedSeal>& seal) {
       first = seal ? "a seal" : seal.error().code;
@@ -395,6 +397,35 @@ TEST_F(FollowerTest, StopsIfOneValidatorContradictsWhatAnotherSigned) {
   loop.run_for(5s);
   ASSERT_TRUE(viewer->follower->failure());
   EXPECT_EQ(viewer->follower->failure()->code, "feed_contradicted");
+}
+
+TEST_F(FollowerTest, OneValidatorsFalseWordNeitherStopsNorStallsAWallet) {
+  for (const int64_t ahead : {1, 0, 1'000'000}) {
+    network.validators.assign(5, {});
+    const auto viewer = open(kMill);
+    expect_complete(*viewer, kMill);
+    network.validators.assign(5, {FakeNetwork::Health::silent});
+    network.validators[3] = {.lie = [ahead](protocol::Reply& reply) {
+      reply.seal += ahead;
+      reply.seal_hash.bytes[0] ^= 1;
+    }};
+    loop.run_for(10s);
+    for (size_t id = 0; id < 3; ++id) network.validators[id] = {};
+    add_strangers(3, 1);
+    expect_complete(*viewer, kMill);
+    EXPECT_FALSE(viewer->follower->failure()) << ahead;
+  }
+}
+
+TEST_F(FollowerTest, StopsIfTwoValidatorsNameAnotherNextSeal) {
+  const auto viewer = open(kMill);
+  expect_complete(*viewer, kMill);
+  network.validators.assign(5, {.lie = [](protocol::Reply& reply) { ++reply.seal; }});
+  loop.run_for(30s);
+  add_strangers(1, 1);
+  loop.run_for(2s);
+  EXPECT_EQ(viewer->follower->failure().value().code, "feed_contradicted");
+  EXPECT_EQ(viewer->follower->head()->header.number, 1U);
 }
 
 TEST_F(FollowerTest, StopsIfARestartMeetsAnotherSealThanTheOneThatItApplied) {

@@ -16,17 +16,16 @@ Result<FetchedSeal> read_files(const FeedFile& scan_file,
   return FetchedSeal{*header, std::move(*scan), std::move(*detail)};
 }
 
-SealFetch::SealFetch(Loop& loop, Workers& workers, Transport& transport,
-                     const Client::Validators& validators, ledger::SealNumber number,
+SealFetch::SealFetch(Loop& loop, Workers& workers, Client& client, ledger::SealNumber number,
                      Callback<FetchedSeal> done)
     : loop_(loop),
       workers_(workers),
       number_(number),
       done_(std::move(done)),
       scans_(
-          loop, transport, ledger::Part::scan, FileStream::AtEnd::stop, [this] { on_file(); },
-          &validators),
-      details_(loop, transport, ledger::Part::detail, FileStream::AtEnd::stop,
+          loop, client.feed_sources(), ledger::Part::scan, FileStream::AtEnd::stop,
+          [this] { on_file(); }, &client.validators()),
+      details_(loop, client.feed_sources(), ledger::Part::detail, FileStream::AtEnd::stop,
                [this] { on_file(); }) {
   for (FileStream* stream : {&scans_, &details_}) {
     stream->seek(number);

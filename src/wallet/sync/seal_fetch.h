@@ -15,9 +15,8 @@ Result<FetchedSeal> read_files(const FeedFile& scan_file,
 class SealFetch {
  public:
   // `done` runs once, in a task of its own, when a validator has signed the seal and both of its
-  // files are sound. The seal must exist. `validators` must outlive this.
-  SealFetch(Loop& loop, Workers& workers, Transport& transport,
-            const Client::Validators& validators, ledger::SealNumber number,
+  // files are sound. The seal must exist. `client` must outlive this.
+  SealFetch(Loop& loop, Workers& workers, Client& client, ledger::SealNumber number,
             Callback<FetchedSeal> done);
 
  private:

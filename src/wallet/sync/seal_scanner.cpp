@@ -78,11 +78,11 @@ class SealScanner::TagSearch {
   size_t keys_met_ = 0;
 };
 
-SealScanner::SealScanner(Loop& loop, Workers& workers, Transport& transport,
+SealScanner::SealScanner(Loop& loop, Workers& workers, FeedSources& sources,
                          std::vector<notes::ViewingKey> keys, bool hides_member, Task on_ready)
     : loop_(loop),
       workers_(workers),
-      transport_(transport),
+      sources_(sources),
       hides_member_(hides_member),
       on_ready_(std::move(on_ready)),
       search_(std::make_shared<TagSearch>(std::move(keys))) {}
@@ -113,7 +113,7 @@ void SealScanner::pop() {
 void SealScanner::read_details_to(ledger::SealNumber last) {
   if (std::exchange(last_detail_, last) >= last) return;
   details_taken_ = 0;
-  details_.emplace(loop_, transport_, ledger::Part::detail, FileStream::AtEnd::stop,
+  details_.emplace(loop_, sources_, ledger::Part::detail, FileStream::AtEnd::stop,
                    [this] { fetch_details(); });
   fetch_details();
 }

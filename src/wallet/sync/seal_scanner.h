@@ -23,7 +23,7 @@ class SealScanner {
 
   // `keys` are the member's, by number. `on_ready` runs when `front` may have become ready. See
   // FollowerPorts for `hides_member`.
-  SealScanner(Loop& loop, Workers& workers, Transport& transport,
+  SealScanner(Loop& loop, Workers& workers, FeedSources& sources,
               std::vector<notes::ViewingKey> keys, bool hides_member, Task on_ready);
 
   void push(SharedSeal seal);
@@ -45,7 +45,7 @@ class SealScanner {
 
   Loop& loop_;
   Workers& workers_;
-  Transport& transport_;
+  FeedSources& sources_;
   bool hides_member_;
   Task on_ready_;
   std::shared_ptr<TagSearch> search_;

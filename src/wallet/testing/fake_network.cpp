@@ -55,6 +55,7 @@ void FakeNetwork::post(uint32_t route, uint32_t validator, Bytes envelope, Durat
   const Pending pending = expect(timeout, std::move(done));
   const Validator& to = validators.at(validator);
   const Relay& relay = relays.at(route);
+  if (relay.refuses) return respond(pending, 2 * one_way, {});
   if (relay.silent || relay.drops_calls || to.health == Health::silent) return;
   if (to.health == Health::refusing) {
     return respond(pending, 2 * one_way + relay.extra_delay, {kBadGateway});
@@ -73,6 +74,7 @@ void FakeNetwork::get_updates(uint32_t, uint64_t, Duration timeout, Callback<Res
 void FakeNetwork::ping(uint32_t route, Duration timeout, Callback<Response> done) {
   const Pending pending = expect(timeout, std::move(done));
   const Relay& relay = relays.at(route);
+  if (relay.refuses) return respond(pending, 2 * one_way, {});
   if (!relay.silent) respond(pending, one_way + delay_at(relay), {Response::kOk});
 }
 
@@ -91,6 +93,7 @@ void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pen
   reply.seal = ledger_.seals().size();
   reply.seal_hash = ledger::hash_of(ledger_.seals().back().header);
   reply.state_seal = ledger::state_seal_of(ledger_.fields());
+  if (validators[validator].lie) validators[validator].lie(reply);
   if (health == Health::losing_replies && reply.answer == Answer::judged) return;
   const Duration wait = queue + verifying_time + commit_time + validators[validator].extra_hold;
   reply.usual_wait_us = wait.count();
@@ -122,23 +125,38 @@ protocol::Reply FakeNetwork::answer(Health health, const Result<protocol::Call>&
 }
 
 void FakeNetwork::get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
-                      Callback<Response> done) {
+                      const net::SharedControl& control, Callback<Response> done) {
   fetched.push_back(range);
-  serve(source, range, loop_.now() + std::chrono::milliseconds(protocol::kFeedHoldMs),
-        expect(timeout, std::move(done)));
+  most_open_for_a_seal = std::max(most_open_for_a_seal, ++open_requests_[range]);
+  const auto close = [this, range, is_open = std::make_shared<bool>(true)] {
+    if (std::exchange(*is_open, false)) --open_requests_[range];
+  };
+  const Pending pending =
+      expect(timeout, [close, done = std::move(done)](Response response) mutable {
+        close();
+        done(std::move(response));
+      });
+  control->on_cancel = lifetime_.guard([this, close, pending] {
+    close();
+    if (*pending) loop_.post(std::bind_front(std::exchange(*pending, nullptr), Response{}));
+  });
+  serve(source, range, loop_.now() + std::chrono::milliseconds(protocol::kFeedHoldMs), pending,
+        control);
 }
 
 void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Instant hold_until,
-                        const Pending& pending) {
+                        const Pending& pending, const net::SharedControl& control) {
   const Relay& relay = relays.at(source);
-  if (relay.silent) return;
+  if (relay.silent || !*pending) return;
+  if (relay.refuses) return respond(pending, 2 * one_way, {});
   if (relay.limits_feed) {
     return respond(pending, std::chrono::milliseconds(250), {Response::kTooManyCalls});
   }
   const ledger::SealNumber last = relay.stuck_at.value_or(ledger_.seals().size());
   if (range.first > last) {
     if (loop_.now() >= hold_until) return respond(pending, 2 * one_way, {Response::kNotYet});
-    return loop_.after(kLookInterval, [=, this] { serve(source, range, hold_until, pending); });
+    return loop_.after(kLookInterval,
+                       [=, this] { serve(source, range, hold_until, pending, control); });
   }
   Bytes body;
   ledger::SealHeader signed_header;
@@ -152,8 +170,10 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
       signed_header = ledger::read_header(content).value_or(signed_header);
   }
   feed_bytes += body.size();
-  link_free_at_ = std::max(link_free_at_, loop_.now()) + std::ssize(body) * time_for_each_feed_byte;
-  respond(pending, link_free_at_ - loop_.now() + 2 * one_way,
+  const Duration queued = std::max(link_free_at_ - loop_.now(), Duration{});
+  loop_.after(queued + relay.feed_delay, [control] { control->has_begun = true; });
+  link_free_at_ = loop_.now() + queued + std::ssize(body) * time_for_each_feed_byte;
+  respond(pending, link_free_at_ - loop_.now() + 2 * one_way + relay.feed_delay,
           {Response::kOk, std::move(body), protocol::sign_feed(0, signer_, signed_header)});
 }
 

@@ -23,9 +23,13 @@ class FakeNetwork final : public Transport {
     Health health = Health::up;
     Duration extra_delay{};  // On the way to it.
     Duration extra_hold{};   // Inside it, for records.
+    // Changes what it says of the newest seal.
+    std::function<void(protocol::Reply&)> lie = nullptr;
   };
   struct Relay {
     bool silent = false;
+    bool refuses = false;    // Nothing listens, so every request fails at once.
+    Duration feed_delay{};   // Added to each reply with seals.
     Duration extra_delay{};  // For calls and pings.
     Instant connected_at{};  // Calls and pings wait until then.
     bool drops_calls = false;
@@ -51,7 +55,7 @@ class FakeNetwork final : public Transport {
                    Callback<Response> done) override;
   void ping(uint32_t route, Duration timeout, Callback<Response> done) override;
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
-           Callback<Response> done) override;
+           const net::SharedControl& control, Callback<Response> done) override;
 
   std::vector<Validator> validators;
   std::vector<Relay> relays;
@@ -74,6 +78,7 @@ class FakeNetwork final : public Transport {
   std::vector<Envelope> envelopes;           // Those that a validator opened.
   std::vector<uint32_t> called;              // The validator of each envelope.
   std::vector<protocol::FeedRange> fetched;  // Each request for the feed.
+  size_t most_open_for_a_seal = 0;           // Requests for the feed, at once.
   size_t feed_bytes = 0;                     // In the replies to those.
 
   // The constructor calls it. Call it again after clearing the loop.
@@ -88,7 +93,7 @@ class FakeNetwork final : public Transport {
   void take_call(uint32_t validator, const Bytes& envelope, const Pending& pending);
   protocol::Reply answer(Health health, const Result<protocol::Call>& call);
   void serve(uint32_t source, const protocol::FeedRange& range, Instant hold_until,
-             const Pending& pending);
+             const Pending& pending, const net::SharedControl& control);
   const Bytes& file(ledger::SealNumber seal, ledger::Part part);
 
   testing::VirtualLoop& loop_;
@@ -97,10 +102,12 @@ class FakeNetwork final : public Transport {
   crypto::Signer signer_{crypto::random_key()};  // Validator 0 signs the whole feed.
   std::shared_ptr<const Client::Validators> directory_;
   std::vector<ledger::SealFiles> files_;
+  std::map<protocol::FeedRange, size_t> open_requests_;
   ledger::SealNumber wanted_seal_ = 0;
   ledger::Position committed_ = 0;
   Instant link_free_at_;
   Instant verifier_free_at_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pledger::wallet

@@ -26,10 +26,9 @@ class Viewer final : public Listener {
         store(loop, loop, storage),
         key_(key),
         client_(loop, network, network.directory()) {
-    follower =
-        Follower::open({loop, loop, network, client_, store, consortium::check_acts, hides_member},
-                       network.directory()->ledger, key, {this})
-            .value();
+    follower = Follower::open({loop, loop, client_, store, consortium::check_acts, hides_member},
+                              network.directory()->ledger, key, {this})
+                   .value();
     follower->catch_up([] {});
   }
 

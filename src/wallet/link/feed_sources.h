@@ -1,0 +1,53 @@
+// Which servers a wallet reads the feed from.
+#pragma once
+
+#include "wallet/link/routes.h"
+
+namespace pledger::wallet {
+
+// A wallet has two lanes, each to a near source of its own, and uses them in turn. So each source's
+// seals show whether the other is late, and neither can hold the wallet back by itself.
+// Used from one loop.
+class FeedSources {
+ public:
+  static constexpr size_t kLanes = 2;
+
+  // With `routes`, it also heeds what the pings have shown.
+  FeedSources(Loop& loop, Transport& transport, const Routes* routes = nullptr);
+
+  Transport& transport() const { return transport_; }
+
+  uint32_t of_lane(size_t lane);
+  // The best that is not in `tried`, and a lane's if that is as good. None if all are.
+  std::optional<uint32_t> best_besides(std::span<const uint32_t> tried);
+
+  void on_delivered(uint32_t source) { standings_[source].losses = 0; }
+  // Another source was asked later, and delivered first.
+  void on_overtaken(uint32_t source);
+  void on_failed(uint32_t source);
+
+ private:
+  struct Standing {
+    uint32_t losses = 0;  // In a row.
+    Instant avoided_until = Instant::min();
+  };
+  struct Lane {
+    std::optional<uint32_t> source;
+    Instant until = Instant::min();
+  };
+
+  bool is_relay_for_calls(uint32_t source) const;
+  bool is_far(uint32_t source) const;
+  // Zero for a source in good standing. Of the others, the one that failed longest ago is least.
+  Duration trouble_of(uint32_t source) const;
+  template <class RankOf>
+  uint32_t draw_best(const RankOf& rank_of) const;
+
+  Loop& loop_;
+  Transport& transport_;
+  const Routes* routes_;
+  std::vector<Standing> standings_;
+  std::array<Lane, kLanes> lanes_;
+};
+
+}  // namespace pledger::wallet

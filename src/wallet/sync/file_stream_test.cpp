@@ -1,0 +1,96 @@
+// One wallet's stream of scan files, on a ledger that seals every 250 ms. All times are virtual.
+#include "wallet/sync/file_stream.h"
+
+#include <gtest/gtest.h>
+
+#include "testing/seeded_random.h"
+#include "wallet/testing/fake_network.h"
+
+namespace pledger::wallet {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The parameter is the number of relays.
+class BusyFeed : public ::testing::TestWithParam<uint32_t> {
+ protected:
+  BusyFeed() {
+    stream.seek(1);
+    follow(8);
+  }
+
+  // Returns the longest time from a seal's closing until the wallet had it.
+  Duration follow(size_t seals, const std::function<void()>& before_each = [] {}) {
+    longest_lag = {};
+    for (size_t count = 0; count < seals; ++count) {
+      before_each();
+      ledger.seal(true);
+      closed_at[ledger.seals().size()] = loop.now();
+      loop.run_for(250ms);
+    }
+    const auto missing = closed_at.find(stream.next());
+    return std::max(longest_lag, missing == closed_at.end() ? 0s : loop.now() - missing->second);
+  }
+
+  void take() {
+    while (const auto file = stream.take()) {
+      if (closed_at.contains(file->seal))
+        longest_lag = std::max(longest_lag, loop.now() - closed_at[file->seal]);
+      bytes_taken += sizeof(uint32_t) + file->bytes.size();
+    }
+  }
+
+  testing::SeededRandom random{GetParam()};
+  testing::VirtualLoop loop;
+  consortium::TestLedger ledger;
+  FakeNetwork network{loop, ledger, 5, GetParam()};
+  FeedSources sources{loop, network};
+  FileStream stream{loop,
+                    sources,
+                    ledger::Part::scan,
+                    FileStream::AtEnd::poll,
+                    [this] { take(); },
+                    network.directory().get()};
+  std::map<ledger::SealNumber, Instant> closed_at;
+  Duration longest_lag{};
+  size_t bytes_taken = 0;
+};
+
+TEST_P(BusyFeed, EachSealIsAskedForAndSentOnce) {
+  network.fetched.clear();
+  network.feed_bytes = bytes_taken = 0;
+  EXPECT_LT(follow(100), 15ms);
+  EXPECT_EQ(network.fetched.size(), 100);
+  EXPECT_EQ(network.feed_bytes, bytes_taken);
+}
+
+// With a lag of under one seal, its roots are among those that other wallets name at that moment.
+TEST_P(BusyFeed, ARelayThatSlowsAWalletByDegreesCannotHoldItBackByASeal) {
+  for (const Duration step : {1ms, 5ms, 40ms}) {
+    FakeNetwork::Relay& relay = network.relays[sources.of_lane(0)];
+    EXPECT_LT(follow(600, [&] { relay.feed_delay += step; }), 250ms);
+    relay.feed_delay = {};
+    follow(40);
+  }
+}
+
+TEST_P(BusyFeed, SlowRelaysGetAtMostTwoRequestsForASeal) {
+  for (FakeNetwork::Relay& relay : network.relays) relay.feed_delay = 700ms;
+  follow(100);
+  EXPECT_EQ(network.most_open_for_a_seal, 2);
+}
+
+TEST_P(BusyFeed, ItCatchesUpAtOnceAfterALongOutage) {
+  for (const FakeNetwork::Relay& outage : {FakeNetwork::Relay{.silent = true}, {.refuses = true}}) {
+    network.relays.assign(GetParam(), outage);
+    follow(400);
+    network.relays.back() = {};
+    follow(12);
+    EXPECT_LT(follow(20), 250ms);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Relays, BusyFeed, ::testing::Values(2, 3, 6));
+
+}  // namespace
+}  // namespace pledger::wallet
