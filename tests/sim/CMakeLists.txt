@@ -2,7 +2,7 @@ if(NOT PLEDGER_TESTS)
   return()
 endif()
 
-pledger_part(simulator DEPS pledger_consortium_testing pledger_group_testing pledger_validator_testing pledger_pool_wallet pledger_wallet_auction)
+pledger_part(simulator DEPS pledger_consortium_testing pledger_group_testing pledger_relay pledger_validator_testing pledger_pool_wallet pledger_wallet_auction)
 target_include_directories(pledger_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 find_package(CLI11 REQUIRED)

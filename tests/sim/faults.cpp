@@ -11,27 +11,17 @@ constexpr Duration kWindowSpan = 20s;  // Time enough for a root to leave the wi
 }  // namespace
 
 void Faults::schedule(Duration span) {
-  static constexpr std::array kAll{&Faults::crash,
-                                   &Faults::crash_while_writing,
-                                   &Faults::crash_everyone,
-                                   &Faults::pause,
-                                   &Faults::split,
-                                   &Faults::split,
-                                   &Faults::cut_one_way,
-                                   &Faults::spoil_disks,
-                                   &Faults::spoil_disks,
-                                   &Faults::fill_disk,
-                                   &Faults::slow_machine,
-                                   &Faults::jump_calendar,
-                                   &Faults::bad_weather,
-                                   &Faults::lose_relay,
-                                   &Faults::replay_envelopes,
-                                   &Faults::crash_wallet,
-                                   &Faults::restore_wallet,
-                                   &Faults::hinder_wallet,
-                                   &Faults::slow_link,
-                                   &Faults::crash,
-                                   &Faults::crash_wallet_while_saving};
+  static constexpr std::array kAll{&Faults::crash,          &Faults::crash_while_writing,
+                                   &Faults::crash_everyone, &Faults::pause,
+                                   &Faults::split,          &Faults::split,
+                                   &Faults::cut_one_way,    &Faults::spoil_disks,
+                                   &Faults::spoil_disks,    &Faults::fill_disk,
+                                   &Faults::slow_machine,   &Faults::jump_calendar,
+                                   &Faults::bad_weather,    &Faults::lose_relay,
+                                   &Faults::lose_relay,     &Faults::replay_envelopes,
+                                   &Faults::crash_wallet,   &Faults::restore_wallet,
+                                   &Faults::hinder_wallet,  &Faults::slow_link,
+                                   &Faults::crash,          &Faults::crash_wallet_while_saving};
   // A few kinds, met often, go deeper than all kinds met now and then.
   std::vector<Fault> kinds(2 + dice_.below(10));
   for (Fault& kind : kinds) kind = dice_.pick(kAll);
@@ -140,12 +130,7 @@ void Faults::bad_weather() {
   undos_.after(dice_.up_to(8s), [&weather] { weather = {}; });
 }
 
-void Faults::lose_relay() {
-  bool& is_down = dice_.pick(relays_.is_down);
-  world_.trace("a relay is down");
-  is_down = true;
-  undo_later([&is_down] { is_down = false; });
-}
+void Faults::lose_relay() { undo_later(relays_.strike()); }
 
 void Faults::replay_envelopes() {
   for (int count = 0; count < 5; ++count) relays_.replay_any();

@@ -3,22 +3,12 @@
 #include "protocol/feed_signature.h"
 
 namespace pledger::sim {
-namespace {
 
 using wallet::Response;
 
-constexpr int kBadGateway = 502;
-
-}  // namespace
-
 Response response_of(const net::HttpReply& reply) {
-  Response response{static_cast<int>(reply.status)};
-  response.feed_signature =
-      net::find_header(reply.headers, protocol::kFeedSignatureHeader).value_or("");
-  for (const net::SharedBytes& piece : reply.body) {
-    response.body.insert(response.body.end(), piece->begin(), piece->end());
-  }
-  return response;
+  const auto signature = net::find_header(reply.headers, protocol::kFeedSignatureHeader);
+  return {static_cast<int>(reply.status), whole(reply).body, std::string(signature.value_or(""))};
 }
 
 class Relays::Connection final : public wallet::Transport {
@@ -31,38 +21,39 @@ class Relays::Connection final : public wallet::Transport {
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<Response> done) override {
     relays_.world_.leaks.scan_bytes(envelope, "an envelope");
-    send(route, [&relays = relays_, validator, envelope = net::share(std::move(envelope)),
-                 deliver = expect(timeout, std::move(done))] {
-      relays.post(validator, envelope, deliver);
-    });
+    send(route, {"POST", protocol::call_path(validator), {}, std::move(envelope)},
+         expect(timeout, std::move(done)));
   }
 
   void ping(uint32_t route, Duration timeout, Callback<Response> done) override {
-    send(route, [&relays = relays_, deliver = expect(timeout, std::move(done))] {
-      relays.send_back(deliver, {Response::kOk});
-    });
+    send(route, {.target = "/readyz"}, expect(timeout, std::move(done)));
   }
 
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
-           const net::SharedControl&,
-           Callback<Response> done) override {
-    send(source, [&relays = relays_, range, deliver = expect(timeout, std::move(done))] {
-      relays.get(protocol::feed_path(range), deliver);
-    });
+           const net::SharedControl& control, Callback<Response> done) override {
+    const Deliver deliver = expect(timeout, std::move(done));
+    const auto is_waiting = std::make_shared<bool>(true);
+    control->on_cancel = [deliver, is_waiting] {
+      *is_waiting = false;
+      deliver({});
+    };
+    send(source, {.target = protocol::feed_path(range)}, deliver,
+         [is_waiting] { return *is_waiting; });
   }
 
   void get_updates(uint32_t source, uint64_t first, Duration timeout,
                    Callback<Response> done) override {
-    send(source, [&relays = relays_, first, deliver = expect(timeout, std::move(done))] {
-      relays.get(protocol::updates_path(first), deliver);
-    });
+    send(source, {.target = protocol::updates_path(first)}, expect(timeout, std::move(done)));
   }
 
  private:
-  template <class Arrive>
-  void send(uint32_t relay, Arrive arrive) {
+  void send(uint32_t relay, net::HttpRequest request, const Deliver& deliver,
+            const std::function<bool()>& is_waiting = nullptr) {
+    request.client_name = process_.name();
     World& world = relays_.world_;
-    if (!relays_.is_down.at(relay)) world.carry(world.to_wallets, std::move(arrive));
+    world.carry(world.to_wallets, [=, &relays = relays_] {
+      relays.serve(relays.machines_.at(relay), request, is_waiting, deliver);
+    });
   }
 
   // The first response wins, and the timeout is one.
@@ -82,65 +73,146 @@ class Relays::Connection final : public wallet::Transport {
   Process& process_;
 };
 
+Relays::Relays(World& world, Validators& validators, CallCheck& check)
+    : world_(world),
+      check_(check),
+      links_(world, validators, check),
+      survivor_(world.dice.below(kCount)),
+      possible_liar_(world.dice.below(world.founding.founders())) {
+  for (Machine& machine : machines_) {
+    machine.validators = ledger::ValidatorSet::of_founders(world.founding.genesis->charter);
+    start(machine);
+  }
+}
+
 std::unique_ptr<wallet::Transport> Relays::connect(Process& process) {
+  wallets_.push_back(process.name());
   return std::make_unique<Connection>(*this, process);
 }
 
-void Relays::replay_any() {
-  if (submissions_.empty()) return;
-  const auto [to, envelope] = world_.dice.pick(submissions_);
-  post(to, envelope, [](const Response&) {});
+void Relays::start(Machine& machine) {
+  if (machine.process != nullptr) return;
+  Process& process = world_.start_process(fmt::format("r{}", &machine - machines_.data()));
+  machine.process = &process;
+  machine.upstream = links_.connect(process);
+  relay::Upstream& upstream = *machine.upstream;
+  machine.relay.emplace(
+      relay::Policy{.limits = {.calls_per_second = 200, .feed_mib_per_second = 192},
+                    .configured_validators = world_.founding.validators.size()},
+      relay::Ports{process, upstream, process, upstream, upstream,
+                   [&machine](const ledger::SharedSet& set) { machine.validators = set; }},
+      machine.validators);
 }
 
-void Relays::send_back(const Deliver& deliver, Response response) {
-  world_.carry(world_.to_wallets, [deliver, response = std::move(response)]() mutable {
+Task Relays::stop(uint32_t id) {
+  Machine& machine = machines_[id];
+  if (machine.process == nullptr) return [] {};
+  machine.refuses = !world_.dice.one_in(3);
+  const bool is_for_good = id != survivor_ && world_.dice.one_in(2);
+  world_.trace("relay {} {}{}", id, machine.refuses ? "refuses" : "is silent",
+               is_for_good ? " for good" : "");
+  std::exchange(machine.process, nullptr)->kill();
+  machine.relay.reset();
+  if (is_for_good) return [] {};
+  return [this, &machine] { start(machine); };
+}
+
+Task Relays::hang(uint32_t id) {
+  Process* process = machines_[id].process;
+  if (process == nullptr) return [] {};
+  world_.trace("relay {} hangs", id);
+  process->pause();
+  return [process] { process->resume(); };
+}
+
+Task Relays::strike() {
+  const auto id = static_cast<uint32_t>(world_.dice.below(kCount));
+  Machine& machine = machines_[id];
+  switch (world_.dice.below(6)) {
+    case 0:
+      return stop(id);
+    case 1:
+      return hang(id);
+    case 2: {
+      std::array<Task, kCount> undos;
+      for (uint32_t each = 0; each < kCount; ++each)
+        undos[each] = each == survivor_ ? hang(each) : stop(each);
+      return [undos = std::move(undos)]() mutable {
+        for (Task& undo : undos) undo();
+      };
+    }
+    case 3:
+      world_.trace("relay {} lies", id);
+      machine.lies = true;
+      return [&machine] { machine.lies = false; };
+    case 4:
+      machine.slowed_wallet = world_.dice.pick(wallets_);
+      machine.added_delay = {};
+      world_.trace("relay {} slows {} by degrees", id, *machine.slowed_wallet);
+      return [&machine] { machine.slowed_wallet.reset(); };
+    default:
+      if (world_.founding.fewest_voters() < 2) return [] {};
+      world_.trace("v{} signs false seals", possible_liar_);
+      links_.liar = possible_liar_;
+      return [this] { links_.liar.reset(); };
+  }
+}
+
+void Relays::serve(Machine& machine, net::HttpRequest request,
+                   const std::function<bool()>& is_waiting, const Deliver& deliver) {
+  if (machine.process == nullptr) {
+    if (machine.refuses) world_.carry(world_.to_wallets, [deliver] { deliver({}); });
+    return;
+  }
+  machine.process->post([=, this, &machine, request = std::move(request)] {
+    const net::HttpRequest head{.target = request.target, .client_name = request.client_name};
+    machine.relay->handle(request, {[=, this, &machine](const net::HttpReply& reply) {
+                                      send_back(machine, head, response_of(reply), deliver);
+                                    },
+                                    is_waiting});
+  });
+}
+
+void Relays::send_back(Machine& machine, const net::HttpRequest& request, Response response,
+                       const Deliver& deliver) {
+  const auto range = protocol::parse_feed_path(request.target);
+  if (range && range->part == ledger::Part::scan) check_seals_in(response);
+  if (machine.lies) falsify(response);
+  const bool is_slowed = range && machine.slowed_wallet == request.client_name;
+  Weather weather = world_.to_wallets;
+  if (is_slowed) weather.delay += machine.added_delay += 30ms;
+  world_.carry(weather, [deliver, response = std::move(response)]() mutable {
     deliver(std::move(response));
   });
 }
 
-void Relays::on_machine(ValidatorId id, const Deliver& deliver, Callback<validator::Node&> serve) {
-  if (validators_.is_up(id)) {
-    validators_[id].process->post(
-        [this, id, serve = std::move(serve)]() mutable { serve(validators_.node(id)); });
-  } else if (!world_.dice.one_in(4)) {
-    send_back(deliver, {kBadGateway});
+void Relays::check_seals_in(const Response& response) {
+  if (response.status != Response::kOk) return;
+  const std::vector<ByteView> files = protocol::split_feed_files(response.body).value();
+  for (const ByteView file : files) {
+    const ledger::SealHeader header = ledger::read_header(file).value();
+    check_.on_seal(header.number, ledger::hash_of(header));
   }
 }
 
-// A follower cannot tell that what its leader says of the quorum is out of date.
-std::optional<Duration> Relays::time_to_know_of_minority(ValidatorId id) {
-  const std::optional<Duration> since = validators_.in_minority_since(id);
-  if (!since) return std::nullopt;
-  return world_.now() - std::max(*since, validators_[id].misled_until);
-}
-
-void Relays::post(ValidatorId to, const net::SharedBytes& envelope, const Deliver& deliver) {
-  on_machine(to, deliver, [=, this](validator::Node& node) {
-    const CallCheck::Arrival call = check_.on_call(to, *envelope);
-    if (call.transaction) submissions_.emplace_back(to, envelope);
-    node.handle({.method = "POST", .target = protocol::call_path(to), .body = *envelope},
-                [=, this, since = validators_.in_minority_since(to),
-                 in_minority_for = time_to_know_of_minority(to)](const net::HttpReply& reply) {
-                  Response response = response_of(reply);
-                  const bool is_still_cut_off = validators_.in_minority_since(to) == since;
-                  check_.on_reply(call, response.body,
-                                  is_still_cut_off ? in_minority_for : std::nullopt);
-                  send_back(deliver, std::move(response));
-                });
-  });
-}
-
-void Relays::get(const std::string& path, const Deliver& deliver) {
-  // A relay's health checks steer it to validators that are ready, but not always in time.
-  ValidatorId from = world_.dice.below(validators_.size());
-  for (int tries = 0; tries < 2 && !(validators_.is_up(from) && validators_.status(from).ready);
-       ++tries) {
-    from = world_.dice.below(validators_.size());
+void Relays::falsify(Response& response) {
+  Dice& dice = world_.dice;
+  switch (dice.below(5)) {
+    case 0:
+      if (!response.body.empty()) dice.pick(response.body) ^= 1;
+      break;
+    case 1:
+      response.body.resize(dice.below(response.body.size() + 1));
+      break;
+    case 2:
+      response = {dice.any_of({Response::kNotYet, Response::kTooManyCalls, Response::kOk})};
+      break;
+    case 3:
+      std::swap(response, earlier_response_);
+      break;
+    default:
+      break;
   }
-  on_machine(from, deliver, [=, this](validator::Node& node) {
-    node.handle({.target = path},
-                [=, this](const net::HttpReply& reply) { send_back(deliver, response_of(reply)); });
-  });
 }
 
 }  // namespace pledger::sim
