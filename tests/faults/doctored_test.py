@@ -555,8 +555,8 @@ def show_a_payment_as_decided_otherwise(seen: Evidence) -> None:
 
 @breaks("only_reversed_repeats_fail")
 def call_a_stop_undone_that_nothing_followed(seen: Evidence) -> None:
-    seen.outcomes.append(replace(seen.outcomes[-1], operation="stop", is_undone=True,
-                                 position=seen.ledger.ends[-1]))
+    seen.record.of(Request).append(replace(last(seen, Request, status="committed"), is_undone=True,
+                                           operation="stop", position=seen.ledger.ends[-1]))
 
 
 @breaks("lines_agree")
