@@ -1,4 +1,4 @@
-"""The page, while the leader of its wallet's group is killed."""
+"""The page, while members of its wallet's group fail."""
 
 import os
 import signal
@@ -48,6 +48,23 @@ class FailoverTest(ClerkCase):
         self.enter("after", "5.00")
         self.expect_answer("[Cc]ommitted")
         self.assertEqual(self.balances()["drawn"], f"{ROWS + 5}.00")
+
+    def test_then_a_member_with_no_leader_and_a_dead_one_name_the_others(self) -> None:
+        page = self.page
+        self.cluster.run("start")
+        names = [f"wallets/{PARTY}{member}" for member in ("", "@1", "@2")]
+        addresses = [self.cluster.login(Path(name).name)["wallet"] for name in names]
+        others = rf"sign in at {addresses[1]} or {addresses[2]}\."
+        self.start_as(PARTY)
+        self.cluster.run("stop", "--only", names[0])
+        page.expect(f"cannot be reached.*{others}", ".banner.sticky")
+        page.look("member-dead")
+
+        self.cluster.run("start")
+        self.cluster.run("stop", "--only", *names[1:])
+        page.driver.refresh()
+        page.expect(f"(?s)Sign in to pledger.*has no leader.*{others}")
+        page.look("member-alone")
 
 
 if __name__ == "__main__":

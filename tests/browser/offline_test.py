@@ -3,6 +3,7 @@
 import unittest
 
 from clerk_case import ClerkCase
+from local_cluster import validator_name
 
 # While `offline` is set, no call gets through. If it is a word, the connection returns just after a
 # call with that word has failed. With `loseAnswer`, the next entry reaches the wallet and gets its
@@ -22,7 +23,7 @@ NETWORK = """
 
 
 class OfflineTest(ClerkCase):
-    exporters = 4
+    exporters = 3
 
     def start_as(self, party: str) -> None:
         super().start_as(party)
@@ -71,6 +72,26 @@ class OfflineTest(ClerkCase):
         self.assertNotIn("earlier answer", page.text(".entered"))
         rounds = self.api()("showHistory", search="large")["entries"]
         self.assertEqual([each["amount"] for each in rounds], ["3000000.00", "2000000.00"])
+
+    def test_a_lost_quorum_is_not_blamed_on_the_wallet_and_hides_no_pending_request(self) -> None:
+        page = self.page
+        self.addCleanup(self.cluster.run, "start")
+        self.start_as("bank-01")
+        self.cluster.run("stop", "--only", validator_name(0), validator_name(1))
+        self.enter("waits", "5")
+        page.expect("1 request pending", "#in-flight")
+        page.go("Governance")
+        page.expect("out of date. The ledger is out of reach", ".banner.sticky")
+        page.look("no-quorum")
+
+        self.cluster.run("stop", "--only=wallets/bank-01")
+        with self.cluster.wallet_run_by_hand(self.cluster.login_file(self.party).parent):
+            page.expect("the wallet restarted", ".sign-in")
+            self.sign_in()
+            page.go("Overview")
+            page.expect("quorum", ".banner.sticky")
+            self.assertNotIn("0 requests pending", page.text())
+            page.look("restarted-without-quorum")
 
 
 if __name__ == "__main__":

@@ -29,6 +29,7 @@ class Links {
   // A parcel to this member itself arrives in a later task.
   void send(NodeId to, Parcel parcel);
   bool can_reach(NodeId member) const;
+  const Roster& roster() const { return member_.roster; }
 
  private:
   using Frame = std::variant<Message, Slice, Roster, ReachMessage>;

@@ -6,6 +6,7 @@
 #include "group/server/repairs.h"
 #include "group/server/status.h"
 #include "group/server/tenure.h"
+#include "service/api/page_files.h"
 #include "service/check.h"
 #include "service/listener.h"
 
@@ -106,7 +107,11 @@ class Process final : public service::Server {
     if (request.method == "GET") {
       if (request.path() == "/livez")
         return channel->send(net::make_reply(200, "text/plain", "live\n"));
-      if (request.path() == "/groupz") return channel->send(status_reply(self_, *replica_));
+      if (request.path() == "/groupz")
+        return channel->send(status_reply(self_, *replica_, links_->roster()));
+      // The page can tell a clerk where else to go. Otherwise it is the leader's, like the API.
+      if (const auto page = find_leader() ? std::nullopt : service::page_at(request.path()))
+        return channel->send(service::guarded(*page));
       if (request.path() == "/metrics")
         channel = with_metrics(std::move(channel), self_, *replica_);
     }

@@ -59,7 +59,11 @@ class MetricsChannel final : public service::Channel {
 
 }  // namespace
 
-net::HttpReply status_reply(NodeId self, const Replica& replica) {
+net::HttpReply status_reply(NodeId self, const Replica& replica, const Roster& roster) {
+  std::vector<std::string> others;
+  for (size_t member = 0; member < roster.seats.size(); ++member) {
+    if (member != self) others.push_back(to_string(roster.seats[member].address));
+  }
   const order::Status status = replica.status();
   return service::guarded(
       service::json_reply({{"member", self},
@@ -67,7 +71,8 @@ net::HttpReply status_reply(NodeId self, const Replica& replica) {
                            {"term", status.term},
                            {"state", state_of(replica, status)},
                            {"may_fail", may_fail(replica, status)},
-                           {"waiting_for", status.waiting_for}},
+                           {"waiting_for", status.waiting_for},
+                           {"others", others}},
                           status.in_quorum ? kOk : kUnavailable));
 }
 

@@ -1,6 +1,7 @@
 // What a member tells operators and proxies about its group.
 #pragma once
 
+#include "group/folder/member_file.h"
 #include "group/replica.h"
 #include "service/api/call.h"
 
@@ -8,7 +9,7 @@ namespace pledger::group {
 
 // The answer to /groupz: 200 if this member can bring a call to a leader, and otherwise 503. Anyone
 // may ask, so it shows nothing of how busy the party is.
-net::HttpReply status_reply(NodeId self, const Replica& replica);
+net::HttpReply status_reply(NodeId self, const Replica& replica, const Roster& roster);
 
 // Adds this member's gauges to the leader's answer to /metrics.
 std::unique_ptr<service::Channel> with_metrics(std::unique_ptr<service::Channel> channel,

@@ -1,6 +1,38 @@
 #include "service/api/context.h"
 
 namespace pledger::service {
+namespace {
+
+// Longer than an election, and shorter than a client waits before it blames the wallet.
+constexpr std::chrono::seconds kPatienceForLedger{10};
+
+// Clients send a call again on this code, and the message tells people whose trouble it is.
+Error why_behind(const Context& context) {
+  const std::string cause = context.health.problem().value_or(Error{"", "try again"}).message;
+  return {"catching_up", (context.health.is_ledger_reachable()
+                              ? "the wallet is up, but is not level with the ledger: "
+                              : "the ledger is out of reach, though the wallet is up: ") +
+                             cause};
+}
+
+struct SealWaiter {
+  Call::Ptr call;  // Null once it has its answer.
+  SealAnswer answer;
+};
+
+void give_up_if_cut_off(Context& context, const std::weak_ptr<SealWaiter>& weak) {
+  context.loop.after(kPatienceForLedger, context.lifetime.guard([&context, weak] {
+    const std::shared_ptr<SealWaiter> waiter = weak.lock();
+    if (!waiter || !waiter->call) return;
+    if (context.wallet.ready() && context.health.is_ledger_reachable()) {
+      return give_up_if_cut_off(context, weak);
+    }
+    waiter->call->send_error(why_behind(context));
+    *waiter = {};
+  }));
+}
+
+}  // namespace
 
 Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Proving& proving,
                  const Plugins& plugins)
@@ -68,7 +100,21 @@ void Context::reply_to_change_of_access(Call::Ptr call, nlohmann::json body, uns
 
 Result<wallet::SharedSeal> current_seal(const Context& context) {
   if (context.wallet.ready()) return context.wallet.follower().head();
-  return fail("catching_up", "the wallet is catching up with the ledger: try again in a moment");
+  return fail(why_behind(context));
+}
+
+Result<> with_fresh_seal(Context& context, const Call::Ptr& call, SealAnswer answer) {
+  const auto slot = context.ledger_slots.take();
+  if (!slot) return fail(context.health.is_ledger_reachable() ? slot.error() : why_behind(context));
+  const auto waiter = std::make_shared<SealWaiter>(call, std::move(answer));
+  give_up_if_cut_off(context, waiter);
+  context.wallet.catch_up(context.lifetime.guard([&context, waiter, slot] {
+    if (!waiter->call) return;
+    const Result<> handled = waiter->answer(*context.wallet.follower().head());
+    if (!handled) waiter->call->send_error(handled.error());
+    *waiter = {};
+  }));
+  return {};
 }
 
 }  // namespace pledger::service

@@ -93,17 +93,9 @@ struct Context {
 Result<wallet::SharedSeal> current_seal(const Context& context);
 
 // Runs `answer(seal)` once the wallet shows all that had committed before now. It answers the
-// call, or returns the error to reply with.
-template <class Answer>
-Result<> with_fresh_seal(Context& context, const Call::Ptr& call, Answer answer) {
-  const auto slot = context.ledger_slots.take();
-  PLEDGER_TRY(slot);
-  context.wallet.catch_up(
-      context.lifetime.guard([&context, call, slot, answer = std::move(answer)]() mutable {
-        const Result<> handled = answer(*context.wallet.follower().head());
-        if (!handled) call->send_error(handled.error());
-      }));
-  return {};
-}
+// call, or returns the error to reply with. If the ledger stays out of reach, it never runs, and
+// the call gets `catching_up`.
+using SealAnswer = absl::AnyInvocable<Result<>(const wallet::SealView&)>;
+Result<> with_fresh_seal(Context& context, const Call::Ptr& call, SealAnswer answer);
 
 }  // namespace pledger::service

@@ -13,14 +13,22 @@ std::string_view type_of(std::string_view name) {
 }
 
 Result<> serve(Context&, const Call::Ptr& call) {
-  const std::string name = call->parameter.empty() ? "index.html" : call->parameter;
-  const auto file = page_files().find(name);
-  if (file == page_files().end()) return fail("not_found", "the page has no such file");
-  call->send(net::make_reply(200, type_of(name), file->second));
+  auto page = page_at(call->request.path());
+  if (!page) return fail("not_found", "the page has no such file");
+  call->send(std::move(*page));
   return {};
 }
 
 }  // namespace
+
+std::optional<net::HttpReply> page_at(std::string_view path) {
+  constexpr std::string_view kFolder = "/web/";
+  if (path != "/" && !path.starts_with(kFolder)) return std::nullopt;
+  const std::string name(path == "/" ? "index.html" : path.substr(kFolder.size()));
+  const auto file = page_files().find(name);
+  if (file == page_files().end()) return std::nullopt;
+  return net::make_reply(200, type_of(name), file->second);
+}
 
 Routes page_routes() {
   return {{"GET", "/", Anyone{}, serve}, {"GET", "/web/{file}", Anyone{}, serve}};

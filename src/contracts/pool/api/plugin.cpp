@@ -76,6 +76,7 @@ void PoolPlugin::add_present(const wallet::Wallet& wallet, const RequestState& s
 
 Result<> with_book(Context& context, const Call::Ptr& call,
                    std::function<Result<>(const pool::LineBook&)> answer) {
+  PLEDGER_TRY(current_seal(context));
   context.wallet.when_current(
       [&context, call, answer = std::move(answer)](const Result<>& current) {
         const Result<> answered = current.and_then([&]() -> Result<> {
