@@ -47,6 +47,8 @@ void Admission::forget_pair_unless_pending(const std::string& ref) {
 }
 
 void Admission::on_entered(const wallet::RecordView& record, bool was_sent) {
+  // The last of a line's stops and resumptions decides, so one whose turn has come goes first.
+  if (is_switch(from_wallet(record->request().operation))) advance();
   const Ticket ticket = record->ticket();
   dequeue(ticket);
   LineQueue::Item item{from_wallet(record->request()), record->saved.file};

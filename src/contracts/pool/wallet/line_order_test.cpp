@@ -207,6 +207,19 @@ TEST_P(LateTransaction, ARequestApprovedAtARestartLeavesTheReserveWhole) {
   EXPECT_THAT(outcomes(alder, orders), ElementsAre(no_cash, committed));
 }
 
+TEST_F(LineOrder, AFilesStopDoesNotOvertakeAResumptionFromBeforeARestart) {
+  EXPECT_EQ(alder.ask(send(stop, "FIRST", 0, kMill)).outcome(), committed);
+  rest();
+  const std::vector orders{send(resume, "R", 0, kMill), send(stop, "AGAIN", 0, kMill)};
+  alder.enter(orders[0]);
+  world.loop.run_for(200ms);
+  alder.cut_power_and_restart();
+  alder->when_ready([&] { EXPECT_TRUE(alder->enter_file({orders[1]}, {}, {})); });
+  rest();
+  EXPECT_THAT(outcomes(alder, orders), Each(committed));
+  EXPECT_TRUE(book_of(alder).lent_to(kMill).is_stopped);
+}
+
 // A bank's random rows on one line, of which some await approval.
 class RandomFile {
  public:
