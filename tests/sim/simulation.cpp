@@ -16,7 +16,7 @@ namespace pledger::sim {
 namespace {
 
 // From the end of the faults. A proof of 10 s may have just begun, and then a backlog follows.
-constexpr Duration kAnsweredWithin = 90s;
+constexpr Duration kAnsweredWithin = 30s;
 constexpr Duration kLongestRecovery = 20s;
 constexpr Duration kLongestScrub = 60s;
 // Whole seals begin to go after a window of 16 s.
