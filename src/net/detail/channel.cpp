@@ -17,7 +17,7 @@ void clear_and_trim(Bytes& buffer, size_t most_kept) {
 
 ByteView Channel::Piece::next() const {
   if (taken < head.size()) return as_bytes(head).subspan(taken);
-  return body ? ByteView(*body).subspan(taken - head.size()) : ByteView();
+  return body.subspan(taken - head.size());
 }
 
 Channel::Channel(EventLoop& loop, const Tls& tls, Limits limits)
@@ -131,9 +131,14 @@ void Channel::offer_unused() {
 }
 
 void Channel::send(std::string head, SharedBytes body) {
+  const ByteView all = body ? ByteView(*body) : ByteView();
+  send(std::move(head), std::move(body), all);
+}
+
+void Channel::send(std::string head, SharedBytes whole, ByteView part) {
   if (closed_) return;
-  queued_bytes_ += head.size() + (body ? body->size() : 0);
-  queue_.push_back({std::move(head), std::move(body)});
+  queued_bytes_ += head.size() + part.size();
+  queue_.push_back({std::move(head), std::move(whole), part});
   if (writing_ || !established_ || std::exchange(flush_posted_, true)) return;
   loop_->post([self = shared_from_this()] {
     self->flush_posted_ = false;

@@ -27,6 +27,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   // Queues `head` and then `body`. All that one task queues leaves in one write.
   void send(std::string head, SharedBytes body = nullptr);
+  // The same for `part`, which lies within `whole`.
+  void send(std::string head, SharedBytes whole, ByteView part);
 
   // No hook runs afterwards.
   void close();
@@ -64,7 +66,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
  private:
   struct Piece {
     std::string head;
-    SharedBytes body;
+    SharedBytes owner;
+    ByteView body;
     size_t taken = 0;  // Of head and body together.
 
     ByteView next() const;

@@ -10,6 +10,7 @@
 namespace pledger::net {
 namespace {
 
+constexpr size_t kFrameHeadBytes = 9;
 constexpr uint32_t kMostStreams = 4096;
 constexpr uint32_t kStreamWindowBytes = 4 << 20;
 constexpr int32_t kConnectionWindowBytes = 32 << 20;
@@ -72,17 +73,28 @@ struct Http2Wire::Callbacks {
     return 0;
   }
 
-  static ssize_t read_body(nghttp2_session*, StreamId id, uint8_t* out, size_t room,
-                           uint32_t* flags, nghttp2_data_source*, void* user) {
+  // It only sizes the frame. Its bytes go from the shared pieces to the channel, in `send_body`.
+  static ssize_t size_body(nghttp2_session*, StreamId id, uint8_t*, size_t room, uint32_t* flags,
+                           nghttp2_data_source*, void* user) {
     const auto found = wire(user).bodies_.find(id);
     if (found == wire(user).bodies_.end()) return NGHTTP2_ERR_DEFERRED;
-    Body& body = found->second;
-    const size_t size = body.take({out, room});
-    if (body.complete && body.unsent == 0) *flags |= NGHTTP2_DATA_FLAG_EOF;
+    const Body& body = found->second;
+    const size_t size = std::min(room, body.unsent);
+    *flags |= NGHTTP2_DATA_FLAG_NO_COPY;
+    if (body.complete && body.unsent == size) *flags |= NGHTTP2_DATA_FLAG_EOF;
     return size > 0 || body.complete ? static_cast<ssize_t>(size) : ssize_t{NGHTTP2_ERR_DEFERRED};
   }
 
-  static constexpr nghttp2_data_provider kBody{{}, read_body};
+  // It always takes the frame, so that none is left half made when its stream is cancelled.
+  static int send_body(nghttp2_session*, nghttp2_frame* frame, const uint8_t* head, size_t size,
+                       nghttp2_data_source*, void* user) {
+    Channel& channel = wire(user).channel_;
+    Body& body = wire(user).bodies_.at(frame->hd.stream_id);
+    body.send_frame(channel, std::string(as_text({head, kFrameHeadBytes})), size);
+    return channel.queued_bytes() < kMostQueuedBytes ? 0 : NGHTTP2_ERR_PAUSE;
+  }
+
+  static constexpr nghttp2_data_provider kBody{{}, size_body};
 
   static nghttp2_session* open(End end, Http2Wire* user) {
     nghttp2_session_callbacks* callbacks = nullptr;
@@ -94,6 +106,7 @@ struct Http2Wire::Callbacks {
     nghttp2_session_callbacks_set_on_data_chunk_recv_callback(callbacks, on_data);
     nghttp2_session_callbacks_set_on_frame_recv_callback(callbacks, on_frame);
     nghttp2_session_callbacks_set_on_stream_close_callback(callbacks, on_close);
+    nghttp2_session_callbacks_set_send_data_callback(callbacks, send_body);
     nghttp2_option_set_no_closed_streams(options, 1);
     nghttp2_session* session = nullptr;
     const auto make =
@@ -105,19 +118,21 @@ struct Http2Wire::Callbacks {
   }
 };
 
-size_t Http2Wire::Body::take(std::span<uint8_t> into) {
-  size_t taken = 0;
-  while (taken < into.size() && !pieces.empty()) {
-    const size_t size = std::min(into.size() - taken, pieces.front()->size() - offset);
-    std::copy_n(pieces.front()->data() + offset, size, into.data() + taken);
-    taken += size;
-    offset += size;
-    if (offset < pieces.front()->size()) break;
-    pieces.pop_front();
+void Http2Wire::Body::send_frame(Channel& channel, std::string head, size_t size) {
+  if (size == 0) return channel.send(std::move(head));
+  unsent -= size;
+  auto piece = pieces.begin();
+  while (size > 0) {
+    const ByteView rest = ByteView(**piece).subspan(offset);
+    const ByteView part = rest.first(std::min(size, rest.size()));
+    channel.send(std::exchange(head, {}), *piece, part);
+    size -= part.size();
+    offset += part.size();
+    if (part.size() < rest.size()) break;
+    ++piece;
     offset = 0;
   }
-  unsent -= taken;
-  return taken;
+  pieces.erase(pieces.begin(), piece);
 }
 
 Http2Wire::Http2Wire(End end, Channel& channel, Observer& observer)
@@ -139,15 +154,13 @@ void Http2Wire::receive(ByteView bytes) {
 
 void Http2Wire::pump() {
   if (channel_.is_closed() || !channel_.is_established()) return;
-  std::string frames;
-  while (failure_.empty() && channel_.queued_bytes() + frames.size() < kMostQueuedBytes) {
+  while (failure_.empty() && channel_.queued_bytes() < kMostQueuedBytes) {
     const uint8_t* data = nullptr;
     const ssize_t size = nghttp2_session_mem_send(session_, &data);
     if (size < 0) failure_ = nghttp2_strerror(static_cast<int>(size));
     if (size <= 0) break;
-    frames += as_text({data, static_cast<size_t>(size)});
+    channel_.send(std::string(as_text({data, static_cast<size_t>(size)})));
   }
-  if (!frames.empty()) channel_.send(std::move(frames));
   if (!failure_.empty()) return channel_.abort({"bad_http", failure_});
   if (nghttp2_session_want_read(session_) == 0 && nghttp2_session_want_write(session_) == 0 &&
       channel_.is_drained()) {
@@ -175,6 +188,7 @@ void Http2Wire::send_reply(StreamId id, Headers head, bool has_body) {
 
 void Http2Wire::write(StreamId id, std::vector<SharedBytes> pieces, bool is_last) {
   Body& body = bodies_[id];
+  if (body.pieces.empty()) body.pieces.reserve(pieces.size());
   for (SharedBytes& piece : pieces)
     body.unsent += body.pieces.emplace_back(std::move(piece))->size();
   body.complete = is_last;

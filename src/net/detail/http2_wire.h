@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "net/detail/channel.h"
@@ -52,12 +51,12 @@ class Http2Wire {
  private:
   struct Callbacks;
   struct Body {
-    std::deque<SharedBytes> pieces;
+    std::vector<SharedBytes> pieces;
     size_t offset = 0;  // Into the first.
     size_t unsent = 0;
     bool complete = false;
 
-    size_t take(std::span<uint8_t> into);
+    void send_frame(Channel& channel, std::string head, size_t size);
   };
 
   Channel& channel_;
