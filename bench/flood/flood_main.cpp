@@ -101,7 +101,8 @@ void leave_replies_unread(const net::Address& relay, const net::Tls& tls, const 
 void waste_handshakes(const net::Address& relay, const net::Tls& tls, Clock::time_point end) {
   net::TlsSession session(tls);
   session.begin_as_client("");
-  const Bytes hello = session.outgoing();
+  Bytes hello;
+  PLEDGER_CHECK(session.encrypt({}, hello));
   const sockaddr_in own{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK + 1)}};
   const sockaddr_in to{AF_INET, htons(relay.port), {htonl(INADDR_LOOPBACK)}, {}};
   const linger reset_at_close{1, 0};

@@ -93,7 +93,8 @@ class Client {
 
   void send(ByteView bytes, size_t piece_bytes) {
     for (size_t at = 0; at < bytes.size(); at += piece_bytes) {
-      PLEDGER_CHECK(tls_.encrypt(bytes.subspan(at, std::min(piece_bytes, bytes.size() - at))));
+      const ByteView piece = bytes.subspan(at, std::min(piece_bytes, bytes.size() - at));
+      PLEDGER_CHECK(tls_.encrypt(piece, unsent_));
     }
     flush();
   }
@@ -108,7 +109,8 @@ class Client {
 
  private:
   void flush() {
-    const Bytes bytes = std::exchange(tls_.outgoing(), {});
+    PLEDGER_CHECK(tls_.encrypt({}, unsent_));
+    const Bytes bytes = std::exchange(unsent_, {});
     if (!bytes.empty()) ::send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   }
 
@@ -126,6 +128,7 @@ class Client {
 
   Descriptor socket_;
   TlsSession tls_;
+  Bytes unsent_;
   Bytes received_;
 };
 

@@ -7,6 +7,18 @@ namespace {
 
 constexpr size_t kMostBytesPerCall = 256 << 10;
 
+// Every connection of a thread works in the same buffers, which therefore stay in the processor's
+// cache. Nothing may be left in them when a task ends.
+struct Scratch {
+  Bytes plain;
+  Bytes wire;
+};
+
+Scratch& scratch() {
+  thread_local Scratch buffers;
+  return buffers;
+}
+
 // Thousands of idle connections must not each keep the buffer of their largest message.
 void clear_and_trim(Bytes& buffer, size_t most_kept) {
   buffer.clear();
@@ -87,7 +99,7 @@ void Channel::decrypt() {
     if (*size == 0) break;
     if (!closed_) offer(ByteView(plain).first(*size));
   }
-  if (!tls_.outgoing().empty() || !queue_.empty()) flush();
+  if (tls_.has_outgoing() || !queue_.empty()) flush();
   if (closed_) return;
 
   if (last_read_bytes_ < limits_.least_read_bytes &&
@@ -148,59 +160,50 @@ void Channel::send(std::string head, SharedBytes whole, ByteView part) {
 
 void Channel::flush() {
   if (writing_ || closed_) return;
-  if (established_) {
-    if (const Result<> encrypted = encrypt_queue(); !encrypted) return abort(encrypted.error());
-  }
-  if (tls_.outgoing().empty()) return;
-  write_buffer_.swap(tls_.outgoing());
+  Bytes& wire = scratch().wire;
+  wire.clear();
+  const Result<> encrypted = tls_.encrypt(established_ ? gather_queue() : ByteView(), wire);
+  if (!encrypted) return abort(encrypted.error());
+  if (wire.empty()) return;
   writing_ = true;
+  const size_t written = socket_.write_now(wire);
+  if (written == wire.size()) return loop_->post([self = shared_from_this()] { self->end_write(); });
+  write_buffer_ = to_bytes(ByteView(wire).subspan(written));
   write(0);
 }
 
-// Small pieces are gathered into full records. Large ones are encrypted from where they lie.
-Result<> Channel::encrypt_queue() {
-  constexpr size_t kRecordBytes = TlsSession::kRecordBytes;
-  constexpr size_t kRoomForRecordHeaders = 512;
-  if (queue_.empty()) return {};
-  tls_.outgoing().reserve(std::min(queued_bytes_, kMostBytesPerCall) + kRoomForRecordHeaders);
-  std::array<uint8_t, kRecordBytes> record;
-  size_t gathered = 0;
-  while (!queue_.empty() && tls_.outgoing().size() < kMostBytesPerCall) {
-    ByteView next = queue_.front().next();
-    if (next.empty()) {
-      queue_.pop_front();
-      continue;
-    }
-    next = next.first(std::min(next.size(), kRecordBytes - gathered));
-    queue_.front().taken += next.size();
-    queued_bytes_ -= next.size();
-    if (next.size() < kRecordBytes) {
-      std::memcpy(record.data() + gathered, next.data(), next.size());
-      gathered += next.size();
-      if (gathered < kRecordBytes) continue;
-      next = record;
-    }
-    PLEDGER_TRY(tls_.encrypt(next));
-    gathered = 0;
+// OpenSSL fills its records only from one run of bytes, and allocates a buffer for each run.
+ByteView Channel::gather_queue() {
+  Bytes& plain = scratch().plain;
+  plain.clear();
+  while (!queue_.empty() && plain.size() < kMostBytesPerCall) {
+    Piece& piece = queue_.front();
+    ByteView next = piece.next();
+    next = next.first(std::min(next.size(), kMostBytesPerCall - plain.size()));
+    plain.insert(plain.end(), next.begin(), next.end());
+    piece.taken += next.size();
+    if (piece.next().empty()) queue_.pop_front();
   }
-  if (queued_bytes_ == 0) queue_.clear();
-  return tls_.encrypt(ByteView(record).first(gathered));
+  queued_bytes_ -= plain.size();
+  return plain;
 }
 
 void Channel::write(size_t offset) {
   auto written = [self = shared_from_this(), offset](const Result<size_t>& size) {
     if (self->closed_) return;
     if (!size) return self->abort(size.error());
-    if (offset + *size < self->write_buffer_.size()) {
-      self->write(offset + *size);
-    } else {
-      self->writing_ = false;
-      clear_and_trim(self->write_buffer_, self->limits_.least_read_bytes);
-      self->flush();
-    }
-    if (!self->closed_) self->on_written();
+    if (offset + *size == self->write_buffer_.size()) return self->end_write();
+    self->write(offset + *size);
+    self->on_written();
   };
   socket_.write_some(ByteView(write_buffer_).subspan(offset), std::move(written));
+}
+
+void Channel::end_write() {
+  writing_ = false;
+  write_buffer_ = Bytes();
+  flush();
+  if (!closed_) on_written();
 }
 
 }  // namespace pledger::net

@@ -78,8 +78,9 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void decrypt();
   void move_to(EventLoop& other);
   void offer(ByteView plain);
-  Result<> encrypt_queue();
+  ByteView gather_queue();
   void write(size_t offset);
+  void end_write();
 
   EventLoop* loop_;
   const Limits limits_;
@@ -97,7 +98,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   size_t queued_bytes_ = 0;
   bool flush_posted_ = false;
   bool writing_ = false;
-  Bytes write_buffer_;
+  Bytes write_buffer_;  // What the socket could not take at once.
 };
 
 }  // namespace pledger::net

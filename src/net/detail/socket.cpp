@@ -92,6 +92,16 @@ void Socket::write_some(ByteView bytes, Callback<Result<size_t>> done) {
                                   reporting_to(std::move(done)));
 }
 
+size_t Socket::read_now(std::span<uint8_t> into) {
+  return std::max<ssize_t>(
+      0, ::recv(state_->socket.native_handle(), into.data(), into.size(), MSG_DONTWAIT));
+}
+
+size_t Socket::write_now(ByteView bytes) {
+  return std::max<ssize_t>(0, ::send(state_->socket.native_handle(), bytes.data(), bytes.size(),
+                                     MSG_DONTWAIT | MSG_NOSIGNAL));
+}
+
 void Socket::limit_rate(uint32_t bytes_per_s) {
   if (std::exchange(state_->bytes_per_s, bytes_per_s) == bytes_per_s) return;
   const uint32_t rate = bytes_per_s == 0 ? UINT32_MAX : bytes_per_s;

@@ -19,6 +19,9 @@ class Socket {
   void connect(const Address& address, Callback<Result<>> done);
   void read_some(std::span<uint8_t> into, Callback<Result<size_t>> done);
   void write_some(ByteView bytes, Callback<Result<size_t>> done);
+  // These two never wait. They return 0 on an error too, which the two above then report.
+  size_t read_now(std::span<uint8_t> into);
+  size_t write_now(ByteView bytes);
   void limit_rate(uint32_t bytes_per_s);  // Of sending. 0 lifts the limit.
   void end_sending();
   void close();

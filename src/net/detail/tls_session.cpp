@@ -44,9 +44,9 @@ const BIO_METHOD* TlsSession::memory_method() {
           session.take_incoming({reinterpret_cast<uint8_t*>(out), static_cast<size_t>(wanted)}));
     });
     BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
-      Bytes& outgoing = static_cast<TlsSession*>(BIO_get_data(bio))->outgoing_;
+      Bytes& sink = *static_cast<TlsSession*>(BIO_get_data(bio))->sink_;
       const auto* bytes = reinterpret_cast<const uint8_t*>(data);
-      outgoing.insert(outgoing.end(), bytes, bytes + size);
+      sink.insert(sink.end(), bytes, bytes + size);
       return size;
     });
     BIO_meth_set_ctrl(
@@ -117,16 +117,19 @@ Result<size_t> TlsSession::decrypt(std::span<uint8_t> plain) {
   return fail(describe_failure());
 }
 
-Result<> TlsSession::encrypt(ByteView plain) {
-  if (!ssl_) {
-    outgoing_.insert(outgoing_.end(), plain.begin(), plain.end());
+Result<> TlsSession::encrypt(ByteView plain, Bytes& wire) {
+  wire.insert(wire.end(), outgoing_.begin(), outgoing_.end());
+  outgoing_ = Bytes();
+  if (!ssl_ || plain.empty()) {
+    wire.insert(wire.end(), plain.begin(), plain.end());
     return {};
   }
   size_t written = 0;
-  if (plain.empty() || SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written) == 1) {
-    return {};
-  }
-  return fail(describe_failure());
+  sink_ = &wire;
+  const int outcome = SSL_write_ex(ssl_.get(), plain.data(), plain.size(), &written);
+  sink_ = &outgoing_;
+  if (outcome != 1) return fail(describe_failure());
+  return {};
 }
 
 Error TlsSession::describe_failure() const {

@@ -31,10 +31,9 @@ class TlsSession {
   void receive(ByteView encrypted) { incoming_ = encrypted; }
   // Advances the handshake too. Returns 0 when it needs more input.
   Result<size_t> decrypt(std::span<uint8_t> plain);
-  Result<> encrypt(ByteView plain);
-
-  // What is ready for the wire. The caller empties it.
-  Bytes& outgoing() { return outgoing_; }
+  // Appends to `wire` what TLS itself has to send, such as its handshake, and then `plain`.
+  Result<> encrypt(ByteView plain, Bytes& wire);
+  bool has_outgoing() const { return !outgoing_.empty(); }
 
   std::optional<Fingerprint> peer_root() const;  // None for a stranger.
   std::string peer_name() const;
@@ -48,6 +47,7 @@ class TlsSession {
   bool has_urgent_client_ = false;
   ByteView incoming_;
   Bytes outgoing_;
+  Bytes* sink_ = &outgoing_;  // Where OpenSSL writes.
 };
 
 }  // namespace pledger::net
