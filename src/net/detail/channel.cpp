@@ -12,6 +12,7 @@ constexpr size_t kMostBytesPerCall = 256 << 10;
 struct Scratch {
   Bytes plain;
   Bytes wire;
+  Bytes incoming;
 };
 
 Scratch& scratch() {
@@ -74,25 +75,39 @@ void Channel::read() {
 }
 
 void Channel::on_received(size_t received) {
-  received_bytes_ += received;
-  last_read_bytes_ = received;
-  tls_.receive(ByteView(read_buffer_).first(received));
-  decrypt();
+  // A connection may move to another thread as its handshake ends, with bytes yet to be decrypted.
+  const bool may_borrow = established_ && received == read_buffer_.size();
+  if (!take_in(ByteView(read_buffer_).first(received))) return;
+  if (may_borrow) {
+    Bytes& incoming = scratch().incoming;
+    incoming.resize(kMostBytesPerCall);
+    if (!take_in(ByteView(incoming).first(socket_.read_now(incoming)))) return;
+  }
+  read();
 }
 
-void Channel::decrypt() {
+bool Channel::take_in(ByteView encrypted) {
+  received_bytes_ += encrypted.size();
+  tls_.receive(encrypted);
+  return decrypt();
+}
+
+// False if the connection has closed, or has left this loop.
+bool Channel::decrypt() {
   std::array<uint8_t, TlsSession::kRecordBytes> plain;
   while (!closed_) {
     const Result<size_t> size = tls_.decrypt(plain);
     if (!size) {
       flush();  // The alert tells the other end why.
-      return abort(size.error());
+      abort(size.error());
+      return false;
     }
     if (!established_ && tls_.is_established()) {
       established_ = true;
       if (EventLoop* other = writing_ ? nullptr : leave_for()) {
         unused_.assign(plain.begin(), plain.begin() + *size);
-        return move_to(*other);
+        move_to(*other);
+        return false;
       }
       on_established();
     }
@@ -100,15 +115,7 @@ void Channel::decrypt() {
     if (!closed_) offer(ByteView(plain).first(*size));
   }
   if (tls_.has_outgoing() || !queue_.empty()) flush();
-  if (closed_) return;
-
-  if (last_read_bytes_ < limits_.least_read_bytes &&
-      read_buffer_.size() > limits_.least_read_bytes) {
-    read_buffer_ = Bytes();
-  } else if (last_read_bytes_ == read_buffer_.size()) {
-    read_buffer_.resize(std::min(4 * last_read_bytes_, kMostBytesPerCall));
-  }
-  read();
+  return !closed_;
 }
 
 // The other loop may run the task at once, so this one must not touch the connection afterwards.
@@ -121,7 +128,7 @@ void Channel::move_to(EventLoop& other) {
     self->on_arrived();
     self->on_established();
     self->offer_unused();
-    self->decrypt();
+    if (self->decrypt()) self->read();
   });
 }
 

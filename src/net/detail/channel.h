@@ -13,7 +13,7 @@ namespace pledger::net {
 class Channel : public std::enable_shared_from_this<Channel> {
  public:
   struct Limits {
-    size_t least_read_bytes;   // The read buffer grows from this size under load.
+    size_t least_read_bytes;   // Its own read buffer. Under load it borrows a larger one.
     size_t most_unused_bytes;  // Received and not yet used. More ends the connection.
   };
 
@@ -75,7 +75,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   void read();
   void on_received(size_t received);
-  void decrypt();
+  bool take_in(ByteView encrypted);
+  bool decrypt();
   void move_to(EventLoop& other);
   void offer(ByteView plain);
   ByteView gather_queue();
@@ -90,7 +91,6 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool closed_ = false;
 
   Bytes read_buffer_;
-  size_t last_read_bytes_ = 0;
   Bytes unused_;
   uint64_t received_bytes_ = 0;
 

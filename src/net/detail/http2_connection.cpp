@@ -1,6 +1,12 @@
 #include "net/detail/http2_connection.h"
 
 namespace pledger::net {
+namespace {
+
+// A server can state any length, so a longer body gets its room only as it arrives.
+constexpr size_t kMostReservedBytes = 8 << 20;
+
+}  // namespace
 
 void Http2Connection::dial() {
   await_sign_of_life();
@@ -87,6 +93,7 @@ void Http2Connection::on_body(StreamId id, ByteView piece) {
   Http2Call* call = find(id);
   if (call == nullptr) return;
   Bytes& body = call->response.body;
+  if (body.empty()) body.reserve(std::min(stated_length(call->response), kMostReservedBytes));
   body.insert(body.end(), piece.begin(), piece.end());
   if (body.size() <= options_.max_body_bytes) return;
   cancel(id, "bad_response", body_too_large(options_.max_body_bytes).message);

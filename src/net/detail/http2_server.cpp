@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <charconv>
 
 #include "net/detail/http2_wire.h"
 #include "net/detail/server_session.h"
@@ -109,10 +108,7 @@ class Http2Server final : public ServerProtocol, Http2Wire::Observer {
     if (request == nullptr) return;
     if (auto refusal = session_.screen(*request->incoming)) return refuse(id, *std::move(refusal));
     request->body_limit = session_.body_limit(*request->incoming);
-    const auto text = find_header(request->incoming->headers, "content-length").value_or("0");
-    size_t stated = 0;
-    std::from_chars(text.begin(), text.end(), stated);
-    refuse_unless(id, check_size(*request, stated));
+    refuse_unless(id, check_size(*request, stated_length(*request->incoming)));
   }
 
   void on_body(RequestId id, ByteView piece) override {

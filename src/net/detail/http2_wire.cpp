@@ -217,4 +217,11 @@ size_t add_field(HttpMessage& message, std::string_view name, std::string_view v
   return name.size() + value.size() + kFieldOverhead;
 }
 
+size_t stated_length(const HttpMessage& message) {
+  const std::string_view text = find_header(message.headers, "content-length").value_or("0");
+  size_t length = 0;
+  std::from_chars(text.begin(), text.end(), length);
+  return length;
+}
+
 }  // namespace pledger::net

@@ -68,5 +68,7 @@ class Http2Wire {
 
 // Puts a field of an HTTP/2 head in its place. Returns how much it counts towards a header limit.
 size_t add_field(HttpMessage& message, std::string_view name, std::string_view value);
+// Its Content-Length, or 0.
+size_t stated_length(const HttpMessage& message);
 
 }  // namespace pledger::net
