@@ -32,8 +32,10 @@ inline constexpr const char* kTicketFile = "ticket";
 Result<> serve(const std::filesystem::path& folder, uint64_t notes, uint64_t requests);
 
 // Opens a real wallet on its store in `folder`, which is a restore if there is none. Checks its
-// balances and history, and then follows the ledger.
-Result<> run_wallet(const std::filesystem::path& folder, bool is_bank, unsigned follow_seconds);
+// balances and history, and then follows the ledger. Further `copies` share only its threads, as
+// the wallets of `pledger bench` do.
+Result<> run_wallet(const std::filesystem::path& folder, bool is_bank, unsigned follow_seconds,
+                    unsigned copies);
 
 Result<> time_history(const std::filesystem::path& folder, uint64_t entries);
 // How long the wallet's loop waits to learn that references are new, while answers are written.

@@ -21,10 +21,12 @@ int main(int argc, char** argv) {
 
   bool is_bank = false;
   unsigned follow_seconds = 0;
+  unsigned copies = 1;
   CLI::App* wallet = app.add_subcommand("wallet", "Restore or start a wallet");
   wallet->add_flag("--bank", is_bank);
   wallet->add_option("--follow", follow_seconds, "Then follow for this many seconds");
-  wallet->callback([&] { result = run_wallet(folder, is_bank, follow_seconds); });
+  wallet->add_option("--copies", copies, "Follow with this many wallets on one loop");
+  wallet->callback([&] { result = run_wallet(folder, is_bank, follow_seconds, copies); });
 
   app.add_subcommand("history", "Query a million entries")->callback([&] {
     result = time_history(folder, 1'000'000);

@@ -2,6 +2,7 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 
+#include <deque>
 #include <future>
 
 #include "base/cores.h"
@@ -39,13 +40,24 @@ class NoProving final : public wallet::Proving {
              Callback<Result<ledger::Transaction>>) override {}
 };
 
+struct Threads {
+  ~Threads() {
+    disk.stop();
+    scanning.stop();
+    loop.stop();
+  }
+
+  net::EventLoop loop{"wallet"};
+  net::WorkerPool disk{"disk", 1};
+  net::WorkerPool scanning{"scan", usable_cores()};
+};
+
 class Rig {
  public:
+  explicit Rig(Threads& threads)
+      : loop_(threads.loop), disk_(threads.disk), scanning_(threads.scanning) {}
   ~Rig() {
     loop_.call([this] { wallet_.reset(); });
-    disk_.stop();
-    scanning_.stop();
-    loop_.stop();
   }
 
   Result<> open(const Ticket& ticket, const Party& party, const std::filesystem::path& file) {
@@ -105,32 +117,46 @@ class Rig {
   }
 
  private:
-  net::EventLoop loop_{"wallet"};
-  net::WorkerPool disk_{"disk", 1};
-  net::WorkerPool scanning_{"scan", usable_cores()};
+  net::EventLoop& loop_;
+  net::WorkerPool& disk_;
+  net::WorkerPool& scanning_;
   NoProving proving_;
   std::unique_ptr<wallet::Transport> transport_;
   std::unique_ptr<wallet::Wallet> wallet_;
 };
 
-void follow(Rig& rig, std::chrono::seconds span) {
+ledger::Position rows_read(std::deque<Rig>& rigs) {
+  ledger::Position rows = 0;
+  for (Rig& rig : rigs) rows += rig.progress().reached;
+  return rows;
+}
+
+// The figures are each wallet's.
+void follow(std::deque<Rig>& rigs, std::chrono::seconds span) {
   // An exporter goes on reading detail files for some seals after a start, and a bank for ever.
-  for (const Stopwatch waited; rig.progress().reads_details && waited.seconds() < 30;) {
+  const auto reads_details = [&] { return rigs.back().progress().reads_details; };
+  for (const Stopwatch waited; reads_details() && waited.seconds() < 30;) {
     std::this_thread::sleep_for(100ms);
   }
-  const wallet::Progress before = rig.progress();
+  const bool has_details = reads_details();
+  const ledger::Position rows_before = rows_read(rigs);
   const uint64_t bytes_before = traffic_bytes();
   const Stopwatch watch;
   std::this_thread::sleep_for(span);
-  const auto rows = static_cast<double>(rig.progress().reached - before.reached);
-  fmt::print("  following {:.0f} tx/s, {} detail files: {:.2f}% of a core, {:.1f} bytes each\n",
-             rows / watch.seconds(), before.reads_details ? "with" : "without",
-             100 * watch.cpu_seconds() / watch.seconds(), (traffic_bytes() - bytes_before) / rows);
+  const double cpu_s = watch.cpu_seconds();
+  const double wallet_s = watch.seconds() * rigs.size();
+  const auto rows = static_cast<double>(rows_read(rigs) - rows_before);
+  fmt::print(
+      "  following {:.0f} tx/s, {} detail files: {:.3f}% of a core, {:.2f} us and {:.1f} bytes "
+      "each\n",
+      rows / wallet_s, has_details ? "with" : "without", 100 * cpu_s / wallet_s, 1e6 * cpu_s / rows,
+      (traffic_bytes() - bytes_before) / rows);
 }
 
 }  // namespace
 
-Result<> run_wallet(const std::filesystem::path& folder, bool is_bank, unsigned follow_seconds) {
+Result<> run_wallet(const std::filesystem::path& folder, bool is_bank, unsigned follow_seconds,
+                    unsigned copies) {
   const auto ticket = read_file(folder / kTicketFile).and_then(decode<Ticket>);
   PLEDGER_TRY(ticket);
   const Party& party = is_bank ? ticket->bank : ticket->exporter;
@@ -138,7 +164,9 @@ Result<> run_wallet(const std::filesystem::path& folder, bool is_bank, unsigned 
   const char* what = std::filesystem::exists(folder / name) ? "started" : "restored";
 
   const Stopwatch watch;
-  Rig rig;
+  Threads threads;
+  std::deque<Rig> rigs;
+  Rig& rig = rigs.emplace_back(threads);
   PLEDGER_TRY(rig.open(*ticket, party, folder / name));
   rig.await_ready();
   fmt::print(
@@ -147,7 +175,12 @@ Result<> run_wallet(const std::filesystem::path& folder, bool is_bank, unsigned 
       name, what, watch.seconds(), watch.cpu_seconds(), usable_cores(), peak_megabytes(),
       rig.progress().reached, traffic_bytes());
   PLEDGER_TRY(rig.check(party));
-  if (follow_seconds > 0) follow(rig, std::chrono::seconds(follow_seconds));
+  while (rigs.size() < copies) {
+    const auto file = folder / fmt::format("{}-{}", name, rigs.size());
+    PLEDGER_TRY(rigs.emplace_back(threads).open(*ticket, party, file));
+  }
+  for (Rig& copy : rigs) copy.await_ready();
+  if (follow_seconds > 0) follow(rigs, std::chrono::seconds(follow_seconds));
   return {};
 }
 
