@@ -11,6 +11,9 @@ constexpr size_t kReadingsAtOnce = 16;
 constexpr Duration kAskInterval = std::chrono::seconds(3);
 // A shorter way is read sooner than a state is fetched.
 constexpr ledger::SealNumber kLeastSkipped = 16;
+// A reply up to this size is checked on the loop, since waking a worker would cost as much again.
+// A wallet that catches up gets larger ones.
+constexpr size_t kQuickBytes = 256 << 10;
 constexpr size_t kMostRowsAhead = 64'000;
 
 // A seal without rows still holds about as much memory as 50 do.
@@ -128,10 +131,12 @@ void Feed::compare_with_genesis() {
 void Feed::pump() {
   if (chain_ && chain_->needs_genesis()) compare_with_genesis();
   if (chain_ && chain_->needs_genesis()) return;
-  while (chain_ && !readings_.empty() && *readings_.front() && rows_handed_out_ <= kMostRowsAhead) {
-    link_next();
-  }
-  while (chain_ && readings_.size() < kReadingsAtOnce && read_next()) {
+  while (chain_) {
+    if (!readings_.empty() && *readings_.front() && rows_handed_out_ <= kMostRowsAhead) {
+      link_next();
+    } else if (readings_.size() >= kReadingsAtOnce || !read_next()) {
+      break;
+    }
   }
   look_for_state();
 }
@@ -146,6 +151,10 @@ bool Feed::read_next() {
   auto file = scans_.take();
   if (!file) return false;
   const Reading reading = readings_.emplace_back(std::make_shared<Reading::element_type>());
+  if (number > 1 && file->reply->size() <= kQuickBytes) {
+    *reading = read_files(*file, std::nullopt);
+    return true;
+  }
   offload(
       workers_, loop_,
       [file = std::move(*file), detail = std::exchange(genesis_detail_, {})] {
