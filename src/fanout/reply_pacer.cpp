@@ -10,7 +10,8 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr Duration kMemory = 2s;
 // One reply is a hundred packets, and a vote behind them would wait for all. So the kernel spaces
-// each one's packets, to a share of the rate, and a few replies leave side by side.
+// each one's packets, to a share of the rate, and a few replies leave side by side. A reply that
+// takes less than a tick holds up little, and the kernel's timers would add a third to its cost.
 constexpr size_t kRepliesAtOnce = 4;
 constexpr size_t kLeastCrowd = 16;
 // Replies that are due within this time leave together, since waking threads costs more than one.
@@ -76,7 +77,7 @@ void ReplyPacer::send_due() {
     const double rate = bytes_per_s();
     gap = std::chrono::duration_cast<Duration>(Seconds(first.bytes / rate));
     next_ += gap;
-    if (crowd_ >= kLeastCrowd)
+    if (crowd_ >= kLeastCrowd && gap >= kTick)
       first.reply.bytes_per_s = std::min<double>(rate / kRepliesAtOnce, UINT32_MAX);
     bytes_sent_ += first.bytes;
     first.reader.respond(std::move(first.reply));

@@ -71,6 +71,13 @@ TEST_F(ReplyPacerTest, ASuddenCrowdWaitsNoLongerThanTheLimit) {
   EXPECT_LE(sent.back().wait, ReplyPacer::kLongestWait);
 }
 
+TEST_F(ReplyPacerTest, LeavesThePacketsOfAFastLinkUnspaced) {
+  follow_for_ten_seconds(1000);
+  const std::vector<Sent> sent = publish(1000, kSealBytes, 250ms);
+  ASSERT_EQ(sent.size(), 1000);
+  for (const Sent& one : sent) EXPECT_EQ(one.bytes_per_s, 0);
+}
+
 TEST_F(ReplyPacerTest, HardlyDelaysAFew) {
   const std::vector<Sent> sent = publish(2, kSealBytes, 1s);
   EXPECT_EQ(sent.at(0).wait, 0ms);
