@@ -77,9 +77,8 @@ void StandInFeed::handle(Validator& validator, const net::HttpRequest& request,
   const auto range = protocol::parse_feed_path(request.path());
   if (!range) return responder.send({});  // It is ready, and the validators have not changed.
   loop_.post([&validator, range = *range, responder] {
-    validator.recent->get(range, {[responder](net::HttpReply reply) {
-                            responder.send(std::move(reply));
-                          }});
+    validator.recent->get(
+        range, {[responder](net::HttpReply reply) { responder.send(std::move(reply)); }});
   });
 }
 

@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kMostBytesPerCall = 256 << 10;
 
 // Every connection of a thread works in the same buffers, which therefore stay in the processor's
-// cache. Nothing may be left in them when a task ends.
+// cache. The next task may overwrite them.
 struct Scratch {
   Bytes plain;
   Bytes wire;
@@ -174,7 +174,8 @@ void Channel::flush() {
   if (wire.empty()) return;
   writing_ = true;
   const size_t written = socket_.write_now(wire);
-  if (written == wire.size()) return loop_->post([self = shared_from_this()] { self->end_write(); });
+  if (written == wire.size())
+    return loop_->post([self = shared_from_this()] { self->end_write(); });
   write_buffer_ = to_bytes(ByteView(wire).subspan(written));
   write(0);
 }
