@@ -297,3 +297,18 @@ apart from those of the network, so no wallet lost power or was cut off. The scr
 | 69f9004 | 222,891 | 5.9 s | 75 checks kept, and all 360,784 added answers right |
 
 Beside added load the check does not freeze the pool or open its total, so the 76th check had no case.
+
+## Untried promises, and stalls
+
+A promise with no case printed "untried" and passed, so a workload that stopped reaching it went unnoticed. Listing
+the promises that a run must try would have let a new one be forgotten. So every promise must be tried, apart from
+nine that name the occasion they need, and a run states its occasions before it starts. A storm draws its
+faults at random, so it is sure of no split.
+
+A request could also stay open for two minutes after the last fault, and in a tour the next kill could heal a stall.
+A tour now waits after each fault for the requests that were open at its end. At load averages near 60 on 32 cores, the longest
+stayed open 3.7 s in three tours and 7.3 s after a storm, so the limit is 30 s. Two tours under
+AddressSanitizer kept it too.
+
+Two checks had been loosened, and are strict again: `files_run_in_order`, and the test of dust.
+[The planner's journal](note-choice.md) has the faults that they hid.

@@ -95,6 +95,30 @@ At `f556bdd` all 19 patches were caught, the slowest at seeds 543 (a lookup that
 (a group's leader that serves before it has applied its log). Acknowledging before syncing was caught at seed 197
 there, and at 3,179 at `00cf083`.
 
+## Lines, locks, new keys and a deadline
+
+Faults in lines had reached a release because no simulated clerk decided a payment. And each wait in the calm had
+180 s of its own, so a stall of a minute passed. The final ledger now has its own arithmetic of lines, and every
+outcome is held to the moments between the request's entry and its commit.
+
+A limit of 60 s failed sound seeds, in which one prover of up to 1.5 s worked through 70 transactions. A limit long enough
+for that would hide stalls, so slow provers now end with the other faults. Then 2,000 seeds had every answer
+within 11 s, and the limit is 30 s.
+
+| Found | How often | Cause |
+| --- | --- | --- |
+| An acceptance on a line that was stopped or cut before it was entered | 1 of 400 seeds | The fault of 0.2, before its fix |
+| A wallet deaf for up to a minute after an outage | 36 of 600 | A fetch's timeout grew with every failure, quick ones too. The new feed does not do that |
+| A release refused though it was covered throughout | 3 of 1,000 | Another release had been judged to take its share of a cut, and had not committed |
+| A line left open after a stop | 1 of 5,000 | Just after a restart, a file's stop took its turn before a saved resumption |
+| A wallet that proved nothing more | 1 of 5,000 | A release that needed an earlier repayment's room headed a batch with no place for that repayment |
+
+Six more planted bugs were each caught by seed 215. Afterwards 4,000 new seeds of 3 to 6 validators and 400 of
+7 to 9 broke nothing.
+
+A group never gets a new key, and no draw is paired with its payment as `draw-and-pay` does. A new key with no
+consent needs seven days, and is not run either.
+
 ## Runs during development
 
 | Commit | Validators | Seeds | Violations | CPU a seed |
