@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <deque>
+#include <set>
 
 #include "bench/check.h"
 #include "bench/report.h"
@@ -25,6 +26,8 @@ struct Options {
   std::string traced;
   size_t notes = 0;  // Notes for each party, or 0 for the cut of a test genesis.
   double spread = cluster::kUsualSpread;
+  double idle_s = 0;      // Before the first request.
+  bool floods = false;    // A file's rows are entered singly.
   size_t bank_cores = 0;  // Four times an exporter's, unless it is given.
   Rehearsal::Settings settings;
 };
@@ -52,14 +55,15 @@ void drop_repeats(Workload& workload) {
   });
 }
 
-// Room and debt, in cents.
+// Room, debt and cash, in cents.
 std::string describe(const pool::Balances& note) {
-  return fmt::format(" {}/{}", note.room.cents, note.drawn.cents);
+  return fmt::format(" {}/{}/{}", note.room.cents, note.drawn.cents, note.cash.cents);
 }
 
 class Play {
  public:
-  Play(const Workload& workload, const Options& options) : workload_(workload), results_(workload) {
+  Play(const Workload& workload, const Options& options)
+      : workload_(workload), options_(options), results_(workload) {
     std::vector<notes::Role> roles;
     roles.reserve(workload.opening.members.size());
     for (const auto& member : workload.opening.members) roles.push_back(member.role);
@@ -96,6 +100,8 @@ class Play {
   }
 
   void run() {
+    loop_.run_for(Duration(std::llround(options_.idle_s * 1e6)));
+    while_idle_ = counts();
     for (size_t index = 0; index < workload_.requests.size(); ++index) {
       const auto at = Duration(std::llround(workload_.requests[index].at_s * 1e6));
       loop_.after(at, [this, index] { enter(index); });
@@ -119,28 +125,38 @@ class Play {
       }
       fmt::print("{:<16}{}{}\n", kind, describe_spread(waits, 1, "s"), late);
     }
+    const Rehearsal::Counts all = counts();
+    const double transactions = all.transactions - while_idle_.transactions;
+    const double requests = workload_.requests.size();
+    fmt::print("{:.3f} transactions and {:.3f} proofs a request; {:.1f}% merges; {:.2f}% refused\n",
+               transactions / requests, (all.proofs - while_idle_.proofs) / requests,
+               100 * (all.merges - while_idle_.merges) / transactions, 100 * refused_ / requests);
+    if (while_idle_.merges == 0) return;
+    fmt::print("{:.1f} merges a party while idle\n", 1.0 * while_idle_.merges / parties_.size());
+  }
+
+ private:
+  Rehearsal::Counts counts() const {
     Rehearsal::Counts all;
     for (const Rehearsal& party : parties_) {
       all.proofs += party.counts().proofs;
       all.transactions += party.counts().transactions;
-      all.housekeeping_proofs += party.counts().housekeeping_proofs;
+      all.merges += party.counts().merges;
     }
-    const double requests = workload_.requests.size();
-    fmt::print("{:.3f} transactions and {:.3f} proofs a request; {} only merged\n",
-               all.transactions / requests, all.proofs / requests, all.housekeeping_proofs);
+    return all;
   }
 
- private:
   double now_s() const {
     return std::chrono::duration<double>(loop_.now().time_since_epoch()).count();
   }
 
   void enter(size_t index) {
     const Request& request = workload_.requests[index];
+    const bool in_file = request.is_row() && !options_.floods;
     const pool::plan::Want want{
         .request = {request.operation, request.ref, request.amount, request.to},
-        .lane = std::hash<std::string>{}(request.clerk),
-        .in_file = request.ref.starts_with("FILE") || request.ref.starts_with("GRANTS")};
+        .lane = in_file ? 1 : std::hash<std::string>{}(request.clerk),
+        .in_file = in_file};
     parties_[request.party].enter(want, [this, &request, index,
                                          at_s = now_s()](pool::Outcome outcome) {
       const bool committed = outcome == pool::Outcome::committed;
@@ -148,18 +164,22 @@ class Play {
       results_.answers[index] = {committed ? Outcome::committed : Outcome::refused, at_s, now_s()};
       const std::string kind = request.ref.substr(0, request.ref.find('-'));
       waits_[committed ? kind : kind + " refused"].push_back(now_s() - at_s);
-      waits_["all"].push_back(now_s() - at_s);
+      if (!request.is_row()) waits_["all but rows"].push_back(now_s() - at_s);
+      refused_ += committed ? 0 : 1;
       if (!committed || !request.to) return;
       parties_[*request.to].receive(pool::change_for_receiver(request.operation, request.amount));
     });
   }
 
   const Workload& workload_;
+  const Options& options_;
   testing::VirtualLoop loop_;
   std::deque<Rehearsal> parties_;
   Results results_;
   std::map<std::string, std::vector<double>> waits_;  // By the first word of the ref.
+  Rehearsal::Counts while_idle_;
   size_t answered_ = 0;
+  size_t refused_ = 0;
 };
 
 Result<> play(const Options& options) {
@@ -195,6 +215,8 @@ int main(int argc, char** argv) {
   app.add_option("--notes", options.notes, "Opens each party with so many heavy-tailed notes");
   app.add_option("--spread", options.spread, "The sigma of their values; 0 makes them equal")
       ->check(CLI::Range(0.0, cluster::kMaxSpread));
+  app.add_option("--idle", options.idle_s, "Seconds before the first request");
+  app.add_flag("--floods", options.floods, "Enters a file's rows singly, as one clerk's flood");
   app.add_option("--wallet-cores", settings.cores, "Of an exporter; default 8")
       ->check(CLI::PositiveNumber);
   app.add_option("--bank-cores", options.bank_cores, "Default: four times an exporter's");

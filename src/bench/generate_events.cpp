@@ -14,6 +14,11 @@ constexpr double kRaceSeconds = 0.1;
 constexpr int kSmallRequests = 500;
 constexpr double kSmallSeconds = 5;
 constexpr double kPauseSeconds = 2.5;  // Until the last small request has its answer, at worst.
+constexpr int kBurstRequests = 300;
+constexpr int kPaybacks = 200;
+constexpr double kPaybackSeconds = 10;
+constexpr double kAcceptanceSeconds = 6;  // Until a bank has accepted a payment, at worst.
+constexpr double kArrivalSeconds = 1.7;   // Until a payment is in its receiver's wallet.
 constexpr int kEchoes = 30;
 
 class EventMaker {
@@ -21,7 +26,7 @@ class EventMaker {
   EventMaker(const Traffic& traffic, std::mt19937_64& random, Workload& workload)
       : traffic_(traffic), random_(random), workload_(workload) {}
 
-  // Rows at once, with a colleague's single requests meanwhile.
+  // Rows at once, with single requests meanwhile from the same clerk and from a colleague.
   void file() {
     const MemberId party = add_member(notes::Role::exporter);
     const double at_s = any_time(0);
@@ -31,9 +36,10 @@ class EventMaker {
       (draws ? needs.room : needs.drawn) +=
           add(at_s, draws ? Operation::draw : Operation::repay, party, 1, "FILE", amount());
     }
-    for (const double later_s : {0.3, 0.9, 1.5}) {
+    for (const double later_s : {0.3, 0.9, 1.5, 3.4, 4.0, 4.6, 7.6, 8.2, 8.8}) {
       needs.room += add(at_s + later_s, Operation::draw, party, 2, "BESIDE", amount());
     }
+    needs.room += add(at_s + 2, Operation::draw, party, 1, "OWN", amount());
     open(party, with_headroom(needs.room), with_headroom(needs.drawn));
   }
 
@@ -45,6 +51,11 @@ class EventMaker {
       const MemberId to = traffic_.banks + row % traffic_.exporters;
       need += add(at_s, Operation::grant, bank, 1, "GRANTS", amount(), to);
     }
+    const MemberId last = traffic_.banks + traffic_.exporters - 1;
+    for (const double later_s : {0.3, 5.0, 15.0, 25.0, 30.0, 35.0, 40.0, 50.0}) {
+      need += add(at_s + later_s, Operation::grant, bank, 2, "BESIDE", amount(), last);
+    }
+    need += add(at_s + 2, Operation::grant, bank, 1, "OWN", amount(), last);
     workload_.opening.members[bank].share = with_headroom(need);
   }
 
@@ -95,6 +106,34 @@ class EventMaker {
     open(party, room, {});
     add(at_s + kSmallSeconds + kPauseSeconds, Operation::draw, party, 1, "WHOLE",
         after_grants ? room + sum : room - sum);
+  }
+
+  void burst() {
+    const MemberId party = add_member(notes::Role::exporter);
+    const double at_s = any_time(1);
+    pool::Balances needs;
+    for (int count = 0; count < kBurstRequests; ++count) {
+      const bool draws = uniform(1) < kFileDrawShare;
+      (draws ? needs.room : needs.drawn) +=
+          add(at_s + uniform(1), draws ? Operation::draw : Operation::repay, party,
+              1 + count % kRacingClerks, "BURST", amount());
+    }
+    open(party, with_headroom(needs.room), with_headroom(needs.drawn));
+  }
+
+  // A borrower pays all its cash to its bank, gets it back in parts, and repays with each part.
+  void payback() {
+    const MemberId party = add_member(notes::Role::exporter);
+    const MemberId bank = party % traffic_.banks;
+    const double at_s = any_time(kAcceptanceSeconds + kPaybackSeconds + kArrivalSeconds);
+    Amount sum;
+    for (int count = 0; count < kPaybacks; ++count) {
+      const double when_s = at_s + kAcceptanceSeconds + uniform(kPaybackSeconds);
+      const Amount part = add(when_s, Operation::pay, bank, 1, "BACK", amount(), party);
+      sum += add(when_s + kArrivalSeconds, Operation::repay, party, 1 + count % 8, "CASH", part);
+    }
+    add(at_s, Operation::pay, party, 1, "PAY", sum, bank);
+    open(party, with_headroom({}), sum);
   }
 
   // One ref from several clerks: at once, while it is proved, and until the run ends.
@@ -157,6 +196,8 @@ void add_events(const Traffic& traffic, std::mt19937_64& random, Workload& workl
   for (uint32_t count = 0; count < events.wholes; ++count) maker.whole_balance(count % 2 == 1);
   for (uint32_t count = 0; count < events.swings; ++count) maker.swing();
   for (uint32_t count = 0; count < events.echoes; ++count) maker.echo();
+  for (uint32_t count = 0; count < events.bursts; ++count) maker.burst();
+  for (uint32_t count = 0; count < events.paybacks; ++count) maker.payback();
   std::ranges::stable_sort(workload.requests, {}, &Request::at_s);
 }
 

@@ -128,10 +128,12 @@ void Lane::enter(size_t index) {
     return served->second->enter(request, counterparty, done);
   }
   const auto final = [done](const wallet::Answer& answer) { done(outcome_of(answer)); };
-  const auto entered = parties_.at(request.party)
-                           .wallet->enter({to_wallet(request.operation), request.ref,
-                                           request.amount, request.to, request.clerk},
-                                          {.final = final});
+  wallet::Wallet& wallet = *parties_.at(request.party).wallet;
+  const wallet::Order order{to_wallet(request.operation), request.ref, request.amount, request.to,
+                            request.clerk};
+  const auto final_of_row = [final](size_t, const wallet::Answer& answer) { final(answer); };
+  const auto entered = request.is_row() ? wallet.enter_file({order}, {}, final_of_row, 1)
+                                        : wallet.enter(order, {.final = final});
   if (entered) return;
   if (entered.error().code == "too_many_pending") {  // As a clerk would, it asks again.
     return loop_.after(kPauseWhenFull, [this, index] { enter(index); });

@@ -21,6 +21,9 @@ struct Request {
   Amount amount;
   std::optional<MemberId> to;
   bool operator==(const Request&) const = default;
+
+  // All of a party's rows make one file.
+  bool is_row() const { return ref.starts_with("FILE") || ref.starts_with("GRANTS"); }
 };
 
 struct Workload {

@@ -33,6 +33,8 @@ void add_events(CLI::App& verb, bench::Events& events) {
   verb.add_option("--races", events.races, "Parties whose clerks race for a limit, or fill it");
   verb.add_option("--wholes", events.wholes, "Parties that draw all, after 500 draws or grants");
   verb.add_option("--swings", events.swings, "Parties whose clerks draw and repay at a limit");
+  verb.add_option("--bursts", events.bursts, "Dormant parties that enter 300 requests at once");
+  verb.add_option("--paybacks", events.paybacks, "Parties that repay with cash just paid back");
   verb.add_option("--echoes", events.echoes, "Parties whose clerks repeat one ref 30 times");
 }
 

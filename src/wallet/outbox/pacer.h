@@ -10,9 +10,12 @@ namespace pledger::wallet {
 // Proofs start evenly spaced, so that a core comes free for each start, and a request waits for
 // one gap at most. Each takes the requests that have gathered since the last. When the ledger is
 // busy the gap widens, and transactions get fuller. After a full one, only cores set the gap.
-class Pacer {
+//
+// `Link` is the Client, or a benchmark's model of what the pacer asks it.
+template <class Link>
+class PacerOver {
  public:
-  Pacer(const Proving& proving, Client& client) : proving_(proving), client_(client) {}
+  PacerOver(const Proving& proving, Link& client) : proving_(proving), client_(client) {}
 
   // Zero if a proof may start now. None if it must wait for another proof to end. Requests that a
   // wallet resumes at its start are late already, so full transactions of those are not spaced.
@@ -61,12 +64,14 @@ class Pacer {
   }
 
   const Proving& proving_;
-  Client& client_;
+  Link& client_;
   std::optional<Instant> last_start_;
   Gathering gathering_;
   size_t running_ = 0;
   size_t last_requests_ = 0;
   bool was_full_ = false;
 };
+
+using Pacer = PacerOver<Client>;
 
 }  // namespace pledger::wallet

@@ -1,7 +1,5 @@
 #include "contracts/pool/wallet/plan/testing/rehearsal.h"
 
-#include "base/check.h"
-
 namespace pledger::pool::plan {
 
 notes::Registry::Ptr registry_of(const std::vector<notes::Role>& roles) {
@@ -63,7 +61,8 @@ void Rehearsal::restart() {
   for (const auto& [id, note] : sealed_) planner_.add({id, note});
   for (const auto& [ticket, pending] : pending_) planner_.enter(pending.want);
   in_review_.clear();
-  proving_ = 0;
+  machine_.proving = 0;
+  pacer_.emplace(machine_, machine_);
   wake();
 }
 
@@ -83,28 +82,26 @@ void Rehearsal::wake() {
 
 void Rehearsal::dispatch() {
   for (const Job& job : std::exchange(in_review_, {})) review(job);
-  if (proving_ >= settings_.cores) return;
-  if (const Duration wait = until_next_start(); wait > Duration{}) {
-    if (std::exchange(has_alarm_, true)) return;
-    return loop_.after(wait, [this] {
-      has_alarm_ = false;
-      dispatch();
-    });
+  std::optional<Duration> wait;
+  while ((wait = pacer_->wait(loop_.now(), false)) == Duration{}) {
+    if (!start_next()) return;
   }
+  if (!wait || std::exchange(has_alarm_, true)) return;
+  loop_.after(*wait, [this] {
+    has_alarm_ = false;
+    dispatch();
+  });
+}
+
+bool Rehearsal::start_next() {
   std::optional<Job> job = planner_.next(*settings_.registry, settings_.cores);
   if (!job && std::exchange(may_tidy_, false)) job = planner_.tidy(random_());
   for (const auto& [ticket, outcome] : planner_.take_rulings()) {
     pending_.at(ticket).want.ruling = outcome;
   }
-  if (job) start(std::move(*job));
-}
-
-Duration Rehearsal::until_next_start() const {
-  if (!last_start_) return {};
-  const Duration for_cores = settings_.proof / int64_t(settings_.cores);
-  const Duration gathering =
-      gathering_.time(loop_.now(), settings_.proof, proving_ + sent_, last_requests_);
-  return *last_start_ + (was_full_ ? for_cores : std::max(for_cores, gathering)) - loop_.now();
+  if (!job) return false;
+  start(std::move(*job));
+  return true;
 }
 
 void Rehearsal::tidy_later() {
@@ -118,11 +115,7 @@ void Rehearsal::tidy_later() {
 void Rehearsal::start(Job job) {
   on_start(job);
   ++counts_.proofs;
-  counts_.housekeeping_proofs += job.items.empty() ? 1 : 0;
-  ++proving_;
-  last_start_ = loop_.now();
-  last_requests_ = job.items.size();
-  was_full_ = job.is_full;
+  pacer_->on_start(loop_.now(), job.items.size(), job.is_full);
   Task confirm = in_this_life([this, mark = planner_.mark()] {
     planner_.on_confirmed(mark);
     wake();
@@ -130,7 +123,7 @@ void Rehearsal::start(Job job) {
   loop_.after(Duration(random_() % (2 * settings_.confirm.count())),
               [this, confirm = std::move(confirm)]() mutable { at_next_seal(std::move(confirm)); });
   loop_.after(settings_.proof, in_this_life([this, job = std::move(job)] {
-                --proving_;
+                pacer_->on_end();
                 review(job);
                 wake();
               }));
@@ -141,10 +134,10 @@ void Rehearsal::review(const Job& job) {
   const Planner::Review review = planner_.review(job.id);
   if (review == Planner::Review::wait) in_review_.push_back(job);
   if (review != Planner::Review::send) return;
-  ++sent_;
+  ++machine_.sent;
   loop_.after(settings_.commit, [this, job, life = life_] {
-    --sent_;
-    gathering_.on_commit(loop_.now(), settings_.commit);
+    --machine_.sent;
+    pacer_->on_commit(loop_.now(), settings_.commit);
     judge(job, life);
   });
 }
@@ -168,6 +161,7 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
     }));
   }
   ++counts_.transactions;
+  counts_.merges += job.items.empty() ? 1 : 0;
   history_.push_back(history_.back() + check(job));
   for (const Piece& input : job.inputs) spent_.insert(input.id);
   for (const auto& [ticket, outcome] : job.items) {

@@ -7,9 +7,10 @@
 #include <random>
 #include <set>
 
+#include "base/check.h"
 #include "contracts/pool/wallet/plan/planner.h"
 #include "testing/virtual_loop.h"
-#include "wallet/outbox/gathering.h"
+#include "wallet/outbox/pacer.h"
 
 namespace pledger::pool::plan {
 
@@ -34,8 +35,8 @@ class Rehearsal {
   };
   struct Counts {
     size_t proofs = 0;
-    size_t housekeeping_proofs = 0;
     size_t transactions = 0;
+    size_t merges = 0;  // Transactions that carried no request.
   };
   using Done = Callback<Outcome>;
 
@@ -67,9 +68,29 @@ class Rehearsal {
     size_t entered_at = 0;  // In `history_`.
   };
 
+  // What the pacer asks of the provers, and of a link to validators that never push back.
+  struct Machine final : wallet::Proving {
+    explicit Machine(const Settings& settings) : settings(settings) {}
+
+    size_t slots() const override { return settings.cores; }
+    Duration proof_time() const override { return settings.proof; }
+    void prove(const ledger::LedgerId&, wallet::Built,
+               Callback<Result<ledger::Transaction>>) override {
+      halt("a rehearsal builds no statement", __FILE__, __LINE__);
+    }
+    static size_t room() { return kUnlimited; }
+    static size_t limit() { return kUnlimited; }
+    void set_proofs_running(size_t count) { proving = count; }
+    size_t transactions_in_hand() const { return proving + sent; }
+
+    const Settings& settings;
+    size_t proving = 0;
+    size_t sent = 0;
+  };
+
   void wake();
   void dispatch();
-  Duration until_next_start() const;
+  bool start_next();
   void start(Job job);
   void review(const Job& job);
   void judge(const Job& job, uint32_t life);
@@ -100,12 +121,8 @@ class Rehearsal {
   uint32_t life_ = 0;
   Planner planner_;
   std::vector<Job> in_review_;
-  size_t proving_ = 0;
-  size_t sent_ = 0;
-  wallet::Gathering gathering_;
-  std::optional<Instant> last_start_;
-  size_t last_requests_ = 0;
-  bool was_full_ = false;
+  Machine machine_{settings_};
+  std::optional<wallet::PacerOver<Machine>> pacer_{std::in_place, machine_, machine_};
   bool will_dispatch_ = false;
   bool has_alarm_ = false;
   bool may_tidy_ = false;
