@@ -25,7 +25,7 @@ wallet::Contracts pool_alone(bool share_transactions) {
 }
 
 Standing Engine::standing() const {
-  const auto& [change, amounts] = planner().totals();
+  const auto [change, amounts] = planner().totals();
   const Balances& sealed = holdings_->total();
   const Balances reserve = book().reserve();
   const auto in_flight = std::min<plan::Sums::Cents>(amounts, notes::kMaxAmount.cents);
@@ -63,6 +63,9 @@ Result<> Engine::open(wallet::Host& host) {
   admission_.emplace(host, *book_, std::bind_front(&Engine::admit, this));
   PLEDGER_TRY(admission_->load());
   PLEDGER_TRY(overtakers_.emplace(host.store()).load());
+  const auto started = places_.emplace(host.store()).load();
+  PLEDGER_TRY(started);
+  planner_.resume(*started);
   return holdings_.emplace(host.store()).load().map([&](const std::vector<Piece>& pieces) {
     for (const Piece& piece : pieces) add_note(piece);
   });
@@ -125,6 +128,7 @@ void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
   if (request.operation == Operation::release) releases_.insert(ticket);
   if (is_kept_back || state.is_held || !state.approver.empty()) overtakers_->on_kept_back(ticket);
   const bool was_sent = !ruling && overtakers_->contains(*record);
+  const bool is_resumed = !host_->ready() && !state.is_held;
   const auto note = request.operation == Operation::return_release
                         ? released_.find(parse_place(request.ref).value().position)
                         : released_.end();
@@ -136,7 +140,8 @@ void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
                   .ruling = ruling ? std::optional(from_wallet(*ruling)) : std::nullopt,
                   .reserved = reserved_for(*book_, request),
                   .note = note != released_.end() ? std::optional(note->second) : std::nullopt,
-                  .was_sent = was_sent});
+                  .was_sent = was_sent,
+                  .place = is_resumed ? std::optional(places_->of(*record)) : std::nullopt});
   host_->wake();
 }
 
@@ -163,6 +168,7 @@ void Engine::on_settled(const wallet::RequestRecord& record) {
   records_.erase(record.ticket());
   releases_.erase(record.ticket());
   overtakers_->on_settled(record.ticket());
+  places_->on_settled(record.ticket());
   admission_->on_settled(record);
 }
 
@@ -175,10 +181,12 @@ std::optional<wallet::Draft> Engine::next(const wallet::SealView& head) {
     job = planner_.tidy(crypto::random<uint64_t>());
   }
   save_rulings();
+  save_places();
   if (!job) return std::nullopt;
   confirm(*job);
   for (const auto& [ticket, outcome] : job->items) {
-    if (outcome == Outcome::committed) overtakers_->on_drafted(*records_.at(ticket));
+    if (outcome != Outcome::committed) continue;
+    overtakers_->on_drafted(*records_.at(ticket), planner_.overtakes_the_gate(ticket));
   }
   return draft_of(*job, head);
 }
@@ -205,6 +213,14 @@ void Engine::save_rulings() {
     const wallet::RequestRecord& record = *records_.at(ticket);
     if (!record.state().outcome) host_->rule(record, to_wallet(outcome));
   }
+}
+
+void Engine::save_places() {
+  const auto [places, started] = planner_.take_places();
+  for (const auto& [ticket, place] : places) {
+    if (records_.contains(ticket)) places_->save(*records_.at(ticket), place);
+  }
+  if (started) places_->save(*started);
 }
 
 wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) const {

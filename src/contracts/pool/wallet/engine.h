@@ -7,6 +7,7 @@
 #include "contracts/pool/wallet/admission.h"
 #include "contracts/pool/wallet/holdings.h"
 #include "contracts/pool/wallet/overtakers.h"
+#include "contracts/pool/wallet/places.h"
 #include "contracts/pool/wallet/plan/planner.h"
 #include "wallet/wallet.h"
 
@@ -74,6 +75,7 @@ class Engine final : public wallet::Contract {
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);
   void save_rulings();
+  void save_places();
   wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head) const;
   void tidy_later();
   void enter_unasked();
@@ -84,6 +86,7 @@ class Engine final : public wallet::Contract {
   mutable std::optional<LineBook> book_;  // The first look may have to rebuild it.
   std::optional<Admission> admission_;
   std::optional<Overtakers> overtakers_;
+  std::optional<Places> places_;
   // For each draft that has any: its requests that must fit their lines, and whether the wallet has
   // read all that had committed when the draft was made.
   struct LineCheck {

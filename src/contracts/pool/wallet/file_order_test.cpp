@@ -95,5 +95,22 @@ TEST(FileOrder, ShortFreezesChangeNoOutcomeOfTheRowsThatTheyMiss) {
   EXPECT_GT(frozen, 60U);
 }
 
+TEST(FileOrder, ASingleRequestStaysAheadOfTheFileAcrossAPowerCut) {
+  TestWorld world(consortium::sample_consortium(8), 1);
+  TestParty press(world, consortium::kPress);
+  const int64_t room = press.balances().room.cents;
+  std::vector<Order> rows;
+  while (rows.size() < 500) rows.push_back(draw(std::to_string(rows.size()), room / 500));
+  ASSERT_TRUE(press->enter_file(rows, {}, {}));
+  press.enter(draw("HALF", room / 2));
+  world.loop.run_for(900ms);
+  press.cut_power_and_restart();
+  press.wait_until_ready();
+  press.settle();
+  EXPECT_EQ(outcome_of(press.state_of(Operation::draw, "HALF")), Outcome::committed);
+  EXPECT_EQ(outcome_of(press.state_of(Operation::draw, "249")), Outcome::committed);
+  EXPECT_EQ(outcome_of(press.state_of(Operation::draw, "250")), Outcome::no_room);
+}
+
 }  // namespace
 }  // namespace pledger::pool

@@ -13,9 +13,11 @@ Result<> Overtakers::load() {
   });
 }
 
-void Overtakers::on_drafted(const wallet::RequestRecord& record) {
+void Overtakers::on_drafted(const wallet::RequestRecord& record, bool overtakes_the_gate) {
   const wallet::Ticket ticket = record.ticket();
-  if (kept_back_.empty() || *kept_back_.begin() >= ticket || contains(record)) return;
+  const bool overtakes =
+      overtakes_the_gate || (!kept_back_.empty() && *kept_back_.begin() < ticket);
+  if (!overtakes || contains(record)) return;
   saved_[ticket] = record.request();
   store_.put(kTable, wallet::ordered_key(ticket), encode(Row{ticket, record.request()}));
 }

@@ -21,7 +21,7 @@ class Overtakers {
   void on_kept_back(wallet::Ticket ticket) { kept_back_.insert(ticket); }
   // A transaction that commits the request is about to be proved. The outbox sends none before the
   // store's writes so far are on disk.
-  void on_drafted(const wallet::RequestRecord& record);
+  void on_drafted(const wallet::RequestRecord& record, bool overtakes_the_gate);
   void on_settled(wallet::Ticket ticket);
 
   bool contains(const wallet::RequestRecord& record) const;

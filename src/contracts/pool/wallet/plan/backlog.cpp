@@ -40,6 +40,35 @@ Sums parts_with_reserve(Sums sums, const Sums& reserve) {
   return sums;
 }
 
+size_t part_of(Outcome refusal) { return std::ranges::find(kReasons, refusal) - kReasons.begin(); }
+
+// The first open rows of a file, for as long as they could all go in one transaction.
+class Run {
+ public:
+  bool is_tied() const { return is_tied_; }
+  // Whether the row must wait until a run that is tied has been sealed.
+  bool holds_up() const { return is_tied_ && has_ended_; }
+  bool can_carry(const Entry& refusal) const {
+    return !has_ended_ && !refusal.job && refusal.has_lacked[part_of(*refusal.outcome)];
+  }
+  void tie(Entry& row) {
+    row.tied_to = length_;
+    is_tied_ = true;
+  }
+  // Call it for each row with no ruling, once that has been judged.
+  void add(const Entry& row) {
+    is_tied_ |= row.tied_to.has_value();
+    const bool can_join = row.is_waiting() && row.is_ready && (row.commits() || row.tied_to);
+    has_ended_ |= !can_join || ++length_ == kMaxRequestsPerTx;
+  }
+  void end() { has_ended_ = true; }
+
+ private:
+  size_t length_ = 0;
+  bool is_tied_ = false;
+  bool has_ended_ = false;
+};
+
 // What a file's earlier rows leave open for its later ones.
 class OpenRows {
  public:
@@ -51,8 +80,8 @@ class OpenRows {
   }
   // Whether the row's outcome holds even if a freeze or a suspension stops earlier rows.
   bool survives_a_bar(const Entry& row, const Sums& balance) const {
-    return outcome_against(balance - may_lose_ - stoppable_gains_, row) ==
-           outcome_against(balance + may_gain_ + stoppable_losses_, row);
+    return outcome_against(balance - may_lose_ - stoppable_gains_ - tied_.losses, row) ==
+           outcome_against(balance + may_gain_ + stoppable_losses_ + tied_.gains, row);
   }
   // Whether committing the row now could undo an earlier refusal, or change its reason.
   bool must_wait(const Entry& row) const {
@@ -80,6 +109,16 @@ class OpenRows {
     may_gain_ += row.change.gains();
     may_lose_ += row.change.losses();
   }
+  // `kept` includes the rows of earlier calls.
+  void add_kept(const Undecided& kept, const Sums& balance) {
+    const auto [gains, losses] = kept - std::exchange(kept_, kept);
+    may_gain_ += gains;
+    may_lose_ += losses;
+    for (const Sums& side : {losses.room(), losses.money()}) {
+      if ((may_lose_ - balance).overlaps(side)) may_lack_ += side;
+    }
+  }
+  void add_tied_refusal(const Entry& row) { tied_ += {row.change.gains(), row.change.losses()}; }
   void add_doubtful_refusal(const Entry& row, const Sums& balance) {
     for (size_t part = 0; part < Sums::kParts; ++part) {
       const Sums::Cents needed = row.change.losses()[part];
@@ -92,9 +131,11 @@ class OpenRows {
   Sums may_gain_;
   Sums may_lose_;
   Sums may_lack_;
+  Undecided kept_;  // Those of them that are at the gate.
   // Of the rows that are to commit, from the first that a bar could stop.
   Sums stoppable_gains_;
   Sums stoppable_losses_;
+  Undecided tied_;  // The refusals of a run, which might commit if a bar stopped it.
   // Of rows that rely on those: what they need, and the oldest job that commits any of them.
   Sums reliant_needs_;
   JobId oldest_reliant_job_ = std::numeric_limits<JobId>::max();
@@ -105,14 +146,12 @@ class OpenRows {
 
 }  // namespace
 
-void Backlog::enter(Want want) {
-  Entry& entry = entries_[want.ticket];
-  PLEDGER_CHECK(!entry.job);
-  entry.change = Sums::of(change_for_sender(want.request.operation, want.request.amount));
-  entry.from_reserve = {};
+void Backlog::enter(Entry entry) {
+  const Ticket ticket = entry.want.ticket;
+  entry.change = entry.want.change();
   entry.mark = ++entered_;
-  want.was_sent ? void(sent_.insert(want.ticket)) : void(sent_.erase(want.ticket));
-  entry.want = std::move(want);
+  if (entry.want.was_sent) sent_.insert(ticket);
+  PLEDGER_CHECK(entries_.emplace(ticket, std::move(entry)).second);
 }
 
 void Backlog::erase(Ticket ticket) {
@@ -154,84 +193,120 @@ Sums Backlog::owed_to(Ticket ticket) const {
   return entry.is_in_flight ? Sums{} : entry.change_of_notes().losses();
 }
 
+// What the entries ahead leave for the next one in the line.
+struct Backlog::Ahead {
+  Sums sealed;
+  Sums reserve;
+  Sums balance;
+  Sums reserve_left;
+  Sums needed;  // By those that may commit and are not in flight.
+  Sums owed;    // To the entries that were sent, of those that are still to come.
+};
+
+struct Backlog::File {
+  OpenRows earlier;
+  Run run;
+};
+
 void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
                     std::vector<Job::Item>& rulings) {
-  Sums balance = sealed + in_flight_.change;
-  Sums reserve_left = (reserve - in_flight_.from_reserve).gains();
-  Sums needed;
-  Sums owed;  // To the entries that were sent, of those that the loop has yet to reach.
-  for (const Ticket ticket : sent_) owed += parts_with_reserve(owed_to(ticket), reserve);
-  absl::flat_hash_map<uint64_t, OpenRows> files;
-  totals_ = {};
-  for (auto& [ticket, entry] : entries_) {
-    const Want& want = entry.want;
-    const std::optional<Outcome> fixed = want.ruling ? want.ruling : bar(want.request.operation);
-    if (want.was_sent) owed -= parts_with_reserve(owed_to(ticket), reserve);
-    entry.is_ready = true;
-    entry.is_certain = want.ruling || (fixed && entry.mark <= confirmed_);
-    entry.needed_before = needed;
-    entry.follows.reset();
-    OpenRows single;
-    OpenRows& earlier = want.in_file ? files[want.lane] : single;
-    if (entry.is_in_flight) {
-      entry.outcome = fixed.value_or(Outcome::committed);
-      earlier.add_commit(entry, balance - entry.change - in_flight_.gains);
-      totals_.amounts += want.request.amount.cents;
-      continue;
-    }
-    if (want.reserved != Balances{} || entry.from_reserve != Sums{}) {
-      draw_on_reserve(entry, balance, reserve_left);
-    }
-    const bool must_yield =
-        !want.was_sent && owed != Sums{} &&
-        outcome_against(balance - owed, entry) != outcome_against(balance, entry);
-    if (want.is_held ||
-        (!fixed && (must_yield || (want.in_file && !earlier.can_decide(entry, balance))))) {
-      entry.outcome.reset();
-      earlier.add_undecided(entry, balance);
-      continue;
-    }
-    entry.outcome = fixed.value_or(outcome_against(balance, entry));
-    if (entry.commits()) {
-      entry.is_ready = !earlier.must_wait(entry);
-      entry.needed_before += earlier.may_lose();
-      earlier.add_commit(entry, balance - in_flight_.gains);
-      balance += entry.change;
-      reserve_left -= entry.from_reserve;
-      needed += entry.change.losses();
-      totals_.amounts += want.request.amount.cents;
-    } else if (!fixed && !earlier.survives_a_bar(entry, balance)) {
-      entry.is_ready = false;
-      earlier.add_undecided(entry, balance);
-      needed += parts_with_reserve(entry.change.losses(), reserve);
-    } else if (!fixed) {
-      judge_refusal(entry, sealed, reserve, rulings);
-      if (entry.is_certain) continue;
-      earlier.add_doubtful_refusal(entry, balance);
-      needed += parts_with_reserve(entry.change.losses(), reserve);
-    } else if (!want.ruling) {
-      // The bar may be lifted before this refusal commits, and the row is then judged afresh.
-      earlier.add_undecided(entry, balance);
-    }
+  in_order_.clear();
+  for (auto& [ticket, entry] : entries_) in_order_.push_back(&entry);
+  if (!std::ranges::is_sorted(in_order_, {}, &Entry::rank)) {
+    std::ranges::stable_sort(in_order_, {}, &Entry::rank);
   }
-  totals_.change = balance - sealed;
+  Ahead ahead{sealed, reserve, sealed + in_flight_.change,
+              (reserve - in_flight_.from_reserve).gains()};
+  for (const Ticket ticket : sent_) ahead.owed += parts_with_reserve(owed_to(ticket), reserve);
+  absl::flat_hash_map<uint64_t, File> files;
+  File none;
+  totals_ = {};
+  for (Entry* entry : in_order_) {
+    const Want& want = entry->want;
+    if (want.was_sent) ahead.owed -= parts_with_reserve(owed_to(want.ticket), reserve);
+    File& file = want.in_file ? files[want.lane] : none = {};
+    file.earlier.add_kept(entry->kept_before, ahead.balance);
+    if (!want.in_file || reserve != Sums{} || entry->kept_before != Undecided{}) file.run.end();
+    const bool had_ruling = want.ruling.has_value();
+    judge(*entry, had_ruling ? want.ruling : bar(want.request.operation), ahead, file);
+    if (want.ruling && !had_ruling) rulings.push_back({want.ticket, *want.ruling});
+    if (!want.ruling) file.run.add(*entry);
+    if (entry->commits() || entry->is_in_flight) totals_.amounts += want.request.amount.cents;
+  }
+  totals_.change = ahead.balance - sealed;
+}
+
+// `fixed` is the outcome that a ruling or a bar gives the entry.
+void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, File& file) const {
+  const Want& want = entry.want;
+  entry.is_ready = true;
+  entry.is_certain = want.ruling || (fixed && entry.mark <= confirmed_);
+  entry.needed_before = ahead.needed;
+  entry.follows.reset();
+  if (entry.is_in_flight) {
+    entry.outcome = fixed.value_or(Outcome::committed);
+    return file.earlier.add_commit(entry, ahead.balance - entry.change - in_flight_.gains);
+  }
+  if (entry.job && entry.tied_to) {
+    entry.is_certain = true;
+    return;
+  }
+  entry.tied_to.reset();
+  if (want.reserved != Balances{} || entry.from_reserve != Sums{}) {
+    draw_on_reserve(entry, ahead.balance, ahead.reserve_left);
+  }
+  for (size_t part = 0; part < Sums::kParts && entry.mark <= confirmed_; ++part) {
+    if (entry.change[part] < 0 && ahead.sealed[part] + entry.change[part] < 0)
+      entry.has_lacked.set(part);
+  }
+  entry.outcome = fixed.value_or(outcome_against(ahead.balance, entry));
+  if (want.ruling) return;
+  // A bar may be lifted before its refusal commits, and the row is then judged afresh.
+  if (fixed) return file.earlier.add_undecided(entry, ahead.balance);
+  const bool must_yield = !want.was_sent && ahead.owed != Sums{} &&
+                          outcome_against(ahead.balance - ahead.owed, entry) != entry.outcome;
+  if (must_yield || file.run.holds_up() ||
+      (want.in_file && !file.earlier.can_decide(entry, ahead.balance))) {
+    entry.outcome.reset();
+    return file.earlier.add_undecided(entry, ahead.balance);
+  }
+  entry.commits() ? judge_commit(entry, ahead, file) : judge_refusal(entry, ahead, file);
+}
+
+void Backlog::judge_commit(Entry& entry, Ahead& ahead, File& file) const {
+  entry.is_ready = !file.earlier.must_wait(entry);
+  entry.needed_before += file.earlier.may_lose();
+  if (file.run.is_tied()) file.run.tie(entry);
+  file.earlier.add_commit(entry, ahead.balance - in_flight_.gains);
+  ahead.balance += entry.change;
+  ahead.reserve_left -= entry.from_reserve;
+  ahead.needed += entry.change.losses();
 }
 
 // A refusal that turns out false takes its whole job with it. So before it is certain, it joins
 // other requests only if nothing but another member's payment can make it so.
-void Backlog::judge_refusal(Entry& entry, const Sums& sealed, const Sums& reserve,
-                            std::vector<Job::Item>& rulings) const {
-  const size_t part = std::ranges::find(kReasons, *entry.outcome) - kReasons.begin();
+void Backlog::judge_refusal(Entry& entry, Ahead& ahead, File& file) const {
+  const size_t part = part_of(*entry.outcome);
   // It is judged with its whole share of the reserve, which earlier requests have yet to take.
   const auto is_true_of = [&](const Sums& balance) {
-    const Sums change = entry.change_of_notes() + share_of_reserve(entry, balance, reserve);
+    const Sums change = entry.change_of_notes() + share_of_reserve(entry, balance, ahead.reserve);
     return change[part] < 0 && (balance + change)[part] < 0;
   };
-  entry.is_certain = entry.mark <= confirmed_ && is_true_of(sealed);
-  entry.is_ready = entry.is_certain || is_true_of(sealed + in_flight_.gains);
-  if (!entry.is_certain) return;
-  entry.want.ruling = entry.outcome;
-  rulings.push_back({entry.want.ticket, *entry.outcome});
+  const bool stands_alone = file.earlier.survives_a_bar(entry, ahead.balance);
+  if (stands_alone && entry.mark <= confirmed_ && is_true_of(ahead.sealed)) {
+    entry.is_certain = true;
+    entry.want.ruling = entry.outcome;
+    return;
+  }
+  if (file.run.can_carry(entry)) {
+    file.run.tie(entry);
+    return file.earlier.add_tied_refusal(entry);
+  }
+  entry.is_ready =
+      stands_alone && !file.run.is_tied() && is_true_of(ahead.sealed + in_flight_.gains);
+  stands_alone ? file.earlier.add_doubtful_refusal(entry, ahead.balance)
+               : file.earlier.add_undecided(entry, ahead.balance);
+  ahead.needed += parts_with_reserve(entry.change.losses(), ahead.reserve);
 }
 
 }  // namespace pledger::pool::plan

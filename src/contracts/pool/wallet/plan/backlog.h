@@ -1,8 +1,10 @@
-// The requests whose outcomes are not sealed yet, and the outcome that each is to get.
+// The line: requests that have passed the gate and are not sealed yet, and the outcome that each is
+// to get.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
+#include <bitset>
 #include <functional>
 #include <set>
 
@@ -19,8 +21,22 @@ using Mark = uint64_t;
 
 inline constexpr JobId kNoJob = 0;
 
+// The most that some rows with no outcome could add to the balance, and take from it.
+struct Undecided {
+  Sums gains;
+  Sums losses;
+
+  bool operator==(const Undecided&) const = default;
+  Undecided operator-(const Undecided& other) const {
+    return {gains - other.gains, losses - other.losses};
+  }
+  void operator+=(const Undecided& other) { *this = {gains + other.gains, losses + other.losses}; }
+};
+
 struct Entry {
   Want want;
+  bool is_row = false;    // Of a file or a flood.
+  Undecided kept_before;  // The earlier rows of its file that are still at the gate.
   Mark mark = 0;
   Sums change;                // To the balance beyond the reserve, if it commits.
   Sums from_reserve;          // What it then takes from the reserve besides.
@@ -35,14 +51,20 @@ struct Entry {
   // Set if it yields what earlier rows of its file would lack after a freeze, so that it must not
   // commit before them. It is the oldest of their jobs, or kNoJob while one is not in flight.
   std::optional<JobId> follows;
+  // Set if its outcome holds only in one transaction with the earlier rows of its file that have no
+  // ruling. It is their number.
+  std::optional<size_t> tied_to;
+  // The parts that the sealed balance has lacked for it, at some time since it was confirmed.
+  std::bitset<Sums::kParts> has_lacked;
 
+  std::pair<Place, Ticket> rank() const { return {*want.place, want.ticket}; }
   Sums change_of_notes() const { return change - from_reserve; }
   bool is_waiting() const { return outcome && !job; }
   bool commits() const { return outcome == Outcome::committed; }
   bool is_refused() const { return outcome && !commits(); }
 };
 
-// Requests are judged in order of entry, against the balance that the transactions in flight will
+// Requests are judged in order of place, against the balance that the transactions in flight will
 // leave. They are served in almost any order: see Basket.
 //
 // A refusal for want of money must have been true at some place in the ledger's order. So it is
@@ -55,6 +77,10 @@ struct Entry {
 // that awaits approval, or that a freeze or a suspension bars, waits for it. So does a refusal
 // that is due to earlier rows which such a bar could still stop. A row that relies on those is not
 // overtaken by one that yields the same, or it would live off that one if they were stopped.
+//
+// Those waits would cost a file at its limit a turnaround for every few rows. So its first open
+// rows may also go as a *run*: one transaction, which commits or fails whole, with the refusals
+// among them that have already been true.
 //
 // Where there is a reserve, no request takes what an earlier one lacks until that refusal is
 // certain. A restart could otherwise commit the earlier one while the later is still in flight, and
@@ -74,14 +100,11 @@ class Backlog {
     Sums losses;
     Sums from_reserve;
   };
-  using Entries = absl::btree_map<Ticket, Entry>;
+  using ByTicket = absl::btree_map<Ticket, Entry>;
 
-  // Replaces a request with the same ticket, which must have no job.
-  void enter(Want want);
-  void erase(Ticket ticket);
-  void set_reserved(Ticket ticket, const Balances& reserved) {
-    entries_.at(ticket).want.reserved = reserved;
-  }
+  void enter(Entry entry);
+  void erase(Ticket ticket);  // It must have no job.
+  Entry& at(Ticket ticket) { return entries_.at(ticket); }
   void assign(const Job& job);
   void release(const Job& job);
   Mark mark() const { return entered_; }
@@ -92,17 +115,23 @@ class Backlog {
   void judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
              std::vector<Job::Item>& rulings);
 
-  const Entries& entries() const { return entries_; }
-  const Totals& totals() const { return totals_; }  // As of `judge`.
+  const ByTicket& entries() const { return entries_; }
+  const std::vector<Entry*>& in_order() const { return in_order_; }  // As of `judge`.
+  const Totals& totals() const { return totals_; }                   // As of `judge`.
   const InFlight& in_flight() const { return in_flight_; }
 
  private:
+  struct Ahead;
+  struct File;
+
   void set_in_flight(Entry& entry, bool is_in_flight);
-  void judge_refusal(Entry& entry, const Sums& sealed, const Sums& reserve,
-                     std::vector<Job::Item>& rulings) const;
+  void judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, File& file) const;
+  void judge_commit(Entry& entry, Ahead& ahead, File& file) const;
+  void judge_refusal(Entry& entry, Ahead& ahead, File& file) const;
   Sums owed_to(Ticket ticket) const;
 
-  Entries entries_;
+  ByTicket entries_;
+  std::vector<Entry*> in_order_;
   std::set<Ticket> sent_;  // The entries that `was_sent`.
   Totals totals_;
   InFlight in_flight_;

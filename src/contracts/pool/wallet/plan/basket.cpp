@@ -5,11 +5,6 @@
 namespace pledger::pool::plan {
 namespace {
 
-// How many of one lane's requests are looked at for each transaction. It bounds the work.
-constexpr size_t kLookAhead = 2048;
-
-Ticket ticket_of(const Entry* entry) { return entry->want.ticket; }
-
 class Space {
  public:
   explicit Space(const Capacity& capacity)
@@ -24,6 +19,15 @@ class Space {
   size_t most_;
 };
 
+// A transaction with rows that follow others is sent only after their seal. Single requests must
+// not wait for that, so the two kinds take turns.
+void part_singles_from_followers(Entries& ready, bool is_rows_turn) {
+  const auto follower =
+      std::ranges::find_if(ready, [](const Entry* entry) { return entry->follows > kNoJob; });
+  if (follower == ready.end() || std::ranges::all_of(ready, &Entry::is_row)) return;
+  std::erase_if(ready, [&](const Entry* entry) { return entry->is_row != is_rows_turn; });
+}
+
 }  // namespace
 
 bool Basket::has(const Entry& entry) const {
@@ -31,14 +35,21 @@ bool Basket::has(const Entry& entry) const {
 }
 
 bool Basket::allows(const Entry& entry) const {
+  const auto is_of_its_run = [&](const Entry* other) {
+    return other->want.in_file && other->want.lane == entry.want.lane && !other->want.ruling &&
+           other->rank() < entry.rank();
+  };
+  if (entry.tied_to &&
+      std::cmp_less(std::ranges::count_if(entries_, is_of_its_run), *entry.tied_to)) {
+    return false;
+  }
   if (!entry.commits()) return true;
   if (!(expected_ + change_).can_take(entry.change)) return false;
   const Sums lack = (least_before_ + change_ + entry.change).losses();
   if (lack.min(entry.change.losses()).overlaps(reserve_)) return false;
   Sums overtaken = entry.needed_before;
   for (const Entry* other : entries_) {
-    if (other->commits() && ticket_of(other) < entry.want.ticket)
-      overtaken -= other->change.losses();
+    if (other->commits() && other->rank() < entry.rank()) overtaken -= other->change.losses();
   }
   for (size_t part = 0; part < Sums::kParts; ++part) {
     const Sums balance = entry.want.in_file || reserve_[part] > 0 ? least_ : expected_ + change_;
@@ -57,19 +68,23 @@ void Basket::add(const Entry& entry) {
   least_ -= entry.change.losses();
 }
 
-Filled fill(const Backlog& backlog, Basket basket, const Capacity& capacity) {
+Filled fill(const Backlog& backlog, Basket basket, const Capacity& capacity, bool is_rows_turn) {
   Entries in_order;
   absl::flat_hash_map<uint64_t, size_t> waiting;  // By lane.
-  for (const auto& [ticket, entry] : backlog.entries()) {
+  for (const Entry* next : backlog.in_order()) {
+    const Entry& entry = *next;
     if (entry.want.note && entry.commits()) continue;
-    if (entry.is_waiting() && entry.is_ready && ++waiting[entry.want.lane] <= kLookAhead) {
+    if (entry.is_waiting() && entry.is_ready) {
+      ++waiting[entry.want.lane];
       in_order.push_back(&entry);
     }
   }
+  part_singles_from_followers(in_order, is_rows_turn);
   std::vector<std::pair<size_t, const Entry*>> by_turn;
   by_turn.reserve(in_order.size());
   for (const Entry* entry : in_order) by_turn.emplace_back(waiting[entry->want.lane], entry);
-  std::ranges::stable_sort(by_turn, {}, [](const auto& turn) { return turn.first; });
+  std::ranges::stable_sort(
+      by_turn, {}, [](const auto& turn) { return std::pair(turn.second->is_row, turn.first); });
 
   Space space(capacity);
   bool is_full = false;
@@ -83,16 +98,18 @@ Filled fill(const Backlog& backlog, Basket basket, const Capacity& capacity) {
   // Those that could not overtake may now follow the ones that they waited for.
   for (const Entry* entry : in_order) offer(*entry);
   Entries entries = basket.entries();
-  std::ranges::sort(entries, {}, ticket_of);
+  std::ranges::sort(entries, {}, &Entry::rank);
   return {std::move(entries), is_full || space.is_full(), in_order.size()};
 }
 
 Entries fill_with_doubtful_refusals(const Backlog& backlog, const Capacity& capacity) {
   Entries entries;
   Space space(capacity);
-  for (const auto& [ticket, entry] : backlog.entries()) {
+  for (const Entry* next : backlog.in_order()) {
+    const Entry& entry = *next;
     if (space.is_full()) break;
-    if (entry.is_waiting() && entry.is_refused() && space.add(entry)) entries.push_back(&entry);
+    if (entry.is_waiting() && entry.is_refused() && !entry.tied_to && space.add(entry))
+      entries.push_back(&entry);
   }
   return entries;
 }

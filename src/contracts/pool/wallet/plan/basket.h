@@ -55,7 +55,7 @@ struct Filled {
 
 // As many ready requests as fit, in order of entry. Clerks with the fewest waiting go first, and a
 // file counts as a clerk of its own.
-Filled fill(const Backlog& backlog, Basket basket, const Capacity& capacity);
+Filled fill(const Backlog& backlog, Basket basket, const Capacity& capacity, bool is_rows_turn);
 // As many refusals as fit, of those that are not ready.
 Entries fill_with_doubtful_refusals(const Backlog& backlog, const Capacity& capacity);
 

@@ -135,7 +135,7 @@ void sweep(Pieces& inputs, const Supply& supply) {
 }
 
 Entries in_order_of_entry(Entries entries) {
-  std::ranges::sort(entries, {}, [](const Entry* entry) { return entry->want.ticket; });
+  std::ranges::sort(entries, {}, &Entry::rank);
   return entries;
 }
 

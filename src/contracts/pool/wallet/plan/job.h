@@ -3,6 +3,7 @@
 
 #include "contracts/pool/rules/batch.h"
 #include "contracts/pool/rules/builder.h"
+#include "contracts/pool/wallet/plan/sums.h"
 
 namespace pledger::pool::plan {
 
@@ -14,6 +15,13 @@ struct Piece {
   notes::PieceId id;
   Balances balances;
   bool operator==(const Piece&) const = default;
+};
+
+// Where a request stands in the line. Its ticket breaks a tie. Unless a place was saved, it is just
+// behind the request's own ticket, so that the line is in order of entry.
+struct Place {
+  Ticket behind = 0;
+  auto operator<=>(const Place&) const = default;
 };
 
 // A request that needs an outcome.
@@ -28,6 +36,10 @@ struct Want {
   std::optional<Piece> note{};    // One that was set aside, which it must spend, alone.
   // It overtook an earlier request before a restart, and that transaction may still commit.
   bool was_sent = false;
+  // For a request from before a restart. The planner gives any other one a place.
+  std::optional<Place> place{};
+
+  Sums change() const { return Sums::of(change_for_sender(request.operation, request.amount)); }
 };
 
 // One transaction. With no requests it only merges notes.

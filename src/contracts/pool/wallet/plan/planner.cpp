@@ -31,7 +31,7 @@ void Planner::remove(const Piece& piece) {
 void Planner::settle(Ticket ticket) {
   const auto found = backlog_.entries().find(ticket);
   if (found != backlog_.entries().end() && found->second.job) finish(*found->second.job);
-  backlog_.erase(ticket);
+  gate_.erase(ticket, backlog_);
   std::erase_if(rulings_, [&](const Job::Item& ruling) { return ruling.ticket == ticket; });
   is_judged_ = false;
 }
@@ -42,7 +42,7 @@ void Planner::set_reserve(const Balances& reserve) {
 }
 
 void Planner::set_reserved(Ticket ticket, const Balances& reserved) {
-  backlog_.set_reserved(ticket, reserved);
+  gate_.set_reserved(ticket, reserved, backlog_);
   is_judged_ = false;
 }
 
@@ -58,8 +58,13 @@ void Planner::set_bar(Bar bar) {
 
 void Planner::enter(Want want) {
   if (want.note) set_aside_.at(want.note->id) = want.ticket;
-  backlog_.enter(std::move(want));
+  gate_.enter(std::move(want), backlog_);
   is_judged_ = false;
+}
+
+Mark Planner::mark() {
+  judge();
+  return backlog_.mark();
 }
 
 void Planner::on_confirmed(Mark mark) {
@@ -67,13 +72,29 @@ void Planner::on_confirmed(Mark mark) {
   is_judged_ = false;
 }
 
-const Backlog::Totals& Planner::totals() {
+Backlog::Totals Planner::totals() {
   judge();
-  return backlog_.totals();
+  const auto& [change, amounts] = backlog_.totals();
+  const Sums left = (unreserved() + change).gains();
+  const Backlog::Totals& kept = gate_.totals();
+  long double share = 1;
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    if (-kept.change[part] <= left[part]) continue;
+    share = std::min(share, (long double)(left[part]) / (long double)(-kept.change[part]));
+  }
+  const auto shared = [share](Sums::Cents cents) {
+    return Sums::Cents(share * (long double)(cents));
+  };
+  Backlog::Totals all{change, amounts + shared(kept.amounts)};
+  for (size_t part = 0; part < Sums::kParts; ++part)
+    all.change.parts[part] += shared(kept.change[part]);
+  return all;
 }
 
 void Planner::judge() {
-  if (!std::exchange(is_judged_, true)) backlog_.judge(unreserved(), reserve_, bar_, rulings_);
+  if (std::exchange(is_judged_, true)) return;
+  gate_.let_in(backlog_);
+  backlog_.judge(unreserved(), reserve_, bar_, rulings_);
 }
 
 // A job that commits requests cannot wait for a refusal, which may be waiting for them.
@@ -140,7 +161,8 @@ std::optional<Job> Planner::compose(const notes::Registry& registry, size_t core
     for (const Output& output : job.outputs) supply.coming.push_back(output.balances);
   }
   const Capacity capacity{registry, most_requests_};
-  if (const auto [batch, is_full, waiting] = fill(backlog_, basket, capacity); !batch.empty()) {
+  if (const auto [batch, is_full, waiting] = fill(backlog_, basket, capacity, is_rows_turn_);
+      !batch.empty()) {
     // Each proof needs a note of its own, so a party that can use many cores keeps as many.
     supply.kept = std::max(kNotesKept, std::min(cores, jobs_.size() + waiting / batch.size()));
     if (auto job = choose_notes(batch, basket, supply)) {
@@ -189,6 +211,11 @@ Job Planner::start(Job job) {
     if (!set_aside_.contains(input.id)) free_.remove(input);
   }
   backlog_.assign(job);
+  is_rows_turn_ = std::ranges::none_of(
+      job.items, [&](const Job::Item& item) { return backlog_.at(item.ticket).is_row; });
+  for (const auto& [ticket, outcome] : job.items) {
+    if (outcome == Outcome::committed) gate_.on_started(backlog_.at(ticket));
+  }
   jobs_.emplace(job.id, job);
   is_judged_ = false;
   return job;

@@ -9,6 +9,7 @@
 
 #include "base/loop.h"
 #include "contracts/pool/wallet/plan/choice.h"
+#include "contracts/pool/wallet/plan/gate.h"
 
 namespace pledger::pool::plan {
 
@@ -41,7 +42,7 @@ class Planner {
   void enter(Want want);
   // Take a mark, ask a quorum how far the ledger has committed, read that far, and give it back.
   // No refusal is sent before that has been done for it.
-  Mark mark() const { return backlog_.mark(); }
+  Mark mark();
   void on_confirmed(Mark mark);
 
   // The job to prove now, if any. `cores` is how many proofs may run at once.
@@ -63,7 +64,19 @@ class Planner {
   // after a restart enter them as rulings.
   std::vector<Job::Item> take_rulings() { return std::exchange(rulings_, {}); }
   // Of the requests that are to commit, and are not sealed yet.
-  const Backlog::Totals& totals();
+  // Rows at the gate count as far as the balance covers them on average.
+  Backlog::Totals totals();
+
+  // How many requests each start has to judge.
+  size_t line_length() const { return backlog_.entries().size(); }
+
+  // Save these before a later job is sent. After a restart, give them to `resume` and Want::place.
+  Gate::Changes take_places() { return gate_.take_changes(); }
+  void resume(const Gate::Started& started) { gate_.resume(started); }
+  // Of a request in a job: whether it must be entered as Want::was_sent after a restart.
+  bool overtakes_the_gate(Ticket ticket) const {
+    return gate_.keeps_earlier_row(backlog_.entries().at(ticket));
+  }
 
  private:
   void judge();
@@ -77,6 +90,7 @@ class Planner {
 
   size_t most_requests_;
   Bar bar_ = [](Operation) { return std::nullopt; };
+  Gate gate_;
   Backlog backlog_;
   Stock free_;
   Sums sealed_;  // Of all notes, free or not.
@@ -86,7 +100,8 @@ class Planner {
   std::deque<JobId> failed_;
   std::vector<Job::Item> rulings_;
   JobId next_job_ = 1;
-  bool is_merging_ = false;  // `tidy` has begun, and has more to do.
+  bool is_merging_ = false;    // `tidy` has begun, and has more to do.
+  bool is_rows_turn_ = false;  // The last job had none.
   bool is_judged_ = false;
 };
 

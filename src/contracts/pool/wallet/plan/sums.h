@@ -36,6 +36,10 @@ struct Sums {
   Sums gains() const { return max({}); }
   Sums losses() const { return gains() - *this; }
 
+  // No request takes from both of these sides.
+  Sums room() const { return {{parts[0], 0, 0}}; }
+  Sums money() const { return {{0, parts[1], parts[2]}}; }
+
   bool is_short() const { return parts[0] < 0 || parts[1] < 0 || parts[2] < 0; }
   // Whether no part that the change lowers ends below zero.
   bool can_take(const Sums& change) const {

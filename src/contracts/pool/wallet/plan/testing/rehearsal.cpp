@@ -59,7 +59,12 @@ void Rehearsal::restart() {
   ++life_;
   planner_ = Planner(settings_.most_requests);
   for (const auto& [id, note] : sealed_) planner_.add({id, note});
-  for (const auto& [ticket, pending] : pending_) planner_.enter(pending.want);
+  planner_.resume(started_);
+  for (const auto& [ticket, pending] : pending_) {
+    Want want = pending.want;
+    if (!want.is_held && !want.place) want.place = Place{ticket};
+    planner_.enter(std::move(want));
+  }
   in_review_.clear();
   machine_.proving = 0;
   pacer_.emplace(machine_, machine_);
@@ -99,6 +104,11 @@ bool Rehearsal::start_next() {
   for (const auto& [ticket, outcome] : planner_.take_rulings()) {
     pending_.at(ticket).want.ruling = outcome;
   }
+  const auto [places, started] = planner_.take_places();
+  for (const auto& [ticket, place] : places) {
+    if (pending_.contains(ticket)) pending_.at(ticket).want.place = place;
+  }
+  started_ = started.value_or(started_);
   if (!job) return false;
   start(std::move(*job));
   return true;

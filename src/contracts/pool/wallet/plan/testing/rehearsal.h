@@ -114,6 +114,7 @@ class Rehearsal {
   std::map<Ticket, Pending> pending_;
   absl::btree_map<notes::PieceId, Balances> sealed_;
   Balances balances_;
+  Gate::Started started_{};
   Ticket next_ticket_ = 1;
   ledger::Position next_position_ = 0;
 

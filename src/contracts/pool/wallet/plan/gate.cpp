@@ -1,0 +1,177 @@
+#include "contracts/pool/wallet/plan/gate.h"
+
+#include <ranges>
+
+#include "base/check.h"
+
+namespace pledger::pool::plan {
+namespace {
+
+// How many rows wait in the line, shared among the files and floods. The further the planner sees,
+// the more rows for one counterparty it finds, and the more refusals one seal makes certain.
+constexpr size_t kWaitingRows = 2048;
+
+// A row that awaits approval may take this, or nothing. A release may lose its share of a cut.
+Undecided undecided(const Want& row) {
+  if (!row.in_file) return {};
+  const bool keeps_share = row.request.operation != Operation::release;
+  const Sums change = row.change() + (keeps_share ? Sums::of(row.reserved) : Sums{});
+  return {change.gains(), change.losses()};
+}
+
+}  // namespace
+
+void Gate::enter(Want want, Backlog& line) {
+  const auto in_line = line.entries().find(want.ticket);
+  if (in_line != line.entries().end()) want.place = in_line->second.want.place;
+  if (const Want* kept = find_kept(want.ticket); kept && kept->place) want.place = kept->place;
+  erase(want.ticket, line);
+
+  // A row whose outcome is fixed need not wait for the others of its file.
+  if (want.ruling) want.in_file = false;
+  Lane& lane = lanes_[lane_of(want)];
+  const bool has_gone_ahead =
+      want.was_sent || want.place.value_or(Place{want.ticket}) != Place{want.ticket};
+  const bool is_flooded =
+      !lane.due.empty() || !lane.rows.empty() || lane.singles.size() >= kMaxRequestsPerTx;
+  if (want.is_held || want.in_file || (is_flooded && !has_gone_ahead)) {
+    return keep(std::move(want), line);
+  }
+  if (!want.place) {
+    want.place = place_for(want, line);
+    if (want.place != Place{want.ticket}) changes_.places.emplace_back(want.ticket, *want.place);
+  }
+  lane.singles.insert(want.ticket);
+  singles_.emplace(*want.place, want.ticket);
+  line.enter({.want = std::move(want)});
+}
+
+// Rows that have started were allowed to overtake earlier ones because the balance covered both.
+// So a single request stands behind those that it competes with, or a file could lose its order.
+// It also stays behind its own clerk's requests, and other single ones that it competes with.
+Place Gate::place_for(const Want& single, const Backlog& line) const {
+  if (open_rows_ == 0) return {single.ticket};
+  const Sums takes = single.change().losses();
+  Place place;
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    if (takes[part] > 0) place.behind = std::max(place.behind, started_[part]);
+  }
+  for (const auto& [other_place, ticket] : std::views::reverse(singles_)) {
+    if (other_place <= place) break;
+    const Want& other = line.entries().at(ticket).want;
+    if (other.lane == single.lane || other.change().losses().overlaps(takes)) place = other_place;
+  }
+  return std::min(place, Place{single.ticket});
+}
+
+void Gate::erase(Ticket ticket, Backlog& line) {
+  LaneId id;
+  if (kept_in_.contains(ticket)) {
+    id = lane_of(take_out(ticket, line));
+  } else if (const auto found = line.entries().find(ticket); found != line.entries().end()) {
+    id = lane_of(found->second.want);
+    open_rows_ -= lanes_.at(id).rows.erase(ticket);
+    lanes_.at(id).singles.erase(ticket);
+    singles_.erase(found->second.rank());
+    line.erase(ticket);
+  } else {
+    return;
+  }
+  const Lane& lane = lanes_.at(id);
+  if (lane.kept.empty() && lane.rows.empty() && lane.singles.empty()) lanes_.erase(id);
+}
+
+void Gate::set_reserved(Ticket ticket, const Balances& reserved, Backlog& line) {
+  Want* kept = find_kept(ticket);
+  Want& want = kept ? *kept : line.at(ticket).want;
+  PLEDGER_CHECK(want.request.operation == Operation::release);
+  want.reserved = reserved;
+}
+
+Want* Gate::find_kept(Ticket ticket) {
+  const auto found = kept_in_.find(ticket);
+  return found != kept_in_.end() ? &lanes_.at(found->second).kept.at(ticket) : nullptr;
+}
+
+void Gate::keep(Want want, Backlog& line) {
+  Lane& lane = lanes_.at(kept_in_[want.ticket] = lane_of(want));
+  count_kept(lane, want, true, line);
+  lane.kept.emplace(want.ticket, std::move(want));
+}
+
+Want Gate::take_out(Ticket ticket, Backlog& line) {
+  Lane& lane = lanes_.at(kept_in_.extract(ticket).mapped());
+  Want want = std::move(lane.kept.extract(ticket).mapped());
+  count_kept(lane, want, false, line);
+  return want;
+}
+
+void Gate::count_kept(Lane& lane, const Want& want, bool is_added, Backlog& line) {
+  const Undecided open = is_added ? undecided(want) : Undecided{} - undecided(want);
+  if (want.ticket < lane.cursor) lane.before_cursor += open;
+  if (want.in_file) {
+    for (auto later = lane.rows.upper_bound(want.ticket); later != lane.rows.end(); ++later) {
+      line.at(*later).kept_before += open;
+    }
+  }
+  if (want.is_held) return;
+  is_added ? void(lane.due.insert(want.ticket)) : void(lane.due.erase(want.ticket));
+  is_added ? ++open_rows_ : --open_rows_;
+  lane.due.empty() ? void(with_due_.erase(lane_of(want))) : void(with_due_.insert(lane_of(want)));
+  if (want.ruling) return;
+  totals_.change += is_added ? want.change() : Sums{} - want.change();
+  totals_.amounts += is_added ? want.request.amount.cents : -want.request.amount.cents;
+}
+
+const Undecided& Gate::Lane::kept_before(Ticket ticket) {
+  const auto end = kept.lower_bound(std::max(cursor, ticket));
+  for (auto row = kept.lower_bound(std::min(cursor, ticket)); row != end; ++row) {
+    before_cursor +=
+        cursor < ticket ? undecided(row->second) : Undecided{} - undecided(row->second);
+  }
+  cursor = ticket;
+  return before_cursor;
+}
+
+void Gate::let_in(Backlog& line) {
+  if (open_rows_ == 0 && started_ != Started{}) resume(changes_.started.emplace());
+  const std::vector ids(with_due_.begin(), with_due_.end());
+  for (const LaneId& id : ids) {
+    let_in(lanes_.at(id), std::max(kWaitingRows / ids.size(), kMaxRequestsPerTx), line);
+  }
+}
+
+// Only earlier rows count, since later ones may be waiting for one that has just been approved.
+void Gate::let_in(Lane& lane, size_t most_waiting, Backlog& line) {
+  size_t waiting = 0;
+  for (Ticket counted = 0; !lane.due.empty();) {
+    const Ticket next = *lane.due.begin();
+    for (auto row = lane.rows.lower_bound(counted); row != lane.rows.end() && *row < next; ++row) {
+      waiting += line.at(*row).job ? 0 : 1;
+    }
+    if (waiting >= most_waiting && next > may_be_in_flight_) return;
+    counted = next;
+    Entry entry{.want = take_out(next, line), .is_row = true};
+    entry.want.place = Place{next};
+    entry.kept_before = lane.kept_before(next);
+    lane.rows.insert(next);
+    ++open_rows_;
+    line.enter(std::move(entry));
+  }
+}
+
+void Gate::on_started(const Entry& entry) {
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    if (!entry.is_row || entry.change[part] >= 0 || entry.want.ticket <= started_[part]) continue;
+    started_[part] = entry.want.ticket;
+    changes_.started = started_;
+  }
+}
+
+bool Gate::keeps_earlier_row(const Entry& entry) const {
+  return std::ranges::any_of(with_due_, [&](const LaneId& id) {
+    return *lanes_.at(id).due.begin() <= entry.want.place->behind;
+  });
+}
+
+}  // namespace pledger::pool::plan
