@@ -302,7 +302,7 @@ Beside added load the check does not freeze the pool or open its total, so the 7
 
 A promise with no case printed "untried" and passed, so a workload that stopped reaching it went unnoticed. Listing
 the promises that a run must try would have let a new one be forgotten. So every promise must be tried, apart from
-nine that name the occasion they need, and a run states its occasions before it starts. A storm draws its
+ten that name the occasion they need, and a run states its occasions before it starts. A storm draws its
 faults at random, so it is sure of no split.
 
 A request could also stay open for two minutes after the last fault, and in a tour the next kill could heal a stall.
