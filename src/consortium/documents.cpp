@@ -141,7 +141,10 @@ Measure measure_in(Reader& in) {
   if (action == "raise") return raise_in(in);
   if (action == "deploy") return Deploy{in.text("contract")};
   if (action == "validators") {
-    return ledger::ValidatorChange{in.items("add", read_joiner), in.items("remove", read_name)};
+    ledger::ValidatorChange change;
+    if (in.has("add")) change.add = in.items("add", read_joiner);
+    if (in.has("remove")) change.remove = in.items("remove", read_name);
+    return change;
   }
   if (action == "end-period") {
     return EndPeriod{in.has("time") ? in.parsed("time", parse_time) : 0};

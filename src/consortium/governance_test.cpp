@@ -245,5 +245,11 @@ TEST(UntrustedJson, HasNoNameTwiceInOneObjectAndIsNotDeep) {
   }
 }
 
+TEST(Measure, AChangeOfValidatorsMayLeaveOutEitherList) {
+  const auto removal = read_measure({{"action", "validators"}, {"remove", {"alder-1"}}});
+  EXPECT_EQ(std::get<ledger::ValidatorChange>(removal.value()).remove.size(), 1);
+  EXPECT_TRUE(read_measure({{"action", "validators"}, {"add", Json::array()}}));
+}
+
 }  // namespace
 }  // namespace pledger::consortium

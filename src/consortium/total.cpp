@@ -57,6 +57,17 @@ bool is_too_soon(const ledger::Fields& fields, const PeriodEnd& end,
          });
 }
 
+std::string why_no_share(const PublicView& view, const Sum& sum, const notes::SpendingKey& key) {
+  const notes::Member* member = view.pool->registry().find(address_of(notes::viewing_key(key)));
+  if (member == nullptr || std::ranges::count(sum.openers, member->id, &Opener::bank) == 0) {
+    return "this wallet holds no part of the key to the pool's total at that seal, so the total "
+           "opens without a share from it";
+  }
+  return "the pool's total at that seal is under this bank's earlier key: give the share from a "
+         "wallet that has the old seed. Once the banks enact `new-sum`, this wallet can give the "
+         "shares of later periods";
+}
+
 auto bad_share(const Share& share) {
   return fail("bad_share",
               fmt::format("the share of {} is false, or is for another seal", share.bank));
@@ -126,10 +137,8 @@ Result<Share> give_share(const PublicView& view, const PeriodEnd& end,
   const crypto::Scalar secret = opener_secret(key);
   const auto self = std::ranges::find(sums[number].openers, Point::generator_times(secret).encode(),
                                       &Opener::key);
-  if (self == sums[number].openers.end()) {
-    return fail("not_allowed",
-                "this wallet holds no part of the key to the pool's total at that seal");
-  }
+  if (self == sums[number].openers.end())
+    return fail("not_allowed", why_no_share(view, sums[number], key));
   if (end.too_soon) {
     return fail("too_soon",
                 fmt::format("seal {} is closer to the last period's end than the genesis allows",

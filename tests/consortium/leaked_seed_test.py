@@ -83,6 +83,13 @@ class LeakedSeedTest(unittest.TestCase):
 
         self.replace_key("cedar", "cedar-2", "cedar", "bank", start_first=False)
         self.assertEqual(self.balances("cedar-2")[0], "100000.00")
+        proposal = world.propose("end-period")
+        world.ask("alder", "govern", "enact", proposal, world.sign("alder", proposal),
+                  world.sign("birch", proposal))
+        seal = str(world.ask("cedar-2", "total", "list")["periods"][-1]["seal"])
+        self.assertRegex(world.refusal("cedar-2", "total", "share", seal, "--out", proof),
+                         "has the old seed.*new-sum")
+        world.ask("cedar", "total", "share", seal, "--out", proof)
         proposal = world.propose("lock", "mill")
         self.assertIn("only a bank", world.refusal("cedar", "govern", "sign", proposal,
                                                    "--out", proof))

@@ -23,6 +23,7 @@ class ValidatorChanges:
         leaked = site.validators[3]
         self.remove(leaked)
         self.join("Adding a validator", leaked)
+        site.validators[0].follow("A leaked validator key")
 
     def enact(self, heading: str, **variables: str) -> None:
         wallet = self.site.wallet
