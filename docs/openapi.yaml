@@ -1438,6 +1438,31 @@ paths:
       responses:
         "200": *text
         "503": *text
+  /groupz:
+    get:
+      operationId: showGroup
+      tags: [group]
+      security: []
+      summary: How this member of a wallet group stands. A wallet on one machine answers 404.
+      responses:
+        "200": &group
+          description: The status is 200 if the member is in touch with a leader.
+          content:
+            application/json:
+              schema:
+                required: [member, release, leader, term, state, may_fail, waiting_for, others]
+                properties:
+                  member: {type: integer}
+                  release: {type: string}
+                  leader: {type: [integer, "null"]}
+                  term: {type: integer}
+                  state: {enum: [trusted, recovering, copying, cannot_write]}
+                  may_fail: {type: integer}
+                  waiting_for: {type: array, items: {type: integer}}
+                  others: {type: array, items: {type: string}}
+                additionalProperties: false
+        "503": *group
+        default: *error
   /metrics:
     get:
       operationId: showMetrics
@@ -1526,6 +1551,7 @@ components:
               ledger:
                 required: [name, test]
                 properties: {name: {type: string}, test: {type: boolean}}
+              release: {type: string, description: "The wallet's, such as 0.3.0."}
               restored: {type: boolean, description: A restore awaits confirmation.}
               csrf_token: &text-or-null {type: [string, "null"]}
             additionalProperties: false

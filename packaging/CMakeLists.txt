@@ -1,6 +1,7 @@
 install(TARGETS pledger DESTINATION bin)
 install(FILES pledger-relay.service pledger-validator.service pledger-wallet.service
         DESTINATION lib/systemd/system)
+install(FILES alerts.yml prometheus.yml DESTINATION share/pledger)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/pledger)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/pledger)
 

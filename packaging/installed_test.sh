@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the build folder $1 somewhere else, and runs the demo there, which checks every answer.
-# Also checks that systemd would never give up on a unit.
+# Also checks that systemd would never give up on a unit, and that the alerts are there.
 set -euo pipefail
 
 prefix=$(mktemp -d)
@@ -11,4 +11,5 @@ for unit in lib/systemd/system/pledger-{relay,validator,wallet}.service; do
   sed '/^\[Service\]/q' "$unit" | grep -qx 'StartLimitIntervalSec=0'
   grep -qx 'Restart=always' "$unit"
 done
+promtool check rules share/pledger/alerts.yml
 bin/pledger demo --proving-ms 200

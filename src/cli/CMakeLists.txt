@@ -16,4 +16,3 @@ pledger_part(cli DEPS
 
 add_executable(pledger pledger_main.cpp)
 target_link_libraries(pledger PRIVATE pledger_cli)
-target_compile_definitions(pledger PRIVATE PLEDGER_VERSION="${PROJECT_VERSION}")

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "base/release.h"
 #include "cli/verbs.h"
 #include "contracts/list.h"
 
@@ -53,7 +54,7 @@ void add_verbs(CLI::App& app) {
 
 int main(int argc, char** argv) {
   CLI::App app("A ledger for confidential shared contracts", "pledger");
-  app.set_version_flag("--version", "pledger " PLEDGER_VERSION);
+  app.set_version_flag("--version", "pledger " + std::string(pledger::release()));
   app.require_subcommand(1);
   pledger::cli::raise_open_file_limit();
   pledger::cli::add_logging(app);

@@ -1,6 +1,6 @@
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 pledger_part(net DEPS pledger_base nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::nghttp2
-             spdlog::spdlog)
+             PkgConfig::prometheus spdlog::spdlog)
 
 file(GLOB detail_sources CONFIGURE_DEPENDS detail/*.cpp)
 target_sources(pledger_net PRIVATE ${detail_sources})

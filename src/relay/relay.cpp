@@ -132,7 +132,8 @@ void Relay::handle_operator(const net::HttpRequest& request, Callback<net::HttpR
     metrics_.validators.Set(static_cast<double>(roster_.validators()->voters().size()));
     metrics_.reachable_validators.Set(static_cast<double>(counts.reachable));
     metrics_.ready_validators.Set(static_cast<double>(counts.ready));
-    respond(net::make_reply(200, "text/plain; version=0.0.4", metrics_.text()));
+    respond(net::make_reply(200, "text/plain; version=0.0.4",
+                            metrics_.text() + net::process_metrics("relay", policy_.certificates)));
   });
 }
 

@@ -1,6 +1,7 @@
 // A relay with no sockets or threads of its own, so that the simulator runs it too.
 #pragma once
 
+#include "net/process_metrics.h"
 #include "relay/calls.h"
 #include "relay/member_limits.h"
 #include "relay/metrics.h"
@@ -16,6 +17,7 @@ struct Policy {
   uint32_t feed_mbit = 0;  // 0 if the link's rate is not known.
   bool is_feed_only = false;
   size_t configured_validators = 0;
+  net::Expiries certificates;  // Only shown.
 };
 
 // Calls and the feed have a loop and connections each, so that no call waits behind a seal.

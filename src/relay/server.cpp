@@ -20,22 +20,32 @@ using namespace std::chrono_literals;
 // Thousands of polls arrive between two seals, and none is in a hurry.
 constexpr Duration kRestOfFeedLoop = 500us;
 
-Result<net::Tls> members_tls(const Config& config) {
+struct MembersTls {
+  net::Tls tls;
+  net::Expiries certificates;
+};
+
+Result<MembersTls> members_tls(const Config& config) {
   const auto identity = net::read_identity(config.certificate);
   PLEDGER_TRY(identity);
   PLEDGER_TRY(net::check_current(identity->certificate_pem, config.certificate.string()));
   const auto authority = read_text_file(config.member_authority);
   PLEDGER_TRY(authority);
   PLEDGER_TRY(net::check_current(*authority, config.member_authority.string()));
-  return net::Tls::make({.identity = *identity, .roots_pem = {*authority}});
+  const auto tls = net::Tls::make({.identity = *identity, .roots_pem = {*authority}});
+  PLEDGER_TRY(tls);
+  return MembersTls{*tls,
+                    {{"server", net::expiry_of(identity->certificate_pem).value()},
+                     {"office", net::expiry_of(*authority).value()}}};
 }
 
-Policy policy_of(const Config& config) {
+Policy policy_of(const Config& config, const net::Expiries& certificates) {
   return {.limits = {config.calls_per_second, config.feed_mib_per_second},
           .barred = {config.barred.begin(), config.barred.end()},
           .feed_mbit = config.feed_mbit,
           .is_feed_only = config.feed_only,
-          .configured_validators = config.validators.size()};
+          .configured_validators = config.validators.size(),
+          .certificates = certificates};
 }
 
 Callback<net::HttpReply> sending_to(const net::Responder& responder) {
@@ -44,7 +54,7 @@ Callback<net::HttpReply> sending_to(const net::Responder& responder) {
 
 class RunningServer final : public Server {
  public:
-  RunningServer(const Config& config, const ledger::SharedSet& validators)
+  RunningServer(const Config& config, const Policy& policy, const ledger::SharedSet& validators)
       : calls_(open_https_upstream(*call_loop_, config.validators, Trust::charter)),
         feed_(open_https_upstream(feed_loop_, config.validators, Trust::charter)),
         anyone_(open_https_upstream(feed_loop_, config.validators, Trust::anyone)) {
@@ -55,8 +65,8 @@ class RunningServer final : public Server {
     // Both loops are held, so that neither runs a part before the others exist.
     call_loop_->call([&] {
       feed_loop_.call([&] {
-        relay_.emplace(policy_of(config),
-                       Ports{*call_loop_, *calls_, feed_loop_, *feed_, *anyone_, save}, validators);
+        relay_.emplace(policy, Ports{*call_loop_, *calls_, feed_loop_, *feed_, *anyone_, save},
+                       validators);
       });
     });
   }
@@ -137,8 +147,9 @@ Result<std::unique_ptr<Server>> Server::start(const Config& config) {
   PLEDGER_TRY(validators);
   const auto tls = members_tls(config);
   PLEDGER_TRY(tls);
-  auto server = std::make_unique<RunningServer>(config, *validators);
-  PLEDGER_TRY(server->listen_to_members(config, *tls));
+  auto server =
+      std::make_unique<RunningServer>(config, policy_of(config, tls->certificates), *validators);
+  PLEDGER_TRY(server->listen_to_members(config, tls->tls));
   PLEDGER_TRY(server->listen_to_operators(config));
   spdlog::info("the relay listens on {}", net::to_string(config.listen));
   return server;

@@ -30,6 +30,19 @@ Result<net::Tls> read_client_tls(const Config& config, const ledger::Charter& ch
   return net::Tls::make(options);
 }
 
+Result<net::Expiries> read_expiries(const Config& config) {
+  net::Expiries expiries;
+  for (const auto& [use, file] : {std::pair{"server", config.certificate},
+                                  {"member", config.relay_certificate},
+                                  {"office", config.relay_authority}}) {
+    if (file.empty() || (config.relays.empty() && file != config.certificate)) continue;
+    const auto expiry = read_text_file(file).and_then(net::expiry_of);
+    PLEDGER_TRY(expiry);
+    expiries.emplace(use, *expiry);
+  }
+  return expiries;
+}
+
 }  // namespace
 
 Result<Materials> read_materials(const Config& config) {
@@ -41,13 +54,16 @@ Result<Materials> read_materials(const Config& config) {
     return net::Tls::make({.identity = identity});
   });
   PLEDGER_TRY(server_tls);
+  const auto expiries = read_expiries(config);
+  PLEDGER_TRY(expiries);
   const auto seed = load_seed(config);
   PLEDGER_TRY(seed);
   PLEDGER_TRY(check_store_is_there(config.data));
   return Materials{*seed,
                    *charter,
                    *server_tls,
-                   {config.relays, config.validators, *client_tls, config.feed_relays}};
+                   {config.relays, config.validators, *client_tls, config.feed_relays},
+                   *expiries};
 }
 
 }  // namespace pledger::service

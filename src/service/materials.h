@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/genesis.h"
+#include "net/process_metrics.h"
 #include "notes/keys.h"
 #include "service/folder/config.h"
 #include "wallet/link/https_transport.h"
@@ -13,6 +14,7 @@ struct Materials {
   ledger::Charter charter;
   net::Tls server_tls;
   wallet::Endpoints endpoints;
+  net::Expiries certificates;
 };
 
 Result<Materials> read_materials(const Config& config);

@@ -1,5 +1,6 @@
 #include "service/server.h"
 
+#include "service/api/metrics.h"
 #include "service/check.h"
 #include "service/folder/store_file.h"
 #include "service/listener.h"
@@ -19,6 +20,7 @@ class Process final : public Server {
     PLEDGER_TRY(has_clerks);
     if (!*has_clerks) return fail(lost_store(config.data));
     PLEDGER_TRY(runtime_.open(materials, std::move(plugins), *storage));
+    certificates_ = materials.certificates;
     Service& service = runtime_.service();
     return listen(config.listen, materials.server_tls, service.router(),
                   std::bind_front(&Service::screen, &service),
@@ -28,6 +30,8 @@ class Process final : public Server {
 
  private:
   void handle(net::HttpRequest request, std::unique_ptr<Channel> channel) {
+    if (request.path() == "/metrics")
+      channel = with_process_metrics(std::move(channel), certificates_);
     runtime_.loop().post(
         [this, request = std::move(request), channel = std::move(channel)]() mutable {
           runtime_.service().handle(std::move(request), std::move(channel));
@@ -35,6 +39,7 @@ class Process final : public Server {
   }
 
   Runtime runtime_;
+  net::Expiries certificates_;
   std::unique_ptr<net::HttpServer> http_;
 };
 

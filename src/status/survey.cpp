@@ -12,7 +12,8 @@ namespace pledger::status {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, serving, seal,
                                    position, coded_through, holds_all_shards, shards_missing,
                                    coding, may_fail, waiting_for, disk_low, clock_error_ms,
-                                   certificate_expiry, problem, phase, change, format_awaits)
+                                   certificate_expiry, problem, phase, change, format_awaits,
+                                   release)
 
 namespace {
 
@@ -22,7 +23,7 @@ Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t
   PLEDGER_TRY(response);
   try {
     auto json = nlohmann::json::parse(response->body);
-    for (const char* words : {"problem", "change"}) {
+    for (const char* words : {"problem", "change", "release"}) {
       if (json[words].is_null()) json[words] = "";
     }
     auto standing = json.get<Standing>();
@@ -57,6 +58,21 @@ std::string warnings_of(const Standing& standing) {
   }
   if (standing.certificate_expiry < soon) warnings += "  renew its certificate";
   return standing.problem.empty() ? warnings : warnings + "  " + standing.problem;
+}
+
+// A rolling upgrade is over when this names one release.
+std::string releases_of(const Survey& survey) {
+  std::map<std::string, std::vector<uint32_t>> runners;
+  for (const Result<Standing>& one : survey.validators) {
+    if (one) runners[one->release.empty() ? "0.2 or earlier" : one->release].push_back(one->id);
+  }
+  std::string text;
+  for (const auto& [release, ids] : runners) {
+    text += runners.size() == 1
+                ? fmt::format("Those that answer run release {}.\n", release)
+                : fmt::format("Release {} runs on {}.\n", release, fmt::join(ids, ", "));
+  }
+  return text;
 }
 
 std::string verdict(const Survey& survey) {
@@ -138,7 +154,7 @@ std::string to_text(const Survey& survey) {
     text += fmt::format("The ledger's new format waits for {} to run a release that has it.\n",
                         fmt::join(leader->format_awaits, ", "));
   }
-  return text + verdict(survey) + "\n";
+  return text + releases_of(survey) + verdict(survey) + "\n";
 }
 
 nlohmann::json to_json(const Survey& survey) {

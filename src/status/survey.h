@@ -32,6 +32,7 @@ struct Standing {
   std::string phase;   // joining, voting, leaving or removed.
   std::string change;  // What a change of the validators waits for, if there is one.
   std::vector<std::string> format_awaits;  // The voters that a new format waits for.
+  std::string release;                     // Empty before 0.3.
 };
 
 struct Survey {

@@ -58,6 +58,15 @@ TEST(Survey, TheLeaderSaysWhoANewFormatWaitsFor) {
   EXPECT_THAT(to_text(survey), HasSubstr("new format waits for mill-1, alder-2 to run"));
 }
 
+TEST(Survey, SaysWhoRunsWhichRelease) {
+  Survey survey = five_healthy();
+  for (auto& one : survey.validators) one->release = "0.3.0";
+  EXPECT_THAT(to_text(survey), HasSubstr("Those that answer run release 0.3.0.\n"));
+  survey.validators[1]->release = survey.validators[4]->release = "";
+  EXPECT_THAT(to_text(survey),
+              HasSubstr("Release 0.2 or earlier runs on 1, 4.\nRelease 0.3.0 runs on 0, 2, 3.\n"));
+}
+
 TEST(Survey, ADeposedLeaderDoesNotCount) {
   Survey survey = five_healthy();
   survey.validators[2] = Standing{.id = 2, .role = "leader", .term = 2, .waiting_for = {3, 4}};

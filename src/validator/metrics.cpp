@@ -54,15 +54,18 @@ void Metrics::observe(Stage stage, Duration time) {
 
 void Metrics::count(protocol::Answer answer) { answers_[static_cast<size_t>(answer)]->Increment(); }
 
-void Metrics::show(const Status& status) {
+void Metrics::show(const Status& status, const Setup& setup) {
   gauge("ready", "1 while it takes transactions and holds all its shards").Set(status.ready);
   gauge("leading", "1 on the leader").Set(status.order.role == order::Role::leader);
   gauge("term", "The consensus term").Set(status.order.term);
   gauge("may_fail", "How many more validators may fail with commits going on")
       .Set(status.may_fail());
+  gauge("voters", "How many validators vote").Set(status.validators->voters().size());
   gauge("coded_through", "The last seal that is coded").Set(status.history.coded_through);
   gauge("shards_missing", "Shards that it has yet to rebuild").Set(status.history.shards_missing);
   gauge("disk_free_bytes", "Free space in the data folder").Set(status.disk_free_bytes);
+  gauge("disk_reserve_bytes", "With less free space, it takes no transactions")
+      .Set(setup.policy.disk_reserve_bytes);
   gauge("clock_error_seconds", "How far its clock is ahead of the majority's; 0 if they agree")
       .Set(status.clock_error_ms / 1000.0);
   gauge("seal", "The newest seal").Set(status.seal);

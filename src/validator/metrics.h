@@ -35,7 +35,7 @@ class Metrics {
 
   void observe(Stage stage, Duration time);
   void count(protocol::Answer answer);
-  void show(const Status& status);
+  void show(const Status& status, const Setup& setup);
   std::string text() const;
 
   prometheus::Counter& batches;

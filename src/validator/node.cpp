@@ -4,6 +4,7 @@
 
 #include "crypto/random.h"
 #include "fanout/seal_replies.h"
+#include "net/process_metrics.h"
 #include "validator/intake/calls.h"
 #include "validator/membership/set_gossip.h"
 #include "validator/operator_command.h"
@@ -70,9 +71,10 @@ struct Node::Parts {
 
   void serve_metrics(HttpRespond respond) {
     context.threads.loop.post([this, respond = std::move(respond)]() mutable {
-      context.metrics.show(status());
+      context.metrics.show(status(), context.setup);
       context.threads.feed_loop.post([this, respond = std::move(respond)]() mutable {
-        respond(text_reply(context.metrics.text()));
+        const net::Expiries own{{"server", context.setup.certificate_expiry}};
+        respond(text_reply(context.metrics.text() + net::process_metrics("validator", own)));
       });
     });
   }

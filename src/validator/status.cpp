@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/release.h"
+
 namespace pledger::validator {
 namespace {
 
@@ -22,6 +24,7 @@ std::string to_json(const Status& status, const Setup& setup, const ledger::Ledg
   const nlohmann::ordered_json json{
       {"id", status.id},
       {"name", validators.ever()[status.id].info.name},
+      {"release", release()},
       {"ledger", to_hex(ledger)},
       {"validators", validators.voters().size()},
       {"phase", kPhaseNames[static_cast<size_t>(validators.phase_of(status.id))]},

@@ -7,7 +7,7 @@ import unittest
 from decimal import Decimal
 
 from described import DESCRIPTION, OPERATIONS, Client, validate
-from local_cluster import SOURCE, LocalCluster, eventually, running_cluster
+from local_cluster import SOURCE, LocalCluster, eventually, pledger, running_cluster
 from promises.program import PATIENCE_S
 
 PASSWORD = "a long enough password"
@@ -35,9 +35,11 @@ class ApiTest(unittest.TestCase):
             part(admin)
         for operation_id in ("showLive", "showReady", "showMetrics", "backUp", "showBackups"):
             admin(operation_id)
-        # tests/consortium does the same for the operations that have its tag.
-        self.assertEqual(Client.succeeded, {name for name, operation in OPERATIONS.items()
-                                            if "consortium" not in operation.get("tags", [])})
+        # tests/consortium and wallet_group_test.py call the operations that have these tags.
+        self.assertEqual(admin("showSession")["release"], pledger("--version").stdout.split()[1])
+        self.assertEqual(Client.succeeded, {
+            name for name, operation in OPERATIONS.items()
+            if not {"consortium", "group"} & {*operation.get("tags", [])}})
 
     def enter_requests(self, admin: Client) -> None:
         first = admin("enterRequest", draw("inv-1", "400.5"), wait=60)

@@ -14,6 +14,7 @@ from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 
+from described import Client
 from local_cluster import (SOURCE, LocalCluster, eventually, group_status, pledger,
                            reserve_two_addresses)
 from promises.program import configure, run_exiting
@@ -131,6 +132,10 @@ class WalletGroupTest(unittest.TestCase):
             eventually(lambda: group_status(old_address, self.authority), "the old machine")
             self.wallet("balances")
             self.assertEqual(group_status(old_address, self.authority)["leader"], None)
+
+    def test_its_status_is_as_described(self) -> None:
+        self.start()
+        self.assertEqual(Client(self.login)("showGroup")["state"], "trusted")
 
     def test_commands_and_the_example_get_past_a_paused_member(self) -> None:
         self.start()

@@ -6,6 +6,7 @@
 #include "group/server/repairs.h"
 #include "group/server/status.h"
 #include "group/server/tenure.h"
+#include "service/api/metrics.h"
 #include "service/api/page_files.h"
 #include "service/check.h"
 #include "service/listener.h"
@@ -112,8 +113,10 @@ class Process final : public service::Server {
       // The page can tell a clerk where else to go. Otherwise it is the leader's, like the API.
       if (const auto page = find_leader() ? std::nullopt : service::page_at(request.path()))
         return channel->send(service::guarded(*page));
-      if (request.path() == "/metrics")
-        channel = with_metrics(std::move(channel), self_, *replica_);
+      if (request.path() == "/metrics") {
+        channel = service::with_process_metrics(std::move(channel), materials_.certificates,
+                                                metrics_text(self_, *replica_));
+      }
     }
     forwarder_.take(std::move(request), std::move(channel));
   }

@@ -2,6 +2,8 @@
 
 #include <prometheus/text_serializer.h>
 
+#include "base/release.h"
+
 namespace pledger::group {
 namespace {
 
@@ -17,6 +19,26 @@ std::string_view state_of(const Replica& replica, const order::Status& status) {
 // A member with a log and no store votes, but could not run the wallet.
 NodeId may_fail(const Replica& replica, const order::Status& status) {
   return replica.needs_copy() ? 0 : status.may_fail;
+}
+
+}  // namespace
+
+net::HttpReply status_reply(NodeId self, const Replica& replica, const Roster& roster) {
+  std::vector<std::string> others;
+  for (size_t member = 0; member < roster.seats.size(); ++member) {
+    if (member != self) others.push_back(to_string(roster.seats[member].address));
+  }
+  const order::Status status = replica.status();
+  return service::guarded(
+      service::json_reply({{"member", self},
+                           {"release", release()},
+                           {"leader", status.leader ? nlohmann::json(*status.leader) : nullptr},
+                           {"term", status.term},
+                           {"state", state_of(replica, status)},
+                           {"may_fail", may_fail(replica, status)},
+                           {"waiting_for", status.waiting_for},
+                           {"others", others}},
+                          status.in_quorum ? kOk : kUnavailable));
 }
 
 std::string metrics_text(NodeId self, const Replica& replica) {
@@ -37,48 +59,6 @@ std::string metrics_text(NodeId self, const Replica& replica) {
       status.commit - std::min(status.commit, replica.applier().applied().index),
       "Committed entries that this member's store does not show yet.");
   return prometheus::TextSerializer().Serialize(families);
-}
-
-class MetricsChannel final : public service::Channel {
- public:
-  MetricsChannel(std::unique_ptr<Channel> channel, std::string more)
-      : channel_(std::move(channel)), more_(std::move(more)) {}
-
-  void send(net::HttpReply reply) override {
-    if (reply.status == kOk) reply.body.push_back(net::share(more_));
-    channel_->send(std::move(reply));
-  }
-  void begin_stream(net::Headers headers) override { channel_->begin_stream(std::move(headers)); }
-  bool write(std::string_view chunk) override { return channel_->write(chunk); }
-  bool is_open() const override { return channel_->is_open(); }
-
- private:
-  std::unique_ptr<Channel> channel_;
-  std::string more_;
-};
-
-}  // namespace
-
-net::HttpReply status_reply(NodeId self, const Replica& replica, const Roster& roster) {
-  std::vector<std::string> others;
-  for (size_t member = 0; member < roster.seats.size(); ++member) {
-    if (member != self) others.push_back(to_string(roster.seats[member].address));
-  }
-  const order::Status status = replica.status();
-  return service::guarded(
-      service::json_reply({{"member", self},
-                           {"leader", status.leader ? nlohmann::json(*status.leader) : nullptr},
-                           {"term", status.term},
-                           {"state", state_of(replica, status)},
-                           {"may_fail", may_fail(replica, status)},
-                           {"waiting_for", status.waiting_for},
-                           {"others", others}},
-                          status.in_quorum ? kOk : kUnavailable));
-}
-
-std::unique_ptr<service::Channel> with_metrics(std::unique_ptr<service::Channel> channel,
-                                               NodeId self, const Replica& replica) {
-  return std::make_unique<MetricsChannel>(std::move(channel), metrics_text(self, replica));
 }
 
 }  // namespace pledger::group

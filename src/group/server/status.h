@@ -11,8 +11,7 @@ namespace pledger::group {
 // may ask, so it shows nothing of how busy the party is.
 net::HttpReply status_reply(NodeId self, const Replica& replica, const Roster& roster);
 
-// Adds this member's gauges to the leader's answer to /metrics.
-std::unique_ptr<service::Channel> with_metrics(std::unique_ptr<service::Channel> channel,
-                                               NodeId self, const Replica& replica);
+// This member's gauges, which it adds to the leader's answer to /metrics.
+std::string metrics_text(NodeId self, const Replica& replica);
 
 }  // namespace pledger::group

@@ -53,6 +53,46 @@ TEST_F(Readiness, AWalletWhoseTransactionsAreNotTakenIsNotReady) {
   expect_said(200, "ready");
 }
 
+class Metrics : public Story {
+ protected:
+  double value_of(const std::string& name) {
+    const std::string text = call("nobody", "GET /metrics").text;
+    const std::string start = "\npledger_wallet_" + name + " ";
+    return std::stod(text.substr(text.find(start)).substr(start.size()));
+  }
+};
+
+TEST_F(Metrics, AClerksWaitCountsFromItsApprovalAndEndsWithTheAnswer) {
+  require_approval_above("10");
+  ASSERT_EQ(enter(draw("large", "20")).status, 202);
+  loop.run_for(100s);
+  EXPECT_EQ(value_of("oldest_request_seconds"), 0);
+  set_validators(Validator::unavailable);
+  ASSERT_EQ(decide("approver", "approve", draw("large", "20")).status, 200);
+  loop.run_for(23s);
+  begin(request_by("enterer", "POST /v1/requests", draw("small", "1").dump()));
+  loop.run_for(30s);
+  EXPECT_NEAR(value_of("oldest_request_seconds"), 53, 1);
+  set_validators(Validator::up);
+  loop.run_for(30s);
+  EXPECT_EQ(value_of("oldest_request_seconds"), 0);
+}
+
+TEST_F(Metrics, AFilesRowsAreNotAClerksWait) {
+  set_validators(Validator::unavailable);
+  upload("a,draw,1\n");
+  loop.run_for(30s);
+  ASSERT_EQ(value_of("pending_requests"), 1);
+  EXPECT_EQ(value_of("oldest_request_seconds"), 0);
+}
+
+TEST_F(Metrics, ShowTheAgeOfAPaymentThatItsBankHasNotDecided) {
+  EXPECT_EQ(value_of("oldest_payment_seconds"), 0);
+  enter({{"operation", "pay"}, {"ref", "a"}, {"amount", "5"}, {"counterparty", "alder"}});
+  loop.run_for(600s);
+  EXPECT_NEAR(value_of("oldest_payment_seconds"), 600, 5);
+}
+
 using Line = std::pair<std::string, std::string>;
 class TheFirstCallToMeetAFullDisk : public Story, public ::testing::WithParamInterface<Line> {};
 

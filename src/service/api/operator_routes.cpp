@@ -1,8 +1,5 @@
 // Health, metrics and backups.
-#include <prometheus/text_serializer.h>
-
-#include <limits>
-
+#include "service/api/metrics.h"
 #include "service/api/routes.h"
 
 namespace pledger::service {
@@ -26,47 +23,7 @@ Result<> show_ready(Context& context, const Call::Ptr& call) {
 }
 
 Result<> show_metrics(Context& context, const Call::Ptr& call) {
-  std::vector<prometheus::MetricFamily> families;
-  const auto add = [&](const std::string& name, double value, std::string help) {
-    using enum prometheus::MetricType;
-    families.push_back({"pledger_wallet_" + name,
-                        std::move(help),
-                        name.ends_with("_total") ? Counter : Gauge,
-                        {{.counter = {value}, .gauge = {value}}}});
-  };
-  wallet::Wallet& wallet = context.wallet;
-  const wallet::Counters& counters = wallet.counters();
-  const wallet::Progress progress = wallet.follower().progress();
-  add("ready", !context.health.problem(), "Whether /readyz answers 200.");
-  add("restored", context.restore.is_unconfirmed(), "Whether a restore awaits confirmation.");
-  add("access_recorded", context.marks.are_recorded(),
-      "Whether the ledger has a mark of every change of clerks and policy.");
-  add("fault", wallet.fault().has_value(), "Whether it needs an operator.");
-  const std::optional<Duration> backup_age = context.backups.age();
-  add("backup_age_seconds",
-      backup_age ? std::chrono::duration<double>(*backup_age).count()
-                 : std::numeric_limits<double>::infinity(),
-      "The age of the newest backup in backup_folder. It is infinite if there is none.");
-  add("backup_failing", context.backups.status().problem.has_value(),
-      "Whether the last scheduled backup failed.");
-  add("position", progress.reached, "The ledger records that it has read.");
-  add("confirmed_position", progress.confirmed, "The ledger records that a quorum confirmed.");
-  add("pending_requests", wallet.pending().size(), "Requests with no answer yet.");
-  add("requests_awaiting_approval", wallet.held().size(), "Requests that wait for a second clerk.");
-  add("longest_call_seconds", std::chrono::duration<double>(wallet.client().longest_wait()).count(),
-      "How long the oldest open call to the validators has waited.");
-  add("answers_total", counters.committed + counters.refused, "Requests that got their answer.");
-  add("transactions_total", counters.transactions, "Transactions that committed.");
-  add("proofs_total", counters.proofs, "Proofs started.");
-  add("proof_slots", context.proving.slots(),
-      "How many proofs it makes at once. It falls when proofs run long.");
-  add("proofs_again_total", counters.proofs_again, "Proofs whose transaction did not commit.");
-  add("proof_faults_total", counters.faults, "Proofs that failed or were called invalid.");
-  add("envelopes_total", wallet.client().counts().envelopes,
-      "Calls sent, with hedges and retries.");
-  add("busy_answers_total", wallet.client().counts().busy, "Times that a validator was busy.");
-  call->send(net::make_reply(200, "text/plain; version=0.0.4",
-                             prometheus::TextSerializer().Serialize(families)));
+  call->send(net::make_reply(200, "text/plain; version=0.0.4", metrics_text(context)));
   return {};
 }
 

@@ -21,6 +21,9 @@ class Plugin {
   // The wallet is open, and has read nothing yet.
   virtual Result<> open(Context& /*context*/) { return {}; }
   virtual Routes routes() const { return {}; }
+  // Calls `add(name, value, help)` for each of its metrics, none of which may be a private value.
+  using AddMetric = std::function<void(const std::string&, double, std::string)>;
+  virtual void add_metrics(const Context& /*context*/, const AddMetric& /*add*/) const {}
 
   // Whether a call must state the amount. If it need not and does not, `complete` gets zero.
   virtual bool needs_amount(wallet::Operation /*operation*/) const { return true; }

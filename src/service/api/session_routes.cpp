@@ -1,6 +1,7 @@
 // Signing in and out, and a clerk's own password.
 #include <fmt/format.h>
 
+#include "base/release.h"
 #include "service/api/routes.h"
 #include "service/clerks/password.h"
 
@@ -30,6 +31,7 @@ json session_json(const Context& context, const Clerk& clerk,
           {"roles", std::move(roles)},
           {"party", party_json(context)},
           {"ledger", {{"name", context.setup.charter.name}, {"test", context.setup.charter.test}}},
+          {"release", release()},
           {"restored", context.restore.is_unconfirmed()},
           {"csrf_token", secret ? json(Sessions::csrf_token(*secret)) : json()}};
 }

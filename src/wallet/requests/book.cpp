@@ -144,7 +144,8 @@ RequestState Book::archive(const Decision& decision, ledger::Position position,
 }
 
 SharedRecord Book::remember(RequestRecord::Saved saved) {
-  auto record = std::make_shared<RequestRecord>(RequestRecord{.saved = std::move(saved)});
+  auto record = std::make_shared<RequestRecord>(
+      RequestRecord{.saved = std::move(saved), .pending_since = loop_.now()});
   spellings::remember(store_, record->request().operation, record->request().ref);
   next_ticket_ = std::max(next_ticket_, record->ticket() + 1);
   PLEDGER_CHECK(unsealed_.emplace(identity_of(record->request()), record).second);
@@ -154,6 +155,7 @@ SharedRecord Book::remember(RequestRecord::Saved saved) {
 
 void Book::end_hold(const SharedRecord& record) {
   PLEDGER_CHECK(std::exchange(record->saved.state.is_held, false));
+  record->pending_since = loop_.now();
   pending_.insert(held_.extract(record->ticket()));
   save(*record);
 }

@@ -12,8 +12,9 @@ class Book {
   using ByTicket = std::map<Ticket, SharedRecord>;
 
   // `on_outcome` is told once of each request that gets one.
-  Book(Store& store, const Catalogue& catalogue, Callback<SharedRecord> on_outcome)
-      : store_(store), catalogue_(catalogue), on_outcome_(std::move(on_outcome)) {}
+  Book(const Loop& loop, Store& store, const Catalogue& catalogue,
+       Callback<SharedRecord> on_outcome)
+      : loop_(loop), store_(store), catalogue_(catalogue), on_outcome_(std::move(on_outcome)) {}
 
   // Rewrites the pending requests of a version 1 store. Its answers are read as they are.
   static Result<> upgrade(Store& store);
@@ -54,6 +55,7 @@ class Book {
   void end_hold(const SharedRecord& record);
   void save(const RequestRecord& record);
 
+  const Loop& loop_;
   Store& store_;
   const Catalogue& catalogue_;
   Callback<SharedRecord> on_outcome_;

@@ -23,6 +23,7 @@ struct RequestRecord {
   };
 
   Saved saved;
+  Instant pending_since;  // Its entry, its approval or the wallet's start, whichever was last.
   bool has_attempt = false;
   // The seal at which the ledger first called its key spent, though the member had not used it.
   std::optional<ledger::SealNumber> blocked_since;

@@ -30,6 +30,16 @@ Routes PoolPlugin::routes() const {
   return all;
 }
 
+void PoolPlugin::add_metrics(const Context& context, const AddMetric& add) const {
+  // A wallet that is catching up has not read the banks' answers yet.
+  if (!context.wallet.ready() || context.wallet.follower().self() == nullptr) return;
+  const auto& open = engine_of(context).book().payments().open();
+  const uint64_t now_ms = context.loop.unix_time_ms();
+  const uint64_t made_ms = open.empty() ? now_ms : open.begin()->second.unix_time_ms;
+  add("oldest_payment_seconds", static_cast<double>(now_ms - std::min(now_ms, made_ms)) / 1000,
+      "The age of the oldest payment, sent or received, that its bank has not decided.");
+}
+
 bool PoolPlugin::needs_amount(wallet::Operation operation) const {
   return has_amount(pool::from_wallet(operation)) &&
          !answers_a_payment(pool::from_wallet(operation));

@@ -15,6 +15,7 @@ class PoolPlugin final : public Plugin {
   std::unique_ptr<wallet::Contract> make_contract() override;
   Result<> open(Context& context) override;
   Routes routes() const override;
+  void add_metrics(const Context& context, const AddMetric& add) const override;
   bool needs_amount(wallet::Operation operation) const override;
   Result<> complete(const Context& context, Input& details,
                     wallet::Request& request) const override;

@@ -1,0 +1,138 @@
+# Prometheus rules for pledger. They need the job names of prometheus.yml, beside this file.
+# A `page` needs somebody now, and a `ticket` within a working day.
+groups:
+  - name: pledger-processes
+    rules:
+      # A dead process has no metrics, so only Prometheus's own `up` can show it.
+      - alert: PledgerDown
+        expr: up{job=~"pledger-.+"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} gives no metrics."
+          remedy: >-
+            Start it. A wallet that runs may lack its group's leader, or refuse the token, as it
+            does after a restore.
+      - alert: PledgerUnwatched
+        expr: absent(up{job=~"pledger-(validator|relay|wallet)"})
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: No part of pledger is scraped, so no other alert can fire.
+          remedy: Name the jobs pledger-validator, pledger-relay and pledger-wallet.
+      - alert: PledgerCertificateExpiring
+        expr: >-
+          {__name__=~"pledger_(validator|relay|wallet)_certificate_expiry_seconds"}
+          - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            The {{ $labels.certificate }} certificate of {{ $labels.instance }} has under 30 days left.
+          remedy: Renew it as the runbook says, and restart the process.
+
+  - name: pledger-validators
+    rules:
+      # It counts `up`, which remains when every validator is dead.
+      - alert: PledgerCannotCommit
+        expr: >-
+          count(up{job="pledger-validator"})
+          unless on () (pledger_validator_leading == 1 or pledger_validator_ready == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No validator that is scraped has a leader.
+          remedy: Run `pledger status`, which names the validators that the others wait for.
+      # Under a quarter of the failures that a whole cluster survives. Only the leader knows it.
+      - alert: PledgerLittleMargin
+        expr: >-
+          pledger_validator_may_fail < floor((pledger_validator_voters - 1) / 2) / 4
+          and pledger_validator_leading == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value }} more validators may fail."
+          remedy: Bring back those that `pledger status` shows as down, and restart no others.
+      - alert: PledgerValidatorNotReady
+        expr: pledger_validator_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is cut off, catching up, or rebuilding its shards."
+          remedy: Run `pledger status`.
+      - alert: PledgerValidatorBusy
+        expr: >-
+          sum without (answer) (rate(pledger_validator_answers_total{answer="busy"}[2m]))
+          / sum without (answer) (rate(pledger_validator_answers_total[2m])) > 0.2
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} turns away over a fifth of its calls."
+          remedy: Look for a full disk, a flood, or a machine that is slower than its peers.
+      # A forecast from less than a day would take a busy hour for the rule.
+      - alert: PledgerValidatorDiskFilling
+        expr: >-
+          pledger_validator_disk_free_bytes < 4 * pledger_validator_disk_reserve_bytes
+          or (predict_linear(pledger_validator_disk_free_bytes[1d], 7 * 86400) < 0
+              and pledger_validator_disk_free_bytes offset 1d)
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a week."
+          remedy: Enlarge it.
+      - alert: PledgerValidatorClockWrong
+        expr: pledger_validator_clock_error_seconds != 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the majority's."
+          remedy: Set it, and check the machine's time service.
+
+  - name: pledger-relays
+    rules:
+      - alert: PledgerRelayCutOff
+        expr: 2 * pledger_relay_ready_validators <= pledger_relay_validators
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no majority of working validators."
+          remedy: If the cluster can commit, run `pledger relay run --check` on that machine.
+
+  - name: pledger-wallets
+    rules:
+      # It has no `for`, since the metric is already a length of time.
+      - alert: PledgerClerksWaiting
+        expr: max_over_time(pledger_wallet_oldest_request_seconds[1m]) > 15
+        labels: {severity: page}
+        annotations:
+          summary: "A clerk of {{ $labels.instance }} has waited over 15 s for an answer."
+          remedy: >-
+            If `longest_call_seconds` is high, the ledger is slow or out of reach. Otherwise the
+            wallet needs more cores, or shares them, which lowers `proof_slots`.
+      - alert: PledgerWalletNotReady
+        expr: pledger_wallet_ready == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The clerks of {{ $labels.instance }} get no answers."
+          remedy: Its /readyz and its log say why.
+      - alert: PledgerGroupHasNoMargin
+        expr: pledger_wallet_group_may_fail == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The group of {{ $labels.instance }} stops if one more member fails."
+          remedy: Start or replace the member that is down.
+      # A group needs no backups to outlast the loss of a machine.
+      - alert: PledgerBackupOld
+        expr: pledger_wallet_backup_age_seconds > 1800 unless pledger_wallet_group_leads
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has no backup from the last half hour."
+          remedy: Set `backup_folder`, or read in the log why backups fail.
+      - alert: PledgerPaymentUndecided
+        expr: pledger_wallet_oldest_payment_seconds > 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A payment at {{ $labels.instance }} has awaited its bank for over a day."
+          remedy: Have the bank's clerks accept or return it.

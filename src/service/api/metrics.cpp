@@ -1,0 +1,95 @@
+#include "service/api/metrics.h"
+
+#include <prometheus/text_serializer.h>
+
+#include <limits>
+
+namespace pledger::service {
+namespace {
+
+double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+// A large file takes long on a healthy wallet, and gives way to single requests, so only those
+// count.
+Duration longest_wait_of_a_clerk(const Context& context) {
+  const Instant now = context.loop.now();
+  Instant earliest = now;
+  for (const auto& [ticket, record] : context.wallet.pending()) {
+    if (record->saved.file == 0) earliest = std::min(earliest, record->pending_since);
+  }
+  return now - earliest;
+}
+
+class MetricsChannel final : public Channel {
+ public:
+  MetricsChannel(std::unique_ptr<Channel> channel, std::string more)
+      : channel_(std::move(channel)), more_(std::move(more)) {}
+
+  void send(net::HttpReply reply) override {
+    if (reply.status == 200) reply.body.push_back(net::share(more_));
+    channel_->send(std::move(reply));
+  }
+  void begin_stream(net::Headers headers) override { channel_->begin_stream(std::move(headers)); }
+  bool write(std::string_view chunk) override { return channel_->write(chunk); }
+  bool is_open() const override { return channel_->is_open(); }
+
+ private:
+  std::unique_ptr<Channel> channel_;
+  std::string more_;
+};
+
+}  // namespace
+
+std::string metrics_text(Context& context) {
+  std::vector<prometheus::MetricFamily> families;
+  const auto add = [&](const std::string& name, double value, std::string help) {
+    using enum prometheus::MetricType;
+    families.push_back({"pledger_wallet_" + name,
+                        std::move(help),
+                        name.ends_with("_total") ? Counter : Gauge,
+                        {{.counter = {value}, .gauge = {value}}}});
+  };
+  wallet::Wallet& wallet = context.wallet;
+  const wallet::Counters& counters = wallet.counters();
+  const wallet::Progress progress = wallet.follower().progress();
+  add("ready", !context.health.problem(), "Whether /readyz answers 200.");
+  add("restored", context.restore.is_unconfirmed(), "Whether a restore awaits confirmation.");
+  add("access_recorded", context.marks.are_recorded(),
+      "Whether the ledger has a mark of every change of clerks and policy.");
+  add("fault", wallet.fault().has_value(), "Whether it needs an operator.");
+  const std::optional<Duration> backup_age = context.backups.age();
+  add("backup_age_seconds",
+      backup_age ? seconds(*backup_age) : std::numeric_limits<double>::infinity(),
+      "The age of the newest backup in backup_folder. It is infinite if there is none.");
+  add("backup_failing", context.backups.status().problem.has_value(),
+      "Whether the last scheduled backup failed.");
+  add("position", progress.reached, "The ledger records that it has read.");
+  add("confirmed_position", progress.confirmed, "The ledger records that a quorum confirmed.");
+  add("pending_requests", wallet.pending().size(), "Requests with no answer yet.");
+  add("requests_awaiting_approval", wallet.held().size(), "Requests that wait for a second clerk.");
+  add("oldest_request_seconds", seconds(longest_wait_of_a_clerk(context)),
+      "How long the oldest pending request has waited since its entry or approval, files apart.");
+  add("longest_call_seconds", seconds(wallet.client().longest_wait()),
+      "How long the oldest open call to the validators has waited.");
+  add("answers_total", counters.committed + counters.refused, "Requests that got their answer.");
+  add("transactions_total", counters.transactions, "Transactions that committed.");
+  add("proofs_total", counters.proofs, "Proofs started.");
+  add("proof_slots", context.proving.slots(),
+      "How many proofs it makes at once. It falls when proofs run long.");
+  add("proofs_again_total", counters.proofs_again, "Proofs whose transaction did not commit.");
+  add("proof_faults_total", counters.faults, "Proofs that failed or were called invalid.");
+  add("envelopes_total", wallet.client().counts().envelopes,
+      "Calls sent, with hedges and retries.");
+  add("busy_answers_total", wallet.client().counts().busy, "Times that a validator was busy.");
+  for (const auto& plugin : context.plugins.all()) plugin->add_metrics(context, add);
+  return prometheus::TextSerializer().Serialize(families);
+}
+
+std::unique_ptr<Channel> with_process_metrics(std::unique_ptr<Channel> channel,
+                                              const net::Expiries& certificates,
+                                              const std::string& more) {
+  return std::make_unique<MetricsChannel>(std::move(channel),
+                                          net::process_metrics("wallet", certificates) + more);
+}
+
+}  // namespace pledger::service

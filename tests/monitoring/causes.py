@@ -1,0 +1,172 @@
+"""Gives each shipped alert its cause on a running cluster, and loads a healthy one.
+
+Every story has a cluster and a Prometheus of its own, and they run at once. The rules and the
+intervals are the shipped ones, so it takes about eight minutes. Name stories to run only those.
+"""
+
+import itertools
+import sys
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+from threading import Event
+from typing import Any
+
+from local_cluster import pledger
+from promises.processes import wrong_clock
+from promises.program import PLEDGER, configure, run
+from watched import ALERTS, BANK, GROUP, MILL, Watched
+
+DAY_S = 86400
+WATCH_S = 390  # The longest `for`, and time to scrape and to evaluate.
+
+
+@dataclass
+class Story:
+    fires: set[str]
+    cause: Callable[[Watched], object] = lambda _: None
+    options: dict[str, Any] = field(default_factory=dict)
+
+
+def order(operation: str, ref: str, **more: str) -> dict[str, str]:
+    return {"operation": operation, "ref": ref, "amount": "1", **more}
+
+
+def stop(*names: str) -> Callable[[Watched], object]:
+    return lambda watched: [watched.cluster.run("stop", "--only", name) for name in names]
+
+
+def restart_with_clock(watched: Watched, name: str, offset_s: int) -> None:
+    stop(name)(watched)
+    run(*wrong_clock(offset_s), PLEDGER, "cluster", "start", watched.folder, "--only", name)
+
+
+def leave_a_payment(watched: Watched) -> None:
+    watched.admin(MILL)("drawAndPay", {"ref": "a", "amount": "1", "counterparty": BANK}, wait=60)
+    restart_with_clock(watched, f"wallets/{BANK}", 2 * DAY_S)
+
+
+def overload_a_wallet(watched: Watched) -> None:
+    mill = watched.admin(MILL)
+    with ThreadPoolExecutor(8) as clerks:
+        list(clerks.map(partial(mill, "enterRequest"), (order("draw", f"{n}") for n in range(900))))
+
+
+def fill_the_disks(watched: Watched) -> None:
+    for folder in watched.folder.glob("validators/*"):
+        stop(f"validators/{folder.name}")(watched)
+        configure(folder / "validator.toml", disk_reserve_mib=2**30)
+    watched.cluster.run("start")
+    watched.admin(MILL)("enterRequest", order("draw", "a"))
+
+
+def age_a_certificate(folder: Path) -> None:
+    """The relay's is issued a year ago, by an office that has to be as old."""
+    office, relay = folder / "old-office.pem", folder / "relays/00"
+    long_ago = [*wrong_clock(-380 * DAY_S), PLEDGER, "certificate"]
+    run(*long_ago, "authority", office, "--name=office", "--public", folder / "old-office.crt")
+    (relay / "relay.pem").unlink()
+    run(*long_ago, "issue", relay / "relay.pem", "--authority", office, "--name=relay",
+        "--host=127.0.0.1")
+    for config in folder.glob("wallets/*/wallet.toml"):
+        configure(config, relay_authority=str(folder / "old-office.crt"))
+
+
+def restore_a_wallet(watched: Watched) -> None:
+    stop(f"wallets/{MILL}")(watched)
+    pledger("wallet", "reset-admin", "--restored", "--config",
+            watched.folder / "wallets" / MILL / "wallet.toml")
+    watched.cluster.run("start")
+
+
+def work_hard(watched: Watched) -> None:
+    """Clerks draw and repay without pause beside a large file, and one request awaits approval."""
+    ended, refs = Event(), itertools.count()
+    watched.callback(ended.set)
+    mill = watched.admin(MILL)
+    mill("setPolicy", {"approval_above": "100"})
+    mill("enterRequest", order("draw", "large") | {"amount": "101"})
+    rows = "".join(f"row-{n},draw,1\n" for n in range(10_000))
+    file = watched.folder / "rows.csv"
+    file.write_text("reference,operation,amount\n" + rows)
+
+    def clerk(party: str) -> None:
+        wallet = watched.admin(party)
+        while not ended.is_set():
+            ref = f"{next(refs)}"
+            for operation in ("draw", "repay"):
+                answer = wallet("enterRequest", order(operation, ref), wait=60)
+                assert answer["status"] == "committed", answer
+
+    with ThreadPoolExecutor(100) as pool:
+        jobs = [pool.submit(clerk, party) for party in [MILL, GROUP] * 45]
+        upload = pool.submit(pledger, "import", file, "--login", mill.login_file)
+        time.sleep(WATCH_S)
+        ended.set()
+    upload.result()
+    for job in jobs:
+        job.result()
+    for what, query in {
+        "requests a second": "sum(rate(pledger_wallet_answers_total[5m]) "
+                             "unless pledger_wallet_group_leads == 0)",
+        "s at most for a clerk": "max(max_over_time(pledger_wallet_oldest_request_seconds[1h]))",
+    }.items():
+        print(f"healthy: {float(watched.samples(query)[0]['value'][1]):.1f} {what}")
+
+
+def set_wallets(**settings: object) -> Callable[[Path], object]:
+    def prepare(folder: Path) -> None:
+        for config in folder.glob("wallets/*/wallet.toml"):
+            configure(config, **settings)
+    return prepare
+
+
+VALIDATORS = [f"validators/0{number}" for number in range(3)]
+NO_LEDGER = {"Down", "CannotCommit", "RelayCutOff", "WalletNotReady"}
+STORIES = {
+    "healthy": Story(set(), work_hard, {"group": True, "validators": 5, "proving_ms": 1000,
+                                        "prepare": set_wallets(provers=3)}),
+    "dead-cluster": Story(NO_LEDGER, stop(*VALIDATORS)),
+    "no-quorum": Story(NO_LEDGER | {"ValidatorNotReady"}, stop(*VALIDATORS[1:])),
+    "dead-validator": Story({"Down", "LittleMargin"}, stop(VALIDATORS[0])),
+    "dead-relay": Story({"Down", "WalletNotReady"}, stop("relays/00")),
+    "dead-wallet": Story({"Down"}, stop(f"wallets/{MILL}")),
+    "restored-wallet": Story({"Down"}, restore_a_wallet),
+    "dead-member": Story({"Down", "GroupHasNoMargin"}, stop(f"wallets/{GROUP}@1"), {"group": True}),
+    "slow-wallet": Story({"ClerksWaiting"}, overload_a_wallet,
+                         {"proving_ms": 4000, "prepare": set_wallets(provers=1)}),
+    "full-disks": Story({"ValidatorDiskFilling", "ValidatorBusy", "WalletNotReady",
+                         "ClerksWaiting"}, fill_the_disks),
+    "wrong-clock": Story({"ValidatorClockWrong"},
+                         lambda watched: restart_with_clock(watched, VALIDATORS[2], 3600)),
+    "old-certificate": Story({"CertificateExpiring"}, options={"prepare": age_a_certificate}),
+    "no-backups": Story({"BackupOld"}, options={"prepare": set_wallets(backup_folder="")}),
+    "old-payment": Story({"PaymentUndecided"}, leave_a_payment),
+    "wrong-jobs": Story({"Unwatched"}, options={"job_prefix": "my-"}),
+}
+
+
+def tell(name: str) -> bool:
+    story = STORIES[name]
+    with Watched(**story.options) as watched:
+        watched.await_all_up()
+        started = time.monotonic()
+        story.cause(watched)
+        time.sleep(max(0.0, started + WATCH_S - time.monotonic()))
+        fired = watched.fired()
+    wanted = "" if fired == story.fires else f", BUT IT SHOULD BE {sorted(story.fires)}"
+    print(f"{name}: {sorted(fired)} fired{wanted}", flush=True)
+    return fired == story.fires
+
+
+def main() -> int:
+    assert set().union(*(story.fires for story in STORIES.values())) == ALERTS
+    with ThreadPoolExecutor(len(STORIES)) as pool:
+        return 0 if all(list(pool.map(tell, sys.argv[1:] or STORIES))) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,137 @@
+"""The shipped alerts on made-up series, and against the metrics that real processes give.
+
+scripts/alerts shows them firing on running clusters, which takes too long for every change.
+"""
+
+import re
+import tempfile
+import unittest
+from dataclasses import dataclass
+from pathlib import Path
+
+import yaml
+
+from local_cluster import eventually, pledger
+from promises.program import run
+from watched import ALERTS, RULES, Watched
+
+DAY = 86400
+Metrics = dict[str, object]
+VALIDATOR: Metrics = {
+    "leading": 0, "ready": 1, "may_fail": 0, "voters": 60, "clock_error_seconds": 0,
+    "disk_free_bytes": 10**11, "disk_reserve_bytes": 2**30,
+    'answers_total{answer="judged"}': "0+1000x", 'answers_total{answer="busy"}': "0+10x"}
+WALLET: Metrics = {"ready": 1, "oldest_request_seconds": 3, "oldest_payment_seconds": 3600,
+                   "backup_age_seconds": 900}
+HEALTHY: dict[tuple[str, str], Metrics] = {
+    ("validator", "leader"): VALIDATOR | {"leading": 1, "may_fail": 29},
+    ("validator", "follower"): VALIDATOR,
+    ("relay", "relay"): {"validators": 60, "ready_validators": 60},
+    ("wallet", "wallet"): WALLET,
+    ("wallet", "member"): WALLET | {"backup_age_seconds": "+Inf", "group_leads": 0,
+                                    "group_may_fail": 1},
+}
+DOWN = None
+
+
+@dataclass
+class Case:
+    """`changes` has each instance's metrics that differ from HEALTHY, in promtool's notation."""
+    fires: set[str]
+    changes: dict[str, Metrics | None]
+    minutes: int = 10
+    step_s: int = 15
+
+
+def cases() -> dict[str, Case]:
+    expiry = 'certificate_expiry_seconds{certificate="server"}'
+    days = {"minutes": 25 * 60, "step_s": 60}
+    return {
+        "a busy day": Case(set(), {}),
+        "an election": Case(set(), {"leader": {"leading": "1x38 0 0", "ready": "1x38 0 0"},
+                                    "follower": {"ready": "1x38 0 0"}}),
+        "a lost site": Case({"Down"}, {"follower": DOWN, "leader": {"may_fail": 9},
+                                       "relay": {"ready_validators": 40}}),
+        "a leader that is not scraped": Case({"Down"}, {"leader": DOWN}),
+        "every validator dead": Case({"Down", "CannotCommit"}, {"leader": DOWN, "follower": DOWN}),
+        "no quorum": Case({"Down", "CannotCommit", "ValidatorNotReady"},
+                          {"leader": DOWN, "follower": {"ready": 0}}),
+        "a dead wallet": Case({"Down"}, {"wallet": DOWN}),
+        "a dead relay": Case({"Down"}, {"relay": DOWN}),
+        "sixty with little margin": Case({"LittleMargin"}, {"leader": {"may_fail": 7}}),
+        "three with none": Case({"LittleMargin"}, {"leader": {"voters": 3, "may_fail": 0}}),
+        "three that are whole": Case(set(), {"leader": {"voters": 3, "may_fail": 1}}),
+        "a lone validator": Case(set(), {"leader": {"voters": 1, "may_fail": 0}}),
+        "overload": Case({"ValidatorBusy"},
+                         {"follower": {'answers_total{answer="busy"}': "0+500x"}}),
+        "a small disk": Case({"ValidatorDiskFilling"}, {"leader": {"disk_free_bytes": 2**31}}),
+        "a busy hour": Case(set(), {"leader": {"disk_free_bytes": "1e11-1e8x"}}, minutes=60),
+        "days to full": Case({"ValidatorDiskFilling"},
+                             {"leader": {"disk_free_bytes": "1e11-2e7x"}}, **days),
+        "weeks to full": Case(set(), {"leader": {"disk_free_bytes": "1e11-2e6x"}}, **days),
+        "a slow clock": Case({"ValidatorClockWrong"}, {"follower": {"clock_error_seconds": -90}}),
+        "a relay with half": Case({"RelayCutOff"}, {"relay": {"ready_validators": 30}}),
+        "one wait of 53 s": Case({"ClerksWaiting"},
+                                 {"wallet": {"oldest_request_seconds": "0x35 0 15 30 45 0"}}),
+        "a wallet at fault": Case({"WalletNotReady"}, {"wallet": {"ready": 0}}),
+        "a group of two": Case({"GroupHasNoMargin"}, {"member": {"group_may_fail": 0}}),
+        "no backups": Case({"BackupOld"}, {"wallet": {"backup_age_seconds": "+Inf"}}),
+        "an old payment": Case({"PaymentUndecided"}, {"wallet": {"oldest_payment_seconds": 1e5}}),
+        "a month to renew": Case(set(), {"relay": {expiry: 31 * DAY}}),
+        "days to renew": Case({"CertificateExpiring"}, {
+            instance: {expiry: 29 * DAY} for instance in ("leader", "relay", "wallet")}),
+    }
+
+
+def series_of(case: Case) -> list[dict[str, str]]:
+    steps = case.minutes * 60 // case.step_s
+    series = []
+    for (part, instance), healthy in HEALTHY.items():
+        changes = case.changes.get(instance, {})
+        metrics: Metrics = {"up": 0} if changes is None else {"up": 1} | {
+            f"pledger_{part}_{name}": value for name, value in {**healthy, **changes}.items()}
+        for metric, value in metrics.items():
+            name, _, labels = metric.rstrip("}").partition("{")
+            values = (f"{value}{steps}" if str(value).endswith("x")
+                      else str(value) if " " in str(value) else f"{value} " * (steps + 1))
+            series.append({"series": f'{name}{{job="pledger-{part}",instance="{instance}",'
+                                     f"{labels}}}", "values": values})
+    return series
+
+
+class RulesTest(unittest.TestCase):
+    def expect(self, case: Case, series: list[dict[str, str]]) -> None:
+        firing = [{"labels": f'{{alertname="Pledger{name}"}}', "value": 1} for name in case.fires]
+        test = {"interval": f"{case.step_s}s", "input_series": series,
+                "promql_expr_test": [{"expr": 'group by (alertname) (ALERTS{alertstate="firing"})',
+                                      "eval_time": f"{case.minutes}m", "exp_samples": firing}]}
+        with tempfile.NamedTemporaryFile("w", suffix=".yml") as file:
+            yaml.dump({"rule_files": [str(RULES)], "evaluation_interval": f"{case.step_s}s",
+                       "tests": [test]}, file)
+            run("promtool", "test", "rules", Path(file.name))
+
+    def test_each_trouble_fires_its_alerts_and_no_others(self) -> None:
+        for name, case in cases().items():
+            with self.subTest(name):
+                self.expect(case, series_of(case))
+        self.expect(Case({"Unwatched"}, {}), [{"series": 'up{job="ledger"}', "values": "1x40"}])
+        self.assertEqual({"Unwatched"}.union(*(case.fires for case in cases().values())), ALERTS)
+
+    def test_the_example_scrapes_every_metric_that_a_rule_names(self) -> None:
+        with Watched(group=True, scrape_interval="1s") as watched:
+            for metric in set(re.findall(r"pledger_[a-z]\w+", RULES.read_text())):
+                eventually(lambda: watched.query(metric), metric)
+            watched.await_all_up()
+            certificates = watched.query('{__name__=~".+_expiry_seconds"} - time() > 390 * 86400')
+            self.assertEqual({(one["job"], one["certificate"]) for one in certificates}, {
+                ("pledger-validator", "server"), ("pledger-relay", "server"),
+                ("pledger-relay", "office"), ("pledger-wallet", "server"),
+                ("pledger-wallet", "member"), ("pledger-wallet", "office")})
+            releases = [one["release"] for one in watched.query('{__name__=~".+_release_info"}')]
+            release = pledger("--version").stdout.split()[1]
+            self.assertEqual(releases, [release] * len(watched.query("up")))
+            self.assertIn(f"run release {release}.", watched.cluster.run("status"))
+
+
+if __name__ == "__main__":
+    unittest.main()
