@@ -74,7 +74,7 @@ BENCHMARK(find_by_tag)->ArgsProduct({{40, 3040}, {1, 500, 5000}});
 void find_by_trial_decryption(benchmark::State& state) {
   const crypto::Key mine = crypto::random_key();
   const crypto::ExchangeKey one_time = crypto::exchange_key(crypto::random_key());
-  const ledger::PeerBox box(ledger::kPeerBoxBytes);
+  const ledger::PeerBox box{};
   for ([[maybe_unused]] auto _ : state) {
     benchmark::DoNotOptimize(crypto::decrypt(*crypto::shared_key(mine, one_time), 0, box));
   }

@@ -18,22 +18,20 @@ constexpr bool is_known(Format format) { return format == Format::v1 || format =
 inline constexpr size_t kNullifiersPerTx = 6;
 inline constexpr size_t kNotesPerTx = 3;
 inline constexpr size_t kMaxTranscriptBytes = 1024;
+inline constexpr size_t kPeerBoxBytes = 176;  // Every wallet reads this of every transaction.
 
 // In format 2.
 inline constexpr size_t kRequestKeyBytes = 10;
 inline constexpr size_t kRequestKeysPerTx = 64;
 inline constexpr size_t kOwnBoxBytes = 1600;
-inline constexpr size_t kPeerBoxBytes = 176;  // Every wallet reads this of every transaction.
 
 struct Shape {
   size_t request_keys = 0;
   size_t own_box_bytes = 0;
-  size_t peer_box_bytes = 0;
 };
 
 constexpr Shape shape_of(Format format) {
-  return format == Format::v1 ? Shape{0, 528, 176}
-                              : Shape{kRequestKeysPerTx, kOwnBoxBytes, kPeerBoxBytes};
+  return format == Format::v1 ? Shape{0, 528} : Shape{kRequestKeysPerTx, kOwnBoxBytes};
 }
 
 }  // namespace pledger::ledger

@@ -34,7 +34,6 @@ inline Transaction transaction(uint64_t serial, const Anchor& anchor, Transcript
                       .format = format};
   const Shape shape = shape_of(format);
   statement.own_box.resize(shape.own_box_bytes);
-  statement.delivery.peer_box.resize(shape.peer_box_bytes);
   statement.keys.resize(shape.request_keys);
   for (size_t slot = 0; slot < shape.request_keys; ++slot) {
     const auto hash = crypto::hash<Nullifier>("sample.key", serial, slot);

@@ -53,10 +53,7 @@ struct ScanRow {
   Delivery delivery;
   Format format = kCurrentFormat;
 
-  static void layout(auto& self, Format format, auto&& fields) {
-    fields(self.leaf);
-    Delivery::layout(self.delivery, format, fields);
-  }
+  static void layout(auto& self, Format, auto&& fields) { fields(self.leaf, self.delivery); }
 };
 
 struct DetailRow {

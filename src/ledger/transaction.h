@@ -13,9 +13,9 @@ using Tag = Blob<8, struct TagTag>;
 // Stands for one request. The ledger accepts it only once within the window of roots.
 using RequestKey = Blob<kRequestKeyBytes, struct RequestKeyTag>;
 using RequestKeys = std::vector<RequestKey>;
-// Each box has exactly the size that shape_of gives.
-using OwnBox = Bytes;
-using PeerBox = Bytes;
+using OwnBox = Bytes;  // Of exactly the size that shape_of gives.
+// Every wallet decodes one for every transaction, so it must not need an allocation.
+using PeerBox = std::array<uint8_t, kPeerBoxBytes>;
 using Proof = Blob<192, struct ProofTag>;
 
 // The sealed root that a transaction's inputs are proved against.
@@ -30,13 +30,8 @@ struct Delivery {
   Salt salt;
   Tag own_tag;
   Tag peer_tag;
-  PeerBox peer_box;
+  PeerBox peer_box{};
   bool operator==(const Delivery&) const = default;
-
-  static void layout(auto& self, Format format, auto&& fields) {
-    fields(self.salt, self.own_tag, self.peer_tag,
-           Fixed{self.peer_box, shape_of(format).peer_box_bytes});
-  }
 };
 
 // Everything that a proof binds. All contracts share this shape; only transcripts differ.
@@ -55,7 +50,7 @@ struct Statement {
   static void layout(auto& self, Format format, auto&& fields) {
     const Shape shape = shape_of(format);
     fields(self.contract, self.anchor, self.transcript, self.nullifiers, self.notes);
-    Delivery::layout(self.delivery, format, fields);
+    fields(self.delivery);
     fields(Fixed{self.own_box, shape.own_box_bytes}, Fixed{self.keys, shape.request_keys});
   }
 };

@@ -164,7 +164,7 @@ Result<Boxes> encrypt_boxes(const Secrets& secrets, const OwnRecord& record,
   }
   const size_t taken = std::min(ledger::kOwnBoxBytes, sizeof(MaskedSize) + attachment.size());
   const Result<Bytes> own = encrypt_padded(own_key, pack(record), ledger::kOwnBoxBytes - taken);
-  Result<Bytes> peer = encrypt_padded(peer_key, pack(for_peer), ledger::kPeerBoxBytes);
+  const Result<Bytes> peer = encrypt_padded(peer_key, pack(for_peer), ledger::kPeerBoxBytes);
   PLEDGER_TRY(own);
   PLEDGER_TRY(peer);
 
@@ -172,7 +172,7 @@ Result<Boxes> encrypt_boxes(const Secrets& secrets, const OwnRecord& record,
   own_box.raw(encode(static_cast<MaskedSize>(attachment.size() ^ mask_of(own_key))));
   own_box.raw(*own);
   own_box.raw(attachment);
-  return Boxes{own_box.take(), std::move(*peer)};
+  return Boxes{own_box.take(), decode<ledger::PeerBox>(*peer).value()};
 }
 
 std::optional<OwnTransaction> open_own(const Scope& scope, const Registry& registry,

@@ -50,7 +50,7 @@ MadeNotes make_notes_of_format1(const Secrets& secrets, Owner sender, const OwnR
 
 struct Boxes {
   ledger::OwnBox own;
-  ledger::PeerBox peer;
+  ledger::PeerBox peer{};
 };
 // Fails with `bad_plan` if a record is too large for its box.
 Result<Boxes> encrypt_boxes(const Secrets& secrets, const OwnRecord& record,

@@ -137,7 +137,7 @@ Result<Framed> assemble(const Scope& scope, const Frame& frame, const ledger::An
                  .nullifiers = *nullifiers,
                  .notes = made.commitments,
                  .delivery = {frame.salt, tag_of(secrets.own.tag_key(), frame.salt),
-                              tag_of(peer->tag_key(), frame.salt), std::move(boxes->peer)},
+                              tag_of(peer->tag_key(), frame.salt), boxes->peer},
                  .own_box = std::move(boxes->own),
                  .keys = request_keys(scope, key, nullifiers->front(), frame.requests)},
                 std::move(made.kept)};
