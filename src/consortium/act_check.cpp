@@ -17,14 +17,20 @@ auto bad_act(const std::string& why) {
                   "ledger, and tell the other members");
 }
 
-// What keeps single amounts closed.
-Bytes guards_of_the_sum(const ledger::Fields& fields) {
-  const ledger::ContractId& pool = pool::contract();
+Bytes sum_named_in(const ledger::Fields& fields) {
   const pool::Terms terms =
-      pool::decode_terms(fields.value(pool, pool::kTermsField)).value_or(pool::Terms{});
-  return encode(terms.sum_key, terms.sum_field, fields.entries(pool, pool::kOpenersField),
-                fields.entries(pool, pool::kOpeningIntervalField),
-                fields.entries(pool, kClosedSumsField), fields.entries(pool, kDeparturesField));
+      pool::decode_terms(fields.value(pool::contract(), pool::kTermsField)).value_or(pool::Terms{});
+  return encode(terms.sum_key, terms.sum_field);
+}
+
+// These keep single amounts closed.
+bool keeps_guards_of_the_sum(const ledger::Fields& before, const ledger::Fields& after) {
+  const auto keeps = [&](const ledger::FieldName& field) {
+    return before.agrees_on(after, pool::contract(), field);
+  };
+  return (keeps(pool::kTermsField) || sum_named_in(before) == sum_named_in(after)) &&
+         keeps(pool::kOpenersField) && keeps(pool::kOpeningIntervalField) &&
+         keeps(kClosedSumsField) && keeps(kDeparturesField);
 }
 
 // Acts that share a seal change different things, so each is made again from the seal before.
@@ -45,7 +51,7 @@ Result<> rebuild(const PublicView& view, const ledger::Fields& after,
 Result<> check_acts(const ledger::LedgerId& ledger, const ledger::Fields& before,
                     const ledger::Fields& after, std::span<const ledger::ActNotice> acts) {
   // An act that is made again below changes them only as a new sum may.
-  if (acts.empty() && guards_of_the_sum(before) != guards_of_the_sum(after)) {
+  if (acts.empty() && !keeps_guards_of_the_sum(before, after)) {
     return bad_act(
         "an act has changed the key of the pool's total, its openers or its interval, so single "
         "amounts could be read");

@@ -37,6 +37,16 @@ std::vector<FieldChange> Fields::entries() const {
   return all;
 }
 
+bool Fields::agrees_on(const Fields& other, const ContractId& contract,
+                       const FieldName& field) const {
+  const Name name{contract, field};
+  const auto ours = fields_.find(name);
+  const auto theirs = other.fields_.find(name);
+  if (ours == fields_.end() || theirs == other.fields_.end())
+    return ours == fields_.end() && theirs == other.fields_.end();
+  return ours->second == theirs->second || *ours->second == *theirs->second;
+}
+
 void Fields::apply(const FieldChange& change) {
   const Name name{change.key.contract, change.key.field};
   auto& shared = fields_[name];

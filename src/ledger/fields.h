@@ -35,6 +35,8 @@ class Fields {
   std::vector<FieldChange> entries(const ContractId& contract, const FieldName& field) const;
   // The changes that build this state from nothing.
   std::vector<FieldChange> entries() const;
+  // Whether the field has the same entries in both. It is quick if the copies still share it.
+  bool agrees_on(const Fields& other, const ContractId& contract, const FieldName& field) const;
 
   void apply(const FieldChange& change);
 
