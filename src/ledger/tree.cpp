@@ -59,6 +59,8 @@ TreePath Frontier::edge() const {
   return nodes;
 }
 
-Root Frontier::root() const { return {grow(*this, kTreeDepth - 1, edge().back()).bytes}; }
+Root Frontier::root_above(const TreePath& edge) const {
+  return {grow(*this, kTreeDepth - 1, edge.back()).bytes};
+}
 
 }  // namespace pledger::ledger

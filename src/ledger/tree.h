@@ -30,7 +30,8 @@ struct Frontier {
   void append(const TreeHash& leaf, const Observer& observer = {});
   // For each level, the node that holds the first free position, padded with empty subtrees.
   TreePath edge() const;
-  Root root() const;
+  Root root() const { return root_above(edge()); }
+  Root root_above(const TreePath& edge) const;
   bool operator==(const Frontier&) const = default;
 };
 

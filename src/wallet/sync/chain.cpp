@@ -46,7 +46,8 @@ Result<SharedSeal> Chain::append(FetchedSeal seal, SharedSeal skipped_through) {
   PLEDGER_CHECK(!needs_genesis_);
   TreeStep tree(last_ ? last_->tree.frontier() : ledger::Frontier());
   for (const ledger::ScanRow& row : seal.scan.rows) tree.append(row.leaf);
-  PLEDGER_TRY(check(seal.header, tree.frontier()));
+  tree.finish();
+  PLEDGER_TRY(check(seal.header, tree));
   const std::vector<ledger::ActNotice> acts = seal.scan.acts;
   auto view = view_after(ledger_, last_, std::move(seal), std::move(tree));
   PLEDGER_TRY(view);
@@ -57,11 +58,11 @@ Result<SharedSeal> Chain::append(FetchedSeal seal, SharedSeal skipped_through) {
   return last_;
 }
 
-Result<> Chain::check(const ledger::SealHeader& header, const ledger::Frontier& grown) {
+Result<> Chain::check(const ledger::SealHeader& header, const TreeStep& grown) {
   if (header.number != next() || header.previous != claims_.last_hash()) {
     return fail("bad_seal", "it does not follow the seal before it");
   }
-  if (grown.size != header.end || grown.root() != header.root) {
+  if (grown.frontier().size != header.end || grown.root() != header.root) {
     return fail("bad_seal", "its leaves do not give its root");
   }
   return claims_.check_next(ledger::hash_of(header));

@@ -36,7 +36,7 @@ class Chain {
  private:
   ledger::SealNumber number() const { return last_ ? last_->header.number : 0; }
   Result<SharedSeal> append(FetchedSeal seal, SharedSeal skipped_through);
-  Result<> check(const ledger::SealHeader& header, const ledger::Frontier& grown);
+  Result<> check(const ledger::SealHeader& header, const TreeStep& grown);
 
   ledger::LedgerId ledger_;
   ledger::ActCheck check_acts_;

@@ -23,7 +23,6 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
                 .tree = std::move(tree),
                 .fields = before ? before->fields : ledger::Fields()};
   view.tags = notes::tags_of(view.rows);
-  view.tree.finish();
   for (const ledger::FieldChange& change : view.changes) view.fields.apply(change);
   const bool has_new_members = !before || notes::Registry::is_outdated_by(view.changes);
   const auto members = has_new_members ? notes::Registry::read(view.fields) : before->members;

@@ -30,6 +30,7 @@ class TreeStep {
 
   ledger::Position first() const { return before_.size; }
   const ledger::Frontier& frontier() const { return after_; }
+  ledger::Root root() const { return after_.root_above(edge_); }
 
   bool is_complete(const NodeId& node) const { return node.end() <= after_.size; }
   // A node that this step completed, or a left sibling of one of its leaves' ancestors.
