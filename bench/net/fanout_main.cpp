@@ -22,12 +22,11 @@ using namespace std::chrono_literals;
 
 constexpr Duration kSealGap = 250ms;
 constexpr uint32_t kSealsPerSecond = 1s / kSealGap;
-// Like a wallet, a reader has polls out for the next two seals.
-constexpr ledger::SealNumber kPollsAtOnce = 2;
 
 struct Options {
   std::filesystem::path program;
   uint32_t readers = 3040;
+  uint32_t polls = 2;
   uint32_t scan_bytes = 100'000;
   uint32_t seconds = 10;
   uint32_t warm_up_seconds = 6;
@@ -51,8 +50,8 @@ struct Tally {
 // Some of the readers, on one loop.
 class Crowd {
  public:
-  Crowd(const StandInFeed& feed, Window window, Tally& tally)
-      : feed_(feed), window_(window), tally_(tally) {}
+  Crowd(const StandInFeed& feed, uint32_t polls, Window window, Tally& tally)
+      : feed_(feed), polls_(polls), window_(window), tally_(tally) {}
   ~Crowd() { loop_.stop(); }
 
   void join(const net::Address& relay, const net::Tls& tls, Duration delay) {
@@ -60,7 +59,7 @@ class Crowd {
         net::HttpClient::open(loop_, {.server = relay, .tls = tls, .http2 = true}));
     loop_.after(delay, [this, &client] {
       const ledger::SealNumber next = std::min(feed_.last() + 1, window_.first);
-      for (auto seal = next; seal < next + kPollsAtOnce; ++seal) poll(client, seal);
+      for (auto seal = next; seal < next + polls_; ++seal) poll(client, seal);
     });
   }
 
@@ -93,10 +92,11 @@ class Crowd {
       lags_.push_back(loop_.now() - feed_.published(seal).at);
       ++tally_.counted;
     }
-    poll(client, seal + kPollsAtOnce);
+    poll(client, seal + polls_);
   }
 
   const StandInFeed& feed_;
+  const uint32_t polls_;
   const Window window_;
   Tally& tally_;
   std::vector<Duration> lags_;
@@ -148,15 +148,16 @@ Result<> run(const Options& options) {
   PLEDGER_TRY(relay);
   const bool is_ready = testing::eventually([&, tls = members->issue("office").value()] {
     const auto response = net::fetch(listen, tls, {.target = "/readyz"});
-    return response && response->status == 200;
+    return !relay->is_alive() || (response && response->status == 200);
   });
-  if (!is_ready) return fail("not_ready", process::end_of_log(folder.path() / "log"));
+  if (!is_ready || !relay->is_alive())
+    return fail("not_ready", process::end_of_log(folder.path() / "log"));
 
   const ledger::SealNumber first = 2 + options.warm_up_seconds * kSealsPerSecond;
   const Window window{first, first + options.seconds * kSealsPerSecond - 1};
   Tally tally;
   std::deque<Crowd> crowds;
-  while (crowds.size() < options.loops) crowds.emplace_back(feed, window, tally);
+  while (crowds.size() < options.loops) crowds.emplace_back(feed, options.polls, window, tally);
   // They join in the first two thirds of the warm-up.
   const Duration joining = Duration(options.warm_up_seconds * 2s) / 3;
   for (uint32_t reader = 0; reader < options.readers; ++reader) {
@@ -179,7 +180,7 @@ Result<> run(const Options& options) {
   const size_t replies = tally.replies - replies_before;
 
   const size_t wanted = size_t{options.readers} * options.seconds * kSealsPerSecond;
-  testing::eventually([&] { return tally.counted + tally.wrong >= wanted; });
+  testing::eventually([&] { return tally.counted + tally.wrong >= wanted; }, 20s);
   std::vector<Duration> lags;
   for (Crowd& crowd : crowds)
     std::ranges::copy(crowd.stop_and_give_lags(), std::back_inserter(lags));
@@ -208,6 +209,8 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--program", options.program, "The pledger that runs the relay")->required();
   app.add_option("--readers", options.readers)->check(CLI::PositiveNumber);
+  app.add_option("--polls", options.polls, "That each has out. A wallet of 0.2 has 1")
+      ->check(CLI::Range(1, 8));
   app.add_option("--scan-bytes", options.scan_bytes);
   app.add_option("--seconds", options.seconds)->check(CLI::Range(1, 600));
   app.add_option("--warm-up-seconds", options.warm_up_seconds)->check(CLI::Range(1, 60));
