@@ -1,5 +1,0 @@
-if(PLEDGER_TESTS)
-  find_package(CLI11 REQUIRED)
-  add_executable(haproxy_relay main.cpp haproxy_text.cpp member_limits.cpp)
-  target_link_libraries(haproxy_relay PRIVATE pledger_relay pledger_process CLI11::CLI11)
-endif()
