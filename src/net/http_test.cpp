@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <random>
 
 #include "net/detail/channel.h"
 #include "net/http_client.h"
@@ -190,6 +191,36 @@ TEST_P(EitherVersion, HoldsManyRequestsAndAnswersThemFromAnotherThread) {
   const SharedBytes body = share(Bytes(50'000, 7));
   for (const Responder& responder : await_held(200)) responder.send({200, {}, {body}});
   for (auto& answer : answers) EXPECT_TRUE(answer.get().value().body == *body);
+}
+
+// The sizes fall on both sides of a frame's and of one write's, and the last overfills the socket.
+TEST_P(EitherVersion, RepliesOfManyPiecesArriveWholeWhileTheyShareAThreadsBuffers) {
+  options.threads = 1;
+  serve();
+  std::mt19937 random(1);
+  std::vector<std::unique_ptr<HttpClient>> clients;
+  std::vector<std::future<Result<HttpResponse>>> answers;
+  std::vector<Responder> responders;
+  while (clients.size() < 3) {
+    answers.push_back(begin(*clients.emplace_back(open({address, trust})), {.target = "/hold"}));
+    responders.push_back(await_held(1).at(0));
+  }
+  std::vector<Bytes> expected(clients.size());
+  std::vector<HttpReply> replies(clients.size());
+  for (size_t index = 0; index < clients.size(); ++index) {
+    for (const size_t size : {0, 1, 16'383, 0, 16'384, 16'385, 262'145, 6'000'000, 0}) {
+      Bytes piece(size);
+      std::ranges::generate(piece, std::ref(random));
+      expected[index].insert(expected[index].end(), piece.begin(), piece.end());
+      replies[index].body.push_back(share(std::move(piece)));
+    }
+  }
+  // No client reads until all three replies are on their way.
+  loop.call([&] {
+    for (size_t index = 0; index < clients.size(); ++index) responders[index].send(replies[index]);
+  });
+  for (size_t index = 0; index < clients.size(); ++index)
+    EXPECT_TRUE(answers[index].get().value().body == expected[index]);
 }
 
 TEST_P(EitherVersion, AStreamEndsWithItsResponder) {
