@@ -814,6 +814,34 @@ paths:
         "202": {$ref: "#/components/responses/NotRecorded"}
         default: *error
 
+  /v1/audit-trail:
+    get:
+      operationId: listAuditTrail
+      x-role: administer
+      summary: Changes of clerks, tokens and policy, and exports of the viewing key, the newest first.
+      parameters:
+        - {name: before, in: query, description: The last page's `next_before`., schema: {type: integer}}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                required: [entries, next_before]
+                properties:
+                  next_before: {type: [integer, "null"]}
+                  entries:
+                    type: array
+                    items:
+                      required: [number, time, clerk, action]
+                      properties:
+                        number: {type: integer, description: "From 1, with no gaps."}
+                        time: {type: string}
+                        clerk: {type: [string, "null"], description: Null for the operator.}
+                        action: {type: string, description: "For people, so its wording may change."}
+                      additionalProperties: false
+        default: *error
   /v1/restore/confirm:
     post:
       operationId: confirmRestore

@@ -18,7 +18,8 @@ import {
   submitButton,
   table,
 } from "./dom.js";
-import { capitalise, money, requireAmount } from "./format.js";
+import { capitalise, money, requireAmount, when } from "./format.js";
+import { pagedList } from "./pages.js";
 import { restoreCard } from "./restore.js";
 
 const roles = ["view", "enter", "approve", "administer"];
@@ -181,6 +182,21 @@ function policyCard(signal) {
   );
 }
 
+function auditTrailCard(signal) {
+  const columns = [
+    { title: "Time", cell: (entry) => when(entry.time) },
+    { title: "Who", class: "words", cell: (entry) => entry.clerk ?? h("em", {}, "The operator") },
+    { title: "What", class: "words", cell: (entry) => entry.action },
+  ];
+  const list = pagedList(
+    signal,
+    "audit-trail",
+    (before) => get("/v1/audit-trail", { before, limit: 20 }),
+    ({ entries }) => table(columns, entries, "Nothing has been changed yet."),
+  );
+  return card("Audit trail", list.element);
+}
+
 export function clerksScreen(session, signal) {
   const staff = staffCard(signal);
   return [
@@ -188,5 +204,6 @@ export function clerksScreen(session, signal) {
     staff.element,
     h("div", { class: "pair" }, addCard(staff.refresh), policyCard(signal)),
     backupsCard(signal),
+    auditTrailCard(signal),
   ];
 }

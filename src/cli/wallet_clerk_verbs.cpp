@@ -153,6 +153,23 @@ void add_confirm_restore(CLI::App& wallet) {
   on_call(*verb, [is_sure](const Caller& caller) { return confirm_restore(caller, *is_sure); });
 }
 
+Result<> print_audit_trail(const Caller& caller) {
+  json all = json::array();
+  for (json before = INT64_MAX; !before.is_null();) {
+    const auto page = caller.api.get("/v1/audit-trail?limit=1000&before=" + before.dump());
+    PLEDGER_TRY(page);
+    std::ranges::copy(page->at("entries"), std::back_inserter(all));
+    before = page->at("next_before");
+  }
+  return caller.print(json{{"entries", std::move(all)}}, [](const json& trail) {
+    for (const json& entry : trail["entries"]) {
+      fmt::print("{} {} {}\n", text_of(entry, "time"),
+                 entry["clerk"].is_null() ? "(operator)" : text_of(entry, "clerk"),
+                 text_of(entry, "action"));
+    }
+  });
+}
+
 }  // namespace
 
 void add_clerk_verbs(CLI::App& wallet) {
@@ -169,6 +186,8 @@ void add_clerk_verbs(CLI::App& wallet) {
   add_bodiless(clerks, "remove", "Remove a clerk, who is signed out at once", "DELETE", "");
   add_bodiless(clerks, "token", "Print a new API token, which ends the last", "POST", "/token");
   add_bodiless(clerks, "revoke", "End a clerk's API token", "DELETE", "/token");
+  on_call(*wallet.add_subcommand("audit-trail", "List who changed the clerks and policy, and when"),
+          print_audit_trail);
   add_policy(wallet);
   add_consent(wallet);
   add_confirm_restore(wallet);

@@ -9,6 +9,7 @@
 #include "group/server/server.h"
 #include "service/approvals/approvals.h"
 #include "service/check.h"
+#include "service/clerks/audit_trail.h"
 #include "service/cli/wallet_calls.h"
 #include "service/folder/folder.h"
 #include "service/folder/seed_file.h"
@@ -118,6 +119,7 @@ Result<> end_approvals(const fs::path& file) {
       [&](const notes::Seed& seed) { return service::open_storage(config->data, seed); });
   PLEDGER_TRY(storage);
   PLEDGER_TRY(wallet::Marks::want(**storage));
+  PLEDGER_TRY(service::AuditTrail::add(**storage, service::AuditTrail::kEndedApprovals));
   return service::Approvals::remove_threshold(**storage);
 }
 

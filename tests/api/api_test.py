@@ -33,7 +33,8 @@ class ApiTest(unittest.TestCase):
         for part in (self.enter_requests, self.deal_with_a_bank, self.import_and_approve,
                      self.read_reports, self.manage_clerks):
             part(admin)
-        for operation_id in ("showLive", "showReady", "showMetrics", "backUp", "showBackups"):
+        for operation_id in ("showLive", "showReady", "showMetrics", "backUp", "showBackups",
+                             "listAuditTrail"):
             admin(operation_id)
         # tests/consortium and wallet_group_test.py call the operations that have these tags.
         self.assertEqual(admin("showSession")["release"], pledger("--version").stdout.split()[1])

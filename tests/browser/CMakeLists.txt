@@ -1,4 +1,5 @@
 if(PLEDGER_TESTS)
+  pledger_python_test(audit_trail_test)
   pledger_python_test(decisions_test)
   pledger_python_test(entry_test)
   pledger_python_test(failover_test)

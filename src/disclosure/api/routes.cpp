@@ -51,7 +51,8 @@ auto then_or_error(Context& context, const Call::Ptr& call, Step step) {
 }
 
 Result<> give_viewing_key(Context& context, const Call::Ptr& call) {
-  call->reply({{"viewing_key", notes::export_viewing_key(own_key(context))}});
+  context.audit_trail.add(call->clerk.name, "exported the viewing key");
+  context.reply_when_durable(call, {{"viewing_key", notes::export_viewing_key(own_key(context))}});
   return {};
 }
 

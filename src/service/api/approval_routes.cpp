@@ -98,8 +98,11 @@ Result<> set_policy(Context& context, const Call::Ptr& call) {
         call->clerk.name, threshold ? "raise the approval amount to " + to_string(*threshold)
                                     : "stop requiring approvals"));
   }
+  const auto in_words = [](const auto& amount) { return amount ? to_string(*amount) : "none"; };
+  const std::string action =
+      "changed the approval amount from " + in_words(current) + " to " + in_words(threshold);
   context.approvals.set_threshold(threshold);
-  context.reply_to_change_of_access(call, policy_json(context));
+  context.reply_to_change_of_access(call, action, policy_json(context));
   return {};
 }
 
@@ -120,6 +123,8 @@ Result<> decide_change(Context& context, const Call::Ptr& call) {
   const std::string change = body.text("change");
   PLEDGER_TRY(body.check());
   PLEDGER_TRY((context.consents.*kDecide)(call->clerk.name, administrator, change));
+  const std::string verb = kDecide == &Consents::give ? "consented" : "declined";
+  context.audit_trail.add(call->clerk.name, verb + " to let " + administrator + " " + change);
   context.reply_when_durable(call, json::object());
   return {};
 }

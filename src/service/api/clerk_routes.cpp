@@ -1,4 +1,7 @@
 // An administrator's care of clerks, their roles, passwords and tokens.
+#include <absl/strings/str_join.h>
+#include <fmt/format.h>
+
 #include <set>
 
 #include "service/api/routes.h"
@@ -9,6 +12,7 @@ namespace {
 
 using nlohmann::json;
 
+constexpr size_t kMaxListed = 1'000;
 constexpr size_t kMaxStaffBytes = Staff::kMaxClerks * 200;
 
 // What is absent stays as it is.
@@ -24,6 +28,19 @@ json clerk_json(const Clerk& clerk) {
           {"roles", std::move(roles)},
           {"has_password", !clerk.password_hash.empty()},
           {"has_token", clerk.token.has_value()}};
+}
+
+std::string roles_text(const Clerk& clerk) {
+  const auto name = [](std::string* text, Role role) { *text += to_string(role); };
+  return clerk.roles.empty() ? "none" : absl::StrJoin(clerk.roles, ", ", name);
+}
+
+std::string describe_update(const Clerk& before, const Clerk& after) {
+  const std::string password = "set a new password for " + after.name;
+  const bool has_new_password = before.password_hash != after.password_hash;
+  if (has_new_password && before.roles == after.roles) return password;
+  return fmt::format("changed the roles of {} from ({}) to ({}){}", after.name, roles_text(before),
+                     roles_text(after), has_new_password ? ", and " + password : "");
 }
 
 Result<Clerk> named(const Context& context, const Call& call) {
@@ -92,7 +109,11 @@ Result<> add(Context& context, const Call::Ptr& call) {
     const Clerk clerk = apply(Clerk{.name = *name});
     PLEDGER_TRY(check_consent(context, *call, {.name = *name}, clerk));
     PLEDGER_TRY(context.staff.add(clerk));
-    context.reply_to_change_of_access(call, clerk_json(clerk), 201);
+    context.reply_to_change_of_access(
+        call,
+        fmt::format("added {} with the roles ({}) and {} password", clerk.name, roles_text(clerk),
+                    clerk.password_hash.empty() ? "no" : "a"),
+        clerk_json(clerk), 201);
     return {};
   });
 }
@@ -110,7 +131,7 @@ Result<> update(Context& context, const Call::Ptr& call) {
     if (clerk.password_hash != before->password_hash) {
       context.sessions.end_all_of(clerk.name, "an administrator set a new password for you");
     }
-    context.reply_to_change_of_access(call, clerk_json(clerk));
+    context.reply_to_change_of_access(call, describe_update(*before, clerk), clerk_json(clerk));
     return {};
   });
 }
@@ -121,7 +142,7 @@ Result<> remove(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(check_consent(context, *call, *clerk, {.name = clerk->name}));
   PLEDGER_TRY(context.staff.remove(clerk->name));
   context.sessions.end_all_of(clerk->name, "an administrator removed your access");
-  context.reply_to_change_of_access(call, json::object());
+  context.reply_to_change_of_access(call, "removed " + clerk->name, json::object());
   return {};
 }
 
@@ -132,7 +153,9 @@ Result<> set_token(Context& context, const Call::Ptr& call, std::optional<std::s
   clerk.token = token ? std::optional(hash_token(*token)) : std::nullopt;
   PLEDGER_TRY(check_consent(context, *call, *before, clerk));
   PLEDGER_TRY(context.staff.update(clerk));
-  context.reply_to_change_of_access(call, token ? json{{"token", *token}} : json::object());
+  context.reply_to_change_of_access(
+      call, (token ? "issued a new token to " : "revoked the token of ") + clerk.name,
+      token ? json{{"token", *token}} : json::object());
   return {};
 }
 
@@ -174,7 +197,28 @@ Result<> confirm_restore(Context& context, const Call::Ptr& call) {
                 "these are not the clerks, roles and approval amount that are in force");
   }
   PLEDGER_TRY(context.restore.confirm());
-  context.reply_to_change_of_access(call, json::object());
+  context.reply_to_change_of_access(call, "confirmed the clerks and policy after a restore",
+                                    json::object());
+  return {};
+}
+
+Result<> list_audit_trail(Context& context, const Call::Ptr& call) {
+  Input query = query_of(*call);
+  const uint64_t before = query.number("before", 1, INT64_MAX).value_or(UINT64_MAX);
+  const size_t limit = query.number("limit", 1, kMaxListed).value_or(50);
+  PLEDGER_TRY(query.check());
+  const auto found = context.audit_trail.list(before, limit);
+  PLEDGER_TRY(found);
+  json entries = json::array();
+  for (const AuditTrail::Entry& entry : *found) {
+    entries.push_back({{"number", entry.number},
+                       {"time", time_text(entry.unix_time_ms)},
+                       {"clerk", entry.clerk.empty() ? json() : json(entry.clerk)},
+                       {"action", entry.action}});
+  }
+  const bool has_older = !found->empty() && found->back().number > 1;
+  call->reply({{"entries", std::move(entries)},
+               {"next_before", has_older ? json(found->back().number) : json()}});
   return {};
 }
 
@@ -187,6 +231,7 @@ Routes clerk_routes() {
           {"DELETE", "/v1/clerks/{name}", Role::administer, remove},
           {"POST", "/v1/clerks/{name}/token", Role::administer, issue_token},
           {"DELETE", "/v1/clerks/{name}/token", Role::administer, revoke_token},
+          {"GET", "/v1/audit-trail", Role::administer, list_audit_trail},
           {"POST", "/v1/restore/confirm", Role::administer, confirm_restore, kMaxStaffBytes}};
 }
 

@@ -42,6 +42,7 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       proving(proving),
       plugins(plugins),
       marks(wallet.contract<wallet::Marks>()),
+      audit_trail(loop, wallet.store()),
       staff(wallet.store()),
       consents(loop, staff),
       sessions(loop),
@@ -82,8 +83,10 @@ void Context::reply_when_handed_over(Call::Ptr call, nlohmann::json body, net::H
   reply_when_durable(std::move(call), std::move(body), 200, std::move(headers));
 }
 
-void Context::reply_to_change_of_access(Call::Ptr call, nlohmann::json body, unsigned status) {
+void Context::reply_to_change_of_access(Call::Ptr call, std::string action, nlohmann::json body,
+                                        unsigned status) {
   constexpr std::chrono::seconds kPatience{10};
+  audit_trail.add(call->clerk.name, std::move(action));
   restore.on_change_of_access();
   handover.save();
   wallet.store().when_durable([] {});

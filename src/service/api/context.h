@@ -8,6 +8,7 @@
 #include "service/api/slow_calls.h"
 #include "service/api/views.h"
 #include "service/approvals/approvals.h"
+#include "service/clerks/audit_trail.h"
 #include "service/clerks/handover.h"
 #include "wallet/link/https_transport.h"
 #include "wallet/sync/fresh_seal.h"
@@ -41,9 +42,10 @@ struct Context {
                           net::Headers headers = {});
   // For a call that changed only what `handover` keeps, which on one machine waits for no disk.
   void reply_when_handed_over(Call::Ptr call, nlohmann::json body, net::Headers headers = {});
-  // For a call that changed a clerk or the policy, which is in force already. It answers once the
-  // ledger has a mark of the change, or else with 202.
-  void reply_to_change_of_access(Call::Ptr call, nlohmann::json body, unsigned status = 200);
+  // For a call that changed a clerk or the policy, which is in force already. It adds `action` to
+  // the audit trail, and answers once the ledger has a mark of the change, or else with 202.
+  void reply_to_change_of_access(Call::Ptr call, std::string action, nlohmann::json body,
+                                 unsigned status = 200);
 
   // Runs `work()` on `workers`, then `done(its result)` here. An error from `done` becomes the
   // reply.
@@ -66,6 +68,7 @@ struct Context {
   wallet::Proving& proving;
   const Plugins& plugins;
   wallet::Marks& marks;
+  AuditTrail audit_trail;
   Staff staff;
   Consents consents;
   Sessions sessions;

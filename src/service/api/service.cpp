@@ -19,6 +19,7 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
   PLEDGER_TRY(wallet);
   wallet_ = std::move(*wallet);
   context_ = std::make_unique<Context>(std::move(setup), loop, *wallet_, proving, plugins_);
+  PLEDGER_TRY(context_->audit_trail.load());
   PLEDGER_TRY(context_->staff.load());
   PLEDGER_TRY(context_->restore.load());
   PLEDGER_TRY(context_->handover.load(!context_->restore.is_unconfirmed()));
@@ -56,8 +57,12 @@ Result<> Service::make_once(const Repair& repair) {
   if (*made_before) return {};
   if (repair.administrator) {
     PLEDGER_TRY(context_->restore.reset_administrator(*repair.administrator, repair.is_restore));
+    context_->audit_trail.add("", AuditTrail::kResetAdministrator);
   }
-  if (repair.ends_approvals) context_->approvals.set_threshold(std::nullopt);
+  if (repair.ends_approvals) {
+    context_->approvals.set_threshold(std::nullopt);
+    context_->audit_trail.add("", AuditTrail::kEndedApprovals);
+  }
   context_->restore.on_change_of_access();
   wallet_->store().put(kMadeTable, encode(repair.id), encode(true));
   return {};

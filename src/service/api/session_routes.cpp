@@ -116,7 +116,8 @@ Result<> change_password(Context& context, const Call::Ptr& call) {
                          clerk.password_hash = new_hash;
                          PLEDGER_TRY(context.staff.update(clerk));
                          context.sessions.end_all_of(clerk.name, "your password was changed");
-                         context.reply_to_change_of_access(call, json::object());
+                         context.reply_to_change_of_access(call, "changed their own password",
+                                                           json::object());
                          return {};
                        });
 }

@@ -1,1 +1,1 @@
-pledger_part(service_clerks DEPS pledger_wallet PkgConfig::sodium spdlog::spdlog)
+pledger_part(service_clerks DEPS pledger_wallet absl::time PkgConfig::sodium spdlog::spdlog)

@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "net/identity.h"
+#include "service/clerks/audit_trail.h"
 #include "service/clerks/password.h"
 #include "service/clerks/provenance.h"
 #include "service/clerks/staff.h"
@@ -42,6 +43,7 @@ Result<> make_administrator(const fs::path& folder, const Config& config, const 
   if (*has_clerks && provenance->stage == Provenance::Stage::current) {
     PLEDGER_TRY(wallet::Marks::want(**storage));
   }
+  PLEDGER_TRY(AuditTrail::add(**storage, AuditTrail::kResetAdministrator));
   PLEDGER_TRY(Staff::install(**storage, administrator.clerk));
   provenance->has_new_administrator = true;
   ++provenance->generation;

@@ -1,0 +1,51 @@
+#include "service/clerks/audit_trail.h"
+
+#include <absl/time/clock.h>
+
+namespace pledger::service {
+namespace {
+
+constexpr const char* kEntriesTable = "audit_trail.1";  // By number.
+constexpr const char* kCountTable = "audit_trail_count.1";
+const Bytes kOnlyRow = {0};
+
+Result<uint64_t> count_in(const std::optional<Bytes>& row) {
+  return row ? decode<uint64_t>(*row) : uint64_t{0};
+}
+
+}  // namespace
+
+Result<> AuditTrail::load() {
+  return store_.get(kCountTable, kOnlyRow).and_then(count_in).map([&](uint64_t count) {
+    count_ = count;
+  });
+}
+
+void AuditTrail::add(std::string clerk, std::string action) {
+  const Entry entry{++count_, loop_.unix_time_ms(), std::move(clerk), std::move(action)};
+  store_.put(kEntriesTable, wallet::ordered_key(entry.number), encode(entry));
+  store_.put(kCountTable, kOnlyRow, encode(entry.number));
+}
+
+Result<> AuditTrail::add(wallet::Storage& storage, std::string action) {
+  const Result<uint64_t> count = storage.get(kCountTable, kOnlyRow).and_then(count_in);
+  PLEDGER_TRY(count);
+  const Entry entry{*count + 1, static_cast<uint64_t>(absl::ToUnixMillis(absl::Now())), "",
+                    std::move(action)};
+  return storage.apply_and_sync(
+      {.tables = {{kEntriesTable, {{wallet::ordered_key(entry.number), encode(entry)}}},
+                  {kCountTable, {{kOnlyRow, encode(entry.number)}}}}});
+}
+
+Result<std::vector<AuditTrail::Entry>> AuditTrail::list(uint64_t before, size_t most) const {
+  std::vector<Entry> entries;
+  for (uint64_t next = std::min(before, count_ + 1); next > 1 && entries.size() < most; --next) {
+    auto entry = store_.get_as<Entry>(kEntriesTable, wallet::ordered_key(next - 1));
+    PLEDGER_TRY(entry);
+    if (!*entry) return fail("storage", "the audit trail lacks an entry");
+    entries.push_back(std::move(**entry));
+  }
+  return entries;
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,41 @@
+// Who changed the clerks or the policy, or took the viewing key, and when. Nothing is ever removed.
+#pragma once
+
+#include "wallet/store/store.h"
+
+namespace pledger::service {
+
+// An entry is written in the task that makes its change, so a crash keeps both or neither.
+// Used from the wallet's loop.
+class AuditTrail {
+ public:
+  struct Entry {
+    uint64_t number = 0;  // From 1, with no gaps.
+    uint64_t unix_time_ms = 0;
+    std::string clerk;  // Empty for the operator, who needs no account.
+    std::string action;
+  };
+
+  // What the operator can do, to a stopped wallet or through a group's leader.
+  static constexpr const char* kResetAdministrator = "gave admin new credentials";
+  static constexpr const char* kEndedApprovals = "stopped requiring approvals";
+
+  AuditTrail(const Loop& loop, wallet::Store& store) : loop_(loop), store_(store) {}
+  Result<> load();
+
+  // `action` is in words, in the past tense, and never holds a password or a token.
+  void add(std::string clerk, std::string action);
+  // For the operator's change to a wallet that is not running. Call it first, so that a crash
+  // cannot leave a change with no entry.
+  static Result<> add(wallet::Storage& storage, std::string action);
+
+  // Those numbered below `before`, the newest first.
+  Result<std::vector<Entry>> list(uint64_t before, size_t most) const;
+
+ private:
+  const Loop& loop_;
+  wallet::Store& store_;
+  uint64_t count_ = 0;
+};
+
+}  // namespace pledger::service
