@@ -414,7 +414,8 @@ paths:
       x-role: view
       summary: Payments to banks, the newest first, and where each stands.
       parameters:
-        - name: direction
+        - &direction
+          name: direction
           in: query
           description: By default `received` at a bank, and otherwise `sent`.
           schema: {enum: [received, sent]}
@@ -429,7 +430,7 @@ paths:
         - *format
       responses:
         "200":
-          description: One page, which with `search` may be short though more follow. CSV has every page, and takes no `search`.
+          description: One page, which with `search` may be short though more follow. CSV has every page, and takes no `search`. Without `status` it ends with the paybacks.
           content:
             application/json:
               schema:
@@ -443,6 +444,38 @@ paths:
                   next_before: {type: [string, "null"]}
             text/csv:
               schema: {type: string}
+        default: *error
+  /v1/paybacks:
+    get:
+      operationId: listPaybacks
+      x-role: view
+      summary: The cash that banks paid back on the lines of the payments in this `direction`, the newest first.
+      parameters:
+        - *direction
+        - {name: member, in: query, description: The other side., schema: {type: string}}
+        - {name: search, in: query, description: Text in the reference or a name., schema: {type: string}}
+        - {name: before, in: query, description: The last page's `next_before`., schema: {type: integer}}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: One page, which may be short though more follow.
+          content:
+            application/json:
+              schema:
+                required: [paybacks, next_before]
+                properties:
+                  next_before: {type: [integer, "null"]}
+                  paybacks:
+                    type: array
+                    items:
+                      required: [from, to, ref, amount, time]
+                      properties:
+                        from: {type: string}
+                        to: {type: string}
+                        ref: {type: [string, "null"]}
+                        amount: {$ref: "#/components/schemas/Amount"}
+                        time: {type: string}
+                      additionalProperties: false
         default: *error
   /v1/payments/{id}:
     get:
@@ -1734,6 +1767,7 @@ components:
       properties:
         limit: {$ref: "#/components/schemas/Amount", description: "Granted, less the releases that the bank kept."}
         paid_out: {$ref: "#/components/schemas/Amount", description: "Accepted, less what the bank paid back."}
+        set_off: {$ref: "#/components/schemas/Amount", description: "Between two banks, what the lender has itself borrowed from the borrower."}
         awaiting: {$ref: "#/components/schemas/Amount", description: Undecided payments that count against the line.}
         cut: {$ref: "#/components/schemas/Amount", description: "The part of `limit` that is called back, and not yet released."}
         available: {$ref: "#/components/schemas/Amount", description: The largest payment that would be within the line.}

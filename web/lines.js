@@ -1,5 +1,5 @@
 // A party's lines: those that a bank lends, and those that the party has at banks.
-import { download, get, keepFresh } from "./api.js";
+import { download, get, keepFresh, withQuery } from "./api.js";
 import { describe, hasAmount, moneyColumn, tile } from "./columns.js";
 import { ask } from "./dialog.js";
 import { button, card, field, h, hint, input, live, problemBox, select, table } from "./dom.js";
@@ -65,8 +65,8 @@ function askFor(operation, line, enter) {
   );
 }
 
-function memberColumn(title) {
-  const payments = (line) => `#payments?member=${encodeURIComponent(line.member)}`;
+function memberColumn(title, direction) {
+  const payments = (line) => withQuery("#payments", { member: line.member, direction });
   const cell = (line) => [
     h("a", { href: payments(line), title: "Its payments" }, line.member),
     line.stopped && [" ", h("span", { class: "badge" }, "Stopped")],
@@ -74,8 +74,10 @@ function memberColumn(title) {
   return { title, class: "words", cell };
 }
 
-function amountColumns(names) {
-  return names.map((name) => moneyColumn(capitalise(name), (line) => line[name]));
+// Only a line between two banks can have a set-off.
+function amountColumns(names, lines) {
+  const shown = lines.some((line) => line.set_off !== "0.00") ? [...names, "set_off"] : names;
+  return shown.map((name) => moneyColumn(capitalise(name), (line) => line[name]));
 }
 
 function drawTotals(totals) {
@@ -130,14 +132,14 @@ function lentCard(actionColumn, saveButton) {
     saveButton,
   );
   const operationsOn = (line) => [line.stopped ? "resume" : "stop", "cut", "write-off"];
-  const columns = [
-    memberColumn("Borrower"),
-    ...amountColumns(lentAmounts),
+  const columns = (shown) => [
+    memberColumn("Borrower", "received"),
+    ...amountColumns(lentAmounts, shown),
     ...actionColumn(operationsOn),
   ];
   const list = live(
     ({ shown, all }) => [
-      table(columns, shown, lines.length ? "No line matches." : "A grant opens a line."),
+      table(columns(shown), shown, lines.length ? "No line matches." : "A grant opens a line."),
       all > shown.length && [
         hint(`These are the first ${count(shown.length)} of ${count(all, "line")}.`),
         button("Show more", () => draw(wanted * 2)),
@@ -170,15 +172,15 @@ export function linesScreen(session, signal) {
           },
         ]
       : [];
-  const borrowedColumns = [
-    memberColumn("Bank"),
-    ...amountColumns(borrowedAmounts),
+  const borrowedColumns = (lines) => [
+    memberColumn("Bank", "sent"),
+    ...amountColumns(borrowedAmounts, lines),
     ...actionColumn((line) => (line.stopped ? [] : ["draw-and-pay"])),
   ];
   const borrowed = live(
     (lines) =>
       (!isBank || lines.length > 0) &&
-      card("Borrowed", table(borrowedColumns, lines, "No bank has granted a line.")),
+      card("Borrowed", table(borrowedColumns(lines), lines, "No bank has granted a line.")),
     { id: "borrowed" },
   );
   const totals = live(drawTotals);

@@ -4,6 +4,7 @@ import { column } from "./columns.js";
 import { ask } from "./dialog.js";
 import {
   button,
+  card,
   field,
   h,
   hint,
@@ -17,6 +18,7 @@ import {
 import { anyOf, filterForm, memberField } from "./filters.js";
 import { capitalise, count, money, sentence, totalOf, when } from "./format.js";
 import { outcomesCard } from "./outcomes.js";
+import { pagedList } from "./pages.js";
 import { selection } from "./selection.js";
 
 const pageSize = 50;
@@ -56,6 +58,32 @@ function summarise(payments) {
   const borrowers = new Set(payments.map((payment) => payment.from)).size;
   const payers = borrowers === 1 ? from : count(borrowers, "borrower");
   return `${count(payments.length, "payment")} from ${payers} for ${totalOf(payments)}`;
+}
+
+// A name that is half typed is no trouble with the wallet.
+function getUnlessMistyped(path, query, empty) {
+  return get(path, query).catch((error) => {
+    if (error.passes) throw error;
+    return { ...empty, error: sentence(error.message) };
+  });
+}
+
+function paybacksList(signal, filters) {
+  const columns = [
+    column.time,
+    { title: "From", class: "words", cell: (payback) => payback.from },
+    { title: "To", class: "words", cell: (payback) => payback.to },
+    { title: "Reference", class: "words", cell: (payback) => payback.ref },
+    column.amount,
+  ];
+  const read = (before) => {
+    const { direction, member, search } = filters.values();
+    const query = { direction, member, search, before };
+    return getUnlessMistyped("/v1/paybacks", query, { paybacks: [] });
+  };
+  const draw = ({ paybacks, next_before: next }) =>
+    table(columns, paybacks, next ? "None among these entries. Look at older ones." : "None.");
+  return pagedList(signal, "paybacks", read, draw);
 }
 
 export function paymentsScreen(session, signal) {
@@ -118,14 +146,17 @@ export function paymentsScreen(session, signal) {
     },
     { id: "payments" },
   );
-  // The file has every payment that passes the other filters, so that it can be added up.
+  // The file has every payment and payback that passes the other filters, so that it can be added up.
   const save = () =>
     problem.attempt(() => {
       if (filters.values().search) throw new Error("Clear the search to download a file.");
       return download(withQuery("/v1/payments", { ...filters.values(), format: "csv" }));
     });
   const filters = filterForm(
-    () => showUpTo(pageSize),
+    () => {
+      showUpTo(pageSize);
+      paybacks.showNewest();
+    },
     field("Reference or name", input("search", { type: "search", "data-first": true })),
     memberField(isBank ? "Member" : "Bank", "member", session.party),
     field("Status", anyOf("status", ["awaiting", "returning", "accepted", "returned"])),
@@ -139,13 +170,11 @@ export function paymentsScreen(session, signal) {
       ),
     button("Download CSV", save),
   );
+  const paybacks = paybacksList(signal, filters);
   const refresh = keepFresh(signal, async () => {
     const query = filters.values();
-    // A name that is half typed is no trouble with the wallet.
-    const page = await get("/v1/payments", { ...query, limit: wanted }).catch((error) => {
-      if (error.passes) throw error;
-      return { payments: [], error: sentence(error.message) };
-    });
+    const none = { payments: [] };
+    const page = await getUnlessMistyped("/v1/payments", { ...query, limit: wanted }, none);
     for (const payment of page.payments) payment.decided_by = page.decided_by[payment.id];
     list.update({ ...page, isReceived: query.direction === "received" });
     await outcomes.follow();
@@ -161,5 +190,10 @@ export function paymentsScreen(session, signal) {
       done,
     ),
     outcomes.element,
+    card(
+      "Paid back",
+      hint("What a line has paid out is its accepted payments less these."),
+      paybacks.element,
+    ),
   ];
 }

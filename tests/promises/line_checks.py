@@ -70,6 +70,7 @@ def lines_agree(seen: Evidence) -> Cases:
                 bank, borrower = (read.party, shown["member"])[::way]
                 line = lenders[bank].lines[borrower]
                 *amounts, available = (to_cents(shown[name]) for name in AMOUNTS)
+                amounts[AMOUNTS.index("paid_out")] -= to_cents(shown.get("set_off", "0.00"))
                 yield ((*amounts, shown["stopped"]) == astuple(line)
                        and available == line.available()), (bank, shown, line)
 

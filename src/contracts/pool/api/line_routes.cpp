@@ -10,12 +10,20 @@ using nlohmann::json;
 using pool::CreditLine;
 using pool::Operation;
 
-// What the API shows of a line, and adds up over a bank's lines.
-std::map<std::string, notes::Amount> amounts_of(const CreditLine& line, bool is_lent) {
-  std::map<std::string, notes::Amount> amounts{
-      {"limit", line.limit},       {"opening_limit", line.opening},
-      {"paid_out", line.paid_out}, {"awaiting", line.awaiting},
-      {"cut", line.cut},           {"available", line.available()}};
+// What the API shows of a line, and adds up over a bank's lines. Between two banks, a line is below
+// zero by what its lender has borrowed on the other line. That is shown apart, as `set_off`, so
+// that a bank's borrowing does not lower the total of its lending.
+std::map<std::string, notes::Amount> amounts_of(const CreditLine& line, bool is_lent,
+                                                bool is_between_banks) {
+  const notes::Amount set_off =
+      is_between_banks ? std::max(notes::Amount{}, -line.paid_out) : notes::Amount{};
+  std::map<std::string, notes::Amount> amounts{{"limit", line.limit},
+                                               {"opening_limit", line.opening},
+                                               {"paid_out", line.paid_out + set_off},
+                                               {"set_off", set_off},
+                                               {"awaiting", line.awaiting},
+                                               {"cut", line.cut},
+                                               {"available", line.available()}};
   if (is_lent) amounts.insert({{"written_off", line.written_off}, {"exposure", line.exposure()}});
   return amounts;
 }
@@ -30,10 +38,11 @@ using Lines = std::vector<std::pair<pool::LineId, CreditLine>>;
 
 json lines_json(const Lines& lines, const notes::Registry& registry, notes::MemberId self) {
   json view{{"lines", json::array()}, {"borrowed", json::array()}};
-  auto totals = amounts_of({}, true);
+  auto totals = amounts_of({}, true, false);
   for (const auto& [id, line] : lines) {
     const bool is_lent = id.lender == self;
-    const auto amounts = amounts_of(line, is_lent);
+    const auto amounts =
+        amounts_of(line, is_lent, registry.members().at(id.borrower).role == notes::Role::bank);
     json& shown = view[is_lent ? "lines" : "borrowed"].emplace_back(as_text(amounts));
     shown["member"] = registry.members().at(is_lent ? id.borrower : id.lender).name;
     shown["stopped"] = line.is_stopped;
@@ -55,7 +64,8 @@ net::HttpReply lines_csv(json view) {
                 {"written off", "/written_off"},
                 {"exposure", "/exposure"},
                 {"stopped", "/stopped"},
-                {"opening limit", "/opening_limit"}});
+                {"opening limit", "/opening_limit"},
+                {"set off", "/set_off"}});
   const auto add = [&](const char* side, json& row) {
     row["side"] = side;
     csv.add(row);

@@ -1,5 +1,6 @@
-// Listing payments, and showing where one stands.
+// Listing payments and the cash that was paid back, and showing where one stands.
 #include "contracts/pool/api/csv_reply.h"
+#include "contracts/pool/api/paybacks.h"
 #include "contracts/pool/api/plugin.h"
 #include "service/api/member_names.h"
 #include "service/api/search.h"
@@ -15,6 +16,7 @@ using pool::Place;
 constexpr size_t kMaxListed = 1'000;
 constexpr size_t kMostEntriesSearched = 4'000;
 constexpr size_t kMaxSearchBytes = 256;
+constexpr const char* kExportName = "payments.csv";
 
 json payment_json(const Context& context, const Payment& payment) {
   const auto members = context.wallet.follower().head()->registry().members();
@@ -56,35 +58,48 @@ Result<PaymentStatus> status_named(const std::string& name) {
   return fail("bad_request", "`status` is awaiting, returning, accepted or returned");
 }
 
-Result<Query> read_query(const Context& context, Input input) {
+// Reads what payments and paybacks are both listed by, and checks `input`.
+Result<Query> read_shared_query(const Context& context, Input& input) {
   const wallet::Follower& follower = context.wallet.follower();
   const bool is_bank = follower.self()->role == notes::Role::bank;
   const std::string way = input.optional_text("direction").value_or(is_bank ? "received" : "sent");
-  const auto status = input.optional_text("status");
   const auto member = input.optional_text("member");
-  const auto before = input.optional_text("before");
-  const auto is_csv = wants_csv(input);
   Query query{.filter = {.is_received = way == "received"},
-              .before = pool::parse_place(before.value_or("")),
               .search = input.optional_text("search").value_or(""),
-              .limit = input.number("limit", 1, kMaxListed).value_or(50),
-              .is_csv = is_csv.value_or(false)};
+              .limit = input.number("limit", 1, kMaxListed).value_or(50)};
   PLEDGER_TRY(input.check());
-  PLEDGER_TRY(is_csv);
   if (way != "received" && way != "sent")
     return fail("bad_request", "`direction` is received or sent");
-  if (before && !query.before) return fail("bad_request", "`before` is a payment's id");
   if (query.search.size() > kMaxSearchBytes) return fail("bad_request", "`search` is too long");
-  if (query.is_csv && !query.search.empty())
-    return fail("bad_request", "an export takes no `search`");
-  if (status) {
-    PLEDGER_TRY(status_named(*status).map([&](auto named) { query.filter.status = named; }));
-  }
   if (!member) return query;
   return MemberNames(follower.head()->registry()).find(*member).map([&](notes::MemberId id) {
     query.filter.counterparty = id;
     return query;
   });
+}
+
+Result<Query> read_query(const Context& context, Input input) {
+  const auto status = input.optional_text("status");
+  const auto before = input.optional_text("before");
+  const auto is_csv = wants_csv(input);
+  Result<Query> query = read_shared_query(context, input);
+  PLEDGER_TRY(query);
+  PLEDGER_TRY(is_csv);
+  query->is_csv = *is_csv;
+  query->before = pool::parse_place(before.value_or(""));
+  if (before && !query->before) return fail("bad_request", "`before` is a payment's id");
+  if (query->is_csv && !query->search.empty())
+    return fail("bad_request", "an export takes no `search`");
+  if (status) {
+    PLEDGER_TRY(status_named(*status).map([&](auto named) { query->filter.status = named; }));
+  }
+  return query;
+}
+
+PaybackQuery paybacks_beside(const Query& query) {
+  return {.is_lender = query.filter.is_received,
+          .counterparty = query.filter.counterparty,
+          .limit = query.limit};
 }
 
 // Clerks' names are not on the ledger, so they stand apart from the payments, which are the same in
@@ -168,14 +183,38 @@ Result<> search(Context& context, const Call::Ptr& call, Query query) {
   return {};
 }
 
+void export_paybacks(Context& context, const Call::Ptr& call, PaybackQuery query, Slots::Slot slot,
+                     CsvReply csv) {
+  query.limit = kMaxListed;
+  read_paybacks(
+      context, query, [=, &context, csv = std::move(csv)](Result<PaybackPage> page) mutable {
+        if (!page) return call->send_error(page.error());
+        for (json& view : page->views) {
+          view.update(
+              {{"status", "paid back"}, {"change", "-" + view["amount"].get<std::string>()}});
+          csv.add(view);
+        }
+        if (!page->next_before) return call->send(std::move(csv).finish(kExportName));
+        query.before = *page->next_before;
+        export_paybacks(context, call, query, slot, std::move(csv));
+      });
+}
+
 // A page at a time, so that the wallet's own work goes on between them.
 void export_from(Context& context, const Call::Ptr& call, Query query, Slots::Slot slot,
                  CsvReply csv) {
   const auto page =
       engine_of(context).book().payments().list(query.filter, query.before, kMaxListed);
   if (!page) return call->send_error(page.error());
-  for (const Payment& payment : *page) csv.add(payment_json(context, payment));
-  if (page->size() < kMaxListed) return call->send(std::move(csv).finish("payments.csv"));
+  for (const Payment& payment : *page) {
+    json view = payment_json(context, payment);
+    if (payment.status == PaymentStatus::accepted) view["change"] = view["amount"];
+    csv.add(view);
+  }
+  if (page->size() < kMaxListed) {
+    if (query.filter.status) return call->send(std::move(csv).finish(kExportName));
+    return export_paybacks(context, call, paybacks_beside(query), slot, std::move(csv));
+  }
   query.before = page->back().place;
   context.loop.after(std::chrono::milliseconds(5),
                      context.lifetime.guard([=, &context, csv = std::move(csv)]() mutable {
@@ -195,7 +234,8 @@ Result<> answer(Context& context, const Call::Ptr& call, const Query& query) {
                             {"amount", "/amount"},
                             {"status", "/status"},
                             {"reason", "/reason"},
-                            {"decided at", "/decided_at"}}));
+                            {"decided at", "/decided_at"},
+                            {"paid out change", "/change"}}));
     });
   }
   if (!query.search.empty()) return search(context, call, query);
@@ -221,6 +261,27 @@ Result<> list(Context& context, const Call::Ptr& call) {
   });
 }
 
+Result<> list_paybacks(Context& context, const Call::Ptr& call) {
+  return with_book(context, call, [&context, call](const pool::LineBook&) -> Result<> {
+    Input input = query_of(*call);
+    const auto before = input.number("before", 0, wallet::HistoryQuery::kNoEnd);
+    const Result<Query> asked = read_shared_query(context, input);
+    PLEDGER_TRY(asked);
+    const auto slot = asked->search.empty() ? Slots::Slot() : context.search_slots.take();
+    PLEDGER_TRY(slot);
+    PaybackQuery query = paybacks_beside(*asked);
+    query.before = before.value_or(query.before);
+    if (*slot)
+      query.text = spellings_of(asked->search, context.wallet.follower().head()->registry());
+    read_paybacks(context, query, [call, slot](const Result<PaybackPage>& page) {
+      if (!page) return call->send_error(page.error());
+      call->reply({{"paybacks", page->views},
+                   {"next_before", page->next_before ? json(*page->next_before) : json()}});
+    });
+    return {};
+  });
+}
+
 Result<> show(Context& context, const Call::Ptr& call) {
   return with_book(context, call, [&context, call](const pool::LineBook& book) -> Result<> {
     const std::optional<Place> place = pool::parse_place(call->parameter);
@@ -236,7 +297,8 @@ Result<> show(Context& context, const Call::Ptr& call) {
 
 Routes payment_routes() {
   return {{"GET", "/v1/payments", Role::view, list},
-          {"GET", "/v1/payments/{id}", Role::view, show}};
+          {"GET", "/v1/payments/{id}", Role::view, show},
+          {"GET", "/v1/paybacks", Role::view, list_paybacks}};
 }
 
 }  // namespace pledger::service

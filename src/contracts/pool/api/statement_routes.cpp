@@ -57,7 +57,8 @@ std::vector<Column> columns() {
           {"entered by", "/entered_by", true},
           {"approved by", "/approved_by", true},
           {"receipt", "/receipt/position"},
-          {"payment", "/payment/status"}};
+          {"payment", "/payment/status"},
+          {"payment reference", "/payment/ref", true}};
 }
 
 json balance_line(const char* name, uint64_t time_ms, const pool::Balances& balances) {

@@ -22,6 +22,8 @@ Result<> print_csv(const Caller& caller, const char* path, Query query) {
 void print_lines(const char* title, json lines, const json& totals) {
   if (lines.empty()) return;
   std::vector<const char*> columns{"limit", "paid_out", "awaiting", "cut", "available"};
+  const auto has_set_off = [](const json& line) { return line.value("set_off", "0.00") != "0.00"; };
+  if (std::ranges::any_of(lines, has_set_off)) columns.push_back("set_off");
   if (!totals.is_null()) {
     columns.push_back("written_off");
     lines.emplace_back(totals)["member"] = "in all";

@@ -1,0 +1,25 @@
+// The cash that a bank has paid back to a borrower, which lowers the line's `paid_out`. Nobody
+// decides on it, so the book does not keep it, and it is read from the history.
+#pragma once
+
+#include "service/api/context.h"
+
+namespace pledger::service {
+
+struct PaybackQuery {
+  bool is_lender = false;  // On the lines that this member lends, or else on those that it has.
+  std::optional<notes::MemberId> counterparty;
+  wallet::HistoryQuery::Spellings text;            // Empty for any.
+  uint64_t before = wallet::HistoryQuery::kNoEnd;  // A sequence of the history.
+  size_t limit = 0;
+};
+
+struct PaybackPage {
+  std::vector<nlohmann::json> views;  // The newest first.
+  std::optional<uint64_t> next_before;
+};
+
+// It reads a bounded part of the history, so a page may be short though more follow.
+void read_paybacks(Context& context, const PaybackQuery& query, Callback<Result<PaybackPage>> done);
+
+}  // namespace pledger::service
