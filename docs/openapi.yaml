@@ -1637,6 +1637,10 @@ components:
                     items:
                       required: [row, problem]
                       properties: {row: *count, problem: {type: string}}
+                  cuts:
+                    description: For an extract that is `too_large`, the times at which to cut it into parts that fit.
+                    type: array
+                    items: {type: string}
                   bad_rows: *count
                   may_leave_out: {type: boolean, description: "`bad_rows=leave_out` would take the rest."}
                   headings: {type: array, items: {type: string}}

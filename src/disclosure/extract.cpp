@@ -1,5 +1,7 @@
 #include "disclosure/extract.h"
 
+#include <fmt/format.h>
+
 #include "contracts/pool/wallet/state_of.h"
 #include "disclosure/entries.h"
 #include "disclosure/locate.h"
@@ -107,22 +109,54 @@ Result<std::vector<ledger::Position>> read_positions(const Json& document) {
 
 }  // namespace
 
-Result<Json> make_extract(LedgerReader& reader, const proof::Prover& prover,
-                          const notes::ViewingKey& key, const Selection& selection) {
+Excess Excess::of(std::span<const uint64_t> times_ms) {
+  Excess excess{times_ms.size()};
+  while (times_ms.size() > kMaxExtractTransactions) {
+    const uint64_t cut_ms = times_ms[kMaxExtractTransactions];
+    if (cut_ms == times_ms.front()) return {excess.transactions};
+    excess.cuts_ms.push_back(cut_ms);
+    times_ms = {std::ranges::lower_bound(times_ms, cut_ms), times_ms.end()};
+  }
+  return excess;
+}
+
+Error Excess::error() const {
+  constexpr size_t kMostNamed = 20;
+  std::string message =
+      fmt::format("the extract would have {} transactions, and one holds {}: ", transactions,
+                  kMaxExtractTransactions);
+  if (cuts_ms.empty()) {
+    return {"too_large",
+            message + "too many share one time, so ask for one counterparty at a time"};
+  }
+  message += fmt::format(
+      "ask for it in {} parts, with each of these as the `until` of one part and the `from` of the "
+      "next:",
+      cuts_ms.size() + 1);
+  for (const uint64_t cut_ms : std::span(cuts_ms).first(std::min(kMostNamed, cuts_ms.size()))) {
+    message += " " + format_time(cut_ms);
+  }
+  return {"too_large", cuts_ms.size() > kMostNamed ? message + " and so on" : message};
+}
+
+Result<std::variant<Json, Excess>> make_extract(LedgerReader& reader, const proof::Prover& prover,
+                                                const notes::ViewingKey& key,
+                                                const Selection& selection) {
   std::vector<Part> parts;
+  std::vector<uint64_t> times_ms;
   const auto take = [&](const wallet::SharedSeal& seal, std::span<const wallet::Finding> findings) {
     const uint64_t time_ms = seal->header.unix_time_ms;
     if (time_ms < selection.from_ms || time_ms >= selection.until_ms) return;
     for (const wallet::Finding& finding : findings) {
-      if (parts.size() > kMaxExtractTransactions) return;
-      if (auto part = select(*seal, finding, selection)) parts.push_back(std::move(*part));
+      auto part = select(*seal, finding, selection);
+      if (!part) continue;
+      times_ms.push_back(time_ms);
+      if (parts.size() < kMaxExtractTransactions) parts.push_back(std::move(*part));
     }
   };
   PLEDGER_TRY(reader.read(key, take));
   if (parts.empty()) return fail("not_found", "the party has no such entries");
-  if (parts.size() > kMaxExtractTransactions) {
-    return fail("too_large", "the extract would have over 200 transactions: ask for it in parts");
-  }
+  if (times_ms.size() > kMaxExtractTransactions) return Excess::of(times_ms);
   for (Part& part : parts) {
     if (reader.stop_token().stop_requested()) return fail("busy", "the wallet is stopping");
     const auto proof =
@@ -130,7 +164,7 @@ Result<Json> make_extract(LedgerReader& reader, const proof::Prover& prover,
     PLEDGER_TRY(proof);
     part.proof = *proof;
   }
-  return document_of(parts);
+  return std::variant<Json, Excess>(std::in_place_type<Json>, document_of(parts));
 }
 
 Result<> check_extract(LedgerReader& reader, const proof::Verifier& verifier,

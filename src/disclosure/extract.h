@@ -3,6 +3,8 @@
 // missing.
 #pragma once
 
+#include <variant>
+
 #include "disclosure/ledger_reader.h"
 #include "document/files.h"
 #include "proof/proof.h"
@@ -18,10 +20,24 @@ struct Selection {
   std::optional<notes::MemberId> counterparty;
 };
 
+// A selection with more transactions than an extract holds.
+struct Excess {
+  size_t transactions = 0;
+  // The times that cut it into the fewest parts that fit. Each is the end of one part, and the
+  // start of the next. Empty if a single seal has too many, so that no cut by time will do.
+  std::vector<uint64_t> cuts_ms;
+
+  // `times_ms` has the time of each transaction, in order.
+  static Excess of(std::span<const uint64_t> times_ms);
+  Error error() const;
+};
+
 // Of the member's committed requests, and what others sent to it. Fails with `not_found` if there
-// is none, or with `too_large`.
-Result<document::Json> make_extract(LedgerReader& reader, const proof::Prover& prover,
-                                    const notes::ViewingKey& key, const Selection& selection);
+// is none.
+Result<std::variant<document::Json, Excess>> make_extract(LedgerReader& reader,
+                                                          const proof::Prover& prover,
+                                                          const notes::ViewingKey& key,
+                                                          const Selection& selection);
 
 // Needs no key. Fails with `false_receipt` or `bad_document`.
 Result<> check_extract(LedgerReader& reader, const proof::Verifier& verifier,

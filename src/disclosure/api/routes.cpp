@@ -181,6 +181,14 @@ Result<> check_receipt(Context& context, const Call::Ptr& call) {
   });
 }
 
+net::HttpReply extract_reply(const std::variant<Json, disclosure::Excess>& made) {
+  const auto* excess = std::get_if<disclosure::Excess>(&made);
+  if (excess == nullptr) return json_reply({{"extract", std::get<Json>(made)}});
+  Json cuts = Json::array();
+  for (const uint64_t cut_ms : excess->cuts_ms) cuts.push_back(time_text(cut_ms));
+  return error_reply(excess->error(), {{"cuts", std::move(cuts)}});
+}
+
 Result<> make_extract(Context& context, const Call::Ptr& call) {
   Input input = body_of(*call);
   disclosure::Selection selection{input.time_ms("from").value_or(0),
@@ -196,8 +204,7 @@ Result<> make_extract(Context& context, const Call::Ptr& call) {
                     .map([&](notes::MemberId id) { selection.counterparty = id; }));
   }
   return read_ledger(context, call, [selection, key = own_key(context)](LedgerReader& reader) {
-    return disclosure::make_extract(reader, proof::MockProver(), key, selection)
-        .map([](const Json& extract) { return json_reply({{"extract", extract}}); });
+    return disclosure::make_extract(reader, proof::MockProver(), key, selection).map(extract_reply);
   });
 }
 
