@@ -1076,6 +1076,30 @@ paths:
               schema:
                 $ref: "#/components/schemas/OpenProposal"
         default: *error
+  /v1/governance/closed:
+    get:
+      operationId: listClosedProposals
+      tags: [consortium]
+      x-role: view
+      summary: The last 50 proposals that were enacted, or that were posted and no longer can be.
+      responses:
+        "200":
+          description: The latest comes first.
+          content:
+            application/json:
+              schema:
+                required: [proposals]
+                properties:
+                  proposals:
+                    type: array
+                    items:
+                      allOf: [{$ref: "#/components/schemas/Act"}]
+                      required: [fate, time]
+                      properties:
+                        fate: {enum: [enacted, voided, expired, lapsed]}
+                        time: {type: string}
+                        proposal: {$ref: "#/components/schemas/Document", description: Unless it was enacted.}
+        default: *error
   /v1/governance/agenda/{id}/signature:
     parameters:
       - {name: id, in: path, required: true, schema: {type: string}, description: The proposal's hash.}

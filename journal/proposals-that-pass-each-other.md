@@ -44,3 +44,21 @@ present address, and counts only while the bank has that address and may post.
 
 Reviewing a proposal about members builds the whole registry, and one bank decides how many there are to
 review. So the agenda is reviewed on a thread of its own, and never on the wallet's loop.
+
+## Two proposals about different members
+
+Using the screen showed that suspending one exporter voids the signatures on suspending another, and that the second
+proposal then vanished as an enacted one does. We looked again for a cure within the present format, and found none:
+
+- **A version for each member** is not enough. The signed steps require the registry's old root and write the new one,
+  so the second act would fail on the validators, or else undo the first.
+- **Steps that leave the root to the ledger** would cure it. Validators would need the registry's tree, and every
+  wallet must build the same bytes or stop, so that is a new ledger format.
+- **Signing a voided measure again unasked** needs no format. But the wallet would then give a vote on a state that no
+  approver saw, which is what versions exist to prevent.
+
+So they still void each other. Each wallet now notes what became of a proposal, and the screen offers to post it again.
+The posts could not serve as that record, since a bank's next post takes the first free slot. An act is matched by its
+proposal's hash, since a hostile bank could post another proposal under the same id.
+
+A wallet posts for one call at a time, and used to refuse a second signature during the first one's proof. It now waits.

@@ -1,13 +1,19 @@
-// The proposals that the banks have posted, for a bank's approvers to read and sign.
+// The proposals that the banks have posted, for a bank's approvers to read and sign, what became of
+// the earlier ones, and who is barred.
 import { call, get, keepFresh } from "./api.js";
 import { ask } from "./dialog.js";
 import { button, card, h, hint, live, problemBox, table } from "./dom.js";
-import { count, sentence, when } from "./format.js";
+import { capitalise, count, sentence, when } from "./format.js";
 
 const keyColumns = [
   { title: "Member", cell: (member) => member.name },
   { title: "Fingerprint of its keys", cell: (member) => member.fingerprint },
 ];
+
+const causes = {
+  voided: "Another act changed the same thing first",
+  lapsed: "The bank that posted it was locked, retired or given a new key",
+};
 
 function proposalCard(open, signButton) {
   const signers = open.signed.join(", ") || "nobody yet";
@@ -24,8 +30,35 @@ function proposalCard(open, signButton) {
   );
 }
 
-function maySign({ roles, party }) {
-  return roles.includes("approve") && party?.role === "bank" && !party.locked && !party.retired;
+function mayPost({ party }) {
+  return party?.role === "bank" && !party.locked && !party.retired;
+}
+
+function maySign(session) {
+  return session.roles.includes("approve") && mayPost(session);
+}
+
+function drawBarred(governance) {
+  const lines = ["suspended", "locked", "retired"]
+    .filter((state) => governance[state].length > 0)
+    .map((state) => h("p", {}, `${capitalise(state)}: ${governance[state].join(", ")}`));
+  return [
+    governance.frozen && h("p", { class: "notice" }, "The pool is frozen."),
+    lines.length > 0 ? lines : h("p", { class: "empty" }, "Nobody is suspended or locked."),
+  ];
+}
+
+function closedColumns(againButton) {
+  const outcome = ({ fate }) => [
+    h("span", { class: `badge ${fate === "enacted" ? "committed" : "refused"}` }, capitalise(fate)),
+    h("span", { class: "detail" }, causes[fate]),
+  ];
+  return [
+    { title: "Time", cell: (closed) => when(closed.time) },
+    { title: "Proposal", class: "words", cell: (closed) => closed.description },
+    { title: "Outcome", cell: outcome },
+    { title: "Action", class: "actions", cell: againButton },
+  ];
 }
 
 // How many proposals this clerk could sign, and the bank has not.
@@ -37,29 +70,71 @@ export async function signaturesDue(session) {
 }
 
 export function governanceScreen(session, signal) {
-  const problem = problemBox();
+  const problems = h("div");
+  const underWay = new Set(); // Descriptions. A post takes a proof, and waits for the one before.
+  // Each has a box of its own, so that one's success cannot clear another's failure.
+  const attempt = async (description, action) => {
+    const problem = problemBox();
+    problems.append(problem.element);
+    underWay.add(description);
+    refresh();
+    await problem.attempt(() =>
+      action().catch((error) => {
+        throw new Error(`${description}: ${error.message}`);
+      }),
+    );
+    underWay.delete(description);
+    refresh();
+  };
+  const offer = (label, { description }, warning, action) =>
+    underWay.has(description)
+      ? h("span", { role: "status" }, "Sending…")
+      : button(
+          label,
+          () => ask(`${description}?`, label, () => attempt(description, action), hint(warning)),
+          { "aria-label": `${label}: ${description}` },
+        );
   const signButton = (open) => {
     // A majority's proposal is still open only if the wallet that was to enact it stopped.
     const isCarried = open.signed.length >= open.needed;
     if (!maySign(session) || (open.signed.includes(session.party.name) && !isCarried)) return null;
-    const label = isCarried ? "Enact" : "Sign";
-    const sign = async () => {
-      await problem.attempt(() => call("POST", `/v1/governance/agenda/${open.hash}/signature`));
-      refresh();
-    };
-    return button(label, () =>
-      ask(`${open.description}?`, label, sign, hint("A signature cannot be taken back.")),
+    return offer(isCarried ? "Enact" : "Sign", open, "A signature cannot be taken back.", () =>
+      call("POST", `/v1/governance/agenda/${open.hash}/signature`),
     );
   };
+  // A raise needs new openings, which go as files.
+  const againButton = (closed) =>
+    closed.mayGoAgain &&
+    closed.proposal.action !== "raise" &&
+    session.roles.includes("enter") &&
+    mayPost(session) &&
+    offer("Propose again", closed, "The banks must sign it afresh.", async () => {
+      const measure = { ...closed.proposal, expires: undefined };
+      const { proposal } = await call("POST", "/v1/governance/proposals", measure);
+      await call("POST", "/v1/governance/agenda", { proposal });
+    });
   const list = live(
-    (proposals) =>
-      proposals.length > 0
-        ? proposals.map((open) => proposalCard(open, signButton(open)))
+    ({ open }) =>
+      open.length > 0
+        ? open.map((one) => proposalCard(one, signButton(one)))
         : h("p", { class: "empty" }, "No proposal is open."),
     { id: "agenda" },
   );
-  const refresh = keepFresh(signal, async () =>
-    list.update((await get("/v1/governance/agenda")).proposals),
-  );
-  return [problem.element, list.element];
+  const earlier = live(({ closed }) => table(closedColumns(againButton), closed, "None yet."), {
+    id: "closed",
+  });
+  const barred = live(drawBarred, { id: "barred" });
+  const refresh = keepFresh(signal, async () => {
+    const [{ proposals: open }, { proposals: closed }, governance] = await Promise.all(
+      ["/agenda", "/closed", ""].map((path) => get(`/v1/governance${path}`)),
+    );
+    for (const [index, one] of closed.entries()) {
+      const isSame = ({ description }) => description === one.description;
+      one.mayGoAgain = one.proposal && ![...open, ...closed.slice(0, index)].some(isSame);
+    }
+    list.update({ open, underWay: [...underWay] });
+    earlier.update({ closed, underWay: [...underWay] });
+    barred.update(governance);
+  });
+  return [problems, list.element, card("Members", barred.element), card("Closed", earlier.element)];
 }

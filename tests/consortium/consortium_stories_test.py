@@ -292,6 +292,8 @@ class ConsortiumTest(unittest.TestCase):
         self.assertEqual(cedar("showAgenda")["proposals"][0]["signed"], ["birch"])
         self.assertTrue(self.world.ask("cedar", "govern", "approve", posted["hash"])["enacted"])
         self.assertIn("p/1", alder("showGovernance")["contracts"])
+        latest = alder("listClosedProposals")["proposals"][0]
+        self.assertEqual((latest["act"], latest["fate"]), (posted["act"], "enacted"))
 
         keys = self.world.folder / "mill"
         pledger("member", "keys", "--dir", keys / "new", "--name=mill", "--role=exporter",
@@ -301,7 +303,8 @@ class ConsortiumTest(unittest.TestCase):
         change = {"action": "new-key", "key": json.loads((keys / "new/new-key.json").read_text())}
         mill("consentWithKey", {"proposal": mill("propose", change)["proposal"]})
 
-        ours = {name: operation for name, operation in OPERATIONS.items() if "tags" in operation}
+        ours = {name: operation for name, operation in OPERATIONS.items()
+                if "consortium" in operation.get("tags", [])}
         self.assertLessEqual(set(ours), Client.succeeded)
         viewer = alder.hire("viewer", "view")
         for name, operation in ours.items():

@@ -17,10 +17,11 @@ from typing import Any
 
 from local_cluster import pledger
 from promises.processes import wrong_clock
-from promises.program import PLEDGER, configure, run
+from promises.program import PLEDGER, configure, run, serve
 from watched import ALERTS, BANK, GROUP, MILL, Watched
 
 DAY_S = 86400
+CLERKS = 150  # At each of two wallets, whose three provers they keep busy.
 WATCH_S = 390  # The longest `for`, and time to scrape and to evaluate.
 
 
@@ -56,23 +57,20 @@ def overload_a_wallet(watched: Watched) -> None:
 
 
 def fill_the_disks(watched: Watched) -> None:
-    for folder in watched.folder.glob("validators/*"):
-        stop(f"validators/{folder.name}")(watched)
-        configure(folder / "validator.toml", disk_reserve_mib=2**30)
-    watched.cluster.run("start")
+    """`cluster start` would wait for wallets that are not going to be ready."""
+    stop(*VALIDATORS)(watched)
+    for name in VALIDATORS:
+        config = watched.folder / name / "validator.toml"
+        configure(config, disk_reserve_mib=2**30)
+        validator = watched.enter_context(serve("validator", config, config.with_name("log")))
+        watched.callback(validator.terminate)
     watched.admin(MILL)("enterRequest", order("draw", "a"))
 
 
-def age_a_certificate(folder: Path) -> None:
-    """The relay's is issued a year ago, by an office that has to be as old."""
-    office, relay = folder / "old-office.pem", folder / "relays/00"
-    long_ago = [*wrong_clock(-380 * DAY_S), PLEDGER, "certificate"]
-    run(*long_ago, "authority", office, "--name=office", "--public", folder / "old-office.crt")
-    (relay / "relay.pem").unlink()
-    run(*long_ago, "issue", relay / "relay.pem", "--authority", office, "--name=relay",
-        "--host=127.0.0.1")
-    for config in folder.glob("wallets/*/wallet.toml"):
-        configure(config, relay_authority=str(folder / "old-office.crt"))
+def shorten_a_certificate(folder: Path) -> None:
+    relay, office = folder / "relays/00/relay.pem", folder / "office.pem"
+    relay.write_text(run("openssl", "x509", "-in", relay, "-CA", office, "-days", "20")
+                     + run("openssl", "pkey", "-in", relay))
 
 
 def restore_a_wallet(watched: Watched) -> None:
@@ -101,8 +99,8 @@ def work_hard(watched: Watched) -> None:
                 answer = wallet("enterRequest", order(operation, ref), wait=60)
                 assert answer["status"] == "committed", answer
 
-    with ThreadPoolExecutor(100) as pool:
-        jobs = [pool.submit(clerk, party) for party in [MILL, GROUP] * 45]
+    with ThreadPoolExecutor(2 * CLERKS + 1) as pool:
+        jobs = [pool.submit(clerk, party) for party in [MILL, GROUP] * CLERKS]
         upload = pool.submit(pledger, "import", file, "--login", mill.login_file)
         time.sleep(WATCH_S)
         ended.set()
@@ -142,7 +140,8 @@ STORIES = {
                          "ClerksWaiting"}, fill_the_disks),
     "wrong-clock": Story({"ValidatorClockWrong"},
                          lambda watched: restart_with_clock(watched, VALIDATORS[2], 3600)),
-    "old-certificate": Story({"CertificateExpiring"}, options={"prepare": age_a_certificate}),
+    "old-certificate": Story({"CertificateExpiring"},
+                             options={"prepare": shorten_a_certificate}),
     "no-backups": Story({"BackupOld"}, options={"prepare": set_wallets(backup_folder="")}),
     "old-payment": Story({"PaymentUndecided"}, leave_a_payment),
     "wrong-jobs": Story({"Unwatched"}, options={"job_prefix": "my-"}),

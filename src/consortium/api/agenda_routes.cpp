@@ -1,4 +1,4 @@
-// Posting proposals and signatures on the ledger, and showing those that are open.
+// Posting proposals and signatures on the ledger, and showing what is open and what has closed.
 #include "consortium/agenda.h"
 #include "consortium/api/routes.h"
 
@@ -92,11 +92,22 @@ Result<> list(Context& context, const Call::Ptr& call) {
   });
 }
 
-Result<> post(Context& context, const Call::Ptr& call) {
+Result<> list_closed(Context& context, const Call::Ptr& call) {
+  return with_fresh_seal(context, call, [&context, call](const wallet::SealView&) {
+    Json proposals = Json::array();
+    for (const Fates::Entry& entry : fates_of(context).closed(context.loop.unix_time_ms())) {
+      Json& shown = proposals.emplace_back(summary_of(entry.proposal));
+      shown.update({{"fate", to_string(entry.fate)}, {"time", time_text(entry.unix_time_ms)}});
+      if (entry.fate != Fate::enacted) shown["proposal"] = to_document(entry.proposal);
+    }
+    call->reply({{"proposals", proposals}});
+    return Result<>();
+  });
+}
+
+Result<> post(Context& context, const Call::Ptr& call, const Slots::Slot& turn) {
   const Result<Proposal> proposal = proposal_in(json_in(*call));
   PLEDGER_TRY(proposal);
-  const auto turn = take_turn_to_post(context);
-  PLEDGER_TRY(turn);
   const auto answer = [&context, call, hash = to_hex(hash_of(*proposal))](const PublicView& view) {
     return find_open(view, hash).map([&](const OpenProposal& open) {
       call->reply(open_json(Reviewer(context), view, open));
@@ -106,7 +117,7 @@ Result<> post(Context& context, const Call::Ptr& call) {
     PLEDGER_TRY(context.wallet.follower().check_key());
     PLEDGER_TRY(Reviewer(context).review(view, *proposal));
     return posts_of(*proposal, *context.wallet.follower().self()).and_then([&](const auto& posts) {
-      return post_all(context, {call, posts, *turn, answer});
+      return post_all(context, {call, posts, turn, answer});
     });
   });
 }
@@ -128,9 +139,7 @@ Result<> enact_if_carried(Context& context, const Call::Ptr& call, const PublicV
   return {};
 }
 
-Result<> sign(Context& context, const Call::Ptr& call) {
-  const auto turn = take_turn_to_post(context);
-  PLEDGER_TRY(turn);
+Result<> sign(Context& context, const Call::Ptr& call, const Slots::Slot& turn) {
   return with_present_view(
       context, call, [&context, call, turn](const PublicView& view) -> Result<> {
         const Result<OpenProposal> open = find_open(view, call->parameter);
@@ -142,18 +151,24 @@ Result<> sign(Context& context, const Call::Ptr& call) {
         const auto then = [&context, call, turn, motion = motion_of(view, open->proposal).value(),
                            answer =
                                open_json(Reviewer(context), view, *open)](const PublicView& after) {
-          return enact_if_carried(context, call, after, motion, answer, *turn);
+          return enact_if_carried(context, call, after, motion, answer, turn);
         };
-        return post_all(context, {call, {post_of(open->hash, *endorsement)}, *turn, then});
+        return post_all(context, {call, {post_of(open->hash, *endorsement)}, turn, then});
       });
+}
+
+template <auto kHandle>
+Result<> in_turn(Context& context, const Call::Ptr& call) {
+  return with_turn_to_post(context, call, std::bind_front(kHandle, std::ref(context), call));
 }
 
 }  // namespace
 
 Routes agenda_routes() {
   return {{"GET", "/v1/governance/agenda", Role::view, list},
-          {"POST", "/v1/governance/agenda", Role::enter, post, kMaxProposalBytes},
-          {"POST", "/v1/governance/agenda/{id}/signature", Role::approve, sign}};
+          {"POST", "/v1/governance/agenda", Role::enter, in_turn<post>, kMaxProposalBytes},
+          {"POST", "/v1/governance/agenda/{id}/signature", Role::approve, in_turn<sign>},
+          {"GET", "/v1/governance/closed", Role::view, list_closed}};
 }
 
 }  // namespace pledger::service

@@ -215,8 +215,12 @@ class Governance final : public Plugin {
   void add_to(wallet::Ports& ports) override {
     ports.check_acts = check_acts;
     ports.listeners.push_back(&period_ends);
+    ports.listeners.push_back(&fates);
   }
-  Result<> open(Context& context) override { return period_ends.attach(context.wallet.store()); }
+  Result<> open(Context& context) override {
+    PLEDGER_TRY(fates.attach(context.wallet.store()));
+    return period_ends.attach(context.wallet.store());
+  }
   Routes routes() const override {
     Routes routes{
         {"GET", "/v1/governance", Role::view, show},
@@ -232,7 +236,9 @@ class Governance final : public Plugin {
   }
 
   wallet::PeriodEnds period_ends;
+  Fates fates;
   const Slots posting{1};
+  const Slots waiting_to_post{pool::kPostSlots};
   mutable std::optional<net::WorkerPool> agenda_thread;
 };
 
@@ -296,9 +302,25 @@ void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, Jso
   context.wallet.client().submit(act, context.lifetime.guard(std::move(conclude)));
 }
 
-Result<Slots::Slot> take_turn_to_post(const Context& context) {
-  return context.plugins.get<Governance>().posting.take();
+Result<> with_turn_to_post(Context& context, const Call::Ptr& call,
+                           std::function<Result<>(const Slots::Slot&)> act) {
+  constexpr std::chrono::milliseconds kBetweenLooks{50};
+  const Governance& governance = context.plugins.get<Governance>();
+  const auto turn = governance.posting.take();
+  // The call that has the turn keeps it for as long as the ledger is out of reach.
+  if (turn || !context.health.is_ledger_reachable()) return turn.and_then(act);
+  auto place = governance.waiting_to_post.take();
+  PLEDGER_TRY(place);
+  context.loop.after(kBetweenLooks, context.lifetime.guard([&context, call, act,
+                                                            place = std::move(*place)]() mutable {
+    place.reset();
+    const Result<> handled = with_turn_to_post(context, call, act);
+    if (!handled) call->send_error(handled.error());
+  }));
+  return {};
 }
+
+const Fates& fates_of(const Context& context) { return context.plugins.get<Governance>().fates; }
 
 Workers& agenda_thread(const Context& context) {
   auto& thread = context.plugins.get<Governance>().agenda_thread;

@@ -1,6 +1,7 @@
 // What the routes of governance share, whether a proposal comes as a file or from the agenda.
 #pragma once
 
+#include "consortium/api/fates.h"
 #include "consortium/api/public_view.h"
 
 namespace pledger::service {
@@ -29,8 +30,11 @@ class Reviewer {
 void submit(Context& context, const Call::Ptr& call, const ledger::Act& act, nlohmann::json summary,
             Slots::Slot slot);
 
-// A wallet posts for one call at a time, since two would choose the same free slot.
-Result<Slots::Slot> take_turn_to_post(const Context& context);
+// A wallet posts for one call at a time, since two would choose the same free slot. This runs
+// `act(turn)` once no other call has the turn. It answers the call, or returns the error.
+Result<> with_turn_to_post(Context& context, const Call::Ptr& call,
+                           std::function<Result<>(const Slots::Slot&)> act);
+const consortium::Fates& fates_of(const Context& context);
 // Other banks decide how long the agenda takes to review, so that has a thread of its own.
 Workers& agenda_thread(const Context& context);
 Routes agenda_routes();

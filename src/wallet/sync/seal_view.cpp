@@ -20,6 +20,7 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
                 .rows = std::move(seal.scan.rows),
                 .details = std::move(seal.detail.rows),
                 .changes = std::move(seal.scan.changes),
+                .acts = std::move(seal.scan.acts),
                 .tree = std::move(tree),
                 .fields = before ? before->fields : ledger::Fields()};
   view.tags = notes::tags_of(view.rows);

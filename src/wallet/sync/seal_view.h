@@ -49,6 +49,7 @@ struct SealView {
   // Empty, unless the feed had to fetch them, as it does for the genesis.
   std::vector<ledger::DetailRow> details;
   std::vector<ledger::FieldChange> changes;
+  std::vector<ledger::ActNotice> acts;
   TreeStep tree;
   // All three are as of this seal. Seals share the last two until an act comes between them.
   ledger::Fields fields;
