@@ -11,7 +11,7 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration kMemory = 2s;
 // One reply is a hundred packets, and a vote behind them would wait for all. So the kernel spaces
 // each one's packets, to a share of the rate, and a few replies leave side by side. A reply that
-// takes less than a tick holds up little, and the kernel's timers would add a third to its cost.
+// takes less than a tick holds up little, and the kernel's timers would add much to its cost.
 constexpr size_t kRepliesAtOnce = 4;
 constexpr size_t kLeastCrowd = 16;
 // Replies that are due within this time leave together, since waking threads costs more than one.
