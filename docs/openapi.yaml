@@ -1751,7 +1751,7 @@ components:
       properties:
         code:
           enum: [no_room, no_debt, no_cash, frozen, suspended, rejected, withdrawn, conflict,
-                 auction_closed, auction_full, not_allowed, no_change]
+                 auction_closed, auction_full, not_allowed, no_change, accepted_by_another]
         message: {type: string}
     Balances:
       required: [limit, drawn, cash]
@@ -1853,7 +1853,8 @@ components:
       allOf: [{$ref: "#/components/schemas/Totals"}]
       required: [id, name, retry, entered_by, entered_at, rows, awaiting_approval,
                  awaiting_from_others, left_out, pending, committed, refused, rejected, conflicts,
-                 payments_awaiting, payments_accepted, payments_returned, releases_not_kept]
+                 payments_awaiting, payments_accepted, payments_returned, releases_not_kept,
+                 accepted_by_others]
       properties:
         id: {type: string}
         name: {type: string}
@@ -1871,10 +1872,13 @@ components:
         refused: *count
         rejected: *count
         conflicts: *count
-        payments_awaiting: {<<: *count, description: This and the next three are parts of `committed`.}
+        payments_awaiting: {<<: *count, description: This and the next four are parts of `committed`.}
         payments_accepted: *count
         payments_returned: {<<: *count, description: With those that are `returning`.}
         releases_not_kept: *count
+        accepted_by_others:
+          <<: *count
+          description: Acceptances that another clerk than the uploader made first, and wires.
     Member:
       type: object
       required: [name, role, suspended, locked, retired]

@@ -21,6 +21,7 @@ const counts = [
   ["payments_accepted", "committed", "accepted by the bank"],
   ["payments_returned", "refused", "returned by the bank"],
   ["releases_not_kept", "refused", "not kept by the bank"],
+  ["accepted_by_others", "refused", "accepted by another clerk: do not wire"],
 ];
 // The rows that can be tried again together, with the count that may hold some.
 const retries = {
@@ -42,7 +43,8 @@ function progress(upload) {
 
 function setbacksIn(upload) {
   const { refused, rejected, conflicts, payments_returned: returned } = upload;
-  return refused + rejected + conflicts + returned + upload.releases_not_kept;
+  const committedInVain = returned + upload.releases_not_kept + upload.accepted_by_others;
+  return refused + rejected + conflicts + committedInVain;
 }
 
 // The two halves of a draw-and-pay are shown and tried again as one, with the draw's reason.

@@ -48,6 +48,9 @@ export function standingOf(request) {
   const label =
     paymentLabels[paid] ??
     (undone ? (undoneLabels[undone.code] ?? capitalise(undone.code)) : capitalise(status));
+  if (reason?.code === "accepted_by_another") {
+    return { kind: "repeat", label: "Already entered", detail };
+  }
   if (!request.repeat || hasFailed(request)) {
     return { kind: undone ? "undone" : (paid ?? status), label, detail };
   }

@@ -46,12 +46,15 @@ std::string Contradictions::objection_to(const Record& record, const Line& line)
   if (is_own && !is_unused(line.counterparty) && named_in(line.counterparty) != Named::self) {
     return fmt::format("the name {} {}", quoted(line.counterparty), kDrawHasNoParty);
   }
+  const std::string counterparty = fold(line.counterparty);
   for (size_t column = 0; column < record.cells.size(); ++column) {
     const std::string& cell = record.cells[column];
     if (cell.empty() || !layout_.ignores(column)) continue;
     const Kind kind = column < kinds_.size() ? kinds_[column] : Kind::other;
     std::string_view why;
-    if (names_another_party(cell, kind, *verb, line)) why = is_own ? kDrawHasNoParty : kOtherParty;
+    if (names_another_party(cell, kind, *verb, counterparty)) {
+      why = is_own ? kDrawHasNoParty : kOtherParty;
+    }
     if (names_another_operation(cell, kind, *verb)) why = kOtherOperation;
     if (!why.empty()) {
       return fmt::format("{} in column {} {}", quoted(cell), layout_.name_of(column), why);
@@ -67,12 +70,12 @@ Named Contradictions::named_in(std::string_view cell) const {
 // An exporter's customers are its buyers, and its reports may well name its bank. A bank's
 // customers are its borrowers, however their names are spelled.
 bool Contradictions::names_another_party(std::string_view cell, Kind kind, Verb verb,
-                                         const Line& line) const {
+                                         std::string_view folded_counterparty) const {
   const bool is_banks_own =
       options_.members && options_.members->is_bank && !pool::has_counterparty(verb.operation);
   if (kind != Kind::party) return is_banks_own && named_in(cell) == Named::another;
   if (is_banks_own) return !is_unused(cell) && named_in(cell) != Named::self;
-  return named_in(cell) == Named::another && fold(cell) != fold(line.counterparty);
+  return named_in(cell) == Named::another && fold(cell) != folded_counterparty;
 }
 
 // Words such as "accept" and "release" have other uses, so they count only under such a heading.

@@ -21,7 +21,8 @@ class Contradictions {
   enum class Kind : uint8_t { other, party, operation };
 
   Named named_in(std::string_view cell) const;
-  bool names_another_party(std::string_view cell, Kind kind, Verb verb, const Line& line) const;
+  bool names_another_party(std::string_view cell, Kind kind, Verb verb,
+                           std::string_view folded_counterparty) const;
   bool names_another_operation(std::string_view cell, Kind kind, Verb verb) const;
 
   const Layout& layout_;

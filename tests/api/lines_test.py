@@ -229,6 +229,30 @@ class LinesTest(unittest.TestCase):
         wallet(self.bank, "accept", own)
         wallet(self.bank, "accept", own)
 
+    def test_a_file_of_acceptances_succeeds_only_for_the_clerk_who_accepted(self) -> None:
+        hers, own, third = (self.ask_for(ref, "10") for ref in ("INV-1", "INV-2", "INV-3"))
+        bea = self.bank.hire("bea", "enter")
+        file, result = (self.cluster.folder / name for name in ("accept.csv", "result.csv"))
+
+        def sheet(*payments: str) -> bytes:
+            rows = "".join(f"{payment},accept,10,{MILL}\n" for payment in payments)
+            return f"reference,operation,amount,counterparty\n{rows}".encode()
+
+        def upload(*payments: str, exits: int) -> str:
+            file.write_bytes(sheet(*payments))
+            told = pledger("import", file, "--result", result, "--login", self.bank.login_file,
+                           exits=exits)
+            return told.stdout + told.stderr
+
+        bea("acceptPayments", {"ids": [hers]}, wait=60)
+        self.assertIn("another clerk, who wires them: 1", upload(hers, own, exits=2))
+        self.assertEqual([row["reason"] for row in rows_in(result.read_text())],
+                         ["Do not wire it. bea accepted it first, and wires it.", ""])
+        upload(own, exits=0)
+        upload(own, exits=0)
+        bea("beginImport", sheet(third))
+        self.assertIn("bea uploaded these acceptances first", upload(third, exits=1))
+
     def test_a_search_among_many_payments_comes_in_pages(self) -> None:
         rows = "".join(f"N-{number:04},pay,0.01,bank-01\n" for number in range(1100))
         self.mill("beginImport", f"ref,operation,amount,to\nD-1,draw,11,\n{rows}".encode())

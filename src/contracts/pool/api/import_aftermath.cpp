@@ -7,7 +7,8 @@ using MaybeState = std::optional<RequestState>;
 using pool::PaymentStatus;
 
 bool has_aftermath(pool::Operation operation) {
-  return operation == pool::Operation::pay || operation == pool::Operation::release;
+  return operation == pool::Operation::pay || operation == pool::Operation::release ||
+         operation == pool::Operation::accept;
 }
 
 RequestName key_of(const sheets::Row& row) {
@@ -15,6 +16,12 @@ RequestName key_of(const sheets::Row& row) {
 }
 
 }  // namespace
+
+bool is_anothers_acceptance(std::string_view uploader, const sheets::Row& row,
+                            const RequestState& state) {
+  return row.request.operation == pool::Operation::accept && state.clerk != uploader &&
+         ending_of(row.request, state) == Ending::committed;
+}
 
 bool ImportAftermath::concerns(const Import& import) {
   return std::ranges::any_of(import.sums, has_aftermath, &sheets::Sum::operation);
@@ -24,6 +31,7 @@ void ImportAftermath::count(const Import& import, Callback<Result<Counts>> done)
   if (!concerns(import)) return done(Counts{});
   const ImportId id = import.id;
   File& file = files_[id];
+  file.uploader = import.clerk;
   imports_.walk(
       imports_.rows_of(id),
       [this, id, &file, index = file.rows_read](const sheets::Row& row,
@@ -85,6 +93,11 @@ void ImportAftermath::look_at(const ImportId& id, const sheets::Row& row, const 
     const std::optional<bool> had_committed = imports_.counts_as_committed(id, *state);
     followed.is_stale = !had_committed.has_value();
     if (had_committed.value_or(false)) followed.count = &Counts::returned;
+    return;
+  }
+  if (row.request.operation == pool::Operation::accept) {
+    if (is_anothers_acceptance(file.uploader, row, *state)) ++file.settled.accepted_by_others;
+    file.followed.erase(key_of(row));
     return;
   }
   if (state->position >= wallet_.follower().head()->header.end) {

@@ -1,10 +1,15 @@
-// Counts what the banks have made of a file's payments and releases since those committed.
+// Counts the committed rows of a file that are not plain successes: its payments and releases, by
+// what the banks have made of them, and the acceptances that were another clerk's.
 #pragma once
 
 #include "contracts/pool/api/imports.h"
 #include "contracts/pool/wallet/engine.h"
 
 namespace pledger::service {
+
+// Whoever accepts a payment wires the money, so such a row is no success for the file's uploader.
+bool is_anothers_acceptance(std::string_view uploader, const sheets::Row& row,
+                            const RequestState& state);
 
 // A bank may answer weeks later, so the counts are worked out from the wallet's book and never
 // saved. A file's rows are read when it is first asked about. From then on only those that can
@@ -16,6 +21,7 @@ class ImportAftermath {
     size_t accepted = 0;
     size_t returned = 0;  // With those that are on their way back.
     size_t releases_not_kept = 0;
+    size_t accepted_by_others = 0;
   };
 
   ImportAftermath(Imports& imports, wallet::Wallet& wallet) : imports_(imports), wallet_(wallet) {}
@@ -33,6 +39,7 @@ class ImportAftermath {
     bool is_stale = false;
   };
   struct File {
+    std::string uploader;
     size_t rows_read = 0;
     Counts settled;
     std::map<RequestName, Followed> followed;

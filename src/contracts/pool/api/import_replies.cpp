@@ -31,7 +31,8 @@ json with_counts(json view, const ImportAftermath::Counts& counts) {
   view.update({{"payments_awaiting", counts.awaiting},
                {"payments_accepted", counts.accepted},
                {"payments_returned", counts.returned},
-               {"releases_not_kept", counts.releases_not_kept}});
+               {"releases_not_kept", counts.releases_not_kept},
+               {"accepted_by_others", counts.accepted_by_others}});
   return view;
 }
 

@@ -65,10 +65,22 @@ Result<> show(Context& context, const Call::Ptr& call) {
   });
 }
 
+json result_of(const Context& context, const Import& import, const sheets::Row& row,
+               const MaybeState& state) {
+  json view = row_json(context, row, state, "pending");
+  if (!state || !is_anothers_acceptance(import.clerk, row, *state)) return view;
+  const std::string clerk =
+      state->clerk.empty() ? "A clerk of another copy of the wallet" : state->clerk;
+  view["reason"] = {{"code", "accepted_by_another"},
+                    {"message", "Do not wire it. " + clerk + " accepted it first, and wires it."}};
+  return view;
+}
+
 // A stop that was resumed since did what its row was for.
-bool is_setback(const Context& context, const Import& /*import*/, const sheets::Row& row,
+bool is_setback(const Context& context, const Import& import, const sheets::Row& row,
                 const RequestState& state) {
   if (ending_of(row.request, state).value_or(Ending::committed) != Ending::committed) return true;
+  if (is_anothers_acceptance(import.clerk, row, state)) return true;
   return !is_switch(row.request.operation) && engine_of(context).undoing_of(state);
 }
 
@@ -93,7 +105,7 @@ struct RowList {
     if (listed >= limit && row.number != last_number) return false;
     if (row.number <= after || !state || !is_wanted(context, import, row, *state)) return true;
     last_number = row.number;
-    text += (listed++ == 0 ? "" : ",\n") + to_text(row_json(context, row, state, "pending"));
+    text += (listed++ == 0 ? "" : ",\n") + to_text(result_of(context, import, row, state));
     return true;
   }
 
@@ -119,9 +131,9 @@ struct Download {
   ResultFile file;
   size_t left_out_added = 0;
 
-  bool visit(const Import& /*import*/, const sheets::Row& row, const MaybeState& state) {
+  bool visit(const Import& import, const sheets::Row& row, const MaybeState& state) {
     add_left_out_before(row.number);
-    json view = row_json(context, row, state, "pending");
+    json view = result_of(context, import, row, state);
     if (view.contains("undone")) view["reason"] = view["undone"];
     file.add(view);
     return true;

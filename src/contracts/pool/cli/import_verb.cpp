@@ -94,8 +94,9 @@ std::string path_of(const json& import) { return "/v1/imports/" + text_of(import
 
 bool is_success(const json& import) {
   return import["committed"] == import["rows"] &&
-         std::ranges::all_of(std::array{"left_out", "payments_returned", "releases_not_kept"},
-                             [&](const char* count) { return import.value(count, 0) == 0; });
+         std::ranges::all_of(
+             std::array{"left_out", "payments_returned", "releases_not_kept", "accepted_by_others"},
+             [&](const char* count) { return import.value(count, 0) == 0; });
 }
 
 // The wallet has the whole file, so its being away only delays this.
@@ -148,6 +149,16 @@ Result<> save_result(const Caller& caller, const json& import, const std::string
   return write_file(file, response->body, Access::owner_only);
 }
 
+// The counts are those of whoever uploaded these rows first, and that clerk wires the money.
+Result<> check_acceptances_are_callers(const Caller& caller, const json& import) {
+  if (import["repeat"] != true || !import.contains("acceptances")) return {};
+  const auto session = caller.api.get("/v1/session");
+  PLEDGER_TRY(session);
+  if (import["entered_by"] == (*session)["name"]) return {};
+  return fail("conflict", text_of(import, "entered_by") +
+                              " uploaded these acceptances first, and wires the money");
+}
+
 Result<> report(const Caller& caller, const json& import) {
   if (!is_success(import)) {
     const auto setbacks = caller.api.get(path_of(import) + "/setbacks");
@@ -162,6 +173,7 @@ Result<> report(const Caller& caller, const json& import) {
     }
     fmt::print("{}\n", progress_line(shown));
   }));
+  PLEDGER_TRY(check_acceptances_are_callers(caller, import));
   if (is_success(import)) return {};
   throw CLI::RuntimeError(import["awaiting_approval"] == 0 ? kExitRefused : kExitNotFinal);
 }
