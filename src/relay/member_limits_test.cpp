@@ -121,7 +121,13 @@ TEST_F(MemberLimitsTest, AMemberThatNeverReadsItsRepliesGetsOnlyAFew) {
 
 TEST_F(MemberLimitsTest, ValidatorsThatAreBusyWithReadersAreNotTakenForFailed) {
   begin();
-  EXPECT_EQ(ask(*mill, kAllAreBusy).get(), 503);
+  // The relay asks them again and again before it gives up.
+  std::future<unsigned> busy = ask(*mill, kAllAreBusy);
+  do {
+    EXPECT_EQ(ask(*loom, call(0, "good")).get(), 200);
+    EXPECT_EQ(ask(*loom, kPoll).get(), 200);
+  } while (busy.wait_for(std::chrono::milliseconds(500)) != std::future_status::ready);
+  EXPECT_EQ(busy.get(), 503);
   EXPECT_EQ(ask(*loom, kPoll).get(), 200);
   EXPECT_THAT(log(), Not(HasSubstr("is lost")));
 }

@@ -29,6 +29,7 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     Duration delay = 1ms;
     Duration feed_delay{};
     std::function<void(ledger::SealFiles&)> alter;
+    bool is_cut_off = false;  // From the others, so it has no new seal.
   };
 
   void request(const ledger::SharedSet&, ValidatorId to, const net::HttpRequest& request,
@@ -44,8 +45,9 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     if (request.method == "POST") calls_out[to].emplace_back(fail_now);
     ++asked[request.target];
     const Validator& validator = validators[to];
-    const auto reply = feed.answer(to, request.path(), validator.alter).value_or(net::HttpReply{});
+    auto reply = feed.answer(to, request.path(), validator.alter).value_or(net::HttpReply{});
     const bool is_feed = protocol::parse_feed_path(request.path()).has_value();
+    if (validator.is_cut_off) reply = {is_feed ? 204U : 503U};
     process.after(validator.delay + (is_feed ? validator.feed_delay : 0s),
                   [finish, reply] { finish(response_of(reply)); });
     process.after(timeout, [finish] { finish(fail("timeout", "")); });
@@ -215,6 +217,18 @@ TEST_F(RelayCoreTest, NobodyIsBlamedForALateFeedOrForTheRelaysOwnDelay) {
     process.resume();
   }
   EXPECT_EQ(hang_ups, 0);
+}
+
+TEST_F(RelayCoreTest, TheFeedGoesOnWhenTheNearestValidatorsAreCutOff) {
+  validators.fill({.delay = 30ms});
+  validators[0] = validators[1] = {};
+  start();
+  validators[0].is_cut_off = validators[1].is_cut_off = true;
+  for (int seal = 0; seal < 20; ++seal) expect_true_files({feed.close_seal()});
+  EXPECT_EQ(fetch({.target = "/readyz"}).status, 200);
+  for (Validator& validator : validators) validator.is_cut_off = true;
+  loop.run_for(2s);  // Longer than an election.
+  EXPECT_EQ(fetch({.target = "/readyz"}).status, 503);
 }
 
 TEST_F(RelayCoreTest, ItSkipsToTheNewestSealsAfterAnOutage) {

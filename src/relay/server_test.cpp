@@ -1,10 +1,29 @@
+#include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <netdb.h>
 #include <netinet/in.h>
 
 #include <future>
 
 #include "protocol/envelope.h"
 #include "relay/test_rig.h"
+
+namespace {
+
+constexpr std::string_view kName = "validator.test";
+std::atomic<bool> is_name_known = false;
+
+}  // namespace
+
+// Stands in for DNS for that one name.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): libc's names are reserved.
+extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints,
+                           addrinfo** found) {
+  static const auto kUsual =
+      reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (host == nullptr || host != kName) return kUsual(host, port, hints, found);
+  return is_name_known ? kUsual("127.0.0.1", port, hints, found) : EAI_AGAIN;
+}
 
 namespace pledger::relay {
 namespace {
@@ -61,8 +80,13 @@ class RelayTest : public ::testing::Test, public TestRig {
     const ledger::SealNumber seal = feed.close_seal();
     Bytes expected;
     protocol::append_feed_file(expected, feed.files_of(seal).front());
-    return eventually(
-        [&] { return send(as, {.target = protocol::feed_path({seal})}).value().body == expected; });
+    // A poll may end before the seal comes, but none may fail.
+    net::HttpResponse response;
+    return eventually([&] {
+             response = send(as, {.target = protocol::feed_path({seal})}).value();
+             return response.status != 204;
+           }) &&
+           response.body == expected;
   }
 
   static net::HttpRequest call(const std::string& id, size_t size = 3) {
@@ -127,6 +151,15 @@ TEST_F(RelayTest, TheFeedComesFromWhicheverValidatorsAreUp) {
   const net::Tls bank = member("bank-01");
   for (int count = 0; count < 10; ++count) EXPECT_TRUE(serves_a_new_seal(bank));
   EXPECT_EQ(send(bank, call("0")).value().status, 503);
+}
+
+TEST_F(RelayTest, TheFeedGoesRoundAValidatorThatIsInNoQuorum) {
+  ASSERT_TRUE(start()) << log();
+  const net::Tls bank = member("bank-01");
+  for (uint32_t id = 0; id < 3; ++id) {
+    unready = id;
+    for (int count = 0; count < 4; ++count) EXPECT_TRUE(serves_a_new_seal(bank));
+  }
 }
 
 TEST_F(RelayTest, OneThatServesOnlyTheFeedRefusesCalls) {
@@ -195,12 +228,20 @@ TEST_F(RelayTest, TheCheckFindsAnExpiredCertificateAndAnotherLedgersValidator) {
   EXPECT_THAT(check(config).error().message, HasSubstr("relay.pem: the certificate expired"));
 }
 
-TEST_F(RelayTest, StartsThoughAValidatorsNameIsNotFound) {
-  // It is no legal name, so the resolver fails without asking any server.
-  config.validators[2].host = "not!yet";
+TEST_F(RelayTest, UsesAValidatorWhoseNameIsFoundOnlyLaterAndOutlastsAFailureOfDns) {
+  is_name_known = false;
+  config.validators[2].host = kName;
   ASSERT_TRUE(start()) << log();
-  EXPECT_EQ(send(member("bank-01"), call("2")).value().status, 503);
-  EXPECT_EQ(send(member("bank-01"), call("1")).value().status, 200);
+  const net::Tls bank = member("bank-01");
+  EXPECT_EQ(send(bank, call("2")).value().status, 503);
+  EXPECT_EQ(send(bank, call("1")).value().status, 200);
+  is_name_known = true;
+  EXPECT_TRUE(eventually([&] { return send(bank, call("2")).value().status == 200; }));
+  validators[0].reset();
+  EXPECT_TRUE(serves_a_new_seal(bank));
+  is_name_known = false;
+  EXPECT_EQ(send(bank, call("2")).value().status, 200);
+  EXPECT_TRUE(serves_a_new_seal(bank));
 }
 
 }  // namespace

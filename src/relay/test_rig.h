@@ -53,6 +53,7 @@ class TestRig {
     validators[id].reset();
     const auto handle = [this, id](const net::HttpRequest& request,
                                    const net::Responder& responder) {
+      if (id == unready) return responder.send({503});
       const auto reply = feed.answer(id, request.path());
       reply && !request.path().ends_with("evidence") ? responder.send(*reply)
                                                      : handler_(id, request, responder);
@@ -92,6 +93,7 @@ class TestRig {
   net::Tls member(const std::string& name) const { return members_->issue(name).value(); }
 
   TestValidators feed;
+  std::atomic<uint32_t> unready = UINT32_MAX;  // That validator is in no quorum.
 
  private:
   Handler handler_;
