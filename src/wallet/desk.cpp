@@ -23,7 +23,7 @@ Result<> check_can_wait_for(const SharedRecord& record) {
 // answer compares afresh.
 Answer Desk::Entered::answer() const {
   if (!same_content(asked, record->request())) return {Novelty::conflict, record->state()};
-  return {is_fresh ? Novelty::fresh : Novelty::repeat, record->state()};
+  return {is_fresh && !record->was_beaten ? Novelty::fresh : Novelty::repeat, record->state()};
 }
 
 Result<> Desk::enter(Order order, Wallet::Replies replies) {

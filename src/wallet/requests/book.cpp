@@ -46,6 +46,7 @@ Result<Book::ByTicket> Book::load() {
   ByTicket all;
   for (RequestRecord::Saved& saved : *rows) {
     const SharedRecord record = remember(std::move(saved));
+    record->is_from_earlier_run = true;
     all.emplace(record->ticket(), record);
   }
   return all;
@@ -129,6 +130,12 @@ RequestState Book::archive(const Decision& decision, ledger::Position position,
   SharedRecord record = find_unsealed(request);
   if (record) {
     PLEDGER_CHECK(!record->has_attempt);
+    // This run's own transactions are decided before they are archived. The clerk must hear that
+    // the request was another's, since whoever is told of an acceptance wires the money.
+    if (!record->state().outcome && !record->is_from_earlier_run) {
+      record->was_beaten = true;
+      record->saved.state = {request, {}, unix_time_ms, {}, 0, record->state().is_held};
+    }
     decide(decision, position);
     store_.erase(kPendingTable, ordered_key(record->ticket()));
     unsealed_.erase(unsealed_.find(identity_of(request)));

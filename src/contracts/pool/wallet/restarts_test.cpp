@@ -118,6 +118,24 @@ TEST(WalletRestarts, OfTwoCopiesWithOtherContentOneGetsAConflict) {
   EXPECT_EQ(mill.balances().drawn, Amount{30'407});
 }
 
+TEST(WalletRestarts, OfTwoCopiesWithTheSameRequestOnlyOneIsToldThatItWasItsOwn) {
+  TestWorld world;
+  TestParty mill(world, kMill);
+  TestParty copy(world, kMill);
+  Order order = draw("A", 400);
+  order.clerk = "ann";
+  const SharedTold first = mill.enter(order);
+  world.loop.run_for(50ms);
+  order.clerk = "bea";
+  const SharedTold second = copy.enter(order);
+  copy.settle();
+  EXPECT_EQ(first->final->novelty, wallet::Novelty::fresh);
+  EXPECT_EQ(first->final->state.clerk, "ann");
+  EXPECT_TRUE(second->final->is_committed());
+  EXPECT_EQ(second->final->novelty, wallet::Novelty::repeat);
+  EXPECT_EQ(copy.history().back().clerk, "");
+}
+
 TEST(WalletRestarts, ARequestThatAnotherCopyUncoversIsRefused) {
   TestWorld world;
   TestParty press(world, kPress);
