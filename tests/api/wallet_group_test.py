@@ -15,8 +15,8 @@ from pathlib import Path
 from typing import Any
 
 from described import Client
-from local_cluster import (SOURCE, LocalCluster, eventually, group_status, pledger,
-                           reserve_two_addresses)
+from local_cluster import (SOURCE, LocalCluster, eventually, group_status, is_ready, pledger,
+                           reserve_address, reserve_two_addresses)
 from promises.program import configure, run_exiting
 from taps import Taps
 
@@ -224,6 +224,28 @@ class WalletGroupTest(unittest.TestCase):
             (folder / "data.generation").unlink(missing_ok=True)
         self.start()
         self.assertEqual(self.call(0, "GET", "/v1/session", None, leaver)[0], 401)
+        self.confirm_restore_from_a_follower()
+
+    def test_a_group_whose_new_leader_first_meets_a_second_copy_can_be_confirmed(self) -> None:
+        layout, copy = self.cluster.folder, self.cluster.folder / "copy"
+        copy.mkdir()
+        (copy / "seed").write_text((layout / "seeds").read_text().split()[-1])
+        validator = tomllib.loads((layout / "cluster.toml").read_text())["validators"][0]
+        address = reserve_address(self.cluster.ports)
+        pledger("wallet", "restore", copy, "--seed-file", copy / "seed", "--passphrase-file",
+                copy / "passphrase", "--charter", layout / "charter", "--validator", validator,
+                "--listen", address)
+        configure(copy / "wallet.toml", proving_ms=20)
+        self.start()
+        first = self.leader()
+        self.cluster.run("stop", "--only", "relays/00")
+        with self.cluster.wallet_run_by_hand(copy):
+            eventually(lambda: is_ready(address, copy), "the second copy")
+            pledger("wallet", "confirm-restore", "--yes", "--login", copy / "admin.toml")
+            pledger("wallet", "draw", "ELSEWHERE", "1.00", "--login", copy / "admin.toml")
+        self.strike(first, signal.SIGKILL)
+        self.start()
+        self.assertEqual(self.call(0, "GET", "/v1/session")[0], 401)
         self.confirm_restore_from_a_follower()
 
     def confirm_restore_from_a_follower(self) -> None:
