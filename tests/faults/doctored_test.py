@@ -18,10 +18,10 @@ from promises.clerks import FINAL, REF_MARK
 from promises.evidence import Evidence, entries_in, key_of
 from promises.ledger_checks import wallets_rows
 from promises.parties import to_cents, to_text
-from promises.record import (AgendaRead, Audit, BalanceRead, Call, Calm, Enacted, EventsRead,
-                             FeedRead, GovernanceRead, HistoryRead, Knock, LinesRead, Minority,
-                             Mishap, Proposed, Request, Search, Start, StatementRead, StatusRead,
-                             Theft, TotalRead, Upload, Wait)
+from promises.record import (AgendaRead, Audit, BalanceRead, Call, Calm, Decision, Enacted,
+                             EventsRead, FeedRead, GovernanceRead, HistoryRead, Knock, LinesRead,
+                             Minority, Mishap, Proposed, Request, Search, Start, StatementRead,
+                             StatusRead, Theft, TotalRead, Upload, Wait)
 from promises.recorder import RESTORED, SOON_S, search
 from promises.report import CHECKS, examine, report
 from promises.time_checks import statements_given
@@ -557,6 +557,17 @@ def show_a_payment_as_decided_otherwise(seen: Evidence) -> None:
 def call_a_stop_undone_that_nothing_followed(seen: Evidence) -> None:
     seen.record.of(Request).append(replace(last(seen, Request, status="committed"), is_undone=True,
                                            operation="stop", position=seen.ledger.ends[-1]))
+
+
+@breaks("reversed_repeats_fail")
+def show_a_stop_that_was_resumed_as_a_success(seen: Evidence) -> None:
+    for request in seen.record.of(Request):
+        request.is_undone = False
+
+
+@breaks("one_clerk_is_told_to_wire")
+def tell_two_clerks_that_they_accepted(seen: Evidence) -> None:
+    seen.record.of(Decision).extend([Decision("check-bank-1", "p7-0", "accept", True, True)] * 2)
 
 
 @breaks("lines_agree")

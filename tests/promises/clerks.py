@@ -9,7 +9,7 @@ from dataclasses import replace
 from functools import partial
 
 from promises.orders import Order, draw_and_pay, exchange, upload
-from promises.parties import OUTCOMES, PARTIES, PLANTED_AMOUNT, Party
+from promises.parties import OUTCOMES, PARTIES, PLANTED_AMOUNT, SWITCHES, Party
 from promises.record import EventsRead
 from promises.statements import Accountant
 from promises.wallets import Wallet
@@ -116,14 +116,15 @@ class Office:
         time.sleep(self.dice.expovariate(5))
 
     def change_a_line(self) -> None:
-        """As a bank. It leaves no line stopped."""
+        """As a bank. It leaves no line stopped, since repeating a stop changes nothing."""
         borrower = self.dice.choice([one for one in PARTIES if one.bank and not one.only_files])
         amount = self.dice.randint(1, 10_000)
         if borrower.is_cut and borrower.bank == self.party.name:
             self.settle(self.clerks[0], Order("cut", self.next_ref(), amount, borrower.name))
-        for operation, cents in self.dice.choice([[("stop", 0), ("resume", 0)],
-                                                  [("write-off", amount)]]):
-            self.settle(self.clerks[0], Order(operation, self.next_ref(), cents, borrower.name))
+        stop, resume = (Order(verb, self.next_ref(), 0, borrower.name) for verb in SWITCHES)
+        write_off = Order("write-off", self.next_ref(), amount, borrower.name)
+        for order in self.dice.choice([[stop, resume, stop], [write_off]]):
+            self.settle(self.clerks[0], order)
 
     def ask_for_money(self) -> None:
         """As a borrower, by a draw and a payment in one call."""

@@ -4,8 +4,8 @@ from dataclasses import astuple, replace
 
 from promises.evidence import Cases, Entry, Evidence, group
 from promises.lines import BANKS, Lender
-from promises.parties import PARTIES, to_cents
-from promises.record import Decision, EventsRead, HistoryRead, LinesRead
+from promises.parties import PARTIES, SWITCHES, to_cents
+from promises.record import Decision, EventsRead, HistoryRead, LinesRead, Request
 
 AMOUNTS = ["limit", "paid_out", "awaiting", "cut", "available"]
 
@@ -24,6 +24,13 @@ def payments_are_decided_once(seen: Evidence) -> Cases:
         if decision.has_committed:
             entries = answers[decision.party].get(decision.payment, [])
             yield [entry.operation for entry in entries] == [decision.verb], (decision, entries)
+
+
+def one_clerk_is_told_to_wire(seen: Evidence) -> Cases:
+    accepted = [one for one in seen.record.of(Decision)
+                if one.has_committed and one.verb == "accept"]
+    for told in group(accepted, lambda one: (one.party, one.payment)).values():
+        yield sum(one.is_own for one in told) <= 1, told
 
 
 def payments_are_shown_truly(seen: Evidence) -> Cases:
@@ -45,13 +52,37 @@ def payments_are_shown_truly(seen: Evidence) -> Cases:
                    (read.party, view, truth))
 
 
+def switches_of(seen: Evidence, request: Request) -> list[Entry]:
+    """The committed stops and resumptions of the line that the request is about."""
+    return [one for one in seen.books[request.party].entries
+            if one.operation in SWITCHES and one.status == "committed" and not one.received
+            and one.counterparty == request.counterparty]
+
+
 def only_reversed_repeats_fail(seen: Evidence) -> Cases:
     """A repeated stop or resumption gets `undone` only if the bank made the opposite one later."""
     for request in seen.outcomes:
-        yield not request.is_undone or any(
-            {entry.operation, request.operation} == {"stop", "resume"} and not entry.received
-            and entry.counterparty == request.counterparty and entry.position > request.position
-            for entry in seen.books[request.party].entries), request
+        if request.is_undone:
+            yield any({entry.operation, request.operation} == set(SWITCHES)
+                      and entry.position > request.position
+                      for entry in switches_of(seen, request)), request
+
+
+def reversed_repeats_fail(seen: Evidence) -> Cases:
+    """If the line was the other way throughout the call, which a later switch may have ended."""
+    def is_known(request: Request, entry: Entry) -> bool:
+        return entry.position < seen.taken.before(request.sent)
+
+    def may_have_come(request: Request, entry: Entry) -> bool:
+        return any(one.sent < request.done
+                   for one in seen.requests_of[request.party, entry.operation, entry.ref])
+
+    for request in seen.outcomes:
+        if request.operation in SWITCHES and request.verb == "enter":
+            switches = [one for one in switches_of(seen, request) if may_have_come(request, one)]
+            if switches and switches[-1].operation != request.operation and is_known(
+                    request, switches[-1]):
+                yield request.is_undone, (request, switches[-1])
 
 
 def lender_of(seen: Evidence, bank: str) -> Lender:
@@ -121,4 +152,4 @@ def payments_wait_for_their_draws(seen: Evidence) -> Cases:
 
 CHECKS = [payments_are_decided_once, lines_agree, lines_are_not_exceeded, the_excess_goes_back,
           cuts_are_released_once, payments_wait_for_their_draws, payments_are_shown_truly,
-          only_reversed_repeats_fail]
+          only_reversed_repeats_fail, reversed_repeats_fail, one_clerk_is_told_to_wire]

@@ -11,6 +11,7 @@ SENDER = {"draw": (-1, 1, 1), "repay": (1, -1, -1), "grant": (-1, 0, 0), "releas
           **dict.fromkeys(["accept", "stop", "resume", "cut", "write-off"], (0, 0, 0))}
 # A bank's answers, and what each answers.
 ANSWERS = {"accept": "pay", "return": "pay", "return-release": "release"}
+SWITCHES = ["stop", "resume"]
 OUTCOMES = ["committed", "refused", "rejected"]
 SHORTFALLS = ["no_room", "no_debt", "no_cash"]
 BARS = ["frozen", "suspended"]

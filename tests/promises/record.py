@@ -147,6 +147,7 @@ class Decision:
     payment: str
     verb: str
     has_committed: bool  # As far as the answer said.
+    is_own: bool  # The answer did not call it a repeat.
 
 
 @dataclass
