@@ -78,11 +78,7 @@ void Faults::calm() {
   world_.trace("calm");
   world_.is_calm = true;
   undos_.run_all();
-  for (Office& office : offices_) {
-    // One slow prover could need minutes for its backlog, and a limit that long would hide stalls.
-    office.slowest_proof = std::min<Duration>(office.slowest_proof, 100ms);
-    office.start();
-  }
+  for (Office& office : offices_) office.start();
 }
 
 ValidatorId Faults::victim() {

@@ -17,6 +17,10 @@ namespace {
 
 // From the end of the faults. A proof of 10 s may have just begun, and then a backlog follows.
 constexpr Duration kAnsweredWithin = 30s;
+// A hundred orders may wait on one prover that takes up to 1.5 s. A limit this long would hide
+// stalls, so in most seeds the provers become quick as the faults end.
+constexpr Duration kAnsweredWithinIfProversStaySlow = 180s;
+constexpr Duration kQuickProof = 100ms;
 constexpr Duration kLongestRecovery = 20s;
 constexpr Duration kLongestScrub = 60s;
 // Whole seals begin to go after a window of 16 s.
@@ -52,9 +56,15 @@ class Simulation {
     if (group_) approvals_->schedule(storm_);
     pass(storm_);
     faults_.calm();
+    if (world_.dice.one_in(4)) {
+      answered_within_ = kAnsweredWithinIfProversStaySlow;
+    } else {
+      for (Office& office : offices_)
+        office.slowest_proof = std::min(office.slowest_proof, kQuickProof);
+    }
     if (group_) group_->calm();
     governors_.end_any_lock();
-    world_.scheduler.after(kAnsweredWithin, [this] { require_answers(); });
+    world_.scheduler.after(answered_within_, [this] { require_answers(); });
     if (finish_changes() && settle()) check_ledger();
     report_[Count::virtual_seconds] = world_.now() / 1s;
     report_[Count::steps] = world_.scheduler.steps();
@@ -87,7 +97,7 @@ class Simulation {
   void require_answers() {
     report_.require(!has_open_requests(), Promise::all_are_answered,
                     fmt::format("a request is open {} s after the faults ended:{}",
-                                kAnsweredWithin / 1s, describe()));
+                                answered_within_ / 1s, describe()));
   }
 
   void pass(Duration span) {
@@ -99,9 +109,10 @@ class Simulation {
   }
 
   template <class Done>
-  bool wait_until(Done done, std::string_view what, Duration limit = kAnsweredWithin,
+  bool wait_until(Done done, std::string_view what, std::optional<Duration> limit = {},
                   Promise promise = Promise::all_are_answered) {
-    for (const Duration end = world_.now() + limit; !done(); pass(kLookGap)) {
+    for (const Duration end = world_.now() + limit.value_or(answered_within_); !done();
+         pass(kLookGap)) {
       if (world_.now() < end && !is_stuck_) continue;
       report_.require(false, promise, fmt::format("{}:{}", what, describe()));
       return false;
@@ -211,6 +222,7 @@ class Simulation {
   World world_;
   Report& report_ = world_.report;
   const bool codes_history_ = ledger::is_coded_among(world_.founding.founders());
+  Duration answered_within_ = kAnsweredWithin;
   const Duration storm_ =
       codes_history_ ? kStormWithCoding
                      : world_.dice.any_of<Duration>({2s, 3s, 4s, 6s, 6s, 8s, 12s, 30s, 30s});
