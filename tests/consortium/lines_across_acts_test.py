@@ -25,8 +25,10 @@ class LinesAcrossActsTest(unittest.TestCase):
 
     def book(self, wallet: str) -> tuple[Any, Any]:
         self.world.ask(wallet, "govern", "show")  # It catches up first.
+        payments = self.world.ask(wallet, "wallet", "payments")["payments"]
+        # Clerks' names are not on the ledger, so a rebuilt wallet lacks them.
         return (self.world.ask(wallet, "wallet", "lines"),
-                self.world.ask(wallet, "wallet", "payments")["payments"])
+                [one | {"decided_by": None} for one in payments])
 
     def await_line(self, bank: str, borrower: str, **amounts: str) -> None:
         def both_show_it() -> bool:
