@@ -25,6 +25,8 @@ struct Draft {
   absl::AnyInvocable<Result<Built>()> build;
   // Whether letting more requests gather for it would have gained nothing.
   bool is_full = true;
+  // Young drafts that the contract has forgotten for this one. They are never sent.
+  std::vector<Id> replaces{};
 };
 
 // Stands for the clerk of a request that the wallet made itself. No clerk can have this name.
@@ -97,6 +99,11 @@ class Contract {
 
   // Called whenever a proof can start. Everything of the member's up to `head` has been read.
   virtual std::optional<Draft> next(const SealView& head) = 0;
+  // The same, for a contract that may replace `young` drafts. The newest is first.
+  virtual std::optional<Draft> next_or_replace(const SealView& head,
+                                               std::span<const Draft::Id> /*young*/) {
+    return next(head);
+  }
   // Whether a draft that has been proved may be sent.
   virtual Review review(Draft::Id /*draft*/) { return Review::send; }
   // The draft can never commit, so its requests and notes are free again.

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "wallet/contract.h"
+#include "wallet/outbox/waits.h"
 
 namespace pledger::wallet {
 
@@ -28,8 +29,9 @@ struct Options {
 
 // None of these is private, apart from showing how busy the party is.
 struct Counters {
-  uint64_t proofs = 0;        // Started.
-  uint64_t proofs_again = 0;  // Those whose transaction did not commit.
+  uint64_t proofs = 0;            // Started.
+  uint64_t proofs_again = 0;      // Those whose transaction did not commit.
+  uint64_t proofs_abandoned = 0;  // For one that carried more. They were never sent.
   uint64_t housekeeping_proofs = 0;
   uint64_t most_proofs_at_once = 0;
   uint64_t transactions = 0;  // Committed.
@@ -38,6 +40,7 @@ struct Counters {
   uint64_t repeats = 0;
   uint64_t conflicts = 0;
   uint64_t faults = 0;  // Proofs that failed, or that a validator called invalid.
+  Waits waits;
 };
 
 // Each is optional, and runs on the loop. None may destroy the wallet.

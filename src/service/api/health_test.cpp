@@ -78,6 +78,23 @@ TEST_F(Metrics, AClerksWaitCountsFromItsApprovalAndEndsWithTheAnswer) {
   EXPECT_EQ(value_of("oldest_request_seconds"), 0);
 }
 
+TEST_F(Metrics, SplitAClerksWaitIntoItsStages) {
+  const auto spent_in = [&](const std::string& stage) {
+    return value_of("wait_seconds_sum{stage=\"" + stage + "\"}");
+  };
+  // The room is one note, and the second draw comes too late to share a proof with the first.
+  begin(request_by("enterer", "POST /v1/requests", draw("first", "1").dump()));
+  loop.run_for(700ms);
+  begin(request_by("enterer", "POST /v1/requests", draw("second", "1").dump()));
+  loop.run_for(10s);
+  EXPECT_EQ(value_of(R"(wait_seconds_count{stage="all"})"), 2);
+  EXPECT_EQ(value_of(R"(wait_seconds_bucket{stage="notes",le="0.01"})"), 1);
+  EXPECT_GE(spent_in("notes"), 0.3);
+  EXPECT_NEAR(spent_in("proof"), 2, 0.1);
+  EXPECT_NEAR(spent_in("start") + spent_in("notes") + spent_in("proof") + spent_in("commit"),
+              spent_in("all"), 1e-6);
+}
+
 TEST_F(Metrics, AFilesRowsAreNotAClerksWait) {
   set_validators(Validator::unavailable);
   upload("a,draw,1\n");

@@ -20,6 +20,26 @@ Duration longest_wait_of_a_clerk(const Context& context) {
   return now - earliest;
 }
 
+prometheus::MetricFamily histograms_of(const wallet::Waits& waits) {
+  using wallet::Waits;
+  prometheus::MetricFamily family{"pledger_wallet_wait_seconds",
+                                  "How long answered requests spent in each stage, files apart.",
+                                  prometheus::MetricType::Histogram};
+  for (size_t stage = 0; stage < waits.stages.size(); ++stage) {
+    const auto& [counts, sum] = waits.stages[stage];
+    prometheus::ClientMetric& metric = family.metric.emplace_back();
+    metric.label = {{"stage", std::string(Waits::kStages[stage])}};
+    metric.histogram.sample_sum = seconds(sum);
+    for (size_t bucket = 0; bucket < counts.size(); ++bucket) {
+      const bool is_last = bucket == Waits::kBucketEndsS.size();
+      metric.histogram.bucket.push_back(
+          {metric.histogram.sample_count += counts[bucket],
+           is_last ? std::numeric_limits<double>::infinity() : Waits::kBucketEndsS[bucket]});
+    }
+  }
+  return family;
+}
+
 class MetricsChannel final : public Channel {
  public:
   MetricsChannel(std::unique_ptr<Channel> channel, std::string more)
@@ -77,10 +97,13 @@ std::string metrics_text(Context& context) {
   add("proof_slots", context.proving.slots(),
       "How many proofs it makes at once. It falls when proofs run long.");
   add("proofs_again_total", counters.proofs_again, "Proofs whose transaction did not commit.");
+  add("proofs_abandoned_total", counters.proofs_abandoned,
+      "Proofs given up for one that carried more.");
   add("proof_faults_total", counters.faults, "Proofs that failed or were called invalid.");
   add("envelopes_total", wallet.client().counts().envelopes,
       "Calls sent, with hedges and retries.");
   add("busy_answers_total", wallet.client().counts().busy, "Times that a validator was busy.");
+  families.push_back(histograms_of(counters.waits));
   for (const auto& plugin : context.plugins.all()) plugin->add_metrics(context, add);
   return prometheus::TextSerializer().Serialize(families);
 }

@@ -9,11 +9,18 @@ namespace pledger::wallet {
 // Attempts that start close together share one call.
 class Confirmer {
  public:
+  using Call = uint64_t;
+  // With a seal's wait, an answer still comes well within a proof's second.
+  static constexpr Duration kPauseBetweenCalls = std::chrono::milliseconds(500);
+
   Confirmer(Loop& loop, Client& client, Follower& follower)
       : loop_(loop), client_(client), follower_(follower) {}
 
-  // Runs `task`, if any, once the wallet has reached a position confirmed after this call.
-  void ask(Task task);
+  // Runs `task` once the wallet has reached the position that the next call confirms.
+  void join(Task task) { waiting_.push_back(std::move(task)); }
+  Call next_call() const { return made_ + 1; }
+  // Has this call made soon, unless it already has been.
+  void ask_for(Call wanted);
 
  private:
   void call();
@@ -21,7 +28,9 @@ class Confirmer {
   Loop& loop_;
   Client& client_;
   Follower& follower_;
-  std::optional<std::vector<Task>> next_;  // Those who asked since the last call began.
+  std::vector<Task> waiting_;  // For the next call.
+  Call made_ = 0;
+  bool is_wanted_ = false;
   bool is_busy_ = false;
   Lifetime lifetime_;
 };

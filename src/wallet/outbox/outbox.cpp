@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 
@@ -16,7 +17,8 @@ constexpr Duration kPauseAfterFault = std::chrono::seconds(10);
 Outbox::Outbox(const Parts& parts)
     : parts_(parts),
       confirmer_(parts.ports.loop, parts.client, parts.follower),
-      pacer_(parts.ports.proving, parts.client) {}
+      pacer_(parts.ports.proving, parts.client),
+      meter_(parts.counters.waits) {}
 
 template <class Step>
 auto Outbox::with_attempt(Id id, Step step) {
@@ -73,29 +75,78 @@ bool Outbox::start_next() {
       ledger::format_of(head.fields) != ledger::kCurrentFormat) {
     return false;
   }
-  for (size_t asked = 0; asked < parts_.contracts.size(); ++asked) {
+  std::optional<Draft> draft;
+  is_drafting_ = true;
+  for (size_t asked = 0; asked < parts_.contracts.size() && !draft; ++asked) {
     Contract& contract = *parts_.contracts[next_contract_++ % parts_.contracts.size()];
-    if (auto draft = contract.next(head)) {
-      begin(contract, std::move(*draft), head);
-      return true;
+    draft = contract.next_or_replace(head, young_drafts(contract));
+    if (draft) begin(contract, *draft, head);
+  }
+  is_drafting_ = false;
+  if (std::exchange(has_joined_, false) && !draft) confirmer_.ask_for(confirmer_.next_call());
+  if (!parts_.book.pending().empty() && (!draft || !draft->is_full)) {
+    meter_.on_spare_start(parts_.ports.loop.now());
+  }
+  return draft.has_value();
+}
+
+// A draft's question goes with its attempt's, so that every attempt makes the same calls.
+void Outbox::confirm(Task task) {
+  confirmer_.join(std::move(task));
+  has_joined_ = is_drafting_;
+  if (!is_drafting_) confirmer_.ask_for(confirmer_.next_call());
+}
+
+// A call with no transaction after it would tell a relay that requests had competed for notes. So
+// an attempt asks only once it can no longer be abandoned.
+void Outbox::confirm_later(Id id) {
+  silent_.insert(id);
+  parts_.ports.loop.after(pacer_.silence(),
+                          lifetime_.guard([this, id, call = confirmer_.next_call()] {
+                            if (silent_.erase(id) > 0) confirmer_.ask_for(call);
+                          }));
+}
+
+std::vector<Draft::Id> Outbox::young_drafts(const Contract& contract) const {
+  std::vector<Draft::Id> young;
+  for (const Id id : std::views::reverse(silent_)) {
+    const auto found = attempts_.find(id);
+    if (found == attempts_.end()) continue;
+    const Attempt& attempt = found->second;
+    if (attempt.contract == &contract && attempt.stage <= Stage::proving &&
+        pacer_.is_young(parts_.ports.loop.now(), attempt.started_at, attempt.oldest)) {
+      young.push_back(attempt.draft);
     }
   }
-  return false;
+  return young;
+}
+
+// The prover cannot be stopped, so its core stays taken until it is done.
+void Outbox::abandon(const Contract& contract, Draft::Id draft) {
+  const auto found = std::ranges::find_if(attempts_, [&](const auto& entry) {
+    return entry.second.contract == &contract && entry.second.draft == draft;
+  });
+  PLEDGER_CHECK(found != attempts_.end() && silent_.erase(found->first) == 1);
+  ++parts_.counters.proofs_abandoned;
+  remove(found->first);
 }
 
 // Exactly once rests on this step. Every transaction of the member's under the root has been
 // applied, and none of them answered these requests. Any that does is newer than the root, so the
 // ledger still has its request keys for as long as the root is valid.
-void Outbox::begin(Contract& contract, Draft draft, const SealView& head) {
+void Outbox::begin(Contract& contract, Draft& draft, const SealView& head) {
   PLEDGER_CHECK(parts_.follower.has_applied_head());
+  for (const Draft::Id replaced : draft.replaces) abandon(contract, replaced);
   const Id id = next_id_++;
   Attempt& attempt = attempts_[id] = {id, &contract, draft.id, draft.is_full};
+  attempt.started_at = attempt.oldest = parts_.ports.loop.now();
   for (const auto& [view, outcome] : draft.items) {
     const SharedRecord record = parts_.book.find_unsealed(view->request());
     PLEDGER_CHECK(record == view && !record->state().outcome && !record->state().is_held);
     PLEDGER_CHECK(record->saved.ruling.value_or(outcome) == outcome);
     PLEDGER_CHECK(!std::exchange(record->has_attempt, true));
     attempt.items.emplace_back(record, outcome);
+    attempt.oldest = std::min(attempt.oldest, record->pending_since);
   }
   Counters& counters = parts_.counters;
   ++counters.proofs;
@@ -103,7 +154,7 @@ void Outbox::begin(Contract& contract, Draft draft, const SealView& head) {
   counters.most_proofs_at_once = std::max<uint64_t>(
       counters.most_proofs_at_once,
       pacer_.on_start(parts_.ports.loop.now(), draft.items.size(), draft.is_full));
-  confirmer_.ask({});
+  confirm_later(id);
 
   auto on_built = [this, id, anchor = head.anchor()](Result<Built> built) {
     const auto found = attempts_.find(id);
@@ -203,6 +254,10 @@ void Outbox::on_commit(Attempt& attempt, ledger::Position position) {
   if (attempt.stage == Stage::sent) {
     const Instant now = parts_.ports.loop.now();
     pacer_.on_commit(now, now - attempt.sent_at);
+    for (const auto& [record, outcome] : attempt.items) {
+      if (record->saved.file != 0) continue;
+      meter_.on_answer(record->pending_since, attempt.started_at, attempt.sent_at, now);
+    }
     if (parts_.observers.on_commit) parts_.observers.on_commit(now - attempt.sent_at);
   }
   attempt.stage = Stage::committed;

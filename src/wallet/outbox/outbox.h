@@ -42,7 +42,7 @@ class Outbox {
   void wake();
   void on_seal(const SealView& seal);
   bool is_ledger_busy() const { return pacer_.is_ledger_busy(parts_.ports.loop.now()); }
-  void confirm(Task task) { confirmer_.ask(std::move(task)); }
+  void confirm(Task task);
 
   bool has_made(const ledger::TreeHash& leaf) const { return by_leaf_.contains(leaf); }
   // A row under the member's key is in the seal at hand. If an attempt made it, that attempt ends.
@@ -74,6 +74,8 @@ class Outbox {
     Stage stage = Stage::building;
     ledger::Transaction transaction;  // Its statement once it is built, and then its proof.
     std::optional<Client::CallId> call;
+    Instant started_at;
+    Instant oldest;  // The entry of its oldest request.
     Instant sent_at;
   };
 
@@ -83,7 +85,10 @@ class Outbox {
 
   void dispatch();
   bool start_next();
-  void begin(Contract& contract, Draft draft, const SealView& head);
+  std::vector<Draft::Id> young_drafts(const Contract& contract) const;
+  void abandon(const Contract& contract, Draft::Id draft);
+  void confirm_later(Id id);
+  void begin(Contract& contract, Draft& draft, const SealView& head);
   void prove(Attempt& attempt, Built built);
   void free_prover();
   void review(Attempt& attempt);
@@ -98,10 +103,14 @@ class Outbox {
   Parts parts_;
   Confirmer confirmer_;
   Pacer pacer_;
+  WaitMeter meter_;
   uint64_t seal_time_ms_ = 0;
   std::map<Id, Attempt> attempts_;
   std::map<ledger::TreeHash, Id> by_leaf_;
   std::set<Id> in_review_;
+  std::set<Id> silent_;  // Attempts that have yet to ask for a confirmed position, dropped or not.
+  bool is_drafting_ = false;
+  bool has_joined_ = false;  // A contract asked for a confirmed position while drafting.
   Id next_id_ = 1;
   size_t next_contract_ = 0;  // Contracts take turns.
   bool has_started_ = false;

@@ -33,6 +33,15 @@ class PacerOver {
     return is_full ? std::max(requests, ledger::kRequestKeysPerTx / 2) : requests;
   }
 
+  // For this long after its start, nothing of a proof leaves the wallet. It then asks a quorum for
+  // the ledger's position, which still comes before the proof ends.
+  Duration silence() const { return proving_.proof_time() * 9 / 20; }
+  // Whether a proof may be abandoned for one that carries more. A relay cannot tell that it ever
+  // began, and its `oldest` request loses much less than another round would cost the others.
+  bool is_young(Instant now, Instant start, Instant oldest) const {
+    return now - start < silence() && now - oldest < proving_.proof_time() * 3 / 5;
+  }
+
   // Returns how many are now running.
   size_t on_start(Instant now, size_t requests, bool is_full) {
     last_requests_ = requests;

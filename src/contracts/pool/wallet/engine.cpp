@@ -135,7 +135,7 @@ void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
   planner_.enter({.ticket = ticket,
                   .request = request,
                   .lane = file != 0 ? file : std::hash<std::string>{}(state.clerk),
-                  .in_file = file != 0 && !was_sent,
+                  .in_file = file != 0,
                   .is_held = state.is_held || is_kept_back,
                   .ruling = ruling ? std::optional(from_wallet(*ruling)) : std::nullopt,
                   .reserved = reserved_for(*book_, request),
@@ -172,17 +172,19 @@ void Engine::on_settled(const wallet::RequestRecord& record) {
   admission_->on_settled(record);
 }
 
-std::optional<wallet::Draft> Engine::next(const wallet::SealView& head) {
+std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& head,
+                                                     std::span<const wallet::Draft::Id> young) {
   admission_->advance();
   const notes::KeyNumber key_number = host_->follower().self()->key_number();
   std::optional<Job> job = planner().renew(holdings_->under_keys_before(key_number));
-  if (!job) job = planner_.next(head.registry(), host_->cores());
+  if (!job) job = planner_.next(head.registry(), host_->cores(), young);
   if (!job && std::exchange(is_time_to_tidy_, false) && !host_->is_ledger_busy()) {
     job = planner_.tidy(crypto::random<uint64_t>());
   }
   save_rulings();
   save_places();
   if (!job) return std::nullopt;
+  for (const plan::JobId replaced : job->replaces) line_checks_.erase(replaced);
   confirm(*job);
   for (const auto& [ticket, outcome] : job->items) {
     if (outcome != Outcome::committed) continue;
@@ -224,7 +226,7 @@ void Engine::save_places() {
 }
 
 wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) const {
-  wallet::Draft draft{.id = job.id, .is_full = job.is_full};
+  wallet::Draft draft{.id = job.id, .is_full = job.is_full, .replaces = job.replaces};
   Plan plan{.anchor = head.anchor(), .outputs = job.outputs};
   for (const auto& [ticket, outcome] : job.items) {
     const wallet::RecordView& record = records_.at(ticket);

@@ -57,7 +57,11 @@ class Engine final : public wallet::Contract {
   std::optional<wallet::Undoing> undoing_of(const wallet::RequestState& state) const override;
   void on_entered(const wallet::RecordView& record) override;
   void on_settled(const wallet::RequestRecord& record) override;
-  std::optional<wallet::Draft> next(const wallet::SealView& head) override;
+  std::optional<wallet::Draft> next(const wallet::SealView& head) override {
+    return next_or_replace(head, {});
+  }
+  std::optional<wallet::Draft> next_or_replace(const wallet::SealView& head,
+                                               std::span<const wallet::Draft::Id> young) override;
   Review review(wallet::Draft::Id draft) override;
   void on_dropped(wallet::Draft::Id draft) override;
   std::optional<std::vector<wallet::HistoryLine>> read(

@@ -103,6 +103,25 @@ TEST(RelayView, AFullTransactionLooksLikeASingleRequest) {
   EXPECT_EQ(traffic_of(kMaxRequestsPerTx), traffic_of(1));
 }
 
+// The mill's room is one note, so a second draw gets it only by taking the first one's place.
+TEST(RelayView, AnAbandonedProofLeavesNoTrace) {
+  const auto traffic_of = [](Duration first, int64_t cents, uint64_t abandoned) {
+    RelayView world;
+    TestParty party(world, kMill);
+    world.loop.run_for(Instant(2s) - world.loop.now());
+    world.loop.after(first, [&] { party.enter(draw("FIRST", cents)); });
+    world.loop.after(440ms, [&] { party.enter(draw("SECOND", 5, "ben")); });
+    const std::vector<Seen> seen = world.watch(5s);
+    EXPECT_EQ(party->counters().committed, 2U);
+    EXPECT_EQ(party->counters().proofs_abandoned, abandoned);
+    EXPECT_EQ(party->counters().proofs, 1 + abandoned);
+    return seen;
+  };
+  const auto together = traffic_of(440ms, 5, 0);
+  EXPECT_EQ(traffic_of(0ms, 5, 1), together);
+  EXPECT_EQ(traffic_of(200ms, 69'995, 1), together);
+}
+
 TEST(RelayView, AWalletSendsNothingWhenItIsPaid) {
   const auto traffic_after = [](const std::vector<std::pair<Operation, int64_t>>& transfers) {
     RelayView world;

@@ -273,9 +273,9 @@ TEST(WalletRestarts, AnIdleWalletMergesItsDustAndThenRests) {
     TestWorld world(members);
     TestParty press(world, kPress);
     world.loop.run_for(150s);
-    EXPECT_EQ(world.ledger.restore(kPress).unspent.size(), 25U);
+    EXPECT_EQ(world.ledger.restore(kPress).unspent.size(), 6U);
     world.loop.run_for(5min);
-    EXPECT_EQ(press->counters().proofs, 45U);  // Each merge turns six notes into one.
+    EXPECT_EQ(press->counters().proofs, 49U);  // Each merge but the last takes six notes.
   }
 }
 

@@ -199,8 +199,10 @@ struct Backlog::Ahead {
   Sums reserve;
   Sums balance;
   Sums reserve_left;
-  Sums needed;  // By those that may commit and are not in flight.
-  Sums owed;    // To the entries that were sent, of those that are still to come.
+  Sums needed;                  // By those that may commit and are not in flight.
+  Sums in_turn;                 // As `balance`, without the later entries that are in flight.
+  Sums owed;                    // To the entries that were sent, of those that are still to come.
+  bool waits_for_sent = false;  // Some entry does, so those that were sent must not wait for it.
 };
 
 struct Backlog::File {
@@ -217,6 +219,7 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
   }
   Ahead ahead{sealed, reserve, sealed + in_flight_.change,
               (reserve - in_flight_.from_reserve).gains()};
+  ahead.in_turn = sealed;
   for (const Ticket ticket : sent_) ahead.owed += parts_with_reserve(owed_to(ticket), reserve);
   absl::flat_hash_map<uint64_t, File> files;
   File none;
@@ -224,14 +227,17 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
   for (Entry* entry : in_order_) {
     const Want& want = entry->want;
     if (want.was_sent) ahead.owed -= parts_with_reserve(owed_to(want.ticket), reserve);
-    File& file = want.in_file ? files[want.lane] : none = {};
-    file.earlier.add_kept(entry->kept_before, ahead.balance);
-    if (!want.in_file || reserve != Sums{} || entry->kept_before != Undecided{}) file.run.end();
+    const bool in_file = want.in_file && !(want.was_sent && ahead.waits_for_sent);
+    File& file = in_file ? files[want.lane] : none = {};
+    if (in_file) file.earlier.add_kept(entry->kept_before, ahead.balance);
+    if (!in_file || reserve != Sums{} || entry->kept_before != Undecided{}) file.run.end();
     const bool had_ruling = want.ruling.has_value();
     judge(*entry, had_ruling ? want.ruling : bar(want.request.operation), ahead, file);
     if (want.ruling && !had_ruling) rulings.push_back({want.ticket, *want.ruling});
     if (!want.ruling) file.run.add(*entry);
-    if (entry->commits() || entry->is_in_flight) totals_.amounts += want.request.amount.cents;
+    if (!entry->commits() && !entry->is_in_flight) continue;
+    ahead.in_turn += entry->change;
+    totals_.amounts += want.request.amount.cents;
   }
   totals_.change = ahead.balance - sealed;
 }
@@ -255,7 +261,8 @@ void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Fi
   if (want.reserved != Balances{} || entry.from_reserve != Sums{}) {
     draw_on_reserve(entry, ahead.balance, ahead.reserve_left);
   }
-  for (size_t part = 0; part < Sums::kParts && entry.mark <= confirmed_; ++part) {
+  for (size_t part = 0; part < Sums::kParts && entry.mark <= confirmed_ && ahead.reserve == Sums{};
+       ++part) {
     if (entry.change[part] < 0 && ahead.sealed[part] + entry.change[part] < 0)
       entry.has_lacked.set(part);
   }
@@ -263,14 +270,32 @@ void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Fi
   if (want.ruling) return;
   // A bar may be lifted before its refusal commits, and the row is then judged afresh.
   if (fixed) return file.earlier.add_undecided(entry, ahead.balance);
+  if (!want.in_file) keep_refusal(entry, ahead);
   const bool must_yield = !want.was_sent && ahead.owed != Sums{} &&
                           outcome_against(ahead.balance - ahead.owed, entry) != entry.outcome;
-  if (must_yield || file.run.holds_up() ||
+  ahead.waits_for_sent |= must_yield;
+  if (must_yield || entry.refusal == Refusal::rescued || file.run.holds_up() ||
       (want.in_file && !file.earlier.can_decide(entry, ahead.balance))) {
     entry.outcome.reset();
     return file.earlier.add_undecided(entry, ahead.balance);
   }
   entry.commits() ? judge_commit(entry, ahead, file) : judge_refusal(entry, ahead, file);
+}
+
+// Later requests that are in flight do not rescue a refusal, since it would then displace others
+// that were to commit, and those in turn would wait to be refused. That does not hold while an
+// earlier request that it competes with is waiting, because the refusal could not soon be certain.
+void Backlog::keep_refusal(Entry& entry, const Ahead& ahead) {
+  if (entry.refusal > Refusal::stands) return;
+  if (entry.refusal == Refusal::stands && entry.commits()) {
+    if (!ahead.needed.overlaps(entry.change.losses()))
+      entry.outcome = outcome_against(ahead.in_turn, entry);
+    if (entry.commits() && !entry.is_row && !entry.want.was_sent) {
+      entry.refusal = Refusal::rescued;
+      return;
+    }
+  }
+  entry.refusal = entry.commits() ? Refusal::none : Refusal::stands;
 }
 
 void Backlog::judge_commit(Entry& entry, Ahead& ahead, File& file) const {

@@ -33,10 +33,19 @@ struct Undecided {
   void operator+=(const Undecided& other) { *this = {gains + other.gains, losses + other.losses}; }
 };
 
+// What has become of a request that was refused in its turn.
+enum class Refusal : uint8_t {
+  none,
+  stands,   // It was refused when it was last judged.
+  rescued,  // It is covered after all, and must go to the back of the line.
+  moved,    // It has done so, and does not again.
+};
+
 struct Entry {
   Want want;
-  bool is_row = false;    // Of a file or a flood.
-  Undecided kept_before;  // The earlier rows of its file that are still at the gate.
+  bool is_row = false;      // Of a file or a flood.
+  bool is_resumed = false;  // A row that a transaction from before a restart may yet commit.
+  Undecided kept_before;    // The earlier rows of its file that are still at the gate.
   Mark mark = 0;
   Sums change;                // To the balance beyond the reserve, if it commits.
   Sums from_reserve;          // What it then takes from the reserve besides.
@@ -44,6 +53,7 @@ struct Entry {
   bool is_in_flight = false;  // Its job commits it.
 
   // The rest is set by Backlog::judge.
+  Refusal refusal = Refusal::none;
   std::optional<Outcome> outcome;  // None while that depends on an approval.
   bool is_ready = false;           // It may join any job.
   bool is_certain = false;         // Of a refusal: it may be sent.
@@ -126,6 +136,7 @@ class Backlog {
 
   void set_in_flight(Entry& entry, bool is_in_flight);
   void judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, File& file) const;
+  static void keep_refusal(Entry& entry, const Ahead& ahead);
   void judge_commit(Entry& entry, Ahead& ahead, File& file) const;
   void judge_refusal(Entry& entry, Ahead& ahead, File& file) const;
   Sums owed_to(Ticket ticket) const;

@@ -7,6 +7,12 @@ namespace pledger::pool::plan {
 
 using Entries = std::vector<const Entry*>;
 
+// What limits the requests of one transaction.
+struct Capacity {
+  const notes::Registry& registry;
+  size_t most_requests = kMaxRequestsPerTx;
+};
+
 // Requests that go ahead together, in the order in which they will run.
 //
 // One may overtake others only if the balance covers it and all of them, without counting what
@@ -15,48 +21,55 @@ using Entries = std::vector<const Entry*>;
 // its earlier rows would then be judged against less than they had.
 //
 // Where there is a reserve, no request counts on that either. Its notes would cover the request at
-// once, and the reserve would be short if what was in flight then failed.
+// once, and the reserve would be short if what was in flight then failed. Nor does any row while
+// transactions from before a restart may commit, since one of those could take some rows out of a
+// job in flight and leave the others uncovered.
 class Basket {
  public:
-  Basket(const Backlog& backlog, const Sums& sealed, const Sums& reserve)
+  Basket(const Backlog& backlog, const Sums& sealed, const Sums& reserve, const Capacity& capacity)
       : expected_(sealed + backlog.in_flight().change),
         least_(sealed - backlog.in_flight().losses),
         least_before_(least_),
-        reserve_(reserve) {}
+        reserve_(reserve),
+        has_resumed_rows_(std::ranges::any_of(backlog.in_order(), &Entry::is_resumed)),
+        space_(capacity.registry),
+        most_requests_(capacity.most_requests) {}
 
   bool has(const Entry& entry) const;
+  bool has_space_for(const Entry& entry) const;
   bool allows(const Entry& entry) const;
   void add(const Entry& entry);
 
   const Entries& entries() const { return entries_; }
   Sums change_of_notes() const { return change_ - from_reserve_; }
+  bool is_full() const { return entries_.size() == most_requests_; }
+  // How many notes the transaction can make for the member.
+  size_t outputs() const { return ledger::kNotesPerTx - (space_.sends() ? 1 : 0); }
 
  private:
+  bool has_its_run(const Entry& row) const;
+
   Sums expected_;      // The balance once the transactions in flight commit.
   Sums least_;         // The balance if they only take, and the same for `entries_`.
   Sums least_before_;  // Without `entries_`.
   Sums reserve_;
+  bool has_resumed_rows_;
+  Batch space_;
+  size_t most_requests_;
   Sums change_;
   Sums from_reserve_;
   Entries entries_;
 };
 
-// What limits the requests of one transaction.
-struct Capacity {
-  const notes::Registry& registry;
-  size_t most_requests = kMaxRequestsPerTx;
-};
-
-struct Filled {
-  Entries entries;
+// The ready requests that the next transaction looks at, each list in the order of the line.
+struct Turns {
+  Entries batch;   // As many as go together, if the notes cover them.
+  Entries others;  // Some that may take the space of those that they do not cover.
   bool is_full = false;
-  size_t waiting = 0;  // The ready requests that it chose from.
+  size_t waiting = 0;  // All the ready requests.
 };
 
-// As many ready requests as fit, in order of entry. Clerks with the fewest waiting go first, and a
-// file counts as a clerk of its own.
-Filled fill(const Backlog& backlog, Basket basket, const Capacity& capacity, bool is_rows_turn);
-// As many refusals as fit, of those that are not ready.
-Entries fill_with_doubtful_refusals(const Backlog& backlog, const Capacity& capacity);
+// Single requests get space before rows, and clerks with the fewest waiting before others.
+Turns take_turns(const Entries& ready, Basket basket);
 
 }  // namespace pledger::pool::plan

@@ -1,171 +1,145 @@
 #include "contracts/pool/wallet/plan/choice.h"
 
+#include "contracts/pool/wallet/plan/claim.h"
+
 namespace pledger::pool::plan {
 namespace {
 
-using Pieces = std::vector<Piece>;
+// Requests, and notes that cover each of them in its turn.
+class Purse {
+ public:
+  Purse(const Basket& basket, const Stock& free) : basket_(basket), free_(&free) {}
 
-Sums sum_of(const Pieces& pieces) {
-  Sums sum;
-  for (const Piece& piece : pieces) sum += Sums::of(piece.balances);
-  return sum;
-}
+  // Returns whether the entry could join, on notes other than the claimed ones.
+  bool add(const Entry& entry, const Pieces& claimed) {
+    if (!basket_.allows(entry)) return false;
+    const Sums change = entry.commits() ? entry.change_of_notes() : Sums{};
+    const Sums need = need_.max((basket_.change_of_notes() + change).losses());
+    if ((sum_of(inputs_) - need).is_short() && !take_notes(need, claimed)) return false;
+    need_ = need;
+    basket_.add(entry);
+    return true;
+  }
+  // From now on it has these notes, and takes no others.
+  void fix(Pieces inputs) {
+    inputs_ = std::move(inputs);
+    free_ = nullptr;
+  }
 
-// What some notes can do for a batch.
-struct Trial {
-  Basket carried;
-  Sums lack;  // What the notes would need besides, to carry the rest in order of entry.
+  const Basket& basket() const { return basket_; }
+  const Pieces& inputs() const { return inputs_; }
+
+ private:
+  bool take_notes(const Sums& need, Pieces claimed) {
+    if (free_ == nullptr) return false;
+    std::erase_if(claimed,
+                  [&](const Piece& note) { return std::ranges::count(inputs_, note) > 0; });
+    std::optional<Pieces> inputs = free_->cover(need, std::move(claimed));
+    if (inputs) inputs_ = std::move(*inputs);
+    return inputs.has_value();
+  }
+
+  Basket basket_;
+  const Stock* free_;  // Null once the inputs are fixed.
+  Pieces inputs_;
+  Sums need_;  // The most that the requests so far are down, at any point.
 };
 
-// A single request may run after later ones, to use what they yield. A file's rows may not, so
-// that they are still covered in order if the transaction is lost.
-Trial try_out(const Entries& batch, Basket basket, const Sums& held) {
-  Entries rest = batch;
-  for (bool is_first_pass = true;; is_first_pass = false) {
-    const auto carry = [&](const Entry* entry) {
-      if (entry->want.in_file && !is_first_pass) return false;
-      if (entry->commits() &&
-          (held + basket.change_of_notes() + entry->change_of_notes()).is_short())
-        return false;
-      if (!basket.allows(*entry)) return false;
-      basket.add(*entry);
-      return true;
-    };
-    if (std::erase_if(rest, carry) == 0) break;
-  }
-  Sums lack;
-  if (rest.empty()) return {std::move(basket), lack};
-  Sums left = held;
-  for (const Entry* entry : batch) {
-    if (entry->commits()) lack = lack.max((left += entry->change_of_notes()).losses());
-  }
-  // That order may be one that overtakes too much, so each that could go next counts too.
-  for (const Entry* entry : rest) {
-    if (basket.allows(*entry))
-      lack = lack.max((held + basket.change_of_notes() + entry->change_of_notes()).losses());
-  }
-  return {std::move(basket), lack};
-}
-
-// Adds notes to `inputs` until they cover the batch, there are six, or `pick` finds none. The
-// parts that are lacking take turns, so that one of them cannot use up the inputs.
-Trial cover(const Entries& batch, const Basket& basket, Pieces& inputs, auto pick) {
-  std::array<size_t, Sums::kParts> turns{};
-  while (true) {
-    Trial trial = try_out(batch, basket, sum_of(inputs));
-    std::array<size_t, Sums::kParts> parts{0, 1, 2};
-    std::ranges::stable_sort(
-        parts, {}, [&](size_t part) { return std::pair(turns[part] > 0, -trial.lack[part]); });
-    std::optional<Piece> piece;
-    for (const size_t part : parts) {
-      if (piece || trial.lack[part] == 0 || inputs.size() == kInputs) continue;
-      piece = pick(part, trial.lack[part]);
-      ++turns[part];
-    }
-    if (!piece) return trial;
-    inputs.push_back(*piece);
-  }
+// Single requests that yield the scarcer side run first, so that only its net amount is needed. A
+// file's rows may not, so that they are still covered in order if the transaction is lost.
+Entries netted(const Turns& turns, const Stock& free) {
+  const Sums& total = free.total();
+  const bool is_room_scarcer = total[0] <= std::min(total[1], total[2]);
+  const auto yields = [&](const Entry* entry) {
+    const Sums gains = entry->change.gains();
+    return !entry->want.in_file && entry->commits() &&
+           (is_room_scarcer ? gains.room() : gains.money()) != Sums{};
+  };
+  Entries order = turns.batch;
+  std::ranges::stable_partition(order, yields);
+  order.insert(order.end(), turns.others.begin(), turns.others.end());
+  return order;
 }
 
 struct Choice {
-  Pieces inputs;
-  Basket carried;
+  Purse purse;
+  std::optional<Pieces> merge;  // For the first claim that needs one.
 };
 
-// Takes the smallest note that covers what is lacking, or else the largest.
-Choice choose(const Entries& batch, const Basket& basket, const Supply& supply, Pieces reserved) {
-  Pieces inputs;
-  const auto pick = [&](size_t part, Sums::Cents lack) {
-    auto piece = supply.free.smallest_with(part, lack, reserved);
-    if (!piece) piece = supply.free.largest(part, reserved);
-    if (piece) reserved.push_back(*piece);
-    return piece;
-  };
-  Trial trial = cover(batch, basket, inputs, pick);
-  return {std::move(inputs), std::move(trial.carried)};
-}
-
-// The free notes that would cover the batch together with notes on their way, if any do.
-std::optional<Pieces> reserve(const Entries& batch, const Basket& basket, const Supply& supply) {
-  std::vector<Balances> coming = supply.coming;
-  Pieces reserved;
-  const auto pick = [&](size_t part, Sums::Cents) -> std::optional<Piece> {
-    const auto value = [part](const Balances& balances) { return balances.values()[part]; };
-    const auto free = supply.free.largest(part, reserved);
-    const auto best = std::ranges::max_element(coming, {}, value);
-    if (best != coming.end() && value(*best) > (free ? value(free->balances) : Amount{})) {
-      return Piece{.balances = std::exchange(*best, {})};
-    }
-    if (free) reserved.push_back(*free);
-    return free;
-  };
-  Pieces inputs;
-  const Trial trial = cover(batch, basket, inputs, pick);
-  const bool will_do = trial.lack == Sums{} && inputs.size() > reserved.size();
-  return will_do ? std::optional(std::move(reserved)) : std::nullopt;
-}
-
-Job job_of(Choice choice, size_t most_notes) {
-  Job job{.inputs = std::move(choice.inputs)};
-  size_t slots = ledger::kNotesPerTx;
-  for (const Entry* entry : choice.carried.entries()) {
-    job.items.push_back({entry->want.ticket, *entry->outcome});
-    if (entry->commits() && entry->want.request.to) slots = ledger::kNotesPerTx - 1;
+// Each request in its turn joins the purse, or else claims the notes that it will need.
+Choice claim_in_turn(const Entries& order, Purse purse, const Supply& supply) {
+  std::array claims{Claim(supply), Claim(supply)};
+  Pieces claimed;
+  std::optional<Pieces> merge;
+  Entries left;
+  for (const Entry* entry : order) {
+    if (purse.add(*entry, claimed)) continue;
+    if (!entry->want.in_file) left.push_back(entry);
+    if (!purse.basket().allows(*entry)) continue;
+    const Sums need = entry->change_of_notes().losses();
+    Claim& claim = claims[need.room() != Sums{} ? 0 : 1];
+    claim.add(need);
+    claimed = claims[0].notes();
+    claimed.insert(claimed.end(), claims[1].notes().begin(), claims[1].notes().end());
+    if (!merge) merge = claim.merge();
   }
-  Sums left = sum_of(job.inputs) + choice.carried.change_of_notes();
-  for (size_t notes = std::min(most_notes, slots); notes > 0; --notes) {
-    Sums share = left;
-    for (Sums::Cents& part : share.parts) part /= notes;
-    if (share != Sums{}) job.outputs.push_back({share.balances()});
-    left -= share;
+  // What later requests yield may cover the single ones that were left.
+  for (size_t before = 0; before != left.size();) {
+    before = left.size();
+    std::erase_if(left, [&](const Entry* entry) { return purse.add(*entry, claimed); });
+  }
+  // With nothing going and nothing to wait for, merging is the only way forward.
+  if (!merge && purse.basket().entries().empty() && supply.coming.empty() && !claimed.empty()) {
+    merge = claims[claims[0].notes().empty() ? 1 : 0].notes();
+  }
+  return {std::move(purse), std::move(merge)};
+}
+
+Job job_of(const Purse& purse) {
+  Job job{.inputs = purse.inputs()};
+  for (const Entry* entry : purse.basket().entries()) {
+    job.items.push_back({entry->want.ticket, *entry->outcome});
   }
   return job;
 }
 
-// Notes to merge. Where a balance is scattered over many, the largest go first, since that most
-// quickly raises what one transaction can spend.
-Pieces surplus_of(const Stock& free, size_t kept, size_t most, const Pieces& taken) {
-  const auto part = free.most_scattered(kept);
-  return free.beyond(part, part ? kInputs - 1 : kept, most, taken);
+// A merge carries what its notes cover.
+Job merge_for_claim(const Pieces& notes, const Entries& order, Purse purse) {
+  purse.fix(notes);
+  for (const Entry* entry : order) purse.add(*entry, {});
+  Job job = job_of(purse);
+  cut(job, purse.basket().change_of_notes());
+  job.is_merge = job.is_full = true;
+  return job;
 }
 
-void sweep(Pieces& inputs, const Supply& supply) {
-  const Pieces surplus = surplus_of(supply.free, supply.kept, kInputs - inputs.size(), inputs);
-  inputs.insert(inputs.end(), surplus.begin(), surplus.end());
-}
-
-Entries in_order_of_entry(Entries entries) {
-  std::ranges::sort(entries, {}, &Entry::rank);
-  return entries;
+// What the requests of the batch that the basket leaves behind would take.
+Sums left_behind(const Entries& batch, const Basket& basket) {
+  Sums left;
+  for (const Entry* entry : batch) {
+    if (entry->commits() && !basket.has(*entry)) left += entry->change_of_notes().losses();
+  }
+  return left;
 }
 
 }  // namespace
 
-std::optional<Job> choose_notes(const Entries& batch, const Basket& basket, const Supply& supply) {
-  Choice choice = choose(batch, basket, supply, {});
-  if (choice.carried.entries().size() == batch.size()) {
-    sweep(choice.inputs, supply);
-    const size_t free = supply.free.size() - choice.inputs.size();
-    return job_of(std::move(choice), free < supply.kept ? supply.kept - free : 1);
+std::optional<Job> choose(const Turns& turns, const Basket& basket, const Supply& supply,
+                          bool may_merge_first) {
+  const Entries order = netted(turns, supply.free);
+  const Purse empty(basket, supply.free);
+  const auto [purse, merge] = claim_in_turn(order, empty, supply);
+  const Basket& carried = purse.basket();
+  const Sums awaited = left_behind(turns.batch, carried);
+  if (merge && (carried.entries().empty() || (may_merge_first && awaited != Sums{}))) {
+    return merge_for_claim(*merge, order, empty);
   }
-  if (const auto reserved = reserve(batch, basket, supply)) {
-    // The others go ahead, on no more notes than they need.
-    choice = choose(batch, basket, supply, *reserved);
-    Choice fewer = choose(in_order_of_entry(choice.carried.entries()), basket, supply, *reserved);
-    if (fewer.carried.entries().empty()) return std::nullopt;
-    return job_of(std::move(fewer), 1);
-  }
-  // Merging a few notes as they arrive would only keep them all in flight.
-  const bool is_worth_merging = choice.inputs.size() == kInputs ||
-                                (choice.inputs.size() > 1 && supply.coming.size() < kInputs);
-  if (choice.carried.entries().empty() && !is_worth_merging) return std::nullopt;
-  return job_of(std::move(choice), 1);
-}
-
-std::optional<Job> merge_surplus(const Stock& free) {
-  Job job{.inputs = surplus_of(free, kNotesKept, kInputs, {})};
-  if (job.inputs.size() < kInputs) return std::nullopt;
-  job.outputs.push_back({sum_of(job.inputs).balances()});
+  if (carried.entries().empty()) return std::nullopt;
+  Job job = job_of(purse);
+  job.is_full = turns.is_full || (awaited != Sums{} && job.inputs.size() == kInputs);
+  // While requests wait for notes, no job takes more than it needs.
+  if (awaited == Sums{}) sweep(job, carried.change_of_notes(), carried.outputs(), supply);
+  cut(job, carried.change_of_notes(), carried.outputs(), supply, awaited);
   return job;
 }
 

@@ -26,6 +26,7 @@ void Gate::enter(Want want, Backlog& line) {
   if (in_line != line.entries().end()) want.place = in_line->second.want.place;
   if (const Want* kept = find_kept(want.ticket); kept && kept->place) want.place = kept->place;
   erase(want.ticket, line);
+  newest_ = std::max(newest_, want.ticket);
 
   // A row whose outcome is fixed need not wait for the others of its file.
   if (want.ruling) want.in_file = false;
@@ -35,7 +36,11 @@ void Gate::enter(Want want, Backlog& line) {
   const bool is_flooded =
       !lane.due.empty() || !lane.rows.empty() || lane.singles.size() >= kMaxRequestsPerTx;
   if (want.is_held || want.in_file || (is_flooded && !has_gone_ahead)) {
-    return keep(std::move(want), line);
+    const Ticket ticket = want.ticket;
+    const bool cannot_wait = want.was_sent && !want.is_held;
+    keep(std::move(want), line);
+    if (cannot_wait) pass(lane, ticket, line);
+    return;
   }
   if (!want.place) {
     want.place = place_for(want, line);
@@ -50,7 +55,11 @@ void Gate::enter(Want want, Backlog& line) {
 // So a single request stands behind those that it competes with, or a file could lose its order.
 // It also stays behind its own clerk's requests, and other single ones that it competes with.
 Place Gate::place_for(const Want& single, const Backlog& line) const {
-  if (open_rows_ == 0) return {single.ticket};
+  // A restart may give a ticket out again, behind which a request has already been sent.
+  const bool is_last = single.ticket == newest_ && !singles_.empty();
+  const Place back =
+      is_last ? std::max(Place{single.ticket}, singles_.rbegin()->first) : Place{single.ticket};
+  if (open_rows_ == 0) return back;
   const Sums takes = single.change().losses();
   Place place;
   for (size_t part = 0; part < Sums::kParts; ++part) {
@@ -61,7 +70,18 @@ Place Gate::place_for(const Want& single, const Backlog& line) const {
     const Want& other = line.entries().at(ticket).want;
     if (other.lane == single.lane || other.change().losses().overlaps(takes)) place = other_place;
   }
-  return std::min(place, Place{single.ticket});
+  return std::min(place, back);
+}
+
+void Gate::send_to_back(Entry& entry, const Backlog& line) {
+  singles_.erase(entry.rank());
+  Want as_if_new = entry.want;
+  as_if_new.ticket = newest_ + 1;
+  const Place place = place_for(as_if_new, line);
+  // Its own ticket is older than those of the requests that share the place.
+  entry.want.place = std::max(*entry.want.place, Place{std::min(place.behind + 1, newest_ + 1)});
+  singles_.insert(entry.rank());
+  changes_.places.emplace_back(entry.want.ticket, *entry.want.place);
 }
 
 void Gate::erase(Ticket ticket, Backlog& line) {
@@ -151,18 +171,26 @@ void Gate::let_in(Lane& lane, size_t most_waiting, Backlog& line) {
     }
     if (waiting >= most_waiting && next > may_be_in_flight_) return;
     counted = next;
-    Entry entry{.want = take_out(next, line), .is_row = true};
-    entry.want.place = Place{next};
-    entry.kept_before = lane.kept_before(next);
-    lane.rows.insert(next);
-    ++open_rows_;
-    line.enter(std::move(entry));
+    pass(lane, next, line);
   }
 }
 
-void Gate::on_started(const Entry& entry) {
+void Gate::pass(Lane& lane, Ticket row, Backlog& line) {
+  Entry entry{.want = take_out(row, line), .is_row = true, .is_resumed = row <= may_be_in_flight_};
+  entry.want.place = Place{row};
+  entry.kept_before = lane.kept_before(row);
+  lane.rows.insert(row);
+  ++open_rows_;
+  line.enter(std::move(entry));
+}
+
+// A flood has no order to keep. But after a restart, a single request that stood ahead of its rows
+// in flight could be paid out of a reserve, and a reserve of cash may come at any moment.
+void Gate::on_started(const Entry& entry, const Sums& reserve) {
+  constexpr size_t kCash = 2;
   for (size_t part = 0; part < Sums::kParts; ++part) {
-    if (!entry.is_row || entry.change[part] >= 0 || entry.want.ticket <= started_[part]) continue;
+    const bool binds = entry.want.in_file || (entry.is_row && (part == kCash || reserve[part] > 0));
+    if (!binds || entry.change[part] >= 0 || entry.want.ticket <= started_[part]) continue;
     started_[part] = entry.want.ticket;
     changes_.started = started_;
   }

@@ -30,7 +30,10 @@ class Gate {
   void set_reserved(Ticket ticket, const Balances& reserved, Backlog& line);
   // Moves rows into the line until enough are waiting there.
   void let_in(Backlog& line);
-  void on_started(const Entry& entry);
+  // Gives a single request the place that it would get if it were entered now.
+  void send_to_back(Entry& entry, const Backlog& line);
+  // A job commits the entry.
+  void on_started(const Entry& entry, const Sums& reserve);
 
   void resume(const Started& started) {
     started_ = started;
@@ -62,6 +65,7 @@ class Gate {
   Want take_out(Ticket ticket, Backlog& line);
   void count_kept(Lane& lane, const Want& want, bool is_added, Backlog& line);
   void let_in(Lane& lane, size_t most_waiting, Backlog& line);
+  void pass(Lane& lane, Ticket row, Backlog& line);
   Place place_for(const Want& single, const Backlog& line) const;
 
   absl::btree_map<LaneId, Lane> lanes_;
@@ -69,6 +73,7 @@ class Gate {
   absl::btree_set<LaneId> with_due_;
   absl::btree_set<std::pair<Place, Ticket>> singles_;
   size_t open_rows_ = 0;  // Due, or in the line.
+  Ticket newest_ = 0;
   Started started_{};
   Ticket may_be_in_flight_ = 0;  // Rows up to this one, from before a restart. They all pass.
   Backlog::Totals totals_;

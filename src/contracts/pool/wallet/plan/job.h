@@ -24,6 +24,14 @@ struct Place {
   auto operator<=>(const Place&) const = default;
 };
 
+using Pieces = std::vector<Piece>;
+
+inline Sums sum_of(const Pieces& pieces) {
+  Sums sum;
+  for (const Piece& piece : pieces) sum += Sums::of(piece.balances);
+  return sum;
+}
+
 // A request that needs an outcome.
 struct Want {
   Ticket ticket = 0;
@@ -54,7 +62,9 @@ struct Job {
   std::vector<Item> items;    // The inputs cover each committed one in its turn.
   std::vector<Piece> inputs;  // All sealed.
   std::vector<Output> outputs;
-  bool is_full = false;  // It had no space for another request, or a note that one needs.
+  bool is_full = false;   // It had no space for another request, or a note that one needs.
+  bool is_merge = false;  // Its inputs were chosen for a request that needs more than six notes.
+  std::vector<JobId> replaces;  // Their proofs are abandoned, and must never be sent.
 };
 
 }  // namespace pledger::pool::plan

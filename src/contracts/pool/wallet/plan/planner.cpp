@@ -1,6 +1,29 @@
 #include "contracts/pool/wallet/plan/planner.h"
 
 namespace pledger::pool::plan {
+namespace {
+
+bool commits(const std::optional<Job>& job, Ticket ticket) {
+  return job && std::ranges::count(job->items, Job::Item{ticket, Outcome::committed}) > 0;
+}
+
+// The requests that may join a job, in groups that may share one. A transaction with rows that
+// follow others is sent only after their seal. Single requests must not wait for that, so the two
+// kinds then take turns.
+std::vector<Entries> ready_in(const Backlog& line, bool is_rows_turn) {
+  Entries ready;
+  for (const Entry* entry : line.in_order()) {
+    const bool goes_alone = entry->want.note && entry->commits();
+    if (entry->is_waiting() && entry->is_ready && !goes_alone) ready.push_back(entry);
+  }
+  const auto follows = [](const Entry* entry) { return entry->follows > kNoJob; };
+  if (std::ranges::none_of(ready, follows)) return {ready};
+  std::vector<Entries> groups(2);
+  for (const Entry* entry : ready) groups[entry->is_row == is_rows_turn ? 0 : 1].push_back(entry);
+  return groups;
+}
+
+}  // namespace
 
 void Planner::finish(JobId id) {
   const auto found = jobs_.find(id);
@@ -58,6 +81,7 @@ void Planner::set_bar(Bar bar) {
 
 void Planner::enter(Want want) {
   if (want.note) set_aside_.at(want.note->id) = want.ticket;
+  quiet_calls_ = 0;
   gate_.enter(std::move(want), backlog_);
   is_judged_ = false;
 }
@@ -94,7 +118,20 @@ Backlog::Totals Planner::totals() {
 void Planner::judge() {
   if (std::exchange(is_judged_, true)) return;
   gate_.let_in(backlog_);
-  backlog_.judge(unreserved(), reserve_, bar_, rulings_);
+  for (bool has_moved = true; std::exchange(has_moved, false);) {
+    backlog_.judge(unreserved(), reserve_, bar_, rulings_);
+    for (Entry* entry : backlog_.in_order()) {
+      if (entry->refusal != Refusal::rescued) continue;
+      gate_.send_to_back(*entry, backlog_);
+      entry->refusal = Refusal::moved;
+      has_moved = true;
+    }
+  }
+}
+
+bool Planner::has_single(const Job& job) const {
+  return std::ranges::any_of(
+      job.items, [&](const Job::Item& item) { return !backlog_.entries().at(item.ticket).is_row; });
 }
 
 // A job that commits requests cannot wait for a refusal, which may be waiting for them.
@@ -125,7 +162,8 @@ bool Planner::would_overtake(const Job& job) const {
   });
 }
 
-std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores) {
+std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
+                                 std::span<const JobId> young) {
   while (!failed_.empty()) {
     const JobId id = failed_.front();
     failed_.pop_front();
@@ -135,7 +173,13 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores) 
   }
   judge();
   auto job = spend_note_set_aside();
-  if (!job) job = compose(registry, cores);
+  const Capacity capacity{registry, most_requests_};
+  if (job) return start(std::move(*job));
+  job = compose(backlog_, capacity, cores);
+  if (auto both = supersede(job, young, capacity, cores)) job = std::move(both);
+  if (!job || (!has_single(*job) && !job->is_merge)) {
+    if (auto refusals = prove_refusals(capacity, !job)) job = std::move(refusals);
+  }
   return job ? std::optional(start(std::move(*job))) : std::nullopt;
 }
 
@@ -154,42 +198,111 @@ std::optional<Job> Planner::spend_note_set_aside() const {
   return std::nullopt;
 }
 
-std::optional<Job> Planner::compose(const notes::Registry& registry, size_t cores) const {
-  const Basket basket(backlog_, unreserved(), reserve_);
+// As if the jobs in `without` had never started.
+std::optional<Job> Planner::compose(const Backlog& line, const Capacity& capacity, size_t cores,
+                                    std::span<const JobId> without) const {
   Supply supply{free_};
   for (const auto& [id, job] : jobs_) {
+    if (std::ranges::count(without, id) > 0) continue;
     for (const Output& output : job.outputs) supply.coming.push_back(output.balances);
   }
-  const Capacity capacity{registry, most_requests_};
-  if (const auto [batch, is_full, waiting] = fill(backlog_, basket, capacity, is_rows_turn_);
-      !batch.empty()) {
-    // Each proof needs a note of its own, so a party that can use many cores keeps as many.
-    supply.kept = std::max(kNotesKept, std::min(cores, jobs_.size() + waiting / batch.size()));
-    if (auto job = choose_notes(batch, basket, supply)) {
-      job->is_full = is_full || (job->items.size() < batch.size() && job->inputs.size() == kInputs);
-      return job;
-    }
+  const Basket basket(line, unreserved(), reserve_, capacity);
+  for (const Entries& ready : ready_in(line, is_rows_turn_)) {
+    const Turns turns = take_turns(ready, basket);
+    if (turns.batch.empty()) continue;
+    const size_t later_jobs = (turns.waiting - 1) / turns.batch.size();
+    supply.busy_cores = std::min(cores, jobs_.size() - without.size() + later_jobs);
+    if (auto job = choose(turns, basket, supply, !has_just_merged_)) return job;
   }
-  // With a start to spare, refusals are proved early, to be sent as soon as they are certain.
+  return std::nullopt;
+}
+
+// Doubtful refusals are proved early, to be sent as soon as they are certain. Those of single
+// requests may take a start from rows, and others only one that is spare.
+std::optional<Job> Planner::prove_refusals(const Capacity& capacity, bool with_rows) const {
+  Basket basket(backlog_, unreserved(), reserve_, capacity);
   Job job;
-  for (const Entry* entry : fill_with_doubtful_refusals(backlog_, capacity)) {
+  for (const Entry* entry : backlog_.in_order()) {
+    if (!entry->is_waiting() || !entry->is_refused() || entry->is_ready) continue;
+    if ((entry->is_row && !with_rows) || !basket.allows(*entry)) continue;
+    basket.add(*entry);
     job.items.push_back({entry->want.ticket, *entry->outcome});
   }
   return job.items.empty() ? std::nullopt : std::optional(std::move(job));
 }
 
+// If `job` leaves a request waiting that could go with the notes of young jobs, this gives one job
+// for it and all that those commit. It tries each young job alone, and then ever more of the
+// newest.
+std::optional<Job> Planner::supersede(const std::optional<Job>& job, std::span<const JobId> young,
+                                      const Capacity& capacity, size_t cores) {
+  // Each try copies the line and judges it.
+  constexpr size_t kLongestLine = 1000;
+  constexpr size_t kMostYoung = 8;
+  if (young.empty() || line_length() > kLongestLine) return std::nullopt;
+  std::vector<Ticket> stuck;
+  for (const Entry* entry : backlog_.in_order()) {
+    const bool could_go = entry->is_waiting() && entry->is_ready && entry->commits();
+    if (could_go && !commits(job, entry->want.ticket)) stuck.push_back(entry->want.ticket);
+  }
+  if (stuck.empty()) return std::nullopt;
+  young = young.first(std::min(young.size(), kMostYoung));
+  std::vector<std::span<const JobId>> tries;
+  for (size_t index = 0; index < young.size(); ++index) tries.push_back(young.subspan(index, 1));
+  for (size_t count = 2; count <= young.size(); ++count) tries.push_back(young.first(count));
+  for (const std::span<const JobId> ids : tries) {
+    std::optional<Job> both = compose_without(ids, capacity, cores);
+    if (std::ranges::any_of(stuck, [&](Ticket ticket) { return commits(both, ticket); }))
+      return both;
+  }
+  return std::nullopt;
+}
+
+// The job that could replace these, if it commits all that they do.
+std::optional<Job> Planner::compose_without(std::span<const JobId> ids, const Capacity& capacity,
+                                            size_t cores) {
+  Pieces inputs;
+  std::vector<Job::Item> items;
+  for (const JobId id : ids) {
+    if (!jobs_.contains(id)) return std::nullopt;
+    std::ranges::copy(jobs_.at(id).inputs, std::back_inserter(inputs));
+    std::ranges::copy(jobs_.at(id).items, std::back_inserter(items));
+  }
+  if (std::ranges::any_of(inputs,
+                          [&](const Piece& input) { return set_aside_.contains(input.id); }))
+    return std::nullopt;
+  Backlog line = backlog_;
+  line.release({.items = items});
+  std::vector<Job::Item> rulings;
+  line.judge(unreserved(), reserve_, bar_, rulings);
+  for (const Piece& input : inputs) free_.add(input);
+  std::optional<Job> job = compose(line, capacity, cores, ids);
+  for (const Piece& input : inputs) free_.remove(input);
+  const auto is_kept = [&](const Job::Item& item) {
+    return item.outcome != Outcome::committed || commits(job, item.ticket);
+  };
+  if (!job || !std::ranges::all_of(items, is_kept)) return std::nullopt;
+  job->replaces.assign(ids.begin(), ids.end());
+  return job;
+}
+
 std::optional<Job> Planner::tidy(uint64_t dice) {
   constexpr uint64_t kCallsForUnhurriedMerge = 10;
+  constexpr size_t kCallsUntilDormant = 30;
   // These take under 50 merges, so that thousands of wallets can hurry without loading the ledger.
   constexpr size_t kNotesSoonMerged = 256;
-  const bool hurries =
-      (is_merging_ && free_.size() <= kNotesSoonMerged) || free_.most_scattered(kNotesKept);
-  if (dice % kCallsForUnhurriedMerge != 0 && !hurries) return std::nullopt;
+  constexpr double kWorthwhileGain = 0.1;
   judge();
-  const auto is_waiting = [](const auto& entry) { return entry.second.is_waiting(); };
-  if (std::ranges::any_of(backlog_.entries(), is_waiting)) return std::nullopt;
-  auto job = merge_surplus(free_);
-  if (job || jobs_.empty()) is_merging_ = job.has_value();
+  if (std::ranges::any_of(backlog_.in_order(), &Entry::is_waiting)) return std::nullopt;
+  const bool is_chosen = dice % kCallsForUnhurriedMerge == 0;
+  const bool is_dormant = ++quiet_calls_ > kCallsUntilDormant;
+  std::optional<Job> job;
+  if (free_.size() > kNotesSoonMerged) {
+    job = merge_for_gain(free_, is_dormant && is_chosen ? 0 : kWorthwhileGain);
+  } else if (is_chosen || is_merging_) {
+    if (is_dormant || free_.size() >= kNotesKept + kInputs) job = merge_surplus(free_);
+    if (job || jobs_.empty()) is_merging_ = job.has_value();
+  }
   return job ? std::optional(start(std::move(*job))) : std::nullopt;
 }
 
@@ -206,17 +319,19 @@ std::optional<Job> Planner::renew(std::span<const Piece> pieces) {
 }
 
 Job Planner::start(Job job) {
+  for (const JobId id : job.replaces) finish(id);
+  if (!job.replaces.empty()) judge();
   job.id = next_job_++;
+  has_just_merged_ = job.is_merge;
   for (const Piece& input : job.inputs) {
     if (!set_aside_.contains(input.id)) free_.remove(input);
   }
   backlog_.assign(job);
-  is_rows_turn_ = std::ranges::none_of(
-      job.items, [&](const Job::Item& item) { return backlog_.at(item.ticket).is_row; });
+  is_rows_turn_ = has_single(job);
   for (const auto& [ticket, outcome] : job.items) {
-    if (outcome == Outcome::committed) gate_.on_started(backlog_.at(ticket));
+    if (outcome == Outcome::committed) gate_.on_started(backlog_.at(ticket), reserve_);
   }
-  jobs_.emplace(job.id, job);
+  jobs_.emplace(job.id, job).first->second.replaces.clear();
   is_judged_ = false;
   return job;
 }

@@ -45,11 +45,12 @@ class Planner {
   Mark mark();
   void on_confirmed(Mark mark);
 
-  // The job to prove now, if any. `cores` is how many proofs may run at once.
-  std::optional<Job> next(const notes::Registry& registry, size_t cores);
+  // The job to prove now, if any. `cores` is how many proofs may run at once. It may replace some
+  // of the `young` jobs, whose proofs have only just begun. List the newest first.
+  std::optional<Job> next(const notes::Registry& registry, size_t cores,
+                          std::span<const JobId> young = {});
   // A job that only merges notes, if no request is waiting and there are too many. Most calls
-  // pass, as the random `dice` decide, unless the notes are so scattered that large requests would
-  // be slow, or merging has begun and will soon be done.
+  // pass, as the random `dice` decide.
   std::optional<Job> tidy(uint64_t dice);
   // A job that only turns some of these notes into new ones, if any is free.
   std::optional<Job> renew(std::span<const Piece> pieces);
@@ -85,7 +86,14 @@ class Planner {
   bool would_overtake(const Job& job) const;
   Sums unreserved() const { return sealed_ - reserve_; }
   std::optional<Job> spend_note_set_aside() const;
-  std::optional<Job> compose(const notes::Registry& registry, size_t cores) const;
+  std::optional<Job> compose(const Backlog& line, const Capacity& capacity, size_t cores,
+                             std::span<const JobId> without = {}) const;
+  std::optional<Job> prove_refusals(const Capacity& capacity, bool with_rows) const;
+  std::optional<Job> supersede(const std::optional<Job>& job, std::span<const JobId> young,
+                               const Capacity& capacity, size_t cores);
+  std::optional<Job> compose_without(std::span<const JobId> ids, const Capacity& capacity,
+                                     size_t cores);
+  bool has_single(const Job& job) const;
   Job start(Job job);
 
   size_t most_requests_;
@@ -100,8 +108,10 @@ class Planner {
   std::deque<JobId> failed_;
   std::vector<Job::Item> rulings_;
   JobId next_job_ = 1;
+  size_t quiet_calls_ = 0;  // Of `tidy`, since a request was entered.
+  bool has_just_merged_ = false;
   bool is_merging_ = false;    // `tidy` has begun, and has more to do.
-  bool is_rows_turn_ = false;  // The last job had none.
+  bool is_rows_turn_ = false;  // The last job carried a single request.
   bool is_judged_ = false;
 };
 

@@ -1,40 +1,13 @@
 // What must hold for any traffic. The rehearsal checks every job, and every refusal's truth.
 #include <gtest/gtest.h>
 
-#include "contracts/pool/wallet/plan/testing/party.h"
+#include "contracts/pool/wallet/plan/testing/dice.h"
 #include "testing/seeds.h"
 
 namespace pledger::pool::plan {
 namespace {
 
 using enum Operation;
-
-class Dice {
- public:
-  explicit Dice(uint32_t seed) : random_(seed) {}
-  int64_t below(int64_t bound) { return int64_t(random_() % bound); }
-  bool one_in(int64_t count) { return below(count) == 0; }
-  int64_t cents() { return 1 + below(one_in(6) ? 3000 : 300); }
-  Operation operation() {
-    return std::array{draw, draw, draw, repay, repay, pay, release}[below(7)];
-  }
-
-  Rehearsal::Settings settings() {
-    return {.cores = size_t(1 + below(12)),
-            .most_requests = size_t(1 + below(one_in(2) ? 4 : kMaxRequestsPerTx)),
-            .seed = uint32_t(random_())};
-  }
-  // From one note to dozens, and often too little for what will be asked.
-  void open(Party& party) {
-    for (int64_t notes = below(one_in(3) ? 60 : 4); notes >= 0; --notes) {
-      const Amount amount{cents()};
-      party.rehearsal.open(one_in(3) ? Balances{{}, amount, amount} : Balances{amount});
-    }
-  }
-
- private:
-  std::mt19937_64 random_;
-};
 
 TEST(Planner, AnswersEveryRequestWhateverFailsAndArrives) {
   for (const uint32_t seed : test_seeds(1, 300)) {

@@ -3,32 +3,28 @@
 
 #include <absl/container/btree_set.h>
 
-#include <span>
-
 #include "contracts/pool/wallet/plan/job.h"
-#include "contracts/pool/wallet/plan/sums.h"
 
 namespace pledger::pool::plan {
 
-// A note holds room, debt and cash together. So there is one order for each of those parts, and
-// one by room plus the larger of debt and cash.
+inline constexpr size_t kInputs = ledger::kNullifiersPerTx;
+
+// A note may hold room, debt and cash together, so there is one order for each of those parts. No
+// query returns one of `taken`, nor a note with nothing in the part.
 class Stock {
  public:
   void add(const Piece& piece);
   void remove(const Piece& piece);  // It must be here.
-  bool contains(const Piece& piece) const;
-  size_t size() const { return by_size_.size(); }
+  bool contains(const Piece& piece) const { return ids_.contains(piece.id); }
+  size_t size() const { return ids_.size(); }
+  size_t count(size_t part) const { return by_part_[part].size(); }
+  const Sums& total() const { return total_; }
 
-  // Neither returns one of `taken`, nor a note with nothing in this part.
-  std::optional<Piece> largest(size_t part, std::span<const Piece> taken) const;
-  std::optional<Piece> smallest_with(size_t part, Sums::Cents least,
-                                     std::span<const Piece> taken) const;
-  // Up to `most` notes, the largest first, from beyond the `kept` largest that are not `taken`.
-  // They are ranked by one part, or else by size.
-  std::vector<Piece> beyond(std::optional<size_t> part, size_t kept, size_t most,
-                            std::span<const Piece> taken) const;
-  // The part of which the `count` largest notes hold the smallest share, if that is under half.
-  std::optional<size_t> most_scattered(size_t count) const;
+  std::optional<Piece> smallest_with(size_t part, Sums::Cents least, const Pieces& taken) const;
+  // Up to `most` notes, the largest first, after the `skipped` largest.
+  Pieces largest(size_t part, size_t most, const Pieces& taken = {}, size_t skipped = 0) const;
+  // Up to six notes that hold `need` together, if any do.
+  std::optional<Pieces> cover(Sums need, Pieces taken) const;
 
  private:
   struct Ranked {
@@ -38,13 +34,13 @@ class Stock {
       return std::tie(rank, piece.id) < std::tie(other.rank, other.piece.id);
     }
   };
-  using Order = absl::btree_set<Ranked>;
 
-  void for_each_order(const Piece& piece, auto change);
-
-  std::array<Order, Sums::kParts> by_part_;
-  Order by_size_;
+  std::array<absl::btree_set<Ranked>, Sums::kParts> by_part_;
+  absl::btree_set<notes::PieceId> ids_;
   Sums total_;
 };
+
+// How much of what is lacking a note would make good.
+Sums::Cents use_of(const Balances& note, const Sums& lack);
 
 }  // namespace pledger::pool::plan

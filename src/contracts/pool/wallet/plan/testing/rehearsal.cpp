@@ -1,5 +1,7 @@
 #include "contracts/pool/wallet/plan/testing/rehearsal.h"
 
+#include <ranges>
+
 namespace pledger::pool::plan {
 
 notes::Registry::Ptr registry_of(const std::vector<notes::Role>& roles) {
@@ -16,7 +18,23 @@ notes::Registry::Ptr registry_of(const std::vector<notes::Role>& roles) {
 
 Rehearsal::Rehearsal(testing::VirtualLoop& loop, const Settings& settings)
     : loop_(loop), settings_(settings), random_(settings.seed), planner_(settings.most_requests) {
+  set_terms();
   tidy_later();
+}
+
+void Rehearsal::set_terms() {
+  planner_.set_reserve(settings_.reserve);
+  planner_.set_bar(
+      [is_frozen = seems_frozen_](Operation operation) { return bar(is_frozen, {}, operation); });
+}
+
+void Rehearsal::set_frozen(bool is_frozen) {
+  is_frozen_ = is_frozen;
+  at_next_seal([this, is_frozen] {
+    seems_frozen_ = is_frozen;
+    set_terms();
+    wake();
+  });
 }
 
 void Rehearsal::add_note(const Balances& note) {
@@ -41,8 +59,9 @@ void Rehearsal::receive(const Balances& note) {
 
 Ticket Rehearsal::enter(Want want, Done done) {
   want.ticket = next_ticket_++;
+  if (want.is_held) kept_back_.insert(want.ticket);
   planner_.enter(want);
-  pending_.emplace(want.ticket, Pending{want, std::move(done), history_.size() - 1});
+  pending_.emplace(want.ticket, Pending{want, std::move(done), history_.size() - 1, loop_.now()});
   wake();
   return want.ticket;
 }
@@ -59,13 +78,17 @@ void Rehearsal::restart() {
   ++life_;
   planner_ = Planner(settings_.most_requests);
   for (const auto& [id, note] : sealed_) planner_.add({id, note});
+  set_terms();
   planner_.resume(started_);
   for (const auto& [ticket, pending] : pending_) {
     Want want = pending.want;
     if (!want.is_held && !want.place) want.place = Place{ticket};
+    want.was_sent &= !want.ruling;
     planner_.enter(std::move(want));
   }
   in_review_.clear();
+  proofs_.clear();
+  last_call_ = {};
   machine_.proving = 0;
   pacer_.emplace(machine_, machine_);
   wake();
@@ -99,8 +122,20 @@ void Rehearsal::dispatch() {
 }
 
 bool Rehearsal::start_next() {
-  std::optional<Job> job = planner_.next(*settings_.registry, settings_.cores);
+  std::vector<JobId> young;
+  for (const auto& [id, proof] : std::views::reverse(proofs_)) {
+    if (pacer_->is_young(loop_.now(), proof.start, proof.oldest)) young.push_back(id);
+  }
+  std::optional<Job> job = planner_.next(*settings_.registry, settings_.cores, young);
   if (!job && std::exchange(may_tidy_, false)) job = planner_.tidy(random_());
+  save(job);
+  if (!job) return false;
+  start(std::move(*job));
+  return true;
+}
+
+// What the engine writes to its store at each start.
+void Rehearsal::save(const std::optional<Job>& job) {
   for (const auto& [ticket, outcome] : planner_.take_rulings()) {
     pending_.at(ticket).want.ruling = outcome;
   }
@@ -109,9 +144,12 @@ bool Rehearsal::start_next() {
     if (pending_.contains(ticket)) pending_.at(ticket).want.place = place;
   }
   started_ = started.value_or(started_);
-  if (!job) return false;
-  start(std::move(*job));
-  return true;
+  if (!job) return;
+  for (const auto& [ticket, outcome] : job->items) {
+    const bool overtakes = planner_.overtakes_the_gate(ticket) ||
+                           (!kept_back_.empty() && *kept_back_.begin() < ticket);
+    pending_.at(ticket).want.was_sent |= outcome == Outcome::committed && overtakes;
+  }
 }
 
 void Rehearsal::tidy_later() {
@@ -125,19 +163,36 @@ void Rehearsal::tidy_later() {
 void Rehearsal::start(Job job) {
   on_start(job);
   ++counts_.proofs;
+  for (const JobId id : job.replaces) proofs_.erase(id);
+  Proof& proof = proofs_[job.id] = {loop_.now(), loop_.now()};
+  for (const Job::Item& item : job.items) {
+    proof.oldest = std::min(proof.oldest, pending_.at(item.ticket).since);
+  }
   pacer_->on_start(loop_.now(), job.items.size(), job.is_full);
-  Task confirm = in_this_life([this, mark = planner_.mark()] {
-    planner_.on_confirmed(mark);
-    wake();
-  });
-  loop_.after(Duration(random_() % (2 * settings_.confirm.count())),
-              [this, confirm = std::move(confirm)]() mutable { at_next_seal(std::move(confirm)); });
+  confirm(job.id);
   loop_.after(settings_.proof, in_this_life([this, job = std::move(job)] {
                 pacer_->on_end();
-                review(job);
+                if (proofs_.erase(job.id) > 0) review(job);
                 wake();
               }));
   wake();
+}
+
+// As in a wallet, one call serves all the proofs that have started, and calls keep a pause.
+void Rehearsal::confirm(JobId id) {
+  started_mark_ = planner_.mark();
+  const Instant due =
+      std::max(loop_.now() + pacer_->silence(), last_call_ + wallet::Confirmer::kPauseBetweenCalls);
+  loop_.after(due - loop_.now(), in_this_life([this, id, started = loop_.now()] {
+                if (!proofs_.contains(id) || last_call_ > started) return;
+                last_call_ = loop_.now();
+                loop_.after(settings_.commit, in_this_life([this, mark = started_mark_] {
+                              at_next_seal(in_this_life([this, mark] {
+                                planner_.on_confirmed(mark);
+                                wake();
+                              }));
+                            }));
+              }));
 }
 
 void Rehearsal::review(const Job& job) {
@@ -163,7 +218,7 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
       std::ranges::any_of(job.inputs, is_spent) || std::ranges::any_of(job.items, is_decided);
   // Only a job from before a restart can have a rival.
   PLEDGER_CHECK(!has_lost || life_ > 0);
-  if (has_lost || fails()) {
+  if (has_lost || !fits_the_terms(job) || fails()) {
     if (life != life_) return;
     return at_next_seal(in_this_life([this, id = job.id] {
       planner_.fail(id);
@@ -173,11 +228,19 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
   ++counts_.transactions;
   counts_.merges += job.items.empty() ? 1 : 0;
   history_.push_back(history_.back() + check(job));
+  PLEDGER_CHECK(!Sums::of(history_.back() - settings_.reserve).is_short());
   for (const Piece& input : job.inputs) spent_.insert(input.id);
   for (const auto& [ticket, outcome] : job.items) {
     std::exchange(pending_.at(ticket).done, nullptr)(outcome);
   }
   at_next_seal([this, job, life] { seal(job, life); });
+}
+
+bool Rehearsal::fits_the_terms(const Job& job) const {
+  return std::ranges::all_of(job.items, [&](const Job::Item& item) {
+    if (item.outcome != Outcome::committed) return item.outcome != Outcome::frozen || is_frozen_;
+    return !bar(is_frozen_, {}, pending_.at(item.ticket).want.request.operation);
+  });
 }
 
 // Returns what the job adds to the member's balances.
@@ -193,7 +256,7 @@ Balances Rehearsal::check(const Job& job) const {
   Balances change;
   Batch batch(*settings_.registry);
   for (const auto& [ticket, outcome] : job.items) {
-    const auto& [want, done, entered_at] = pending_.at(ticket);
+    const auto& [want, done, entered_at, since] = pending_.at(ticket);
     const Request& request = want.request;
     const auto lacks = [&](const Balances& balances) {
       return shortfall(balances, request.operation, request.amount).has_value();
@@ -204,7 +267,9 @@ Balances Rehearsal::check(const Job& job) const {
       PLEDGER_CHECK(!lacks(held + change));
       change += change_for_sender(request.operation, request.amount);
     } else if (outcome <= Outcome::no_cash) {
-      PLEDGER_CHECK(std::ranges::any_of(std::span(history_).subspan(entered_at), lacks));
+      PLEDGER_CHECK(std::ranges::any_of(
+          std::span(history_).subspan(entered_at), lacks,
+          [&](const Balances& held_then) { return held_then - settings_.reserve; }));
     }
   }
   PLEDGER_CHECK(job.outputs.size() + (batch.sends() ? 1 : 0) <= ledger::kNotesPerTx);
@@ -227,6 +292,7 @@ void Rehearsal::seal(const Job& job, uint32_t life) {
   for (const Job::Item& item : job.items) {
     planner_.settle(item.ticket);
     pending_.erase(item.ticket);
+    kept_back_.erase(item.ticket);
   }
   for (const Output& output : job.outputs) add_note(output.balances);
   wake();

@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "contracts/pool/wallet/plan/planner.h"
 #include "testing/virtual_loop.h"
+#include "wallet/outbox/confirmer.h"
 #include "wallet/outbox/pacer.h"
 
 namespace pledger::pool::plan {
@@ -17,8 +18,8 @@ namespace pledger::pool::plan {
 // Members with these roles, and keys that nobody holds.
 notes::Registry::Ptr registry_of(const std::vector<notes::Role>& roles);
 
-// It stops the process on a job that the pool's relation or the ledger would not accept, and on a
-// refusal that was not true at any place in the ledger's order.
+// It stops the process on a job that the pool's relation would not accept, on one that takes from
+// the reserve, and on a refusal that was not true at any place in the ledger's order.
 class Rehearsal {
  public:
   struct Settings {
@@ -29,8 +30,7 @@ class Rehearsal {
     Duration commit = std::chrono::milliseconds(20);
     Duration seal_interval = std::chrono::milliseconds(255);
     Duration feed = std::chrono::milliseconds(20);
-    // The mean time to a confirmed position. Wallets leave half a second between such calls.
-    Duration confirm = std::chrono::milliseconds(270);
+    Balances reserve;  // No request may take it. The member must be opened with at least this.
     uint32_t seed = 1;
   };
   struct Counts {
@@ -49,6 +49,8 @@ class Rehearsal {
   Ticket enter(Want want, Done done);
   // Lets a held request go ahead, or gives it a ruling.
   void decide(Ticket ticket, std::optional<Outcome> ruling);
+  // A frozen pool takes no draw. The wallet learns of that with the next seal.
+  void set_frozen(bool is_frozen);
   // The wallet forgets its jobs. Those that it has sent still commit.
   void restart();
 
@@ -66,8 +68,13 @@ class Rehearsal {
     Want want;
     Done done;              // Empty once the ledger has decided.
     size_t entered_at = 0;  // In `history_`.
+    Instant since;
   };
 
+  struct Proof {
+    Instant start;
+    Instant oldest;  // The entry of its oldest request.
+  };
   // What the pacer asks of the provers, and of a link to validators that never push back.
   struct Machine final : wallet::Proving {
     explicit Machine(const Settings& settings) : settings(settings) {}
@@ -92,6 +99,10 @@ class Rehearsal {
   void dispatch();
   bool start_next();
   void start(Job job);
+  void set_terms();
+  void save(const std::optional<Job>& job);
+  bool fits_the_terms(const Job& job) const;
+  void confirm(JobId id);
   void review(const Job& job);
   void judge(const Job& job, uint32_t life);
   Balances check(const Job& job) const;
@@ -109,11 +120,14 @@ class Rehearsal {
   // The ledger, as of its newest commit.
   std::vector<Balances> history_{{}};
   std::set<notes::PieceId> spent_;  // And not sealed yet.
+  bool is_frozen_ = false;
 
   // What the wallet has on disk.
   std::map<Ticket, Pending> pending_;
   absl::btree_map<notes::PieceId, Balances> sealed_;
   Balances balances_;
+  bool seems_frozen_ = false;
+  std::set<Ticket> kept_back_;  // As in Overtakers.
   Gate::Started started_{};
   Ticket next_ticket_ = 1;
   ledger::Position next_position_ = 0;
@@ -122,8 +136,11 @@ class Rehearsal {
   uint32_t life_ = 0;
   Planner planner_;
   std::vector<Job> in_review_;
+  std::map<JobId, Proof> proofs_;  // Under way, and not abandoned.
   Machine machine_{settings_};
   std::optional<wallet::PacerOver<Machine>> pacer_{std::in_place, machine_, machine_};
+  Mark started_mark_ = 0;  // As of the newest proof.
+  Instant last_call_;      // To confirm a position.
   bool will_dispatch_ = false;
   bool has_alarm_ = false;
   bool may_tidy_ = false;

@@ -1,0 +1,115 @@
+// One story for each rule of the choice of notes.
+#include <gtest/gtest.h>
+
+#include "contracts/pool/wallet/plan/testing/party.h"
+
+namespace pledger::pool::plan {
+namespace {
+
+using enum Operation;
+
+class Choice : public ::testing::Test {
+ protected:
+  void open(const Balances& note) { planner.add({{++positions}, note}); }
+  Ticket enter(Operation operation, int64_t cents) {
+    ++tickets;
+    planner.enter({tickets, {operation, std::to_string(tickets), {cents}}, tickets});
+    return tickets;
+  }
+  std::optional<Job> next(const std::vector<JobId>& young = {}) {
+    return planner.next(*registry, 8, young);
+  }
+
+  notes::Registry::Ptr registry = registry_of({notes::Role::bank, notes::Role::exporter});
+  Planner planner;
+  ledger::Position positions = 0;
+  Ticket tickets = 0;
+};
+
+TEST_F(Choice, RoomAndDebtComeBackInSeparateNotes) {
+  open({{1000}, {500}, {500}});
+  enter(draw, 100);
+  const Job job = next().value();
+  EXPECT_EQ(job.outputs.size(), 3U);
+  for (const auto& output : job.outputs) {
+    EXPECT_NE(output.balances.room == Amount{}, output.balances.drawn == Amount{});
+  }
+}
+
+TEST_F(Choice, ALaterRequestLeavesTheNotesThatAnEarlierOneHasClaimed) {
+  open({{600}});
+  enter(draw, 10);
+  ASSERT_TRUE(next());
+  open({{500}});
+  open({{50}});
+  enter(draw, 1000);
+  const Ticket small = enter(draw, 40);
+  enter(draw, 60);
+  const Job job = next().value();
+  EXPECT_EQ(job.items, (std::vector<Job::Item>{{small, Outcome::committed}}));
+  EXPECT_EQ(sum_of(job.inputs)[0], 50);
+}
+
+TEST_F(Choice, AYoungProofGivesWayToOneThatAlsoCarriesAStuckRequest) {
+  open({{1000}});
+  enter(draw, 100);
+  const Job first = next().value();
+  enter(draw, 200);
+  EXPECT_FALSE(next());
+  const Job both = next({first.id}).value();
+  EXPECT_EQ(both.replaces, std::vector{first.id});
+  EXPECT_EQ(both.items.size(), 2U);
+  EXPECT_EQ(planner.review(first.id), Planner::Review::drop);
+
+  planner.fail(both.id);
+  EXPECT_TRUE(next().value().replaces.empty());
+}
+
+TEST_F(Choice, ALaterRepaymentInFlightDoesNotRescueARefusal) {
+  open({{100}});
+  open({{}, {1000}, {1000}});
+  const Ticket large = enter(draw, 500);
+  ASSERT_EQ(next().value().items, (std::vector<Job::Item>{{large, Outcome::no_room}}));
+  const Mark mark = planner.mark();
+  enter(repay, 1000);
+  ASSERT_TRUE(next());
+  planner.on_confirmed(mark);
+  EXPECT_FALSE(next());
+  EXPECT_EQ(planner.take_rulings(), (std::vector<Job::Item>{{large, Outcome::no_room}}));
+}
+
+TEST_F(Choice, ARefusalThatAGrantRescuesDisplacesNoLaterRequest) {
+  open({{100}});
+  const Ticket first = enter(draw, 500);
+  ASSERT_TRUE(next());
+  open({{500}});
+  const Ticket second = enter(draw, 400);
+  EXPECT_EQ(next().value().items, (std::vector<Job::Item>{{second, Outcome::committed}}));
+  EXPECT_EQ(planner.take_places().places.at(0).first, first);
+}
+
+TEST(IdleMerges, StopHurryingOnceTheyGainLittle) {
+  Party party;
+  party.open_room(5'000'000, 5000);
+  party.loop.run_for(2min);
+  const size_t merges = party.rehearsal.counts().merges;
+  EXPECT_GE(merges, 8U);
+  party.loop.run_for(10min);
+  EXPECT_GT(party.rehearsal.counts().merges, merges + 10);
+  EXPECT_LT(party.rehearsal.counts().merges, merges + 60);
+}
+
+TEST(Runs, AFileAtItsLimitTakesATurnaroundForManyRefusals) {
+  Party party;
+  party.open_room(1000, 8);
+  party.rehearsal.open({{}, {1'000'000}, {1'000'000}});
+  for (int64_t row = 0; row < 640; ++row) {
+    party.enter(row % 4 == 3 ? repay : draw, 500 + row * 37 % 500, {.in_file = true});
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_GT(std::ranges::count(party.outcomes(), Outcome::no_room), 200);
+  EXPECT_LT(party.longest_wait(), 25s);
+}
+
+}  // namespace
+}  // namespace pledger::pool::plan

@@ -1,0 +1,133 @@
+#include "contracts/pool/wallet/plan/shape.h"
+
+namespace pledger::pool::plan {
+namespace {
+
+constexpr std::array<size_t, Sums::kParts> kEachPart{0, 1, 2};
+
+using Sides = std::array<Sums, 2>;
+
+// For each part of the balance. Six can be spent at once, and each busy core needs its own besides.
+int64_t notes_to_keep(const Supply& supply) { return int64_t(kInputs + 2 * supply.busy_cores); }
+
+// How many notes with this part the member has beyond those, once `inputs` are spent.
+int64_t surplus(const Supply& supply, const Pieces& inputs, size_t part) {
+  const auto has_part = [part](const Balances& note) { return note.values()[part] > Amount{}; };
+  return int64_t(supply.free.count(part)) + std::ranges::count_if(supply.coming, has_part) -
+         std::ranges::count_if(inputs, has_part, &Piece::balances) - notes_to_keep(supply);
+}
+
+// Into how many notes one side of a job's change is best cut. Notes that are tiny beside it do not
+// count, or every request would queue for the one large note of a member that has dust.
+int64_t notes_wanted(const Supply& supply, const Pieces& inputs, const Sums& side) {
+  constexpr int64_t kTiny = 128;
+  const int64_t kept = notes_to_keep(supply);
+  int64_t most = 0;
+  for (const size_t part : kEachPart) {
+    if (side[part] <= 0) continue;
+    const auto counts = [&](const Balances& note) {
+      return Sums::of(note)[part] * kTiny > side[part];
+    };
+    const Pieces free = supply.free.largest(part, kept, inputs);
+    most = std::max(most, kept - std::ranges::count_if(supply.coming, counts) -
+                              std::ranges::count_if(free, counts, &Piece::balances));
+  }
+  return most;
+}
+
+Sides sides_of(const Job& job, const Sums& change) {
+  const Sums left = sum_of(job.inputs) + change;
+  return {left.room(), left.money()};
+}
+
+void add_outputs(Job& job, Sums side, int64_t notes) {
+  for (; notes > 0; --notes) {
+    Sums share = side;
+    for (Sums::Cents& cents : share.parts) cents /= notes;
+    if (share != Sums{}) job.outputs.push_back({share.balances()});
+    side -= share;
+  }
+}
+
+// Merging the largest notes but five most quickly raises what one transaction can spend.
+Pieces next_largest(const Stock& free, size_t part, size_t most, const Pieces& taken = {}) {
+  return free.largest(part, most, taken, kInputs - 1);
+}
+
+Job merge_of(Pieces inputs) {
+  Job job{.inputs = std::move(inputs)};
+  cut(job, {});
+  return job;
+}
+
+}  // namespace
+
+void sweep(Job& job, const Sums& change, size_t slots, const Supply& supply) {
+  // With more spare notes than two rounds of merges can gather, the small ones do not matter yet.
+  constexpr int64_t kScattered = kInputs * kInputs;
+  // Of two outputs, a second side would take the one that the first needs to be split.
+  std::vector parts(kEachPart.begin(), kEachPart.end());
+  if (slots < ledger::kNotesPerTx) {
+    const auto [room, money] = sides_of(job, change);
+    if (notes_wanted(supply, job.inputs, money) > 1) parts = {1, 2};
+    if (notes_wanted(supply, job.inputs, room) > 1) parts = {0};
+  }
+  const auto spare = [&](size_t part) { return surplus(supply, job.inputs, part); };
+  while (job.inputs.size() < kInputs) {
+    const size_t part = std::ranges::max(parts, {}, spare);
+    const std::optional<Piece> smallest = supply.free.smallest_with(part, 1, job.inputs);
+    if (spare(part) < 0 || !smallest) return;
+    const Pieces large = next_largest(supply.free, part, 1, job.inputs);
+    job.inputs.push_back(spare(part) > kScattered && !large.empty() ? large.front() : *smallest);
+  }
+}
+
+void cut(Job& job, const Sums& change, size_t slots, const Supply& supply, const Sums& awaited) {
+  const Sides sides = sides_of(job, change);
+  std::array<int64_t, 2> notes{};
+  std::array<int64_t, 2> lacking{};
+  for (size_t side = 0; side < sides.size(); ++side) {
+    notes[side] = sides[side] != Sums{} ? 1 : 0;
+    lacking[side] = notes_wanted(supply, job.inputs, sides[side] - awaited) - notes[side];
+  }
+  // A member that turns busy with hardly any notes does best to triple them in each round. What its
+  // requests yield then shares a note.
+  for (size_t side = 0; side < sides.size(); ++side) {
+    const bool only_yields_other = sides_of(job, {})[1 - side] == Sums{};
+    if (!job.is_full || !only_yields_other || lacking[side] <= notes_to_keep(supply) / 2) continue;
+    add_outputs(job, sides[side], int64_t(slots));
+    job.outputs.back().balances += sides[1 - side].balances();
+    return;
+  }
+  for (size_t used = notes[0] + notes[1]; used < slots; ++used) {
+    const size_t side = lacking[1] > lacking[0] ? 1 : 0;
+    if (lacking[side]-- > 0) ++notes[side];
+  }
+  for (size_t side = 0; side < sides.size(); ++side) add_outputs(job, sides[side], notes[side]);
+}
+
+void cut(Job& job, const Sums& change) {
+  for (const Sums& side : sides_of(job, change)) add_outputs(job, side, 1);
+}
+
+std::optional<Job> merge_for_gain(const Stock& free, double least_gain) {
+  const auto gain = [&](size_t part) {
+    if (free.count(part) <= kInputs) return 0.0;
+    return double(sum_of(free.largest(part, kInputs - 1, {}, kInputs))[part]) /
+           double(sum_of(free.largest(part, kInputs))[part]);
+  };
+  const size_t part = std::ranges::max(kEachPart, {}, gain);
+  if (gain(part) <= least_gain) return std::nullopt;
+  return merge_of(next_largest(free, part, kInputs));
+}
+
+std::optional<Job> merge_surplus(const Stock& free) {
+  const size_t part =
+      std::ranges::max(kEachPart, {}, [&](size_t each) { return free.count(each); });
+  const size_t count = free.count(part);
+  if (count <= kInputs) return std::nullopt;
+  const size_t inputs = std::min(kInputs, count + 1 - kInputs);
+  return merge_of(free.largest(part, inputs, {}, count - inputs));
+}
+
+}  // namespace pledger::pool::plan
