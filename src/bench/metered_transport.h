@@ -28,6 +28,7 @@ class MeteredTransport final : public wallet::Transport {
     calls_->ping(route, timeout, std::move(done));
   }
   uint32_t sources() const override { return feed_->sources(); }
+  bool has_feed_relays() const override { return feed_->has_feed_relays(); }
   void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
            const net::SharedControl& control, Callback<wallet::Response> done) override;
   void get_updates(uint32_t source, uint64_t first, Duration timeout,

@@ -11,7 +11,9 @@ Result<SharedEndpoints> endpoints_of(const Layout& layout, const std::string& me
   if (layout.addresses().relays.empty()) return direct_endpoints(layout);
   return layout.member_tls(member).map([&](const net::Tls& tls) {
     return std::make_shared<const wallet::Endpoints>(
-        wallet::Endpoints{.relays = layout.addresses().relays, .tls = tls});
+        wallet::Endpoints{.relays = layout.addresses().relays,
+                          .tls = tls,
+                          .feed_relays = layout.addresses().feed_relays});
   });
 }
 

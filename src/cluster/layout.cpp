@@ -16,6 +16,8 @@ config::Settings settings_of(Addresses& addresses) {
   return {
       {"validators", &addresses.validators, "Each validator's HTTPS address.", config::kRequired},
       {"relays", &addresses.relays, "Each relay's address."},
+      {"feed_relays", &addresses.feed_relays,
+       "Move a relay's address here, and the benchmark's wallets use it only for the feed."},
       {"wallet_names", &addresses.wallet_names, "The members that have a wallet here."},
       {"wallets", &addresses.wallets, "The address of each of those wallets."}};
 }

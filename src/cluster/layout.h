@@ -59,6 +59,7 @@ std::string_view to_string(Kind kind);
 struct Addresses {
   std::vector<net::Address> validators;  // For HTTPS.
   std::vector<net::Address> relays;
+  std::vector<net::Address> feed_relays;
   std::vector<std::string> wallet_names;  // A group's party is here once for each member.
   std::vector<net::Address> wallets;
 

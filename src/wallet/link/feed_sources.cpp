@@ -20,18 +20,21 @@ constexpr uint32_t kLongestLaneSeconds = 240;
 FeedSources::FeedSources(Loop& loop, Transport& transport, const Routes* routes)
     : loop_(loop), transport_(transport), routes_(routes), standings_(transport.sources()) {}
 
-bool FeedSources::is_relay_for_calls(uint32_t source) const {
+bool FeedSources::is_pinged(uint32_t source) const {
   return routes_ != nullptr && transport_.routes() > 1 && source < transport_.routes();
 }
 
-bool FeedSources::is_far(uint32_t source) const {
-  return is_relay_for_calls(source) && routes_->is_far(source);
+// A relay that serves only the feed comes first, since the others' links then carry only calls.
+int FeedSources::distance_of(uint32_t source) const {
+  if (source >= transport_.routes()) return 0;
+  const int for_calls = transport_.has_feed_relays() ? 1 : 0;
+  return for_calls + (is_pinged(source) && routes_->is_far(source) ? 1 : 0);
 }
 
 Duration FeedSources::trouble_of(uint32_t source) const {
   const Instant now = loop_.now();
   if (standings_[source].avoided_until > now) return standings_[source].avoided_until - now;
-  return Duration(is_relay_for_calls(source) && routes_->is_down(source) ? 1 : 0);
+  return Duration(is_pinged(source) && routes_->is_down(source) ? 1 : 0);
 }
 
 template <class RankOf>
@@ -54,7 +57,8 @@ uint32_t FeedSources::of_lane(size_t index) {
     lane = {.until = loop_.now() + 1s * (1 + crypto::random_below(kLongestLaneSeconds))};
   }
   const auto rank_of = [&](uint32_t source) {
-    return std::tuple(trouble_of(source), source == others, is_far(source), source != lane.source);
+    return std::tuple(trouble_of(source), source == others, distance_of(source),
+                      source != lane.source);
   };
   if (!lane.source || rank_of(*lane.source) != decltype(rank_of(0)){})
     lane.source = draw_best(rank_of);
@@ -66,7 +70,7 @@ std::optional<uint32_t> FeedSources::best_besides(std::span<const uint32_t> trie
   const std::array in_lanes{of_lane(0), of_lane(1)};
   const uint32_t best = draw_best([&](uint32_t source) {
     const bool is_in_lane = std::ranges::count(in_lanes, source) > 0;
-    return std::tuple(is_tried(source), trouble_of(source), !is_in_lane, is_far(source));
+    return std::tuple(is_tried(source), trouble_of(source), !is_in_lane, distance_of(source));
   });
   return is_tried(best) ? std::nullopt : std::optional(best);
 }

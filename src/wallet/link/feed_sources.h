@@ -36,8 +36,8 @@ class FeedSources {
     Instant until = Instant::min();
   };
 
-  bool is_relay_for_calls(uint32_t source) const;
-  bool is_far(uint32_t source) const;
+  bool is_pinged(uint32_t source) const;
+  int distance_of(uint32_t source) const;
   // Zero for a source in good standing. Of the others, the one that failed longest ago is least.
   Duration trouble_of(uint32_t source) const;
   template <class RankOf>

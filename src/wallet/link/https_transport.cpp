@@ -32,6 +32,7 @@ class HttpsTransport final : public Transport {
   uint32_t sources() const override {
     return is_direct() ? endpoints_->validators.size() : routes() + endpoints_->feed_relays.size();
   }
+  bool has_feed_relays() const override { return !is_direct() && sources() > routes(); }
 
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<Response> done) override {

@@ -38,6 +38,7 @@ class Transport {
   // How many servers offer the feed: the routes' relays and then any that serve only the feed, or
   // the validators without relays.
   virtual uint32_t sources() const = 0;
+  virtual bool has_feed_relays() const { return false; }
   virtual void get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
                    const net::SharedControl& control, Callback<Response> done) = 0;
   // The updates of the validators' set, from number `first` on.
