@@ -14,6 +14,8 @@ constexpr Duration kCopyTimeout = 4s;
 constexpr Duration kSecondLook = 50ms;
 // Longer than an election.
 constexpr Duration kOutageShowsAfter = 1s;
+// A call passes a relay twice, and a ping once. The third is for the validator's own time.
+constexpr int kQueuesOfACall = 3;
 constexpr uint32_t kCopiesByOneRoute = 3;
 // A relay that fails its pings may still carry calls, so in the end it is tried too.
 constexpr uint32_t kCopiesByWorkingRoutes = 6;
@@ -98,9 +100,13 @@ void Client::send_again(CallId id, OpenCall& open) {
   const Instant now = loop_.now();
   const bool is_out = !open.waiting_on.empty();
   if (!routes_.has_replied_since(open.last_route, open.last_sent)) routes_.check(open.last_route);
+  const Duration waited = now - open.last_sent;
+  // If every relay is slow, the copy is in one's queue, and another would only lengthen that.
+  if (is_out && waited < std::min(kQueuesOfACall * routes_.least_delay(), pace_.lost_after(now))) {
+    return send_after(id, open, std::max(kSecondLook, waited / 4));
+  }
   // Under overload a relay is late with pings too.
   const bool is_cut_off = routes_.is_down(open.last_route) && !limit_.was_cut_lately(now);
-  const Duration waited = now - open.last_sent;
   // Under strain a copy is probably still in a queue.
   const Duration until_lost =
       (limit_.was_cut_lately(now) ? kCopyTimeout : pace_.lost_after(now)) - waited;

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr Duration kFirstSurveyGap = 500ms;
 constexpr Duration kLongestSurveyGap = 2min;
 constexpr Duration kPingTimeout = 4s;
+constexpr Duration kPingCountsFor = 2s;
 constexpr Duration kPingSlack = 50ms;
 // A relay that has not been heard for this long may be gone.
 constexpr Duration kQuietAfter = 150ms;
@@ -43,6 +44,19 @@ Duration Routes::nearest() const {
     if (!is_down(id)) nearest = std::min(nearest, routes_[id].round_trip.value_or(kPingTimeout));
   }
   return nearest;
+}
+
+Duration Routes::least_delay() const {
+  const Instant now = loop_.now();
+  std::optional<Duration> least;
+  for (const Route& route : routes_) {
+    if (route.has_failed) continue;
+    const bool is_fresh = route.pings_answered > 1 && route.ping_answered_at > now - kPingCountsFor;
+    const Duration delay = std::max(is_fresh ? route.last_ping_time : Duration{},
+                                    route.pinged_at ? now - *route.pinged_at : Duration{});
+    least = std::min(least.value_or(delay), delay);
+  }
+  return least.value_or(Duration{});
 }
 
 Duration Routes::nearer_than_any() const {
@@ -162,6 +176,7 @@ void Routes::on_ping(uint32_t id, const Response& response) {
   route.round_trip = std::min(took, route.round_trip ? 2 * *route.round_trip + 1ms : took);
   // It included a handshake. A quiet wallet would keep that time, and be slow to notice a loss.
   if (was_first) ping(id);
+  route.last_ping_time = took;
   route.ping_answered_at = loop_.now();
   route.first_heard_at = std::min(route.first_heard_at, loop_.now());
   report_silent();

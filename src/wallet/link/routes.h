@@ -28,6 +28,8 @@ class Routes {
   bool is_down(uint32_t route) const;
   // Whether its pings have shown it to be in another site than the nearest.
   bool is_far(uint32_t route) const;
+  // How long the quickest working relay is taking over a ping just now. Zero if that is not known.
+  Duration least_delay() const;
   // Whatever answers sooner than this is in a site that has no working relay.
   Duration nearer_than_any() const;
 
@@ -48,6 +50,7 @@ class Routes {
     std::optional<Instant> pinged_at;  // While a ping is out.
     Instant first_heard_at = Instant::max();
     Instant ping_answered_at = Instant::min();
+    Duration last_ping_time{};
     bool was_reported = false;  // As silent, since that ping left.
     bool has_failed = false;
     uint32_t pings_answered = 0;

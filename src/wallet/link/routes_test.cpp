@@ -45,6 +45,25 @@ TEST(Routes, APingThatBecomesLateWhileTheRelaysAreRankedLeavesThemAllInTheRankin
   }
 }
 
+TEST(Routes, RelaysThatAreAllSlowGetFewSecondCopies) {
+  const testing::SeededRandom random(1);
+  testing::VirtualLoop loop;
+  consortium::TestLedger ledger;
+  FakeNetwork network(loop, ledger, 20, 3);
+  Client client(loop, network, network.directory());
+  const auto confirm_often = [&](int count) {
+    for (; count > 0; --count) {
+      client.confirm([](const protocol::Reply&) {});
+      loop.run_for(1s);
+    }
+  };
+  confirm_often(20);
+  network.relays = {{.silent = true}, {.extra_delay = 400ms}, {.extra_delay = 400ms}};
+  network.called.clear();
+  confirm_often(8);
+  EXPECT_LE(network.called.size(), 12);
+}
+
 // Whichever are dead, and although the last has just failed its pings too.
 TEST(Routes, AWalletFindsTheOneRelayThatWorks) {
   for (uint32_t trial = 0; trial < 48; ++trial) {
