@@ -63,6 +63,9 @@ class Driver {
   ~Driver() { stop(); }
 
   Result<> open() {
+    // The steps after the last request need every wallet open.
+    if (options_.restarted_wallets > 0 && options_.restart_at_s + 1 > span_s())
+      return fail("bad_option", "--restart-at must be a second before the last request, or sooner");
     const auto seeds = layout_.read_seeds();
     PLEDGER_TRY(seeds);
     // Members after the workload's are left to others, such as the promise check.

@@ -20,6 +20,10 @@ struct PlayOptions {
   bool direct_feed = false;  // The feed, which is public, does not pass the relays. Calls do.
   cluster::History history;  // As the ledger was aged.
 
+  // At that second, so many of all the wallets crash and start again. The last has lost its store.
+  uint32_t restarted_wallets = 0;
+  double restart_at_s = 0;
+
   // This driver plays one of `drivers` shares of the parties, of about equal traffic.
   uint32_t driver = 0;
   uint32_t drivers = 1;

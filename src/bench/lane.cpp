@@ -14,6 +14,7 @@ namespace pledger::bench {
 namespace {
 
 constexpr Duration kPauseWhenFull = std::chrono::seconds(1);
+constexpr Duration kLookGap = std::chrono::milliseconds(100);
 
 const proof::MockProver kCpuProver;
 const proof::MockProver kInstantProver(proof::CpuCost::zero());
@@ -37,6 +38,16 @@ std::unique_ptr<wallet::Proving> Lane::open_proving(MemberId party, bool cpu_pro
 }
 
 Result<> Lane::open(MemberId party, bool cpu_prover) {
+  parties_[party].proving = open_proving(party, cpu_prover);
+  PLEDGER_TRY(open_wallet(party));
+  wallet::Wallet& wallet = *parties_[party].wallet;
+  wallet.when_ready([this, &wallet] { await_quiet_seals(wallet); });
+  ++(cpu_prover ? measures_.cpu_prover_wallets : measures_.delay_prover_wallets);
+  return {};
+}
+
+Result<> Lane::open_wallet(MemberId party) {
+  Party& opened = parties_.at(party);
   const std::string& name = stage_.workload.name_of(party);
   const auto endpoints = cluster::endpoints_of(stage_.layout, name);
   PLEDGER_TRY(endpoints);
@@ -48,23 +59,61 @@ Result<> Lane::open(MemberId party, bool cpu_prover) {
   const auto on_commit = [this](Duration wait) {
     measures_.commits.push_back({uint32_t(elapsed_s() * 1000), uint32_t(wait.count())});
   };
-  auto proving = open_proving(party, cpu_prover);
   auto wallet = wallet::Wallet::open(
       stage_.seeds[party], wallet::Client::Validators::of(stage_.layout.charter()),
       pool::pool_alone(stage_.options.share_transactions),
       {.loop = loop_,
        .disk = stage_.disk,
        .scanning = stage_.scanning,
-       .proving = *proving,
+       .proving = *opened.proving,
        .transport = *transport,
        .storage = *storage,
        .check_acts = consortium::check_acts},
       {}, {.on_history = std::bind_front(&Lane::on_history, this, party), .on_commit = on_commit});
   PLEDGER_TRY(wallet);
-  (*wallet)->when_ready([this, &opened = **wallet] { await_quiet_seals(opened); });
-  parties_[party] = {std::move(transport), std::move(proving), std::move(*wallet)};
-  ++(cpu_prover ? measures_.cpu_prover_wallets : measures_.delay_prover_wallets);
+  opened.transport = std::move(transport);
+  opened.wallet = std::move(*wallet);
+  opened.storage = *storage;
   return {};
+}
+
+// They are evenly spread over the members, counting back from the last.
+void Lane::schedule_restarts() {
+  const PlayOptions& options = stage_.options;
+  const size_t members = stage_.workload.opening.members.size();
+  const auto at = std::chrono::round<Duration>(std::chrono::duration<double>(options.restart_at_s));
+  const size_t count = std::min<size_t>(options.restarted_wallets, members);
+  for (size_t index = 0; index < count; ++index) {
+    const auto party = static_cast<MemberId>(members - 1 - index * members / count);
+    if (!parties_.contains(party)) continue;
+    loop_.after(start_ + at - loop_.now(), [=, this] { crash(party, index == 0); });
+  }
+}
+
+void Lane::crash(MemberId party, bool loses_store) {
+  Party& crashed = parties_.at(party);
+  Measures so_far = measures_of(crashed);
+  so_far.feed_readers = 0;
+  so_far.restarted_parties = {party};
+  measures_.add(so_far);
+  crashed.wallet.reset();
+  crashed = {.proving = std::move(crashed.proving),
+             .storage = crashed.storage,
+             .unanswered = std::move(crashed.unanswered),
+             .returned = loses_store ? pool::Balances{} : crashed.returned};
+  reopen(party, loses_store);
+}
+
+void Lane::reopen(MemberId party, bool loses_store) {
+  if (!parties_.at(party).storage.expired()) {  // A write is still under way.
+    return loop_.after(kLookGap, [=, this] { reopen(party, loses_store); });
+  }
+  if (loses_store) remove_all(stage_.layout.wallet_folder(stage_.workload.name_of(party)));
+  const Result<> opened = open_wallet(party);
+  PLEDGER_CHECK(opened.has_value());
+  parties_.at(party).wallet->when_ready([this, party] {
+    for (const size_t index : std::exchange(parties_.at(party).unanswered, {})) enter(index);
+  });
 }
 
 // A wallet is ready once it has every record, and so before it has read these empty seals.
@@ -73,7 +122,7 @@ void Lane::await_quiet_seals(wallet::Wallet& wallet) {
     --stage_.steps_left;
     return;
   }
-  loop_.after(std::chrono::milliseconds(100), [this, &wallet] { await_quiet_seals(wallet); });
+  loop_.after(kLookGap, [this, &wallet] { await_quiet_seals(wallet); });
 }
 
 Result<> Lane::open_served(MemberId party) {
@@ -101,6 +150,7 @@ void Lane::play(Instant start) {
     const MemberId party = stage_.workload.requests[index].party;
     if (parties_.contains(party) || served_.contains(party)) requests_.push_back(index);
   }
+  schedule_restarts();
   enter_due();
 }
 
@@ -128,7 +178,9 @@ void Lane::enter(size_t index) {
     return served->second->enter(request, counterparty, done);
   }
   const auto final = [done](const wallet::Answer& answer) { done(outcome_of(answer)); };
-  wallet::Wallet& wallet = *parties_.at(request.party).wallet;
+  Party& party = parties_.at(request.party);
+  if (!party.unanswered.insert(index).second || !party.wallet || !party.wallet->ready()) return;
+  wallet::Wallet& wallet = *party.wallet;
   const wallet::Order order{to_wallet(request.operation), request.ref, request.amount, request.to,
                             request.clerk};
   const auto final_of_row = [final](size_t, const wallet::Answer& answer) { final(answer); };
@@ -136,6 +188,7 @@ void Lane::enter(size_t index) {
                                         : wallet.enter(order, {.final = final});
   if (entered) return;
   if (entered.error().code == "too_many_pending") {  // As a clerk would, it asks again.
+    party.unanswered.erase(index);
     return loop_.after(kPauseWhenFull, [this, index] { enter(index); });
   }
   done(fail(entered.error()));
@@ -217,12 +270,14 @@ std::vector<uint32_t> Lane::feed_sources() const {
   std::vector<uint32_t> sources;
   sources.reserve(parties_.size());
   for (const auto& [id, party] : parties_) {
-    sources.push_back(party.transport->received().last_source);
+    if (party.transport) sources.push_back(party.transport->received().last_source);
   }
   return sources;
 }
 
 void Lane::on_answer(size_t index, double entered_s, const Result<Outcome>& outcome) {
+  const auto party = parties_.find(stage_.workload.requests[index].party);
+  if (party != parties_.end()) party->second.unanswered.erase(index);
   if (outcome) {
     stage_.results.answers[index] = Answered{*outcome, entered_s, elapsed_s()};
   } else {
@@ -253,24 +308,26 @@ void Lane::read_closings() {
   }
 }
 
+Measures Lane::measures_of(const Party& party) {
+  const wallet::Counters& counters = party.wallet->counters();
+  const wallet::Counters& before = party.counters_before_start;
+  const wallet::Client::Counts& calls = party.wallet->client().counts();
+  const MeteredTransport::Received& feed = party.transport->received();
+  return {.proofs = counters.proofs - before.proofs,
+          .proofs_again = counters.proofs_again - before.proofs_again,
+          .housekeeping_proofs = counters.housekeeping_proofs - before.housekeeping_proofs,
+          .calls = calls.calls - party.calls_before_start.calls,
+          .envelopes = calls.envelopes - party.calls_before_start.envelopes,
+          .busy_answers = calls.busy - party.calls_before_start.busy,
+          .scan_bytes = feed.scan_bytes - party.feed_before_start.scan_bytes,
+          .detail_bytes = feed.detail_bytes - party.feed_before_start.detail_bytes,
+          .feed_readers = 1,
+          .most_proofs_at_once = counters.most_proofs_at_once};
+}
+
 Measures Lane::measures() const {
   Measures total = measures_;
-  for (const auto& [id, party] : parties_) {
-    const wallet::Counters& counters = party.wallet->counters();
-    const wallet::Counters& before = party.counters_before_start;
-    const wallet::Client::Counts& calls = party.wallet->client().counts();
-    const MeteredTransport::Received& feed = party.transport->received();
-    total.add({.proofs = counters.proofs - before.proofs,
-               .proofs_again = counters.proofs_again - before.proofs_again,
-               .housekeeping_proofs = counters.housekeeping_proofs - before.housekeeping_proofs,
-               .calls = calls.calls - party.calls_before_start.calls,
-               .envelopes = calls.envelopes - party.calls_before_start.envelopes,
-               .busy_answers = calls.busy - party.calls_before_start.busy,
-               .scan_bytes = feed.scan_bytes - party.feed_before_start.scan_bytes,
-               .detail_bytes = feed.detail_bytes - party.feed_before_start.detail_bytes,
-               .feed_readers = 1,
-               .most_proofs_at_once = counters.most_proofs_at_once});
-  }
+  for (const auto& [id, party] : parties_) total.add(measures_of(party));
   return total;
 }
 

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <map>
+#include <set>
 
 #include "bench/driver.h"
 #include "bench/metered_transport.h"
@@ -52,9 +53,11 @@ class Lane {
 
  private:
   struct Party {
-    std::unique_ptr<MeteredTransport> transport;
     std::unique_ptr<wallet::Proving> proving;
-    std::unique_ptr<wallet::Wallet> wallet;
+    std::unique_ptr<MeteredTransport> transport;
+    std::unique_ptr<wallet::Wallet> wallet;  // Null while it restarts.
+    std::weak_ptr<wallet::Storage> storage;
+    std::set<size_t> unanswered;  // Its clerks enter these again after a restart.
     wallet::Counters counters_before_start;
     wallet::Client::Counts calls_before_start;
     MeteredTransport::Received feed_before_start;
@@ -62,6 +65,11 @@ class Lane {
   };
 
   std::unique_ptr<wallet::Proving> open_proving(MemberId party, bool cpu_prover);
+  Result<> open_wallet(MemberId party);
+  void schedule_restarts();
+  void crash(MemberId party, bool loses_store);
+  void reopen(MemberId party, bool loses_store);
+  static Measures measures_of(const Party& party);
   void await_quiet_seals(wallet::Wallet& wallet);
   double elapsed_s() const;
   void enter_due();

@@ -43,6 +43,8 @@ std::vector<std::string> arguments_for(const PlayOptions& options) {
   if (options.history.owned) arguments.emplace_back("--owned-history");
   if (!options.share_transactions) arguments.emplace_back("--no-sharing");
   if (options.direct_feed) arguments.emplace_back("--direct-feed");
+  arguments.insert(arguments.end(), {"--restart-wallets", std::to_string(options.restarted_wallets),
+                                     "--restart-at", std::to_string(options.restart_at_s)});
   return arguments;
 }
 

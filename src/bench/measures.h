@@ -39,6 +39,7 @@ struct Measures {
   uint64_t most_proofs_at_once = 0;  // Of one party.
   uint64_t cpu_prover_wallets = 0;
   uint64_t delay_prover_wallets = 0;
+  std::vector<uint32_t> restarted_parties;
   CpuUse drivers;
   std::optional<CpuUse> relays;  // Known only if they ran on this machine.
 

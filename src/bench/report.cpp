@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "base/percentile.h"
 #include "bench/check.h"
@@ -18,7 +19,10 @@ constexpr size_t kMostProblemsShown = 20;
 // No transaction can commit before the first proofs are made.
 constexpr double kFirstCommitS = 1;
 
-void print_waits(const Workload& workload, const Results& results) {
+void print_waits(const Workload& workload, const Results& results, const Measures& measures) {
+  const std::set<MemberId> restarted(measures.restarted_parties.begin(),
+                                     measures.restarted_parties.end());
+  std::map<std::string, std::vector<double>> by_restart;
   const auto traffic = traffic_of(workload);
   const MemberId busiest = std::ranges::max_element(traffic) - traffic.begin();
   std::vector<double> all;
@@ -31,12 +35,14 @@ void print_waits(const Workload& workload, const Results& results) {
     if (!answer) continue;
     const double wait_s = all.emplace_back(answer->answered_s - request.at_s);
     if (request.party == busiest) of_busiest.push_back(wait_s);
+    by_restart[restarted.contains(request.party) ? "restarted wallets" : "the other wallets"]
+        .push_back(wait_s);
     by_outcome[std::string(to_string(answer->outcome))].push_back(wait_s);
     by_kind["refs " + request.ref.substr(0, request.ref.find('-'))].push_back(wait_s);
   }
   fmt::print("entry to answer       {}\n", describe_spread(all, 1, "s"));
   fmt::print("  the busiest party   {}\n", describe_spread(of_busiest, 1, "s"));
-  for (const auto* groups : {&by_outcome, &by_kind}) {
+  for (const auto* groups : {&by_restart, &by_outcome, &by_kind}) {
     if (groups->size() < 2 || groups->size() > kMostKinds) continue;
     for (const auto& [name, waits] : *groups) {
       fmt::print("  {:<20}{}\n", name, describe_spread(waits, 1, "s"));
@@ -148,7 +154,7 @@ Result<> report(const Workload& workload, const Results& results, const Measures
     const double span_s = std::max(1.0, workload.requests.back().at_s);
     fmt::print("offered               {} requests in {:.1f} s, by {} parties\n", requests, span_s,
                workload.opening.members.size());
-    print_waits(workload, results);
+    print_waits(workload, results, measures);
     print_decisions(measures);
     print_commits(measures, span_s);
     for (size_t step = 0; step_s > 0 && step * step_s < span_s; ++step) {

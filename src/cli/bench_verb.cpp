@@ -136,6 +136,9 @@ void add_play_options(CLI::App& verb, Options& options) {
                 "Those notes are unspent in the parties' wallets");
   verb.add_option("--history-spread", options.play.history.spread,
                   "Of owned notes' values, 0 to 3; default 1.5");
+  verb.add_option("--restart-wallets", options.play.restarted_wallets,
+                  "So many wallets crash and start again, and one of them restores from its seed");
+  verb.add_option("--restart-at", options.play.restart_at_s, "The second at which they do");
   verb.add_option("--patience", options.play.patience_s, "Seconds with no answer to give up after");
 }
 

@@ -73,6 +73,17 @@ class BenchTest(unittest.TestCase):
         self.assertGreater(scan_bytes, 100 * SCAN_ROW_BYTES * transactions / 2)
         self.assertGreater(number(r"^relays +([\d.]+) CPU seconds .* 2 processes", report), 0)
 
+    def test_wallets_that_restart_or_restore_still_answer_each_request_once(self) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            workload = Path(folder, "workload")
+            bench("generate", "--workload", workload, "--banks=1", "--exporters=5", "--rate=20",
+                  "--seconds=4")
+            report = bench("--workload", workload, "--results", Path(folder, "results"),
+                           "--validators=1", "--prover=delay", "--restart-wallets=3",
+                           "--restart-at=2")
+        self.assertIn("every answer is right", report)
+        self.assertGreater(number(r"^  restarted wallets .*\((\d+)\)", report), 0)
+
     def test_a_driver_refuses_a_ledger_that_was_aged_otherwise(self) -> None:
         with tempfile.TemporaryDirectory() as folder:
             workload, layout = Path(folder, "workload"), Path(folder, "layout")
