@@ -1,11 +1,14 @@
 """What becomes of proposals, as a bank's approver sees it."""
 
 import unittest
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 from typing import Any
 
 from clerk_case import ClerkCase
+from promises.processes import wrong_clock
+from promises.program import PLEDGER, run
 
 ALDER, BIRCH = "bank-01", "bank-02"
 
@@ -16,6 +19,10 @@ class ProposalsTest(ClerkCase):
 
     def post(self, bank: str = ALDER, **measure: str) -> Any:
         return self.api(bank)("postProposal", self.api(bank)("propose", measure))
+
+    def restart(self, prefix: Sequence[str] = ()) -> None:
+        self.cluster.run("stop", "--only", f"wallets/{ALDER}")
+        run(*prefix, PLEDGER, "cluster", "start", self.cluster.folder)
 
     def test_a_voided_proposal_says_so_and_goes_again(self) -> None:
         page = self.page
@@ -43,15 +50,16 @@ class ProposalsTest(ClerkCase):
 
         # The posts' slots have been used again, so this comes from the wallet's store.
         before = self.api()("listClosedProposals")
-        self.cluster.run("stop", "--only", f"wallets/{ALDER}")
-        self.cluster.run("start")
+        self.restart()
         self.assertEqual(self.api()("listClosedProposals"), before)
 
     def test_an_expired_proposal_says_so(self) -> None:
+        soon = datetime.now(timezone.utc) + timedelta(hours=1)
+        self.post(action="deploy", contract="late/1", expires=soon.isoformat())
+        self.restart(wrong_clock(2 * 3600))
+        self.addCleanup(self.restart)
         self.start_as(ALDER)
         self.page.go("Governance")
-        soon = datetime.now(timezone.utc) + timedelta(seconds=15)
-        self.post(action="deploy", contract="late/1", expires=soon.isoformat())
         self.page.expect(r"late/1\s+Expired", "#closed")
 
     def test_signatures_that_are_given_at_once_are_all_posted(self) -> None:

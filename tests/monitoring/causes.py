@@ -15,7 +15,7 @@ from pathlib import Path
 from threading import Event
 from typing import Any
 
-from local_cluster import pledger
+from local_cluster import eventually, pledger
 from promises.processes import wrong_clock
 from promises.program import PLEDGER, configure, run, serve
 from watched import ALERTS, BANK, GROUP, MILL, Watched
@@ -67,10 +67,16 @@ def fill_the_disks(watched: Watched) -> None:
     watched.admin(MILL)("enterRequest", order("draw", "a"))
 
 
-def shorten_a_certificate(folder: Path) -> None:
-    relay, office = folder / "relays/00/relay.pem", folder / "office.pem"
-    relay.write_text(run("openssl", "x509", "-in", relay, "-CA", office, "-days", "20")
-                     + run("openssl", "pkey", "-in", relay))
+def renew_a_year_ago(folder: Path) -> None:
+    for certificate, authority in [
+            ("validators/00/keys/certificate.pem", "validators/00/keys/authority.pem"),
+            ("relays/00/relay.pem", "office.pem"), (f"wallets/{MILL}/member.pem", "office.pem")]:
+        run(*wrong_clock(-380 * DAY_S), PLEDGER, "certificate", "renew", folder / certificate,
+            "--authority", folder / authority)
+
+
+def expect_three_expiring(watched: Watched) -> None:
+    eventually(lambda: len(watched.query('ALERTS{alertname=~".+Expiring"}')) == 3, "each alert")
 
 
 def restore_a_wallet(watched: Watched) -> None:
@@ -140,8 +146,8 @@ STORIES = {
                          "ClerksWaiting"}, fill_the_disks),
     "wrong-clock": Story({"ValidatorClockWrong"},
                          lambda watched: restart_with_clock(watched, VALIDATORS[2], 3600)),
-    "old-certificate": Story({"CertificateExpiring"},
-                             options={"prepare": shorten_a_certificate}),
+    "old-certificate": Story({"CertificateExpiring"}, expect_three_expiring,
+                             {"prepare": renew_a_year_ago}),
     "no-backups": Story({"BackupOld"}, options={"prepare": set_wallets(backup_folder="")}),
     "old-payment": Story({"PaymentUndecided"}, leave_a_payment),
     "wrong-jobs": Story({"Unwatched"}, options={"job_prefix": "my-"}),

@@ -36,7 +36,7 @@ std::string roles_text(const Clerk& clerk) {
 }
 
 std::string describe_update(const Clerk& before, const Clerk& after) {
-  const std::string password = "set a new password for " + after.name;
+  std::string password = "set a new password for " + after.name;
   const bool has_new_password = before.password_hash != after.password_hash;
   if (has_new_password && before.roles == after.roles) return password;
   return fmt::format("changed the roles of {} from ({}) to ({}){}", after.name, roles_text(before),
