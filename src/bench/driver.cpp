@@ -179,6 +179,21 @@ class Driver {
     return all;
   }
 
+  // Opening a wallet holds up its thread, so those that will restart share none with the others.
+  std::vector<std::vector<MemberId>> groups_for_lanes() const {
+    const auto restarted = restarted_parties(workload_, options_.restarted_wallets);
+    std::array<std::vector<MemberId>, 2> kinds;
+    for (const MemberId party : parties_)
+      kinds.at(std::ranges::count(restarted, party)).push_back(party);
+    std::vector<std::vector<MemberId>> groups;
+    for (const std::vector<MemberId>& kind : kinds) {
+      if (kind.empty()) continue;
+      std::ranges::move(split(kind, traffic_, std::min<size_t>(usable_cores(), kind.size())),
+                        std::back_inserter(groups));
+    }
+    return groups;
+  }
+
   Result<> open_wallets() {
     // The busiest parties would need hundreds of cores.
     const auto middle =
@@ -198,8 +213,7 @@ class Driver {
       return {};
     };
     std::vector<std::future<Result<>>> openings;
-    for (auto& group :
-         split(parties_, traffic_, std::min<size_t>(usable_cores(), parties_.size()))) {
+    for (auto& group : groups_for_lanes()) {
       Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>(*stage_));
       openings.push_back(std::async(std::launch::async, open_group, std::ref(lane), group));
     }

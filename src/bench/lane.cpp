@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "bench/prepared_stores.h"
+#include "bench/shares.h"
 #include "cluster/endpoints.h"
 #include "consortium/act_check.h"
 #include "contracts/pool/wallet/engine.h"
@@ -77,16 +78,15 @@ Result<> Lane::open_wallet(MemberId party) {
   return {};
 }
 
-// They are evenly spread over the members, counting back from the last.
 void Lane::schedule_restarts() {
-  const PlayOptions& options = stage_.options;
-  const size_t members = stage_.workload.opening.members.size();
-  const auto at = std::chrono::round<Duration>(std::chrono::duration<double>(options.restart_at_s));
-  const size_t count = std::min<size_t>(options.restarted_wallets, members);
-  for (size_t index = 0; index < count; ++index) {
-    const auto party = static_cast<MemberId>(members - 1 - index * members / count);
+  const auto at =
+      std::chrono::round<Duration>(std::chrono::duration<double>(stage_.options.restart_at_s));
+  const std::vector<MemberId> parties =
+      restarted_parties(stage_.workload, stage_.options.restarted_wallets);
+  for (const MemberId party : parties) {
     if (!parties_.contains(party)) continue;
-    loop_.after(start_ + at - loop_.now(), [=, this] { crash(party, index == 0); });
+    loop_.after(start_ + at - loop_.now(),
+                std::bind_front(&Lane::crash, this, party, party == parties.front()));
   }
 }
 

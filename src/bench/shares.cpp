@@ -26,4 +26,12 @@ std::vector<std::vector<MemberId>> split(std::vector<MemberId> parties,
   return groups;
 }
 
+std::vector<MemberId> restarted_parties(const Workload& workload, size_t count) {
+  const size_t members = workload.opening.members.size();
+  std::vector<MemberId> parties(std::min(count, members));
+  for (size_t index = 0; index < parties.size(); ++index)
+    parties[index] = members - 1 - index * members / parties.size();
+  return parties;
+}
+
 }  // namespace pledger::bench

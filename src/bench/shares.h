@@ -11,4 +11,7 @@ std::vector<size_t> traffic_of(const Workload& workload);
 std::vector<std::vector<MemberId>> split(std::vector<MemberId> parties,
                                          const std::vector<size_t>& traffic, size_t count);
 
+// So many, evenly spread over the members, counting back from the last.
+std::vector<MemberId> restarted_parties(const Workload& workload, size_t count);
+
 }  // namespace pledger::bench
