@@ -40,6 +40,7 @@ class Generator {
     }
     open_limits();
     add_events(traffic_, random_, workload_);
+    for (Request& request : workload_.requests) request.at_s += traffic_.idle_s;
     return std::move(workload_);
   }
 

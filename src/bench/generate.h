@@ -26,6 +26,7 @@ struct Traffic {
   uint32_t clerks = 12000;
   double rate = 2000;  // Requests a second, as a Poisson stream.
   double seconds = 60;
+  double idle_s = 0;           // Before the first of those seconds.
   double zipf = 1.0;           // The k-th busiest exporter has a share like 1/k^zipf.
   double amount_spread = 1.5;  // The sigma of log-normal amounts, whose median is 5,000.00.
   double headroom = 10;        // Opening balances over what the requests need. Tight is 1.2.

@@ -26,6 +26,8 @@ Result<> generate(const Options& options) {
 }
 
 void add_events(CLI::App& verb, bench::Events& events) {
+  verb.add_option("--idle", traffic.idle_s, "Seconds before the first request")
+      ->check(CLI::NonNegativeNumber);
   verb.add_option("--files", events.files, "Idle exporters that enter many rows at once");
   verb.add_option("--bank-files", events.bank_files, "Idle banks that enter many grants at once");
   verb.add_option("--file-rows", events.file_rows);

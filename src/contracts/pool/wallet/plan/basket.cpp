@@ -52,6 +52,8 @@ void Basket::add(const Entry& entry) {
 
 Turns take_turns(const Entries& ready, Basket basket) {
   constexpr size_t kMostOthers = 2 * kMaxRequestsPerTx;
+  // Single requests must then stand behind the rows that these overtake.
+  constexpr size_t kMostOtherRows = 8;
   absl::flat_hash_map<uint64_t, size_t> waiting;  // By lane.
   for (const Entry* entry : ready) ++waiting[entry->want.lane];
   std::vector<std::pair<std::pair<bool, size_t>, const Entry*>> by_turn;
@@ -70,7 +72,7 @@ Turns take_turns(const Entries& ready, Basket basket) {
     turns.is_full |= !basket.has_space_for(*entry);
     if (basket.allows(*entry)) {
       basket.add(*entry);
-    } else if (turns.others.size() < kMostOthers) {
+    } else if (turns.others.size() < (entry->is_row ? kMostOtherRows : kMostOthers)) {
       turns.others.push_back(entry);
     }
   }

@@ -248,6 +248,7 @@ std::optional<Job> Planner::supersede(const std::optional<Job>& job, std::span<c
   if (stuck.empty()) return std::nullopt;
   young = young.first(std::min(young.size(), kMostYoung));
   std::vector<std::span<const JobId>> tries;
+  tries.reserve(2 * young.size());
   for (size_t index = 0; index < young.size(); ++index) tries.push_back(young.subspan(index, 1));
   for (size_t count = 2; count <= young.size(); ++count) tries.push_back(young.first(count));
   for (const std::span<const JobId> ids : tries) {

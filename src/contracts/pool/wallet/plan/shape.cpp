@@ -40,10 +40,12 @@ Sides sides_of(const Job& job, const Sums& change) {
   return {left.room(), left.money()};
 }
 
+// Room that is cut in two gives a small and a large note, so that a draw ties up less of it.
 void add_outputs(Job& job, Sums side, int64_t notes) {
+  const bool is_uneven = notes == 2 && side.money() == Sums{};
   for (; notes > 0; --notes) {
     Sums share = side;
-    for (Sums::Cents& cents : share.parts) cents /= notes;
+    for (Sums::Cents& cents : share.parts) cents /= is_uneven && notes == 2 ? 3 : notes;
     if (share != Sums{}) job.outputs.push_back({share.balances()});
     side -= share;
   }
