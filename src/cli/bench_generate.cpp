@@ -26,8 +26,6 @@ Result<> generate(const Options& options) {
 }
 
 void add_events(CLI::App& verb, bench::Events& events) {
-  verb.add_option("--idle", traffic.idle_s, "Seconds before the first request")
-      ->check(CLI::NonNegativeNumber);
   verb.add_option("--files", events.files, "Idle exporters that enter many rows at once");
   verb.add_option("--bank-files", events.bank_files, "Idle banks that enter many grants at once");
   verb.add_option("--file-rows", events.file_rows);
@@ -56,6 +54,8 @@ void add_bench_generate(CLI::App& bench_verb) {
   verb->add_option("--clerks", traffic.clerks);
   verb->add_option("--rate", traffic.rate, "Requests a second")->check(CLI::PositiveNumber);
   verb->add_option("--seconds", traffic.seconds);
+  verb->add_option("--idle", traffic.idle_s, "Seconds before the first request")
+      ->check(CLI::NonNegativeNumber);
   verb->add_option("--zipf", traffic.zipf, "The k-th exporter's share falls like 1/k^zipf");
   verb->add_option("--amount-spread", traffic.amount_spread, "The sigma of log-normal amounts");
   verb->add_option("--headroom", traffic.headroom, "Balances over need; 1.2 is tight");
