@@ -104,8 +104,8 @@ in which every balance is one note has 1.6, and each request's change is cut any
 | A bank's grants to 2,000 exporters, on 32 cores | 65.3 | 66.4 |
 | The whole balance after 500 grants | 15.3 | 15.3 |
 
-The planner judges all waiting requests again at each start, which is what keeps it free of state to repair.
-A file of 100,000 rows costs 20 s of CPU over its 196 s.
+That planner judged all waiting requests again at each start, which kept it free of state to repair.
+A file of 100,000 rows cost 20 s of CPU over its 196 s.
 
 ## On sixty machines
 
@@ -157,7 +157,7 @@ The promise check once found a draw refused for room that only an earlier, froze
 check was changed to allow it. That also let any wrong refusal after a barred row pass. A property test of 30 rows
 under short freezes found the fault with its first seed, so the planner changed and the check went back.
 
-- **A refusal** that depends on earlier draws now waits for their seal. No figure of `planning_bench` moved.
+- **A refusal** that depends on earlier draws now waits for their seal. This made a file at its limit five times slower: see [below](#the-misses).
 - **A repayment** whose draw was frozen then lived off a later draw that had overtaken it, in 3 of 600 seeds. That
   draw is now proved as early as before, and sent after the earlier seal. On 8 cores, 6,000 rows that draw and repay
   in turn from no debt take 24.8 s in place of 12.6. Files whose repayments the opening debt covers are not slowed.
@@ -171,3 +171,96 @@ to 13 minutes to finish. Its test was given 40 minutes. Hurrying whenever a wall
 finished in about 100 s, but the first merge then came within seconds of the note that caused it, which a relay
 can see. So the first merge is still unhurried, and the rest follow quickly. A minute of `planning_bench` has 41
 merges in place of 30, among 77,000 transactions.
+
+## The slowest clerk
+
+An ordinary request took 1.14 s, but near a limit the p99 was about 3, a colleague waited 23.5 s behind a file, and on an
+aged ledger 55% of transactions were idle merges. A throwaway experiment had found six rules, and the planner was written
+afresh around them. Figures are from `planning_bench`, pooled over seeds 80 to 82, which nothing was tuned on. Tuning used
+seeds 1 to 5. Cells are the p99, p99.9 and maximum, or one maximum. `WHOLE` requests are left out.
+
+| Workload | Release 0.2 | Now | Target |
+| --- | --- | --- | --- |
+| `limit`: `--headroom 0.1` | 2.72; 5.5; 8.5 | 1.69; 2.9; 6.3 | 1.7; 3.0 |
+| `race`: `--headroom 1.2 --races 40 --swings 20 --wholes 4` | 2.07; 2.5; 3.5 | 1.24; **2.5**; 3.5 | 1.25; 1.7 |
+| The same after 150 idle seconds | | 1.16; 1.5; 3.2 | |
+| `--headroom 1.2 --shift 10 --pulse 2` | 1.19; 2.1; 2.8 | 1.25; 1.5; 2.3 | |
+| `files`: `--headroom 0.5 --rate 500 --files 8 --bank-files 2`, apart from those parties | 2.23; 2.5; 5.4 | 1.25; 2.3; 3.6 | 1.25 |
+| A single request beside an exporter's file; a bank's | 16.3; 43.1 | 2.5; 2.0 | 2.6 |
+| A colleague's beside a flood of the same rows | | 2.5; 2.0 | 2.6 |
+| An exporter's file; a bank's | 18.6; 68.4 | **27.6**; 68.2 | 10; no slower |
+| `--headroom 1.2 --payments 0.2 --paybacks 10`, apart from `CASH` | 1.14; 2.3; 9.4 | 1.14; 2.2; 2.3 | 1.3 |
+| Its `CASH` repayments | 4.8; 6.8; 8.9 | **3.9**; 6.1; 8.4 | 1.7 |
+| `BURST` in `--headroom 1.2 --rate 100 --bursts 20` | 1.55; 1.7; 1.8 | 1.62; 1.8; 2.0 | 2.3 |
+| 16,400 notes a party, after two idle minutes; its share of merges | 1.14; 1.15; 1.3; 55% | 1.14; 1.2; 1.3; 12% | 1.2, and 2.5 at most; a sixth |
+| The same from cold | 1.18; 2.6; 3.5; 55% | 1.16; 2.5; 2.9; **35%** | |
+| Ordinary traffic | 1.14; 1.20; 1.3 | 1.14; 1.25; 1.6 | no slower |
+
+The figures for idle minutes and merges in the first column are from the old planner just before this work. `limit` varies
+much by seed. On seeds 77 to 79 the old planner had 3.52, and the new one 1.86 before its last tuning, so the target is met only
+narrowly and not on every seed.
+
+### Each rule
+
+This is `limit` on seeds 77 to 79, before room was cut unevenly. "None" is the new code with the four rules switched off, which
+lacks the old planner's own way of keeping notes back, and so is worse than it.
+
+| | Alone | Refused | Proofs a request | All but this one |
+| --- | --- | --- | --- | --- |
+| None | 4.12; 10.3; 55 | 16.10% | 0.665 | |
+| Shape | 3.09; 6.9; 33 | 16.05% | 0.647 | 2.46; 5.1; 9.8 |
+| Claim in turn, with netting | 3.96; 6.5; 13 | 16.13% | 0.665 | 2.15; 3.7; 14 |
+| Supersede | 3.03; 6.4; 15 | 16.09% | 0.668 | 2.17; 3.4; 6.8 |
+| A refusal stands | 3.52; 7.8; 55 | 16.21% | 0.661 | 2.24; 3.4; 6.4 |
+| All four | 1.86; 2.9; 5.3 | 16.32% | 0.644 | |
+
+The gate alone took a bank's slowest single grant from 42 to 2.3, and a colleague's draw from 10.8 to 2.7. Refusals beside
+files went from 15.12% to 15.16%. Beside floods they went from 15.3% to 16.1% with all the rules. Merging for gain acts
+only in the rows with 16,400 notes, where proofs a request fell from 1.87 to 0.95. With `--headroom 1.2` those wallets had
+40; 66; 120 and now 36; 60; 107, since the notes force the merges.
+
+With real processes, a colleague's cent beside 6,000 rows that draw and repay in turn took 1.7 s. With 200,000 rows
+awaiting approval, a draw with a 5 ms proof took 0.02 s, as it did with none.
+
+### An abandoned proof must not show
+
+Every attempt asked a quorum for its position as it started. A Confirm with no transaction a second later would have told a
+relay that requests were competing for notes. Now an attempt asks at 0.45 s, and can be abandoned only before that. On seed 1,
+`limit` had 1.73 with a window of 0.4 s and 1.64 with 0.6 s. The longer one was not taken, since across sites the answer could
+then come after the proof, and refusals would be sent later than commits.
+
+### The misses
+
+- **An exporter's file is slower than in 0.2.** Keeping its order through a freeze, as described above, made each refusal wait
+  for the seal of the draws before it. We first believed that no figure had moved, but `files` had gone from 19 to 102 s. A run puts
+  those rows in one transaction, which a freeze stops whole, and gets 28. That is 64 rows a turnaround, of which nearly half are
+  refusals, after some rounds to bring the sealed balance low enough for them to be true. Reaching 10 needs repayments to run
+  ahead, and a refusal that a freeze then calls for would be true nowhere. Not proving a run's refusals early gained nothing.
+  Saving them as rulings that hold only if the run commits would free their space, and is untried.
+- **`race` from a new ledger.** Its opening balances are eight notes, and a transaction spends six, so a race for all of it takes
+  two rounds. Merging down to six within seconds gave 1.53, but a prompt merge shows a relay when a note came. Wallets do it after a
+  quiet minute, by the count of notes and not their amounts. Packing the largest requests first gave 2.26, and slowed `limit`.
+- **`CASH`.** Paying out all of its cash leaves the party's debt in two notes, and twenty repayments a second then each need one
+  of them and a new note of cash. Splitting change even while requests wait helped on seed 1, from 3.9 to 2.4. An idle wallet
+  could split its notes, but whether it did would show the outcome of its first request, so that was not built. The experiment never
+  finished such traffic. We did not find out why, but a repayment can need over six notes while its debt and its cash each
+  need fewer, so a claim counts them together. A property test holds that.
+- **A dormant party gains nothing, and can lose.** Our burst never showed the 3.1 that had been reported. With 500 draws in one second
+  and `--headroom 1.2` it went from 1.9 to 2.9, because its first transaction sweeps eight notes into six. Not sweeping large notes
+  gave 1.9 again, but cost `limit` 2.09 and `files` 2.12. From one note both planners take 3.9, and that needed debt to share an
+  output with room. Without it the new one took 4.8.
+
+### What failed
+
+| Idea | Result |
+| --- | --- |
+| Doubtful refusals take every other start | `limit` 2.12 in place of 1.69. They now take starts only from rows |
+| Keeping eight notes a side; four | `limit` 2.14; `files` 1.35 in place of 1.25 |
+| Best fit of several small notes | About 0.04 on `limit`, for a search. Cutting room one to two gives as much |
+| Counting dust among the notes that a member keeps | A bank's grants queued for its one large note, for up to 15 s |
+| Up to 128 rows overtake a stuck one | A bank's single grant stood behind them all, for 3.1 s. With none, its file took 71 |
+| A single request shares a transaction with rows that wait for an earlier seal | 5.75 s beside a revolving file |
+
+With approvals and restarts modelled as the engine has them, the property test of a file's order failed once in 4,000 seeds. Rows
+that had overtaken a held one were entered as single requests after a restart. One more seed in 90,000 had a row count on a job in
+flight, which a transaction from before the restart then took apart. After both fixes 108,000 seeds pass.
