@@ -42,15 +42,24 @@ bool is_served(const cluster::Layout& layout, const std::string& party) {
 
 // Wallets that are processes of their own listen on one machine, so the last driver plays those.
 // If there are other drivers, it plays nobody else, and leaves that machine's cores to them.
+// Wallets that will restart get a third of the drivers, so that the others feel only the relays.
 std::vector<MemberId> share_of(const cluster::Layout& layout, const Workload& workload,
                                const PlayOptions& options) {
+  const auto restarted =
+      restarted_parties(workload, options.drivers < 3 ? 0 : options.restarted_wallets);
   std::vector<MemberId> served;
   std::vector<MemberId> others;
   for (MemberId party = 0; party < workload.opening.members.size(); ++party) {
+    if (std::ranges::count(restarted, party) > 0) continue;
     const bool is_apart = options.drivers > 1 && is_served(layout, workload.name_of(party));
     (is_apart ? served : others).push_back(party);
   }
-  auto shares = split(others, traffic_of(workload), options.drivers - (served.empty() ? 0 : 1));
+  const size_t for_restarted = restarted.empty() ? 0 : options.drivers / 3;
+  auto shares = split(others, traffic_of(workload),
+                      options.drivers - for_restarted - (served.empty() ? 0 : 1));
+  if (for_restarted > 0)
+    std::ranges::move(split(restarted, traffic_of(workload), for_restarted),
+                      std::back_inserter(shares));
   shares.push_back(served);
   return shares.at(options.driver);
 }
@@ -179,21 +188,6 @@ class Driver {
     return all;
   }
 
-  // Opening a wallet holds up its thread, so those that will restart share none with the others.
-  std::vector<std::vector<MemberId>> groups_for_lanes() const {
-    const auto restarted = restarted_parties(workload_, options_.restarted_wallets);
-    std::array<std::vector<MemberId>, 2> kinds;
-    for (const MemberId party : parties_)
-      kinds.at(std::ranges::count(restarted, party)).push_back(party);
-    std::vector<std::vector<MemberId>> groups;
-    for (const std::vector<MemberId>& kind : kinds) {
-      if (kind.empty()) continue;
-      std::ranges::move(split(kind, traffic_, std::min<size_t>(usable_cores(), kind.size())),
-                        std::back_inserter(groups));
-    }
-    return groups;
-  }
-
   Result<> open_wallets() {
     // The busiest parties would need hundreds of cores.
     const auto middle =
@@ -213,7 +207,8 @@ class Driver {
       return {};
     };
     std::vector<std::future<Result<>>> openings;
-    for (auto& group : groups_for_lanes()) {
+    for (auto& group :
+         split(parties_, traffic_, std::min<size_t>(usable_cores(), parties_.size()))) {
       Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>(*stage_));
       openings.push_back(std::async(std::launch::async, open_group, std::ref(lane), group));
     }
