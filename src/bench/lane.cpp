@@ -203,7 +203,9 @@ void Lane::on_history(MemberId party, const wallet::HistoryEntry& entry) {
   if (is_answer(pool::from_wallet(received->operation))) {
     parties_.at(party).returned += pool::Balances::of(entry.change);
   }
-  if (received->operation == to_wallet(Operation::pay)) on_payment(party, entry.about);
+  if (received->operation == to_wallet(Operation::pay) && stage_.workload.is_bank(party)) {
+    on_payment(party, entry.about);
+  }
 }
 
 // Each bank has a program that accepts every payment within its line. Its wallet returns the rest.
