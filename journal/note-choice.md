@@ -219,8 +219,10 @@ files went from 15.12% to 15.16%. Beside floods they went from 15.3% to 16.1% wi
 only in the rows with 16,400 notes, where proofs a request fell from 1.87 to 0.95. With `--headroom 1.2` those wallets had
 40; 66; 120 and now 36; 60; 107, since the notes force the merges.
 
-With real processes, a colleague's cent beside 6,000 rows that draw and repay in turn took 1.7 s. With 200,000 rows
-awaiting approval, a draw with a 5 ms proof took 0.02 s, as it did with none.
+With real processes, a colleague's cent beside 6,000 rows that draw and repay in turn took 1.7 s, where it had taken 23.6
+just before and 4.4 in release 0.2. The file itself takes 25 s, and took 6 before its order was kept through a freeze. With 200,000 rows
+awaiting approval, a draw with a 5 ms proof took 0.02 s, as it did with none. A stop of a line with 200,000 undecided payments
+still holds up the bank once, for about 3 s. The line book rewrites them all in the task that reads the seal.
 
 ### An abandoned proof must not show
 
