@@ -261,6 +261,35 @@ TEST(Planner, AReleaseIsNotRefusedBeforeTheOneThatTakesItsShareOfACutIsSealed) {
   EXPECT_TRUE(planner.take_rulings().empty());
 }
 
+TEST(Planner, AReleaseThatACutCoversWaitsForTheRepaymentsThatMakeItsRoom) {
+  const auto registry = registry_of({notes::Role::exporter, notes::Role::bank});
+  const auto note = [](int64_t room, int64_t debt) { return Balances{{room}, {debt}, {debt}}; };
+  for (const std::vector<Balances>& notes : {std::vector{note(300, 1000)},
+                                             {note(300, 0), note(0, 1000)},
+                                             {note(300, 800), note(0, 200)},
+                                             {note(300, 200), note(0, 200), note(0, 200)},
+                                             {note(150, 200), note(150, 200), note(0, 200)}}) {
+    Planner planner(1);
+    ledger::Position position = 0;
+    for (const Balances& balances : notes) planner.add({{++position}, balances});
+    planner.set_reserve({{1200}});
+    planner.enter({.ticket = 1, .request = {repay, "A", {300}}, .lane = 1});
+    planner.enter({.ticket = 2, .request = {repay, "B", {300}}, .lane = 1});
+    planner.enter(
+        {.ticket = 3, .request = {release, "C", {700}, 1}, .lane = 2, .reserved = {{700}}});
+    for (const Ticket ticket : {1, 2, 3}) {
+      SCOPED_TRACE(::testing::Message() << notes.size() << " notes, ticket " << ticket);
+      const std::optional<Job> job = planner.next(*registry, 8);
+      ASSERT_TRUE(job);
+      ASSERT_EQ(job->items, (std::vector<Job::Item>{{ticket, Outcome::committed}}));
+      planner.finish(job->id);
+      for (const Piece& input : job->inputs) planner.remove(input);
+      for (const Output& output : job->outputs) planner.add({{++position}, output.balances});
+      planner.settle(ticket);
+    }
+  }
+}
+
 TEST(Renewing, SpendsEachOfTheNotesOnceAndKeepsTheirSum) {
   Planner planner;
   std::vector<Piece> old;
