@@ -31,7 +31,7 @@ async function entriesAfter(sequence) {
 function settle(request, entry) {
   const isSame = JSON.stringify(contentOf(entry)) === JSON.stringify(contentOf(request));
   const reason = { message: "Another copy of the wallet used this reference first." };
-  const repeat = request.repeat || Boolean(request.entered_by && !entry.entered_by);
+  const repeat = request.repeat || Boolean(request.entered_by && request.entered_by !== entry.entered_by);
   Object.assign(request, isSame ? { ...entry, repeat } : { status: "conflict", reason });
 }
 

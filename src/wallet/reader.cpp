@@ -31,7 +31,9 @@ void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
   for (const Finding& finding : findings) {
     for (HistoryLine& line : read(seal, finding)) {
       HistoryEntry& entry = history_.add(seal.header, finding.position, std::move(line));
-      if (const auto* decision = std::get_if<Decision>(&entry.what)) settle(*decision, entry);
+      if (const auto* decision = std::get_if<Decision>(&entry.what)) {
+        settle(*decision, finding.scan->leaf, entry);
+      }
     }
   }
   record_history(seal);
@@ -82,10 +84,10 @@ void Reader::stop_at(ledger::Position position) {
   outbox_->stop();
 }
 
-void Reader::settle(const Decision& decision, HistoryEntry& entry) {
+void Reader::settle(const Decision& decision, const ledger::TreeHash& leaf, HistoryEntry& entry) {
   const SharedRecord record = parts_.book.find_unsealed(decision.request);
   if (record) outbox_->drop_rival(*record);
-  RequestState state = parts_.book.archive(decision, entry.position, entry.unix_time_ms);
+  RequestState state = parts_.book.archive(decision, leaf, entry.position, entry.unix_time_ms);
   if (record) {
     parts_.contracts[parts_.catalogue.index_of_contract(decision.request.operation)]->on_settled(
         *record);

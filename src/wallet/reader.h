@@ -29,7 +29,7 @@ class Reader final : public Listener {
  private:
   std::vector<HistoryLine> read(const SealView& seal, Finding finding);
   void stop_at(ledger::Position position);
-  void settle(const Decision& decision, HistoryEntry& entry);
+  void settle(const Decision& decision, const ledger::TreeHash& leaf, HistoryEntry& entry);
   void record_history(const SealView& seal);
 
   Parts parts_;

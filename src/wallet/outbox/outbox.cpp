@@ -177,8 +177,10 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head) {
 void Outbox::prove(Attempt& attempt, Built built) {
   attempt.stage = Stage::proving;
   attempt.transaction.statement = built.statement;
-  PLEDGER_CHECK(by_leaf_.emplace(ledger::leaf_of(built.statement), attempt.id).second);
-  // Nothing is sent before the entries, approvals and rulings behind it are on disk. Their sync
+  const ledger::TreeHash leaf = ledger::leaf_of(built.statement);
+  PLEDGER_CHECK(by_leaf_.emplace(leaf, attempt.id).second);
+  for (const auto& [record, outcome] : attempt.items) parts_.book.on_attempt(*record, leaf);
+  // Nothing is sent before that and the entries, approvals and rulings are on disk. Their sync
   // may start late and serve many attempts, as long as it ends before the proof does.
   auto parts_left = std::make_shared<int>(2);
   const auto on_part = [this, parts_left](Attempt& ready) {

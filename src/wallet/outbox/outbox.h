@@ -12,7 +12,7 @@ namespace pledger::wallet {
 
 // An attempt is one draft on its way. It leaves only when it is sealed or can never commit, so a
 // request is in one attempt at most, and a contract's notes are never freed early. Attempts are not
-// saved: to a restarted wallet, an earlier one that commits is like another copy's transaction.
+// resumed: a restarted wallet reads an earlier one that commits like another copy's transaction.
 class Outbox {
  public:
   struct Parts {

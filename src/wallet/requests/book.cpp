@@ -1,5 +1,6 @@
 #include "wallet/requests/book.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "base/check.h"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr std::string_view kPendingTable = "pending";  // By ticket.
 constexpr std::string_view kAnswersTable = "answers";  // By operation and ref: the newest round.
+constexpr std::string_view kLeavesTable = "attempt_leaves.1";  // By ticket.
 
 // A store may hold millions of answers, so those of version 1 are never rewritten. They begin with
 // their operation, which is below 128. Later ones begin with 128 plus their version.
@@ -48,6 +50,11 @@ Result<Book::ByTicket> Book::load() {
     const SharedRecord record = remember(std::move(saved));
     record->is_from_earlier_run = true;
     all.emplace(record->ticket(), record);
+    if (!catalogue_.clerk_acts_on(record->request().operation)) continue;
+    auto leaves =
+        store_.get_as<std::vector<ledger::TreeHash>>(kLeavesTable, ordered_key(record->ticket()));
+    PLEDGER_TRY(leaves);
+    if (*leaves) record->earlier_attempts = std::move(**leaves);
   }
   return all;
 }
@@ -110,6 +117,14 @@ void Book::rule(RequestRecord& record, Outcome outcome) {
   save(record);
 }
 
+// A request has a new attempt only once this run's last one can never commit, so that is forgotten.
+void Book::on_attempt(const RequestRecord& record, const ledger::TreeHash& leaf) {
+  if (!catalogue_.clerk_acts_on(record.request().operation)) return;
+  std::vector<ledger::TreeHash> leaves = record.earlier_attempts;
+  leaves.push_back(leaf);
+  store_.put(kLeavesTable, ordered_key(record.ticket()), encode(leaves));
+}
+
 void Book::decide(const Decision& decision, ledger::Position position) {
   const SharedRecord record = find_unsealed(decision.request);
   if (!record || record->state().outcome) return;
@@ -124,18 +139,17 @@ void Book::decide(const Decision& decision, ledger::Position position) {
   on_outcome_(record);
 }
 
-RequestState Book::archive(const Decision& decision, ledger::Position position,
-                           uint64_t unix_time_ms) {
+RequestState Book::archive(const Decision& decision, const ledger::TreeHash& leaf,
+                           ledger::Position position, uint64_t unix_time_ms) {
   const Request& request = decision.request;
   SharedRecord record = find_unsealed(request);
   if (record) {
     PLEDGER_CHECK(!record->has_attempt);
-    // This run's own transactions are decided before they are archived. The clerk must hear that
-    // the request was another's, since whoever is told of an acceptance wires the money.
-    if (!record->state().outcome && !record->is_from_earlier_run) {
-      record->was_beaten = true;
-      record->saved.state = {request, {}, unix_time_ms, {}, 0, record->state().is_held};
+    if (catalogue_.clerk_acts_on(record->request().operation)) {
+      store_.erase(kLeavesTable, ordered_key(record->ticket()));
     }
+    // This run's own transactions are decided before they are archived.
+    if (!record->state().outcome) correct_clerk(*record, decision, leaf, unix_time_ms);
     decide(decision, position);
     store_.erase(kPendingTable, ordered_key(record->ticket()));
     unsealed_.erase(unsealed_.find(identity_of(request)));
@@ -158,6 +172,21 @@ SharedRecord Book::remember(RequestRecord::Saved saved) {
   PLEDGER_CHECK(unsealed_.emplace(identity_of(record->request()), record).second);
   (record->state().is_held ? held_ : pending_).emplace(record->ticket(), record);
   return record;
+}
+
+// For a request that was answered by a transaction which this run did not make.
+void Book::correct_clerk(RequestRecord& record, const Decision& decision,
+                         const ledger::TreeHash& leaf, uint64_t unix_time_ms) const {
+  RequestState& state = record.saved.state;
+  if (!record.is_from_earlier_run) {
+    record.was_beaten = true;
+    state = {decision.request, {}, unix_time_ms, {}, 0, state.is_held};
+  } else if (decision.outcome == Outcome::committed &&
+             catalogue_.clerk_acts_on(state.request.operation) &&
+             std::ranges::count(record.earlier_attempts, leaf) == 0) {
+    // It need not be another copy's: a backup lacks later attempts, and release 0.2 saved none.
+    state.clerk = kUnknownClerk;
+  }
 }
 
 void Book::end_hold(const SharedRecord& record) {

@@ -38,11 +38,15 @@ class Book {
   void approve(const SharedRecord& record, const std::string& approver);
   void decline(const SharedRecord& record, Outcome outcome, const std::string& clerk);
   void rule(RequestRecord& record, Outcome outcome);
+  // Saves what a later run needs to know this transaction for the wallet's own. It must be durable
+  // before the transaction is sent.
+  void on_attempt(const RequestRecord& record, const ledger::TreeHash& leaf);
 
   // The ledger committed this decision. Nothing is written: a restart reads it from the feed.
   void decide(const Decision& decision, ledger::Position position);
-  // The decision is in the seal at hand. Returns the request as it is kept from now on.
-  RequestState archive(const Decision& decision, ledger::Position position, uint64_t unix_time_ms);
+  // The decision is in the seal at hand, under `leaf`. Returns the request as it is now kept.
+  RequestState archive(const Decision& decision, const ledger::TreeHash& leaf,
+                       ledger::Position position, uint64_t unix_time_ms);
 
  private:
   // Of all requests with one identity, from any copy of the wallet, only one gets an outcome.
@@ -52,6 +56,8 @@ class Book {
   }
 
   SharedRecord remember(RequestRecord::Saved saved);
+  void correct_clerk(RequestRecord& record, const Decision& decision, const ledger::TreeHash& leaf,
+                     uint64_t unix_time_ms) const;
   void end_hold(const SharedRecord& record);
   void save(const RequestRecord& record);
 

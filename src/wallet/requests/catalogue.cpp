@@ -9,9 +9,9 @@ namespace pledger::wallet {
 Catalogue::Catalogue(std::vector<const Vocabulary*> vocabularies)
     : vocabularies_(std::move(vocabularies)), entries_(size_t(last_value(Operation{})) + 1) {
   for (size_t contract = 0; contract < vocabularies_.size(); ++contract) {
-    for (const auto& [code, name, shared] : vocabularies_[contract]->operations) {
+    for (const auto& [code, name, shared, clerk_acts_on_it] : vocabularies_[contract]->operations) {
       PLEDGER_CHECK(!knows(code) && !find(name));
-      entries_[size_t(code)] = {contract, name, shared.value_or(code)};
+      entries_[size_t(code)] = {contract, name, shared.value_or(code), clerk_acts_on_it};
     }
     for (const Vocabulary::Reason& reason : vocabularies_[contract]->refusals) {
       using enum Outcome;

@@ -13,6 +13,9 @@ struct Vocabulary {
     // Set if the two are opposite answers to one question, and so have one request key. A `ref`
     // then names one request of either.
     std::optional<Operation> shares_refs_with = std::nullopt;
+    // The clerk whose request commits then acts outside the ledger, as by wiring money. So a wallet
+    // names a clerk only if it knows that the transaction was its own.
+    bool clerk_acts_on_it = false;
   };
   struct Reason {
     Outcome code{};  // Unique within the contract.
@@ -42,6 +45,9 @@ class Catalogue {
   std::string_view name_of(Operation operation) const { return entry_of(operation).name; }
   // The operation whose references this one uses. Most use their own, as do those not known.
   Operation refs_of(Operation operation) const;
+  bool clerk_acts_on(Operation operation) const {
+    return knows(operation) && entry_of(operation).clerk_acts_on_it;
+  }
   // Null for `committed`, `rejected` and `withdrawn`.
   const Vocabulary::Reason* refusal(Operation operation, Outcome outcome) const;
 
@@ -50,6 +56,7 @@ class Catalogue {
     size_t contract = 0;
     std::string_view name;
     Operation refs{};
+    bool clerk_acts_on_it = false;
   };
 
   const Entry& entry_of(Operation operation) const;

@@ -27,6 +27,8 @@ struct RequestRecord {
   bool has_attempt = false;
   bool is_from_earlier_run = false;  // So a transaction that this run did not make may be its own.
   bool was_beaten = false;           // Another copy of the wallet got the outcome for it.
+  // The leaves of earlier runs' attempts that may commit. Only where its clerk acts on it.
+  std::vector<ledger::TreeHash> earlier_attempts;
   // The seal at which the ledger first called its key spent, though the member had not used it.
   std::optional<ledger::SealNumber> blocked_since;
   std::map<uint64_t, Task> waiters;  // Each runs once there is an outcome.

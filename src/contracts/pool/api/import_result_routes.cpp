@@ -65,14 +65,19 @@ Result<> show(Context& context, const Call::Ptr& call) {
   });
 }
 
+std::string why_not_to_wire(const std::string& clerk) {
+  if (clerk == wallet::kUnknownClerk) {
+    return "Do not wire it. The wallet cannot tell who accepted it, so ask an administrator.";
+  }
+  return "Do not wire it. " + (clerk.empty() ? "A clerk of another copy of the wallet" : clerk) +
+         " accepted it first, and wires it.";
+}
+
 json result_of(const Context& context, const Import& import, const sheets::Row& row,
                const MaybeState& state) {
   json view = row_json(context, row, state, "pending");
   if (!state || !is_anothers_acceptance(import.clerk, row, *state)) return view;
-  const std::string clerk =
-      state->clerk.empty() ? "A clerk of another copy of the wallet" : state->clerk;
-  view["reason"] = {{"code", "accepted_by_another"},
-                    {"message", "Do not wire it. " + clerk + " accepted it first, and wires it."}};
+  view["reason"] = {{"code", "accepted_by_another"}, {"message", why_not_to_wire(state->clerk)}};
   return view;
 }
 

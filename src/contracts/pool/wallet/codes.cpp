@@ -11,6 +11,7 @@ wallet::Vocabulary make_vocabulary() {
   wallet::Vocabulary words{"pool", contract()};
   for (uint8_t code = 0; is_pools(wallet::Operation{code}); ++code) {
     words.operations.push_back({wallet::Operation{code}, to_string(Operation{code})});
+    words.operations.back().clerk_acts_on_it = Operation{code} == Operation::accept;
     if (is_answer(Operation{code})) {
       words.operations.back().shares_refs_with = to_wallet(Operation::accept);
     }

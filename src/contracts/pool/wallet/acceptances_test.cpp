@@ -1,0 +1,73 @@
+// A clerk wires the money for an acceptance that bears its name, so at most one may be named.
+#include "contracts/pool/wallet/test_lines.h"
+
+namespace pledger::pool {
+namespace {
+
+using consortium::kAlder;
+using consortium::kPress;
+
+// A bank that has been asked for one payment.
+struct Bank {
+  Bank() {
+    world.ledger.commit(kAlder, {Operation::grant, "G", {500}, kPress});
+    world.ledger.commit(kPress, {Operation::draw, "D", {500}});
+    world.ledger.commit(kPress, {Operation::pay, "P", {500}, kAlder});
+    alder.settle();
+    order = answer(Operation::accept, book_of(alder).payments().open().begin()->second);
+  }
+
+  void accept(TestParty& copy, const std::string& clerk, Duration then_wait) {
+    order.clerk = clerk;
+    copy.enter(order);
+    world.loop.run_for(then_wait);
+  }
+  std::string clerk_named_by(TestParty& copy) const {
+    copy.wait_until_ready();
+    copy.settle();
+    const wallet::RequestState state = copy.state_of(Operation::accept, order.ref);
+    EXPECT_EQ(outcome_of(state), Outcome::committed);
+    EXPECT_EQ(copy.history().back().clerk, state.clerk);
+    return state.clerk;
+  }
+
+  TestWorld world;
+  TestParty alder{world, kAlder};
+  Order order;
+};
+
+TEST(Acceptances, OfTwoCopiesOnlyTheWinnerNamesItsClerkWheneverTheLoserRestarts) {
+  for (Duration pause = 50ms; pause < 1500ms; pause += 100ms) {
+    SCOPED_TRACE(pause.count());
+    Bank bank;
+    TestParty loser(bank.world, kAlder);
+    bank.accept(bank.alder, "ann", 50ms);
+    bank.accept(loser, "bea", pause);
+    loser.cut_power_and_restart();
+    EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
+    const std::string named = bank.clerk_named_by(loser);
+    EXPECT_TRUE(named.empty() || named == "(unknown)") << named;
+  }
+}
+
+TEST(Acceptances, AWalletNamesItsClerkWheneverItRestarts) {
+  for (Duration pause = 50ms; pause < 2500ms; pause += 60ms) {
+    SCOPED_TRACE(pause.count());
+    Bank bank;
+    bank.accept(bank.alder, "ann", pause);
+    bank.alder.cut_power_and_restart();
+    EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
+  }
+}
+
+TEST(Acceptances, AStoreThatLacksTheAttemptNamesNoClerk) {
+  Bank bank;
+  bank.accept(bank.alder, "ann", 100ms);
+  const auto backup = bank.alder.storage->after_power_cut();
+  EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
+  TestParty restored(bank.world, kAlder, {}, backup);
+  EXPECT_EQ(bank.clerk_named_by(restored), "(unknown)");
+}
+
+}  // namespace
+}  // namespace pledger::pool
