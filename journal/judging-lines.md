@@ -38,6 +38,15 @@ A request that overtook a held one may still be in flight after a restart, while
 Giving an approved request a new place in line would break a file's order. Waiting for all saved requests to settle can wait for ever
 on a row that is behind another approval. So the wallet saves which requests overtook, and the planner serves those first where there is a reserve.
 
+## Whose acceptance it was
+
+The ledger lets one acceptance commit, but a copy that restarted took the winner's transaction for its own, so two clerks were told to wire.
+A copy's mark inside the transaction would change a format that 0.2 reads. So the wallet saves each attempt's leaf, in the sync that runs beside the proof.
+It does so for acceptances alone, since no other request makes its clerk act, and a draw then costs no further write.
+
+The first idea was to clear the clerk's name when no leaf matches. But at a start an empty name is a sign of a restore, and 0.2 saved no leaves, so an
+upgrade with an acceptance in flight would have ended every token. Hence `(unknown)`, which also does not claim that someone else wires.
+
 ## Undone requests
 
 Changing `status` would break its promise never to change, and every program that sends until it is final. So `undone` is a field

@@ -60,6 +60,23 @@ TEST(Acceptances, AWalletNamesItsClerkWheneverItRestarts) {
   }
 }
 
+TEST(Acceptances, ASlowAttemptFromTwoRestartsAgoIsStillTheWalletsOwn) {
+  Bank bank;
+  auto& validators = bank.world.network.validators;
+  bank.accept(bank.alder, "ann", 950ms);
+  for (auto& validator : validators) validator.extra_delay = 1800ms;
+  bank.world.loop.run_for(450ms);
+  for (auto& validator : validators) validator.extra_delay = {};
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    bank.alder.cut_power_and_restart();
+    bank.alder.wait_until_ready();
+    bank.world.loop.run_for(900ms);
+    ASSERT_EQ(bank.alder->counters().proofs, 1U);
+  }
+  EXPECT_EQ(bank.clerk_named_by(bank.alder), "ann");
+  EXPECT_EQ(bank.alder->counters().transactions, 0U);
+}
+
 TEST(Acceptances, AStoreThatLacksTheAttemptNamesNoClerk) {
   Bank bank;
   bank.accept(bank.alder, "ann", 100ms);
