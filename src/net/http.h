@@ -39,8 +39,8 @@ struct HttpResponse {
 
 // Lets a caller watch one request, and give it up. Use it on the client's loop.
 struct RequestControl {
-  bool has_begun = false;  // Some of the response has arrived.
-  Task on_cancel;          // Set while the request can be stopped.
+  size_t received_bytes = 0;  // Of the response, so far.
+  Task on_cancel;             // Set while the request can be stopped.
 
   // The request's callback still runs, with an error unless the response was already there.
   void cancel() {

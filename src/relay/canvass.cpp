@@ -31,7 +31,8 @@ void Canvass::stop() {
 }
 
 bool Canvass::is_receiving() const {
-  return std::ranges::any_of(asks_, [](const auto& ask) { return ask.second.control->has_begun; });
+  return std::ranges::any_of(
+      asks_, [](const auto& ask) { return ask.second.control->received_bytes > 0; });
 }
 
 void Canvass::fill() {
@@ -50,7 +51,10 @@ void Canvass::fill() {
 }
 
 void Canvass::ask(ValidatorId id) {
-  const Ask& ask = asks_[id] = {std::make_shared<net::RequestControl>(), ports_.loop.now()};
+  const Ask& ask = asks_
+                       .emplace(id, Ask{std::make_shared<net::RequestControl>(),
+                                        net::Progress(ports_.loop.now())})
+                       .first->second;
   ports_.upstream.request(ports_.roster.validators(), id,
                           {.target = protocol::feed_path(plan_.range)}, kLongestTransfer,
                           lifetime_.guard(std::bind_front(&Canvass::on_response, this, id)),
@@ -67,8 +71,8 @@ void Canvass::on_response(ValidatorId id, Result<net::HttpResponse> response) {
 void Canvass::review() {
   if (is_stopped_) return;
   const Instant now = ports_.loop.now();
-  for (const auto& [id, ask] : asks_) {
-    const bool is_silent = !ask.control->has_begun && now - ask.sent_at > kLongestSilence;
+  for (auto& [id, ask] : asks_) {
+    const bool is_silent = now - ask.progress.moved_at(*ask.control, now) > kLongestSilence;
     if (is_silent || ports_.roster.standing_of(id).is_lost) ask.control->cancel();
   }
   if (hedges_ < kMostHedges && (!plan_.is_due || plan_.is_due())) ++hedges_;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/alarm.h"
+#include "net/progress.h"
 #include "protocol/routes.h"
 #include "relay/roster.h"
 
@@ -42,7 +43,7 @@ class Canvass {
  private:
   struct Ask {
     net::SharedControl control;
-    Instant sent_at;
+    net::Progress progress;
   };
 
   void fill();

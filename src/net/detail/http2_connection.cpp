@@ -83,7 +83,6 @@ Http2Call* Http2Connection::find(StreamId id) {
 void Http2Connection::on_header(StreamId id, std::string_view name, std::string_view value) {
   Http2Call* call = find(id);
   if (call == nullptr) return;
-  if (call->control) call->control->has_begun = true;
   call->header_bytes += add_field(call->response, name, value);
   if (call->header_bytes <= kMaxResponseHeaderBytes) return;
   cancel(id, "bad_response", header_too_large(kMaxResponseHeaderBytes).message);
@@ -95,6 +94,7 @@ void Http2Connection::on_body(StreamId id, ByteView piece) {
   Bytes& body = call->response.body;
   if (body.empty()) body.reserve(std::min(stated_length(call->response), kMostReservedBytes));
   body.insert(body.end(), piece.begin(), piece.end());
+  if (call->control) call->control->received_bytes = body.size();
   if (body.size() <= options_.max_body_bytes) return;
   cancel(id, "bad_response", body_too_large(options_.max_body_bytes).message);
 }

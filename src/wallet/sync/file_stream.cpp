@@ -19,8 +19,8 @@ constexpr size_t kSendersKept = 1024;
 // A busy ledger seals every 250 ms, and a relay takes most of that to serve all of its wallets.
 constexpr Duration kLeastPatience = 400ms;
 constexpr Duration kPatienceForKnownSeal = 250ms;
-// A request of which nothing has come back by then is taken for lost. A relay may need some seconds
-// for seals that validators must rebuild.
+// A request of which nothing more has come for this long is taken for lost. A relay may need some
+// seconds for seals that validators must rebuild.
 constexpr Duration kLongestSilentPoll = std::chrono::milliseconds(protocol::kFeedHoldMs) + 1s;
 constexpr Duration kLongestSilentRange = 6s;
 constexpr Duration kLongestTransfer = 2min;
@@ -123,7 +123,9 @@ void FileStream::ask_another(ledger::SealNumber first, Request& request) {
   const bool is_full = asks.size() == 2;
   if (is_full && request.is_awaited) return;
   ask_again_by(request, loop_.now() + patience_for(first));
-  if (is_full && asks.back().control->has_begun) return;
+  if (is_full && asks.back().progress.moved_at(*asks.back().control, loop_.now()) >
+                     std::max(asks.back().sent_at, loop_.now() - kLeastPatience))
+    return;
   if (!sources_.best_besides(request.tried)) {
     request.tried.clear();
     for (const Ask& ask : asks) request.tried.push_back(ask.source);
@@ -153,10 +155,9 @@ void FileStream::review() {
   const Instant now = loop_.now();
   for (auto& [first, request] : requests_) {
     for (size_t index = request.asks.size(); index-- > 0;) {
-      const Ask& ask = request.asks[index];
-      if (ask.control->has_begun) continue;
+      Ask& ask = request.asks[index];
       const Instant lost_at =
-          ask.sent_at +
+          ask.progress.moved_at(*ask.control, now) +
           (ask.is_poll ? kLongestSilentPoll : std::max(kLongestSilentRange, patience_for(first)));
       if (now < lost_at) {
         alarm_.ring_by(lost_at);

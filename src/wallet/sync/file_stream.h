@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/alarm.h"
+#include "net/progress.h"
 #include "wallet/link/feed_sources.h"
 #include "wallet/link/known_validators.h"
 
@@ -45,6 +46,7 @@ class FileStream {
     size_t lane = 0;
     Instant sent_at;
     bool is_poll = false;  // Its time then says nothing of the link.
+    net::Progress progress{sent_at};
     net::SharedControl control = std::make_shared<net::RequestControl>();
     std::shared_ptr<void> cancels;
   };

@@ -81,7 +81,8 @@ TEST_P(BusyFeed, SlowRelaysGetAtMostTwoRequestsForASeal) {
 }
 
 TEST_P(BusyFeed, ItCatchesUpAtOnceAfterALongOutage) {
-  for (const FakeNetwork::Relay& outage : {FakeNetwork::Relay{.silent = true}, {.refuses = true}}) {
+  for (const FakeNetwork::Relay& outage :
+       {FakeNetwork::Relay{.silent = true}, {.refuses = true}, {.stops_midway = true}}) {
     network.relays.assign(GetParam(), outage);
     follow(400);
     network.relays.back() = {};

@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::Answer;
 
+constexpr size_t kPacketBytes = 16 << 10;
 constexpr int kBadGateway = 502;
 constexpr Duration kSealInterval = 250ms;
 constexpr Duration kLookInterval = 5ms;
@@ -171,7 +172,14 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
   }
   feed_bytes += body.size();
   const Duration queued = std::max(link_free_at_ - loop_.now(), Duration{});
-  loop_.after(queued + relay.feed_delay, [control] { control->has_begun = true; });
+  if (relay.stops_midway) {
+    control->received_bytes = 1;
+    return;
+  }
+  for (size_t sent = 1; sent < body.size(); sent += kPacketBytes) {
+    loop_.after(queued + relay.feed_delay + static_cast<int64_t>(sent) * time_for_each_feed_byte,
+                [control, sent] { control->received_bytes = sent; });
+  }
   link_free_at_ = loop_.now() + queued + std::ssize(body) * time_for_each_feed_byte;
   respond(pending, link_free_at_ - loop_.now() + 2 * one_way + relay.feed_delay,
           {Response::kOk, std::move(body), protocol::sign_feed(0, signer_, signed_header)});
