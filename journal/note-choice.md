@@ -172,6 +172,11 @@ finished in about 100 s, but the first merge then came within seconds of the not
 can see. So the first merge is still unhurried, and the rest follow quickly. A minute of `planning_bench` has 41
 merges in place of 30, among 77,000 transactions.
 
+After the planner was written again, that test passed with its usual seed and failed with 76 of 100 others. Most failures had 50 merges
+where 49 are enough, since the wallet merged fewer than six notes while more were on their way. The rest were late, since a chance of one in
+ten at each tick has no latest start. A partial merge now waits for what is in flight, and the gap between chosen ticks is drawn from a bounded
+range with the same mean. All 100 seeds then passed, with the test unchanged.
+
 ## The slowest clerk
 
 An ordinary request took 1.14 s, but near a limit the p99 was about 3, a colleague waited 23.5 s behind a file, and on an

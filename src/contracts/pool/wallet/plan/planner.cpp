@@ -295,13 +295,18 @@ std::optional<Job> Planner::tidy(uint64_t dice) {
   constexpr double kWorthwhileGain = 0.1;
   judge();
   if (std::ranges::any_of(backlog_.in_order(), &Entry::is_waiting)) return std::nullopt;
-  const bool is_chosen = dice % kCallsForUnhurriedMerge == 0;
+  // The gaps between chosen calls are random, but bounded, so that merging has a latest start.
+  if (!calls_until_chosen_) calls_until_chosen_ = dice % kCallsForUnhurriedMerge;
+  const bool is_chosen = (*calls_until_chosen_)-- == 0;
+  if (is_chosen) calls_until_chosen_ = dice % (2 * kCallsForUnhurriedMerge - 1);
   const bool is_dormant = ++quiet_calls_ > kCallsUntilDormant;
   std::optional<Job> job;
   if (free_.size() > kNotesSoonMerged) {
     job = merge_for_gain(free_, is_dormant && is_chosen ? 0 : kWorthwhileGain);
   } else if (is_chosen || is_merging_) {
     if (is_dormant || free_.size() >= kNotesKept + kInputs) job = merge_surplus(free_);
+    // The notes that are on their way may yet fill it.
+    if (job && job->inputs.size() < kInputs && !jobs_.empty()) job.reset();
     if (job || jobs_.empty()) is_merging_ = job.has_value();
   }
   return job ? std::optional(start(std::move(*job))) : std::nullopt;

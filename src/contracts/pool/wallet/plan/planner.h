@@ -108,7 +108,8 @@ class Planner {
   std::deque<JobId> failed_;
   std::vector<Job::Item> rulings_;
   JobId next_job_ = 1;
-  size_t quiet_calls_ = 0;  // Of `tidy`, since a request was entered.
+  size_t quiet_calls_ = 0;                      // Of `tidy`, since a request was entered.
+  std::optional<uint64_t> calls_until_chosen_;  // Of `tidy`.
   bool has_just_merged_ = false;
   bool is_merging_ = false;    // `tidy` has begun, and has more to do.
   bool is_rows_turn_ = false;  // The last job carried a single request.
