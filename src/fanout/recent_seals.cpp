@@ -1,5 +1,7 @@
 #include "fanout/recent_seals.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <random>
 
 #include "base/check.h"
@@ -15,6 +17,8 @@ using ledger::Part;
 constexpr size_t kNewestSeals = 8;
 constexpr Duration kHold = std::chrono::milliseconds(protocol::kFeedHoldMs);
 constexpr Duration kExpiryGap = std::chrono::milliseconds(20);
+// A few milliseconds of work for a thread.
+constexpr size_t kLongestRun = 64;
 
 net::SharedBytes framed(const protocol::FeedRange& kind, ByteView file) {
   Bytes body;
@@ -94,8 +98,26 @@ void RecentSeals::answer_held() {
     if (poll.reader.has_left()) continue;
     must_wait(poll.range) ? held_.push_back(std::move(poll)) : due.push_back(std::move(poll));
   }
-  if (due.size() > 1) std::ranges::shuffle(due, std::mt19937_64(crypto::random<uint64_t>()));
+  if (due.size() > 1) shuffle_in_runs(due);
   for (Poll& poll : due) answer(poll.range, std::move(poll.reader));
+}
+
+// Waking a thread for one reply costs nearly as much as the reply, so each thread gets them in
+// runs.
+void RecentSeals::shuffle_in_runs(std::vector<Poll>& polls) {
+  std::mt19937_64 random(crypto::random<uint64_t>());
+  std::ranges::shuffle(polls, random);
+  struct Run {
+    uint64_t rank = 0;
+    size_t length = 0;
+  };
+  absl::flat_hash_map<const void*, Run> runs;  // The latest of each thread.
+  for (Poll& poll : polls) {
+    Run& run = runs[poll.reader.sender];
+    if (run.length++ % kLongestRun == 0) run.rank = random();
+    poll.rank = run.rank;
+  }
+  std::ranges::stable_sort(polls, {}, &Poll::rank);
 }
 
 void RecentSeals::expire_held() {

@@ -42,6 +42,7 @@ class RecentSeals {
     protocol::FeedRange range;
     Reader reader;
     Instant until;
+    uint64_t rank = 0;  // In the order of answering.
   };
   // The files are ready to send. Wallets do not read the evidence, so it is not kept.
   struct Seal {
@@ -54,6 +55,7 @@ class RecentSeals {
   bool must_wait(const protocol::FeedRange& range) const;
   void answer(const protocol::FeedRange& range, Reader reader);
   void answer_held();
+  static void shuffle_in_runs(std::vector<Poll>& polls);
   void expire_held();
   net::HttpReply from_memory(const protocol::FeedRange& range) const;
 

@@ -26,6 +26,8 @@ class Responder {
   bool write(std::string_view chunk) const;
 
   bool is_open() const;  // False once nobody waits for the answer.
+  // Equal for answers that one thread sends.
+  const void* sender() const;
 
  private:
   std::shared_ptr<Exchange> exchange_;

@@ -92,8 +92,9 @@ class RunningServer final : public Server {
                 .max_connections = 250'000,
                 .keep_alive_limit = 5min},  // Longer than a wallet keeps an idle connection.
                [this](net::HttpRequest request, const net::Responder& responder) {
-                 relay_->handle(std::move(request), {sending_to(responder),
-                                                     [responder] { return responder.is_open(); }});
+                 relay_->handle(std::move(request),
+                                {sending_to(responder), [responder] { return responder.is_open(); },
+                                 responder.sender()});
                })
         .map([&](std::unique_ptr<net::HttpServer>&& server) { members_ = std::move(server); });
   }

@@ -65,6 +65,8 @@ bool Responder::write(std::string_view chunk) const {
   return true;
 }
 
+const void* Responder::sender() const { return exchange_->loop_.get(); }
+
 bool Responder::is_open() const {
   return exchange_->gauge_->open && exchange_->state_ != Exchange::State::answered;
 }

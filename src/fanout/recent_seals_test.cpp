@@ -1,0 +1,66 @@
+#include "fanout/recent_seals.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "testing/virtual_loop.h"
+
+namespace pledger::fanout {
+namespace {
+
+using namespace std::chrono_literals;
+
+class RecentSealsTest : public ::testing::Test {
+ protected:
+  RecentSealsTest() { seals_.set_state(RecentSeals::State::live); }
+
+  // The readers in the order in which they get one more seal.
+  std::vector<size_t> publish(const std::vector<size_t>& thread_of) {
+    std::vector<size_t> order;
+    const ledger::SealNumber seal = seals_.last() + 1;
+    for (size_t reader = 0; reader < thread_of.size(); ++reader) {
+      seals_.get({seal},
+                 {.respond = [&order, reader](const net::HttpReply&) { order.push_back(reader); },
+                  .sender = &threads_.at(thread_of[reader])});
+    }
+    const Bytes file(1000);
+    seals_.add(seal, file, file, "");
+    loop_.run_for(1s);
+    return order;
+  }
+
+ private:
+  std::array<char, 8> threads_{};
+  testing::VirtualLoop loop_;
+  ReplyPacer pacer_{loop_, {}};
+  RecentSeals seals_{loop_, {.most_seals = 4, .most_bytes = 1 << 20}, pacer_, nullptr};
+};
+
+TEST_F(RecentSealsTest, EachThreadGetsItsRepliesInRuns) {
+  std::vector<size_t> thread_of(3040);
+  for (size_t reader = 0; reader < thread_of.size(); ++reader) thread_of[reader] = reader % 8;
+  std::vector<size_t> order = publish(thread_of);
+  ASSERT_EQ(std::set(order.begin(), order.end()).size(), thread_of.size());
+  const auto repeats = std::ranges::unique(order, {}, [&](size_t id) { return thread_of[id]; });
+  const size_t runs = order.size() - repeats.size();
+  EXPECT_GT(runs, 8);
+  EXPECT_LE(runs, 48);
+}
+
+TEST_F(RecentSealsTest, AReaderThatIsAloneOnItsThreadIsNoLaterThanOthers) {
+  constexpr int kSeals = 400;
+  std::vector<size_t> thread_of(257, 1);
+  thread_of[0] = 0;
+  double mean_place = 0;
+  for (int seal = 0; seal < kSeals; ++seal) {
+    const std::vector<size_t> order = publish(thread_of);
+    mean_place += static_cast<double>(std::ranges::find(order, 0) - order.begin()) / kSeals;
+  }
+  EXPECT_NEAR(mean_place, 128, 32);  // Seven standard deviations.
+}
+
+}  // namespace
+}  // namespace pledger::fanout
