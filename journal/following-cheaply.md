@@ -56,9 +56,20 @@ No check was dropped.
 - We suspected the copy of the public fields for each seal. Copies already share each field. The cost was in the check that compared them.
 - Saving the hop to a worker gains 7% for a lone wallet, and may cost a crowd 3%. Real wallets are alone, so it stays.
 
+## On an idle machine
+
+These runs lasted 6 to 8 s, on 32 virtual cores of an AMD EPYC of family 25. The host mattered as much as our changes.
+
+| % of a core | Alone | In a crowd of 30 |
+| --- | --- | --- |
+| After the changes, when the host was quiet | 0.34, 0.36, 0.36 | 0.26, 0.30, 0.29 |
+| After them, when other tenants kept the host busy | 0.49, 0.47, 0.49 | |
+| Before them (`be87c90`), side by side with the row above | 0.55, 0.60, 0.58 | |
+
 ## What is left
 
-**Under this load the target is missed: 0.43% alone, and 0.31% in a crowd.** In a crowd the file's hash takes 10%, the tree 12%, the signature 8%,
+**The target is missed: at best 0.35% alone, and 0.29% in a crowd, against a roofline of 0.11%.** A lone wallet spends 38% in OpenSSL and libsodium, 28% in our code,
+16% in the kernel and 11% in the C library. Our largest function has 3%: it makes room for a seal's rows. In a crowd the file's hash takes 10%, the tree 12%, the signature 8%,
 the tags 8% and decryption 6%. Decoding rows takes 6%. The rest is spread over a poll's way through the kernel, TLS, HTTP/2 and the wallet, none of it above a few percent.
 
 Not tried: searching the file's bytes without decoding rows, which could save those 6%; and hashing several nodes at once, for which neither library has a call.

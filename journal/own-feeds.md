@@ -44,5 +44,5 @@ took 29 s and not 11. That is at most 4.6 µs for each wallet and transaction, w
 for 3,040 wallets at 1,300 transactions a second. The machine was too busy to say anything of waits.
 
 Three runs with all 3,040 wallets had only two or three cores for the driver, which polls alone filled. One gave every
-answer, after 167 s. Two gave up after 20 and 30 s with no answer, with banks prominent among those waiting. The cause was not traced. A
-driver that gives up now says how its stuck wallets stand.
+answer, after 167 s. Two gave up after 20 and 30 s with no answer, with banks prominent among those waiting. A driver that gives up now says how
+its stuck wallets stand. That has not happened [with cores to spare](one-machine.md).

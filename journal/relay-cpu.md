@@ -11,7 +11,7 @@ The benchmark runs the relay as a process of its own, in front of three stand-in
 Each reader has its own certificate and connection, keeps two polls out as a wallet does, and compares every byte.
 Cores are scaled to the whole demand, so a relay that falls behind does not look cheap.
 
-All figures here are from loopback, on a virtual machine of 32 cores with a load average of 25 to 110, and from runs of 3 s.
+All figures are from loopback. Those before the last two sections are from a virtual machine of 32 cores with a load average of 25 to 110, and from runs of 3 s.
 The same program varied by 10 to 20% between runs, so old and new took turns. The machine had no counter of instructions.
 On loopback the sender also pays for the kernel's receiving, and for waking the reader.
 
@@ -66,9 +66,24 @@ Above about 1 Gbit/s, replies already leave in bunches of a millisecond. What it
 We expected the four copies to be the cost. They were slow because each went to fresh memory. The three that remain
 in the process use buffers that stay in the processor's cache, and take 9 µs together.
 
+## On an idle machine
+
+Here a relay cost more the more threads it had: 1.45, 1.42 and 1.49 cores with two, 1.88, 1.94 and 1.93 with eight, and 2.40, 2.46 and 2.60 with 32.
+In a plain random order nearly every reply wakes a thread, and so does the next poll. So the order is now made of runs of up to 64 readers of one thread.
+The readers are shuffled, and so are the runs. These took turns for 5 s each, on 32 virtual cores of an AMD EPYC of family 25, whose host had other tenants.
+
+| Design | Cores with 8 threads | With 32, the default there | Lag p99, s |
+| --- | --- | --- | --- |
+| HAProxy in front of a process that reads each seal once | 5.87, 5.99, 6.37 | | 0.19 |
+| One process, in a plain random order | 1.89, 1.93, 2.36 | 2.91, 2.57, 2.96 | 0.19 |
+| **One process, in runs** | **1.70, 1.48, 2.08** | **1.97, 1.51, 1.86** | 0.21 to 0.22 |
+
+Letting the threads sleep for 4 ms when idle gave 1.86 cores against 2.27, in one pair on the loaded machine. It would delay every handshake, so runs were chosen.
+Fewer threads are no answer, since two have no room for larger seals: under load their lag passed 2 s.
+
 ## What is left
 
-**Under this load the target is missed, at about 2 cores.** One run reached 1.4. Encryption and the kernel are now nearly two thirds.
+**The target is missed, at a median of 1.7 cores with eight threads.** One run of three met it. In the profile above, encryption and the kernel are now nearly two thirds.
 No function of ours has 2%. The largest are the first to touch a connection or a member after 250 ms, so they probably wait for memory.
 
 Not tried: kernel TLS, which this kernel lacks; frames larger than 16 KB, which could save only part of nghttp2's 6%; and a newer OpenSSL.
