@@ -30,7 +30,7 @@ the p99 rose with the time that the host took away. That is a correlation in a f
 
 We ran the wallets' threads below the validators and relays. When the priority was switched every 6 s within one run on a shared machine,
 the p99 was 1.31, 1.22 and 1.47 s at nice 10, against 1.19, 1.42 and 1.60 s just before each. Whole runs there gave 1.25 and 3.17 s with it,
-and 2.57 s without. The noise was larger than any gain, so the change was not kept.
+and 2.57 and 1.24 s without. The noise was larger than any gain, so the change was not kept.
 
 Not tried: another allocator, although `malloc` and `free` take a ninth of the driver; and sharing wallets among the driver's threads
 by the present cost of following, which `split` still puts at a quarter of an average wallet's work.
