@@ -1,0 +1,109 @@
+# Sixty machines, with every wallet on its own feed
+
+## The method
+
+Validators had 4 cores, relays 2, and the drivers of the 3,040 wallets 6 or 8, each on its own virtual machine. Traffic passed a software tunnel, which uses the
+machines' cores and carries about 2.5 Gbit/s for each. Unless a row says otherwise, a run had 2,000 requests a second for 30 s on a young ledger, with the `delay` prover,
+and every answer was right. Waits are the p99 from entry to answer. Tuning was on nine validators, since the feed does not depend on their number.
+
+**This round's baseline is `be87c90`**, which has HAProxy and the honest benchmark. It never finished a run: not in 200 s on nine validators, and not in
+two minutes on sixty. It delivered about a tenth of the feed that was wanted. [The new relay](relay-reads-once.md) alone took that to 1.21 s.
+
+## Calls and the feed on one link
+
+Twelve relays that each did both jobs missed 1.2 s by a hair, with cores to spare: their processes used 4.4 of 24. The p99 from submission to commit was
+100 to 140 ms, where the validators needed about 50.
+
+| Twelve relays | Wait | Submission to commit, p99 |
+| --- | --- | --- |
+| All do both jobs | 1.210, 1.211 | 102, 139 ms |
+| The same, with `feed_mbit = 1100`, so that a seal takes nearly the whole interval | 1.230 | |
+| The same, with `feed_mbit = 2600`, so that it is over quickly | 1.233 | |
+| **Two for calls, and ten for the feed** (`64ab8f9`) | 1.169 | 62 ms |
+
+Our first guess was the relay's thread for calls, and the second was the pace. Both were wrong. Probes of the round trip from a driver showed 8 to 116 ms to
+one relay while a seal went out, so the queue was in the network between those two machines, where the relay's threads and priorities have no say. Sending slower shortens that
+queue and makes seals later, and the two cancel. A relay that sends no feed has no such queue. `feed_relays` already existed so that a bank could add capacity, and the only change was
+to prefer them.
+
+## How many relays for calls
+
+| Fault, 10 s into the run | Wait |
+| --- | --- |
+| All do both jobs, and three hang | 1.322 |
+| Two for calls. One of them and two for the feed hang | 2.275 |
+| The same, with no second copies while every relay is slow (`64d8809`) | 2.135 |
+| **Three for calls.** One of them, two for the feed and the leader hang | 1.224 |
+
+One relay cannot carry the peak's calls, since one thread does that work. Two can. We chose a third relay over more threads for calls, since the
+connections to validators and their probes would have had to be shared or multiplied, and three is also one for each site.
+
+With too few relays for the feed (six, at 3,500 requests a second and no `feed_mbit`), wallets turned to the relays for calls, filled their links, and the p99 was 56 s.
+Every answer was still right. The manual therefore says to give those relays a small `feed_mbit`, but no run with it [has finished](#restarts).
+
+## On sixty validators
+
+Three relays carried calls and nine the feed. On a young ledger the wait was 1.174 and 1.159, and the relays' processes used 4.0 cores in all.
+
+With 50 million owned notes, at `a9a9f93`:
+
+| Run | First minute; maximum | Second minute; maximum |
+| --- | --- | --- |
+| Three relays and the leader are killed after 70 s | 1.196; **52.9** | 1.167; **11.1** |
+| The same four hang after 10 s | 1.176; 4.58 | |
+
+In the first run, all five banks on one driver fell a minute behind on their detail files, while the exporters beside them kept up. That driver had the most TCP timeouts. A
+wallet had no limit on a reply that had begun, so with both of its requests stuck it could only wait. It now gives up on a reply that makes no progress (`a1a78bd`).
+A test shows that stall and its end. We did not catch the stuck replies on the machine, so this cause is likely and not proved.
+
+The published runs are at `962902a`, on a fresh seed and twelve drivers of 6 cores. No bank stalled in any of them.
+
+| Fault after 70 s, to the leader and three relays | First minute; maximum | Second minute; maximum |
+| --- | --- | --- |
+| Killed | 1.168; 4.69 | 1.162; 3.89 |
+| Hung | **1.242**; 4.61 | 1.199; 3.95 |
+| Killed | 1.175; 4.61 | 1.166; 3.90 |
+
+The miss came from the leader. Its host had taken 27% of that machine's CPU time since it booted, against 2% for the third run's leader. The median commit took 70 to 80 ms until it hung, and
+35 to 40 ms afterwards. [A slow leader is replaced](slow-leader.md), but this one was not slow enough for that. Replacing it sooner has not been tried.
+
+Two earlier runs on these machines were spoiled by our own schedule, which stopped the validators before the traffic ended. The first had a wait of 1.171 in its first minute, and the second was not read.
+
+## Three sites
+
+The sites were 80 ms apart, each with 20 validators and four relays, and all wallets were in one that survived. They listed all nine relays for the feed, so most read from far away.
+Another site was cut off for 12 s, on the aged ledger. We did not arrange for the leader to be in it. In one run the wait was 1.47 before the loss, and 1.66 in the 10 s after it.
+But 58 of 80,000 requests took over 4 s, and five quiet exporters waited 10 to 18 s. **Those have not been traced.** Before the loss the longest was 5.7 s, as for merges at that distance.
+
+## Restarts
+
+300 wallets restarted together after 5 s, and one restored from its seed. The others' wait was 1.346 against 1.174 when the restarting wallets shared their drivers' threads, and
+1.302 against 1.159 when they shared only the machines. A wallet that starts reads every detail file for half a minute, so those 300 added more than half to the whole feed, and
+the drivers' links carried it. That measured the benchmark more than the relays, so such wallets now get drivers of their own (`a9a9f93`).
+
+With their own drivers, on the aged ledger and at `962902a`, the others' wait was **2.11**, and the restarted wallets' 15.9. Several relays for the feed were at their tunnels' limit. For 10 s after the restart, wallets
+turned to the relays for calls, whose output rose from 33 to between 520 and 800 Mbit/s. In the same 10 s the p99 from submission to commit rose from 77 to 1,085 ms. The restoring wallet had read 1,486 of
+over 3,400 seals when the benchmark's patience ended, so its one request had no answer, and its driver reported no closing balances.
+
+A second run gave the relays for calls `feed_mbit = 50`. Their output then stayed at or under 90 Mbit/s. But its wallets took longer to get ready, and we gave the machines back before it ended, so **it has no wait**. The next design
+to try is a wallet that never reads from a relay for calls while a relay for the feed is merely full. A default should not need a setting to be safe.
+
+## Five times the peak
+
+10,000 requests a second with `--zipf 0.6` made 7,200 transactions a second, and over 50 Gbit/s of feed. Eight relays carried calls and 32 the feed, 80 cores in all, with 24 drivers.
+
+| Run | Wait | Median |
+| --- | --- | --- |
+| As it is | **10.9** | 1.156 |
+| Larger receive buffers | **14.6** | 1.149 |
+| The same with CUBIC | **15.2** | 1.157 |
+
+The slow requests were the banks'. A seal's detail file was 3.7 MB, so a bank needs 120 Mbit/s without a pause, and each driver's tunnel was at its limit of 2.5 Gbit/s, with 14% of
+segments sent again. One connection with that much loss cannot keep up, while an exporter's small files get through. So the limit was the test machines' links. That does not show that the target is met
+on better ones. Still to try: banks on machines of their own, and fetching a large file from both relays in halves.
+
+## Four times the readers
+
+9,120 more readers on 15 more machines, with more relays for the feed, gave the clerks a wait of **2.49** in one run. On 13 of those machines the readers' lag had a p99 of about 0.33 s, so the feed itself
+mostly kept up. The time went between submission and commit, whose p99 rose from 0.46 to 1.7 s during the run. **The cause has not been traced.** The next run should
+record whether readers turned to the relays for calls, as wallets did in the overload above.
