@@ -17,6 +17,9 @@ add_subdirectory(packaging)
 # A contract is deployed with no change to a validator, and a validator can read no note.
 pledger_must_not_link(pledger_validator_server "notes|pool|auction|consortium|wallet")
 
+# Production machines get nothing that makes a test ledger.
+pledger_must_not_link(pledger_cli "bench|cluster|demo|lab")
+
 # A contract is added with no change to the wallet or the service. The last three build on the pool.
 foreach(part wallet service)
   pledger_must_not_include(pledger_${part} ${PROJECT_SOURCE_DIR}/src/${part}

@@ -1,3 +1,6 @@
+install(TARGETS pledger-lab DESTINATION bin COMPONENT lab)
+
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME production)
 install(TARGETS pledger DESTINATION bin)
 install(FILES pledger-relay.service pledger-validator.service pledger-wallet.service
         DESTINATION lib/systemd/system)
@@ -19,14 +22,22 @@ endif()
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The pledger developers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Ledger for confidential shared contracts")
-set(CPACK_PACKAGE_DESCRIPTION
-    "The validator, the relay and the wallet. Proofs are mocks, and not fit for real money.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst
-                                       ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+
+set(CPACK_DEBIAN_PRODUCTION_PACKAGE_NAME pledger)
+set(CPACK_DEBIAN_PRODUCTION_DESCRIPTION
+    "The validator, the relay and the wallet. Proofs are mocks, and not fit for real money.")
+set(CPACK_DEBIAN_PRODUCTION_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PRODUCTION_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/postinst
+                                                  ${CMAKE_CURRENT_SOURCE_DIR}/prerm)
+
+set(CPACK_DEBIAN_LAB_PACKAGE_NAME pledger-lab)
+set(CPACK_DEBIAN_LAB_DESCRIPTION
+    "The demo, test clusters, ageing and the benchmark. Keep it off production machines.")
+set(CPACK_DEBIAN_LAB_PACKAGE_DEPENDS "pledger (= ${PROJECT_VERSION})")
 include(CPack)

@@ -5,7 +5,9 @@ set -euo pipefail
 
 prefix=$(mktemp -d)
 trap 'rm -rf "$prefix"' EXIT
-cmake --install "$1" --prefix "$prefix" >/dev/null
+cmake --install "$1" --prefix "$prefix" --component production >/dev/null
+[[ $(ls "$prefix/bin") == pledger ]]
+cmake --install "$1" --prefix "$prefix" --component lab >/dev/null
 cd "$prefix"
 for unit in lib/systemd/system/pledger-{relay,validator,wallet}.service; do
   sed '/^\[Service\]/q' "$unit" | grep -qx 'StartLimitIntervalSec=0'

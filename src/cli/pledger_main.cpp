@@ -1,64 +1,53 @@
-#include <spdlog/sinks/stdout_color_sinks.h>
+// The program for production machines. Whatever makes test ledgers or cheaper proofs is in
+// `pledger-lab`, to which this one passes its whole command line if that lies beside it.
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
-#include "base/release.h"
 #include "cli/verbs.h"
-#include "contracts/list.h"
+#include "process/process.h"
+#include "proof/mock.h"
 
 namespace pledger::cli {
 namespace {
 
-// A validator holds thousands of connections, and the usual soft limit is 1,024 files.
-void raise_open_file_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+using Command = std::vector<std::string>;
+
+// Returns only if it cannot.
+Error become_lab(Command command) {
+  std::error_code error;
+  const auto self = std::filesystem::read_symlink("/proc/self/exe", error);
+  const auto lab = self.parent_path() / "pledger-lab";
+  if (error || !exists(lab, error)) {
+    return {"no_lab", fmt::format("this needs {}, which is for test machines. Install the package "
+                                  "pledger-lab, or put that program beside this one",
+                                  lab.string())};
+  }
+  command.front() = lab;
+  return process::become(std::move(command));
 }
 
-// Standard output is for results, so the log goes to standard error.
-void add_logging(CLI::App& app) {
-  spdlog::set_default_logger(spdlog::stderr_color_mt("pledger"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %^%l%$ %v", spdlog::pattern_time_type::utc);
-  app.add_option_function<std::string>(
-         "--log-level",
-         [](const std::string& level) { spdlog::set_level(spdlog::level::from_str(level)); },
-         "How much to log; info by default")
-      ->envname("PLEDGER_LOG_LEVEL")
-      ->check(CLI::IsMember({"trace", "debug", "info", "warning", "error", "off"}));
+void add_lab_verbs(CLI::App& app, const Command& command) {
+  for (const auto& [name, help] : kLabVerbs) {
+    CLI::App& verb = *app.add_subcommand(name, help)->group("With pledger-lab installed");
+    verb.prefix_command()->set_help_flag();
+    on_run(verb, [&command]() -> Result<> { return tl::unexpected(become_lab(command)); });
+  }
 }
 
-void add_verbs(CLI::App& app) {
-  // Keep these in order of name, one a line.
-  add_age_verb(app);
-  add_audit_verb(app);
-  add_bench_verb(app);
-  add_certificate_verb(app);
-  add_cluster_verb(app);
-  add_config_verb(app);
-  add_demo_verb(app);
-  add_disclose_verb(app);
-  add_genesis_verb(app);
-  add_govern_verb(app);
-  add_member_verb(app);
-  add_relay_verb(app);
-  add_status_verb(app);
-  add_validator_verb(app);
-  add_wallet_verb(app);
-  contracts::add_verbs(app);
+void pay_for_whole_proofs(service::Config& config, const Command& command) {
+  if (config.proving_time >= proof::kProvingCost) return;
+  const Error error = become_lab(command);
+  spdlog::warn("`proving_ms` is {}, but each proof will take its whole second: {}",
+               config.proving_time.count(), error.message);
+  config.proving_time = std::chrono::ceil<std::chrono::milliseconds>(proof::kProvingCost);
 }
 
 }  // namespace
 }  // namespace pledger::cli
 
 int main(int argc, char** argv) {
-  CLI::App app("A ledger for confidential shared contracts", "pledger");
-  app.set_version_flag("--version", "pledger " + std::string(pledger::release()));
-  app.require_subcommand(1);
-  pledger::cli::raise_open_file_limit();
-  pledger::cli::add_logging(app);
-  pledger::cli::add_verbs(app);
-  CLI11_PARSE(app, argc, argv);
-  return 0;
+  const pledger::cli::Command command(argv, argv + argc);
+  return pledger::cli::run_program(
+      argc, argv, [&](CLI::App& app) { pledger::cli::add_lab_verbs(app, command); },
+      [&](auto& config) { pledger::cli::pay_for_whole_proofs(config, command); });
 }

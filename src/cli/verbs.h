@@ -8,18 +8,15 @@
 //   }
 #pragma once
 
+#include "cli/program.h"
 #include "service/cli/on_run.h"
 
 namespace pledger::cli {
 
 // Keep these in order of name, one a line.
-void add_age_verb(CLI::App& app);
 void add_audit_verb(CLI::App& app);
-void add_bench_verb(CLI::App& app);
 void add_certificate_verb(CLI::App& app);
-void add_cluster_verb(CLI::App& app);
 void add_config_verb(CLI::App& app);
-void add_demo_verb(CLI::App& app);
 void add_disclose_verb(CLI::App& app);
 void add_genesis_verb(CLI::App& app);
 void add_govern_verb(CLI::App& app);
@@ -27,7 +24,18 @@ void add_member_verb(CLI::App& app);
 void add_relay_verb(CLI::App& app);
 void add_status_verb(CLI::App& app);
 void add_validator_verb(CLI::App& app);
-void add_wallet_verb(CLI::App& app);
+void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet);
+
+// The verbs of `pledger-lab` alone, which `pledger` lists too.
+struct LabVerb {
+  const char* name;
+  const char* help;
+};
+inline constexpr LabVerb kAge{"age", "Give a new test ledger a long history of filler"};
+inline constexpr LabVerb kBench{"bench", "Play a workload on a cluster, and check it"};
+inline constexpr LabVerb kCluster{"cluster", "Run a test cluster on this machine"};
+inline constexpr LabVerb kDemo{"demo", "Show the ledger at work on a local cluster"};
+inline constexpr std::array kLabVerbs{kAge, kBench, kCluster, kDemo};
 
 // A part of `pledger govern`.
 void add_propose_verb(CLI::App& govern);

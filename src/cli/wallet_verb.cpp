@@ -85,13 +85,14 @@ Result<> check(const fs::path& file) {
   return {};
 }
 
-Result<> run(const fs::path& file) {
+Result<> run(const fs::path& file, const BeforeWallet& before_wallet) {
+  auto config = config::load<Config>(file);
+  PLEDGER_TRY(config);
+  before_wallet(*config);
   const StopSignal stop;
-  const auto server = config::load<Config>(file).and_then([](const Config& config) {
-    if (service::is_in_group(config.data))
-      return group::start_member(config, contracts::make_plugins);
-    return service::Server::start(config, contracts::make_plugins());
-  });
+  const auto server = service::is_in_group(config->data)
+                          ? group::start_member(*config, contracts::make_plugins)
+                          : service::Server::start(*config, contracts::make_plugins());
   PLEDGER_TRY(server);
   stop.wait();
   return {};
@@ -136,16 +137,18 @@ Result<> back_up(const Caller& caller) {
 
 }  // namespace
 
-void add_wallet_verb(CLI::App& app) {
+void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
   CLI::App& wallet = *app.add_subcommand("wallet", "Run a party's wallet, or call it as a clerk");
   wallet.require_subcommand(1);
   add_init(wallet, "init", "Make a wallet's folder", false);
   add_init(wallet, "restore", "Make a folder that rebuilds a wallet from its seed and the ledger",
            true);
   auto only_check = std::make_shared<bool>();
-  add_configured(wallet, "run", "Serve the party's clerks", [only_check](const fs::path& file) {
-    return *only_check ? check(file) : run(file);
-  }).add_flag("--check", *only_check, "The same as `wallet check`");
+  add_configured(wallet, "run", "Serve the party's clerks",
+                 [only_check, before_wallet = std::move(before_wallet)](const fs::path& file) {
+                   return *only_check ? check(file) : run(file, before_wallet);
+                 })
+      .add_flag("--check", *only_check, "The same as `wallet check`");
   add_configured(wallet, "check", "Check the configuration, its files and the way to the ledger",
                  check);
   add_configured(wallet, "seed", "Print the seed. Whoever has it can act as the party", print_seed);

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
+#include "cli/lab/verbs.h"
 #include "cli/options.h"
-#include "cli/verbs.h"
 #include "cluster/cluster.h"
 #include "cluster/files.h"
 #include "cluster/sample.h"
@@ -182,7 +182,7 @@ Result<> change_validators(const ClusterOptions& options) {
 
 void add_cluster_verb(CLI::App& app) {
   auto options = std::make_shared<ClusterOptions>();
-  CLI::App* verb = app.add_subcommand("cluster", "Run a test cluster on this machine");
+  CLI::App* verb = app.add_subcommand(kCluster.name, kCluster.help);
   verb->require_subcommand(1);
   const auto add = [&](const char* name, const char* purpose) {
     CLI::App* action = verb->add_subcommand(name, purpose);

@@ -1,8 +1,8 @@
 #include <thread>
 
 #include "base/temp_dir.h"
+#include "cli/lab/verbs.h"
 #include "cli/stop_signal.h"
-#include "cli/verbs.h"
 #include "demo/demo.h"
 
 namespace pledger::cli {
@@ -34,7 +34,7 @@ Result<> run_demo(const DemoOptions& options) {
 
 void add_demo_verb(CLI::App& app) {
   auto options = std::make_shared<DemoOptions>();
-  CLI::App* verb = app.add_subcommand("demo", "Show the ledger at work on a local cluster");
+  CLI::App* verb = app.add_subcommand(kDemo.name, kDemo.help);
   verb->add_option("--dir", options->folder, "Keep the cluster's files in this folder");
   verb->add_option("--proving-ms", options->proving_ms, "The CPU time of a proof")
       ->capture_default_str();

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "base/files.h"
-#include "cli/verbs.h"
+#include "cli/lab/verbs.h"
 #include "cluster/layout.h"
 #include "cluster/owned_filler.h"
 #include "store/ageing.h"
@@ -61,7 +61,7 @@ Result<> run_age(const AgeOptions& options) {
 
 void add_age_verb(CLI::App& app) {
   auto options = std::make_shared<AgeOptions>();
-  CLI::App* verb = app.add_subcommand("age", "Give a new test ledger a long history of filler");
+  CLI::App* verb = app.add_subcommand(kAge.name, kAge.help);
   verb->add_option("folder", options->folder, "A validator's data folder")->required();
   verb->add_option("--genesis", options->genesis, "The test ledger's genesis file")->required();
   verb->add_option("--history-notes", options->notes, "The same number on every validator")

@@ -1,7 +1,7 @@
-#include "cli/bench_generate.h"
+#include "cli/lab/bench_generate.h"
 
 #include "bench/generate.h"
-#include "cli/verbs.h"
+#include "cli/lab/verbs.h"
 
 namespace pledger::cli {
 namespace {

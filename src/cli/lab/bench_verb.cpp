@@ -4,9 +4,9 @@
 #include "bench/report.h"
 #include "bench/shares.h"
 #include "bench/subscribers.h"
-#include "cli/bench_generate.h"
+#include "cli/lab/bench_generate.h"
+#include "cli/lab/verbs.h"
 #include "cli/options.h"
-#include "cli/verbs.h"
 
 namespace pledger::cli {
 namespace {
@@ -163,7 +163,7 @@ void add_plan_options(CLI::App& verb, Options& options) {
 
 void add_bench_verb(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  CLI::App* verb = app.add_subcommand("bench", "Play a workload on a cluster, and check it");
+  CLI::App* verb = app.add_subcommand(kBench.name, kBench.help);
   verb->require_subcommand(0, 1);
   verb->add_option("--workload", options->workload, "The members and requests, as JSON Lines");
   verb->add_option("--dir", options->local.folder, "Keeps the run's data and logs here");
