@@ -1,6 +1,7 @@
 #include "wallet/link/feed_sources.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "crypto/random.h"
 
@@ -14,21 +15,47 @@ constexpr Duration kAvoidedFor = 5s;
 constexpr uint32_t kLossesToAvoid = 2;
 // Lanes are drawn afresh within this time, so that a relay that was down gets its share back.
 constexpr uint32_t kLongestLaneSeconds = 240;
+// A relay that is merely full delivers something within this time. It is far less than a root
+// lasts.
+constexpr Duration kDeliveryCountsFor = 3s;
 
 }  // namespace
 
 FeedSources::FeedSources(Loop& loop, Transport& transport, const Routes* routes)
-    : loop_(loop), transport_(transport), routes_(routes), standings_(transport.sources()) {}
+    : loop_(loop),
+      transport_(transport),
+      routes_(routes),
+      standings_(transport.sources(), {.delivered_at = loop.now()}) {}
 
 bool FeedSources::is_pinged(uint32_t source) const {
   return routes_ != nullptr && transport_.routes() > 1 && source < transport_.routes();
 }
 
-// A relay that serves only the feed comes first, since the others' links then carry only calls.
+bool FeedSources::is_for_calls(uint32_t source) const {
+  return transport_.has_feed_relays() && source < transport_.routes();
+}
+
+bool FeedSources::has_delivered_lately(uint32_t source) const {
+  return standings_[source].delivered_at > loop_.now() - kDeliveryCountsFor;
+}
+
+// Wallets that turned to the relays for calls whenever the feed was short would fill those links
+// too, and slow every clerk. So they do only if the feed's own relays cannot fill both lanes.
+bool FeedSources::is_spared(uint32_t source) const {
+  if (!is_for_calls(source)) return false;
+  const auto for_feed = std::views::iota(transport_.routes(), transport_.sources());
+  return std::ranges::count_if(
+             for_feed, std::bind_front(&FeedSources::has_delivered_lately, this)) >= int{kLanes};
+}
+
+// A lane that has had to take a worse source soon tries a better one again.
+bool FeedSources::has_run_out(const Lane& lane) const {
+  if (!lane.source) return true;
+  return loop_.now() >= lane.drawn_at + (distance_of(*lane.source) > 0 ? kAvoidedFor : lane.life);
+}
+
 int FeedSources::distance_of(uint32_t source) const {
-  if (source >= transport_.routes()) return 0;
-  const int for_calls = transport_.has_feed_relays() ? 1 : 0;
-  return for_calls + (is_pinged(source) && routes_->is_far(source) ? 1 : 0);
+  return (is_for_calls(source) ? 1 : 0) + (is_pinged(source) && routes_->is_far(source) ? 1 : 0);
 }
 
 Duration FeedSources::trouble_of(uint32_t source) const {
@@ -50,18 +77,24 @@ uint32_t FeedSources::draw_best(const RankOf& rank_of) const {
   return best.size() == 1 ? best.front() : best[crypto::random_below(best.size())];
 }
 
+// After trouble, a source that is known to work comes before a nearer one that may be dead too.
+// Otherwise a wallet would try each of a lost site's relays in turn, and wait for each.
 uint32_t FeedSources::of_lane(size_t index) {
   Lane& lane = lanes_.at(index);
-  const std::optional<uint32_t> others = lanes_[index ^ 1].source;
-  if (loop_.now() >= lane.until) {
-    lane = {.until = loop_.now() + 1s * (1 + crypto::random_below(kLongestLaneSeconds))};
-  }
-  const auto rank_of = [&](uint32_t source) {
-    return std::tuple(trouble_of(source), source == others, distance_of(source),
-                      source != lane.source);
+  const auto faults_of = [&, others = lanes_[index ^ 1].source](uint32_t source) {
+    return std::tuple(is_spared(source), trouble_of(source), source == others);
   };
-  if (!lane.source || rank_of(*lane.source) != decltype(rank_of(0)){})
-    lane.source = draw_best(rank_of);
+  if (has_run_out(lane)) {
+    lane = {draw_best([&](uint32_t source) {
+              return std::tuple(faults_of(source), distance_of(source));
+            }),
+            loop_.now(), 1s * (1 + crypto::random_below(kLongestLaneSeconds))};
+  } else if (faults_of(*lane.source) != decltype(faults_of(0)){}) {
+    lane.source = draw_best([&](uint32_t source) {
+      return std::tuple(faults_of(source), !has_delivered_lately(source), distance_of(source),
+                        source != lane.source);
+    });
+  }
   return *lane.source;
 }
 
@@ -70,9 +103,15 @@ std::optional<uint32_t> FeedSources::best_besides(std::span<const uint32_t> trie
   const std::array in_lanes{of_lane(0), of_lane(1)};
   const uint32_t best = draw_best([&](uint32_t source) {
     const bool is_in_lane = std::ranges::count(in_lanes, source) > 0;
-    return std::tuple(is_tried(source), trouble_of(source), !is_in_lane, distance_of(source));
+    return std::tuple(is_spared(source), is_tried(source), trouble_of(source),
+                      !has_delivered_lately(source), !is_in_lane, distance_of(source));
   });
   return is_tried(best) ? std::nullopt : std::optional(best);
+}
+
+void FeedSources::on_delivered(uint32_t source) {
+  standings_[source].losses = 0;
+  standings_[source].delivered_at = loop_.now();
 }
 
 void FeedSources::on_overtaken(uint32_t source) {

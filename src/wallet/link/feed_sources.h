@@ -7,6 +7,7 @@ namespace pledger::wallet {
 
 // A wallet has two lanes, each to a near source of its own, and uses them in turn. So each source's
 // seals show whether the other is late, and neither can hold the wallet back by itself.
+// Where some relays serve only the feed, the others are kept for calls: see `is_spared`.
 // Used from one loop.
 class FeedSources {
  public:
@@ -21,7 +22,7 @@ class FeedSources {
   // The best that is not in `tried`, and a lane's if that is as good. None if all are.
   std::optional<uint32_t> best_besides(std::span<const uint32_t> tried);
 
-  void on_delivered(uint32_t source) { standings_[source].losses = 0; }
+  void on_delivered(uint32_t source);
   // Another source was asked later, and delivered first.
   void on_overtaken(uint32_t source);
   void on_failed(uint32_t source);
@@ -30,13 +31,19 @@ class FeedSources {
   struct Standing {
     uint32_t losses = 0;  // In a row.
     Instant avoided_until = Instant::min();
+    Instant delivered_at = Instant::min();
   };
   struct Lane {
     std::optional<uint32_t> source;
-    Instant until = Instant::min();
+    Instant drawn_at;
+    Duration life{};
   };
 
   bool is_pinged(uint32_t source) const;
+  bool is_for_calls(uint32_t source) const;
+  bool has_delivered_lately(uint32_t source) const;
+  bool is_spared(uint32_t source) const;
+  bool has_run_out(const Lane& lane) const;
   int distance_of(uint32_t source) const;
   // Zero for a source in good standing. Of the others, the one that failed longest ago is least.
   Duration trouble_of(uint32_t source) const;

@@ -93,5 +93,57 @@ TEST_P(BusyFeed, ItCatchesUpAtOnceAfterALongOutage) {
 
 INSTANTIATE_TEST_SUITE_P(Relays, BusyFeed, ::testing::Values(2, 3, 6));
 
+// Two relays are for calls, and the rest for the feed.
+class FeedRelays : public BusyFeed {
+ protected:
+  static constexpr uint32_t kForCalls = 2;
+
+  FeedRelays() {
+    network.feed_relays = GetParam() - kForCalls;
+    follow(8);
+    for (FakeNetwork::Relay& relay : network.relays) relay.feed_requests = 0;
+  }
+
+  std::span<FakeNetwork::Relay> for_feed() { return std::span(network.relays).subspan(kForCalls); }
+  size_t asked_of_relays_for_calls() const {
+    return network.relays[0].feed_requests + network.relays[1].feed_requests;
+  }
+};
+
+TEST_P(FeedRelays, WhileTheyAreMerelyFullTheRelaysForCallsAreLeftAlone) {
+  size_t seal = 0;
+  const auto refuse_or_delay_most = [&] {
+    const bool is_full = seal++ % 5 < 3;
+    for (FakeNetwork::Relay& relay : for_feed()) {
+      relay.limits_feed = is_full && seal < 100;
+      relay.feed_delay = is_full ? 700ms : 0ms;
+    }
+  };
+  EXPECT_LT(follow(200, refuse_or_delay_most), 2s);
+  EXPECT_EQ(asked_of_relays_for_calls(), 0);
+}
+
+TEST_P(FeedRelays, IfNoneDeliversTheRelaysForCallsServeUntilTheyAreBack) {
+  for (const FakeNetwork::Relay& outage :
+       {FakeNetwork::Relay{.silent = true}, {.refuses = true}, {.limits_feed = true}}) {
+    std::ranges::fill(for_feed(), outage);
+    EXPECT_LT(follow(40), 5s);
+    EXPECT_LT(follow(100), 1500ms);
+    std::ranges::fill(for_feed(), FakeNetwork::Relay{});
+    follow(30);
+    const size_t asked = asked_of_relays_for_calls();
+    EXPECT_LT(follow(40), 15ms);
+    EXPECT_EQ(asked_of_relays_for_calls(), asked);
+  }
+}
+
+TEST_P(FeedRelays, TheLastThatWorksCannotSlowAWalletByDegrees) {
+  std::ranges::fill(for_feed().subspan(1), FakeNetwork::Relay{.refuses = true});
+  follow(40);
+  EXPECT_LT(follow(600, [&] { for_feed().front().feed_delay += 5ms; }), 500ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(Relays, FeedRelays, ::testing::Values(4, 5, 11));
+
 }  // namespace
 }  // namespace pledger::wallet

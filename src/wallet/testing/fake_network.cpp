@@ -128,6 +128,7 @@ protocol::Reply FakeNetwork::answer(Health health, const Result<protocol::Call>&
 void FakeNetwork::get(uint32_t source, const protocol::FeedRange& range, Duration timeout,
                       const net::SharedControl& control, Callback<Response> done) {
   fetched.push_back(range);
+  ++relays.at(source).feed_requests;
   most_open_for_a_seal = std::max(most_open_for_a_seal, ++open_requests_[range]);
   const auto close = [this, range, is_open = std::make_shared<bool>(true)] {
     if (std::exchange(*is_open, false)) --open_requests_[range];

@@ -40,6 +40,7 @@ class FakeNetwork final : public Transport {
     // Changes a feed file on its way.
     std::function<void(ledger::SealNumber, ledger::Part, Bytes&)> tamper;
     bool has_validators_help = false;  // One signs whatever it has changed.
+    size_t feed_requests = 0;          // That it has been sent.
   };
 
   // It seals every 250 ms. The ledger may also be used directly.
@@ -48,8 +49,9 @@ class FakeNetwork final : public Transport {
 
   const std::shared_ptr<const Client::Validators>& directory() const { return directory_; }
 
-  uint32_t routes() const override { return relays.size(); }
+  uint32_t routes() const override { return relays.size() - feed_relays; }
   uint32_t sources() const override { return relays.size(); }
+  bool has_feed_relays() const override { return feed_relays > 0; }
   void post(uint32_t route, uint32_t validator, Bytes envelope, Duration timeout,
             Callback<Response> done) override;
   void get_updates(uint32_t source, uint64_t first, Duration timeout,
@@ -60,6 +62,7 @@ class FakeNetwork final : public Transport {
 
   std::vector<Validator> validators;
   std::vector<Relay> relays;
+  uint32_t feed_relays = 0;  // This many of the last relays serve only the feed.
   Duration one_way = std::chrono::milliseconds(2);
   Duration commit_time = std::chrono::milliseconds(20);
   Duration confirm_time{};
