@@ -30,9 +30,13 @@ void Canvass::stop() {
   for (const auto& [id, ask] : std::exchange(asks_, {})) ask.control->cancel();
 }
 
-bool Canvass::is_receiving() const {
-  return std::ranges::any_of(
-      asks_, [](const auto& ask) { return ask.second.control->received_bytes > 0; });
+Instant Canvass::received_at() {
+  Instant latest = Instant::min();
+  for (auto& [id, ask] : asks_) {
+    if (ask.control->received_bytes == 0) continue;
+    latest = std::max(latest, ask.progress.moved_at(*ask.control, ports_.loop.now()));
+  }
+  return latest;
 }
 
 void Canvass::fill() {

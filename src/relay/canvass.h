@@ -38,7 +38,8 @@ class Canvass {
   ~Canvass() { stop(); }
 
   void stop();
-  bool is_receiving() const;
+  // When more of a reply was last seen to have come, if any has begun.
+  Instant received_at();
 
  private:
   struct Ask {

@@ -33,7 +33,7 @@ void OldSeals::get(const protocol::FeedRange& range, fanout::Reader reader) {
   fetch.readers.push_back(std::move(reader));
   if (!is_new) return;
   fetch.range = range;
-  fetch.give_up_at = ports_.loop.now() + kLongestWithoutProgress;
+  fetch.moved_at = ports_.loop.now();
   begin(fetch);
   keep_watch(fetch);
 }
@@ -48,10 +48,14 @@ void OldSeals::begin(Fetch& fetch) {
 // against those, so the relay checks only what it keeps.
 bool OldSeals::on_reply(Fetch& fetch, net::HttpResponse& reply) {
   const protocol::FeedRange& range = fetch.range;
-  const auto signed_last = signed_header_in(*ports_.roster.validators(), range, reply);
-  if (range.part == Part::scan ? !signed_last : !files_in(range, reply)) return false;
+  auto files = files_in(range, reply);
+  const auto signed_last = range.part == Part::scan
+                               ? signed_header_in(*ports_.roster.validators(), range, reply)
+                               : std::nullopt;
+  if (!files || (range.part == Part::scan && !signed_last)) return false;
   fetch.canvass->stop();
   fetch.reply = std::move(reply);
+  fetch.files = std::move(*files);
   if (range.part != Part::scan && !is_genesis(range)) {
     ports_.loop.post(fetch.lifetime.guard([this, &fetch] { finish(fetch); }));
     return true;
@@ -59,7 +63,7 @@ bool OldSeals::on_reply(Fetch& fetch, net::HttpResponse& reply) {
   fetch.witnesses.emplace(
       ports_, signed_last ? signed_last->header.number : 1, signed_last,
       [this, &fetch, signed_last](const SignedHeader& agreed) {
-        const ByteView last_file = files_in(fetch.range, fetch.reply)->back();
+        const ByteView last_file = fetch.files.back();
         const bool is_true =
             signed_last
                 ? signed_last->header == agreed.header
@@ -72,8 +76,9 @@ bool OldSeals::on_reply(Fetch& fetch, net::HttpResponse& reply) {
 void OldSeals::keep_watch(Fetch& fetch) {
   const Instant now = ports_.loop.now();
   std::erase_if(fetch.readers, std::mem_fn(&fanout::Reader::has_left));
-  if (fetch.canvass->is_receiving()) fetch.give_up_at = now + kLongestWithoutProgress;
-  if (now < fetch.give_up_at && (!fetch.readers.empty() || is_genesis(fetch.range))) {
+  fetch.moved_at = std::max(fetch.moved_at, fetch.canvass->received_at());
+  const bool is_wanted = !fetch.readers.empty() || is_genesis(fetch.range);
+  if (is_wanted && now < fetch.moved_at + kLongestWithoutProgress) {
     return ports_.loop.after(kWatchGap,
                              fetch.lifetime.guard([this, &fetch] { keep_watch(fetch); }));
   }
@@ -84,7 +89,7 @@ void OldSeals::keep_watch(Fetch& fetch) {
 
 void OldSeals::finish(Fetch& fetch) {
   const protocol::FeedRange range = fetch.range;
-  const bool is_complete = files_in(range, fetch.reply)->size() == range.count;
+  const bool is_complete = fetch.files.size() == range.count;
   const auto signature = net::find_header(fetch.reply.headers, protocol::kFeedSignatureHeader);
   const net::HttpReply reply = fanout::seals_reply(
       {net::share(std::move(fetch.reply.body))}, is_complete, std::string(signature.value_or("")));

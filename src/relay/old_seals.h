@@ -19,10 +19,11 @@ class OldSeals {
   struct Fetch {
     protocol::FeedRange range;
     std::vector<fanout::Reader> readers;
-    Instant give_up_at;
+    Instant moved_at;  // When it began, or more of a reply last came.
     std::optional<Canvass> canvass;
     std::optional<Witnesses> witnesses;
     net::HttpResponse reply;
+    std::vector<ByteView> files;  // In `reply`.
     Lifetime lifetime;
   };
 

@@ -42,7 +42,7 @@ Result<> Claims::check_next(const ledger::SealHash& hash) {
 Result<> Claims::note_dissent(const Claim& claim) {
   spdlog::error("validator {} names another seal {} than the feed has; audit it", claim.validator,
                 claim.seal);
-  dissenters_.insert(claim.validator);
+  has_new_dissent_ |= dissenters_.insert(claim.validator).second;
   if (dissenters_.size() > most_dissenters_) return fail(contradiction(claim.seal));
   return {};
 }

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "ledger/seal.h"
 
@@ -33,7 +34,8 @@ class Claims {
   void restart_at(ledger::SealNumber last, const ledger::SealHash& hash);
 
   const ledger::SealHash& last_hash() const { return hashes_.back(); }
-  size_t dissenters() const { return dissenters_.size(); }
+  // Whether a validator has dissented since this was last asked. Another should then be heard.
+  bool take_new_dissent() { return std::exchange(has_new_dissent_, false); }
 
  private:
   Result<> note_dissent(const Claim& claim);
@@ -43,6 +45,7 @@ class Claims {
   std::map<uint32_t, Claim> awaited_;    // For seals to come, by validator.
   std::set<uint32_t> dissenters_;
   size_t most_dissenters_ = 0;
+  bool has_new_dissent_ = false;
   size_t rejections_ = 0;  // Of the next seal.
 };
 

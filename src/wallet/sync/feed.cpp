@@ -58,18 +58,17 @@ void Feed::keep_asking() {
   }));
 }
 
-void Feed::ask_another_validator() {
+void Feed::follow_up_dissent() {
+  if (!chain_->claims().take_new_dissent()) return;
   loop_.post(lifetime_.guard([this] { client_.confirm([](const protocol::Reply&) {}); }));
 }
 
 void Feed::on_reply(uint32_t validator, const protocol::Reply& reply) {
   if (!chain_) return;
-  Claims& claims = chain_->claims();
-  const size_t dissenters = claims.dissenters();
-  const Result<> stands = claims.add({validator, reply.seal, reply.seal_hash},
-                                     client_.validators().set()->voters().size());
+  const Result<> stands = chain_->claims().add({validator, reply.seal, reply.seal_hash},
+                                               client_.validators().set()->voters().size());
   if (!stands) return stop(stands.error());
-  if (claims.dissenters() > dissenters) ask_another_validator();
+  follow_up_dissent();
   scans_.know(reply.seal);
   if (reply.state_seal <= reply.seal) state_seal_ = reply.state_seal;
   look_for_state();
@@ -171,9 +170,8 @@ void Feed::link_next() {
   Result<FetchedSeal> fetched = std::move(**readings_.front());
   readings_.pop_front();
   if (!fetched) return reject(fetched.error());
-  const size_t dissenters = chain_->claims().dissenters();
   const auto seal = chain_->extend(std::move(*fetched));
-  if (chain_->claims().dissenters() > dissenters) ask_another_validator();
+  follow_up_dissent();
   if (!seal) return seal.error().code == "bad_seal" ? reject(seal.error()) : stop(seal.error());
   client_.validators().learn((*seal)->fields);
   rows_handed_out_ += weight_of(**seal);

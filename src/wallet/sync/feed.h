@@ -35,7 +35,7 @@ class Feed {
   void stop(const Error& error);
   void on_reply(uint32_t validator, const protocol::Reply& reply);
   void keep_asking();
-  void ask_another_validator();
+  void follow_up_dissent();
   bool may_skip_to(ledger::SealNumber seal) const;
   void look_for_state();
   void search_again();
