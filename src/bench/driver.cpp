@@ -48,19 +48,27 @@ std::vector<MemberId> share_of(const cluster::Layout& layout, const Workload& wo
   const auto restarted =
       restarted_parties(workload, options.drivers < 3 ? 0 : options.restarted_wallets);
   std::vector<MemberId> served;
+  std::vector<MemberId> banks;
   std::vector<MemberId> others;
   for (MemberId party = 0; party < workload.opening.members.size(); ++party) {
     if (std::ranges::count(restarted, party) > 0) continue;
-    const bool is_apart = options.drivers > 1 && is_served(layout, workload.name_of(party));
-    (is_apart ? served : others).push_back(party);
+    if (options.drivers > 1 && is_served(layout, workload.name_of(party))) {
+      served.push_back(party);
+    } else {
+      (options.bank_drivers > 0 && workload.is_bank(party) ? banks : others).push_back(party);
+    }
   }
   const size_t for_restarted = restarted.empty() ? 0 : options.drivers / 3;
-  auto shares = split(others, traffic_of(workload),
-                      options.drivers - for_restarted - (served.empty() ? 0 : 1));
-  if (for_restarted > 0)
-    std::ranges::move(split(restarted, traffic_of(workload), for_restarted),
-                      std::back_inserter(shares));
-  shares.push_back(served);
+  const size_t for_served = served.empty() ? 0 : 1;
+  std::vector<std::vector<MemberId>> shares;
+  const auto share_out = [&](const std::vector<MemberId>& parties, size_t drivers) {
+    if (drivers == 0) return;
+    std::ranges::move(split(parties, traffic_of(workload), drivers), std::back_inserter(shares));
+  };
+  share_out(others, options.drivers - options.bank_drivers - for_restarted - for_served);
+  share_out(banks, options.bank_drivers);
+  share_out(restarted, for_restarted);
+  share_out(served, for_served);
   return shares.at(options.driver);
 }
 
@@ -264,6 +272,8 @@ Result<Played> play(const cluster::Layout& layout, const Workload& workload,
   if (options.driver >= options.drivers || options.drivers > workload.opening.members.size()) {
     return fail("bad_option", "drivers count from 0, and each needs a party to play");
   }
+  if (4 * options.bank_drivers > options.drivers)
+    return fail("bad_option", "--bank-drivers may be at most a quarter of --drivers");
   Driver driver(layout, workload, options);
   PLEDGER_TRY(driver.open());
   const auto start = driver.meet_others();

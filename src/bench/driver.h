@@ -27,6 +27,7 @@ struct PlayOptions {
   // This driver plays one of `drivers` shares of the parties, of about equal traffic.
   uint32_t driver = 0;
   uint32_t drivers = 1;
+  uint32_t bank_drivers = 0;     // So many of them play the banks and nobody else.
   std::string meet_at;           // HOST:PORT of driver 0, for drivers that must start together.
   uint64_t start_at_unix_s = 0;  // The clock starts no sooner.
 

@@ -40,6 +40,7 @@ std::unique_ptr<wallet::Proving> Lane::open_proving(MemberId party, bool cpu_pro
 
 Result<> Lane::open(MemberId party, bool cpu_prover) {
   parties_[party].proving = open_proving(party, cpu_prover);
+  parties_[party].lag = std::make_unique<LagMeter>(loop_);
   PLEDGER_TRY(open_wallet(party));
   wallet::Wallet& wallet = *parties_[party].wallet;
   wallet.when_ready([this, &wallet] { await_quiet_seals(wallet); });
@@ -69,6 +70,7 @@ Result<> Lane::open_wallet(MemberId party) {
        .proving = *opened.proving,
        .transport = *transport,
        .storage = *storage,
+       .listeners = std::vector<wallet::Listener*>(opened.lag ? 1 : 0, opened.lag.get()),
        .check_acts = consortium::check_acts},
       {}, {.on_history = std::bind_front(&Lane::on_history, this, party), .on_commit = on_commit});
   PLEDGER_TRY(wallet);
@@ -145,6 +147,7 @@ void Lane::play(Instant start) {
     party.counters_before_start = party.wallet->counters();
     party.calls_before_start = party.wallet->client().counts();
     party.feed_before_start = party.transport->received();
+    party.lag->start();
   }
   for (size_t index = 0; index < stage_.workload.requests.size(); ++index) {
     const MemberId party = stage_.workload.requests[index].party;
@@ -329,7 +332,10 @@ Measures Lane::measures_of(const Party& party) {
 
 Measures Lane::measures() const {
   Measures total = measures_;
-  for (const auto& [id, party] : parties_) total.add(measures_of(party));
+  for (const auto& [id, party] : parties_) {
+    total.add(measures_of(party));
+    if (party.lag) total.worst_lags_ms.push_back(party.lag->worst_ms());
+  }
   return total;
 }
 

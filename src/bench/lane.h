@@ -6,6 +6,7 @@
 #include <set>
 
 #include "bench/driver.h"
+#include "bench/lag_meter.h"
 #include "bench/metered_transport.h"
 #include "bench/served_wallet.h"
 #include "contracts/pool/wallet/payments.h"
@@ -55,6 +56,7 @@ class Lane {
   struct Party {
     std::unique_ptr<wallet::Proving> proving;
     std::unique_ptr<MeteredTransport> transport;
+    std::unique_ptr<LagMeter> lag;           // Null once it has been restarted.
     std::unique_ptr<wallet::Wallet> wallet;  // Null while it restarts.
     std::weak_ptr<wallet::Storage> storage;
     std::set<size_t> unanswered;  // Its clerks enter these again after a restart.

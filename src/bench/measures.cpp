@@ -8,7 +8,7 @@
 namespace pledger::bench {
 namespace {
 
-constexpr uint8_t kMeasuresVersion = 3;
+constexpr uint8_t kMeasuresVersion = 4;
 
 }  // namespace
 
@@ -16,6 +16,7 @@ void Measures::add(const Measures& other) {
   commits.insert(commits.end(), other.commits.begin(), other.commits.end());
   std::ranges::copy(other.acceptance_waits_us, std::back_inserter(acceptance_waits_us));
   std::ranges::copy(other.return_waits_us, std::back_inserter(return_waits_us));
+  std::ranges::copy(other.worst_lags_ms, std::back_inserter(worst_lags_ms));
   std::ranges::copy(other.restarted_parties, std::back_inserter(restarted_parties));
   for (const auto count :
        {&Measures::payments, &Measures::scan_bytes, &Measures::detail_bytes,

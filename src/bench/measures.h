@@ -36,6 +36,8 @@ struct Measures {
   uint64_t scan_bytes = 0;
   uint64_t detail_bytes = 0;
   uint64_t feed_readers = 0;
+  // For each wallet that was not restarted, the most time from a seal's closing until it was read.
+  std::vector<uint32_t> worst_lags_ms;
   uint64_t most_proofs_at_once = 0;  // Of one party.
   uint64_t cpu_prover_wallets = 0;
   uint64_t delay_prover_wallets = 0;

@@ -121,6 +121,9 @@ void print_loads(const Measures& measures) {
   fmt::print("feed                  {} bytes received by {} wallets; {} of them in detail files\n",
              measures.scan_bytes + measures.detail_bytes, measures.feed_readers,
              measures.detail_bytes);
+  fmt::print(
+      "a wallet's worst lag  {}\n",
+      describe_spread({measures.worst_lags_ms.begin(), measures.worst_lags_ms.end()}, 1e-3, "s"));
   fmt::print("relays                {}\n",
              measures.relays ? describe(*measures.relays) : "not measured, since they ran apart");
   fmt::print("drivers               {}\n", describe(measures.drivers));

@@ -201,6 +201,7 @@ void add_bench_verb(CLI::App& app) {
   step->get_option("--results")->required();
   step->add_option("--drivers", options->play.drivers, "How many share the workload");
   step->add_option("--driver", options->play.driver, "Which this is, from 0");
+  step->add_option("--bank-drivers", options->play.bank_drivers, "How many play only banks");
   step->add_option("--meet-at", options->play.meet_at, "HOST:PORT of driver 0; all start together");
   step->add_option("--start-at", options->play.start_at_unix_s,
                    "Start no sooner than this Unix time, to line up with faults");
