@@ -27,7 +27,7 @@ namespace {
 using namespace consortium;
 
 // As many of these requests as fit, with references of this length.
-pool::Plan full_plan(const TestLedger& ledger, pool::Request request, size_t ref_length) {
+pool::Plan full_plan(const TestLedger& ledger, pool::LedgerRequest request, size_t ref_length) {
   pool::Batch batch(ledger.state()->registry());
   std::vector<pool::Decision> decisions;
   for (;;) {
@@ -39,14 +39,15 @@ pool::Plan full_plan(const TestLedger& ledger, pool::Request request, size_t ref
 
 // With six inputs. `sha256_blocks` is what one check of the relation hashes, and so about what a
 // circuit would have to, since it must have room for the fullest transaction.
-void build_and_check(benchmark::State& state, const pool::Request& request, size_t ref_length) {
+void build_and_check(benchmark::State& state, const pool::LedgerRequest& request,
+                     size_t ref_length) {
   const TestLedger ledger(sample_consortium(ledger::kNullifiersPerTx));
   const pool::Plan plan = request.ref.empty() ? full_plan(ledger, request, ref_length)
                                               : ledger.plan(kAlder, {{request}});
   for ([[maybe_unused]] auto _ : state) {
     benchmark::DoNotOptimize(ledger.prove(kAlder, plan).value());
   }
-  const pool::Built built = build(ledger.state(), ledger.key(kAlder), plan).value();
+  const pool::Unproved built = build(ledger.state(), ledger.key(kAlder), plan).value();
   sha256_blocks = 0;
   if (!built.witness->satisfies(ledger.id(), built.statement)) state.SkipWithError("unprovable");
   state.counters["sha256_blocks"] = static_cast<double>(sha256_blocks);

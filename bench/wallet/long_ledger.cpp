@@ -49,13 +49,13 @@ LongLedger::Trader LongLedger::trader(notes::MemberId id) const {
 }
 
 // A wallet sees neither anchors nor proofs, so these need no paths.
-ledger::Statement LongLedger::request(Trader& trader, const pool::Request& request,
+ledger::Statement LongLedger::request(Trader& trader, const pool::LedgerRequest& request,
                                       ledger::Position position) {
   const pool::Balances change = pool::change_for_sender(request.operation, request.amount);
   pool::Plan plan{.inputs = {trader.room}, .decisions = {{request}}};
   plan.outputs.push_back({{.room = pool::balances_of(trader.room.held.note).room + change.room}});
   if (!request.to) plan.outputs.push_back({{.drawn = change.drawn, .cash = change.cash}});
-  pool::Built built = pool::build(founded_.state(), founded_.key(trader.id), plan).value();
+  pool::Unproved built = pool::build(founded_.state(), founded_.key(trader.id), plan).value();
   trader.room = {built.effects.notes.front(), position};
   trader.party.balances += change;
   ++trader.party.history_lines;

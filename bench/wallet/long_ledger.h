@@ -37,7 +37,7 @@ class LongLedger {
   };
 
   Trader trader(notes::MemberId id) const;
-  ledger::Statement request(Trader& trader, const pool::Request& request,
+  ledger::Statement request(Trader& trader, const pool::LedgerRequest& request,
                             ledger::Position position);
   std::vector<ledger::Statement> trade(uint64_t requests, ledger::Position first);
   Draft draft(ledger::SealNumber number, std::span<const ledger::Statement> trades) const;

@@ -63,7 +63,7 @@ TEST_F(ActCheck, PassesEveryMeasureAndALock) {
     EXPECT_EQ(verdict(), "none") << describe(measure);
   }
 
-  const auto proved = [&](const Result<pool::Built>& built) {
+  const auto proved = [&](const Result<pool::Unproved>& built) {
     return pool::prove(ledger.prover(), *ledger.state(), built.value()).value();
   };
   // A lock may change the members earlier in the same seal.

@@ -80,7 +80,7 @@ TEST_F(Agenda, WhatAThiefPostedForGoodLapsesAndFreesTheBanksSlots) {
   const notes::SpendingKey stolen = ledger.key(kCedar);
   NewKey change = new_key_of("cedar", notes::Role::bank, spending_key(notes::random_seed()),
                              viewing_key(stolen));
-  const pool::Built consent = consent_to(ledger.view(), change, stolen).value();
+  const pool::Unproved consent = consent_to(ledger.view(), change, stolen).value();
   change.consent = pool::prove(ledger.prover(), *ledger.state(), consent).value();
   const Proposal proposal = proposed(change);
   const auto by = [&](notes::MemberId bank) {

@@ -57,7 +57,7 @@ Result<ledger::Transaction> open_share(const Founding& founding, const notes::Sp
     return fail("not_allowed", "the draft does not list these keys as those of a bank");
   }
   return build_share(*state, key, founding_intake(founding), banks_of(founding), share)
-      .and_then([&](const pool::Built& built) { return prove(prover, **state, built); });
+      .and_then([&](const pool::Unproved& built) { return prove(prover, **state, built); });
 }
 
 Result<Assembled> assemble(const Founding& founding, std::vector<ledger::Transaction> openings,

@@ -135,8 +135,8 @@ Result<Review> review(const PublicView& view, const Proposal& proposal,
   });
 }
 
-Result<pool::Built> take_up(const PublicView& view, const Proposal& proposal,
-                            const notes::SpendingKey& key, notes::Amount share) {
+Result<pool::Unproved> take_up(const PublicView& view, const Proposal& proposal,
+                               const notes::SpendingKey& key, notes::Amount share) {
   PLEDGER_TRY(check_open(view, proposal));
   const Raise* raise = std::get_if<Raise>(&proposal.measure);
   if (raise == nullptr) return fail("bad_proposal", "this proposal does not raise the capacity");

@@ -46,8 +46,8 @@ Result<Review> review(const PublicView& view, const Proposal& proposal,
                       const notes::ViewingKey& key);
 
 // A bank's opening for a raise, still to be proved.
-Result<pool::Built> take_up(const PublicView& view, const Proposal& proposal,
-                            const notes::SpendingKey& key, notes::Amount share);
+Result<pool::Unproved> take_up(const PublicView& view, const Proposal& proposal,
+                               const notes::SpendingKey& key, notes::Amount share);
 
 // Fails with `not_allowed` unless the key is a governor's, and as review does.
 Result<ledger::Endorsement> endorse(const PublicView& view, const Proposal& proposal,

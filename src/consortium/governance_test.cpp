@@ -16,10 +16,10 @@ using notes::MemberId;
 
 class Governance : public testing::Test {
  protected:
-  ledger::Transaction prove(MemberId member, const pool::Request& request) const {
+  ledger::Transaction prove(MemberId member, const pool::LedgerRequest& request) const {
     return ledger.prove(member, ledger.plan(member, {{request}})).value();
   }
-  bool can_prove(MemberId member, const pool::Request& request) const {
+  bool can_prove(MemberId member, const pool::LedgerRequest& request) const {
     return ledger.prove(member, ledger.plan(member, {{request}})).has_value();
   }
   Verdict verdict_of(const ledger::Record& record) { return ledger.submit(record).value().verdict; }
@@ -171,7 +171,8 @@ TEST_F(Governance, ARaiseGivesEachBankItsHiddenShare) {
   EXPECT_EQ(motion_of(ledger.view(), proposal).error().code, "bad_opening");
   EXPECT_EQ(take_up(ledger.view(), proposal, ledger.key(kMill), {1}).error().code, "not_allowed");
   for (const auto& [bank, cents] : {std::pair{kAlder, 0}, {kBirch, 999}, {kCedar, 1}}) {
-    const pool::Built built = take_up(ledger.view(), proposal, ledger.key(bank), {cents}).value();
+    const pool::Unproved built =
+        take_up(ledger.view(), proposal, ledger.key(bank), {cents}).value();
     std::get<Raise>(proposal.measure)
         .openings.push_back(pool::prove(ledger.prover(), *ledger.state(), built).value());
   }

@@ -89,8 +89,8 @@ Result<> check_notice(const PublicView& view, const NewKey& change, uint64_t uni
                                            change.member.name, format_time(*due)));
 }
 
-Result<pool::Built> consent_to(const PublicView& view, const NewKey& change,
-                               const notes::SpendingKey& key) {
+Result<pool::Unproved> consent_to(const PublicView& view, const NewKey& change,
+                                  const notes::SpendingKey& key) {
   PLEDGER_TRY(check_change(view, change));
   if (address_of(notes::viewing_key(key)) != change.replaces) {
     return fail("not_allowed", "only a wallet with the key that is to be replaced can consent");

@@ -22,8 +22,8 @@ Result<> check_change(const PublicView& view, const NewKey& change);
 // Fails with `needs_consent` if the change has none, and the banks' lock is too young at this time.
 Result<> check_notice(const PublicView& view, const NewKey& change, uint64_t unix_time_ms);
 // The old key's consent, still to be proved.
-Result<pool::Built> consent_to(const PublicView& view, const NewKey& change,
-                               const notes::SpendingKey& key);
+Result<pool::Unproved> consent_to(const PublicView& view, const NewKey& change,
+                                  const notes::SpendingKey& key);
 
 Result<std::vector<ledger::Step>> carry_out(const PublicView& view, const Lock& lock, uint64_t act);
 Result<std::vector<ledger::Step>> carry_out(const PublicView& view, const NewKey& change,

@@ -18,7 +18,7 @@ class MemberKeys : public testing::Test {
     return new_key_of(member.name, member.role, fresh, notes::viewing_key(ledger.key(id)));
   }
   NewKey with_consent(NewKey change, notes::MemberId id) const {
-    const pool::Built built = consent_to(ledger.view(), change, ledger.key(id)).value();
+    const pool::Unproved built = consent_to(ledger.view(), change, ledger.key(id)).value();
     change.consent = pool::prove(ledger.prover(), *ledger.state(), built).value();
     return change;
   }

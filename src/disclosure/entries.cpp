@@ -33,7 +33,7 @@ Json balances_json(const pool::Balances& balances) {
 }
 
 Json decision_json(const pool::Decision& decision, const notes::Registry& registry) {
-  const pool::Request& request = decision.request;
+  const pool::LedgerRequest& request = decision.request;
   Json fields{{"operation", to_string(request.operation)},
               {"ref", request.ref},
               {"round", request.round},
@@ -44,10 +44,10 @@ Json decision_json(const pool::Decision& decision, const notes::Registry& regist
 }
 
 pool::Decision decision_in(Reader& in, const notes::Registry& registry) {
-  pool::Request request{.operation = in.parsed("operation", pool::parse_operation),
-                        .ref = in.text("ref"),
-                        .amount = in.parsed("amount", notes::parse_amount),
-                        .round = static_cast<uint16_t>(in.integer("round", UINT16_MAX))};
+  pool::LedgerRequest request{.operation = in.parsed("operation", pool::parse_operation),
+                              .ref = in.text("ref"),
+                              .amount = in.parsed("amount", notes::parse_amount),
+                              .round = static_cast<uint16_t>(in.integer("round", UINT16_MAX))};
   if (in.has("to")) request.to = member_in(in, "to", registry);
   return {std::move(request), in.parsed("outcome", parse_outcome)};
 }

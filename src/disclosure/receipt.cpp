@@ -17,7 +17,7 @@ constexpr std::string_view kPaymentCaveat =
     "leave a payment undecided, or return it.";
 
 bool is_payment_to_a_bank(const pool::Decision& decision, const notes::Registry& registry) {
-  const pool::Request& request = decision.request;
+  const pool::LedgerRequest& request = decision.request;
   return request.operation == pool::Operation::pay &&
          decision.outcome == pool::Outcome::committed && request.to &&
          registry.members().at(*request.to).role == notes::Role::bank;

@@ -38,7 +38,7 @@ struct Members {
   bool is_bank = false;  // The wallet's own party is.
   std::function<Named(std::string_view name)> look_up;
   // Sets a request's counterparty from its name, and checks that the party may make the request.
-  std::function<Result<>(pool::Request&, std::string_view name)> address;
+  std::function<Result<>(pool::LedgerRequest&, std::string_view name)> address;
 };
 
 struct ReadOptions {

@@ -10,7 +10,7 @@ ReadOptions at(const std::string& self) {
     return name == "alder" || name == "mill" || name == "forge" ? Named::another : Named::nobody;
   };
   return {.members = Members{self == "alder", look_up,
-                             [](pool::Request&, std::string_view) { return Result<>(); }}};
+                             [](pool::LedgerRequest&, std::string_view) { return Result<>(); }}};
 }
 
 std::string row_with(const std::string& heading, const std::string& cell) {

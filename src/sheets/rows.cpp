@@ -97,7 +97,7 @@ class RowReader {
             : number.and_then([&](const std::string& bare) { return read_amount(bare, format); });
     if (!amount) complain("amount", line.amount, amount.error().message);
     if (!ref || !verb) return;
-    std::vector<pool::Request> requests;
+    std::vector<pool::LedgerRequest> requests;
     if (verb->draws_first)
       requests.push_back({Operation::draw, *ref, amount.value_or(notes::Amount{})});
     requests.push_back({verb->operation, *ref, amount.value_or(notes::Amount{})});
@@ -107,8 +107,8 @@ class RowReader {
     if (problems_.empty()) add(line, std::move(requests));
   }
 
-  void claim_reference(const Line& line, const std::vector<pool::Request>& requests) {
-    for (const pool::Request& request : requests) {
+  void claim_reference(const Line& line, const std::vector<pool::LedgerRequest>& requests) {
+    for (const pool::LedgerRequest& request : requests) {
       const auto [first, is_new] = rows_of_.try_emplace(
           std::pair(std::get<Operation>(request.identity()), notes::plain_ref(request.ref)),
           line.number);
@@ -117,7 +117,7 @@ class RowReader {
     }
   }
 
-  void address(pool::Request& request, const std::string& name) {
+  void address(pool::LedgerRequest& request, const std::string& name) {
     if (is_blank(name)) {
       problems_.push_back(
           fmt::format("the operation {} needs a member's name, in a column headed "
@@ -141,8 +141,8 @@ class RowReader {
     return std::nullopt;
   }
 
-  void add(const Line& line, std::vector<pool::Request> requests) {
-    const auto overflows = [&](const pool::Request& request) {
+  void add(const Line& line, std::vector<pool::LedgerRequest> requests) {
+    const auto overflows = [&](const pool::LedgerRequest& request) {
       const auto sum = std::ranges::find(sheet_.sums, request.operation, &Sum::operation);
       return sum != sheet_.sums.end() && !notes::in_range(sum->total + request.amount);
     };
@@ -153,7 +153,7 @@ class RowReader {
       problems_.emplace_back(kIsTotal);
     } else {
       if (line.is_marked_as_entered) sheet_.marked_as_entered.push_back(line.number);
-      for (pool::Request& request : requests) {
+      for (pool::LedgerRequest& request : requests) {
         add_to(sheet_.sums, request);
         sheet_.rows.push_back({line.number, std::move(request)});
       }

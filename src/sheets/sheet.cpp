@@ -129,7 +129,7 @@ std::string plural_of(pool::Operation operation) {
 
 }  // namespace
 
-void add_to(std::vector<Sum>& sums, const pool::Request& request) {
+void add_to(std::vector<Sum>& sums, const pool::LedgerRequest& request) {
   const auto found = std::ranges::find(sums, request.operation, &Sum::operation);
   Sum& sum = found != sums.end() ? *found : sums.emplace_back(Sum{request.operation});
   ++sum.count;

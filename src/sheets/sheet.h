@@ -16,7 +16,7 @@ inline constexpr size_t kMaxListedBadRows = 1'000;
 // A draw-and-pay is two of these, with one number.
 struct Row {
   uint32_t number = 0;  // As the spreadsheet shows it.
-  pool::Request request;
+  pool::LedgerRequest request;
 };
 
 // Whether the row at `index` is the draw of a draw-and-pay, whose payment is the next.
@@ -31,7 +31,7 @@ struct Sum {
 };
 
 // Counts the request in the sum for its operation.
-void add_to(std::vector<Sum>& sums, const pool::Request& request);
+void add_to(std::vector<Sum>& sums, const pool::LedgerRequest& request);
 
 struct BadRow {
   uint32_t number = 0;

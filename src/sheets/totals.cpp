@@ -32,7 +32,7 @@ bool is_label_of_a_total(std::string_view reference) {
   return !has_digit(reference) && mentions_a_total(reference);
 }
 
-bool TotalFinder::is_total(const pool::Request& request, bool has_label) {
+bool TotalFinder::is_total(const pool::LedgerRequest& request, bool has_label) {
   Run& run = runs_[request.operation];
   const auto start = run.counts_by_sum.find((run.sum - request.amount).cents);
   const size_t rows_summed = start == run.counts_by_sum.end() ? 0 : run.count - start->second;

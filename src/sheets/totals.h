@@ -20,7 +20,7 @@ bool is_label_of_a_total(std::string_view reference);
 class TotalFinder {
  public:
   // Takes rows in order, with their total in range. `has_label` is about the other columns.
-  bool is_total(const pool::Request& request, bool has_label);
+  bool is_total(const pool::LedgerRequest& request, bool has_label);
 
  private:
   struct Run {

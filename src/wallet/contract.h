@@ -7,6 +7,7 @@
 #include "wallet/outbox/proving.h"
 #include "wallet/requests/catalogue.h"
 #include "wallet/requests/record.h"
+#include "wallet/review.h"
 #include "wallet/sync/follower.h"
 
 namespace pledger::wallet {
@@ -68,8 +69,6 @@ class Host {
 // requests again and plans afresh, and request keys stop a second effect.
 class Contract {
  public:
-  enum class Review : uint8_t { send, wait, drop };
-
   virtual ~Contract() = default;
 
   virtual const Vocabulary& vocabulary() const = 0;

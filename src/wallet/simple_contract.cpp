@@ -79,7 +79,7 @@ Result<Built> SimpleContract::build_with_outcome(const SealView& head,
 
 // A refusal's transcript says nothing of its reason, so the ledger cannot check it. The wallet
 // does, on a seal that is no older than the request.
-Contract::Review SimpleContract::review(Draft::Id draft) {
+Review SimpleContract::review(Draft::Id draft) {
   const auto& [record, outcome, is_confirmed] = started_.at(draft);
   if (outcome == Outcome::committed) return Review::send;
   if (!is_confirmed) return Review::wait;

@@ -11,7 +11,7 @@ using document::Json;
 
 struct Books {
   Books() {
-    const pool::Request paid{pool::Operation::pay, "P-1", {250}, consortium::kAlder};
+    const pool::LedgerRequest paid{pool::Operation::pay, "P-1", {250}, consortium::kAlder};
     ledger.commit(consortium::kMill, paid);
     const ledger::Position position = ledger.seals().back().header.end - 1;
     ledger.commit(consortium::kMill, {pool::Operation::draw, "P-1", {250}});

@@ -30,7 +30,7 @@ bool is_short(const Moment& moment, MemberId member, const pool::Decision& refus
 
 // Whether a wallet may have made the request with no clerk.
 bool may_be_unasked(const FinalLedger& final, const Decided& decided) {
-  const pool::Request& request = decided.decision.request;
+  const pool::LedgerRequest& request = decided.decision.request;
   if (request.operation != Operation::return_payment) {
     return request.operation == Operation::return_release || releases_a_cut(request);
   }
@@ -62,8 +62,8 @@ bool may_follow(const FinalLedger& final, MemberId member, const Decided& earlie
          final.at_some_moment(earlier.place.position + 1, position, is_reversed);
 }
 
-bool asks_for(const wallet::Order& order, const pool::Request& request) {
-  const pool::Request asked = pool::from_wallet(order.request());
+bool asks_for(const wallet::Order& order, const pool::LedgerRequest& request) {
+  const pool::LedgerRequest asked = pool::from_wallet(order.request());
   return asked.operation == request.operation && asked.amount == request.amount &&
          asked.to == request.to;
 }
@@ -95,7 +95,7 @@ void Books::on_approved(MemberId member, const wallet::Order& order, ledger::Pos
 }
 
 void Books::on_answer(MemberId member, const wallet::Order& order, const wallet::Answer& answer) {
-  const pool::Request request = pool::from_wallet(answer.state.request);
+  const pool::LedgerRequest request = pool::from_wallet(answer.state.request);
   report_.require(answer.state.outcome && name_of(request) == key_of(order) &&
                       answer.is_conflict() != asks_for(order, request),
                   Promise::exactly_once, "an answer is not to the order that was entered");
@@ -130,7 +130,7 @@ void Books::check_rounds(const FinalLedger& final, MemberId member, const Key& k
   const Entered& entered = parties_[member].entered[key];
   for (size_t round = 0; round < rounds.size(); ++round) {
     const Decided& decided = rounds[round];
-    const pool::Request& request = decided.decision.request;
+    const pool::LedgerRequest& request = decided.decision.request;
     const auto is_its_order = [&](const wallet::Order& order) {
       return asks_for(order, request) && (round == 0 || order.try_again);
     };
@@ -146,7 +146,7 @@ void Books::check_rounds(const FinalLedger& final, MemberId member, const Key& k
 // Each outcome must have been right at some moment between the request's entry and its commit.
 void Books::check_outcome(const FinalLedger& final, MemberId member, const Decided& decided,
                           const Entered& entered) {
-  const pool::Request& request = decided.decision.request;
+  const pool::LedgerRequest& request = decided.decision.request;
   const Outcome outcome = decided.decision.outcome;
   const ledger::Position position = decided.place.position;
   // A clerk may see a payment in the feed before anyone has been told of it.

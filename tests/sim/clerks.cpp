@@ -81,7 +81,7 @@ class Clerks {
   }
 
   // The clerk of the old wallet never got an answer, and enters the order again.
-  void enter_again(Office& office, const pool::Request& request) {
+  void enter_again(Office& office, const pool::LedgerRequest& request) {
     const Order order{.operation = to_wallet(request.operation),
                       .ref = request.ref,
                       .amount = request.amount,

@@ -31,7 +31,7 @@ void check_times(const std::vector<ledger::Seal>& seals, World& world) {
 
 }  // namespace
 
-Balances after_sending(const Balances& balances, const pool::Request& request) {
+Balances after_sending(const Balances& balances, const pool::LedgerRequest& request) {
   const notes::Amount amount = request.amount;
   switch (request.operation) {
     case Operation::draw:
@@ -50,7 +50,7 @@ Balances after_sending(const Balances& balances, const pool::Request& request) {
   }
 }
 
-RequestName name_of(const pool::Request& request) {
+RequestName name_of(const pool::LedgerRequest& request) {
   return {is_answer(request.operation) ? Operation::accept : request.operation, request.ref};
 }
 

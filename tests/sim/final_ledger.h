@@ -11,9 +11,9 @@ namespace pledger::sim {
 
 using RequestName = std::pair<pool::Operation, std::string>;
 // A bank's answers to one payment share a name.
-RequestName name_of(const pool::Request& request);
+RequestName name_of(const pool::LedgerRequest& request);
 
-pool::Balances after_sending(const pool::Balances& balances, const pool::Request& request);
+pool::Balances after_sending(const pool::Balances& balances, const pool::LedgerRequest& request);
 
 struct Decided {
   pool::Decision decision;

@@ -12,7 +12,7 @@ Lines::Lines(const Founding& founding, Report& report) : report_(&report) {
   }
 }
 
-void Lines::apply(MemberId from, const pool::Request& request, const pool::Place& place) {
+void Lines::apply(MemberId from, const pool::LedgerRequest& request, const pool::Place& place) {
   const MemberId to = request.to.value();
   Line& lent = lines_[from][to];
   if (request.operation == Operation::grant) {
@@ -42,7 +42,8 @@ void Lines::apply(MemberId from, const pool::Request& request, const pool::Place
   }
 }
 
-void Lines::release(MemberId borrower, const pool::Request& request, ledger::Position position) {
+void Lines::release(MemberId borrower, const pool::LedgerRequest& request,
+                    ledger::Position position) {
   const MemberId bank = request.to.value();
   Line& line = lines_[bank][borrower];
   const Amount kept = std::min(request.amount, line.releasable());
@@ -57,14 +58,14 @@ void Lines::release(MemberId borrower, const pool::Request& request, ledger::Pos
                    "a wallet released more than was ever cut");
 }
 
-void Lines::return_release(MemberId bank, const pool::Request& request) {
+void Lines::return_release(MemberId bank, const pool::LedgerRequest& request) {
   const auto due = excesses_.extract(pool::parse_place(request.ref).value().position);
   report_->require(due && due.mapped().bank == bank && due.mapped().borrower == request.to &&
                        due.mapped().amount == request.amount,
                    Promise::lines_hold, "a bank returned room twice, or not what it had to");
 }
 
-void Lines::pay(MemberId from, const pool::Request& request, const pool::Place& place) {
+void Lines::pay(MemberId from, const pool::LedgerRequest& request, const pool::Place& place) {
   const MemberId to = request.to.value();
   if (to >= kBanks) return pay_back(from, to, request.amount);
   Line& line = lines_[to][from];
@@ -74,7 +75,7 @@ void Lines::pay(MemberId from, const pool::Request& request, const pool::Place& 
   undecided_[place] = {to, from, request.amount, fits, !fits};
 }
 
-void Lines::answer(MemberId bank, const pool::Request& request) {
+void Lines::answer(MemberId bank, const pool::LedgerRequest& request) {
   const auto found = undecided_.extract(pool::parse_place(request.ref).value());
   const bool accepts = request.operation == Operation::accept;
   const bool fits = found && found.mapped().bank == bank && found.mapped().borrower == request.to &&
@@ -123,7 +124,7 @@ Amount Lines::cut_from(MemberId borrower) const {
   return sum;
 }
 
-bool Lines::is_beyond(MemberId bank, const pool::Request& request) const {
+bool Lines::is_beyond(MemberId bank, const pool::LedgerRequest& request) const {
   const Line& line = of(bank, request.to.value());
   if (request.operation == Operation::cut) return request.amount > line.limit - line.cut;
   if (request.operation == Operation::write_off) {

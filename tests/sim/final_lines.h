@@ -38,7 +38,7 @@ class Lines {
   Lines(const Founding& founding, Report& report);
 
   // Applies a committed request that has a counterparty, and reports the rules that it breaks.
-  void apply(MemberId from, const pool::Request& request, const pool::Place& place);
+  void apply(MemberId from, const pool::LedgerRequest& request, const pool::Place& place);
 
   const Line& of(MemberId lender, MemberId borrower) const { return lines_[lender][borrower]; }
   const std::map<pool::Place, Payment>& undecided() const { return undecided_; }
@@ -46,7 +46,7 @@ class Lines {
   pool::Balances reserved_by(MemberId bank) const;
   Amount cut_from(MemberId borrower) const;
   // Whether its line has no place for a bank's acceptance, cut or write-off.
-  bool is_beyond(MemberId bank, const pool::Request& request) const;
+  bool is_beyond(MemberId bank, const pool::LedgerRequest& request) const;
   // Whether the member's wallet should return or release something unasked, out of `held`.
   bool has_due(MemberId member, const pool::Balances& held) const;
 
@@ -57,10 +57,10 @@ class Lines {
     Amount amount;
   };
 
-  void release(MemberId borrower, const pool::Request& request, ledger::Position position);
-  void return_release(MemberId bank, const pool::Request& request);
-  void pay(MemberId from, const pool::Request& request, const pool::Place& place);
-  void answer(MemberId bank, const pool::Request& request);
+  void release(MemberId borrower, const pool::LedgerRequest& request, ledger::Position position);
+  void return_release(MemberId bank, const pool::LedgerRequest& request);
+  void pay(MemberId from, const pool::LedgerRequest& request, const pool::Place& place);
+  void answer(MemberId bank, const pool::LedgerRequest& request);
   void pay_back(MemberId lender, MemberId borrower, Amount amount);
   void object_beyond(MemberId bank, MemberId borrower, Amount allowed);
 
@@ -72,12 +72,12 @@ class Lines {
   std::map<ledger::Position, Excess> excesses_;
 };
 
-inline bool must_fit_line(const pool::Request& request) {
+inline bool must_fit_line(const pool::LedgerRequest& request) {
   using enum pool::Operation;
   return request.operation == accept || request.operation == cut || request.operation == write_off;
 }
 
-inline bool releases_a_cut(const pool::Request& request) {
+inline bool releases_a_cut(const pool::LedgerRequest& request) {
   return request.operation == pool::Operation::release && request.ref.starts_with("CUT P");
 }
 

@@ -68,7 +68,7 @@ class ActPlanner {
   notes::Member record_of(notes::MemberId member) const {
     return *rehearsal_.state()->registry().find(member);
   }
-  ledger::Transaction prove(const Result<pool::Built>& built) const {
+  ledger::Transaction prove(const Result<pool::Unproved>& built) const {
     return pool::prove(rehearsal_.prover(), *rehearsal_.state(), built.value()).value();
   }
 

@@ -33,7 +33,7 @@ struct PlannedAct {
 // A request that a wallet of the first release had proved when it was stopped.
 struct OldRequest {
   notes::MemberId member = 0;
-  pool::Request request;
+  pool::LedgerRequest request;
   ledger::Transaction transaction;
 };
 

@@ -91,9 +91,9 @@ class OldWriter {
   void add_draw(const OldNote& note, uint16_t index, const ledger::Anchor& anchor) {
     const auto piece = pool::Balances::of(notes::piece_values(note.held.note.content, index));
     const notes::Amount amount{piece.room.cents / 7 + index};
-    const pool::Request request{pool::Operation::draw,
-                                fmt::format("{}OLD{}", kRefMark, founding_.old_requests.size()),
-                                amount};
+    const pool::LedgerRequest request{
+        pool::Operation::draw, fmt::format("{}OLD{}", kRefMark, founding_.old_requests.size()),
+        amount};
     OldMemo memo{.decisions = {{request.operation, pool::Outcome::committed, 0, amount}}};
     std::ranges::copy(request.ref, memo.decisions[0].ref.begin());
     const notes::PieceId spent{note.position, note.held.slot, index};

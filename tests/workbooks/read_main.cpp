@@ -14,7 +14,7 @@ int main(int count, char** arguments) {
     nlohmann::json reading;
     if (sheet) {
       for (const auto& row : sheet->rows) {
-        const pool::Request& request = row.request;
+        const pool::LedgerRequest& request = row.request;
         reading["requests"].push_back(
             {request.ref, to_string(request.operation), to_string(request.amount)});
       }

@@ -41,7 +41,7 @@ Result<> post_all(Context& context, const Posting& posting) {
         if (!*next) return posting.then(view);
         return build_post(view.pool, notes::spending_key(context.setup.seed), head.anchor(),
                           (*next)->slot, (*next)->content)
-            .map([&](const pool::Built& built) {
+            .map([&](const pool::Unproved& built) {
               context.proving.prove(head.ledger, {built.statement, built.witness}, on_proved);
             });
       });

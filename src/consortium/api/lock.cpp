@@ -36,9 +36,10 @@ Result<> lock_self(Context& context, const Call::Ptr& call) {
           call->reply({{"locked", self->member.name}});
           return {};
         }
-        return build_lock(pool::state_of(head), key, head.anchor()).map([&](pool::Built&& built) {
-          context.proving.prove(head.ledger, {built.statement, built.witness}, on_proved);
-        });
+        return build_lock(pool::state_of(head), key, head.anchor())
+            .map([&](pool::Unproved&& built) {
+              context.proving.prove(head.ledger, {built.statement, built.witness}, on_proved);
+            });
       });
 }
 

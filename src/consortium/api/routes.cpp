@@ -116,7 +116,7 @@ Result<> make_opening(Context& context, const Call::Ptr& call) {
   });
   return with_fresh_view(
       context, call, [&context, proposal, share, on_proved](const PublicView& view) -> Result<> {
-        const Result<pool::Built> built =
+        const Result<pool::Unproved> built =
             take_up(view, *proposal, notes::spending_key(context.setup.seed), *share);
         PLEDGER_TRY(built);
         PLEDGER_TRY(hold_to_one_share(context.wallet.store(), *proposal, *share));
@@ -159,7 +159,7 @@ Result<> consent(Context& context, const Call::Ptr& call) {
   return with_fresh_view(context, call,
                          [&context, change = *change, on_proved](const PublicView& view) {
                            return consent_to(view, change, notes::spending_key(context.setup.seed))
-                               .map([&](const pool::Built& built) {
+                               .map([&](const pool::Unproved& built) {
                                  context.proving.prove(view.pool->scope().ledger,
                                                        {built.statement, built.witness}, on_proved);
                                });

@@ -132,7 +132,7 @@ void TestLedger::seal(bool even_if_empty) {
   }
 }
 
-void TestLedger::commit(notes::MemberId member, const pool::Request& request) {
+void TestLedger::commit(notes::MemberId member, const pool::LedgerRequest& request) {
   const auto receipt = submit(prove(member, plan(member, {{request}})).value());
   PLEDGER_CHECK(receipt.value().verdict == ledger::Verdict::committed);
   seal();

@@ -73,7 +73,7 @@ class TestLedger {
   void absorb(const ledger::SealFiles& files);
   void set_time(uint64_t unix_time_ms) { unix_time_ms_ = unix_time_ms; }
   // Plans, proves, submits and seals a request that must commit.
-  void commit(notes::MemberId member, const pool::Request& request);
+  void commit(notes::MemberId member, const pool::LedgerRequest& request);
   // Likewise for an act, which every bank signs.
   void enact(const Proposal& proposal);
   void enact(const Measure& measure) { enact(propose(view(), measure).value()); }

@@ -210,11 +210,11 @@ void Outbox::free_prover() {
 void Outbox::review(Attempt& attempt) {
   PLEDGER_CHECK(attempt.stage == Stage::proved);
   switch (attempt.contract->review(attempt.draft)) {
-    case Contract::Review::send:
+    case Review::send:
       return send(attempt);
-    case Contract::Review::drop:
+    case Review::drop:
       return drop(attempt.id);
-    case Contract::Review::wait:
+    case Review::wait:
       in_review_.insert(attempt.id);
   }
 }

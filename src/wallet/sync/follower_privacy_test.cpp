@@ -164,7 +164,8 @@ TEST(FollowerPrivacy, DamagedFilesDoNotShowWhichSealsWereAppliedBeforeARestart) 
 }
 
 TEST(FollowerPrivacy, WhatIsFetchedDoesNotDependOnPartyOperationOrAmount) {
-  const auto fetches = [](notes::MemberId watcher, notes::MemberId actor, pool::Request request) {
+  const auto fetches = [](notes::MemberId watcher, notes::MemberId actor,
+                          pool::LedgerRequest request) {
     FollowedWorld world;
     const auto viewer = world.open(watcher);
     world.loop.run_for(1s);

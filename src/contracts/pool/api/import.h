@@ -15,7 +15,7 @@ enum class Ending : uint8_t { committed, refused, rejected, conflict };
 constexpr Ending last_value(Ending) { return Ending::conflict; }
 
 // Of the row that asks for `request`, given what holds its reference. None while it has no answer.
-std::optional<Ending> ending_of(const pool::Request& request, const RequestState& state);
+std::optional<Ending> ending_of(const pool::LedgerRequest& request, const RequestState& state);
 
 struct Tally {
   uint32_t committed = 0;

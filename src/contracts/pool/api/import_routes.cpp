@@ -33,7 +33,7 @@ sheets::Members members_in(const pool::State::Ptr& state, const notes::Member* s
     if (!found) return sheets::Named::nobody;
     return *found == own ? sheets::Named::self : sheets::Named::another;
   };
-  const auto address = [=](pool::Request& request, std::string_view name) {
+  const auto address = [=](pool::LedgerRequest& request, std::string_view name) {
     return find(name).and_then([&](notes::MemberId receiver) {
       request.to = receiver;
       return pool::check_request(state->registry(), own, pool::from_wallet(to_wallet(request)));

@@ -10,7 +10,7 @@ namespace pledger::service {
 struct Setback {
   ImportId import;
   uint64_t index = 0;  // Among the import's rows.
-  pool::Request request;
+  pool::LedgerRequest request;
   Ending ending{};
 };
 

@@ -64,7 +64,7 @@ class Imports {
   struct Place {
     ImportId import;
     size_t index = 0;
-    pool::Request request;
+    pool::LedgerRequest request;
   };
 
   Result<std::vector<std::optional<RequestState>>> look_up(std::span<const sheets::Row> rows) const;

@@ -15,8 +15,8 @@ using testing::HasSubstr;
 
 class Attack : public testing::Test {
  protected:
-  RequestWitness honest(MemberId member, const Request& request) const {
-    const Built built =
+  RequestWitness honest(MemberId member, const LedgerRequest& request) const {
+    const Unproved built =
         build(ledger.state(), ledger.key(member), ledger.plan(member, {{request}})).value();
     return dynamic_cast<const RequestWitness&>(*built.witness);
   }

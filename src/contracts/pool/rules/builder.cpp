@@ -5,7 +5,7 @@
 
 namespace pledger::pool {
 
-Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan) {
+Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan) {
   const notes::Registry& registry = state->registry();
   const Result<notes::Membership> sender = registry.membership(key);
   PLEDGER_TRY(sender);
@@ -25,11 +25,11 @@ Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, cons
   PLEDGER_TRY(framed);
   Effects effects{.notes = std::move(framed->kept), .decisions = plan.decisions};
   for (const notes::Input& input : plan.inputs) effects.spent.push_back(input.id());
-  return Built{std::move(framed->statement), std::move(witness), std::move(effects)};
+  return Unproved{std::move(framed->statement), std::move(witness), std::move(effects)};
 }
 
 Result<ledger::Transaction> prove(const proof::Prover& prover, const State& state,
-                                  const Built& built) {
+                                  const Unproved& built) {
   return prover.prove(state.scope().ledger, built.statement, *built.witness)
       .map([&](const ledger::Proof& proof) { return ledger::Transaction{built.statement, proof}; });
 }

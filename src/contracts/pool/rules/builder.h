@@ -32,7 +32,8 @@ struct Plan {
   notes::EarlierKeys earlier_keys;  // For inputs that were made for one of them.
 };
 
-struct Built {
+// A transaction before its proof, and what it will do.
+struct Unproved {
   ledger::Statement statement;
   std::shared_ptr<const proof::Witness> witness;
   // What read_own gives once the transaction is in a seal. notes[i] is outputs[i], in slot i.
@@ -41,16 +42,16 @@ struct Built {
 
 // Draws a fresh salt. It fails on a stranger's key, as check_request does, and as notes::assemble
 // does; the prover checks the rest. Thread-safe.
-Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan);
+Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key, const Plan& plan);
 
 // Blocks for as long as the prover takes.
 Result<ledger::Transaction> prove(const proof::Prover& prover, const State& state,
-                                  const Built& built);
+                                  const Unproved& built);
 
 // For a Plan or an Opening.
 Result<ledger::Transaction> build_and_prove(const proof::Prover& prover, const State::Ptr& state,
                                             const notes::SpendingKey& key, const auto& intent) {
-  return build(state, key, intent).and_then([&](const Built& built) {
+  return build(state, key, intent).and_then([&](const Unproved& built) {
     return prove(prover, *state, built);
   });
 }

@@ -39,10 +39,10 @@ class KeyWitness final : public proof::Witness {
     return notes::check_frame({ledger, contract()}, frame_, transcript_, statement);
   }
 
-  Result<Built> build(const State& state, const ledger::Anchor& anchor) const {
+  Result<Unproved> build(const State& state, const ledger::Anchor& anchor) const {
     return notes::assemble(state.scope(), frame_, anchor, transcript_)
         .map([&](notes::Framed&& framed) {
-          return Built{std::move(framed.statement), std::make_shared<KeyWitness>(*this)};
+          return Unproved{std::move(framed.statement), std::make_shared<KeyWitness>(*this)};
         });
   }
 
@@ -60,15 +60,15 @@ class KeyWitness final : public proof::Witness {
 
 }  // namespace
 
-Result<Built> build_lock(const State::Ptr& state, const notes::SpendingKey& key,
-                         const ledger::Anchor& anchor) {
+Result<Unproved> build_lock(const State::Ptr& state, const notes::SpendingKey& key,
+                            const ledger::Anchor& anchor) {
   return state->registry().membership(key).and_then([&](const notes::Membership& sender) {
     return KeyWitness(key, sender).build(*state, anchor);
   });
 }
 
-Result<Built> build_consent(const State::Ptr& state, const notes::SpendingKey& key,
-                            const Succession& succession) {
+Result<Unproved> build_consent(const State::Ptr& state, const notes::SpendingKey& key,
+                               const Succession& succession) {
   const notes::Member* member = state->registry().find(succession.member);
   if (member == nullptr) return fail("unknown_member", "no member has this id");
   // Its wallets read this row too, and need the key's true number for that.

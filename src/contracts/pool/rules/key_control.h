@@ -9,8 +9,8 @@ namespace pledger::pool {
 
 // Locks the sender, with no bank's help. It is public who did so. It replaces the registry's roots,
 // so every proof in flight is made again, and nothing of the member's can commit after it.
-Result<Built> build_lock(const State::Ptr& state, const notes::SpendingKey& key,
-                         const ledger::Anchor& anchor);
+Result<Unproved> build_lock(const State::Ptr& state, const notes::SpendingKey& key,
+                            const ledger::Anchor& anchor);
 
 inline constexpr const char* kSuccessionField = "succession";  // Set only while an act runs.
 
@@ -25,8 +25,8 @@ struct Succession {
 
 // The consent of the key `succession.from`, which may be locked. It holds only inside an act that
 // runs consent_steps, and names no root, so it stays good while the banks collect signatures.
-Result<Built> build_consent(const State::Ptr& state, const notes::SpendingKey& key,
-                            const Succession& succession);
+Result<Unproved> build_consent(const State::Ptr& state, const notes::SpendingKey& key,
+                               const Succession& succession);
 
 // The steps of an act that require the consent. Whoever makes the act must check that `from` is
 // what the registry has for the member. Fails with `bad_consent` on any other transaction.

@@ -17,9 +17,9 @@ using testing::HasSubstr;
 
 class KeyControl : public testing::Test {
  protected:
-  Result<ledger::Transaction> proved(const Result<Built>& built) const {
+  Result<ledger::Transaction> proved(const Result<Unproved>& built) const {
     return built.and_then(
-        [&](const Built& one) { return prove(ledger.prover(), *ledger.state(), one); });
+        [&](const Unproved& one) { return prove(ledger.prover(), *ledger.state(), one); });
   }
   Verdict verdict_of(const Result<ledger::Transaction>& transaction) {
     const Verdict verdict = ledger.submit(transaction.value()).value().verdict;

@@ -23,7 +23,7 @@ Operation operation_in(uint8_t flags, Unpacker& in) {
   return operation;
 }
 
-void pack_ref_and_amount(Packer& out, const Request& request) {
+void pack_ref_and_amount(Packer& out, const LedgerRequest& request) {
   out.text(request.ref);
   if (has_amount(request.operation)) out.number(static_cast<uint64_t>(request.amount.cents));
 }
@@ -36,15 +36,15 @@ Amount unpack_amount(Unpacker& in) {
   return {static_cast<int64_t>(in.number(notes::kMaxAmount.cents))};
 }
 
-void unpack_ref_and_amount(Unpacker& in, Request& request) {
+void unpack_ref_and_amount(Unpacker& in, LedgerRequest& request) {
   request.ref = in.text();
   if (has_amount(request.operation)) request.amount = unpack_amount(in);
 }
 
 // In the order of the operations. Those that move nothing are left out.
-std::vector<Sum> sums_of(std::span<const Request> requests) {
+std::vector<Sum> sums_of(std::span<const LedgerRequest> requests) {
   std::map<Operation, Amount> by_operation;
-  for (const Request& request : requests) {
+  for (const LedgerRequest& request : requests) {
     if (change_for_receiver(request.operation, request.amount) != Balances{}) {
       by_operation[request.operation] += request.amount;
     }
@@ -76,10 +76,10 @@ std::optional<OwnMemo> own_memo_in(ByteView bytes) {
   if (!old) return std::nullopt;
   OwnMemo memo{old->opening};
   for (const Decision& decision : old->decisions) {
-    Request request{.operation = decision.operation,
-                    .ref = {decision.ref.begin(), std::ranges::find(decision.ref, '\0')},
-                    .amount = decision.amount,
-                    .round = decision.round};
+    LedgerRequest request{.operation = decision.operation,
+                          .ref = {decision.ref.begin(), std::ranges::find(decision.ref, '\0')},
+                          .amount = decision.amount,
+                          .round = decision.round};
     if (has_counterparty(request.operation)) request.to = old->counterparty;
     memo.decisions.push_back({std::move(request), decision.outcome});
   }
@@ -92,16 +92,16 @@ std::optional<std::vector<Sum>> sums_in(const notes::ReceivedNote& note) {
   if (!granted) return std::nullopt;
   const Balances total = balances_of(note.held.note);
   return sums_of(
-      std::array{Request{.operation = Operation::grant, .amount = *granted},
-                 Request{.operation = Operation::release, .amount = total.room - *granted},
-                 Request{.operation = Operation::pay, .amount = total.cash}});
+      std::array{LedgerRequest{.operation = Operation::grant, .amount = *granted},
+                 LedgerRequest{.operation = Operation::release, .amount = total.room - *granted},
+                 LedgerRequest{.operation = Operation::pay, .amount = total.cash}});
 }
 
 }  // namespace format1
 }  // namespace
 
 PackedSize packed_size(const Decision& decision) {
-  const Request& request = decision.request;
+  const LedgerRequest& request = decision.request;
   const size_t head = 1 + (request.round != 0 ? notes::packed_size(request.round) : 0);
   const size_t body = notes::packed_size(request.ref) +
                       (has_amount(request.operation)
@@ -124,7 +124,7 @@ Bytes pack_own_memo(const OwnMemo& memo) {
     out.number(static_cast<uint64_t>(line.limit.cents));
   }
   for (const Decision& decision : memo.decisions) {
-    const Request& request = decision.request;
+    const LedgerRequest& request = decision.request;
     out.byte(static_cast<uint8_t>(request.operation) |
              static_cast<uint8_t>(decision.outcome) << kOutcomeShift |
              (request.round != 0 ? kHasRound : 0));
@@ -135,7 +135,7 @@ Bytes pack_own_memo(const OwnMemo& memo) {
 }
 
 notes::Message pack_message(std::span<const Decision> decisions, notes::Role receiver) {
-  std::vector<Request> requests;
+  std::vector<LedgerRequest> requests;
   Packer list;
   for (const Decision& decision : decisions) {
     if (!is_addressed(decision)) continue;
@@ -154,7 +154,7 @@ notes::Message pack_message(std::span<const Decision> decisions, notes::Role rec
 
 std::optional<OwnMemo> unpack_own_memo(ledger::Format format, const notes::OwnTransaction& own) {
   if (format == ledger::Format::v1) return format1::own_memo_in(own.record.memo);
-  std::optional<std::vector<Request>> addressed = unpack_requests(own.message);
+  std::optional<std::vector<LedgerRequest>> addressed = unpack_requests(own.message);
   if (!addressed) return std::nullopt;
   auto next_addressed = addressed->begin();
 
@@ -167,7 +167,7 @@ std::optional<OwnMemo> unpack_own_memo(ledger::Format format, const notes::OwnTr
   while (in.has_more()) {
     const uint8_t flags = in.byte();
     Decision& decision = memo.decisions.emplace_back();
-    Request& request = decision.request;
+    LedgerRequest& request = decision.request;
     request.operation = operation_in(flags, in);
     decision.outcome = static_cast<Outcome>(flags % kHasRound >> kOutcomeShift);
     if (has_counterparty(request.operation)) request.to = counterparty;
@@ -197,11 +197,11 @@ std::optional<std::vector<Sum>> unpack_sums(ledger::Format format,
   return in.ok() ? std::optional(std::move(sums)) : std::nullopt;
 }
 
-std::optional<std::vector<Request>> unpack_requests(const notes::Message& message) {
+std::optional<std::vector<LedgerRequest>> unpack_requests(const notes::Message& message) {
   Unpacker in(message.attachment.empty() ? message.memo : message.attachment);
-  std::vector<Request> requests;
+  std::vector<LedgerRequest> requests;
   while (in.has_more()) {
-    Request& request = requests.emplace_back();
+    LedgerRequest& request = requests.emplace_back();
     request.operation = operation_in(in.byte(), in);
     unpack_ref_and_amount(in, request);
   }
@@ -210,7 +210,7 @@ std::optional<std::vector<Request>> unpack_requests(const notes::Message& messag
 
 Bytes empty_memo_of_format1() { return encode(format1::Memo{}); }
 
-Bytes key_label(const Request& request) {
+Bytes key_label(const LedgerRequest& request) {
   return std::apply([](const auto&... parts) { return encode(parts...); }, request.identity());
 }
 

@@ -42,12 +42,12 @@ std::optional<OwnMemo> unpack_own_memo(ledger::Format format, const notes::OwnTr
 std::optional<std::vector<Sum>> unpack_sums(ledger::Format format, const notes::ReceivedNote& note);
 
 // The requests that a message lists, with no `to` or round. A bank's needs its attachment.
-std::optional<std::vector<Request>> unpack_requests(const notes::Message& message);
+std::optional<std::vector<LedgerRequest>> unpack_requests(const notes::Message& message);
 
 // The own memo of a format-1 row that only moves notes.
 Bytes empty_memo_of_format1();
 
 // What a request's key comes from.
-Bytes key_label(const Request& request);
+Bytes key_label(const LedgerRequest& request);
 
 }  // namespace pledger::pool

@@ -94,8 +94,8 @@ Result<> OpeningWitness::satisfies(const ledger::LedgerId& ledger,
                             statement);
 }
 
-Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key,
-                    const Opening& opening) {
+Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key,
+                       const Opening& opening) {
   const Result<notes::Membership> sender = state->registry().membership(key);
   const Result<Balances> total = total_of(opening);
   PLEDGER_TRY(sender);
@@ -111,13 +111,13 @@ Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key,
   const Result<notes::Framed> framed = notes::assemble(state->scope(), frame, ledger::Anchor{},
                                                        opening_transcript(*witness, frame, *total));
   PLEDGER_TRY(framed);
-  return Built{framed->statement,
-               witness,
-               {.notes = framed->kept, .opened = *total, .opened_lines = opening.lines}};
+  return Unproved{framed->statement,
+                  witness,
+                  {.notes = framed->kept, .opened = *total, .opened_lines = opening.lines}};
 }
 
-Result<Built> build_share(const State::Ptr& state, const notes::SpendingKey& key,
-                          const Intake& intake, std::span<const MemberId> takers, Amount share) {
+Result<Unproved> build_share(const State::Ptr& state, const notes::SpendingKey& key,
+                             const Intake& intake, std::span<const MemberId> takers, Amount share) {
   if (share > intake.amount) return fail("bad_amount", "the share is more than the whole");
   return pairwise_blinding(*state, key, intake, takers).and_then([&](const Scalar& blinding) {
     return build(state, key, Opening{intake, cut(share, ledger::kNotesPerTx, as_room), blinding});

@@ -46,12 +46,13 @@ struct OpeningWitness final : proof::Witness {
 };
 
 // It names no anchor, since an act checks none.
-Result<Built> build(const State::Ptr& state, const notes::SpendingKey& key, const Opening& opening);
+Result<Unproved> build(const State::Ptr& state, const notes::SpendingKey& key,
+                       const Opening& opening);
 
 // A bank's one opening, with its share as room. Its blinding comes from its secret with each other
 // taker, so that all add up to zero. The intake's nonce must depend on the list of takers.
-Result<Built> build_share(const State::Ptr& state, const notes::SpendingKey& key,
-                          const Intake& intake, std::span<const MemberId> takers, Amount share);
+Result<Unproved> build_share(const State::Ptr& state, const notes::SpendingKey& key,
+                             const Intake& intake, std::span<const MemberId> takers, Amount share);
 
 // The member that an opening names. None for a transaction that is no opening of this intake.
 std::optional<MemberId> maker_of(const ledger::Transaction& opening, const Intake& intake);

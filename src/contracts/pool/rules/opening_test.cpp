@@ -14,7 +14,8 @@ using ledger::Verdict;
 class Openings : public testing::Test {
  protected:
   Result<ledger::Transaction> open(MemberId member, const Balances& balances) const {
-    Built built = build(ledger.state(), ledger.key(member), Opening{intake, {{balances}}}).value();
+    Unproved built =
+        build(ledger.state(), ledger.key(member), Opening{intake, {{balances}}}).value();
     built.statement.anchor = ledger.anchor();
     return prove(ledger.prover(), *ledger.state(), built);
   }

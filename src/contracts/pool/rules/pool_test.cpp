@@ -42,7 +42,7 @@ TEST(Pool, EachOperationMovesWhatItShould) {
 }
 
 // Refs of this length, with amounts of some tens of thousands, for as long as they fit.
-std::vector<Decision> fill(const TestLedger& ledger, size_t ref_length, Request request,
+std::vector<Decision> fill(const TestLedger& ledger, size_t ref_length, LedgerRequest request,
                            Outcome outcome = Outcome::committed) {
   Batch batch(ledger.state()->registry());
   std::vector<Decision> decisions;
@@ -73,7 +73,7 @@ Decision any_decision(const TestLedger& ledger, MemberId to, size_t number) {
       {operation, std::to_string(number), {}, to, *rc::gen::element<uint16_t>(0, 0, 65'535)},
       *rc::gen::element(Outcome::committed, Outcome::committed, Outcome::no_room, Outcome::rejected,
                         Outcome::withdrawn)};
-  Request& request = decision.request;
+  LedgerRequest& request = decision.request;
   request.ref.resize(length, filler);
   if (is_answer(operation))
     request.ref = to_string(Place{ledger.anchor().seal << 40, static_cast<uint8_t>(number)});
@@ -91,7 +91,7 @@ TEST(Pool, WhatABatchAcceptsIsProvedAndReadBackByBothSides) {
     const MemberId to = *rc::gen::element(kBirch, kMill);
     Batch batch(ledger.state()->registry());
     std::vector<Decision> decisions;
-    std::vector<Request> addressed;
+    std::vector<LedgerRequest> addressed;
     for (size_t number = 0; number < 80; ++number) {
       const Decision decision = any_decision(ledger, to, number);
       RC_ASSERT(Batch(ledger.state()->registry()).fits(decision));
@@ -99,7 +99,7 @@ TEST(Pool, WhatABatchAcceptsIsProvedAndReadBackByBothSides) {
       decisions.push_back(decision);
       if (is_addressed(decision)) addressed.emplace_back(decision.request).round = 0;
     }
-    const Built built =
+    const Unproved built =
         build(ledger.state(), ledger.key(kAlder), ledger.plan(kAlder, decisions)).value();
     RC_ASSERT(prove(ledger.prover(), *ledger.state(), built).has_value());
 
@@ -167,7 +167,7 @@ TEST(Pool, ANoticeMovesNothingAndAReturnMovesWhatItSays) {
 
 TEST(Pool, ARetryWithOtherNotesCannotDrawTwice) {
   TestLedger ledger;
-  const Request request{draw, "INV-7", {100}};
+  const LedgerRequest request{draw, "INV-7", {100}};
   ledger.commit(kMill, request);
   EXPECT_EQ(verdict_of(ledger, kMill, ledger.plan(kMill, {{request}})), Verdict::spent);
   EXPECT_EQ(verdict_of(ledger, kMill, ledger.plan(kMill, {{{draw, "INV-7", {999}}}})),
@@ -177,7 +177,7 @@ TEST(Pool, ARetryWithOtherNotesCannotDrawTwice) {
 
 TEST(Pool, ARefusalIsFinalUntilTheRoundIsRaised) {
   TestLedger ledger;
-  Request request{draw, "INV-7", {100}};
+  LedgerRequest request{draw, "INV-7", {100}};
   const Plan refusal{.anchor = ledger.anchor(), .decisions = {{request, Outcome::no_room}}};
   EXPECT_EQ(verdict_of(ledger, kMill, refusal), Verdict::committed);
   EXPECT_EQ(verdict_of(ledger, kMill, ledger.plan(kMill, {{request}})), Verdict::spent);
@@ -252,7 +252,8 @@ TEST(Pool, NothingRepeatsBetweenOnePartysCommits) {
   TestLedger ledger;
   for (const char* ref : {"A", "B", "C"}) ledger.commit(kAlder, {grant, ref, {5}, kMill});
   for (const char* ref : {"A", "B", "C"}) ledger.commit(kAlder, {draw, ref, {5}});
-  for (const Request& request : {Request{draw, "", {5}}, Request{pay, "", {1}, kBirch}}) {
+  for (const LedgerRequest& request :
+       {LedgerRequest{draw, "", {5}}, LedgerRequest{pay, "", {1}, kBirch}}) {
     ASSERT_EQ(verdict_of(ledger, kAlder, ledger.plan(kAlder, fill(ledger, 12, request))),
               Verdict::committed);
     ledger.seal();
@@ -308,11 +309,11 @@ std::vector<ledger::Transaction> independent_requests(const TestLedger& ledger) 
     for (const auto& [id, piece] : ledger.restore(member).unspent) {
       const bool has_room = piece.balances.room > Amount{};
       const bool is_even = transactions.size() % 2 == 0;
-      Request request{has_room ? (is_even            ? draw
-                                  : member == kAlder ? grant
-                                                     : release)
-                               : (is_even ? repay : pay),
-                      std::to_string(transactions.size()), Amount{1 + id.slot + id.index}};
+      LedgerRequest request{has_room ? (is_even            ? draw
+                                        : member == kAlder ? grant
+                                                           : release)
+                                     : (is_even ? repay : pay),
+                            std::to_string(transactions.size()), Amount{1 + id.slot + id.index}};
       if (has_counterparty(request.operation)) request.to = kCedar;
       const Plan plan{ledger.anchor(),
                       {ledger.input(piece.held, id.position, id.index)},

@@ -29,8 +29,8 @@ struct PostWitness final : proof::Witness {
 
 }  // namespace
 
-Result<Built> build_post(const State::Ptr& state, const notes::SpendingKey& key,
-                         const ledger::Anchor& anchor, uint8_t slot, Bytes content) {
+Result<Unproved> build_post(const State::Ptr& state, const notes::SpendingKey& key,
+                            const ledger::Anchor& anchor, uint8_t slot, Bytes content) {
   const Result<notes::Membership> sender = state->registry().membership(key);
   PLEDGER_TRY(sender);
   auto witness = std::make_shared<PostWitness>();
@@ -41,7 +41,7 @@ Result<Built> build_post(const State::Ptr& state, const notes::SpendingKey& key,
   witness->slot = slot;
   witness->content = std::move(content);
   return notes::assemble(state->scope(), witness->frame, anchor, witness->transcript())
-      .map([&](notes::Framed&& framed) { return Built{std::move(framed.statement), witness}; });
+      .map([&](notes::Framed&& framed) { return Unproved{std::move(framed.statement), witness}; });
 }
 
 }  // namespace pledger::pool

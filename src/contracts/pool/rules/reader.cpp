@@ -32,18 +32,18 @@ std::optional<Effects> read_received(const State& state, const notes::ViewingKey
   return effects;
 }
 
-std::optional<std::vector<Request>> read_incoming(const State& state, const notes::ViewingKey& key,
-                                                  MemberId self, MemberId sender,
-                                                  const ledger::ScanRow& row,
-                                                  const ledger::DetailRow* detail) {
+std::optional<std::vector<LedgerRequest>> read_incoming(const State& state,
+                                                        const notes::ViewingKey& key, MemberId self,
+                                                        MemberId sender, const ledger::ScanRow& row,
+                                                        const ledger::DetailRow* detail) {
   const auto received =
       notes::open_received(state.scope(), state.registry(), key, self, sender, row, detail);
   if (!received) return std::nullopt;
-  if (row.format == ledger::Format::v1) return std::vector<Request>{};
+  if (row.format == ledger::Format::v1) return std::vector<LedgerRequest>{};
   PLEDGER_CHECK(detail != nullptr || !received->has_attachment);
-  std::optional<std::vector<Request>> requests = unpack_requests(received->message);
+  std::optional<std::vector<LedgerRequest>> requests = unpack_requests(received->message);
   if (!requests) return std::nullopt;
-  for (Request& request : *requests) request.to = self;
+  for (LedgerRequest& request : *requests) request.to = self;
   return requests;
 }
 
@@ -55,7 +55,7 @@ std::optional<Effects> read_itemised(const State& state, const notes::ViewingKey
   auto requests = read_incoming(state, key, self, sender, row, detail);
   if (!requests) return std::nullopt;
   effects->received.clear();
-  for (Request& request : *requests) {
+  for (LedgerRequest& request : *requests) {
     effects->received.push_back(
         {sender, request.operation, request.amount, std::move(request.ref)});
   }

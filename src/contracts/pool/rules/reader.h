@@ -42,10 +42,10 @@ std::optional<Effects> read_received(const State& state, const notes::ViewingKey
 // The committed requests that such a row addresses to the member, one by one with their references,
 // in the order of their Place. Their rounds are not shown. A bank needs the detail row, and an
 // exporter does not. A row of format 1 lists none.
-std::optional<std::vector<Request>> read_incoming(const State& state, const notes::ViewingKey& key,
-                                                  MemberId self, MemberId sender,
-                                                  const ledger::ScanRow& row,
-                                                  const ledger::DetailRow* detail);
+std::optional<std::vector<LedgerRequest>> read_incoming(const State& state,
+                                                        const notes::ViewingKey& key, MemberId self,
+                                                        MemberId sender, const ledger::ScanRow& row,
+                                                        const ledger::DetailRow* detail);
 
 // As read_received, with a transfer for each request where the row lists them, and not their sums.
 std::optional<Effects> read_itemised(const State& state, const notes::ViewingKey& key,

@@ -28,7 +28,7 @@ Result<Totals> totals_of(const Plan& plan) {
   Totals totals;
   for (const Decision& decision : plan.decisions) {
     if (decision.outcome != Outcome::committed) continue;
-    const Request& request = decision.request;
+    const LedgerRequest& request = decision.request;
     totals.drawn_change += change_for_sender(request.operation, request.amount).drawn;
     totals.sent += change_for_receiver(request.operation, request.amount);
     totals.has_addressed |= is_addressed(decision);

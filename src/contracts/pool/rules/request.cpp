@@ -48,14 +48,15 @@ std::string_view to_string(Outcome outcome) {
   return kOutcomeNames.at(static_cast<size_t>(outcome));
 }
 
-Result<> check_request(const notes::Registry& registry, MemberId sender, const Request& request) {
+Result<> check_request(const notes::Registry& registry, MemberId sender,
+                       const LedgerRequest& request) {
   const notes::Member* member = registry.find(sender);
   if (member == nullptr) return fail("not_allowed", "this party is not a member of the pool");
   return check_request(*member, request.to ? registry.find(*request.to) : nullptr, request);
 }
 
 Result<> check_request(const notes::Member& sender, const notes::Member* receiver,
-                       const Request& request) {
+                       const LedgerRequest& request) {
   if (request.operation > last_value(Operation{}))
     return fail("bad_operation", "no such operation");
   if (!has_amount(request.operation)) {

@@ -72,13 +72,14 @@ constexpr bool answers_a_payment(Operation operation) {
   return operation == Operation::accept || operation == Operation::return_payment;
 }
 
-struct Request {
+// A request as the relation checks it and a transaction records it.
+struct LedgerRequest {
   Operation operation{};
   std::string ref;             // As notes::normalise_ref gives it.
   Amount amount;               // Zero unless has_amount.
   std::optional<MemberId> to;  // If has_counterparty.
   uint16_t round = 0;          // Raised only to try again after one that did not commit.
-  bool operator==(const Request&) const = default;
+  bool operator==(const LedgerRequest&) const = default;
 
   // What its key comes from. Of all requests with one identity, only one ever gets an outcome.
   // Accepting and returning one payment are the same request in this sense.
@@ -104,7 +105,7 @@ constexpr Outcome last_value(Outcome) { return Outcome::withdrawn; }
 std::string_view to_string(Outcome outcome);
 
 struct Decision {
-  Request request;
+  LedgerRequest request;
   Outcome outcome{};
   bool operator==(const Decision&) const = default;
 };
@@ -126,10 +127,11 @@ inline bool is_addressed(const Decision& decision) {
 
 // Whether `sender` could ever make this request. Fails with `bad_amount`, `bad_ref`,
 // `bad_counterparty` or `not_allowed`; such a request cannot be proved, not even as a refusal.
-Result<> check_request(const notes::Registry& registry, MemberId sender, const Request& request);
+Result<> check_request(const notes::Registry& registry, MemberId sender,
+                       const LedgerRequest& request);
 // The same, with the record of `request.to`, or null.
 Result<> check_request(const notes::Member& sender, const notes::Member* receiver,
-                       const Request& request);
+                       const LedgerRequest& request);
 
 // What a committed request adds to its sender's balances, and to its receiver's.
 Balances change_for_sender(Operation operation, Amount amount);

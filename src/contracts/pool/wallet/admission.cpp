@@ -183,7 +183,7 @@ Amount Admission::paying(MemberId to) const {
   return queue != queues_.end() ? queue->second.paying() : Amount{};
 }
 
-bool Admission::is_reversed(const Request& request, Ticket ticket) const {
+bool Admission::is_reversed(const LedgerRequest& request, Ticket ticket) const {
   const auto queue = queues_.find(request.to.value());
   return queue != queues_.end() && queue->second.has_later_switch(request.operation, ticket);
 }

@@ -47,7 +47,7 @@ class Admission {
   // The sum of the payments to a member that are in no seal yet.
   Amount paying(MemberId to) const;
   // Whether a stop or resumption after `ticket`, which is in no seal yet, reverses this one.
-  bool is_reversed(const Request& request, wallet::Ticket ticket) const;
+  bool is_reversed(const LedgerRequest& request, wallet::Ticket ticket) const;
 
  private:
   using Stage = LineQueue::Stage;

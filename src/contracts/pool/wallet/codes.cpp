@@ -55,7 +55,7 @@ std::vector<wallet::HistoryLine> lines_of(const Effects& effects) {
   std::vector<wallet::HistoryLine> lines;
   if (effects.opened != Balances{}) lines.push_back({wallet::Opening{}, effects.opened.values()});
   for (const Decision& decision : effects.decisions) {
-    const Request& request = decision.request;
+    const LedgerRequest& request = decision.request;
     const Amount moved = decision.outcome == Outcome::committed ? request.amount : Amount{};
     lines.push_back({to_wallet(decision), change_for_sender(request.operation, moved).values()});
   }

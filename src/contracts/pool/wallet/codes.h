@@ -15,7 +15,7 @@ constexpr wallet::Operation to_wallet(Operation operation) {
 constexpr wallet::Outcome to_wallet(Outcome outcome) {
   return static_cast<wallet::Outcome>(outcome);
 }
-inline wallet::Request to_wallet(const Request& request) {
+inline wallet::Request to_wallet(const LedgerRequest& request) {
   return {to_wallet(request.operation), request.ref, request.amount, request.to, request.round};
 }
 inline wallet::Decision to_wallet(const Decision& decision) {
@@ -32,7 +32,7 @@ constexpr Operation from_wallet(wallet::Operation operation) {
   return static_cast<Operation>(operation);
 }
 constexpr Outcome from_wallet(wallet::Outcome outcome) { return static_cast<Outcome>(outcome); }
-inline Request from_wallet(const wallet::Request& request) {
+inline LedgerRequest from_wallet(const wallet::Request& request) {
   // The wallet gives an acceptance the amount of its payment, for approvers and for history.
   const Operation operation = from_wallet(request.operation);
   const Amount amount = operation == Operation::accept ? Amount{} : request.amount;

@@ -10,6 +10,7 @@ namespace pledger::pool {
 
 using plan::Job;
 using plan::Piece;
+using wallet::Review;
 
 constexpr size_t kMostUnaskedAtOnce = 2'000;
 
@@ -104,7 +105,7 @@ std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& st
     return std::nullopt;
   }
   if (const auto payment = payment_of(state)) return pool::undoing_of(*payment);
-  const Request request = from_wallet(state.request);
+  const LedgerRequest request = from_wallet(state.request);
   if (request.operation == Operation::release) {
     return undoing_of_release(book(), state.position, request.ref);
   }
@@ -124,7 +125,7 @@ void Engine::on_entered(const wallet::RecordView& record) {
 void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
   const auto& [ticket, file, state, ruling] = record->saved;
   records_[ticket] = record;
-  const Request request = from_wallet(state.request);
+  const LedgerRequest request = from_wallet(state.request);
   if (request.operation == Operation::release) releases_.insert(ticket);
   if (is_kept_back || state.is_held || !state.approver.empty()) overtakers_->on_kept_back(ticket);
   const bool was_sent = !ruling && overtakers_->contains(*record);
@@ -239,7 +240,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) con
   // The follower stops at a seal whose keys it cannot read, so it never becomes the head.
   plan.earlier_keys = earlier_keys_of(head.fields, head.registry(), viewing_key_).value();
   draft.build = [state = state_of(head), key = host_->key(), plan = std::move(plan)] {
-    return build(state, key, plan).map([](Built&& built) {
+    return build(state, key, plan).map([](Unproved&& built) {
       return wallet::Built{std::move(built.statement), std::move(built.witness)};
     });
   };
@@ -271,14 +272,13 @@ void Engine::enter_unasked() {
   }
 }
 
-Engine::Review Engine::review(wallet::Draft::Id draft) {
-  const plan::Planner::Review review = planner().review(draft);
-  if (review == plan::Planner::Review::wait) return Review::wait;
-  return review == plan::Planner::Review::send ? review_on_lines(draft) : Review::drop;
+Review Engine::review(wallet::Draft::Id draft) {
+  const Review review = planner().review(draft);
+  return review == Review::send ? review_on_lines(draft) : review;
 }
 
 // Another copy of the wallet, or the other side, may have changed a line unseen.
-Engine::Review Engine::review_on_lines(wallet::Draft::Id draft) {
+Review Engine::review_on_lines(wallet::Draft::Id draft) {
   const auto found = line_checks_.find(draft);
   if (found == line_checks_.end()) return Review::send;
   if (!found->second->is_confirmed) return Review::wait;

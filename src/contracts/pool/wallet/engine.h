@@ -62,7 +62,7 @@ class Engine final : public wallet::Contract {
   }
   std::optional<wallet::Draft> next_or_replace(const wallet::SealView& head,
                                                std::span<const wallet::Draft::Id> young) override;
-  Review review(wallet::Draft::Id draft) override;
+  wallet::Review review(wallet::Draft::Id draft) override;
   void on_dropped(wallet::Draft::Id draft) override;
   std::optional<std::vector<wallet::HistoryLine>> read(
       const wallet::SealView& seal, const wallet::Finding& finding,
@@ -75,7 +75,7 @@ class Engine final : public wallet::Contract {
   void share_reserve();
   bool is_releasing_to(MemberId bank) const;
   void confirm(const plan::Job& job);
-  Review review_on_lines(wallet::Draft::Id draft);
+  wallet::Review review_on_lines(wallet::Draft::Id draft);
   void move_notes(ledger::Position position, const Effects& effects);
   void add_note(const plan::Piece& piece);
   void save_rulings();

@@ -14,7 +14,7 @@ bool claims(Operation operation) {
 }
 
 // A payment beyond the line takes none of it, and a release only what the bank keeps.
-Amount claim_of(const LineBook& book, const Request& request) {
+Amount claim_of(const LineBook& book, const LedgerRequest& request) {
   if (!claims(request.operation)) return {};
   const CreditLine line = book.borrowed_from(*request.to);
   if (request.operation == release) return std::min(request.amount, line.releasable());
@@ -83,7 +83,7 @@ bool LineQueue::has_later_switch(Operation operation, Ticket ticket) const {
 }
 
 LineQueue::Turn LineQueue::turn_of(const LineBook& book, Ticket ticket) const {
-  const Request& request = at(ticket).request;
+  const LedgerRequest& request = at(ticket).request;
   const CreditLine lent = book.lent_to(*request.to);
   const std::optional<Outcome> refusal = refusal_on_line(book, request);
   // Nothing lifts the objection to a payment, and its return must not wait for a file.
@@ -109,7 +109,7 @@ bool LineQueue::follows_in_its_lane(const CreditLine& lent, Ticket ticket) const
 
 // Whether the request's outcome is open until some that are under way have theirs.
 bool LineQueue::depends_on_going(const CreditLine& lent, Ticket ticket) const {
-  const Request& request = at(ticket).request;
+  const LedgerRequest& request = at(ticket).request;
   const auto is_going = [&](Operation other) { return !going(other).tickets.empty(); };
   const Cents with_others = going(request.operation).sum + request.amount.cents;
   if (is_switch(request.operation)) return is_going(stop) || is_going(resume);

@@ -23,7 +23,7 @@ class LineQueue {
     going,        // The planner has it.
   };
   struct Item {
-    Request request;  // For the draw of a draw-and-pay, `to` is the bank.
+    LedgerRequest request;  // For the draw of a draw-and-pay, `to` is the bank.
     wallet::FileId file = 0;
     Stage stage{};
     // For a payment whose draw was let through on the strength of the line. Its place there is

@@ -41,7 +41,7 @@ Result<> check_answer(const LineBook& book, const wallet::Request& request) {
   return fail("bad_amount", request.ref + " is a payment of " + to_string(payment->amount));
 }
 
-std::optional<Outcome> refusal_on_line(const LineBook& book, const Request& request) {
+std::optional<Outcome> refusal_on_line(const LineBook& book, const LedgerRequest& request) {
   const Operation operation = request.operation;
   const MemberId other = request.to.value();
   if (operation == Operation::write_off && request.amount > book.lent_to(other).exposure()) {
@@ -55,7 +55,7 @@ std::optional<Outcome> refusal_on_line(const LineBook& book, const Request& requ
   return is_beyond ? std::optional(Outcome::no_room) : std::nullopt;
 }
 
-Balances reserved_for(const LineBook& book, const Request& request) {
+Balances reserved_for(const LineBook& book, const LedgerRequest& request) {
   if (request.operation == Operation::release) {
     return {.room = std::min(request.amount, book.borrowed_from(request.to.value()).cut)};
   }

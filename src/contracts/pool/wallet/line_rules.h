@@ -21,11 +21,11 @@ constexpr bool must_fit_line(Operation operation) {
   return operation == accept || operation == cut || operation == write_off || operation == draw;
 }
 // The refusal that the request has earned on the line as it stands.
-std::optional<Outcome> refusal_on_line(const LineBook& book, const Request& request);
+std::optional<Outcome> refusal_on_line(const LineBook& book, const LedgerRequest& request);
 
 // The part of the book's reserve that the request may take or, for an acceptance, sets free. A
 // release's part changes with the cut.
-Balances reserved_for(const LineBook& book, const Request& request);
+Balances reserved_for(const LineBook& book, const LedgerRequest& request);
 
 // Up to `most` returns, and the releases of cuts that the bank will keep. `held` covers them all.
 std::vector<wallet::Request> unasked_requests(const LineBook& book, Balances held, size_t most);

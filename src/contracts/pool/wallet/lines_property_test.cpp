@@ -24,7 +24,7 @@ constexpr int kSteps = 250;
 
 struct Sent {
   MemberId from = 0;
-  Request request;
+  LedgerRequest request;
 };
 
 class LinesProperty : public ::testing::TestWithParam<uint64_t> {
@@ -65,7 +65,7 @@ class LinesProperty : public ::testing::TestWithParam<uint64_t> {
 
   void act_altered() {
     const Operation operation = any_of(std::array{Operation::draw, pay, release});
-    Request request{operation, next_ref(), any_amount()};
+    LedgerRequest request{operation, next_ref(), any_amount()};
     if (has_counterparty(operation)) {
       // It tries the edges of what the bank will take.
       const size_t bank = below(3);
@@ -165,7 +165,7 @@ struct Audit {
     if (to < kMill) paid_out[{to, from}] -= payment.request.amount;
   }
 
-  std::map<Place, Request> answers;
+  std::map<Place, LedgerRequest> answers;
   std::map<LineId, Amount> limit{{{kAlder, kMill}, {100'000}}, {{kBirch, kPress}, {50'000}}};
   std::map<LineId, Amount> paid_out;
 };

@@ -9,7 +9,7 @@ namespace {
 using consortium::kMill;
 
 // Every transaction that has this request alone carries the same keys.
-ledger::RequestKey key_of(TestWorld& world, MemberId member, const Request& request) {
+ledger::RequestKey key_of(TestWorld& world, MemberId member, const LedgerRequest& request) {
   return world.ledger.prove(member, world.ledger.plan(member, {{request}}))->statement.keys.front();
 }
 

@@ -83,7 +83,7 @@ struct FollowedWorld {
   }
 
   // Proves a request, as the viewer's own attempt if one is given.
-  ledger::Transaction attempt(notes::MemberId member, const pool::Request& request,
+  ledger::Transaction attempt(notes::MemberId member, const pool::LedgerRequest& request,
                               Viewer* maker = nullptr) {
     const auto built =
         pool::build(ledger.state(), ledger.key(member), ledger.plan(member, {{request}})).value();

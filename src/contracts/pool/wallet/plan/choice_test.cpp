@@ -59,7 +59,7 @@ TEST_F(Choice, AYoungProofGivesWayToOneThatAlsoCarriesAStuckRequest) {
   const Job both = next({first.id}).value();
   EXPECT_EQ(both.replaces, std::vector{first.id});
   EXPECT_EQ(both.items.size(), 2U);
-  EXPECT_EQ(planner.review(first.id), Planner::Review::drop);
+  EXPECT_EQ(planner.review(first.id), Review::drop);
 
   planner.fail(both.id);
   EXPECT_TRUE(next().value().replaces.empty());

@@ -35,7 +35,7 @@ inline Sums sum_of(const Pieces& pieces) {
 // A request that needs an outcome.
 struct Want {
   Ticket ticket = 0;
-  Request request;
+  LedgerRequest request;
   uint64_t lane = 0;  // Its file, or else its clerk.
   bool in_file = false;
   bool is_held = false;           // It awaits approval, and may or may not go ahead.

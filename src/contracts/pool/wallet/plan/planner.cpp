@@ -342,7 +342,7 @@ Job Planner::start(Job job) {
   return job;
 }
 
-Planner::Review Planner::review(JobId id) {
+Review Planner::review(JobId id) {
   judge();
   const auto found = jobs_.find(id);
   if (found == jobs_.end() || is_void(found->second)) {

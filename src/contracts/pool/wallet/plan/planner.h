@@ -10,8 +10,11 @@
 #include "base/loop.h"
 #include "contracts/pool/wallet/plan/choice.h"
 #include "contracts/pool/wallet/plan/gate.h"
+#include "wallet/review.h"
 
 namespace pledger::pool::plan {
+
+using wallet::Review;
 
 // The mean pause between calls of Planner::tidy. Draw each at random, whatever else happens, so
 // that a merge does not show when its notes came.
@@ -19,8 +22,6 @@ inline constexpr Duration kTidyPause = std::chrono::seconds(2);
 
 class Planner {
  public:
-  enum class Review : uint8_t { send, wait, drop };
-
   explicit Planner(size_t most_requests = kMaxRequestsPerTx) : most_requests_(most_requests) {}
 
   // What a seal holds. A job whose transaction it is must be finished first. Any other job that

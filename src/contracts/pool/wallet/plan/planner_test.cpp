@@ -129,10 +129,10 @@ TEST(Planner, ADrawWaitsForTheRowsThatWouldLiveOffItAfterAFreeze) {
   planner.enter({.ticket = 3, .request = {draw, "C", {100}}, .in_file = true});
   const Job first = planner.next(*registry, 8).value();
   const Job second = planner.next(*registry, 8).value();
-  EXPECT_EQ(planner.review(first.id), Planner::Review::send);
-  EXPECT_EQ(planner.review(second.id), Planner::Review::wait);
+  EXPECT_EQ(planner.review(first.id), Review::send);
+  EXPECT_EQ(planner.review(second.id), Review::wait);
   for (const Job::Item& item : first.items) planner.settle(item.ticket);
-  EXPECT_EQ(planner.review(second.id), Planner::Review::send);
+  EXPECT_EQ(planner.review(second.id), Review::send);
 }
 
 TEST(Planner, AColleagueGoesAheadOfAFlood) {

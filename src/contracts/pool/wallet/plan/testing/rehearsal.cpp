@@ -196,9 +196,9 @@ void Rehearsal::confirm(JobId id) {
 }
 
 void Rehearsal::review(const Job& job) {
-  const Planner::Review review = planner_.review(job.id);
-  if (review == Planner::Review::wait) in_review_.push_back(job);
-  if (review != Planner::Review::send) return;
+  const Review review = planner_.review(job.id);
+  if (review == Review::wait) in_review_.push_back(job);
+  if (review != Review::send) return;
   ++machine_.sent;
   loop_.after(settings_.commit, [this, job, life = life_] {
     --machine_.sent;
@@ -257,7 +257,7 @@ Balances Rehearsal::check(const Job& job) const {
   Batch batch(*settings_.registry);
   for (const auto& [ticket, outcome] : job.items) {
     const auto& [want, done, entered_at, since] = pending_.at(ticket);
-    const Request& request = want.request;
+    const LedgerRequest& request = want.request;
     const auto lacks = [&](const Balances& balances) {
       return shortfall(balances, request.operation, request.amount).has_value();
     };
