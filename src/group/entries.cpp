@@ -8,7 +8,7 @@ namespace pledger::group {
 namespace {
 
 constexpr uint8_t kVersion = 1;
-constexpr size_t kPieceBytes = 128 << 10;
+constexpr size_t kFragmentBytes = 128 << 10;
 constexpr uint64_t kNonce = 0;  // The salt gives each message a key of its own.
 
 using Salt = Digest<struct SaltTag>;
@@ -18,7 +18,7 @@ struct Encrypted {
   Bytes ciphertext;
 };
 
-struct Piece {
+struct Fragment {
   bool is_last = false;
   Bytes bytes;
 };
@@ -69,8 +69,8 @@ Commands to_commands(const crypto::Key& key, const wallet::WriteBatch& batch,
   const Bytes encrypted = encrypt(key, encode(writes));
   Commands commands;
   for (ByteView rest = encrypted; !rest.empty();) {
-    const size_t size = std::min(rest.size(), kPieceBytes);
-    commands.push_back(encode(Piece{size == rest.size(), to_bytes(rest.first(size))}));
+    const size_t size = std::min(rest.size(), kFragmentBytes);
+    commands.push_back(encode(Fragment{size == rest.size(), to_bytes(rest.first(size))}));
     rest = rest.subspan(size);
   }
   return commands;
@@ -79,15 +79,15 @@ Commands to_commands(const crypto::Key& key, const wallet::WriteBatch& batch,
 std::optional<Step> StepAssembler::add(order::Point point, const order::Payload& payload) {
   const auto* command = std::get_if<order::Command>(&payload);
   if (command == nullptr) {
-    // A batch's pieces are proposed together, so only a new leader's first entry cuts one short.
+    // A batch's fragments are proposed together, so only a new leader's first entry cuts one short.
     PLEDGER_CHECK(unfinished_.empty() || std::holds_alternative<order::Noop>(payload));
     unfinished_.clear();
     return Step{point};
   }
-  const auto piece = decode<Piece>(command->bytes);
-  PLEDGER_CHECK(piece.has_value());
-  unfinished_.insert(unfinished_.end(), piece->bytes.begin(), piece->bytes.end());
-  if (!piece->is_last) return std::nullopt;
+  const auto fragment = decode<Fragment>(command->bytes);
+  PLEDGER_CHECK(fragment.has_value());
+  unfinished_.insert(unfinished_.end(), fragment->bytes.begin(), fragment->bytes.end());
+  if (!fragment->is_last) return std::nullopt;
   return Step{point, std::exchange(unfinished_, {})};
 }
 

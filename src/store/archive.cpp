@@ -176,13 +176,13 @@ Result<Archive::Unsynced> Archive::append(SealNumber number, const SealFiles& fi
     PLEDGER_TRY(start_segment(number));
   }
   SealSlot slot{.offset = tail_bytes_};
-  std::array<ByteView, ledger::kParts.size()> pieces;
+  std::array<ByteView, ledger::kParts.size()> portions;
   for (size_t part = 0; part < files.size(); ++part) {
-    pieces[part] = files[part];
+    portions[part] = files[part];
     slot.sizes[part] = files[part].size();
     slot.checksums[part] = checksum_of(files[part]);
   }
-  PLEDGER_TRY(tail_->write_bulk(tail_bytes_, pieces));
+  PLEDGER_TRY(tail_->write_bulk(tail_bytes_, portions));
   tail_bytes_ += ledger::size_of(files);
   return Unsynced{{tail_segment_, slot}, tail_};
 }

@@ -27,10 +27,10 @@ class File {
   virtual Result<> write(uint64_t offset, ByteView bytes) = 0;
   // The same, for many bytes that will not be read soon. They reach the disk a little at a time,
   // so that no sync of another file meets a backlog. Not while another call on this file runs.
-  virtual Result<> write_bulk(uint64_t offset, std::span<const ByteView> pieces) {
-    for (const ByteView piece : pieces) {
-      PLEDGER_TRY(write(offset, piece));
-      offset += piece.size();
+  virtual Result<> write_bulk(uint64_t offset, std::span<const ByteView> portions) {
+    for (const ByteView portion : portions) {
+      PLEDGER_TRY(write(offset, portion));
+      offset += portion.size();
     }
     return {};
   }

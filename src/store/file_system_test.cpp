@@ -51,8 +51,8 @@ TEST(FileSystem, BulkWritesOfAnySizeAndPlaceReadBack) {
     Bytes bytes(size);
     std::ranges::generate(bytes, std::ref(random));
     const size_t cut = random() % (size + 1);
-    const std::array pieces{ByteView(bytes).first(cut), ByteView(), ByteView(bytes).subspan(cut)};
-    ASSERT_TRUE(file->write_bulk(expected.size(), pieces));
+    const std::array portions{ByteView(bytes).first(cut), ByteView(), ByteView(bytes).subspan(cut)};
+    ASSERT_TRUE(file->write_bulk(expected.size(), portions));
     expected.insert(expected.end(), bytes.begin(), bytes.end());
     ASSERT_TRUE(read_whole(*disk, "bulk") == expected) << size;
   }

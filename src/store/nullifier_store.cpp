@@ -100,15 +100,15 @@ void NullifierStore::read_ahead(std::span<const ledger::Nullifier> nullifiers) c
   }
 }
 
-Result<Bytes> NullifierStore::export_piece(uint32_t index, uint32_t count, ledger::Position end) {
-  const auto range = range_of_piece(index, count);
+Result<Bytes> NullifierStore::export_portion(uint32_t index, uint32_t count, ledger::Position end) {
+  const auto range = range_of_portion(index, count);
   PLEDGER_TRY(range);
   for (;;) {
     const std::shared_ptr<const RunTree> tree = shared_tree();
-    auto piece = read_piece(disk_, hashes_.key(), tree->runs(), *range, end);
-    if (piece) return piece;
+    auto portion = read_portion(disk_, hashes_.key(), tree->runs(), *range, end);
+    if (portion) return portion;
     // A merge may have removed a run meanwhile, which is no damage.
-    if (tree == shared_tree()) return fail(note_failure(piece.error()));
+    if (tree == shared_tree()) return fail(note_failure(portion.error()));
   }
 }
 

@@ -46,7 +46,7 @@ class NullifierStore final : public ledger::SpentSet {
   // Starts the reads that `find` will need for these, and does not wait for them.
   void read_ahead(std::span<const ledger::Nullifier> nullifiers) const;
   // For NullifierImport: the saved entries from before position `end`, in one of `count` parts.
-  Result<Bytes> export_piece(uint32_t index, uint32_t count, ledger::Position end);
+  Result<Bytes> export_portion(uint32_t index, uint32_t count, ledger::Position end);
 
   size_t added_since_freeze() const { return added_; }
   bool has_frozen() const { return has_frozen_; }

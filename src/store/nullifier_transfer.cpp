@@ -10,7 +10,7 @@ namespace {
 constexpr uint8_t kMaxDepth = 15;
 constexpr size_t kUsualEntryBytes = 26;
 
-struct Piece {
+struct Portion {
   HashKey key;
   Bytes packed;
 };
@@ -22,24 +22,24 @@ uint8_t depth_for(uint64_t entries, size_t most) {
   return depth;
 }
 
-tl::unexpected<Error> bad_pieces() { return damaged("the copy of the nullifier set"); }
+tl::unexpected<Error> bad_portions() { return damaged("the copy of the nullifier set"); }
 
 }  // namespace
 
-uint32_t nullifier_piece_count(uint64_t entries, size_t piece_bytes) {
-  return uint32_t{1} << (2 * depth_for(entries, piece_bytes / kUsualEntryBytes));
+uint32_t nullifier_portion_count(uint64_t entries, size_t portion_bytes) {
+  return uint32_t{1} << (2 * depth_for(entries, portion_bytes / kUsualEntryBytes));
 }
 
-Result<HashRange> range_of_piece(uint32_t index, uint32_t count) {
+Result<HashRange> range_of_portion(uint32_t index, uint32_t count) {
   if (index >= count || !std::has_single_bit(count) || std::countr_zero(count) % 2 != 0) {
-    return fail("malformed", "there is no such piece of the nullifier set");
+    return fail("malformed", "there is no such portion of the nullifier set");
   }
   return HashRange{static_cast<uint8_t>(std::countr_zero(count) / 2), index};
 }
 
-Result<Bytes> read_piece(FileSystem& disk, const HashKey& key, const RunTree::Runs& runs,
-                         HashRange range, ledger::Position end) {
-  Piece piece{key};
+Result<Bytes> read_portion(FileSystem& disk, const HashKey& key, const RunTree::Runs& runs,
+                           HashRange range, ledger::Position end) {
+  Portion portion{key};
   for (const auto& run : runs) {
     if (!run->label().range.overlaps(range)) continue;
     const auto packed = run->read_entries(disk, range);
@@ -49,41 +49,42 @@ Result<Bytes> read_piece(FileSystem& disk, const HashKey& key, const RunTree::Ru
     for (const PackedEntry& entry : entries) {
       if (!range.holds(entry.hash) || entry.spend().position >= end) continue;
       const ByteView bytes = entry.bytes();
-      piece.packed.insert(piece.packed.end(), bytes.begin(), bytes.end());
+      portion.packed.insert(portion.packed.end(), bytes.begin(), bytes.end());
     }
   }
-  return encode(piece);
+  return encode(portion);
 }
 
 NullifierImport::NullifierImport(FileSystem& disk, const ledger::SpentHash& expected,
-                                 uint32_t piece_count, const NullifierSizes& sizes)
+                                 uint32_t portion_count, const NullifierSizes& sizes)
     : disk_(&disk),
       expected_(expected),
-      piece_count_(piece_count),
+      portion_count_(portion_count),
       filter_room_bytes_(sizes.filter_budget_bytes),
       range_{std::min(depth_for(expected.count, sizes.most_run_entries()),
-                      range_of_piece(0, piece_count)->depth)} {}
+                      range_of_portion(0, portion_count)->depth)} {}
 
 Result<NullifierImport> NullifierImport::begin(FileSystem& disk, const ledger::SpentHash& expected,
-                                               uint32_t piece_count, const NullifierSizes& sizes) {
-  PLEDGER_TRY(range_of_piece(0, piece_count));
+                                               uint32_t portion_count,
+                                               const NullifierSizes& sizes) {
+  PLEDGER_TRY(range_of_portion(0, portion_count));
   // The checkpoint goes first, and for good, since the new runs reuse the names that it lists.
   PLEDGER_TRY(remove_all(disk, kCheckpointName));
   PLEDGER_TRY(remove_all(disk, kRunPrefix));
-  return NullifierImport(disk, expected, piece_count, sizes);
+  return NullifierImport(disk, expected, portion_count, sizes);
 }
 
 Result<> NullifierImport::add(ByteView bytes) {
-  const auto range = range_of_piece(next_piece_, piece_count_);
-  auto piece = decode<Piece>(bytes);
-  if (!range || !piece || !is_whole_entries(piece->packed)) return bad_pieces();
-  if (next_piece_++ == 0) checkpoint_.key = piece->key;
+  const auto range = range_of_portion(next_portion_, portion_count_);
+  auto portion = decode<Portion>(bytes);
+  if (!range || !portion || !is_whole_entries(portion->packed)) return bad_portions();
+  if (next_portion_++ == 0) checkpoint_.key = portion->key;
 
   const size_t known = entries_.size();
-  unpack_into(entries_, checkpoint_.key, packed_.emplace_back(std::move(piece->packed)));
+  unpack_into(entries_, checkpoint_.key, packed_.emplace_back(std::move(portion->packed)));
   for (const PackedEntry& entry : std::span(entries_).subspan(known)) {
     // The set's hash does not cover where an entry is placed, and a misplaced one is never found.
-    if (!range->holds(entry.hash)) return bad_pieces();
+    if (!range->holds(entry.hash)) return bad_portions();
     received_.add(entry.nullifier(), entry.spend());
   }
   return range->last() == range_.last() ? write_run() : Result<>{};
@@ -105,7 +106,7 @@ Result<> NullifierImport::write_run() {
 }
 
 Result<> NullifierImport::finish(Bytes state) {
-  if (next_piece_ != piece_count_ || received_ != expected_) return bad_pieces();
+  if (next_portion_ != portion_count_ || received_ != expected_) return bad_portions();
   checkpoint_.state = std::move(state);
   return checkpoint_.save(*disk_);
 }

@@ -1,7 +1,7 @@
-// Copies the nullifier set from one validator to another, in pieces by hash.
+// Copies the nullifier set from one validator to another, in portions by hash.
 //
-// The receiver adopts the sender's placement key. Pieces then arrive in the order in which they are
-// stored, so each entry is written once however large the set is.
+// The receiver adopts the sender's placement key. Portions then arrive in the order in which they
+// are stored, so each entry is written once however large the set is.
 #pragma once
 
 #include "store/nullifier_checkpoint.h"
@@ -9,13 +9,13 @@
 
 namespace pledger::store {
 
-// Into how many pieces of at most about `piece_bytes` a set is cut. It is a power of four.
-uint32_t nullifier_piece_count(uint64_t entries, size_t piece_bytes);
-Result<HashRange> range_of_piece(uint32_t index, uint32_t count);
+// Into how many portions of at most about `portion_bytes` a set is cut. It is a power of four.
+uint32_t nullifier_portion_count(uint64_t entries, size_t portion_bytes);
+Result<HashRange> range_of_portion(uint32_t index, uint32_t count);
 
 // The entries of `runs` that are in `range` and from before position `end`.
-Result<Bytes> read_piece(FileSystem& disk, const HashKey& key, const RunTree::Runs& runs,
-                         HashRange range, ledger::Position end);
+Result<Bytes> read_portion(FileSystem& disk, const HashKey& key, const RunTree::Runs& runs,
+                           HashRange range, ledger::Position end);
 
 // No NullifierStore may be open on the disk meanwhile. Until `finish` succeeds, one that opens
 // there is empty. After any error, begin again.
@@ -23,23 +23,23 @@ class NullifierImport {
  public:
   // Erases the disk's set.
   static Result<NullifierImport> begin(FileSystem& disk, const ledger::SpentHash& expected,
-                                       uint32_t piece_count, const NullifierSizes& sizes = {});
+                                       uint32_t portion_count, const NullifierSizes& sizes = {});
 
-  // Takes the pieces of one sender in order. Fails with kDamaged on any other bytes.
-  Result<> add(ByteView piece);
-  // Fails with kDamaged unless the pieces were exactly the expected set.
+  // Takes the portions of one sender in order. Fails with kDamaged on any other bytes.
+  Result<> add(ByteView portion);
+  // Fails with kDamaged unless the portions were exactly the expected set.
   Result<> finish(Bytes state);
 
  private:
-  NullifierImport(FileSystem& disk, const ledger::SpentHash& expected, uint32_t piece_count,
+  NullifierImport(FileSystem& disk, const ledger::SpentHash& expected, uint32_t portion_count,
                   const NullifierSizes& sizes);
   Result<> write_run();
 
   FileSystem* disk_;
   ledger::SpentHash expected_;
   ledger::SpentHash received_;
-  uint32_t piece_count_;
-  uint32_t next_piece_ = 0;
+  uint32_t portion_count_;
+  uint32_t next_portion_ = 0;
   size_t filter_room_bytes_;
   HashRange range_;  // Of the run that is being gathered.
   std::vector<Bytes> packed_;

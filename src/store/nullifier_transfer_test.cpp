@@ -18,13 +18,13 @@ class NullifierTransfer : public ::testing::Test {
     }
   }
 
-  Bytes piece(uint32_t index, uint64_t entries = kCopied) {
-    return source->export_piece(index, count, sample::entry(entries).spend.position).value();
+  Bytes portion(uint32_t index, uint64_t entries = kCopied) {
+    return source->export_portion(index, count, sample::entry(entries).spend.position).value();
   }
 
-  Result<> import(const std::function<Bytes(uint32_t)>& piece_at) {
+  Result<> import(const std::function<Bytes(uint32_t)>& portion_at) {
     auto copy = NullifierImport::begin(target, expected, count, kSizes).value();
-    for (uint32_t index = 0; index < count; ++index) PLEDGER_TRY(copy.add(piece_at(index)));
+    for (uint32_t index = 0; index < count; ++index) PLEDGER_TRY(copy.add(portion_at(index)));
     return copy.finish(encode(kCopied));
   }
 
@@ -32,7 +32,7 @@ class NullifierTransfer : public ::testing::Test {
   MemoryFileSystem target;
   std::unique_ptr<NullifierStore> source = NullifierStore::open(disk, kSizes).value();
   ledger::SpentHash expected;
-  uint32_t count = nullifier_piece_count(kCopied, 1000);
+  uint32_t count = nullifier_portion_count(kCopied, 1000);
 };
 
 TEST_F(NullifierTransfer, ACopyIsExactWhileItsSourceGrowsAndMerges) {
@@ -40,7 +40,7 @@ TEST_F(NullifierTransfer, ACopyIsExactWhileItsSourceGrowsAndMerges) {
   ASSERT_TRUE(import([&](uint32_t index) {
     sample::fill(*source, held, held + 20, 20);
     held += 20;
-    return piece(index);
+    return portion(index);
   }));
   target.cut_power(1);
   const auto copy = NullifierStore::open(target, kSizes).value();
@@ -52,12 +52,12 @@ TEST_F(NullifierTransfer, ACopyIsExactWhileItsSourceGrowsAndMerges) {
 }
 
 TEST_F(NullifierTransfer, ACopyThatLacksOrAltersOneEntryIsNotKept) {
-  EXPECT_EQ(import([&](uint32_t index) { return piece(index, kCopied - 1); }).error().code,
+  EXPECT_EQ(import([&](uint32_t index) { return portion(index, kCopied - 1); }).error().code,
             kDamaged);
-  EXPECT_EQ(import([&](uint32_t index) { return piece(index ^ 1); }).error().code, kDamaged);
+  EXPECT_EQ(import([&](uint32_t index) { return portion(index ^ 1); }).error().code, kDamaged);
   for (size_t back = 1; back < 60; back += 3) {
     const auto altered = [&](uint32_t index) {
-      Bytes bytes = piece(index);
+      Bytes bytes = portion(index);
       if (index == 7) bytes[bytes.size() - back] ^= 1;
       return bytes;
     };

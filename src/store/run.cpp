@@ -34,9 +34,9 @@ std::span<uint8_t> memory_of(std::span<FilterBlock> blocks) {
   return {reinterpret_cast<uint8_t*>(blocks.data()), blocks.size_bytes()};
 }
 
-Result<> write_gently(File& file, std::initializer_list<ByteView> pieces) {
+Result<> write_gently(File& file, std::initializer_list<ByteView> portions) {
   uint64_t offset = 0;
-  for (ByteView rest : pieces) {
+  for (ByteView rest : portions) {
     while (!rest.empty()) {
       const ByteView part =
           rest.first(std::min(rest.size(), kBytesPerSync - offset % kBytesPerSync));

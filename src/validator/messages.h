@@ -103,8 +103,8 @@ struct FormatReport {
 };
 
 // Part of an encoded Message.
-struct Piece {
-  uint64_t message = 0;  // The same in all its pieces.
+struct Fragment {
+  uint64_t message = 0;  // The same in all its fragments.
   uint64_t total = 0;
   uint64_t offset = 0;
   Bytes bytes;
@@ -112,10 +112,10 @@ struct Piece {
 
 using Message =
     std::variant<order::Message, CheckRequest, CheckReply, BodyCopy, BodiesWanted, Proposal,
-                 SealsWanted, SealCopies, SealClaim, Piece, Mark, MarkWanted, CheckDeclined, Ping,
-                 Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted, SegmentCopies,
-                 BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted, SpentCopy,
-                 SetNews, ChangeReport, FormatReport>;
+                 SealsWanted, SealCopies, SealClaim, Fragment, Mark, MarkWanted, CheckDeclined,
+                 Ping, Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted,
+                 SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
+                 SpentCopy, SetNews, ChangeReport, FormatReport>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

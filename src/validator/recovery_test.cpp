@@ -124,13 +124,13 @@ TEST(Recovery, ATransferOverASlowLinkOutlastsARestartAndAChangeOfLeader) {
   story.cluster.kill(joiner);
   story.cluster.disk(joiner) = {};
   ASSERT_TRUE(story.fill_seals(writer, 20));
-  // As on a connection, a short last piece does not overtake the long one before it.
-  std::map<ValidatorId, Instant> last_piece_at;
+  // As on a connection, a short last fragment does not overtake the long one before it.
+  std::map<ValidatorId, Instant> last_fragment_at;
   story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) -> Duration {
     const Duration delay = to == joiner ? 1ms + bytes.size() * 300us : 1ms;
-    if (!is_a<Piece>(bytes)) return delay;
-    last_piece_at[from] = std::max(last_piece_at[from], story.loop.now() + delay);
-    return last_piece_at[from] - story.loop.now();
+    if (!is_a<Fragment>(bytes)) return delay;
+    last_fragment_at[from] = std::max(last_fragment_at[from], story.loop.now() + delay);
+    return last_fragment_at[from] - story.loop.now();
   });
   story.cluster.start(joiner);
   ASSERT_TRUE(story.loop.run_until([&] { return story.status(joiner).seal > 1; }, 10s));
@@ -147,24 +147,24 @@ TEST(Recovery, ATransferOverASlowLinkOutlastsARestartAndAChangeOfLeader) {
   EXPECT_EQ(whole_feed(story, joiner), whole_feed(story, writer));
 }
 
-TEST(Recovery, LongSealsTravelInPiecesAndALostPieceCostsOnlyItsRun) {
+TEST(Recovery, LongSealsTravelInFragmentsAndALostFragmentCostsOnlyItsRun) {
   Policy policy = tiny_policy();
-  policy.piece_bytes = 500;
+  policy.fragment_bytes = 500;
   Story story(3, 2, policy);
   const ValidatorId joiner = story.follower();
   story.cluster.kill(joiner);
   ASSERT_TRUE(story.fill_seals(story.leader(), 10));
-  size_t pieces = 0;
+  size_t fragments = 0;
   story.cluster.set_network([&](ValidatorId, ValidatorId, ByteView bytes) {
-    EXPECT_TRUE(!is_a<SealCopies>(bytes) || bytes.size() <= policy.piece_bytes);
-    if (is_a<Piece>(bytes)) ++pieces;
-    const bool is_lost = is_a<Piece>(bytes) && (pieces == 2 || pieces == 12);
+    EXPECT_TRUE(!is_a<SealCopies>(bytes) || bytes.size() <= policy.fragment_bytes);
+    if (is_a<Fragment>(bytes)) ++fragments;
+    const bool is_lost = is_a<Fragment>(bytes) && (fragments == 2 || fragments == 12);
     return is_lost ? std::nullopt : std::optional(1ms);
   });
   story.cluster.start(joiner);
 
   ASSERT_TRUE(story.settle());
-  EXPECT_GT(pieces, 30);
+  EXPECT_GT(fragments, 30);
   EXPECT_EQ(whole_feed(story, joiner), whole_feed(story, story.leader()));
 }
 

@@ -74,9 +74,9 @@ Replica::Replica(Context& context, Storage storage, Feed& feed, ShardServer& sha
                  {.is_ready = std::bind_front(&Replica::is_current, this),
                   .record_due = std::bind_front(&Sealing::record_is_due, &sealing_),
                   .seal_damaged = std::bind_front(&SealRepair::report, &repair_)}),
-      piece_sender_(context),
-      seal_server_(context, old_seals_.reader(), piece_sender_),
-      snapshot_server_(context, storage.ledger, piece_sender_),
+      fragment_sender_(context),
+      seal_server_(context, old_seals_.reader(), fragment_sender_),
+      snapshot_server_(context, storage.ledger, fragment_sender_),
       joiner_(context),
       repair_(context, storage.archive(), std::bind_front(&Replica::repaired, this)),
       agreement_(context, replay_, old_seals_.reader(), std::bind_front(&Replica::fault, this)),
@@ -143,16 +143,16 @@ void Replica::receive(ValidatorId from, Message message) {
           [](const SegmentsWanted&) {},
           [](const SnapshotCopy&) {},
           [](const SpentCopy&) {},
-          [&](const Piece& piece) { join(from, piece); },
+          [&](const Fragment& fragment) { join(from, fragment); },
           [&](const Mark& mark) { cross_check_.receive(from, mark); },
           [&](const MarkWanted& wanted) { cross_check_.receive(from, wanted); },
       },
       message);
 }
 
-void Replica::join(ValidatorId from, const Piece& piece) {
+void Replica::join(ValidatorId from, const Fragment& fragment) {
   catch_up_.hearing_from(from);
-  if (auto whole = joiner_.add(from, piece)) receive(from, std::move(*whole));
+  if (auto whole = joiner_.add(from, fragment)) receive(from, std::move(*whole));
 }
 
 // A snapshot would fill the leader's link, which every commit crosses.

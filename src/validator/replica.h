@@ -58,7 +58,7 @@ class Replica {
   bool is_current() const;
   bool is_ready() const;
   bool wants_bodies() const;
-  void join(ValidatorId from, const Piece& piece);
+  void join(ValidatorId from, const Fragment& fragment);
   void serve_seals(ValidatorId from, const SealsWanted& wanted);
   void take_seals(ValidatorId from, SealCopies copies);
   bool awaits_seal(ledger::SealNumber number) const;
@@ -108,10 +108,10 @@ class Replica {
   Precheck precheck_;
   Upkeep upkeep_;
   OldSeals old_seals_;
-  PieceSender piece_sender_;
+  FragmentSender fragment_sender_;
   SealServer seal_server_;
   SnapshotServer snapshot_server_;
-  PieceJoiner joiner_;
+  FragmentJoiner joiner_;
   SealRepair repair_;
   Agreement agreement_;
   Reconfiguration reconfiguration_;

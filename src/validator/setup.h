@@ -21,7 +21,7 @@ struct HistoryPolicy {
   uint64_t rebuild_bytes_per_s = 64 << 20;  // Of peers' shards.
   uint64_t scrub_bytes_per_s = 8 << 20;     // Of shards, and as much again of whole seals.
   uint64_t spent_bytes_per_s = 128 << 20;   // Of a snapshot's nullifiers.
-  size_t spent_piece_bytes = 256 << 10;
+  size_t spent_portion_bytes = 256 << 10;
 };
 
 // Local policy. Tests lower the sizes, to reach every path with a few seals.
@@ -30,8 +30,8 @@ struct Policy {
   store::Sizes sizes;
   HistoryPolicy history;
   uint64_t log_segment_bytes = 16 << 20;
-  size_t seals_in_log = 12;       // A follower that lags by more must fetch seals.
-  size_t piece_bytes = 48 << 10;  // Of seals on their way to a peer.
+  size_t seals_in_log = 12;          // A follower that lags by more must fetch seals.
+  size_t fragment_bytes = 48 << 10;  // Of seals on their way to a peer.
   // So many bytes of bodies close a seal even if nothing in them committed.
   size_t max_unsealed_bytes = 32 << 20;
   uint64_t disk_reserve_bytes = 0;

@@ -15,7 +15,7 @@ validator::Policy draw_policy(Dice& dice, size_t validators) {
     policy.history.sizes = {.whole_bytes = dice.any_of({0U, 10'000U, 60'000U}),
                             .segment_bytes = dice.any_of({5'000U, 30'000U}),
                             .block_bytes = dice.any_of({64U, 4096U})};
-    policy.history.spent_piece_bytes = dice.any_of({500, 100'000});
+    policy.history.spent_portion_bytes = dice.any_of({500, 100'000});
   }
   if (dice.one_in(8)) return policy;
   policy.seals_in_log = dice.any_of({1, 2, 4, 12});

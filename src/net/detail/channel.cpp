@@ -28,7 +28,7 @@ void clear_and_trim(Bytes& buffer, size_t most_kept) {
 
 }  // namespace
 
-ByteView Channel::Piece::next() const {
+ByteView Channel::Outgoing::next() const {
   if (taken < head.size()) return as_bytes(head).subspan(taken);
   return body.subspan(taken - head.size());
 }
@@ -185,12 +185,12 @@ ByteView Channel::gather_queue() {
   Bytes& plain = scratch().plain;
   plain.clear();
   while (!queue_.empty() && plain.size() < kMostBytesPerCall) {
-    Piece& piece = queue_.front();
-    ByteView next = piece.next();
+    Outgoing& outgoing = queue_.front();
+    ByteView next = outgoing.next();
     next = next.first(std::min(next.size(), kMostBytesPerCall - plain.size()));
     plain.insert(plain.end(), next.begin(), next.end());
-    piece.taken += next.size();
-    if (piece.next().empty()) queue_.pop_front();
+    outgoing.taken += next.size();
+    if (outgoing.next().empty()) queue_.pop_front();
   }
   queued_bytes_ -= plain.size();
   return plain;

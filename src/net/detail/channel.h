@@ -64,7 +64,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   virtual void on_closed(const Error& reason) = 0;
 
  private:
-  struct Piece {
+  struct Outgoing {
     std::string head;
     SharedBytes owner;
     ByteView body;
@@ -94,7 +94,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   Bytes unused_;
   uint64_t received_bytes_ = 0;
 
-  std::deque<Piece> queue_;
+  std::deque<Outgoing> queue_;
   size_t queued_bytes_ = 0;
   bool flush_posted_ = false;
   bool writing_ = false;

@@ -53,11 +53,11 @@ struct SnapshotCopy {
   ledger::Snapshot snapshot;
 };
 
-// Asks for one of `pieces` pieces of the nullifiers that were spent before position `end`.
+// Asks for one of `portions` portions of the nullifiers that were spent before position `end`.
 struct SpentWanted {
   ledger::Position end = 0;
-  uint32_t pieces = 0;
-  uint32_t piece = 0;
+  uint32_t portions = 0;
+  uint32_t portion = 0;
 };
 
 struct SpentCopy {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "validator/history/seal_reader.h"
-#include "validator/repair/pieces.h"
+#include "validator/repair/fragments.h"
 
 namespace pledger::validator {
 
@@ -12,7 +12,7 @@ inline constexpr size_t kMaxSealsInRun = 256;
 // Gives peers seals, whole or rebuilt from shards.
 class SealServer {
  public:
-  SealServer(Context& context, ReadSeals read, PieceSender& sender)
+  SealServer(Context& context, ReadSeals read, FragmentSender& sender)
       : context_(context), read_(std::move(read)), sender_(sender) {}
 
   // `reply` says what this validator has. The seals are put into it.
@@ -23,7 +23,7 @@ class SealServer {
 
   Context& context_;
   ReadSeals read_;
-  PieceSender& sender_;
+  FragmentSender& sender_;
   size_t reading_ = 0;
   Lifetime lifetime_;
 };

@@ -23,10 +23,10 @@ SnapshotFetch::SnapshotFetch(Context& context, ValidatorId peer, Callback<Result
 }
 
 void SnapshotFetch::receive(ValidatorId from, Message message) {
-  if (const auto* piece = std::get_if<Piece>(&message)) {
+  if (const auto* fragment = std::get_if<Fragment>(&message)) {
     progressed_at_ = context_.now();
     if (seals_) seals_->catch_up().hearing_from(from);
-    if (auto whole = joiner_.add(from, *piece)) receive(from, std::move(*whole));
+    if (auto whole = joiner_.add(from, *fragment)) receive(from, std::move(*whole));
   } else if (const auto* copy = std::get_if<SnapshotCopy>(&message)) {
     if (from == peer_ && !seals_) start(copy->snapshot);
   } else if (auto* copies = std::get_if<SealCopies>(&message)) {

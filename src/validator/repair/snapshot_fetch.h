@@ -1,6 +1,6 @@
 #pragma once
 
-#include "validator/repair/pieces.h"
+#include "validator/repair/fragments.h"
 #include "validator/repair/snapshot_seals.h"
 #include "validator/repair/spent_fetch.h"
 
@@ -28,7 +28,7 @@ class SnapshotFetch {
   const Instant started_at_;
   Instant progressed_at_;
   Instant ask_at_;
-  PieceJoiner joiner_;
+  FragmentJoiner joiner_;
   Bytes state_;  // For the checkpoint file.
   bool finishing_ = false;
   std::optional<SnapshotSeals> seals_;

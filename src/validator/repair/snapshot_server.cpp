@@ -33,7 +33,7 @@ void SnapshotServer::serve(ValidatorId from, const SnapshotWanted&) {
         return stored->snapshot().map(
             [](ledger::Snapshot snapshot) { return SnapshotCopy{std::move(snapshot)}; });
       },
-      std::bind_front(&PieceSender::send, &sender_, from));
+      std::bind_front(&FragmentSender::send, &sender_, from));
 }
 
 // The receiver paces these, by asking for a few at a time.
@@ -42,7 +42,7 @@ void SnapshotServer::serve(ValidatorId from, const SpentWanted& wanted) {
       from,
       [stored = stored_, wanted] {
         return stored->nullifiers()
-            .export_piece(wanted.piece, wanted.pieces, wanted.end)
+            .export_portion(wanted.portion, wanted.portions, wanted.end)
             .map([&](Bytes entries) { return SpentCopy{wanted, std::move(entries)}; });
       },
       std::bind_front(&Transport::send, &context_.transport, from));

@@ -1,13 +1,14 @@
 #pragma once
 
-#include "validator/repair/pieces.h"
+#include "validator/repair/fragments.h"
 
 namespace pledger::validator {
 
-// Gives a peer this validator's snapshot, and then its nullifiers piece by piece.
+// Gives a peer this validator's snapshot, and then its nullifiers portion by portion.
 class SnapshotServer {
  public:
-  SnapshotServer(Context& context, std::shared_ptr<store::StoredLedger> stored, PieceSender& sender)
+  SnapshotServer(Context& context, std::shared_ptr<store::StoredLedger> stored,
+                 FragmentSender& sender)
       : context_(context), stored_(std::move(stored)), sender_(sender) {}
 
   void serve(ValidatorId from, const SnapshotWanted& wanted);
@@ -19,7 +20,7 @@ class SnapshotServer {
 
   Context& context_;
   std::shared_ptr<store::StoredLedger> stored_;
-  PieceSender& sender_;
+  FragmentSender& sender_;
   size_t reading_ = 0;
   Lifetime lifetime_;
 };

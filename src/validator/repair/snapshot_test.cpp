@@ -79,9 +79,9 @@ TEST(Snapshot, APeerThatDiesMidwayIsReplaced) {
   CodedStory story;
   ASSERT_TRUE(story.grow_old());
   std::optional<ValidatorId> sender;
-  size_t pieces = 0;
+  size_t portions = 0;
   story.cluster.set_network([&](ValidatorId from, ValidatorId, ByteView bytes) {
-    if (is_a<SpentCopy>(bytes) && ++pieces == 3) sender = from;
+    if (is_a<SpentCopy>(bytes) && ++portions == 3) sender = from;
     return from == sender ? std::nullopt : std::optional(1ms);
   });
   const ValidatorId blank = story.follower();

@@ -4,7 +4,7 @@ namespace pledger::validator {
 namespace {
 
 constexpr size_t kMaxAskedBytes = 2 << 20;
-constexpr size_t kMaxAskedPieces = 32;
+constexpr size_t kMaxAskedPortions = 32;
 // Enough that the network goes on while a run is written.
 constexpr size_t kMaxWaitingBytes = 64 << 20;
 constexpr Duration kAskAgainAfter = 1s;
@@ -18,61 +18,61 @@ SpentFetch::SpentFetch(Context& context, ValidatorId peer, const ledger::Checkpo
       peer_(peer),
       end_(checkpoint.header.end),
       expected_(checkpoint.spent),
-      pieces_(store::nullifier_piece_count(expected_.count,
-                                           context.setup.policy.history.spent_piece_bytes)),
+      portions_(store::nullifier_portion_count(expected_.count,
+                                               context.setup.policy.history.spent_portion_bytes)),
       on_progress_(std::move(on_progress)),
-      piece_bytes_(context.setup.policy.history.spent_piece_bytes),
+      portion_bytes_(context.setup.policy.history.spent_portion_bytes),
       alarm_(context.threads.loop, [this] { ask(); }) {
   alarm_.ring_soon();
 }
 
 void SpentFetch::ask() {
   const Instant now = context_.now();
-  for (auto& [piece, asked_at] : asked_) {
+  for (auto& [portion, asked_at] : asked_) {
     if (now - asked_at < kAskAgainAfter) continue;
     asked_at = now;
-    context_.send(peer_, SpentWanted{end_, pieces_, piece});
+    context_.send(peer_, SpentWanted{end_, portions_, portion});
   }
   alarm_.ring_by(now + kAskAgainAfter / 4);
-  while (next_to_ask_ < pieces_ && asked_.size() < kMaxAskedPieces &&
-         asked_.size() * piece_bytes_ < kMaxAskedBytes &&
-         (next_to_ask_ - taken_) * piece_bytes_ < kMaxWaitingBytes) {
+  while (next_to_ask_ < portions_ && asked_.size() < kMaxAskedPortions &&
+         asked_.size() * portion_bytes_ < kMaxAskedBytes &&
+         (next_to_ask_ - taken_) * portion_bytes_ < kMaxWaitingBytes) {
     if (now < paced_until_) return alarm_.ring_by(paced_until_);
     paced_until_ = std::max(paced_until_, now - kCatchUpAllowance) +
-                   time_to_move(piece_bytes_, context_.setup.policy.history.spent_bytes_per_s);
+                   time_to_move(portion_bytes_, context_.setup.policy.history.spent_bytes_per_s);
     asked_[next_to_ask_] = now;
-    context_.send(peer_, SpentWanted{end_, pieces_, next_to_ask_++});
+    context_.send(peer_, SpentWanted{end_, portions_, next_to_ask_++});
   }
 }
 
 void SpentFetch::receive(ValidatorId from, SpentCopy copy) {
-  const auto& [end, pieces, piece] = copy.wanted;
-  if (from != peer_ || end != end_ || pieces != pieces_ || asked_.erase(piece) == 0) return;
-  piece_bytes_ = copy.entries.size();
-  arrived_[piece] = std::move(copy.entries);
+  const auto& [end, portions, portion] = copy.wanted;
+  if (from != peer_ || end != end_ || portions != portions_ || asked_.erase(portion) == 0) return;
+  portion_bytes_ = copy.entries.size();
+  arrived_[portion] = std::move(copy.entries);
   take_arrived();
   ask();
 }
 
 // The old set is erased only once the peer has shown that it can give the new one.
 void SpentFetch::take_arrived() {
-  while (auto piece = arrived_.extract(next_to_take_)) {
+  while (auto portion = arrived_.extract(next_to_take_)) {
     offload(
         context_.threads.replay, context_.threads.loop,
-        [&context = context_, import = import_, expected = expected_, pieces = pieces_,
-         is_first = next_to_take_++ == 0, entries = std::move(piece.mapped())]() -> Result<> {
+        [&context = context_, import = import_, expected = expected_, portions = portions_,
+         is_first = next_to_take_++ == 0, entries = std::move(portion.mapped())]() -> Result<> {
           if (is_first) {
-            auto begun = store::NullifierImport::begin(context.disk, expected, pieces,
+            auto begun = store::NullifierImport::begin(context.disk, expected, portions,
                                                        context.setup.policy.sizes.nullifiers);
             PLEDGER_TRY(begun);
             import->emplace(std::move(*begun));
           }
-          if (!*import) return fail(store::kDamaged, "an earlier piece of the snapshot failed");
+          if (!*import) return fail(store::kDamaged, "an earlier portion of the snapshot failed");
           return (*import)->add(entries).or_else([&](const Error&) { import->reset(); });
         },
         lifetime_.guard([this](const Result<>& taken) {
           taken_ += taken.has_value();
-          PLEDGER_CHECK(taken_ <= next_to_take_ && next_to_take_ <= pieces_);
+          PLEDGER_CHECK(taken_ <= next_to_take_ && next_to_take_ <= portions_);
           ask();
           on_progress_(taken);
         }));

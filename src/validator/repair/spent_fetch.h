@@ -11,12 +11,12 @@ namespace pledger::validator {
 // Copies a snapshot's nullifiers from one peer, on the replay thread, in place of this disk's.
 class SpentFetch {
  public:
-  // `on_progress` runs after each piece has been taken, or has failed.
+  // `on_progress` runs after each portion has been taken, or has failed.
   SpentFetch(Context& context, ValidatorId peer, const ledger::Checkpoint& checkpoint,
              Callback<const Result<>&> on_progress);
 
   void receive(ValidatorId from, SpentCopy copy);
-  bool has_all() const { return taken_ == pieces_; }
+  bool has_all() const { return taken_ == portions_; }
   // Once it has all. Checks the set against its hash, and only then saves the checkpoint.
   void finish(Bytes state, Callback<Result<>> done);
 
@@ -30,7 +30,7 @@ class SpentFetch {
   const ValidatorId peer_;
   const ledger::Position end_;
   const ledger::SpentHash expected_;
-  const uint32_t pieces_;
+  const uint32_t portions_;
   Callback<const Result<>&> on_progress_;
   std::shared_ptr<Import> import_ = std::make_shared<Import>();
   std::map<uint32_t, Instant> asked_;
@@ -38,7 +38,7 @@ class SpentFetch {
   uint32_t next_to_ask_ = 0;
   uint32_t next_to_take_ = 0;
   uint32_t taken_ = 0;
-  size_t piece_bytes_;  // Of the last that came.
+  size_t portion_bytes_;  // Of the last that came.
   Instant paced_until_;
   Alarm alarm_;
   Lifetime lifetime_;

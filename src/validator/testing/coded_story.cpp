@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 Policy coding_policy() {
   Policy policy = tiny_policy();
   policy.history.sizes = {.whole_bytes = 40 << 10, .segment_bytes = 20 << 10, .block_bytes = 256};
-  policy.history.spent_piece_bytes = 1000;
+  policy.history.spent_portion_bytes = 1000;
   return policy;
 }
 

@@ -1,4 +1,4 @@
-// Long messages travel in paced pieces. Sent whole, one would fill the machine's link for long
+// Long messages travel in paced fragments. Sent whole, one would fill the machine's link for long
 // enough to hold up its votes and its clients.
 #pragma once
 
@@ -9,9 +9,9 @@
 
 namespace pledger::validator {
 
-class PieceSender {
+class FragmentSender {
  public:
-  explicit PieceSender(Context& context)
+  explicit FragmentSender(Context& context)
       : context_(context), alarm_(context.threads.loop, [this] { send_next(); }) {}
 
   void send(ValidatorId to, SharedBytes message);
@@ -27,7 +27,7 @@ class PieceSender {
   };
 
   void send_next();
-  size_t send_piece(Stream& stream) const;
+  size_t send_fragment(Stream& stream) const;
 
   Context& context_;
   std::list<Stream> streams_;
@@ -35,13 +35,13 @@ class PieceSender {
   Alarm alarm_;
 };
 
-// Joins one message at a time from each peer. After a lost piece, the message is lost.
-class PieceJoiner {
+// Joins one message at a time from each peer. After a lost fragment, the message is lost.
+class FragmentJoiner {
  public:
-  explicit PieceJoiner(Context& context) : context_(context), partial_(context.id_limit()) {}
+  explicit FragmentJoiner(Context& context) : context_(context), partial_(context.id_limit()) {}
 
-  // Gives the message that this piece completes. It is never another Piece.
-  std::optional<Message> add(ValidatorId from, const Piece& piece);
+  // Gives the message that this fragment completes. It is never another Fragment.
+  std::optional<Message> add(ValidatorId from, const Fragment& fragment);
 
  private:
   struct Partial {
