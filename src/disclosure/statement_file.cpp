@@ -69,9 +69,9 @@ void FullStatement::add_entry(const Json& entry) {
 }
 
 std::vector<std::string> FullStatement::into_text() && {
-  std::string opening = head.dump();
-  opening.back() = ',';
-  entries.insert(entries.begin(), opening + "\"entries\":[\n");
+  std::string start = head.dump();
+  start.back() = ',';
+  entries.insert(entries.begin(), start + "\"entries\":[\n");
   entries.emplace_back("\n]}\n");
   return std::move(entries);
 }

@@ -7,7 +7,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "ledger/act_times.h"
-#include "ledger/draft.h"
+#include "ledger/next_seal.h"
 #include "ledger/recent_keys.h"
 #include "ledger/spends.h"
 #include "ledger/system_fields.h"
@@ -117,13 +117,13 @@ class Ledger::State {
   }
 
   Turn turn_of(const Motion& motion, uint64_t unix_time_ms) const {
-    Turn turn{.end = draft.end()};
+    Turn turn{.end = next_seal.end()};
     const bool skips_a_number =
         motion.format == Format::v1 && !is_listed(kActsField, encode(motion.sequence - 1));
     if (is_listed(kActsField, encode(motion.sequence)) || skips_a_number ||
         motion.expires_unix_ms < std::max(unix_time_ms, head.unix_time_ms)) {
       turn.objection = Verdict::out_of_turn;
-    } else if (motion.format != draft.format()) {
+    } else if (motion.format != next_seal.format()) {
       turn.objection = Verdict::stale_root;
     }
     // An entry that is no key still counts towards the number of governors.
@@ -150,7 +150,7 @@ class Ledger::State {
   RecentKeys keys;
   SealNumber newest_unrecalled = 0;  // `keys` lacks the seals up to this one.
   TranscriptRunner fields;
-  Draft draft{Format::v1, {}};
+  NextSeal next_seal{Format::v1, {}};
   std::optional<Snapshot> snapshot;
   Result<> understood;
 
@@ -165,7 +165,8 @@ class Ledger::State {
     if (const Receipt* earlier = window.abort_of(prepared.id)) return *earlier;
 
     std::span<const crypto::Ciphertext> addends = prepared.addends;
-    const bool is_current = statement.format == draft.format() && window.holds(statement.anchor);
+    const bool is_current =
+        statement.format == next_seal.format() && window.holds(statement.anchor);
     const Receipt receipt = !is_current ? aborted(Verdict::stale_root)
                             : first || any_spent(spends.subspan(1)) || repeats_a_key(statement)
                                 ? aborted(Verdict::spent)
@@ -173,7 +174,7 @@ class Ledger::State {
     if (receipt.verdict != Verdict::committed && !window.has_left(statement.anchor.seal)) {
       const Abort entry{prepared.id, statement.anchor.seal, receipt};
       window.add(entry);
-      draft.add(entry);
+      next_seal.add(entry);
     }
     return receipt;
   }
@@ -209,20 +210,20 @@ class Ledger::State {
       return aborted(Verdict::transcript_failed);
     }
     fields.keep();
-    Position position = draft.end();
+    Position position = next_seal.end();
     for (const auto& effects : prepared.transactions) {
       const auto entries = spends_of(effects, position++);
       spent.add(entries);
       unsealed_spent = with(unsealed_spent, entries);
     }
     add_keys(transactions_of(prepared.record), head.number + 1);
-    draft.add(prepared);
+    next_seal.add(prepared);
     // The spent set and the seal must give each transaction the same position.
-    PLEDGER_CHECK(draft.end() == position + std::holds_alternative<Act>(prepared.record));
-    return {Verdict::committed, draft.end() - 1};
+    PLEDGER_CHECK(next_seal.end() == position + std::holds_alternative<Act>(prepared.record));
+    return {Verdict::committed, next_seal.end() - 1};
   }
 
-  Receipt aborted(Verdict verdict) const { return {verdict, draft.end()}; }
+  Receipt aborted(Verdict verdict) const { return {verdict, next_seal.end()}; }
 
   bool repeats_a_key(const Statement& statement) const {
     return keys.has_any(statement.contract, statement.keys);
@@ -256,7 +257,7 @@ Ledger::Ledger(const LedgerId& id, SpentSet& spent, const std::optional<Checkpoi
   state_->understood = check_understood(checkpoint->fields);
   state_->keys = RecentKeys(head().number);
   if (format() != Format::v1) state_->newest_unrecalled = head().number;
-  state_->draft = Draft(format(), checkpoint->frontier);
+  state_->next_seal = NextSeal(format(), checkpoint->frontier);
 }
 
 Ledger::~Ledger() = default;
@@ -278,7 +279,7 @@ Result<Sealed> Ledger::found(const Motion& founding, uint64_t unix_time_ms) {
   }
   const auto prepared = prepare(state_->id, Act{founding, {}}, SIZE_MAX);
   PLEDGER_TRY(prepared);
-  state_->draft = Draft(founding.format, {});
+  state_->next_seal = NextSeal(founding.format, {});
   state_->raise_format(founding.format);
   if (state_->enact(founding, *prepared).verdict != Verdict::committed) {
     return fail("bad_genesis", "a step of the founding act does not hold; do the shares add up?");
@@ -306,7 +307,7 @@ std::vector<Receipt> Ledger::apply(std::span<const Prepared> records, uint64_t u
 }
 
 void Ledger::carry(std::span<const Abort> aborts) {
-  for (const Abort& entry : aborts) state_->draft.add(entry);
+  for (const Abort& entry : aborts) state_->next_seal.add(entry);
 }
 
 std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bool even_if_empty) {
@@ -316,19 +317,19 @@ std::optional<Sealed> Ledger::seal(LogPoint closed_at, uint64_t unix_time_ms, bo
                     .previous = head_hash(),
                     .closed_at = closed_at,
                     .unix_time_ms = std::max(unix_time_ms, head().unix_time_ms)};
-  Draft& draft = state_->draft;
-  if (draft.format() != Format::v1) header.spent = state_->unsealed_spent;
-  PLEDGER_CHECK(draft.end() >= head().end);
+  NextSeal& next_seal = state_->next_seal;
+  if (next_seal.format() != Format::v1) header.spent = state_->unsealed_spent;
+  PLEDGER_CHECK(next_seal.end() >= head().end);
   std::optional<PublicState> state_before;
-  if (draft.has_acts() && draft.format() != Format::v1 && head().number > 0) {
+  if (next_seal.has_acts() && next_seal.format() != Format::v1 && head().number > 0) {
     state_before = {head(), state_->frontier, sealed_fields().entries()};
     state_->write_system(Assign{kStateSealField, encode(header.number)});
     state_->date_unsealed_acts(header.unix_time_ms);
   }
   const std::vector<FieldChange> changes = state_->fields.unsealed_changes();
-  SealFiles files = draft.close(header, changes, state_before);
-  state_->advance(header, draft.frontier(), changes, draft.aborts());
-  draft = Draft(format(), state_->frontier, files);
+  SealFiles files = next_seal.close(header, changes, state_before);
+  state_->advance(header, next_seal.frontier(), changes, next_seal.aborts());
+  next_seal = NextSeal(format(), state_->frontier, files);
   return Sealed{header, std::move(files)};
 }
 
@@ -382,7 +383,7 @@ Result<> Ledger::absorb(const Seal& seal, FillerRule filler) {
   state_->spent.add(*spends);
   state_->add_keys(seal.evidence, header.number);
   state_->advance(header, grown, seal.scan.changes, seal.evidence.aborts);
-  state_->draft = Draft(format(), grown);
+  state_->next_seal = NextSeal(format(), grown);
   return {};
 }
 
@@ -404,7 +405,7 @@ SealHash Ledger::head_hash() const {
   return head().number == 0 ? SealHash{state_->id.bytes} : hash_of(head());
 }
 
-Position Ledger::end() const { return state_->draft.end(); }
+Position Ledger::end() const { return state_->next_seal.end(); }
 
 const Fields& Ledger::sealed_fields() const { return state_->fields.sealed(); }
 

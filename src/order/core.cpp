@@ -6,7 +6,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "base/sorted_set.h"
-#include "order/follower.h"
+#include "order/following.h"
 #include "order/leader.h"
 
 namespace pledger::order {
@@ -107,7 +107,7 @@ struct Core::Parts {
   HoldsBodies holds_bodies;
   Election election;
   std::optional<Leader> leader;
-  std::optional<Follower> follower;  // Kept while its leader is silent, until the term ends.
+  std::optional<Following> follower;  // Kept while its leader is silent, until the term ends.
   bool leader_is_live = false;
   bool write_failed = false;
   Index handed_out = 0;  // Below the log's base while the host lacks seals.

@@ -56,7 +56,7 @@ Duration Election::patience() const {
 void Election::wait(Duration span, Instant now) {
   stage_.reset();
   favourite_.reset();
-  opening_ = Stage::probe;
+  first_stage_ = Stage::probe;
   campaign_at_ = now + span + turn() * local_.config.turn;
 }
 
@@ -75,7 +75,7 @@ void Election::accept(NodeId leader, Instant now) {
   is_appointed_ = false;
   loyal_until_ = now + loyalty(timeout);
   wait(timeout, now);
-  opening_ = Stage::pre_vote;
+  first_stage_ = Stage::pre_vote;
 }
 
 void Election::leader_disconnected(Instant now) {
@@ -83,7 +83,7 @@ void Election::leader_disconnected(Instant now) {
   // Its last messages may still be arriving.
   doubts_leader_until_ = now + local_.config.heartbeat / 2;
   wait({}, now);
-  opening_ = Stage::pre_vote;
+  first_stage_ = Stage::pre_vote;
   // Those who noticed sooner are still waiting for this node's support.
   for (const auto& [id, refused] : std::exchange(refused_, {})) {
     if (now - refused.at < loyalty(local_.config.election_timeout))
@@ -119,7 +119,7 @@ void Election::on_request_vote(const Sender& from, const RequestVote& request, I
     return local_.send(from.id, from.nonce, VoteReply{request.stage, true, local_.log.last()});
   } else if (now < loyal_until_) {
     if (request.stage == Stage::pre_vote) refused_[from.id] = {from, request, now};
-  } else if (!stage_ && opening_ == Stage::pre_vote) {
+  } else if (!stage_ && first_stage_ == Stage::pre_vote) {
     campaign_at_ = now;  // Its log is longer, so waiting for its turn would only hold others up.
   }
   local_.send(from.id, from.nonce, VoteReply{request.stage, false, local_.log.last()});
@@ -195,7 +195,7 @@ std::optional<Victory> Election::advance(Instant now) {
   }
   if (now >= campaign_at_ && !(stage_ && has_quorum())) {
     is_appointed_ = false;
-    may_campaign() ? begin(opening_, now) : withdraw(now);
+    may_campaign() ? begin(first_stage_, now) : withdraw(now);
   }
   while (stage_ && has_quorum()) {
     if (stage_ == Stage::vote) {

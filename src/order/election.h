@@ -66,7 +66,7 @@ class Election {
   Instant doubts_leader_until_ = Instant::min();
   Instant overdue_at_ = Instant::min();  // The last leader's next message is late from then on.
   Instant punctual_since_;               // None of its messages has been late since then.
-  Stage opening_ = Stage::probe;
+  Stage first_stage_ = Stage::probe;
   unsigned leaderless_terms_ = 0;
   bool is_appointed_ = false;
   // The best that this node is waiting for. Each waits for a better, so none wait in a ring.

@@ -130,10 +130,10 @@ Result<> OrderLog::append(std::span<const LogChange> changes) {
   const bool new_segment = log_.segment() == 0 || log_.segment_bytes() >= segment_bytes_;
   std::vector<Bytes> records;
   if (new_segment) {
-    const order::Write opening{.hard_state = summary_.hard_state,
-                               .base = summary_.base,
-                               .base_membership = summary_.base_membership};
-    records.push_back(encode_change({opening}));
+    const order::Write first{.hard_state = summary_.hard_state,
+                             .base = summary_.base,
+                             .base_membership = summary_.base_membership};
+    records.push_back(encode_change({first}));
   }
   for (const LogChange& change : changes) {
     records.push_back(encode_change(change));

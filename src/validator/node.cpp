@@ -120,7 +120,7 @@ struct Node::Parts {
   }
 
   Context context;
-  Feed feed;
+  FeedServer feed;
   SetGossip gossip{context};
   uint64_t challenge = crypto::random<uint64_t>();
   Calls calls{context, supervisor};

@@ -17,7 +17,7 @@ CatchUp::History history_of(const Storage& storage) {
 
 }  // namespace
 
-Replica::Replica(Context& context, Storage storage, Feed& feed, ShardServer& shard_server,
+Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServer& shard_server,
                  Endings endings)
     : context_(context),
       feed_(feed),
@@ -306,10 +306,10 @@ void Replica::update_state() {
   if (commit_when_trusted_ && *commit_when_trusted_ <= head().applied) {
     cross_check_.want(*commit_when_trusted_);
   }
-  Feed::State state = Feed::State::closed;
+  FeedServer::State state = FeedServer::State::closed;
   if (is_trusted() && context_.phase_of(context_.self()) == ledger::Phase::voting)
-    state = is_ready() ? Feed::State::live : Feed::State::cut_off;
-  if (is_ready() && ordering_.leads()) state = Feed::State::leading;
+    state = is_ready() ? FeedServer::State::live : FeedServer::State::cut_off;
+  if (is_ready() && ordering_.leads()) state = FeedServer::State::leading;
   if (std::exchange(feed_state_, state) == state) return;
   feed_.set_state(state);
   spdlog::info("{} at seal {}", is_ready() ? "ready" : "not ready", head().seal.number);

@@ -6,7 +6,7 @@
 #include "validator/commit/held_results.h"
 #include "validator/commit/sealing.h"
 #include "validator/commit/upkeep.h"
-#include "validator/feed/feed.h"
+#include "validator/feed/feed_server.h"
 #include "validator/history/old_seals.h"
 #include "validator/intake/confirmations.h"
 #include "validator/intake/intake.h"
@@ -33,7 +33,7 @@ class Replica {
     Callback<ValidatorId> snapshot_wanted;  // From that peer.
   };
 
-  Replica(Context& context, Storage storage, Feed& feed, ShardServer& shard_server,
+  Replica(Context& context, Storage storage, FeedServer& feed, ShardServer& shard_server,
           Endings endings);
 
   void receive(ValidatorId from, Message message);
@@ -73,7 +73,7 @@ class Replica {
   void tick();
 
   Context& context_;
-  Feed& feed_;
+  FeedServer& feed_;
   std::shared_ptr<store::StoredLedger> stored_;
   // Damaged seals whose request keys still count. Nothing can be judged without them. They are
   // mended from the newest down, so that each copy is checked against the seal after it.
@@ -83,7 +83,7 @@ class Replica {
   bool has_ended_ = false;
   std::optional<order::Index> commit_when_trusted_;
   Instant untrusted_at_;  // When the core was last seen not to trust this node.
-  Feed::State feed_state_ = Feed::State::closed;
+  FeedServer::State feed_state_ = FeedServer::State::closed;
   Instant tick_due_;
 
   Pace pace_;

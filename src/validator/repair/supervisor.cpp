@@ -11,7 +11,7 @@ constexpr Duration kRestartDelay = 500ms;
 
 }  // namespace
 
-Supervisor::Supervisor(Context& context, Feed& feed)
+Supervisor::Supervisor(Context& context, FeedServer& feed)
     : context_(context),
       feed_(feed),
       shard_server_(context, [this](store::SegmentIndex index, const store::Stripes& stripes) {

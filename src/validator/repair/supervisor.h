@@ -10,7 +10,7 @@ namespace pledger::validator {
 // is far behind, it fetches a snapshot. At what only a later release can read, it halts.
 class Supervisor {
  public:
-  Supervisor(Context& context, Feed& feed);
+  Supervisor(Context& context, FeedServer& feed);
 
   // The rest are for the node's loop. Null while the storage is not open.
   Replica* replica() const { return replica_.get(); }
@@ -27,7 +27,7 @@ class Supervisor {
   void fetched_snapshot(const Result<>& fetched);
 
   Context& context_;
-  Feed& feed_;
+  FeedServer& feed_;
   ShardServer shard_server_;
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<SnapshotFetch> snapshot_;

@@ -7,10 +7,10 @@ namespace pledger::ledger {
 
 // The seal in the making: what has committed since the last one. Each record is encoded, hashed
 // and added to the tree as it comes, so that closing the seal holds up no receipt.
-class Draft {
+class NextSeal {
  public:
   // It makes room for files a little larger than `like`.
-  Draft(Format format, const Frontier& start, const SealFiles& like = {});
+  NextSeal(Format format, const Frontier& start, const SealFiles& like = {});
 
   Format format() const { return format_; }
   const Frontier& frontier() const { return frontier_; }

@@ -1,4 +1,4 @@
-#include "validator/feed/feed.h"
+#include "validator/feed/feed_server.h"
 
 #include "fanout/seal_replies.h"
 #include "protocol/feed_signature.h"
@@ -31,7 +31,7 @@ SharedBytes share_counted(Bytes bytes, const std::shared_ptr<std::atomic<size_t>
 }  // namespace
 
 // The making of a reply that is not from memory.
-struct Feed::Read {
+struct FeedServer::Read {
   Bytes body;
   size_t bytes_read = 0;  // More than the body, if only headers are wanted.
   size_t seals = 0;
@@ -56,7 +56,7 @@ struct Feed::Read {
   }
 };
 
-Feed::Feed(Context& context, ReadSeals read_elsewhere)
+FeedServer::FeedServer(Context& context, ReadSeals read_elsewhere)
     : context_(context),
       loop_(context.threads.feed_loop),
       read_elsewhere_(std::move(read_elsewhere)),
@@ -66,7 +66,7 @@ Feed::Feed(Context& context, ReadSeals read_elsewhere)
                 serve_from_archive({range, std::move(reader.respond)});
               }) {}
 
-void Feed::reset(std::shared_ptr<const store::Archive> archive, ledger::SealNumber last) {
+void FeedServer::reset(std::shared_ptr<const store::Archive> archive, ledger::SealNumber last) {
   loop_.post([this, archive = std::move(archive), last] {
     archive_ = archive;
     recent_.set_state(Serving::closed);
@@ -74,7 +74,7 @@ void Feed::reset(std::shared_ptr<const store::Archive> archive, ledger::SealNumb
   });
 }
 
-void Feed::set_state(State state) {
+void FeedServer::set_state(State state) {
   const Serving serving = state == State::closed    ? Serving::closed
                           : state == State::cut_off ? Serving::cut_off
                                                     : Serving::live;
@@ -82,7 +82,7 @@ void Feed::set_state(State state) {
   loop_.post([=, this] { recent_.set_state(serving, sheds ? kMaxWaitingAtLeader : kMaxWaiting); });
 }
 
-void Feed::publish(std::vector<SharedSealed> seals) {
+void FeedServer::publish(std::vector<SharedSealed> seals) {
   loop_.post([this, seals = std::move(seals)] {
     for (const SharedSealed& sealed : seals) {
       recent_.add(sealed->header.number, sealed->files[index_of(ledger::Part::scan)],
@@ -91,13 +91,13 @@ void Feed::publish(std::vector<SharedSealed> seals) {
   });
 }
 
-void Feed::get(const protocol::FeedRange& range, HttpRespond respond) {
+void FeedServer::get(const protocol::FeedRange& range, HttpRespond respond) {
   loop_.post([this, range, respond = std::move(respond)]() mutable {
     recent_.get(range, {std::move(respond)});
   });
 }
 
-void Feed::get_newest(HttpRespond respond) {
+void FeedServer::get_newest(HttpRespond respond) {
   loop_.post([this, respond = std::move(respond)]() mutable {
     const Serving state = recent_.state();
     if (state == Serving::closed) return respond(fanout::ask_another("this server is starting"));
@@ -106,11 +106,11 @@ void Feed::get_newest(HttpRespond respond) {
   });
 }
 
-std::string Feed::sign(const ledger::SealHeader& header) const {
+std::string FeedServer::sign(const ledger::SealHeader& header) const {
   return protocol::sign_feed(context_.self(), context_.signer, header);
 }
 
-void Feed::serve_from_archive(Request request) {
+void FeedServer::serve_from_archive(Request request) {
   if (*busy_bytes_ > kMaxBusyBytes) return request.respond(too_many_readers());
   *busy_bytes_ += kBytesOfWaitingRead;
   context_.threads.readers.run(
@@ -125,7 +125,7 @@ void Feed::serve_from_archive(Request request) {
       });
 }
 
-void Feed::serve_rest(Request request, Read read, size_t count) {
+void FeedServer::serve_rest(Request request, Read read, size_t count) {
   const SealRange rest{request.range.first + read.seals, count - read.seals, request.range.part,
                        protocol::kMaxFeedBytes - read.bytes_read};
   auto finish = [this, request = std::move(request),
@@ -144,7 +144,7 @@ void Feed::serve_rest(Request request, Read read, size_t count) {
   });
 }
 
-void Feed::respond(Request request, Read read) {
+void FeedServer::respond(Request request, Read read) {
   if (read.seals == 0) {
     return request.respond(fanout::ask_another("that seal cannot be read here"));
   }

@@ -1,4 +1,4 @@
-#include "ledger/draft.h"
+#include "ledger/next_seal.h"
 
 namespace pledger::ledger {
 namespace {
@@ -14,14 +14,14 @@ SealFileWriter writer_like(const SealFiles& like, Format format, Part part) {
 
 }  // namespace
 
-Draft::Draft(Format format, const Frontier& start, const SealFiles& like)
+NextSeal::NextSeal(Format format, const Frontier& start, const SealFiles& like)
     : format_(format),
       frontier_(start),
       scan_(writer_like(like, format, Part::scan)),
       detail_(writer_like(like, format, Part::detail)),
       evidence_(writer_like(like, format, Part::evidence)) {}
 
-void Draft::add(const Prepared& prepared) {
+void NextSeal::add(const Prepared& prepared) {
   PLEDGER_CHECK(format_of(prepared.record) == format_);
   if (const auto* transaction = std::get_if<Transaction>(&prepared.record)) {
     const Statement& statement = transaction->statement;
@@ -41,18 +41,18 @@ void Draft::add(const Prepared& prepared) {
   evidence_.add(kActIndex, act);
 }
 
-void Draft::add_rows(const Statement& statement, const TreeHash& leaf) {
+void NextSeal::add_rows(const Statement& statement, const TreeHash& leaf) {
   add_rows({leaf, statement.delivery}, detail_row_of(statement));
 }
 
-void Draft::add_rows(const ScanRow& scan, const DetailRow& detail) {
+void NextSeal::add_rows(const ScanRow& scan, const DetailRow& detail) {
   frontier_.append(scan.leaf);
   scan_.add_row(scan);
   detail_.add_row(detail);
 }
 
-SealFiles Draft::close(SealHeader& header, const std::vector<FieldChange>& changes,
-                       const std::optional<PublicState>& state_before) {
+SealFiles NextSeal::close(SealHeader& header, const std::vector<FieldChange>& changes,
+                          const std::optional<PublicState>& state_before) {
   header.format = format_;
   header.end = frontier_.size;
   header.root = frontier_.root();

@@ -7,9 +7,9 @@
 
 namespace pledger::order {
 
-class Follower {
+class Following {
  public:
-  Follower(Local& local, const HoldsBodies& holds_bodies, const Sender& leader)
+  Following(Local& local, const HoldsBodies& holds_bodies, const Sender& leader)
       : local_(local), holds_bodies_(holds_bodies), leader_(leader) {}
 
   const Sender& leader() const { return leader_; }

@@ -1,28 +1,28 @@
-#include "order/follower.h"
+#include "order/following.h"
 
 #include <algorithm>
 #include <utility>
 
 namespace pledger::order {
 
-Point Follower::received() const {
+Point Following::received() const {
   if (pending_.empty()) return local_.log.point_at(*verified_);
   return {*verified_ + pending_.size(), pending_.back().term};
 }
 
 // Whether `point` is among the entries that came from this leader.
-bool Follower::has(Point point) const {
+bool Following::has(Point point) const {
   if (!verified_ || point.index > received().index) return false;
   if (point.index > *verified_) return pending_[point.index - *verified_ - 1].term == point.term;
   return point.index < local_.log.base().index || local_.log.matches(point);
 }
 
-bool Follower::holds_bodies_of(const Entry& entry) const {
+bool Following::holds_bodies_of(const Entry& entry) const {
   const auto* command = std::get_if<Command>(&entry.payload);
   return command == nullptr || holds_bodies_(command->bytes);
 }
 
-std::vector<Bytes> Follower::missing(size_t limit) const {
+std::vector<Bytes> Following::missing(size_t limit) const {
   std::vector<Bytes> commands;
   for (const Entry& entry : pending_) {
     if (commands.size() == limit) break;
@@ -31,12 +31,12 @@ std::vector<Bytes> Follower::missing(size_t limit) const {
   return commands;
 }
 
-void Follower::log_replaced() {
+void Following::log_replaced() {
   verified_.reset();
   pending_.clear();
 }
 
-void Follower::on_append(Append append, bool is_for_this_start, Instant now) {
+void Following::on_append(Append append, bool is_for_this_start, Instant now) {
   const Log& log = local_.log;
   if (verified_ < log.base().index) log_replaced();
   const bool fits = accept(append.previous, std::move(append.entries));
@@ -60,7 +60,7 @@ void Follower::on_append(Append append, bool is_for_this_start, Instant now) {
   local_.note_margin(append.may_fail);
 }
 
-void Follower::note_contact(const Append& append, Instant now) {
+void Following::note_contact(const Append& append, Instant now) {
   const Instant at = now - std::chrono::milliseconds(append.contact_age_ms);
   local_.quorum_contact_at = std::max(local_.quorum_contact_at, std::optional(at));
   contacts_.push_back({at, append.commit.index});
@@ -69,7 +69,7 @@ void Follower::note_contact(const Append& append, Instant now) {
   }
 }
 
-void Follower::on_pong(const Sender& from, const Pong& pong, Instant now) {
+void Following::on_pong(const Sender& from, const Pong& pong, Instant now) {
   if (!probe_) return;
   probe_->on_pong(from, pong, now);
   const std::optional<Duration> result = probe_->result();
@@ -79,11 +79,11 @@ void Follower::on_pong(const Sender& from, const Pong& pong, Instant now) {
   probe_.reset();
 }
 
-bool Follower::take_appointment() {
+bool Following::take_appointment() {
   return pending_.empty() && std::exchange(is_appointed_, false);
 }
 
-bool Follower::accept(Point previous, std::vector<Entry> entries) {
+bool Following::accept(Point previous, std::vector<Entry> entries) {
   if (!has(previous)) {
     if (!local_.log.matches(previous)) return false;
     pending_.clear();
@@ -99,7 +99,7 @@ bool Follower::accept(Point previous, std::vector<Entry> entries) {
   return true;
 }
 
-bool Follower::admit(Entry& entry) {
+bool Following::admit(Entry& entry) {
   Log& log = local_.log;
   const Index index = *verified_ + 1;
   if (log.matches({index, entry.term})) return true;
@@ -110,21 +110,21 @@ bool Follower::admit(Entry& entry) {
   return true;
 }
 
-void Follower::advance() {
+void Following::advance() {
   verified_ < local_.log.base().index ? log_replaced() : admit_pending();
   for (; !contacts_.empty() && contacts_.front().commit <= local_.commit; contacts_.pop_front()) {
     local_.current_at = std::max(local_.current_at, std::optional(contacts_.front().at));
   }
 }
 
-void Follower::admit_pending() {
+void Following::admit_pending() {
   if (std::exchange(may_admit_, false)) {
     for (; !pending_.empty() && admit(pending_.front()); pending_.pop_front()) ++*verified_;
   }
   local_.commit = std::max(local_.commit, std::min(leader_commit_, *verified_));
 }
 
-void Follower::acknowledge() {
+void Following::acknowledge() {
   // Were the term lost in a crash, an earlier leader could overwrite what is acknowledged here.
   if (!local_.log.hard_state_synced()) return;
   const Index matched = std::min(verified_.value_or(0), local_.log.synced_index());
@@ -143,7 +143,7 @@ void Follower::acknowledge() {
   local_.send(leader_.id, leader_.nonce, ack_);
 }
 
-std::optional<Point> Follower::take_seals_wanted() {
+std::optional<Point> Following::take_seals_wanted() {
   return std::exchange(seals_wanted_, std::nullopt);
 }
 

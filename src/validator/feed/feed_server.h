@@ -12,7 +12,7 @@ using HttpRespond = Callback<net::HttpReply>;
 
 // Serves seals from a loop of its own: recent ones from memory, the rest from the
 // archive. Every method may be called from any thread.
-class Feed {
+class FeedServer {
  public:
   enum class State {
     closed,   // The validator is not trusted.
@@ -22,7 +22,7 @@ class Feed {
   };
 
   // `read_elsewhere` is for the seals that the archive cannot give, such as coded ones.
-  Feed(Context& context, ReadSeals read_elsewhere);
+  FeedServer(Context& context, ReadSeals read_elsewhere);
 
   // Starts afresh, closed. `archive` is null while the node has no storage open.
   void reset(std::shared_ptr<const store::Archive> archive, ledger::SealNumber last);
