@@ -137,7 +137,7 @@ The aged ledger has no proofs, and takes 20 GB.
 | Check | Size | Result |
 | --- | --- | --- |
 | [The promise check](../docs/testing.md) at 2,000 requests/s, 120 s | 21 kills, 19 pauses, 11 wiped and 11 rolled-back disks, 31/29, 30/30 and one-way splits, and power cuts of 11 validators and then of the rest | No promise broken by the 45 of its 46 checks that apply there, with audits of four validators. The other, that a minority refuses, passed with 60 processes on one machine |
-| [The simulator](../docs/simulator.md) | 1,062,480 seeds at 3 to 6 validators and 1,328 at 60 | No violation |
+| [The simulator](../docs/testing.md#the-simulator) | 1,062,480 seeds at 3 to 6 validators and 1,328 at 60 | No violation |
 
 ## On one machine
 

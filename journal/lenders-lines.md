@@ -87,3 +87,9 @@ Timing only the API's calls missed the one slow screen. In a browser, a bank wit
 screen within 152 ms, except its statement for the running quarter, at 200 to 330 ms. That screen asked where the
 period stops, so the wallet waited for a new seal, which may be 250 ms away. It now asks only about a period
 that has ended, and shows the last 100 entries in place of 200. A downloaded statement still waits.
+
+## What a bank needs
+
+A transaction has one counterparty, and tells an exporter of about eight acceptances at most. So a bank proves about once for each
+payment that it decides or returns. At 2,000 requests a second, a tenth of them payments, the benchmark's busiest bank gets 26 payments
+a second. With 32 cores it accepts as quickly as anyone draws. With 8, its acceptances queue and share transactions, and take about twice as long.

@@ -100,3 +100,8 @@ about 1,800 to 1,965 of a possible 2,000. In `wallet_bench overload` the p99 beh
 
 One seed of the 12 still misses that test's deadline, by 0.7 s, and one only just meets it, because the wallets' shares drift apart and the
 smallest finishes last. Letting small limits grow faster cured that, but raised the p99 at a ceiling of 300 from 4.5 to 5.6 s, so we left it out.
+
+## What is left
+
+A leader that is frozen in short spells, as under a CPU quota, holds its trials while it runs, and so stays. A wallet
+group never uses the short timeout, since its new leader has to prove again.

@@ -74,3 +74,7 @@ The first note's blinding now covers the memos, and the reader needs only the sc
 One check of the relation hashes 1,009 blocks of SHA-256 at its fullest, against about 746 before.
 Building and checking a transaction takes 0.2 to 0.35 ms of CPU, and hardly longer for 64 requests than
 for one, since dummy keys cost the same as real ones.
+
+With six inputs, one draw hashes 838 blocks, 64 draws 861, and 45 grants to a bank, which fill the box, 1,009. The paths are 576
+of those and the request keys about 140. With a hash of a few hundred constraints, the paths and keys would come to some hundreds
+of thousands of constraints. That is an estimate.

@@ -1,4 +1,4 @@
-"""A consortium founded as docs/governance.md says, in which each party keeps to its own folder."""
+"""A consortium founded as docs/founding.md says, in which each party keeps to its own folder."""
 
 import json
 import subprocess

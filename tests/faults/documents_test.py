@@ -1,7 +1,8 @@
-"""The lists of promises and known faults name what exists."""
+"""The lists of promises and known faults name what exists, and so does every link of a page."""
 
 import re
 import unittest
+from collections import Counter
 from pathlib import Path
 
 from faults.schedules import FAULTS
@@ -10,8 +11,27 @@ from promises.report import CHECKS
 
 SOURCE = Path(__file__).parents[2]
 PROMISES = (SOURCE / "tests/promises/README.md").read_text()
-TESTING = (SOURCE / "docs/testing.md").read_text()
+TESTING = "".join(
+    (SOURCE / page).read_text() for page in ("docs/testing.md", "tests/known-faults.md"))
 CHECK_NAMES = {check.__name__ for check in CHECKS}
+PAGES = [*SOURCE.glob("*.md"), *SOURCE.glob("docs/*.md"), *SOURCE.glob("journal/*.md"),
+         *SOURCE.glob("tests/**/*.md")]
+
+
+def links_of(page: Path) -> list[str]:
+    return re.findall(r"\]\((?!https?:)([^)\s]+)\)", page.read_text())
+
+
+def leads_somewhere(page: Path, link: str) -> bool:
+    file, _, anchor = link.partition("#")
+    target = page.parent / file if file else page
+    if not anchor or not target.exists():
+        return target.exists()
+    headings = re.findall(r"(?m)^#+ (.*)", target.read_text().lower())
+    anchors = Counter(re.sub(r"[^\w -]", "", heading).replace(" ", "-") for heading in headings)
+    # Later headings with the same words are numbered from 1.
+    name, _, number = anchor.rpartition("-")
+    return anchor in anchors or (number.isdigit() and 0 < int(number) < anchors[name])
 
 
 class Documents(unittest.TestCase):
@@ -31,6 +51,17 @@ class Documents(unittest.TestCase):
         named = set(re.findall(r"`([A-Z]\w+)\.([A-Z]\w+)`", PROMISES + TESTING))
         self.assertTrue(named)
         self.assertEqual(named - set(re.findall(r"\((\w+),\s+(\w+)[,)]", code)), set())
+
+    def test_every_link_leads_to_a_file_and_a_heading(self) -> None:
+        broken = [f"{page.relative_to(SOURCE)}: {link}" for page in PAGES
+                  for link in links_of(page) if not leads_somewhere(page, link)]
+        self.assertEqual(broken, [], "\n".join(broken))
+
+    def test_the_indexes_list_every_page_and_every_entry(self) -> None:
+        for index, folder in (("README.md", "docs"), ("journal/README.md", "journal")):
+            listed = {(SOURCE / index).parent / link for link in links_of(SOURCE / index)}
+            pages = set(SOURCE.glob(f"{folder}/*.md")) - {SOURCE / index}
+            self.assertEqual(pages - listed, set())
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
-"""A consortium that is set up by following the runbook."""
+"""A consortium that is set up by following docs/founding.md."""
 
+import re
 import shutil
 import ssl
 import tempfile
@@ -7,11 +8,17 @@ from contextlib import ExitStack, closing
 from http.client import HTTPSConnection
 from pathlib import Path
 
-from local_cluster import eventually, is_ready, pledger, reserve_address
+from local_cluster import eventually, is_ready, reserve_address
 from machine import Machine
 from promises.program import PATIENCE_S
 
 HOST = "127.0.0.1"
+
+
+def told(printed: str, role: str, founder: Machine) -> str:
+    """The line of `founders.txt` for the fingerprint that was printed when it made its keys."""
+    (fingerprint,) = re.findall(r"(?:\w{4}-){7}\w{4}", printed)
+    return f"{fingerprint}  {role}  {founder.variables['NAME']}\n"
 
 
 class Deployment:
@@ -45,8 +52,6 @@ class Deployment:
                                 CLIENT_LISTEN=self.reserve_address())
 
     def set_up(self) -> None:
-        for validator in self.validators:
-            validator.follow("Make each validator's keys")
         self.found()
         for validator in self.validators:
             self.configure(validator)
@@ -61,14 +66,21 @@ class Deployment:
         self.await_wallet()
 
     def found(self) -> None:
-        """As docs/governance.md says."""
-        keys, draft, opening = self.wallet.safe, self.folder / "draft", self.folder / "opening"
-        pledger("member", "keys", "--dir", keys, "--name=alder", "--role=bank")
-        pledger("genesis", "draft", "--name=tessaly", "--capacity=1000000", "--out", draft,
-                "--members", keys / "member.json",
-                "--validators", *(each.state / "keys/validator.json" for each in self.validators))
-        pledger("genesis", "open", draft, "--keys", keys, "--share=1000000", "--out", opening)
-        pledger("genesis", "assemble", draft, opening, "--dir", self.public)
+        office, bank = self.office, self.wallet
+        founders = [told(bank.follow("Make each member's keys", ROLE="bank"), "bank", bank)]
+        for validator in self.validators:
+            founders.append(told(validator.follow("Make each validator's keys"), "validator",
+                                 validator))
+        for founder in (bank, *self.validators):
+            office.receive(*founder.home.glob("*.json"))
+        drafted = office.follow("Draft the genesis", LEDGER="tessaly", CAPACITY="1000000")
+        self.validators.sort(key=lambda each: drafted.index(each.variables["NAME"] + "\n"))
+        (bank.home / "founders.txt").write_text("".join(founders))
+        bank.receive(office.home / "draft.json")
+        bank.follow("Take up each bank's share", SHARE="1000000")
+        bank.follow("Assemble the genesis")
+        for file in ("genesis", "charter"):
+            shutil.copy(bank.home / file, self.public)
         for name, machines, variable in (("peers", self.validators, "PEER_LISTEN"),
                                          ("validators", self.validators, "CLIENT_LISTEN"),
                                          ("relays", self.relays, "LISTEN")):

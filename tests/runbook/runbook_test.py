@@ -1,4 +1,4 @@
-"""Follows every block of docs/runbook.md, in order, while clerks keep drawing.
+"""Follows every block of docs/founding.md and docs/runbook.md while clerks keep drawing.
 
 RUNBOOK_VALIDATORS sets the size, a multiple of 3 from 6 up.
 """
@@ -188,9 +188,9 @@ class RunbookTest(unittest.TestCase):
         """The first bank that joins also retires, and its vote is needed for that."""
         site, heading = self.site, "A bank leaves or joins"
         birch = site.add_machine("birch", LISTEN=site.reserve_address())
-        birch.run('pledger member keys --dir "$SAFE" --name birch --role bank')
-        site.wallet.receive(birch.safe / "member.json")
-        site.wallet.follow(heading)
+        birch.follow("Make each member's keys", ROLE="bank")
+        site.wallet.receive(birch.home / "birch.member.json")
+        site.wallet.follow(heading, BANK="birch")
         self.enact_the_proposal()
         site.configure_wallet(birch)
         birch.follow("Start a wallet")
@@ -277,7 +277,7 @@ class UnitTest(unittest.TestCase):
         """systemd starts no unit that names a path which it cannot examine."""
         unit = (SOURCE / "packaging/pledger-wallet.service").read_text()
         (writable,) = re.findall(r"(?m)^\w+Paths=-?(.*)", unit)
-        (backups,) = re.findall(r"\| `BACKUPS` .* `(.*)` \|",
+        (backups,) = re.findall(r"`BACKUPS`, .* such as `(.*)`",
                                 (SOURCE / "docs/runbook.md").read_text())
         self.assertIn(Path(writable), Path(backups).parents)
 

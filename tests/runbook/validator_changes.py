@@ -36,8 +36,9 @@ class ValidatorChanges:
         site = self.site
         peer, client = joiner.variables["PEER_LISTEN"], joiner.variables["CLIENT_LISTEN"]
         joiner.follow("Make each validator's keys")
-        site.wallet.receive(joiner.state / "keys/validator.json")
-        self.enact(heading, PEER_ADDRESS=peer, CLIENT_ADDRESS=client, **variables)
+        site.wallet.receive(*joiner.home.glob("*.validator.json"))
+        self.enact(heading, JOINER=joiner.variables["NAME"], PEER_ADDRESS=peer,
+                   CLIENT_ADDRESS=client, **variables)
         for name, address in (("peers", peer), ("validators", client)):
             with (site.public / f"{name}.txt").open("a") as listed:
                 listed.write(address + "\n")

@@ -1,5 +1,5 @@
 // What a wallet's store records about itself, so that the wallet notices when an older copy of the
-// store has been put in its place. docs/wallet-service.md lists the signs.
+// store has been put in its place. journal/restored-wallets.md lists the signs.
 #pragma once
 
 #include "wallet/store/store.h"
