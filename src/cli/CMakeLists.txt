@@ -5,9 +5,9 @@ pledger_part(cli DEPS
   pledger_audit
   pledger_config
   pledger_contract_verbs
-  pledger_contracts
   pledger_group_server
   pledger_net
+  pledger_plugins
   pledger_process
   pledger_relay
   pledger_service

@@ -42,6 +42,7 @@ void add_verbs(CLI::App& app, BeforeWallet before_wallet) {
   add_member_verb(app);
   add_relay_verb(app);
   add_status_verb(app);
+  add_total_verb(app);
   add_validator_verb(app);
   add_wallet_verb(app, std::move(before_wallet));
   contracts::add_verbs(app);

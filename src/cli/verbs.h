@@ -23,6 +23,7 @@ void add_govern_verb(CLI::App& app);
 void add_member_verb(CLI::App& app);
 void add_relay_verb(CLI::App& app);
 void add_status_verb(CLI::App& app);
+void add_total_verb(CLI::App& app);
 void add_validator_verb(CLI::App& app);
 void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet);
 

@@ -4,9 +4,9 @@
 #include "cli/member_files.h"
 #include "cli/options.h"
 #include "cli/stop_signal.h"
-#include "contracts/list.h"
 #include "group/folder/folders.h"
 #include "group/server/server.h"
+#include "plugins/plugins.h"
 #include "service/approvals/approvals.h"
 #include "service/check.h"
 #include "service/clerks/audit_trail.h"
@@ -91,8 +91,8 @@ Result<> run(const fs::path& file, const BeforeWallet& before_wallet) {
   before_wallet(*config);
   const StopSignal stop;
   const auto server = service::is_in_group(config->data)
-                          ? group::start_member(*config, contracts::make_plugins)
-                          : service::Server::start(*config, contracts::make_plugins());
+                          ? group::start_member(*config, make_plugins)
+                          : service::Server::start(*config, make_plugins());
   PLEDGER_TRY(server);
   stop.wait();
   return {};

@@ -16,15 +16,9 @@ class App;
 #include "contracts/list.inc"
 #undef PLEDGER_CONTRACT
 
-// Marks, governance and disclosure build on the pool, so the service cannot include them either.
+// Marks build on the pool, so the service cannot include them either.
 namespace pledger::pool {
 std::unique_ptr<service::Plugin> make_marks_plugin();
-}
-namespace pledger::consortium {
-std::unique_ptr<service::Plugin> make_plugin();
-}
-namespace pledger::disclosure {
-std::unique_ptr<service::Plugin> make_plugin();
 }
 
 namespace pledger::contracts {
@@ -35,8 +29,6 @@ inline service::Plugins make_plugins() {
 #define PLEDGER_CONTRACT(name) plugins.add(name::make_plugin());
 #include "contracts/list.inc"
 #undef PLEDGER_CONTRACT
-  plugins.add(consortium::make_plugin());
-  plugins.add(disclosure::make_plugin());
   return plugins;
 }
 

@@ -26,12 +26,6 @@ std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
                              finding.detail);
 }
 
-Json balances_json(const pool::Balances& balances) {
-  return {{"limit", to_string(balances.limit())},
-          {"drawn", to_string(balances.drawn)},
-          {"cash", to_string(balances.cash)}};
-}
-
 Json decision_json(const pool::Decision& decision, const notes::Registry& registry) {
   const pool::LedgerRequest& request = decision.request;
   Json fields{{"operation", to_string(request.operation)},

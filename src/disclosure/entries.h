@@ -11,8 +11,6 @@ namespace pledger::disclosure {
 std::optional<pool::Effects> read_effects(const wallet::SealView& seal,
                                           const wallet::Finding& finding);
 
-document::Json balances_json(const pool::Balances& balances);
-
 document::Json decision_json(const pool::Decision& decision, const notes::Registry& registry);
 
 pool::Decision decision_in(document::Reader& in, const notes::Registry& registry);

@@ -1,6 +1,7 @@
 #include "disclosure/full_statement.h"
 
 #include "base/overloaded.h"
+#include "contracts/pool/wallet/balances_json.h"
 #include "contracts/pool/wallet/codes.h"
 #include "disclosure/entries.h"
 #include "document/times.h"

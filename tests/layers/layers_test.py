@@ -6,6 +6,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
 SOURCE = ROOT / "src"
+# Tests, and those of their helpers that found a whole ledger.
+TEST_CODE = re.compile(r"_test\.cpp$|^(service|wallet)/testing/|^contracts/.*/test_\w+\.h$")
 
 
 def documented_order() -> list[str]:
@@ -17,15 +19,13 @@ def layer_of(path: Path) -> str:
     """A contract's folders lie at several layers, and the list of contracts at another."""
     if path.parts[0] == "contracts" and len(path.parts) > 3:
         return f"contracts/*/{path.parts[2]}"
-    if path.parts[0] in ("consortium", "disclosure") and path.parts[1] == "api":
-        return f"{path.parts[0]}/api"
     return path.parts[0]
 
 
 def product_files() -> list[Path]:
     files = [*SOURCE.rglob("*.h"), *SOURCE.rglob("*.cpp")]
-    return [file.relative_to(SOURCE) for file in files
-            if not file.stem.endswith("_test") and file.parent != SOURCE / "service/testing"]
+    paths = [file.relative_to(SOURCE) for file in files]
+    return [path for path in paths if not TEST_CODE.search(str(path))]
 
 
 class Layers(unittest.TestCase):
@@ -41,6 +41,11 @@ class Layers(unittest.TestCase):
             backwards += [f"{path} includes {name}" for name in included
                           if layer_of(Path(name)) in later]
         self.assertEqual(backwards, [])
+
+    def test_every_part_of_a_contract_lies_below_the_consortium(self) -> None:
+        order = documented_order()
+        later = order[order.index("consortium"):]
+        self.assertEqual([layer for layer in later if layer.startswith("contracts")], [])
 
     def test_the_validators_jobs_include_only_from_earlier_ones(self) -> None:
         order = re.findall(r"FOLDERS (.*)", (SOURCE / "validator/CMakeLists.txt").read_text())[0]

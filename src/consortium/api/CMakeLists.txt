@@ -1,1 +1,2 @@
-pledger_part(consortium_api DEPS pledger_consortium pledger_pool_wallet pledger_wallet_total pledger_service_api)
+pledger_part(consortium_api DEPS pledger_consortium pledger_pool_wallet pledger_service_api
+             TEST_DEPS pledger_wallet_testing)

@@ -1,9 +1,9 @@
 // The ledger's public state, as the routes of governance and of the total read it.
 #pragma once
 
+#include "consortium/api/period_ends.h"
 #include "consortium/documents.h"
 #include "contracts/pool/wallet/state_of.h"
-#include "contracts/pool/wallet/total/period_ends.h"
 #include "service/api/context.h"
 
 namespace pledger::service {

@@ -3,10 +3,10 @@
 
 #include "consortium/act_check.h"
 #include "consortium/api/lock.h"
+#include "consortium/api/plugin.h"
 #include "consortium/api/validator_checks.h"
 #include "consortium/member_keys.h"
 #include "consortium/sums.h"
-#include "contracts/list.h"
 
 namespace pledger::service {
 namespace {
@@ -232,6 +232,7 @@ class Governance final : public Plugin {
         {"POST", "/v1/governance/signatures", Role::approve, sign, kMaxProposalBytes},
         {"POST", "/v1/governance/acts", Role::enter, enact, kMaxProposalBytes}};
     std::ranges::copy(agenda_routes(), std::back_inserter(routes));
+    std::ranges::copy(total_routes(), std::back_inserter(routes));
     return routes;
   }
 

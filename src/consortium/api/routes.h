@@ -38,5 +38,6 @@ const consortium::Fates& fates_of(const Context& context);
 // Other banks decide how long the agenda takes to review, so that has a thread of its own.
 Workers& agenda_thread(const Context& context);
 Routes agenda_routes();
+Routes total_routes();
 
 }  // namespace pledger::service

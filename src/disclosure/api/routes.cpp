@@ -1,9 +1,9 @@
 // What a party may choose to show a lender or an auditor, and how they check it.
 #include <future>
 
-#include "contracts/list.h"
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/state_of.h"
+#include "disclosure/api/plugin.h"
 #include "disclosure/extract.h"
 #include "disclosure/full_statement.h"
 #include "disclosure/receipt.h"

@@ -1,3 +1,3 @@
 if(PLEDGER_TESTS)
-  pledger_part(service_testing DEPS pledger_contracts pledger_wallet_testing)
+  pledger_part(service_testing DEPS pledger_plugins pledger_wallet_testing)
 endif()

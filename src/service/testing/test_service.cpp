@@ -1,6 +1,6 @@
 #include "service/testing/test_service.h"
 
-#include "contracts/list.h"
+#include "plugins/plugins.h"
 
 namespace pledger::service {
 namespace {
@@ -111,15 +111,14 @@ void TestService::wait_until_ready() {
 }
 
 void TestService::open() {
-  service_ =
-      Service::open({.seed = ledger.genesis().seeds.at(member_),
-                     .charter = ledger.genesis().genesis.charter,
-                     .validators = network.directory(),
-                     .data = data_.path(),
-                     .hashing = loop,
-                     .workers = loop},
-                    contracts::make_plugins(), {loop, loop, loop, proving_, network, storage})
-          .value();
+  service_ = Service::open({.seed = ledger.genesis().seeds.at(member_),
+                            .charter = ledger.genesis().genesis.charter,
+                            .validators = network.directory(),
+                            .data = data_.path(),
+                            .hashing = loop,
+                            .workers = loop},
+                           make_plugins(), {loop, loop, loop, proving_, network, storage})
+                 .value();
 }
 
 }  // namespace pledger::service

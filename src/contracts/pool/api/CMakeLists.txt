@@ -1,2 +1,2 @@
-pledger_part(pool_api DEPS pledger_consortium_api pledger_disclosure pledger_sheets
-             pledger_wallet_total TEST_DEPS pledger_service_testing)
+pledger_part(pool_api DEPS pledger_pool_wallet pledger_service_api pledger_sheets
+             TEST_DEPS pledger_service_testing)

@@ -1,14 +1,12 @@
-// The pool's part of the API: balances, lines, payments, statements, spreadsheets and the total.
+// The pool's part of the API: balances, lines, payments, statements and spreadsheets.
 #pragma once
 
 #include "contracts/pool/api/import_aftermath.h"
+#include "contracts/pool/wallet/balances_json.h"
 #include "contracts/pool/wallet/engine.h"
-#include "disclosure/entries.h"
 #include "service/api/context.h"
 
 namespace pledger::service {
-
-using disclosure::balances_json;
 
 class PoolPlugin final : public Plugin {
  public:
@@ -55,6 +53,5 @@ Routes import_result_routes();
 Routes line_routes();
 Routes payment_routes();
 Routes statement_routes();
-Routes total_routes();
 
 }  // namespace pledger::service

@@ -52,5 +52,4 @@ void pledger::pool::add_verbs(CLI::App& app) {
   add_balances(wallet);
   add_statement(wallet);
   add_import_verb(app);
-  add_total_verb(app);
 }

@@ -7,6 +7,5 @@ namespace pledger::cli {
 
 void add_import_verb(CLI::App& app);
 void add_line_verbs(CLI::App& wallet);
-void add_total_verb(CLI::App& app);
 
 }  // namespace pledger::cli

@@ -1,7 +1,7 @@
-// `pledger total`: opening the sum of all that is drawn.
+// `pledger total`: decrypting the sum of all that is drawn.
 #include <fmt/format.h>
 
-#include "contracts/pool/cli/verbs.h"
+#include "cli/verbs.h"
 #include "service/cli/document_files.h"
 #include "service/cli/wallet_calls.h"
 
@@ -67,14 +67,14 @@ void add_total_verb(CLI::App& app) {
   giving.add_option("--out", options->out, "The share to write")->required();
   on_call(giving, [options](const Caller& caller) { return share(caller, *options); });
 
-  CLI::App& opening =
+  CLI::App& decrypting =
       *total.add_subcommand("open", "Check every bank's share, and print the total");
-  opening.add_option("seal", options->seal, "The seal's number")->required();
-  opening
+  decrypting.add_option("seal", options->seal, "The seal's number")->required();
+  decrypting
       .add_option("shares", options->shares,
                   "Every bank's share, and the last shares of earlier sums")
       ->required();
-  on_call(opening, [options](const Caller& caller) { return open(caller, *options); });
+  on_call(decrypting, [options](const Caller& caller) { return open(caller, *options); });
 }
 
 }  // namespace pledger::cli

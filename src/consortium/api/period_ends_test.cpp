@@ -1,4 +1,4 @@
-#include "contracts/pool/wallet/total/period_ends.h"
+#include "consortium/api/period_ends.h"
 
 #include "contracts/pool/wallet/test_viewer.h"
 

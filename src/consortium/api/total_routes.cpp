@@ -1,9 +1,8 @@
-// Opening the sum of all that is drawn, at a period's end.
+// Decrypting the sum of all that is drawn, at a period's end.
 #include <absl/strings/numbers.h>
 
-#include "consortium/api/public_view.h"
+#include "consortium/api/routes.h"
 #include "consortium/discrete_log.h"
-#include "contracts/pool/api/plugin.h"
 
 namespace pledger::service {
 namespace {
