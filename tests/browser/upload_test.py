@@ -13,7 +13,7 @@ from local_cluster import eventually
 
 
 class UploadTest(ClerkCase):
-    exporters = 8
+    exporters = 9
 
     def write(self, name: str, text: str) -> Path:
         (self.folder / name).write_text(text)
@@ -128,6 +128,30 @@ class UploadTest(ClerkCase):
         page.click("Retry corrected rows")
         page.agree()
         eventually(lambda: self.balances()["drawn"] == "4.00", "the corrected row")
+
+    def test_a_rejected_file_is_tried_again_whole_and_needs_its_approval_again(self) -> None:
+        page = self.page
+        self.start_as("exporter-0009")
+        admin = self.api()
+        approver = admin.hire("second", "approve")
+        admin("setPolicy", {"approval_above": "10"})
+
+        def decide(operation: str) -> None:
+            eventually(lambda: admin("listApprovals")["count"] == 2, "both rows to wait")
+            approver(operation, {"requests": [{"operation": "draw", "ref": ref, "amount": amount}
+                                              for ref, amount in (("A", "20"), ("B", "30"))]})
+
+        page.go("Upload")
+        page.choose_file(self.write("june.csv", "Ref,Type,Amount\nA,draw,20\nB,draw,30\n"))
+        page.click("Enter 2 requests")
+        decide("reject")
+        page.expect("2 rejected", "#imports")
+        page.click("Retry rejected rows")
+        self.assertEqual(page.agree(), "Try the 2 rejected rows of june.csv again?")
+        page.expect("(?s)tried again.*2 awaiting approval", "#imports")
+        decide("approve")
+        page.expect("(?s)tried again.*2 committed", "#imports")
+        self.assertEqual(self.balances()["drawn"], "50.00")
 
     def test_a_files_payments_are_followed_and_a_failed_pair_is_tried_again_whole(self) -> None:
         page = self.page
