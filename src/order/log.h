@@ -50,6 +50,10 @@ class Log {
   void synced(uint64_t sequence, Instant now);
   // How long the last write took, or the oldest unfinished one has taken if that is longer.
   Duration sync_time(Instant now) const;
+  // The sequence of the last write, unless one is unfinished.
+  std::optional<uint64_t> settled_write() const {
+    return unsynced_.empty() ? std::optional(sequence_) : std::nullopt;
+  }
 
  private:
   struct Unsynced {

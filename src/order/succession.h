@@ -30,7 +30,8 @@ class Succession {
   std::optional<LatencyProbe> own_;  // During a trial.
   std::optional<Duration> rivals_;
   NodeId rival_ = 0;
-  unsigned losses_ = 0;  // In a row, to `rival_`.
+  unsigned losses_ = 0;                   // In a row, to `rival_`.
+  std::optional<uint64_t> blamed_write_;  // The write whose slowness lost the last trial.
   Instant began_at_;
   Instant next_trial_at_;
   Instant lost_at_;

@@ -103,6 +103,27 @@ TEST(Succession, ALeaderWithASlowDiskHandsOver) {
   EXPECT_FALSE(is_among(slow, *cluster.leader()));
 }
 
+TEST(Succession, OneSlowWriteAndThenQuietMovesNothing) {
+  for (const Duration sync : {60ms, 150ms, 300ms}) {
+    Running cluster(3, 1, kNear);
+    const NodeId leader = *cluster.leader();
+    const Term term = term_of(cluster);
+    cluster.extra_sync = [&](NodeId id) { return id == leader ? sync : 0ms; };
+    ASSERT_TRUE(cluster.commits_on({}));
+    cluster.extra_sync = {};
+    cluster.run_for(10s);
+    EXPECT_EQ(term_of(cluster), term);
+  }
+}
+
+TEST(Succession, ALeaderWhoseFewWritesAreAllSlowHandsOver) {
+  Running cluster(3, 1, kNear);
+  const NodeId slow = *cluster.leader();
+  cluster.extra_sync = [&](NodeId id) { return id == slow ? 100ms : 0ms; };
+  cluster.load(10s, 2s);
+  EXPECT_NE(cluster.leader(), slow);
+}
+
 TEST(Succession, NothingThatTheOldLeaderTookIsDropped) {
   Running cluster(5, 1, {.fetch_bodies = 20ms});
   const NodeId slow = *cluster.leader();
