@@ -12,6 +12,10 @@ namespace {
 constexpr size_t kSegmentsKept = 4;
 // While a copy is on its way the log may grow to this many times its usual size.
 constexpr size_t kGrowthForCopy = 16;
+// A loop that wakes this late has missed heartbeats by its own fault.
+constexpr Duration kStall = std::chrono::milliseconds(100);
+// Each vote waits for a disk, so on busy machines an election can take several tries.
+constexpr Duration kLongestElection = std::chrono::seconds(5);
 
 order::Config config_of(NodeId self) {
   // A member that is cut off keeps its clerks waiting for `quorum_timeout`, so that only just
@@ -91,7 +95,7 @@ void Replica::connection_closed(NodeId peer) { tell().connection_closed(peer, po
 void Replica::commit(Commands commands, Task done) {
   PLEDGER_CHECK(runs_wallet_ && !commit_);
   // The core may have heard of a new leader since the last drain, which will depose this one.
-  if (std::pair(core_.term(), core_.leader()) != known_leader_) return;
+  if (has_news_of_leader()) return;
   order::Index last = 0;
   for (Bytes& command : commands) last = tell().propose(std::move(command)).value().index;
   commit_ = {last, std::move(done)};
@@ -107,6 +111,11 @@ void Replica::resign() {
   report_disk();
 }
 
+bool Replica::expects_leader() const {
+  return has_news_of_leader() || status().in_quorum ||
+         (election_began_ && ports_.loop.now() < *election_began_ + kLongestElection);
+}
+
 // Its output follows in a later task, shared with other events.
 order::Core& Replica::tell() {
   drain_alarm_.ring_soon();
@@ -114,8 +123,18 @@ order::Core& Replica::tell() {
 }
 
 void Replica::drain() {
-  order::Output output = core_.drain(ports_.loop.now());
-  wake_alarm_.ring_by(output.wake_at);
+  const Instant now = ports_.loop.now();
+  const bool has_stalled = now - kStall > wake_at_;
+  order::Output output = core_.drain(now);
+  wake_at_ = output.wake_at;
+  wake_alarm_.ring_by(wake_at_);
+  // A term begins only if a majority wants it, and a silence proves nothing to one that slept.
+  const bool is_explained = has_stalled || core_.term() != known_leader_.first;
+  if (core_.leader()) {
+    election_began_.reset();
+  } else if (is_explained && !election_began_) {
+    election_began_ = now;
+  }
   if (output.write) writer_.write({std::move(*output.write)});
   for (auto& [to, message] : output.messages) ports_.send(to, std::move(message));
   notice_leader();
@@ -152,6 +171,10 @@ void Replica::on_applied() {
     runs_wallet_ = true;
     events_.on_lead(applier_.storage());
   }
+}
+
+bool Replica::has_news_of_leader() const {
+  return std::pair(core_.term(), core_.leader()) != known_leader_;
 }
 
 void Replica::notice_leader() {

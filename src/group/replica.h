@@ -48,6 +48,9 @@ class Replica {
   void resign();
 
   std::optional<NodeId> leader() const { return core_.leader(); }
+  // Whether an election may explain its having no leader, so that its clerks should wait. Otherwise
+  // it may be cut off, and they are better served by another member.
+  bool expects_leader() const;
   order::Term term() const { return core_.term(); }
   order::Status status() const { return core_.status(ports_.loop.now()); }
   bool needs_copy() const { return taker_.is_needed(); }
@@ -67,6 +70,7 @@ class Replica {
   void on_logged(std::optional<uint64_t> sequence);
   void on_applied();
   void report_disk();
+  bool has_news_of_leader() const;
   void notice_leader();
   void release_confirmed(order::ReadId through);
   void compact();
@@ -85,6 +89,8 @@ class Replica {
   uint64_t logged_ = 0;
   bool log_fails_ = false;
   std::pair<order::Term, std::optional<NodeId>> known_leader_;
+  Instant wake_at_ = Instant::max();
+  std::optional<Instant> election_began_;  // Until there is a leader.
   bool runs_wallet_ = false;
   std::optional<Commit> commit_;
   std::deque<std::pair<order::ReadId, Task>> confirmations_;

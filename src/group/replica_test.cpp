@@ -25,6 +25,7 @@ class GroupTest : public ::testing::Test {
   struct Machine {
     std::optional<MemoryDisk> disk;
     std::unique_ptr<testing::VirtualProcess> process;
+    std::unique_ptr<testing::VirtualProcess> log_thread;
     std::unique_ptr<Replica> replica;
     bool leads = false;
     bool is_cut_off = false;
@@ -43,8 +44,9 @@ class GroupTest : public ::testing::Test {
     Machine& machine = machines[id];
     testing::VirtualProcess& process =
         *(machine.process = std::make_unique<testing::VirtualProcess>(loop));
+    machine.log_thread = std::make_unique<testing::VirtualProcess>(loop);
     machine.replica = Replica::open({id, kGroup, key, kept_log_bytes},
-                                    {process, process, process, process, *machine.disk,
+                                    {process, *machine.log_thread, process, process, *machine.disk,
                                      std::bind_front(&GroupTest::send, this, id)},
                                     {[&machine](auto) { machine.leads = true; },
                                      [&machine] { machine.leads = false; }})
@@ -53,6 +55,7 @@ class GroupTest : public ::testing::Test {
 
   void stop(NodeId id) {
     machines[id].process->kill();
+    machines[id].log_thread->kill();
     machines[id].replica.reset();
     machines[id].leads = false;
   }
@@ -86,6 +89,12 @@ class GroupTest : public ::testing::Test {
   NodeId settled_leader() {
     loop.run_for(2s);
     return leader().value();
+  }
+
+  // Whether the member turns its clerks away at some moment of `span`.
+  bool gives_up_within(NodeId id, Duration span) {
+    const Replica& replica = *machines[id].replica;
+    return loop.run_until([&] { return !replica.leader() && !replica.expects_leader(); }, span);
   }
 
   // Returns the member that wants it and the new leader, once the one has heard of the other.
@@ -138,6 +147,33 @@ TEST_F(GroupTest, ALeaderThatIsCutOffCommitsAndConfirmsNothing) {
   EXPECT_FALSE(is_confirmed);
   EXPECT_TRUE(has(first, "kept"));
   EXPECT_FALSE(has(first, "lost"));
+}
+
+TEST_F(GroupTest, ClerksWaitOutAnElectionOnSlowDisksButNotForEver) {
+  const NodeId first = settled_leader();
+  for (Machine& machine : machines) machine.log_thread->pause();
+  stop(first);
+  EXPECT_FALSE(gives_up_within((first + 1) % kMembers, 3s));
+  EXPECT_TRUE(gives_up_within((first + 1) % kMembers, 5s));
+}
+
+TEST_F(GroupTest, ClerksWaitOutAStallOfEveryMember) {
+  for (NodeId id = 0; id < kMembers; ++id) {
+    settled_leader();
+    for (Machine& machine : machines) machine.process->pause();
+    loop.run_for(2s);
+    for (Machine& machine : machines) machine.process->resume();
+    EXPECT_FALSE(gives_up_within(id, 10s));
+  }
+}
+
+TEST_F(GroupTest, AMemberThatIsCutOffSoonTurnsItsClerksAway) {
+  for (NodeId id = 0; id < kMembers; ++id) {
+    settled_leader();
+    machines[id].is_cut_off = true;
+    EXPECT_TRUE(gives_up_within(id, 750ms));
+    machines[id].is_cut_off = false;
+  }
 }
 
 TEST_F(GroupTest, AMemberThatIsEmptyOrFarBehindTakesACopy) {

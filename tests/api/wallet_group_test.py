@@ -16,7 +16,7 @@ from typing import Any
 
 from described import Client
 from local_cluster import (SOURCE, LocalCluster, eventually, group_status, is_ready, pledger,
-                           reserve_address, reserve_two_addresses)
+                           reserve_address, reserve_two_addresses, validator_name)
 from promises.program import configure, run_exiting
 from taps import Taps
 
@@ -132,6 +132,31 @@ class WalletGroupTest(unittest.TestCase):
             eventually(lambda: group_status(old_address, self.authority), "the old machine")
             self.wallet("balances")
             self.assertEqual(group_status(old_address, self.authority)["leader"], None)
+
+    def test_a_sign_in_and_a_saved_draw_outlast_their_leader(self) -> None:
+        self.start()
+        client = Client(self.login)
+        client.address = self.addresses[(self.leader() + 1) % 3]
+        self.cluster.run("stop", "--only", validator_name(0))
+        draw, sign_in = (self.enterContext(closing(client.connect())) for _ in range(2))
+        order = {"operation": "draw", "ref": REF, "amount": "10.00"}
+        draw.request("POST", "/v1/requests?wait=60", json.dumps(order), client.headers)
+        eventually(lambda: not client.refusal("showRequest", operation="draw", ref=REF)["code"],
+                   "the leader to save the draw")
+        sign_in.connect()
+        clerk = {"name": "admin", "password": self.cluster.login(PARTY)["password"]}
+        leader = self.leader()
+        pid = self.cluster.status()["wallets"][leader]["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        sign_in.request("POST", "/v1/session", json.dumps(clerk), client.headers)
+        self.cluster.run("start", "--only", validator_name(0))
+        self.assertNotEqual(self.leader(), leader)
+        os.kill(pid, signal.SIGCONT)
+
+        session = json.load(sign_in.getresponse())
+        self.assertEqual(session.get("name"), "admin", session)
+        answer = json.load(draw.getresponse())
+        self.assertEqual((answer.get("status"), answer.get("repeat")), ("committed", False), answer)
 
     def test_its_status_is_as_described(self) -> None:
         self.start()

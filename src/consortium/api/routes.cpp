@@ -224,8 +224,8 @@ class Governance final : public Plugin {
   Routes routes() const override {
     Routes routes{
         {"GET", "/v1/governance", Role::view, show},
-        {"POST", "/v1/governance/proposals", Role::view, draft, kMaxProposalBytes},
-        {"POST", "/v1/governance/reviews", Role::view, review, kMaxProposalBytes},
+        repeatable({"POST", "/v1/governance/proposals", Role::view, draft, kMaxProposalBytes}),
+        repeatable({"POST", "/v1/governance/reviews", Role::view, review, kMaxProposalBytes}),
         {"POST", "/v1/governance/openings", Role::approve, make_opening, kMaxProposalBytes},
         {"POST", "/v1/governance/consents", Role::administer, consent, kMaxProposalBytes},
         {"POST", "/v1/governance/lock", Role::administer, lock_self},

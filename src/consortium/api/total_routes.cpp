@@ -83,7 +83,7 @@ Routes total_routes() {
   // Giving a share is the officer's consent, so it takes the role that approves.
   return {{"GET", "/v1/totals", Role::view, list},
           {"POST", "/v1/totals/{seal}/share", Role::approve, share},
-          {"POST", "/v1/totals/{seal}/open", Role::view, open}};
+          repeatable({"POST", "/v1/totals/{seal}/open", Role::view, open})};
 }
 
 }  // namespace pledger::service

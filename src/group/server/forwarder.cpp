@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "crypto/random.h"
+#include "service/api/recent_calls.h"
 
 namespace pledger::group {
 namespace {
@@ -19,6 +20,9 @@ void send_error(service::Channel& channel, const Error& error) {
 
 const Error kNoLeader{"no_leader",
                       "this member of the wallet's group has no leader: try again, or try another"};
+const Error kNoAnswer{"no_answer",
+                      "the wallet's leader changed before it answered, so the call may or may not "
+                      "have taken effect: send it again"};
 
 }  // namespace
 
@@ -31,19 +35,28 @@ Forwarder::Forwarder(Loop& loop, FindLeader find_leader, ExpectsLeader expects_l
       alarm_(loop, [this] { on_new_leader(); }),
       sweep_(loop, [this] { drop_abandoned(); }) {}
 
-void Forwarder::take(net::HttpRequest request, std::unique_ptr<service::Channel> channel) {
+void Forwarder::take(net::HttpRequest request, bool may_repeat,
+                     std::unique_ptr<service::Channel> channel) {
   if (!request.body.empty() && held_bytes_ + request.body.size() > kMostHeldBytes) {
     return send_error(*channel, {"busy", "too many uploads are under way: try again in a moment"});
   }
+  // It goes first, so that it counts in place of any that the client sent.
+  request.headers.emplace(request.headers.begin(), service::kCallHeader,
+                          std::to_string(crypto::random<uint64_t>()));
   wait({{0, std::move(request.method), std::move(request.target), to_wire(request.headers),
          std::move(request.client_host)},
         net::share(std::move(request.body)),
-        std::move(channel)});
+        std::move(channel),
+        may_repeat});
   send_waiting();
 }
 
+void Forwarder::give_up(const Call& call) {
+  send_error(*call.channel, call.may_have_acted ? kNoAnswer : kNoLeader);
+}
+
 void Forwarder::wait(Call call) {
-  if (call.tries == kMostTries) return send_error(*call.channel, kNoLeader);
+  if (call.tries == kMostTries) return give_up(call);
   held_bytes_ += call.body->size();
   waiting_.push_back(std::move(call));
   alarm_.ring_by(loop_.now() + kLookAgain);
@@ -53,9 +66,10 @@ void Forwarder::send_waiting() {
   const std::optional<Leader> leader = find_leader_();
   if (!leader && expects_leader_()) return alarm_.ring_by(loop_.now() + kLookAgain);
   for (Call& call : std::exchange(waiting_, {})) {
-    if (!leader) {
+    // A client that has gone may have sent its next call elsewhere, which this one must not follow.
+    if (!leader || (call.tries > 0 && !call.channel->is_open())) {
       held_bytes_ -= call.body->size();
-      send_error(*call.channel, kNoLeader);
+      give_up(call);
       continue;
     }
     // Each try has an id of its own, so a late answer to an earlier one is ignored.
@@ -115,11 +129,8 @@ Forwarder::Call Forwarder::remove(CallId id) {
 void Forwarder::lose(CallId id) {
   Call call = remove(id);
   if (call.is_streaming) return;  // The stream ends, and its client resumes.
-  if (call.request.method == "GET") return wait(std::move(call));
-  send_error(*call.channel,
-             {"no_answer",
-              "the wallet's leader changed before it answered, so the call may or may "
-              "not have taken effect: send it again"});
+  call.may_have_acted = call.request.method != "GET";
+  call.may_repeat ? wait(std::move(call)) : give_up(call);
 }
 
 void Forwarder::receive(NodeId from, Parcel parcel) {

@@ -13,20 +13,18 @@ struct Leader {
   bool operator==(const Leader&) const = default;
 };
 
-// A call waits out an election. One that was with a leader when it fell is made again if it only
-// reads, and otherwise gets `no_answer`, since it may have taken effect. Used from one loop.
+// A call waits out an election. One that was with a leader when it fell is made again if that is
+// safe, and otherwise gets `no_answer`, since it may have taken effect. Used from one loop.
 class Forwarder {
  public:
   // None of these may call back.
   using FindLeader = std::function<std::optional<Leader>()>;  // One that can be reached.
-  // Whether this member was in touch with a leader so lately that an election may explain its
-  // having none. Otherwise it may be cut off, and its clerks are better served by another.
-  using ExpectsLeader = std::function<bool()>;
+  using ExpectsLeader = std::function<bool()>;                // See Replica::expects_leader.
   using Send = std::function<void(NodeId, Parcel)>;
 
   Forwarder(Loop& loop, FindLeader find_leader, ExpectsLeader expects_leader, Send send);
 
-  void take(net::HttpRequest request, std::unique_ptr<service::Channel> channel);
+  void take(net::HttpRequest request, bool may_repeat, std::unique_ptr<service::Channel> channel);
   void receive(NodeId from, Parcel parcel);
   void on_new_leader();
   void connection_closed(NodeId peer);
@@ -36,12 +34,15 @@ class Forwarder {
     Request request;
     net::SharedBytes body;
     std::unique_ptr<service::Channel> channel;
+    bool may_repeat = false;
+    bool may_have_acted = false;
     std::optional<Leader> sent_to;
     unsigned tries = 0;
     bool is_streaming = false;
   };
   using Calls = std::map<CallId, Call>;
 
+  static void give_up(const Call& call);
   void wait(Call call);
   void send_waiting();
   void drop_abandoned();

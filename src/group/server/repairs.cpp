@@ -39,7 +39,7 @@ void Repairs::look() {
   if (!waiting) complain(waiting.error());
   if (!waiting || !*waiting) return look_later();
   forwarder_.take({.method = kRepairMethod, .target = "/", .body = encode(**waiting)},
-                  std::make_unique<Channel>(*this, **waiting));
+                  /*may_repeat=*/false, std::make_unique<Channel>(*this, **waiting));
 }
 
 void Repairs::look_later() {

@@ -24,7 +24,7 @@ class Process final : public service::Server {
         router_(plugins_),
         forwarder_(
             loop_, std::bind_front(&Process::find_leader, this),
-            [this] { return replica_->status().in_quorum; },
+            [this] { return replica_->expects_leader(); },
             std::bind_front(&Process::send_parcel, this)) {}
 
   ~Process() override {
@@ -118,7 +118,8 @@ class Process final : public service::Server {
                                                 metrics_text(self_, *replica_));
       }
     }
-    forwarder_.take(std::move(request), std::move(channel));
+    const bool may_repeat = router_.may_repeat(request);
+    forwarder_.take(std::move(request), may_repeat, std::move(channel));
   }
 
   std::optional<Leader> find_leader() const {
@@ -175,7 +176,7 @@ class Process final : public service::Server {
   const service::Config config_;
   const service::Materials materials_;
   const MakePlugins make_plugins_;
-  const service::Plugins plugins_;  // Never opened. They and the router give each route's limit.
+  const service::Plugins plugins_;  // Never opened. The router takes their routes.
   const service::Router router_;
   NodeId self_ = 0;
   net::EventLoop loop_{"group"};

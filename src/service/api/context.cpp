@@ -43,6 +43,7 @@ Context::Context(Setup setup, Loop& loop, wallet::Wallet& wallet, wallet::Provin
       plugins(plugins),
       marks(wallet.contract<wallet::Marks>()),
       audit_trail(loop, wallet.store()),
+      recent_calls(loop, wallet.store()),
       staff(wallet.store()),
       consents(loop, staff),
       sessions(loop),

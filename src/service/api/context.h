@@ -4,6 +4,7 @@
 #include "service/api/disk_watch.h"
 #include "service/api/events.h"
 #include "service/api/health.h"
+#include "service/api/recent_calls.h"
 #include "service/api/slots.h"
 #include "service/api/slow_calls.h"
 #include "service/api/views.h"
@@ -69,6 +70,7 @@ struct Context {
   const Plugins& plugins;
   wallet::Marks& marks;
   AuditTrail audit_trail;
+  RecentCalls recent_calls;
   Staff staff;
   Consents consents;
   Sessions sessions;

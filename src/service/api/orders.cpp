@@ -72,12 +72,25 @@ Result<wallet::Request> read_request(const Context& context, Input& input) {
 
 Result<> enter_and_wait(Context& context, const Call& call, const wallet::Request& request,
                         bool try_again, Duration patience, Callback<const wallet::Answer&> done) {
-  if (context.restore.is_unconfirmed()) {
-    const auto known = context.approvals.find(name_of(request));
-    PLEDGER_TRY(known);
-    if (!*known || try_again) return context.restore.check_confirmed();
+  const std::string& clerk = call.clerk.name;
+  const auto known = context.approvals.find(name_of(request));
+  PLEDGER_TRY(known);
+  if (!*known || try_again) PLEDGER_TRY(context.restore.check_confirmed());
+  const Bytes name = encode(request.operation, request.ref);
+  if (*known && context.recent_calls.has_entered(call, name)) {
+    auto as_first_try = [clerk, done = std::move(done)](wallet::Answer answer) mutable {
+      // Another copy of the wallet may have got the request through meanwhile.
+      if (!answer.is_conflict() && answer.state.clerk == clerk) {
+        answer.novelty = wallet::Novelty::fresh;
+      }
+      done(answer);
+    };
+    return context.approvals.enter(request, clerk, false, patience, std::move(as_first_try));
   }
-  return context.approvals.enter(request, call.clerk.name, try_again, patience, std::move(done));
+  const bool is_new = Retry{try_again}.starts_afresh(context, *known);
+  PLEDGER_TRY(context.approvals.enter(request, clerk, try_again, patience, std::move(done)));
+  if (is_new) context.recent_calls.note(call, name);
+  return {};
 }
 
 void when_presentable(Context& context, const RequestState& state, bool is_repeat,

@@ -65,6 +65,52 @@ TEST_F(Requests, ARefusalStandsUntilAClerkTriesAgain) {
   EXPECT_EQ(drawn(), "1000.00");
 }
 
+class CallsMadeAgain : public Story {
+ protected:
+  json post(const std::string& id, const std::string& target, const std::string& body) {
+    net::HttpRequest request = request_by("enterer", "POST " + target, body);
+    request.headers.emplace_back(kCallHeader, id);
+    return send(std::move(request)).json();
+  }
+  json post(const std::string& id, const json& order) {
+    return post(id, "/v1/requests?wait=30", order.dump());
+  }
+  void take_over() {
+    cut_power_and_restart();
+    wait_until_ready();
+  }
+};
+
+TEST_F(CallsMadeAgain, OnlyTheCallThatEnteredARequestOrAFileIsNoRepeat) {
+  const auto expect_repeat = [&](const std::string& id, bool is_repeat) {
+    EXPECT_EQ(post(id, draw("a", "5"))["repeat"], is_repeat);
+    EXPECT_EQ(post(id, "/v1/imports", "ref,operation,amount\nb,draw,2\n")["repeat"], is_repeat);
+  };
+  expect_repeat("first", false);
+  expect_repeat("second", true);
+  take_over();
+  expect_repeat("first", false);
+  expect_repeat("second", true);
+  EXPECT_EQ(drawn(), "307.00");
+}
+
+TEST_F(CallsMadeAgain, TryingAgainMakesOneRound) {
+  json order = draw("big", "800");
+  ASSERT_EQ(post("first", order)["status"], "refused");
+  order["try_again"] = true;
+  const json receipt = post("second", order)["receipt"];
+  take_over();
+  EXPECT_EQ(post("second", order)["receipt"], receipt);
+  EXPECT_NE(post("third", order)["receipt"], receipt);
+}
+
+TEST_F(CallsMadeAgain, OldCallsLeaveTheStore) {
+  for (const char* ref : {"a", "b", "c"}) post(ref, draw(ref, "1"));
+  loop.run_for(RecentCalls::kMemory);
+  post("d", draw("d", "1"));
+  EXPECT_EQ(storage->list("recent_calls.1", {}).value().size(), 1);
+}
+
 TEST_F(Requests, BadInputGetsItsCodeAndChangesNothing) {
   const auto with = [](const char* name, const json& value) {
     json order = draw("a", "1");

@@ -26,7 +26,15 @@ struct Route {
   size_t max_body_bytes = kMaxJsonBytes;
   // It is open while a restore is unconfirmed, and itself refuses whatever would be new.
   bool answers_repeats = false;
+  bool is_repeatable = false;
 };
 using Routes = std::vector<Route>;
+
+// For a route whose calls do no more, and get the same answer, if they arrive twice. A wallet's
+// group then carries them over to a new leader, as it does any GET. See also recent_calls.h.
+inline Route repeatable(Route route) {
+  route.is_repeatable = true;
+  return route;
+}
 
 }  // namespace pledger::service

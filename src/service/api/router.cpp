@@ -127,6 +127,12 @@ std::optional<net::HttpReply> Router::screen(Authenticator& authenticator,
   return clerk ? std::nullopt : std::optional(guarded(error_reply(clerk.error())));
 }
 
+bool Router::may_repeat(const net::HttpRequest& request) const {
+  if (request.method == "GET") return true;
+  const Route* route = route_of(request);
+  return route != nullptr && route->is_repeatable;
+}
+
 void Router::dispatch(Context& context, const Call::Ptr& call) const {
   const Route* route = route_of(call->request);
   if (route == nullptr) return call->send(reply_to_unknown(call->request));

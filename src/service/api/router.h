@@ -18,6 +18,9 @@ class Router {
   std::optional<net::HttpReply> screen(Authenticator& authenticator,
                                        const net::HttpRequest& head) const;
 
+  // Whether the call may be made again when nobody knows what became of it. Thread-safe.
+  bool may_repeat(const net::HttpRequest& request) const;
+
   void dispatch(Context& context, const Call::Ptr& call) const;
 
  private:

@@ -20,6 +20,7 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
   wallet_ = std::move(*wallet);
   context_ = std::make_unique<Context>(std::move(setup), loop, *wallet_, proving, plugins_);
   PLEDGER_TRY(context_->audit_trail.load());
+  PLEDGER_TRY(context_->recent_calls.load());
   PLEDGER_TRY(context_->staff.load());
   PLEDGER_TRY(context_->restore.load());
   PLEDGER_TRY(context_->handover.load(!context_->restore.is_unconfirmed()));

@@ -125,9 +125,9 @@ Result<> change_password(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes session_routes() {
-  return {{"POST", "/v1/session", Anyone{}, sign_in},
+  return {repeatable({"POST", "/v1/session", Anyone{}, sign_in}),
           {"GET", "/v1/session", AnyClerk{}, show},
-          {"DELETE", "/v1/session", AnyClerk{}, sign_out},
+          repeatable({"DELETE", "/v1/session", AnyClerk{}, sign_out}),
           {"PUT", "/v1/session/password", AnyClerk{}, change_password}};
 }
 

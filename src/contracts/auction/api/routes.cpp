@@ -179,10 +179,10 @@ class AuctionPlugin final : public Plugin {
 
   Routes routes() const override {
     return {{"GET", "/v1/auctions", Role::view, show_all},
-            {"POST", "/v1/auctions", Role::enter, list},
+            repeatable({"POST", "/v1/auctions", Role::enter, list}),
             {"GET", "/v1/auctions/{id}", Role::view, show_one},
-            {"POST", "/v1/auctions/{id}/bids", Role::enter, bid},
-            {"POST", "/v1/auctions/{id}/close", Role::enter, close}};
+            repeatable({"POST", "/v1/auctions/{id}/bids", Role::enter, bid}),
+            repeatable({"POST", "/v1/auctions/{id}/close", Role::enter, close})};
   }
 
   Result<> complete(const Context&, Input& details, wallet::Request& request) const override {

@@ -81,8 +81,9 @@ Result<> answer(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes answer_routes() {
-  return {{"POST", "/v1/payments/accept", Role::enter, answer<Operation::accept>},
-          {"POST", "/v1/payments/return", Role::enter, answer<Operation::return_payment>}};
+  return {
+      repeatable({"POST", "/v1/payments/accept", Role::enter, answer<Operation::accept>}),
+      repeatable({"POST", "/v1/payments/return", Role::enter, answer<Operation::return_payment>})};
 }
 
 }  // namespace pledger::service

@@ -124,8 +124,10 @@ Result<> begin_once(Context& context, const Call::Ptr& call, const Import& impor
     }
     PLEDGER_TRY(imports_of(context).begin(import, rows));
     imports_of(context).tables().put_source(import.id, source);
+    context.recent_calls.note(*call, encode(import.id));
   }
-  const auto answer = [&context, call, is_repeat = earlier->has_value()](json view) {
+  const bool is_repeat = *earlier && !context.recent_calls.has_entered(*call, encode(import.id));
+  const auto answer = [&context, call, is_repeat](json view) {
     view["repeat"] = is_repeat;
     context.reply_when_durable(call, std::move(view), is_repeat ? 200 : 202);
   };

@@ -195,8 +195,10 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
 }  // namespace
 
 Routes import_routes() {
-  return {{"POST", "/v1/import-previews", Role::enter, with_upload<preview>, sheets::kMaxFileBytes},
-          {"POST", "/v1/imports", Role::enter, with_upload<begin>, sheets::kMaxFileBytes}};
+  return {
+      repeatable({"POST", "/v1/import-previews", Role::enter, with_upload<preview>,
+                  sheets::kMaxFileBytes}),
+      repeatable({"POST", "/v1/imports", Role::enter, with_upload<begin>, sheets::kMaxFileBytes})};
 }
 
 }  // namespace pledger::service

@@ -1,0 +1,122 @@
+#include "group/server/forwarder.h"
+
+#include <gmock/gmock.h>
+
+#include "service/api/recent_calls.h"
+#include "testing/virtual_loop.h"
+
+namespace pledger::group {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Clerk {
+  std::optional<net::HttpReply> reply;
+  bool is_waiting = true;
+
+  std::string error() const {
+    return nlohmann::json::parse(*reply.value().body.at(0))["error"]["code"];
+  }
+};
+
+class ClerkChannel final : public service::Channel {
+ public:
+  explicit ClerkChannel(Clerk& clerk) : clerk_(clerk) {}
+  void send(net::HttpReply reply) override { clerk_.reply = std::move(reply); }
+  void begin_stream(net::Headers) override {}
+  bool write(std::string_view) override { return true; }
+  bool is_open() const override { return clerk_.is_waiting; }
+
+ private:
+  Clerk& clerk_;
+};
+
+class ForwarderTest : public ::testing::Test {
+ protected:
+  struct Try {
+    NodeId to = 0;
+    CallId id = 0;
+    std::string call_header;
+    Bytes body;
+  };
+
+  void post(bool may_repeat, net::Headers headers = {}) {
+    forwarder.take({.method = "POST", .target = "/", .headers = std::move(headers), .body = {1, 2}},
+                   may_repeat, std::make_unique<ClerkChannel>(clerk));
+  }
+
+  void elect(std::optional<Leader> elected) {
+    leader = elected;
+    forwarder.on_new_leader();
+    loop.run_for(100ms);
+  }
+
+  void on_sent(NodeId to, const Parcel& parcel) {
+    const auto* request = std::get_if<Request>(&parcel.head);
+    if (request == nullptr) return;
+    const net::Headers headers = from_wire(request->headers);
+    tries.push_back({to, parcel.call,
+                     std::string(net::find_header(headers, service::kCallHeader).value_or("")),
+                     *parcel.body.at(0)});
+  }
+
+  testing::VirtualLoop loop;
+  std::optional<Leader> leader = Leader{1, 1};
+  bool expects_leader = true;
+  Clerk clerk;
+  std::vector<Try> tries;
+  Forwarder forwarder{loop, [this] { return leader; }, [this] { return expects_leader; },
+                      [this](NodeId to, const Parcel& parcel) { on_sent(to, parcel); }};
+};
+
+TEST_F(ForwarderTest, ACallThatMayBeRepeatedOutlastsEachWayOfLosingItsLeader) {
+  post(true);
+  elect(std::nullopt);
+  elect(Leader{2, 2});
+  forwarder.receive(2, {tries.back().id, Ended{}});
+  elect(Leader{1, 3});
+  forwarder.connection_closed(1);
+  elect(Leader{0, 4});
+  ASSERT_FALSE(clerk.reply);
+
+  ASSERT_EQ(tries.size(), 4);
+  EXPECT_NE(tries[0].call_header, "");
+  for (const Try& each : tries) {
+    EXPECT_EQ(each.call_header, tries[0].call_header);
+    EXPECT_EQ(each.body, (Bytes{1, 2}));
+  }
+  forwarder.receive(0, {tries.back().id, Reply{200, {}}});
+  EXPECT_EQ(clerk.reply.value().status, 200);
+}
+
+TEST_F(ForwarderTest, NoTwoCallsShareAHeaderWhateverTheirClientsSend) {
+  post(true, {{"pledger-call", "mine"}});
+  post(true, {{"pledger-call", "mine"}});
+  EXPECT_NE(tries.at(0).call_header, tries.at(1).call_header);
+}
+
+TEST_F(ForwarderTest, AnyOtherCallIsSentOnce) {
+  post(false);
+  elect(Leader{2, 2});
+  EXPECT_EQ(tries.size(), 1);
+  EXPECT_EQ(clerk.error(), "no_answer");
+}
+
+TEST_F(ForwarderTest, ACallWhoseClientHasGoneIsNotRepeated) {
+  post(true);
+  clerk.is_waiting = false;
+  elect(Leader{2, 2});
+  EXPECT_EQ(tries.size(), 1);
+}
+
+TEST_F(ForwarderTest, WithNoNewLeaderTheClerkLearnsWhetherTheCallMayHaveTakenEffect) {
+  post(true);
+  expects_leader = false;
+  elect(std::nullopt);
+  EXPECT_EQ(clerk.error(), "no_answer");
+  post(true);
+  EXPECT_EQ(clerk.error(), "no_leader");
+}
+
+}  // namespace
+}  // namespace pledger::group
