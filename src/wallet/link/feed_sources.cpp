@@ -17,7 +17,7 @@ constexpr uint32_t kLossesToAvoid = 2;
 constexpr uint32_t kLongestLaneSeconds = 240;
 // A relay that is merely full delivers something within this time. It is far less than a root
 // lasts.
-constexpr Duration kDeliveryCountsFor = 3s;
+constexpr Duration kLately = 3s;
 
 }  // namespace
 
@@ -35,17 +35,20 @@ bool FeedSources::is_for_calls(uint32_t source) const {
   return transport_.has_feed_relays() && source < transport_.routes();
 }
 
-bool FeedSources::has_delivered_lately(uint32_t source) const {
-  return standings_[source].delivered_at > loop_.now() - kDeliveryCountsFor;
+bool FeedSources::has_delivered_within(Duration span, uint32_t source) const {
+  return standings_[source].delivered_at > loop_.now() - span;
 }
 
 // Wallets that turned to the relays for calls whenever the feed was short would fill those links
 // too, and slow every clerk. So they do only if the feed's own relays cannot fill both lanes.
 bool FeedSources::is_spared(uint32_t source) const {
   if (!is_for_calls(source)) return false;
-  const auto for_feed = std::views::iota(transport_.routes(), transport_.sources());
-  return std::ranges::count_if(
-             for_feed, std::bind_front(&FeedSources::has_delivered_lately, this)) >= int{kLanes};
+  const auto delivering_within = [this](Duration span) -> size_t {
+    return std::ranges::count_if(std::views::iota(transport_.routes(), transport_.sources()),
+                                 std::bind_front(&FeedSources::has_delivered_within, this, span));
+  };
+  // One that is being avoided has had no chance to deliver.
+  return delivering_within(kLately) > 0 && delivering_within(kLately + kAvoidedFor) >= kLanes;
 }
 
 // A lane that has had to take a worse source soon tries a better one again.
@@ -91,8 +94,8 @@ uint32_t FeedSources::of_lane(size_t index) {
             loop_.now(), 1s * (1 + crypto::random_below(kLongestLaneSeconds))};
   } else if (faults_of(*lane.source) != decltype(faults_of(0)){}) {
     lane.source = draw_best([&](uint32_t source) {
-      return std::tuple(faults_of(source), !has_delivered_lately(source), distance_of(source),
-                        source != lane.source);
+      return std::tuple(faults_of(source), !has_delivered_within(kLately, source),
+                        distance_of(source), source != lane.source);
     });
   }
   return *lane.source;
@@ -104,7 +107,7 @@ std::optional<uint32_t> FeedSources::best_besides(std::span<const uint32_t> trie
   const uint32_t best = draw_best([&](uint32_t source) {
     const bool is_in_lane = std::ranges::count(in_lanes, source) > 0;
     return std::tuple(is_spared(source), is_tried(source), trouble_of(source),
-                      !has_delivered_lately(source), !is_in_lane, distance_of(source));
+                      !has_delivered_within(kLately, source), !is_in_lane, distance_of(source));
   });
   return is_tried(best) ? std::nullopt : std::optional(best);
 }

@@ -41,7 +41,7 @@ class FeedSources {
 
   bool is_pinged(uint32_t source) const;
   bool is_for_calls(uint32_t source) const;
-  bool has_delivered_lately(uint32_t source) const;
+  bool has_delivered_within(Duration span, uint32_t source) const;
   bool is_spared(uint32_t source) const;
   bool has_run_out(const Lane& lane) const;
   int distance_of(uint32_t source) const;

@@ -1,7 +1,9 @@
 #include "wallet/sync/file_stream.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "base/fading.h"
 #include "protocol/feed_signature.h"
 
 namespace pledger::wallet {
@@ -18,7 +20,7 @@ constexpr size_t kSendersKept = 1024;
 
 // A busy ledger seals every 250 ms, and a relay takes most of that to serve all of its wallets.
 constexpr Duration kLeastPatience = 400ms;
-constexpr Duration kPatienceForKnownSeal = 250ms;
+constexpr Duration kFetchTimeFadesIn = 10s;
 // A request of which nothing more has come for this long is taken for lost. A relay may need some
 // seconds for seals that validators must rebuild.
 constexpr Duration kLongestSilentPoll = std::chrono::milliseconds(protocol::kFeedHoldMs) + 1s;
@@ -65,7 +67,7 @@ void FileStream::know(ledger::SealNumber seal) {
   if (seal <= known_) return;
   for (auto poll = requests_.upper_bound(known_); poll != requests_.upper_bound(seal); ++poll) {
     poll->second.is_awaited = false;
-    ask_again_by(poll->second, loop_.now() + kPatienceForKnownSeal);
+    ask_again_by(poll->second, loop_.now() + patience());
   }
   known_ = seal;
   fill();
@@ -94,15 +96,14 @@ void FileStream::fill() {
   }
   if (requests_.empty()) return;
   auto& [first, soonest] = *requests_.begin();
-  if (first > known_ && soonest.asks.size() == 1)
-    ask_again_by(soonest, loop_.now() + kLeastPatience);
+  if (first > known_ && soonest.asks.size() == 1) ask_again_by(soonest, loop_.now() + patience());
 }
 
 void FileStream::begin(ledger::SealNumber first, uint32_t count) {
   Request& request =
       requests_[first] = {.count = count, .lane = requests_made_++ % FeedSources::kLanes};
   ask(first, request, sources_.of_lane(request.lane));
-  if (first <= known_) ask_again_by(request, loop_.now() + patience_for(first));
+  if (first <= known_) ask_again_by(request, loop_.now() + patience());
 }
 
 void FileStream::ask(ledger::SealNumber first, Request& request, uint32_t source) {
@@ -122,7 +123,7 @@ void FileStream::ask_another(ledger::SealNumber first, Request& request) {
   std::vector<Ask>& asks = request.asks;
   const bool is_full = asks.size() == 2;
   if (is_full && request.is_awaited) return;
-  ask_again_by(request, loop_.now() + patience_for(first));
+  ask_again_by(request, loop_.now() + patience());
   if (is_full && asks.back().progress.moved_at(*asks.back().control, loop_.now()) >
                      std::max(asks.back().sent_at, loop_.now() - kLeastPatience))
     return;
@@ -144,11 +145,23 @@ void FileStream::ask_again_by(Request& request, Instant time) {
   alarm_.ring_by(request.due_at);
 }
 
-// It is learnt from the quicker lane, so a source cannot teach the wallet to wait for it.
-Duration FileStream::patience_for(ledger::SealNumber first) const {
-  if (first > known_) return kLeastPatience;
+// It is learnt from the quicker lane, so one source cannot teach the wallet to wait for it. When
+// both are slow the links are full, and second requests would only fill them more.
+Duration FileStream::patience() const {
+  const auto faded = [now = loop_.now()](const FetchTime& last) {
+    return std::chrono::round<Duration>(last.took * fading(now - last.ended_at, kFetchTimeFadesIn));
+  };
   // A range may be twice as long as the last.
-  return std::max(kLeastPatience, 4 * std::ranges::min(fetch_times_));
+  return std::max(kLeastPatience,
+                  4 * std::ranges::min(fetch_times_ | std::views::transform(faded)));
+}
+
+// A poll's reply that has begun is in no queue, so one that then stops need not hold a place long.
+Duration FileStream::longest_silence(const Request& request, const Ask& ask) const {
+  if (!ask.is_poll) return std::max(kLongestSilentRange, patience());
+  const bool has_begun = ask.control->received_bytes > 0;
+  return has_begun && request.tried.size() > 1 ? patience()
+                                               : std::max(kLongestSilentPoll, patience());
 }
 
 void FileStream::review() {
@@ -157,15 +170,14 @@ void FileStream::review() {
     for (size_t index = request.asks.size(); index-- > 0;) {
       Ask& ask = request.asks[index];
       const Instant lost_at =
-          ask.progress.moved_at(*ask.control, now) +
-          (ask.is_poll ? kLongestSilentPoll : std::max(kLongestSilentRange, patience_for(first)));
+          ask.progress.moved_at(*ask.control, now) + longest_silence(request, ask);
       if (now < lost_at) {
         alarm_.ring_by(lost_at);
         continue;
       }
       const uint32_t source = ask.source;
       request.asks.erase(request.asks.begin() + index);
-      on_failed(first, request, source, Response::kNone);
+      on_failed(request, source, Response::kNone);
     }
     if (request.due_at > now) {
       if (request.due_at != Instant::max()) alarm_.ring_by(request.due_at);
@@ -193,7 +205,7 @@ void FileStream::on_response(ledger::SealNumber first, const net::SharedControl&
   const bool may_not_exist = at_end_ == AtEnd::poll && files_.upper_bound(first) == files_.end();
   if (response.status == Response::kNotYet && may_not_exist)
     return on_not_yet(request, asked.source);
-  on_failed(first, request->second, asked.source, response.status);
+  on_failed(request->second, asked.source, response.status);
 }
 
 // One validator's word that a seal exists may be false, so it counts only until a source denies it.
@@ -213,12 +225,10 @@ void FileStream::on_not_yet(Requests::iterator request, uint32_t source) {
   fill();
 }
 
-void FileStream::on_failed(ledger::SealNumber first, Request& request, uint32_t source,
-                           int status) {
+void FileStream::on_failed(Request& request, uint32_t source, int status) {
   sources_.on_failed(source);
   ++request.failures;
-  const Duration pause =
-      request.asks.empty() ? pause_after(request.failures, status) : patience_for(first);
+  const Duration pause = request.asks.empty() ? pause_after(request.failures, status) : patience();
   if (request.asks.empty()) request.due_at = Instant::max();
   ask_again_by(request, loop_.now() + pause);
 }
@@ -235,9 +245,7 @@ bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& 
     return false;
   }
   sources_.on_delivered(asked.source);
-  for (const Ask& loser : request->second.asks) {
-    if (loser.sent_at < asked.sent_at) sources_.on_overtaken(loser.source);
-  }
+  for (const Ask& loser : request->second.asks) on_lost(loser, asked);
   requests_.erase(request);
   senders_[first] = asked.source;
   if (senders_.size() > kSendersKept) senders_.erase(senders_.begin());
@@ -255,9 +263,19 @@ bool FileStream::accept(Requests::iterator request, const Ask& asked, Response& 
   return true;
 }
 
+void FileStream::on_lost(const Ask& loser, const Ask& winner) {
+  if (loser.sent_at < winner.sent_at) sources_.on_overtaken(loser.source);
+  const FetchTime at_least{loop_.now() - loser.sent_at, loop_.now()};
+  FetchTime& last = fetch_times_[loser.lane];
+  if (!loser.is_poll && at_least.took > last.took) last = at_least;
+}
+
 void FileStream::learn_speed(const Ask& asked, size_t seals, size_t bytes) {
   const Duration took = std::clamp<Duration>(loop_.now() - asked.sent_at, 1us, 30s);
-  fetch_times_[asked.lane] = took;
+  fetch_times_[asked.lane] = {took, loop_.now()};
+  // Moving the lane spreads the load without asking for anything twice.
+  if (took > std::max(kLeastPatience, 2 * fetch_times_[asked.lane ^ 1].took))
+    sources_.on_failed(asked.source);
   const size_t by_size = seals * kRangeBytes / bytes;
   const size_t by_time = seals * kRangeTime / took;
   // One reply may have had the link to itself, so ranges at most double.

@@ -59,6 +59,10 @@ class FileStream {
     uint32_t failures = 0;
     bool is_awaited = false;  // A source has said that the seal does not exist yet.
   };
+  struct FetchTime {
+    Duration took{};
+    Instant ended_at;
+  };
   using Requests = std::map<ledger::SealNumber, Request>;  // By first seal.
 
   void fill();
@@ -67,11 +71,13 @@ class FileStream {
   void ask_another(ledger::SealNumber first, Request& request);
   void ask_again_by(Request& request, Instant time);
   void review();
-  Duration patience_for(ledger::SealNumber first) const;
+  Duration patience() const;
+  Duration longest_silence(const Request& request, const Ask& ask) const;
   void on_response(ledger::SealNumber first, const net::SharedControl& control, Response response);
   void on_not_yet(Requests::iterator request, uint32_t source);
-  void on_failed(ledger::SealNumber first, Request& request, uint32_t source, int status);
+  void on_failed(Request& request, uint32_t source, int status);
   bool accept(Requests::iterator request, const Ask& asked, Response& response);
+  void on_lost(const Ask& loser, const Ask& winner);
   void learn_speed(const Ask& asked, size_t seals, size_t bytes);
 
   Loop& loop_;
@@ -87,7 +93,7 @@ class FileStream {
   Instant paused_until_ = Instant::min();
   uint32_t seals_per_range_ = 1;
   size_t requests_made_ = 0;
-  std::array<Duration, FeedSources::kLanes> fetch_times_{};  // Of each lane's last range.
+  std::array<FetchTime, FeedSources::kLanes> fetch_times_{};  // Of each lane's last range.
   Requests requests_;
   std::map<ledger::SealNumber, FeedFile> files_;
   std::map<ledger::SealNumber, uint32_t> senders_;  // Of the last replies, by first seal.
