@@ -30,8 +30,12 @@ class FeedServer {
   void seal() {
     const std::scoped_lock lock(mutex_);
     ledger_.grow(1, 0);
-    for (const auto& [range, responder] : std::exchange(polls_, {}))
-      responder.send(files_in(range));
+    // As at a relay, a poll for the seal after this one goes on waiting.
+    std::erase_if(polls_, [&](const auto& poll) {
+      const auto& [range, responder] = poll;
+      if (range.first <= ledger_.head().number) responder.send(files_in(range));
+      return !responder.is_open();
+    });
   }
 
  private:
