@@ -17,6 +17,23 @@ TEST(Hash, IsSha256OfTheDomainAndTheEncodings) {
   EXPECT_EQ(hash<KeyBytes>("domain", uint32_t{7}), expected);
 }
 
+TEST(Hash, IsSha256AtEveryLengthHoweverTheInputIsCut) {
+  for (size_t size = 0; size < 600; ++size) {
+    Bytes input = encode(std::string("domain"));
+    const size_t start = input.size();
+    while (input.size() < start + size) input.push_back(static_cast<uint8_t>(input.size() * 37));
+    KeyBytes expected;
+    crypto_hash_sha256(expected.bytes.data(), input.data(), input.size());
+    for (const size_t piece : {1, 7, 64, 183, 200, 600}) {
+      Hasher hasher("domain");
+      for (size_t at = start; at < input.size(); at += piece) {
+        hasher(&input[at], std::min(piece, input.size() - at));
+      }
+      ASSERT_EQ(hasher.finish(), expected.bytes) << size << " bytes in pieces of " << piece;
+    }
+  }
+}
+
 TEST(Cipher, OpensOnlyWithTheSameKeyNonceAndContext) {
   const Key key = random_key();
   const Bytes ciphertext = encrypt(key, 1, as_bytes("plain"), as_bytes("context"));
