@@ -47,14 +47,6 @@ struct SealMaker {
   }
 };
 
-wallet::TreeStep step_after(const ledger::Frontier& before,
-                            std::span<const ledger::TreeHash> leaves) {
-  wallet::TreeStep step(before);
-  for (const ledger::TreeHash& leaf : leaves) step.append(leaf);
-  step.finish();
-  return step;
-}
-
 }  // namespace
 
 Result<OldSeals> make_old_seals(const ledger::Genesis& genesis, std::span<const notes::Seed> seeds,
@@ -86,7 +78,7 @@ Result<OldSeals> make_old_seals(const ledger::Genesis& genesis, std::span<const 
       coming.push_back(std::async(std::launch::async, &SealMaker::make, &maker, next));
     }
     MadeSeal made = coming.front().get();
-    tree = old.filler_steps.emplace_back(step_after(tree, made.leaves)).frontier();
+    tree = old.filler_steps.emplace_back(tree, std::move(made.leaves)).frontier();
     store::link_filler(made.header, header, tree);
     header = made.header;
     for (auto& [member, row] : made.own_rows) old.own_rows[member].push_back(std::move(row));

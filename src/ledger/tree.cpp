@@ -38,13 +38,11 @@ std::optional<Root> root_from_path(const TreeHash& leaf, Position position, cons
   return Root{node.bytes};
 }
 
-void Frontier::append(const TreeHash& leaf, const Observer& observer) {
+void Frontier::append(const TreeHash& leaf) {
   PLEDGER_CHECK((size + 1) >> kTreeDepth == 0);
   TreeHash node = leaf;
   size_t level = 0;
-  for (;; ++level) {
-    if (observer) observer(level, size >> level, node);
-    if (!is_right_child(size, level)) break;
+  for (; is_right_child(size, level); ++level) {
     node = parent_of(std::exchange(left[level], {}), node);
   }
   left[level] = node;

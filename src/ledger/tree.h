@@ -1,8 +1,6 @@
 // The append-only Merkle tree over all committed records.
 #pragma once
 
-#include <functional>
-
 #include "ledger/types.h"
 
 namespace pledger::ledger {
@@ -21,13 +19,10 @@ std::optional<Root> root_from_path(const TreeHash& leaf, Position position, cons
 // Enough of the tree to append to it: left[level] is a complete subtree that awaits its right
 // sibling where that bit of `size` is set, and zero elsewhere.
 struct Frontier {
-  // Told of each node as it becomes complete, leaves included.
-  using Observer = std::function<void(size_t level, uint64_t index, const TreeHash& node)>;
-
   uint64_t size = 0;
   TreePath left;
 
-  void append(const TreeHash& leaf, const Observer& observer = {});
+  void append(const TreeHash& leaf);
   // For each level, the node that holds the first free position, padded with empty subtrees.
   TreePath edge() const;
   Root root() const { return root_above(edge()); }

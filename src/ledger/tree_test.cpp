@@ -19,9 +19,7 @@ TreeHash node(size_t level, uint64_t index, uint64_t size) {
 TEST(Tree, TheFrontierAgreesWithTheDefinition) {
   Frontier frontier;
   for (uint64_t size = 1; size <= 70; ++size) {
-    frontier.append(leaf(size - 1), [&](size_t level, uint64_t index, const TreeHash& complete) {
-      EXPECT_EQ(complete, node(level, index, size));
-    });
+    frontier.append(leaf(size - 1));
     EXPECT_EQ(frontier.root().bytes, node(kTreeDepth, 0, size).bytes);
     EXPECT_EQ(frontier.edge()[3], node(3, size >> 3, size));
   }

@@ -44,14 +44,12 @@ Result<SharedSeal> resume_view(const ledger::LedgerId& ledger, const ledger::Sea
                                const ledger::Frontier& frontier, ledger::Fields fields) {
   auto members = notes::Registry::read(fields);
   PLEDGER_TRY(members);
-  auto view = std::make_shared<SealView>(SealView{.ledger = ledger,
-                                                  .header = header,
-                                                  .tree = TreeStep(frontier),
-                                                  .fields = std::move(fields),
-                                                  .members = std::move(*members),
-                                                  .cache = std::make_shared<ActCache>()});
-  view->tree.finish();
-  return view;
+  return std::make_shared<const SealView>(SealView{.ledger = ledger,
+                                                   .header = header,
+                                                   .tree = TreeStep(frontier),
+                                                   .fields = std::move(fields),
+                                                   .members = std::move(*members),
+                                                   .cache = std::make_shared<ActCache>()});
 }
 
 }  // namespace pledger::wallet

@@ -65,8 +65,8 @@ struct SealView {
 
 using SharedSeal = std::shared_ptr<const SealView>;
 
-// The view of a seal that follows `before`, which is null for the genesis. `tree` is finished, with
-// the seal's leaves. It checks nothing, and fails only if the members cannot be read.
+// The view of a seal that follows `before`, which is null for the genesis. `tree` has the
+// seal's leaves. It checks nothing, and fails only if the members cannot be read.
 Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& before,
                             FetchedSeal seal, TreeStep tree);
 

@@ -19,9 +19,10 @@ ledger::TreeHash leaf_at(ledger::Position position) {
 class SparseTreeTest : public ::testing::TestWithParam<uint32_t> {
  protected:
   void grow(size_t leaves) {
-    step = TreeStep(step.frontier());
-    while (leaves-- > 0) step.append(leaf_at(step.frontier().size));
-    step.finish();
+    std::vector<ledger::TreeHash> added;
+    while (leaves-- > 0) whole.append(added.emplace_back(leaf_at(whole.size)));
+    step = TreeStep(step.frontier(), std::move(added));
+    ASSERT_EQ(step.frontier(), whole);
     tree->advance(step);
   }
 
@@ -31,7 +32,6 @@ class SparseTreeTest : public ::testing::TestWithParam<uint32_t> {
     tree.emplace(store);
     ASSERT_TRUE(tree->load());
     step = TreeStep(step.frontier());
-    step.finish();
   }
 
   testing::VirtualLoop loop;
@@ -39,6 +39,7 @@ class SparseTreeTest : public ::testing::TestWithParam<uint32_t> {
   Store store{loop, loop, storage};
   std::optional<SparseTree> tree{store};
   TreeStep step;
+  ledger::Frontier whole;  // Grown leaf by leaf, as the ledger does.
 };
 
 TEST_P(SparseTreeTest, PathsGiveTheLedgersRootAndForgettingLeavesNothing) {

@@ -4,19 +4,30 @@
 
 namespace pledger::wallet {
 
-TreeStep::TreeStep(const ledger::Frontier& before) : before_(before), after_(before) {}
-
-void TreeStep::append(const ledger::TreeHash& leaf) {
-  after_.append(leaf, [this](size_t level, uint64_t, const ledger::TreeHash& node) {
-    completed_.at(level).push_back(node);
-  });
+// Level by level, no hash needs the one just before it, so the processor overlaps them.
+TreeStep::TreeStep(const ledger::Frontier& before, std::vector<ledger::TreeHash> leaves)
+    : before_(before), after_{before.size + leaves.size()}, completed_(std::move(leaves)) {
+  PLEDGER_CHECK(after_.size >> ledger::kTreeDepth == 0);
+  completed_.reserve(2 * completed_.size() + ledger::kTreeDepth);
+  for (size_t level = 1; level < ledger::kTreeDepth; ++level) {
+    level_starts_[level] = completed_.size();
+    for (NodeId node = NodeId::above(first(), level); is_complete(node); ++node.index) {
+      const NodeId left = NodeId::above(node.begin(), level - 1);
+      completed_.push_back(ledger::parent_of(complete_node(left), complete_node(left.sibling())));
+    }
+  }
+  for (size_t level = 0; level < ledger::kTreeDepth; ++level) {
+    const NodeId sibling = NodeId::above(after_.size, level).sibling();
+    if (is_complete(sibling)) after_.left[level] = complete_node(sibling);
+  }
+  edge_ = after_.edge();
 }
 
-void TreeStep::finish() { edge_ = after_.edge(); }
-
 const ledger::TreeHash& TreeStep::complete_node(const NodeId& node) const {
-  const uint64_t first_new = NodeId::above(before_.size, node.level).index;
-  if (node.index >= first_new) return completed_[node.level].at(node.index - first_new);
+  PLEDGER_CHECK(is_complete(node));
+  const uint64_t first_new = NodeId::above(first(), node.level).index;
+  if (node.index >= first_new)
+    return completed_[level_starts_[node.level] + node.index - first_new];
   PLEDGER_CHECK(node.sibling().index == first_new);
   return before_.left[node.level];
 }

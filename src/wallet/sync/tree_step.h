@@ -22,11 +22,7 @@ struct NodeId {
 
 class TreeStep {
  public:
-  explicit TreeStep(const ledger::Frontier& before = {});
-
-  void append(const ledger::TreeHash& leaf);
-  // Call it after the last `append`.
-  void finish();
+  explicit TreeStep(const ledger::Frontier& before = {}, std::vector<ledger::TreeHash> leaves = {});
 
   ledger::Position first() const { return before_.size; }
   const ledger::Frontier& frontier() const { return after_; }
@@ -42,7 +38,8 @@ class TreeStep {
   ledger::Frontier before_;
   ledger::Frontier after_;
   ledger::TreePath edge_;
-  std::array<std::vector<ledger::TreeHash>, ledger::kTreeDepth> completed_;  // By level, in order.
+  std::vector<ledger::TreeHash> completed_;  // Level after level, from the leaves up.
+  std::array<uint32_t, ledger::kTreeDepth> level_starts_{};
 };
 
 }  // namespace pledger::wallet
