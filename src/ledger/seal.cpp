@@ -2,32 +2,19 @@
 
 #include <fmt/format.h>
 
+#include "ledger/packed_scan.h"
 #include "ledger/seal_file.h"
 
 namespace pledger::ledger {
 namespace {
 
-// `read` takes the part's content from a decoder.
-template <class Content, class Read>
-Result<Content> read_part(const SealHeader& header, Part part, ByteView file, Read read) {
-  const auto bytes = checked_content(header, part, file);
-  if (!bytes) {
-    return fail("damaged", fmt::format("a file of seal {} does not match its hash", header.number));
-  }
-  Content content;
-  Decoder decoder(*bytes);
-  if (!read(decoder, content) || !decoder.rest().empty()) {
-    return fail("malformed", fmt::format("a file of seal {} is not in its format", header.number));
-  }
-  return content;
-}
-
-template <class Row>
-bool read_rows(Decoder& decoder, Format format, std::vector<Row>& rows) {
+bool read_rows(Decoder& decoder, Format format, std::vector<DetailRow>& rows) {
   uint32_t count = 0;
-  if (!decoder.read(count) || count > decoder.rest().size() / row_size<Row>(format)) return false;
+  if (!decoder.read(count) || count > decoder.rest().size() / row_size<DetailRow>(format))
+    return false;
   rows.resize(count);
-  return std::ranges::all_of(rows, [&](Row& row) { return read_unmarked(decoder, format, row); });
+  return std::ranges::all_of(rows,
+                             [&](DetailRow& row) { return read_unmarked(decoder, format, row); });
 }
 
 template <class Row>
@@ -96,10 +83,12 @@ Result<SealHeader> read_header(ByteView scan_file) {
 }
 
 Result<Scan> read_scan(const SealHeader& header, ByteView scan_file) {
-  return read_part<Scan>(header, Part::scan, scan_file, [&](Decoder& decoder, Scan& scan) {
-    return read_rows(decoder, header.format, scan.rows) && decoder.read(scan.changes) &&
-           (header.format == Format::v1 || decoder.read(scan.acts));
-  });
+  auto packed = read_packed_scan(header, scan_file, nullptr);
+  PLEDGER_TRY(packed);
+  Scan scan{.changes = std::move(packed->changes), .acts = std::move(packed->acts)};
+  scan.rows.reserve(packed->rows.size());
+  for (size_t row = 0; row < packed->rows.size(); ++row) scan.rows.push_back(packed->rows.at(row));
+  return scan;
 }
 
 Result<Detail> read_detail(const SealHeader& header, ByteView detail_file) {

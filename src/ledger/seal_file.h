@@ -13,6 +13,22 @@ size_t preamble_size(Format format, Part part);
 // What follows the preamble, if it is what the header's hash of this part covers.
 std::optional<ByteView> checked_content(const SealHeader& header, Part part, ByteView file);
 
+// Checks the file, and lets `read` take the part's content from a decoder.
+template <class Content, class Read>
+Result<Content> read_part(const SealHeader& header, Part part, ByteView file, Read read) {
+  const auto fault = [&](const char* code, const char* what) {
+    return fail(code, "a file of seal " + std::to_string(header.number) + what);
+  };
+  const auto bytes = checked_content(header, part, file);
+  if (!bytes) return fault("damaged", " does not match its hash");
+  Content content;
+  Decoder decoder(*bytes);
+  if (!read(decoder, content) || !decoder.rest().empty()) {
+    return fault("malformed", " is not in its format");
+  }
+  return content;
+}
+
 class SealFileWriter {
  public:
   // It makes room for `expected_bytes` of content.

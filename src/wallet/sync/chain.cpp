@@ -44,9 +44,7 @@ Result<SharedSeal> Chain::skip_to(FetchedSeal seal, const SharedSeal& before) {
 
 Result<SharedSeal> Chain::append(FetchedSeal seal, SharedSeal skipped_through) {
   PLEDGER_CHECK(!needs_genesis_);
-  std::vector<ledger::TreeHash> leaves;
-  for (const ledger::ScanRow& row : seal.scan.rows) leaves.push_back(row.leaf);
-  TreeStep tree(last_ ? last_->tree.frontier() : ledger::Frontier(), std::move(leaves));
+  TreeStep tree(last_ ? last_->tree.frontier() : ledger::Frontier(), seal.scan.rows.leaves());
   PLEDGER_TRY(check(seal.header, tree));
   const std::vector<ledger::ActNotice> acts = seal.scan.acts;
   auto view = view_after(ledger_, last_, std::move(seal), std::move(tree));

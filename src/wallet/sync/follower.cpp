@@ -23,7 +23,7 @@ std::vector<Finding> findings_in(const SealScanner::Scanned& scanned, const Keyr
   for (const SealScanner::Match& match : *scanned.matches) {
     findings.push_back({.position = seal.tree.first() + match.row,
                         .sender = match.sender,
-                        .scan = &seal.rows[match.row],
+                        .scan = &match.scan,
                         .detail = details.empty() ? nullptr : &details[match.row],
                         .key = &keyring.keys().at(match.key_number)});
   }

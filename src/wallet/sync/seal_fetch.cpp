@@ -8,7 +8,7 @@ Result<FetchedSeal> read_files(const FeedFile& scan_file,
                                const std::optional<FeedFile>& detail_file) {
   const auto header = ledger::read_header(scan_file.bytes);
   PLEDGER_TRY(header);
-  auto scan = ledger::read_scan(*header, scan_file.bytes);
+  auto scan = ledger::read_packed_scan(*header, scan_file.bytes, scan_file.reply);
   PLEDGER_TRY(scan);
   if (!detail_file) return FetchedSeal{*header, std::move(*scan)};
   auto detail = read_details(*header, scan->rows.size(), detail_file->bytes);

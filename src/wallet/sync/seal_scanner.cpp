@@ -51,7 +51,7 @@ class SealScanner::TagSearch {
     for (notes::KeyNumber number = may_be_new ? 0 : present;
          number <= present && number < scanners_.size(); ++number) {
       for (const notes::Match& match : scanners_[number].find(seal.tags)) {
-        matches.push_back({match, number});
+        matches.push_back({match, number, seal.rows.at(match.row)});
       }
     }
     if (may_be_new) std::ranges::stable_sort(matches, {}, &Match::row);

@@ -14,6 +14,7 @@ class SealScanner {
  public:
   struct Match : notes::Match {
     notes::KeyNumber key_number = 0;
+    ledger::ScanRow scan;
   };
   struct Scanned {
     SharedSeal seal;

@@ -23,7 +23,7 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
                 .acts = std::move(seal.scan.acts),
                 .tree = std::move(tree),
                 .fields = before ? before->fields : ledger::Fields()};
-  view.tags = notes::tags_of(view.rows);
+  view.tags = tags_of(view.rows);
   for (const ledger::FieldChange& change : view.changes) view.fields.apply(change);
   const bool has_new_members = !before || notes::Registry::is_outdated_by(view.changes);
   const auto members = has_new_members ? notes::Registry::read(view.fields) : before->members;
@@ -32,6 +32,10 @@ Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& be
   view.cache =
       has_new_members || has_an_act(view.changes) ? std::make_shared<ActCache>() : before->cache;
   return view;
+}
+
+notes::TagColumns tags_of(const ledger::PackedRows& rows) {
+  return {rows.salts(), rows.own_tags(), rows.peer_tags()};
 }
 
 ledger::Fields fields_of(std::span<const ledger::FieldChange> entries) {

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <typeindex>
 
-#include "ledger/seal.h"
+#include "ledger/packed_scan.h"
 #include "notes/scanner.h"
 #include "wallet/sync/tree_step.h"
 
@@ -16,7 +16,7 @@ namespace pledger::wallet {
 // A seal's files, each checked against its header.
 struct FetchedSeal {
   ledger::SealHeader header;
-  ledger::Scan scan;
+  ledger::PackedScan scan;
   ledger::Detail detail;  // See SealView::details.
 };
 
@@ -44,7 +44,7 @@ struct SealView {
   ledger::LedgerId ledger;
   ledger::SealHeader header;
   // Empty, or one for each position from `tree.first()`.
-  std::vector<ledger::ScanRow> rows;
+  ledger::PackedRows rows;
   notes::TagColumns tags;  // Of `rows`.
   // Empty, unless the feed had to fetch them, as it does for the genesis.
   std::vector<ledger::DetailRow> details;
@@ -70,6 +70,7 @@ using SharedSeal = std::shared_ptr<const SealView>;
 Result<SealView> view_after(const ledger::LedgerId& ledger, const SharedSeal& before,
                             FetchedSeal seal, TreeStep tree);
 
+notes::TagColumns tags_of(const ledger::PackedRows& rows);
 ledger::Fields fields_of(std::span<const ledger::FieldChange> entries);
 
 // A view without rows, from what a store keeps of a seal in order to go on after it.
