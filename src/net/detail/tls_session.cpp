@@ -109,7 +109,7 @@ Result<size_t> TlsSession::decrypt(std::span<uint8_t> plain) {
   if (!ssl_) return take_incoming(plain);
   if (incoming_.empty() && SSL_pending(ssl_.get()) == 0) return 0;
   size_t size = 0;
-  ERR_clear_error();
+  if (ERR_peek_error() != 0) ERR_clear_error();  // Clearing even an empty queue is slow.
   if (SSL_read_ex(ssl_.get(), plain.data(), plain.size(), &size) == 1) return size;
   const int error = SSL_get_error(ssl_.get(), 0);
   if (error == SSL_ERROR_WANT_READ) return 0;
