@@ -17,6 +17,9 @@ template <class... Args>
 using Callback = absl::AnyInvocable<void(Args...)>;
 using Task = Callback<>;
 
+// Keeps a task that waits for its time. Dropping it calls the task off.
+using Timer = std::shared_ptr<void>;
+
 // Runs tasks one at a time. `post` may be called from any thread; the rest only from a task.
 class Loop {
  public:
@@ -26,6 +29,14 @@ class Loop {
   virtual uint64_t unix_time_ms() const = 0;
   virtual void post(Task task) = 0;
   virtual void after(Duration delay, Task task) = 0;
+  // As `after`, for a task that is usually called off. A real loop then does not wake for it.
+  [[nodiscard]] virtual Timer start_timer(Duration delay, Task task) {
+    Timer timer = std::make_shared<bool>();
+    after(delay, [kept = std::weak_ptr(timer), task = std::move(task)]() mutable {
+      if (!kept.expired()) task();
+    });
+    return timer;
+  }
 };
 
 // Runs slow or blocking work off a loop. Thread-safe. With one thread, work runs in order.

@@ -42,6 +42,21 @@ void EventLoop::after(Duration delay, Task task) {
   timer->async_wait([timer, task = std::move(task)](ErrorCode) mutable { task(); });
 }
 
+// The pending wait owns the timer, so the result may outlive this loop. Asio runs the handler of a
+// cancelled wait too.
+Timer EventLoop::start_timer(Duration delay, Task task) {
+  if (reactor_->stopped) return nullptr;
+  auto timer = std::make_shared<AsioTimer>(reactor_->context, delay);
+  Timer handle(this, [weak = std::weak_ptr(timer)](void*) {
+    if (const auto pending = weak.lock()) pending->cancel();
+  });
+  timer->async_wait(
+      [timer, kept = std::weak_ptr(handle), task = std::move(task)](ErrorCode) mutable {
+        if (!kept.expired()) task();
+      });
+  return handle;
+}
+
 void EventLoop::call(Task task) {
   if (reactor_->context.get_executor().running_in_this_thread()) return task();
   std::unique_lock lock(reactor_->stop_mutex);

@@ -22,6 +22,7 @@ class EventLoop final : public Loop {
   uint64_t unix_time_ms() const override;
   void post(Task task) override;
   void after(Duration delay, Task task) override;
+  Timer start_timer(Duration delay, Task task) override;
 
   // Runs `task` as a task of this loop and waits for it. On the loop's own thread, or once the
   // loop has stopped, it runs at once.

@@ -11,6 +11,36 @@ namespace {
 
 using namespace std::chrono_literals;
 
+TEST(EventLoop, ATimerRunsOnlyWhileItIsKeptAndMayOutliveTheLoop) {
+  std::vector<int> order;
+  std::promise<void> finished;
+  std::array<Timer, 3> timers;
+  EventLoop loop("test");
+  loop.call([&] {
+    // The first two are due together, so the second is already queued when it is dropped.
+    timers[0] = loop.start_timer(-2s, [&] {
+      order.push_back(1);
+      timers[0] = timers[1] = nullptr;
+    });
+    timers[1] = loop.start_timer(-1s, [&] { order.push_back(2); });
+    timers[2] = loop.start_timer(1h, [&] { order.push_back(3); });
+    std::ignore = loop.start_timer(1ms, [&] { order.push_back(4); });
+    loop.after(5ms, [&] { finished.set_value(); });
+  });
+  finished.get_future().wait();
+  EXPECT_THAT(order, testing::ElementsAre(1));
+}
+
+TEST(EventLoop, ADroppedTimerFreesItsTaskWithoutWaitingForItsTime) {
+  std::promise<void> freed;
+  EventLoop loop("test");
+  loop.call([&] {
+    const std::shared_ptr<void> held(nullptr, [&](void*) { freed.set_value(); });
+    std::ignore = loop.start_timer(1h, [held] {});
+  });
+  EXPECT_EQ(freed.get_future().wait_for(1min), std::future_status::ready);
+}
+
 TEST(EventLoop, RunsPostedTasksInOrderAndTimersByDeadline) {
   std::vector<int> order;
   std::promise<void> finished;

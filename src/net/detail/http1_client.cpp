@@ -35,13 +35,14 @@ class Http1Client final : public HttpClient, Http1Connection::Owner {
         done(fail_at(options_.server, "busy", "too many requests are waiting"));
       }));
     }
-    auto pending = std::make_unique<PendingRequest>(loop_);
+    auto pending = std::make_unique<PendingRequest>();
     pending->head = format_request_head(request, host_);
     if (!request.body.empty()) pending->body = share(request.body);
     if (request.method == "HEAD") pending->expect = HttpParser::Expect::response_to_head;
     pending->repeatable = is_repeatable(request, options_);
     pending->done = std::move(done);
-    pending->timeout.start(timeout, [this, overdue = pending.get()] { give_up(overdue); });
+    pending->timeout =
+        loop_.start_timer(timeout, [this, overdue = pending.get()] { give_up(overdue); });
     waiting_.push_back(std::move(pending));
     assign_waiting();
   }

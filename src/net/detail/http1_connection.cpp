@@ -13,8 +13,8 @@ void Http1Connection::dial() {
 }
 
 void Http1Connection::begin_patience() {
-  patience_.emplace(loop()).start(kClientPatience,
-                                  [this] { abort({"silent", "no answer in time"}); });
+  patience_ =
+      loop().start_timer(kClientPatience, [this] { abort({"silent", "no answer in time"}); });
 }
 
 void Http1Connection::on_established() {

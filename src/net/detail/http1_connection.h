@@ -3,14 +3,11 @@
 #include "net/detail/channel.h"
 #include "net/detail/clients.h"
 #include "net/detail/http1_wire.h"
-#include "net/detail/timer.h"
 
 namespace pledger::net {
 
 // One request, from when it is made until its callback runs.
 struct PendingRequest {
-  explicit PendingRequest(EventLoop& loop) : timeout(loop) {}
-
   std::string head;
   SharedBytes body;
   HttpParser::Expect expect = HttpParser::Expect::response;
@@ -55,7 +52,7 @@ class Http1Connection final : public Channel {
   Owner& owner_;
   std::unique_ptr<PendingRequest> request_;
   std::unique_ptr<HttpParser> parser_;  // While a reply is due.
-  std::optional<Timer> patience_;
+  Timer patience_;
   bool answered_before_ = false;
   bool reply_begun_ = false;
   Instant idle_since_;

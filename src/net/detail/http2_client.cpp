@@ -18,7 +18,7 @@ class Http2Client final : public HttpClient, Http2Connection::Owner {
 
   void request(const HttpRequest& request, Duration timeout, HttpDone done,
                const SharedControl& control) override {
-    auto call = std::make_unique<Http2Call>(loop_);
+    auto call = std::make_unique<Http2Call>();
     call->done = std::move(done);
     if (++open_calls_ > options_.max_waiting) {
       return on_finished(std::move(call),
@@ -31,7 +31,7 @@ class Http2Client final : public HttpClient, Http2Connection::Owner {
       unwanted->is_overdue = true;
       if (unwanted->connection != nullptr) unwanted->connection->give_up(unwanted->stream);
     };
-    call->timeout.start(timeout, give_up);
+    call->timeout = loop_.start_timer(timeout, give_up);
     call->control = control;
     if (control) control->on_cancel = give_up;
     connection().carry(std::move(call));

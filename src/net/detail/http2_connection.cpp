@@ -46,8 +46,8 @@ void Http2Connection::drop() {
 }
 
 void Http2Connection::await_sign_of_life() {
-  patience_.emplace(loop()).start(kClientPatience,
-                                  [this] { abort({"silent", "no answer in time"}); });
+  patience_ =
+      loop().start_timer(kClientPatience, [this] { abort({"silent", "no answer in time"}); });
 }
 
 void Http2Connection::on_established() {

@@ -2,7 +2,6 @@
 
 #include "net/detail/clients.h"
 #include "net/detail/http2_wire.h"
-#include "net/detail/timer.h"
 
 namespace pledger::net {
 
@@ -10,7 +9,6 @@ class Http2Connection;
 
 // One request, from when it is made until its callback runs.
 struct Http2Call {
-  explicit Http2Call(EventLoop& loop) : timeout(loop) {}
   ~Http2Call() {
     if (control) control->on_cancel = nullptr;
   }
@@ -77,7 +75,7 @@ class Http2Connection final : public Channel, Http2Wire::Observer {
   Owner& owner_;
   Http2Wire wire_;
   std::map<StreamId, OwnedCall> calls_;
-  std::optional<Timer> patience_;
+  Timer patience_;
   Instant used_at_;
   bool may_have_sent_ = false;
   bool has_answered_ = false;
