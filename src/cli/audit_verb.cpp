@@ -3,10 +3,11 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "audit/audit.h"
+#include "audit/seal_download.h"
 #include "base/files.h"
-#include "cli/audit_feed.h"
 #include "cli/verbs.h"
 #include "consortium/act_check.h"
+#include "discovery/discovery.h"
 #include "proof/mock.h"
 #include "store/names.h"
 
@@ -43,6 +44,23 @@ audit::Progress progress_each_few_seconds() {
     if (Clock::now() - shown < std::chrono::seconds(5)) return;
     shown = Clock::now();
     fmt::print(stderr, "seal {} of {}\n", done, total);
+  };
+}
+
+// One folder has only a shard of each coded seal, so the audit reads those from a running
+// validator.
+Result<audit::FetchSeals> feed_of(const ledger::Charter& charter, const std::string& address) {
+  const auto parsed = net::parse_address(address);
+  PLEDGER_TRY(parsed);
+  // It may have joined since the genesis.
+  const auto tls = discovery::trust_members(
+      *discovery::ask_for_updates(ledger::ValidatorSet::of_founders(charter), std::array{*parsed}));
+  PLEDGER_TRY(tls);
+  return [at = *parsed, tls = *tls](ledger::SealNumber first) {
+    return audit::download_seals(at, tls, first).map_error([](Error error) {
+      error.message += "; name more folders, or another with --validator";
+      return error;
+    });
   };
 }
 

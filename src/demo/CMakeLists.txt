@@ -1,1 +1,1 @@
-pledger_part(demo DEPS pledger_cluster pledger_service_client)
+pledger_part(demo DEPS pledger_audit pledger_cluster pledger_service_client)

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "audit/seal_download.h"
 #include "base/codec.h"
 #include "base/files.h"
-#include "protocol/routes.h"
 
 namespace pledger::demo {
 namespace {
@@ -30,23 +30,6 @@ Result<json> await_balances(const Clerks& clerks, const Expected& expected) {
   if (balances) return *balances;
   return fail("wrong_balance", fmt::format("{} should have a limit of {} with {} drawn",
                                            expected.party, expected.limit, expected.drawn));
-}
-
-Result<ledger::Seal> fetch_seal(const cluster::Layout& layout, cluster::Part from,
-                                ledger::SealNumber number) {
-  ledger::SealFiles files;
-  for (const ledger::Part part : ledger::kParts) {
-    const auto response =
-        net::fetch(layout.addresses().validators[from.index], layout.validator_tls(),
-                   {.target = protocol::feed_path({number, 1, part})});
-    PLEDGER_TRY(response);
-    const auto found = protocol::split_feed_files(response->body);
-    if (response->status != 200 || !found || found->size() != 1) {
-      return fail("no_seal", fmt::format("the leader did not serve seal {}", number));
-    }
-    files[index_of(part)] = to_bytes(found->front());
-  }
-  return ledger::read_seal(files);
 }
 
 std::string glimpse(ByteView bytes) { return to_hex(bytes.first(4)) + ".."; }
@@ -114,10 +97,15 @@ Result<> show_ledger(const cluster::Cluster& cluster, std::vector<Committed> com
   PLEDGER_TRY(leader);
   std::ranges::sort(committed, {}, &Committed::position);
   fmt::print(kRow, "only the party sees", "position", "nullifier  leaf       encrypted bytes");
-  Result<ledger::Seal> seal = fetch_seal(cluster.layout(), *leader, 1);
+  const auto read = [&, &layout = cluster.layout()](ledger::SealNumber number) {
+    return audit::download_seals(layout.addresses().validators[leader->index],
+                                 layout.validator_tls(), number)
+        .and_then([](const auto& seals) { return ledger::read_seal(seals.front()); });
+  };
+  Result<ledger::Seal> seal = read(1);
   for (const Committed& one : committed) {
     while (seal && seal->header.end <= one.position) {
-      seal = fetch_seal(cluster.layout(), *leader, seal->header.number + 1);
+      seal = read(seal->header.number + 1);
     }
     PLEDGER_TRY(seal);
     const size_t row = one.position - (seal->header.end - seal->scan.rows.size());

@@ -1,14 +1,13 @@
-#include "cli/audit_feed.h"
+#include "audit/seal_download.h"
 
 #include <fmt/format.h>
 
 #include <thread>
 
-#include "discovery/discovery.h"
 #include "net/http_client.h"
 #include "protocol/routes.h"
 
-namespace pledger::cli {
+namespace pledger::audit {
 namespace {
 
 using namespace std::chrono_literals;
@@ -24,16 +23,17 @@ Result<Bytes> get(const net::Address& address, const net::Tls& tls,
     if (reply && reply->status == 200 && !reply->body.empty()) return std::move(reply->body);
     if (reply && tries < kTries) continue;
     return fail("unavailable",
-                fmt::format("the validator at {} does not give them ({}); name more folders, or "
-                            "another with --validator",
-                            to_string(address),
+                fmt::format("the validator at {} does not give them ({})", to_string(address),
                             reply ? fmt::format("HTTP {}", reply->status) : reply.error().message));
   }
 }
 
+}  // namespace
+
 // A reply may be cut short, so the part with the largest files is asked for first.
-Result<std::vector<ledger::SealFiles>> fetch(const net::Address& address, const net::Tls& tls,
-                                             ledger::SealNumber first) {
+Result<std::vector<ledger::SealFiles>> download_seals(const net::Address& address,
+                                                      const net::Tls& tls,
+                                                      ledger::SealNumber first) {
   std::vector<ledger::SealFiles> seals(protocol::kMaxFeedSeals);
   for (const ledger::Part part :
        {ledger::Part::detail, ledger::Part::evidence, ledger::Part::scan}) {
@@ -47,16 +47,4 @@ Result<std::vector<ledger::SealFiles>> fetch(const net::Address& address, const 
   return seals;
 }
 
-}  // namespace
-
-Result<audit::FetchSeals> feed_of(const ledger::Charter& charter, const std::string& address) {
-  const auto parsed = net::parse_address(address);
-  PLEDGER_TRY(parsed);
-  // It may have joined since the genesis.
-  const auto tls = discovery::trust_members(
-      *discovery::ask_for_updates(ledger::ValidatorSet::of_founders(charter), std::array{*parsed}));
-  PLEDGER_TRY(tls);
-  return std::bind_front(fetch, *parsed, *tls);
-}
-
-}  // namespace pledger::cli
+}  // namespace pledger::audit
