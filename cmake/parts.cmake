@@ -1,8 +1,35 @@
-# pledger_part(NAME [FOLDERS ...] [DEPS ...] [TEST_DEPS ...])
+# With PLEDGER_UNITY, compiles the target's sources of each folder together, in units of equal size
+# and at most `most` files. The limit keeps one unit from holding up a build on many cores.
+function(pledger_join_sources target most)
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ${PLEDGER_UNITY} UNITY_BUILD_MODE GROUP)
+  set(rest ${ARGN})
+  list(FILTER rest INCLUDE REGEX "\\.cpp$")
+  while(rest)
+    list(GET rest 0 first)
+    cmake_path(GET first PARENT_PATH folder)
+    file(GLOB neighbours ${folder}/*.cpp)
+    set(others ${neighbours})
+    list(REMOVE_ITEM others ${rest})
+    list(REMOVE_ITEM neighbours ${others})
+    list(REMOVE_ITEM rest ${neighbours})
+    list(LENGTH neighbours count)
+    math(EXPR units "(${count} + ${most} - 1) / ${most}")
+    cmake_path(GET folder FILENAME name)
+    set(index 0)
+    foreach(source IN LISTS neighbours)
+      math(EXPR unit "${index} * ${units} / ${count}")
+      math(EXPR index "${index} + 1")
+      set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${name}_${unit})
+    endforeach()
+  endwhile()
+endfunction()
+
+# pledger_part(NAME [FOLDERS ...] [ALONE ...] [DEPS ...] [TEST_DEPS ...])
 # Makes library pledger_NAME from this folder's sources, and NAME_test from its *_test.cpp files.
-# FOLDERS names subfolders whose sources belong to the same library.
+# FOLDERS names subfolders whose sources belong to the same library. ALONE names sources that must
+# be objects of their own, because some program replaces them or must not link them.
 function(pledger_part name)
-  cmake_parse_arguments(ARG "" "" "FOLDERS;DEPS;TEST_DEPS" ${ARGN})
+  cmake_parse_arguments(ARG "" "" "FOLDERS;ALONE;DEPS;TEST_DEPS" ${ARGN})
   set(patterns *.cpp *.h)
   foreach(folder IN LISTS ARG_FOLDERS)
     list(APPEND patterns ${folder}/*.cpp ${folder}/*.h)
@@ -13,11 +40,14 @@ function(pledger_part name)
   list(FILTER sources EXCLUDE REGEX "(_test|_main)\\.cpp$")
   add_library(pledger_${name} STATIC ${sources})
   set_target_properties(pledger_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  pledger_join_sources(pledger_${name} 12 ${sources})
+  set_source_files_properties(${ARG_ALONE} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
   target_include_directories(pledger_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(pledger_${name} PUBLIC ${ARG_DEPS})
 
   if(PLEDGER_TESTS AND tests)
     add_executable(${name}_test ${tests})
+    pledger_join_sources(${name}_test 5 ${tests})
     target_link_libraries(${name}_test PRIVATE pledger_${name} pledger_testing ${ARG_TEST_DEPS}
                           GTest::gmock_main ${RAPIDCHECK})
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60

@@ -5,6 +5,9 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 
 option(PLEDGER_TESTS "Build the tests and the micro-benchmarks" ON)
+# Neighbours share most of their headers, so a cold build takes under half the CPU time this way. An
+# editor that wants a command for each file needs it off. See journal/less-code.md.
+option(PLEDGER_UNITY "Compile the sources of a folder together" OFF)
 set(PLEDGER_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
 
 add_compile_options(-g1 -Wall -Wextra -Werror -Wno-missing-field-initializers)
@@ -12,6 +15,10 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 reports these inside libstdc++'s own containers once they are inlined.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized -Wno-array-bounds
                       -Wno-stringop-overflow -Wno-stringop-overread)
+  if(PLEDGER_UNITY)
+    # It takes an included source for a header.
+    add_compile_options(-Wno-subobject-linkage)
+  endif()
 endif()
 if(PLEDGER_SANITIZE)
   add_compile_options(-O1 -fsanitize=${PLEDGER_SANITIZE} -fno-sanitize-recover=all

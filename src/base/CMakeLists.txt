@@ -1,4 +1,4 @@
-pledger_part(base DEPS absl::any_invocable absl::flat_hash_map absl::flat_hash_set absl::strings
+pledger_part(base ALONE release.cpp DEPS absl::any_invocable absl::flat_hash_map absl::flat_hash_set absl::strings
              Boost::headers fmt::fmt tl::expected Threads::Threads)
 set_source_files_properties(release.cpp PROPERTIES
                             COMPILE_DEFINITIONS PLEDGER_VERSION="${PROJECT_VERSION}")

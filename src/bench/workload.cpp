@@ -12,7 +12,7 @@ namespace {
 
 using nlohmann::json;
 
-class Reader {
+class WorkloadReader {
  public:
   Result<> take(const json& line) {
     const std::string op = line.at("op");
@@ -110,7 +110,7 @@ Result<MemberId> Directory::find(const std::string& name) const {
 }
 
 Result<Workload> read_workload(const std::filesystem::path& file) {
-  Reader reader;
+  WorkloadReader reader;
   PLEDGER_TRY(read_json_lines(file, [&](const json& line) { return reader.take(line); }));
   std::ranges::stable_sort(reader.workload.requests, {}, &Request::at_s);
   return std::move(reader.workload);

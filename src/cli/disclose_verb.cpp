@@ -14,7 +14,7 @@ namespace fs = std::filesystem;
 using disclosure::FullStatement;
 using nlohmann::json;
 
-struct Options {
+struct DiscloseOptions {
   fs::path file;  // To write, or to check.
   fs::path viewing_key;
   std::optional<uint64_t> seal;
@@ -23,7 +23,7 @@ struct Options {
   std::map<std::string, std::optional<std::string>> selection;  // By the API's names.
 };
 
-Result<> give_key(const Caller& caller, const Options& options) {
+Result<> give_key(const Caller& caller, const DiscloseOptions& options) {
   const auto answer = caller.api.call("POST", "/v1/disclosure/viewing-key", {});
   PLEDGER_TRY(answer);
   PLEDGER_TRY(write_file(options.file, as_bytes(text_of(*answer, "viewing_key") + "\n"),
@@ -68,7 +68,7 @@ Result<> print_summary(const Caller& caller, const json& summary, const char* le
   });
 }
 
-Result<> make_statement(const Caller& caller, const Options& options) {
+Result<> make_statement(const Caller& caller, const DiscloseOptions& options) {
   auto statement = fetch_statement(caller, options.viewing_key, options.seal);
   PLEDGER_TRY(statement);
   const json summary = summary_of(*statement);
@@ -77,7 +77,7 @@ Result<> make_statement(const Caller& caller, const Options& options) {
   return print_summary(caller, summary, "Wrote");
 }
 
-Result<> check_statement(const Caller& caller, const Options& options) {
+Result<> check_statement(const Caller& caller, const DiscloseOptions& options) {
   const auto given = read_file(options.file).and_then([](const Bytes& text) {
     return disclosure::read_statement(as_text(text));
   });
@@ -101,7 +101,7 @@ Result<> print_receipt(const Caller& caller, const Result<json>& answer, const c
   });
 }
 
-Result<> make_receipt(const Caller& caller, const Options& options) {
+Result<> make_receipt(const Caller& caller, const DiscloseOptions& options) {
   const auto answer = caller.api.call("POST", "/v1/disclosure/receipts",
                                       {{"operation", options.operation}, {"ref", options.ref}});
   PLEDGER_TRY(answer);
@@ -109,7 +109,7 @@ Result<> make_receipt(const Caller& caller, const Options& options) {
   return print_receipt(caller, answer, "Wrote the receipt");
 }
 
-Result<> check_receipt(const Caller& caller, const Options& options) {
+Result<> check_receipt(const Caller& caller, const DiscloseOptions& options) {
   const auto answer = read_json(options.file).and_then([&](const json& receipt) {
     return caller.api.call("POST", "/v1/disclosure/receipt-checks", receipt);
   });
@@ -135,7 +135,7 @@ Result<> print_extract(const Caller& caller, const Result<json>& answer, const c
   });
 }
 
-Result<> make_extract(const Caller& caller, const Options& options) {
+Result<> make_extract(const Caller& caller, const DiscloseOptions& options) {
   json body = json::object();
   for (const auto& [name, value] : options.selection) {
     if (value) body[name] = *value;
@@ -146,7 +146,7 @@ Result<> make_extract(const Caller& caller, const Options& options) {
   return print_extract(caller, answer, "Wrote the extract");
 }
 
-Result<> check_extract(const Caller& caller, const Options& options) {
+Result<> check_extract(const Caller& caller, const DiscloseOptions& options) {
   const auto answer = read_json(options.file).and_then([&](const json& extract) {
     return caller.api.call("POST", "/v1/disclosure/extract-checks", extract);
   });
@@ -156,7 +156,7 @@ Result<> check_extract(const Caller& caller, const Options& options) {
 }  // namespace
 
 void add_disclose_verb(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<DiscloseOptions>();
   CLI::App& disclose =
       *app.add_subcommand("disclose", "Show a lender or an auditor what you choose")
            ->require_subcommand(1);

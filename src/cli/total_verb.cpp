@@ -10,7 +10,7 @@ namespace {
 
 using nlohmann::json;
 
-struct Options {
+struct TotalOptions {
   uint64_t seal = 0;
   Paths shares;
   std::filesystem::path out;
@@ -25,7 +25,7 @@ void print_periods(const json& answer) {
   }
 }
 
-Result<> share(const Caller& caller, const Options& options) {
+Result<> share(const Caller& caller, const TotalOptions& options) {
   const auto answer = caller.api.call("POST", fmt::format("/v1/totals/{}/share", options.seal), {});
   PLEDGER_TRY(answer);
   PLEDGER_TRY(write_json(options.out, answer->at("share")));
@@ -35,7 +35,7 @@ Result<> share(const Caller& caller, const Options& options) {
   });
 }
 
-Result<> open(const Caller& caller, const Options& options) {
+Result<> open(const Caller& caller, const TotalOptions& options) {
   const auto shares = read_json_list(options.shares);
   PLEDGER_TRY(shares);
   return caller.print(caller.api.call("POST", fmt::format("/v1/totals/{}/open", options.seal),
@@ -54,7 +54,7 @@ Result<> open(const Caller& caller, const Options& options) {
 }  // namespace
 
 void add_total_verb(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<TotalOptions>();
   CLI::App& total = *app.add_subcommand("total", "Open the pool's total at a period's end")
                          ->require_subcommand(1);
   on_call(*total.add_subcommand("list", "List the seals that governance has named"),

@@ -10,16 +10,14 @@
 namespace pledger::cli {
 namespace {
 
-using validator::Config;
-
 CLI::App& add_with_config(CLI::App& parent, const std::string& name, const std::string& help,
-                          std::function<Result<>(const Config&)> action) {
+                          std::function<Result<>(const validator::Config&)> action) {
   return add_configured(parent, name, help, [action = std::move(action)](const auto& file) {
-    return config::load<Config>(file).and_then(action);
+    return config::load<validator::Config>(file).and_then(action);
   });
 }
 
-Result<> run(const Config& config) {
+Result<> run(const validator::Config& config) {
   const StopSignal stop;
   const auto server = validator::Server::start(config);
   PLEDGER_TRY(server);
@@ -27,7 +25,7 @@ Result<> run(const Config& config) {
   return {};
 }
 
-Result<> check(const Config& config) {
+Result<> check_validator(const validator::Config& config) {
   return validator::load_member(config).map([](const validator::Member& member) {
     const ledger::Charter& charter = member.setup.genesis->charter;
     fmt::print("The configuration is good: {} is validator {} of {} in {}{}.\n",
@@ -64,7 +62,7 @@ void add_max_old_disks(CLI::App& parent) {
   auto accepted = std::make_shared<bool>();
   CLI::App& verb = add_with_config(
       parent, "max-old-disks", "Let a cluster restart without waiting for nearly every validator",
-      [count, accepted](const Config& config) -> Result<> {
+      [count, accepted](const validator::Config& config) -> Result<> {
         if (!*accepted) {
           return fail("risk_not_accepted",
                       fmt::format("if more than {} of the running validators have a disk that was "
@@ -86,7 +84,8 @@ void add_validator_verb(CLI::App& app) {
   CLI::App* verb = app.add_subcommand("validator", "Set up and run one validator");
   verb->require_subcommand(1);
   add_keys(*verb);
-  add_with_config(*verb, "check", "Check the configuration, the keys and the genesis", check);
+  add_with_config(*verb, "check", "Check the configuration, the keys and the genesis",
+                  check_validator);
   add_with_config(*verb, "init", "Make the first disk of a new ledger; never for a replacement",
                   validator::init);
   add_with_config(*verb, "run", "Serve until SIGTERM or SIGINT", run);

@@ -19,7 +19,7 @@ constexpr const char* kWhatMayBeLost =
     "is\n"
     "lost or changed, since the ledger holds those.\n";
 
-struct Options {
+struct GroupOptions {
   std::vector<net::Address> addresses;
   std::vector<std::string> hosts;
   fs::path into;
@@ -27,7 +27,7 @@ struct Options {
   bool accepts_loss = false;
 };
 
-Result<> form(const fs::path& file, const Options& options) {
+Result<> form(const fs::path& file, const GroupOptions& options) {
   if (options.addresses.size() != group::kMembers) {
     return fail("bad_option", "give three addresses with --members, this wallet's first");
   }
@@ -47,7 +47,7 @@ Result<> form(const fs::path& file, const Options& options) {
   return {};
 }
 
-Result<> replace(const fs::path& file, const Options& options) {
+Result<> replace(const fs::path& file, const GroupOptions& options) {
   if (options.addresses.size() != 1) return fail("bad_option", "give one --address");
   PLEDGER_TRY(group::replace(file, options.member, {options.addresses[0], options.into}));
   fmt::print(
@@ -57,7 +57,7 @@ Result<> replace(const fs::path& file, const Options& options) {
   return {};
 }
 
-Result<> go_alone(const fs::path& file, const Options& options) {
+Result<> go_alone(const fs::path& file, const GroupOptions& options) {
   fmt::print("{}", kWhatMayBeLost);
   if (!options.accepts_loss) {
     return fail("not_confirmed",
@@ -83,7 +83,7 @@ Result<> go_alone(const fs::path& file, const Options& options) {
 void add_group_verbs(CLI::App& wallet) {
   CLI::App& group = *wallet.add_subcommand("group", "Run the wallet on three machines");
   group.require_subcommand(1);
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<GroupOptions>();
   const auto add = [&](const char* name, const char* help, auto action) {
     return &add_configured(group, name, help, [options, action](const fs::path& file) {
       return action(file, *options);

@@ -9,7 +9,7 @@
 namespace pledger::consortium {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kPostVersion = 1;
 constexpr size_t kPartBytes = pool::kMaxPostBytes - 48;
 constexpr size_t kMaxParts = 16;
 
@@ -23,7 +23,7 @@ struct Post {
   std::variant<Part, ledger::Endorsement> what;
 };
 
-Result<Post> decode_post(ByteView bytes) { return decode_versioned<Post>(kVersion, bytes); }
+Result<Post> decode_post(ByteView bytes) { return decode_versioned<Post>(kPostVersion, bytes); }
 
 struct Gathered {
   std::map<notes::MemberId, std::map<uint8_t, Bytes>> parts;  // By bank, and then by index.
@@ -115,14 +115,14 @@ Result<std::vector<Bytes>> posts_of(const Proposal& proposal, const notes::Membe
   for (size_t at = 0; at < whole.size(); at += kPartBytes) {
     const ByteView bytes = ByteView(whole).subspan(at, std::min(kPartBytes, whole.size() - at));
     posts.push_back(encode_versioned(
-        kVersion,
+        kPostVersion,
         Post{hash_of(proposal), Part{static_cast<uint8_t>(posts.size()), to_bytes(bytes)}}));
   }
   return posts;
 }
 
 Bytes post_of(const ProposalHash& proposal, const ledger::Endorsement& endorsement) {
-  return encode_versioned(kVersion, Post{proposal, endorsement});
+  return encode_versioned(kPostVersion, Post{proposal, endorsement});
 }
 
 Result<std::optional<NextPost>> next_post(const PublicView& view, notes::MemberId bank,

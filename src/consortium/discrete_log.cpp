@@ -15,7 +15,7 @@ constexpr uint64_t kIndexMask = (uint64_t{1} << kIndexBits) - 1;
 Point times_generator(int64_t value) { return Point::generator_times(crypto::Scalar::of(value)); }
 
 // The start of a point's encoding, with its low bits cleared.
-uint64_t fingerprint_of(const Point& point) {
+uint64_t short_key_of(const Point& point) {
   uint64_t print = 0;
   std::memcpy(&print, point.encode().bytes.data(), sizeof print);
   return print & ~kIndexMask;
@@ -62,7 +62,7 @@ class Search {
       const int64_t first = begin + static_cast<int64_t>(chunk) * kChunk;
       Point point = origin + times_generator(first * stride);
       for (int64_t i = first; i < std::min(end, first + kChunk); ++i, point = point + step) {
-        visit(i, fingerprint_of(point));
+        visit(i, short_key_of(point));
       }
     });
   }

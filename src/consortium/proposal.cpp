@@ -8,7 +8,7 @@
 namespace pledger::consortium {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kProposalVersion = 1;
 
 std::string words_for(const ledger::ValidatorChange& change) {
   std::vector<std::string> parts;
@@ -24,10 +24,12 @@ std::string words_for(const ledger::ValidatorChange& change) {
 
 }  // namespace
 
-Bytes encode_proposal(const Proposal& proposal) { return encode_versioned(kVersion, proposal); }
+Bytes encode_proposal(const Proposal& proposal) {
+  return encode_versioned(kProposalVersion, proposal);
+}
 
 Result<Proposal> decode_proposal(ByteView bytes) {
-  return decode_versioned<Proposal>(kVersion, bytes);
+  return decode_versioned<Proposal>(kProposalVersion, bytes);
 }
 
 std::string describe(const Measure& measure) {

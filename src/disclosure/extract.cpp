@@ -12,7 +12,7 @@ namespace {
 
 using namespace document;
 
-constexpr const char* kKind = "extract";
+constexpr const char* kExtractKind = "extract";
 
 // One transaction of an extract.
 struct Part {
@@ -45,7 +45,7 @@ Json document_of(std::span<const Part> parts) {
   const pool::State& pool = *parts.back().found.pool;
   Json transactions = Json::array();
   for (const Part& part : parts) transactions.push_back(part_json(part));
-  return new_document(kKind,
+  return new_document(kExtractKind,
                       {{"ledger", to_hex(pool.scope().ledger)},
                        {"member", pool.registry().members().at(parts.back().excerpt.member).name},
                        {"transactions", std::move(transactions)}});
@@ -93,7 +93,7 @@ Result<Part> read_part(const Json& stated, Located found, notes::MemberId member
 }
 
 Result<std::vector<ledger::Position>> read_positions(const Json& document) {
-  auto positions = read_document(document, kKind, [](Reader& in) {
+  auto positions = read_document(document, kExtractKind, [](Reader& in) {
     return in.items("transactions", [](const Json& item) {
       return read_object(item,
                          [](Reader& part) -> ledger::Position { return part.integer("position"); });

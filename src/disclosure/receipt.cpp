@@ -8,7 +8,7 @@ namespace {
 
 using namespace document;
 
-constexpr const char* kKind = "receipt";
+constexpr const char* kReceiptKind = "receipt";
 // A lender may read the file without checking it, so a payment's receipt carries its own caveat.
 // That makes it a format of its own, of which the caveat's words are a part.
 constexpr const char* kPaymentKind = "payment-receipt";
@@ -33,7 +33,7 @@ Json document_of(const Located& found, const pool::Claim& claim, const ledger::P
                  {"time", format_time(found.unix_time_ms)},
                  {"proof", to_hex(proof)}});
   if (!has_caveat || !is_payment_to_a_bank(claim.decision, registry))
-    return new_document(kKind, fields);
+    return new_document(kReceiptKind, fields);
   fields["does_not_prove"] = kPaymentCaveat;
   return new_document(kPaymentKind, fields);
 }
@@ -68,7 +68,7 @@ Result<> check_receipt(const Locate& locate, const proof::Verifier& verifier,
   // Receipts for payments from before release 0.3 have the plain format, and stay good.
   const bool has_caveat = check_kind(document, kPaymentKind).has_value();
   const Result<Located> found =
-      read_document(document, has_caveat ? kPaymentKind : kKind, [](Reader& in) {
+      read_document(document, has_caveat ? kPaymentKind : kReceiptKind, [](Reader& in) {
         return in.integer("position");
       }).and_then(locate);
   PLEDGER_TRY(found);

@@ -11,25 +11,25 @@ namespace {
 
 using sample::Chain;
 
-Transaction transaction(uint64_t serial, const Anchor& anchor, Transcript transcript = {}) {
+Transaction keyed_transaction(uint64_t serial, const Anchor& anchor, Transcript transcript = {}) {
   return sample::transaction(serial, anchor, std::move(transcript), Format::v2);
 }
 
 // Another transaction, which shares just one request key with `first`.
 Transaction repeat_of(const Transaction& first, uint64_t serial, const Anchor& anchor) {
-  return sample::sharing_a_key(transaction(serial, anchor), first, serial);
+  return sample::sharing_a_key(keyed_transaction(serial, anchor), first, serial);
 }
 
-void add_seals(Chain& chain, size_t count) {
+void pass_seals(Chain& chain, size_t count) {
   for (size_t i = 0; i < count; ++i) {
-    chain.submit(transaction(1'000'000 + chain.ledger.end(), chain.anchor()));
+    chain.submit(keyed_transaction(1'000'000 + chain.ledger.end(), chain.anchor()));
     chain.seal();
   }
 }
 
 TEST(RequestKeys, NoneIsAcceptedTwiceInAnySlotSealedOrNot) {
   Chain chain{Format::v2};
-  const Transaction first = transaction(1000, chain.anchor());
+  const Transaction first = keyed_transaction(1000, chain.anchor());
   const Receipt receipt = chain.submit(first);
   ASSERT_EQ(receipt.verdict, Verdict::committed);
   for (uint64_t serial = 0; serial < 2 * kRequestKeysPerTx; ++serial) {
@@ -42,16 +42,16 @@ TEST(RequestKeys, NoneIsAcceptedTwiceInAnySlotSealedOrNot) {
 TEST(RequestKeys, OneStaysExactlyAsLongAsAnOlderRootIsValid) {
   Chain chain{Format::v2};
   const Anchor before = chain.anchor();
-  const Transaction first = transaction(1, before);
+  const Transaction first = keyed_transaction(1, before);
   chain.submit(first);
   chain.seal();
-  add_seals(chain, kWindowSeals - 2);
+  pass_seals(chain, kWindowSeals - 2);
   EXPECT_EQ(chain.submit(repeat_of(first, 2, before)).verdict, Verdict::spent);
   const Transaction aborted = repeat_of(first, 3, chain.anchor());
   const Receipt failure = chain.submit(aborted);
   EXPECT_EQ(failure.verdict, Verdict::spent);
 
-  add_seals(chain, 1);
+  pass_seals(chain, 1);
   EXPECT_EQ(chain.submit(repeat_of(first, 4, before)).verdict, Verdict::stale_root);
   EXPECT_EQ(chain.submit(aborted), failure);
   EXPECT_EQ(chain.submit(repeat_of(first, 5, chain.anchor())).verdict, Verdict::committed);
@@ -59,7 +59,7 @@ TEST(RequestKeys, OneStaysExactlyAsLongAsAnOlderRootIsValid) {
 
 TEST(RequestKeys, OnlyACommitUsesThemAndOnlyForItsContract) {
   Chain chain{Format::v2};
-  const Transaction failed = transaction(1, chain.anchor(), {Equals{"terms", {1}}});
+  const Transaction failed = keyed_transaction(1, chain.anchor(), {Equals{"terms", {1}}});
   ASSERT_EQ(chain.submit(failed).verdict, Verdict::transcript_failed);
   Transaction foreign = repeat_of(failed, 2, chain.anchor());
   foreign.statement.contract = sample::kOtherContract;
@@ -68,7 +68,7 @@ TEST(RequestKeys, OnlyACommitUsesThemAndOnlyForItsContract) {
 }
 
 TEST(RequestKeys, TheyMustBeAllThereSortedAndDistinct) {
-  const Transaction good = transaction(1, {});
+  const Transaction good = keyed_transaction(1, {});
   EXPECT_TRUE(prepare({}, good));
   std::array bad{good, good, good};
   std::swap(bad[0].statement.keys[3], bad[0].statement.keys[4]);
@@ -82,8 +82,8 @@ TEST(RequestKeys, TheyMustBeAllThereSortedAndDistinct) {
 TEST(RequestKeys, AbsorbingASealBringsItsKeysAndTakesBackUnsealedOnes) {
   Chain ahead{Format::v2};
   Chain behind{Format::v2};
-  const Transaction dropped = transaction(1, ahead.anchor());
-  const Transaction kept = transaction(2, ahead.anchor());
+  const Transaction dropped = keyed_transaction(1, ahead.anchor());
+  const Transaction kept = keyed_transaction(2, ahead.anchor());
   behind.submit(dropped);
   ahead.submit(kept);
   ahead.seal();

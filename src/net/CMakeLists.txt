@@ -1,9 +1,7 @@
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
-pledger_part(net DEPS pledger_base nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::nghttp2
+pledger_part(net FOLDERS detail DEPS pledger_base nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::nghttp2
              PkgConfig::prometheus spdlog::spdlog)
 
-file(GLOB detail_sources CONFIGURE_DEPENDS detail/*.cpp)
-target_sources(pledger_net PRIVATE ${detail_sources})
 # One thread runs each loop, and its queue has a lock, so the fences round handlers add nothing.
 # ThreadSanitizer cannot follow them either.
 target_compile_definitions(pledger_net PRIVATE BOOST_ASIO_DISABLE_FENCED_BLOCK

@@ -4,7 +4,7 @@
 namespace pledger::order::testing {
 namespace {
 
-constexpr Conditions kNear{.delay = 1ms, .jitter = 1ms, .sync = 1ms};
+constexpr Conditions kNearby{.delay = 1ms, .jitter = 1ms, .sync = 1ms};
 
 Term term_of(Running& cluster) { return cluster.status(*cluster.leader()).term; }
 
@@ -19,7 +19,7 @@ Duration time_to_commit(Running& cluster) {
 TEST(Succession, ALeaderOnASlowLinkHandsOverToAQuickVoterInOneTerm) {
   for (const auto& [voters, others] : {std::pair<NodeId, NodeId>{3, 0}, {60, 9}}) {
     for (const Duration delay : {100ms, 150ms}) {
-      Running cluster(voters, 1, kNear);
+      Running cluster(voters, 1, kNearby);
       const Nodes slow = cluster.leader_and_next(others);
       const Term term = term_of(cluster);
       cluster.extra_delay = [&](NodeId from, NodeId) { return is_among(slow, from) ? delay : 0ms; };
@@ -47,7 +47,7 @@ Duration longest_gap_in(Running& cluster, Duration span) {
 
 TEST(Succession, APunctualLeaderThatTurnsSlowIsReplacedBeforeItsNextMessageArrives) {
   for (const auto& [voters, others] : {std::pair<NodeId, NodeId>{3, 0}, {60, 9}}) {
-    Running cluster(voters, 1, kNear);
+    Running cluster(voters, 1, kNearby);
     cluster.run_for(10s);
     cluster.load(100ms);
     const Nodes slow = cluster.leader_and_next(others);
@@ -62,7 +62,7 @@ TEST(Succession, APunctualLeaderThatTurnsSlowIsReplacedBeforeItsNextMessageArriv
 
 TEST(Succession, LeadersThatKeepStallingCostOneElectionInTenSecondsAtMost) {
   for (const Duration between : {1s, 4s, 11s}) {
-    Running cluster(5, 1, kNear);
+    Running cluster(5, 1, kNearby);
     cluster.run_for(10s);
     const Term term = term_of(cluster);
     const Instant began = cluster.now();
@@ -76,7 +76,7 @@ TEST(Succession, LeadersThatKeepStallingCostOneElectionInTenSecondsAtMost) {
 }
 
 TEST(Succession, FollowersThatStallDoNotReplaceAPunctualLeader) {
-  Running cluster(5, 1, kNear);
+  Running cluster(5, 1, kNearby);
   const Term term = term_of(cluster);
   for (const NodeId follower : cluster.all_but({*cluster.leader()})) {
     cluster.run_for(11s);
@@ -87,7 +87,7 @@ TEST(Succession, FollowersThatStallDoNotReplaceAPunctualLeader) {
 }
 
 TEST(Succession, WhereLeadersAreExpensiveAPunctualOneMayStall) {
-  Running cluster(Config{.voters = 3, .punctual_after = std::nullopt}, 1, kNear);
+  Running cluster(Config{.voters = 3, .punctual_after = std::nullopt}, 1, kNearby);
   cluster.run_for(11s);
   const Term term = term_of(cluster);
   cluster.pause(*cluster.leader(), 150ms);
@@ -96,7 +96,7 @@ TEST(Succession, WhereLeadersAreExpensiveAPunctualOneMayStall) {
 }
 
 TEST(Succession, ALeaderWithASlowDiskHandsOver) {
-  Running cluster(5, 1, kNear);
+  Running cluster(5, 1, kNearby);
   const Nodes slow = cluster.leader_and_next(1);
   cluster.extra_sync = [&](NodeId id) { return is_among(slow, id) ? 200ms : 0ms; };
   cluster.load(2s, 10ms);
@@ -105,7 +105,7 @@ TEST(Succession, ALeaderWithASlowDiskHandsOver) {
 
 TEST(Succession, OneSlowWriteAndThenQuietMovesNothing) {
   for (const Duration sync : {60ms, 150ms, 300ms}) {
-    Running cluster(3, 1, kNear);
+    Running cluster(3, 1, kNearby);
     const NodeId leader = *cluster.leader();
     const Term term = term_of(cluster);
     cluster.extra_sync = [&](NodeId id) { return id == leader ? sync : 0ms; };
@@ -117,7 +117,7 @@ TEST(Succession, OneSlowWriteAndThenQuietMovesNothing) {
 }
 
 TEST(Succession, ALeaderWhoseFewWritesAreAllSlowHandsOver) {
-  Running cluster(3, 1, kNear);
+  Running cluster(3, 1, kNearby);
   const NodeId slow = *cluster.leader();
   cluster.extra_sync = [&](NodeId id) { return id == slow ? 100ms : 0ms; };
   cluster.load(10s, 2s);
@@ -150,7 +150,7 @@ TEST(Succession, NobodyHandsOverAmongThreeDistantSitesOrEquallySlowDisks) {
 }
 
 TEST(Succession, ABriefStallMovesNothing) {
-  Running cluster(5, 1, kNear);
+  Running cluster(5, 1, kNearby);
   const NodeId leader = *cluster.leader();
   const Term term = term_of(cluster);
   for (int stall = 0; stall < 20; ++stall) {
@@ -163,7 +163,7 @@ TEST(Succession, ABriefStallMovesNothing) {
 }
 
 TEST(Succession, OverloadThatSlowsWhoeverLeadsCostsOneElection) {
-  Running cluster(5, 1, kNear);
+  Running cluster(5, 1, kNearby);
   const Term term = term_of(cluster);
   cluster.extra_delay = [&](NodeId from, NodeId) { return from == cluster.leader() ? 120ms : 0ms; };
   cluster.load(120s, 50ms);
@@ -171,7 +171,7 @@ TEST(Succession, OverloadThatSlowsWhoeverLeadsCostsOneElection) {
 }
 
 TEST(Succession, ASuccessorThatLaterSlowsHandsOverToo) {
-  Running cluster(5, 1, kNear);
+  Running cluster(5, 1, kNearby);
   for (int round = 0; round < 3; ++round) {
     const NodeId slow = *cluster.leader();
     cluster.extra_delay = [slow](NodeId from, NodeId) { return from == slow ? 120ms : 0ms; };

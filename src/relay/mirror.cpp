@@ -18,7 +18,7 @@ constexpr size_t kSealsUnderWay = 3;
 // Wallets that come to a relay that has just started are a few seals behind.
 constexpr ledger::SealNumber kSealsBeforeStart = 8;
 constexpr ledger::SealNumber kMostBehind = 64;
-constexpr Duration kWatchGap = 100ms;
+constexpr Duration kMirrorWatchGap = 100ms;
 constexpr Duration kLeastPatience = 100ms;
 constexpr Duration kMostPatience = 1s;
 
@@ -41,7 +41,7 @@ void Mirror::keep_watch() {
     recent_.set_state(is_live || newest > recent_.last() ? State::live : State::cut_off);
     has_started_ = true;
   }
-  ports_.loop.after(kWatchGap, lifetime_.guard([this] { keep_watch(); }));
+  ports_.loop.after(kMirrorWatchGap, lifetime_.guard([this] { keep_watch(); }));
 }
 
 void Mirror::start_after(ledger::SealNumber seal) {

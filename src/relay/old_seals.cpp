@@ -13,7 +13,7 @@ using ledger::Part;
 constexpr auto kOlder = fanout::ReplyPacer::Age::older;
 // Twice what one member may have open, so that one alone shuts nobody out.
 constexpr size_t kMostFetches = 48;
-constexpr Duration kPatience = 1s;
+constexpr Duration kPatienceForOldSeals = 1s;
 constexpr Duration kLongestWithoutProgress = 5s;
 constexpr Duration kWatchGap = 250ms;
 
@@ -40,7 +40,7 @@ void OldSeals::get(const protocol::FeedRange& range, fanout::Reader reader) {
 
 void OldSeals::begin(Fetch& fetch) {
   fetch.canvass.emplace(
-      ports_, Canvass::Plan{.range = fetch.range, .patience = kPatience},
+      ports_, Canvass::Plan{.range = fetch.range, .patience = kPatienceForOldSeals},
       [this, &fetch](ValidatorId, net::HttpResponse& reply) { return on_reply(fetch, reply); });
 }
 

@@ -16,7 +16,7 @@ namespace pledger::sheets {
 namespace {
 
 constexpr size_t kMaxTitleRows = 50;
-constexpr size_t kMaxListedHeadings = 40;
+constexpr size_t kMaxHeadingsInMessage = 40;
 
 struct Column {
   std::string_view name;
@@ -126,7 +126,8 @@ Layout layout_at(const Record& record, const ReadOptions& options) {
 std::string list_headings(const Layout& layout) {
   std::vector<std::string> listed;
   for (const std::string& heading : layout.headings) {
-    if (!heading.empty() && listed.size() < kMaxListedHeadings) listed.push_back(quoted(heading));
+    if (!heading.empty() && listed.size() < kMaxHeadingsInMessage)
+      listed.push_back(quoted(heading));
   }
   if (listed.empty()) return "The file has no row of headings.";
   return fmt::format("The headings found are {}.", fmt::join(listed, ", "));

@@ -5,7 +5,7 @@
 namespace pledger::store {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kIndexVersion = 1;
 constexpr size_t kEntryBytes = 37;  // A version, a slot and a checksum.
 
 }  // namespace
@@ -34,13 +34,13 @@ Result<SealSlot> ArchiveIndex::read(ledger::SealNumber number) const {
   PLEDGER_TRY(bytes);
   const auto entry = without_checksum(*bytes, number);
   if (!entry) return damaged(name_);
-  return decode_versioned<SealSlot>(kVersion, *entry);
+  return decode_versioned<SealSlot>(kIndexVersion, *entry);
 }
 
 Result<> ArchiveIndex::write(ledger::SealNumber first, std::span<const SealSlot> slots) const {
   Bytes entries;
   for (size_t at = 0; at < slots.size(); ++at) {
-    const Bytes entry = with_checksum(encode_versioned(kVersion, slots[at]), first + at);
+    const Bytes entry = with_checksum(encode_versioned(kIndexVersion, slots[at]), first + at);
     entries.insert(entries.end(), entry.begin(), entry.end());
   }
   const bool is_new = first == segment_;

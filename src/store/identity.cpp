@@ -6,7 +6,7 @@
 namespace pledger::store {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kIdentityVersion = 1;
 
 }  // namespace
 
@@ -22,7 +22,7 @@ Result<> init_disk(FileSystem& disk, const ledger::LedgerId& ledger) {
 }
 
 Result<Identity> load_identity(FileSystem& disk, const ledger::LedgerId& ledger) {
-  auto identity = load_checked<Identity>(disk, kIdentityName, kVersion);
+  auto identity = load_checked<Identity>(disk, kIdentityName, kIdentityVersion);
   if (!identity && is_lost(identity.error())) {
     identity = Identity{.ledger = ledger, .blank = true};
     PLEDGER_TRY(save_identity(disk, *identity));
@@ -35,7 +35,7 @@ Result<Identity> load_identity(FileSystem& disk, const ledger::LedgerId& ledger)
 }
 
 Result<> save_identity(FileSystem& disk, const Identity& identity) {
-  return save_checked(disk, kIdentityName, kVersion, identity);
+  return save_checked(disk, kIdentityName, kIdentityVersion, identity);
 }
 
 }  // namespace pledger::store

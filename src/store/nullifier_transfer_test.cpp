@@ -6,13 +6,13 @@
 namespace pledger::store {
 namespace {
 
-constexpr NullifierSizes kSizes{.run_entries = 200, .filter_budget_bytes = 6000};
+constexpr NullifierSizes kTransferSizes{.run_entries = 200, .filter_budget_bytes = 6000};
 constexpr uint64_t kCopied = 9000;
 
 class NullifierTransfer : public ::testing::Test {
  protected:
   NullifierTransfer() {
-    sample::fill(*source, 0, kCopied + 500, kSizes.run_entries);
+    sample::fill(*source, 0, kCopied + 500, kTransferSizes.run_entries);
     for (const auto& [nullifier, spend] : sample::entries(0, kCopied)) {
       expected.add(shortened(nullifier), spend);
     }
@@ -23,14 +23,14 @@ class NullifierTransfer : public ::testing::Test {
   }
 
   Result<> import(const std::function<Bytes(uint32_t)>& portion_at) {
-    auto copy = NullifierImport::begin(target, expected, count, kSizes).value();
+    auto copy = NullifierImport::begin(target, expected, count, kTransferSizes).value();
     for (uint32_t index = 0; index < count; ++index) PLEDGER_TRY(copy.add(portion_at(index)));
     return copy.finish(encode(kCopied));
   }
 
   MemoryFileSystem disk;
   MemoryFileSystem target;
-  std::unique_ptr<NullifierStore> source = NullifierStore::open(disk, kSizes).value();
+  std::unique_ptr<NullifierStore> source = NullifierStore::open(disk, kTransferSizes).value();
   ledger::SpentHash expected;
   uint32_t count = nullifier_portion_count(kCopied, 1000);
 };
@@ -43,11 +43,11 @@ TEST_F(NullifierTransfer, ACopyIsExactWhileItsSourceGrowsAndMerges) {
     return portion(index);
   }));
   target.cut_power(1);
-  const auto copy = NullifierStore::open(target, kSizes).value();
+  const auto copy = NullifierStore::open(target, kTransferSizes).value();
   EXPECT_EQ(copy->saved_state(), encode(kCopied));
   EXPECT_FALSE(copy->needs_maintenance());
   sample::expect_holds(*copy, kCopied, 0, held);
-  sample::fill(*copy, kCopied, held, kSizes.run_entries);
+  sample::fill(*copy, kCopied, held, kTransferSizes.run_entries);
   sample::expect_holds(*copy, held, 0, held + 100);
 }
 
@@ -63,7 +63,7 @@ TEST_F(NullifierTransfer, ACopyThatLacksOrAltersOneEntryIsNotKept) {
     };
     EXPECT_EQ(import(altered).error().code, kDamaged) << back;
   }
-  EXPECT_TRUE(NullifierStore::open(target, kSizes).value()->saved_state().empty());
+  EXPECT_TRUE(NullifierStore::open(target, kTransferSizes).value()->saved_state().empty());
 }
 
 }  // namespace

@@ -6,16 +6,16 @@
 namespace pledger::store {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kSnapshotVersion = 1;
 
 }  // namespace
 
 Result<> save_snapshot(FileSystem& disk, const ledger::Snapshot& snapshot) {
-  return save_checked(disk, kSnapshotName, kVersion, snapshot);
+  return save_checked(disk, kSnapshotName, kSnapshotVersion, snapshot);
 }
 
 Result<ledger::Snapshot> load_snapshot(FileSystem& disk) {
-  return load_checked<ledger::Snapshot>(disk, kSnapshotName, kVersion);
+  return load_checked<ledger::Snapshot>(disk, kSnapshotName, kSnapshotVersion);
 }
 
 ledger::SealNumber first_whole_seal(const ledger::Snapshot& snapshot) {

@@ -8,9 +8,7 @@
 namespace pledger::sim {
 namespace {
 
-using wallet::Outcome;
-
-constexpr Duration kAttendGap = 150ms;
+constexpr Duration kAuctionGap = 150ms;
 
 struct OnLedger {
   MemberId member = 0;
@@ -46,15 +44,16 @@ bool is_right(const OnLedger& move, std::span<const OnLedger> earlier, const auc
   const auto committed = [&](wallet::Operation operation) -> size_t {
     return std::ranges::count_if(earlier, [&](const OnLedger& other) {
       const auto& [made, given] = other.decision;
-      return made.operation == operation && made.ref == request.ref && given == Outcome::committed;
+      return made.operation == operation && made.ref == request.ref &&
+             given == wallet::Outcome::committed;
     });
   };
   const bool is_closed = committed(auction::kClose) > 0;
   const bool is_full = committed(auction::kBid) >= lot.max_bids;
   if (outcome == auction::kClosed) return is_closed;
   if (outcome == auction::kFull) return is_full;
-  if (outcome != Outcome::committed) {
-    return outcome == Outcome::rejected || outcome == auction::kSuspended;
+  if (outcome != wallet::Outcome::committed) {
+    return outcome == wallet::Outcome::rejected || outcome == auction::kSuspended;
   }
   return !is_closed && (request.operation != auction::kBid || !is_full);
 }
@@ -96,7 +95,7 @@ void Auctions::add(Office& office, wallet::Request request, Duration delay) {
 void Auctions::keep_attending(Move& move) {
   if (move.is_over) return;
   move.office->with_ready_wallet([this, &move](wallet::Wallet& wallet) { attend(move, wallet); });
-  world_.scheduler.after(kAttendGap, [this, &move] { keep_attending(move); });
+  world_.scheduler.after(kAuctionGap, [this, &move] { keep_attending(move); });
 }
 
 // A saved move is entered again only after a restore: the wallet has promised it an outcome.
@@ -109,7 +108,7 @@ void Auctions::attend(Move& move, wallet::Wallet& wallet) {
   } else if (state && state->is_held) {
     const std::array restated{state->request};
     // A full disk refuses either, and the next look tries again.
-    (void)(world_.dice.one_in(3) ? wallet.decline(restated, Outcome::rejected, "approver")
+    (void)(world_.dice.one_in(3) ? wallet.decline(restated, wallet::Outcome::rejected, "approver")
                                  : wallet.approve(restated, "approver"));
   } else if (!state) {
     world_.report.require(move.saved_at != move.office->restores(), Promise::saved_is_kept,
@@ -149,7 +148,7 @@ void Auctions::check_against(const std::vector<ledger::Seal>& seals) {
     report.require(
         decided.emplace(move.member, request.operation, request.ref, request.round).second &&
             std::ranges::any_of(moves_, is_its_order) &&
-            move.sends_a_note == (outcome == Outcome::committed && has_receiver),
+            move.sends_a_note == (outcome == wallet::Outcome::committed && has_receiver),
         Promise::exactly_once, "a move was decided twice, or not as entered");
     const auto lot = std::ranges::find(lots_, request.amount, &auction::Lot::face_value);
     report.require(lot != lots_.end() && is_right(move, {made.data(), &move}, *lot),

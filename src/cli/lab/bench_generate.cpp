@@ -6,13 +6,13 @@
 namespace pledger::cli {
 namespace {
 
-struct Options {
+struct GenerateOptions {
   std::filesystem::path workload;
   std::filesystem::path opening_from;
   bench::Traffic traffic;
 };
 
-Result<> generate(const Options& options) {
+Result<> generate(const GenerateOptions& options) {
   bench::Workload workload = bench::generate(options.traffic);
   if (!options.opening_from.empty()) {
     const auto other = bench::read_workload(options.opening_from);
@@ -41,7 +41,7 @@ void add_events(CLI::App& verb, bench::Events& events) {
 }  // namespace
 
 void add_bench_generate(CLI::App& bench_verb) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<GenerateOptions>();
   bench::Traffic& traffic = options->traffic;
   CLI::App* verb = bench_verb.add_subcommand("generate", "Write a workload of uneven traffic");
   verb->option_defaults()->always_capture_default();

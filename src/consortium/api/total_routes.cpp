@@ -23,7 +23,7 @@ Result<PeriodEnd> period_of(const Context& context, const Call& call) {
   return period_ends_of(context).find(seal);
 }
 
-Result<> list(Context& context, const Call::Ptr& call) {
+Result<> list_periods(Context& context, const Call::Ptr& call) {
   return with_fresh_view(context, call, [&context, call](const PublicView&) -> Result<> {
     Json periods = Json::array();
     for (const PeriodEnd& end : period_ends_of(context).all()) periods.push_back(period_json(end));
@@ -81,7 +81,7 @@ Result<> open(Context& context, const Call::Ptr& call) {
 
 Routes total_routes() {
   // Giving a share is the officer's consent, so it takes the role that approves.
-  return {{"GET", "/v1/totals", Role::view, list},
+  return {{"GET", "/v1/totals", Role::view, list_periods},
           {"POST", "/v1/totals/{seal}/share", Role::approve, share},
           repeatable({"POST", "/v1/totals/{seal}/open", Role::view, open})};
 }

@@ -3,7 +3,7 @@
 namespace pledger::net {
 namespace {
 
-constexpr size_t kReadBytes = 4 << 10;
+constexpr size_t kRequestReadBytes = 4 << 10;
 constexpr Duration kHandshakeLimit = std::chrono::seconds(10);
 
 unsigned status_for(const Error& error) {
@@ -16,7 +16,8 @@ unsigned status_for(const Error& error) {
 
 ServerSession::ServerSession(const HttpServerOptions& options, Owner& owner,
                              std::unique_ptr<Occupancy::Seat> seat, std::string network)
-    : Channel(owner.loop(), options.tls, {kReadBytes, options.max_header_bytes + (64 << 10)}),
+    : Channel(owner.loop(), options.tls,
+              {kRequestReadBytes, options.max_header_bytes + (64 << 10)}),
       options_(options),
       owner_(&owner),
       seat_(std::move(seat)),

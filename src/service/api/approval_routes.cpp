@@ -11,7 +11,7 @@ using nlohmann::json;
 constexpr size_t kMaxAtOnce = 1'000;
 constexpr std::chrono::seconds kPatienceForRejection{10};
 
-Result<> list(Context& context, const Call::Ptr& call) {
+Result<> list_awaiting(Context& context, const Call::Ptr& call) {
   return list_open(context, call, context.wallet.held());
 }
 
@@ -141,7 +141,7 @@ Result<std::optional<notes::Amount>> read_threshold(Input& body) {
 }
 
 Routes approval_routes() {
-  return {{"GET", "/v1/approvals", Role::view, list},
+  return {{"GET", "/v1/approvals", Role::view, list_awaiting},
           {"POST", "/v1/approvals/approve", Role::approve, approve},
           {"POST", "/v1/approvals/reject", Role::view, decline<&Approvals::reject>},
           {"POST", "/v1/approvals/withdraw", Role::view, decline<&Approvals::withdraw>},

@@ -10,7 +10,7 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-constexpr Duration kBetweenLooks = 500ms;
+constexpr Duration kBetweenScheduleChecks = 500ms;
 constexpr Duration kBeforeRetry = 1min;
 constexpr const char* kStagingFolder = "backup-under-way";
 
@@ -65,7 +65,7 @@ std::optional<Duration> Backups::age() const {
 
 void Backups::watch() {
   if (is_due()) make_scheduled();
-  loop_.after(kBetweenLooks, lifetime_.guard([this] { watch(); }));
+  loop_.after(kBetweenScheduleChecks, lifetime_.guard([this] { watch(); }));
 }
 
 // A restored wallet makes none until it is confirmed, or its store would become the newest backup

@@ -12,7 +12,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr size_t kMaxListed = 1'000;
+constexpr size_t kMaxTrailEntries = 1'000;
 constexpr size_t kMaxStaffBytes = Staff::kMaxClerks * 200;
 
 // What is absent stays as it is.
@@ -205,7 +205,7 @@ Result<> confirm_restore(Context& context, const Call::Ptr& call) {
 Result<> list_audit_trail(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const uint64_t before = query.number("before", 1, INT64_MAX).value_or(UINT64_MAX);
-  const size_t limit = query.number("limit", 1, kMaxListed).value_or(50);
+  const size_t limit = query.number("limit", 1, kMaxTrailEntries).value_or(50);
   PLEDGER_TRY(query.check());
   const auto found = context.audit_trail.list(before, limit);
   PLEDGER_TRY(found);

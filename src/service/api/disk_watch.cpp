@@ -3,14 +3,14 @@
 namespace pledger::service {
 namespace {
 
-constexpr Duration kBetweenLooks = std::chrono::milliseconds(50);
+constexpr Duration kBetweenDiskChecks = std::chrono::milliseconds(50);
 
 }  // namespace
 
 // A call that was saved gets its own answer when its wait ends, so that must come first.
 void DiskWatch::watch(const Call::Ptr& call, Duration patience) {
-  watched_.push_back({call, loop_.now() + patience + kBetweenLooks});
-  alarm_.ring_by(loop_.now() + kBetweenLooks);
+  watched_.push_back({call, loop_.now() + patience + kBetweenDiskChecks});
+  alarm_.ring_by(loop_.now() + kBetweenDiskChecks);
 }
 
 void DiskWatch::look() {
@@ -24,7 +24,7 @@ void DiskWatch::look() {
     }
     return !call || call->is_answered();
   });
-  if (!watched_.empty()) alarm_.ring_by(loop_.now() + kBetweenLooks);
+  if (!watched_.empty()) alarm_.ring_by(loop_.now() + kBetweenDiskChecks);
 }
 
 }  // namespace pledger::service

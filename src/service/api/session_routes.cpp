@@ -92,7 +92,7 @@ Result<> sign_in(Context& context, const Call::Ptr& call) {
                        });
 }
 
-Result<> show(Context& context, const Call::Ptr& call) {
+Result<> show_session(Context& context, const Call::Ptr& call) {
   call->reply(
       session_json(context, call->clerk, context.authenticator.session_secret(call->request)));
   return {};
@@ -126,7 +126,7 @@ Result<> change_password(Context& context, const Call::Ptr& call) {
 
 Routes session_routes() {
   return {repeatable({"POST", "/v1/session", Anyone{}, sign_in}),
-          {"GET", "/v1/session", AnyClerk{}, show},
+          {"GET", "/v1/session", AnyClerk{}, show_session},
           repeatable({"DELETE", "/v1/session", AnyClerk{}, sign_out}),
           {"PUT", "/v1/session/password", AnyClerk{}, change_password}};
 }

@@ -5,10 +5,10 @@
 namespace pledger::service {
 namespace {
 
-constexpr const char* kTable = "provenance.1";
+constexpr const char* kProvenanceTable = "provenance.1";
 constexpr uint8_t kFileVersion = 1;
 
-const Bytes kOnlyRow = {0};
+const Bytes kProvenanceKey = {0};
 
 Result<Provenance> from_row(const std::optional<Bytes>& row) {
   return row ? decode<Provenance>(*row) : Provenance();
@@ -27,18 +27,21 @@ Result<uint64_t> load_generation(const std::filesystem::path& file) {
 }  // namespace
 
 Result<Provenance> Provenance::load(wallet::Storage& storage) {
-  return storage.get(kTable, kOnlyRow).and_then(from_row);
+  return storage.get(kProvenanceTable, kProvenanceKey).and_then(from_row);
 }
 
 Result<Provenance> Provenance::load(const wallet::Store& store) {
-  return store.get(kTable, kOnlyRow).and_then(from_row);
+  return store.get(kProvenanceTable, kProvenanceKey).and_then(from_row);
 }
 
 Result<> Provenance::save(wallet::Storage& storage) const {
-  return storage.apply_and_sync({.tables = {{kTable, {{kOnlyRow, encode(*this)}}}}});
+  return storage.apply_and_sync(
+      {.tables = {{kProvenanceTable, {{kProvenanceKey, encode(*this)}}}}});
 }
 
-void Provenance::save(wallet::Store& store) const { store.put(kTable, kOnlyRow, encode(*this)); }
+void Provenance::save(wallet::Store& store) const {
+  store.put(kProvenanceTable, kProvenanceKey, encode(*this));
+}
 
 Result<> check_generation_is_readable(const std::filesystem::path& data) {
   const std::filesystem::path file = generation_file(data);

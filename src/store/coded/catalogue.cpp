@@ -5,17 +5,18 @@
 namespace pledger::store {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kSegmentVersion = 1;
 
 }  // namespace
 
 Result<> save_segment(FileSystem& disk, const Segment& segment) {
-  return save_checked(disk, numbered_name(kSegmentPrefix, segment.plan.index), kVersion, segment);
+  return save_checked(disk, numbered_name(kSegmentPrefix, segment.plan.index), kSegmentVersion,
+                      segment);
 }
 
 Result<Segment> load_segment(FileSystem& disk, SegmentIndex index) {
   const std::string name = numbered_name(kSegmentPrefix, index);
-  auto segment = load_checked<Segment>(disk, name, kVersion);
+  auto segment = load_checked<Segment>(disk, name, kSegmentVersion);
   if (segment && segment->plan.index != index) return damaged(name);
   return segment;
 }

@@ -6,12 +6,14 @@
 namespace pledger::store {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kShardVersion = 1;
 
-Bytes head_of(const ShardLabel& label) { return with_checksum(encode_versioned(kVersion, label)); }
+Bytes head_of(const ShardLabel& label) {
+  return with_checksum(encode_versioned(kShardVersion, label));
+}
 
 uint64_t offset_of(uint64_t block, uint32_t block_bytes) {
-  return encoded_size(kVersion, ShardLabel{}, Checksum{}) +
+  return encoded_size(kShardVersion, ShardLabel{}, Checksum{}) +
          block * (block_bytes + sizeof(Checksum));
 }
 
@@ -97,7 +99,7 @@ Result<ShardLabel> read_label(FileSystem& disk, SegmentIndex index) {
   PLEDGER_TRY(head);
   const auto label = without_checksum(*head);
   if (!label) return damaged(name);
-  return decode_versioned<ShardLabel>(kVersion, *label);
+  return decode_versioned<ShardLabel>(kShardVersion, *label);
 }
 
 Result<bool> has_shard(FileSystem& disk, const Segment& segment, ledger::HolderId holder) {

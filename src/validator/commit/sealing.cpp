@@ -3,7 +3,7 @@
 namespace pledger::validator {
 namespace {
 
-constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kSealRetryDelay = 20ms;
 
 }  // namespace
 
@@ -69,7 +69,7 @@ void Sealing::propose() {
   if (const auto point = ordering_.tell().propose(encode_command(command_at(time_ms)))) {
     last_seal_bound_ = point->index;
   } else {
-    alarm_.ring_by(context_.now() + kRetryDelay);
+    alarm_.ring_by(context_.now() + kSealRetryDelay);
   }
 }
 

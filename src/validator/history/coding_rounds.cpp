@@ -3,8 +3,8 @@
 namespace pledger::validator {
 namespace {
 
-constexpr Duration kAskGap = 500ms;
-constexpr Duration kReportLife = 4 * kAskGap;
+constexpr Duration kHoldingAskGap = 500ms;
+constexpr Duration kReportLife = 4 * kHoldingAskGap;
 
 }  // namespace
 
@@ -83,7 +83,7 @@ void CodingRounds::plan_if_due() {
 }
 
 void CodingRounds::ask() {
-  ask_at_ = context_.now() + kAskGap;
+  ask_at_ = context_.now() + kHoldingAskGap;
   const HoldingWanted wanted{ordering_.core().term(), plan_, may_fail()};
   context_.broadcast(wanted);
   events_.ask_self(wanted);

@@ -6,7 +6,7 @@
 namespace pledger::validator {
 namespace {
 
-constexpr size_t kBytesInStep = 256 << 10;
+constexpr size_t kScrubbedBytesInStep = 256 << 10;
 constexpr size_t kBytesOfOpening = 16 << 10;  // What a small read is taken to cost.
 // Between rounds, so that a small ledger is not read without pause.
 constexpr Duration kRoundGap = 5s;
@@ -24,7 +24,7 @@ struct SealsRead {
 SealsRead read_seals(const store::Archive& archive, ledger::SealNumber first,
                      ledger::SealNumber last) {
   SealsRead read{first};
-  for (; read.next <= last && read.bytes < kBytesInStep && !read.damaged; ++read.next) {
+  for (; read.next <= last && read.bytes < kScrubbedBytesInStep && !read.damaged; ++read.next) {
     const auto files = archive.read(read.next);
     read.bytes += kBytesOfOpening + (files ? ledger::size_of(*files) : 0);
     if (!files && files.error().code == store::kDamaged) read.damaged = read.next;
@@ -49,8 +49,8 @@ class ShardScrub::Reading {
     }
     const auto number = segment_->plan.shard_of(own_.holder);
     if (!number) return Finding::sound;
-    const store::Stripes stripes{
-        done_, std::min(kBytesInStep / segment_->plan.block_bytes, segment_->stripes() - done_)};
+    const store::Stripes stripes{done_, std::min(kScrubbedBytesInStep / segment_->plan.block_bytes,
+                                                 segment_->stripes() - done_)};
     const auto blocks = read_shard(*own_.disk, label_of(*segment_, own_.holder), stripes);
     if (!blocks) return store::is_lost(blocks.error()) ? Finding::bad_shard : Finding::sound;
     hasher_.add(*blocks);
@@ -91,7 +91,7 @@ void ShardScrub::step() {
 }
 
 void ShardScrub::found(Finding finding) {
-  Duration rest = time_to_scrub(context_, kBytesInStep);
+  Duration rest = time_to_scrub(context_, kScrubbedBytesInStep);
   store::SegmentIndex& index = next_.value();
   // A description with a good checksum may still be one that was never agreed.
   if (finding >= Finding::bad_description) keeper_.suspect_description(index);

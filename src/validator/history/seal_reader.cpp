@@ -11,7 +11,7 @@ constexpr size_t kMaxReading = 8;
 constexpr size_t kMaxWaiting = 40;
 constexpr size_t kMaxOpenSegments = 16;
 constexpr size_t kFrameBytes = sizeof(uint32_t);
-constexpr Duration kComplaintGap = 10s;
+constexpr Duration kReadComplaintGap = 10s;
 
 }  // namespace
 
@@ -163,7 +163,7 @@ void SealReader::read_parts(const SharedRead& read, const SharedSegment& open, s
 
 void SealReader::give_up(const SharedRead& read, const Error& error) {
   if (context_.now() >= complain_at_) {
-    complain_at_ = context_.now() + kComplaintGap;
+    complain_at_ = context_.now() + kReadComplaintGap;
     spdlog::warn("cannot read coded seals: {}", error.message);
   }
   finish(read);

@@ -5,14 +5,15 @@ namespace {
 
 using protocol::Answer;
 
-constexpr Duration kPatience = 1s;
+constexpr Duration kPatienceForConfirmation = 1s;
 constexpr size_t kMaxWaiting = 8192;
 
 }  // namespace
 
 void Confirmations::confirm(Respond respond) {
   if (waiting_.size() >= kMaxWaiting) return respond({Answer::busy});
-  waiting_.push_back({ordering_.tell().read(), std::move(respond), context_.now() + kPatience});
+  waiting_.push_back(
+      {ordering_.tell().read(), std::move(respond), context_.now() + kPatienceForConfirmation});
 }
 
 void Confirmations::read_confirmed(const order::ConfirmedRead& read) {

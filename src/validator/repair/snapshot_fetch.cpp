@@ -6,8 +6,8 @@ namespace pledger::validator {
 namespace {
 
 constexpr Duration kTickGap = 50ms;
-constexpr Duration kAskGap = 500ms;
-constexpr Duration kLeastPatience = 3s;
+constexpr Duration kSnapshotAskGap = 500ms;
+constexpr Duration kLeastPatienceForSnapshot = 3s;
 
 }  // namespace
 
@@ -66,12 +66,13 @@ void SnapshotFetch::end(Result<> result) {
 void SnapshotFetch::tick() {
   const Instant now = context_.now();
   ticker_.ring_by(now + kTickGap);
-  if (!finishing_ && now - progressed_at_ > kLeastPatience + (progressed_at_ - started_at_) / 4) {
+  if (!finishing_ &&
+      now - progressed_at_ > kLeastPatienceForSnapshot + (progressed_at_ - started_at_) / 4) {
     return end(fail("no_snapshot", "the snapshot has stopped coming"));
   }
   if (seals_) return seals_->catch_up().tick();
   if (now < ask_at_) return;
-  ask_at_ = now + kAskGap;
+  ask_at_ = now + kSnapshotAskGap;
   context_.send(peer_, SnapshotWanted{});
 }
 

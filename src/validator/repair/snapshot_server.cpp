@@ -7,13 +7,13 @@ namespace {
 
 // Past these a request gets no reply, and its sender asks again.
 constexpr size_t kMaxReads = 128;
-constexpr size_t kMaxQueuedBytes = 4 << 20;
+constexpr size_t kMaxQueuedForPeer = 4 << 20;
 
 }  // namespace
 
 template <class Read>
 void SnapshotServer::reply(ValidatorId to, Read read, Callback<SharedBytes> send) {
-  if (reading_ >= kMaxReads || context_.transport.queued_bytes(to) > kMaxQueuedBytes) return;
+  if (reading_ >= kMaxReads || context_.transport.queued_bytes(to) > kMaxQueuedForPeer) return;
   ++reading_;
   offload(
       context_.threads.readers, context_.threads.loop,

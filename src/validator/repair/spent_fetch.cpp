@@ -6,7 +6,7 @@ namespace {
 constexpr size_t kMaxAskedBytes = 2 << 20;
 constexpr size_t kMaxAskedPortions = 32;
 // Enough that the network goes on while a run is written.
-constexpr size_t kMaxWaitingBytes = 64 << 20;
+constexpr size_t kMaxUntakenBytes = 64 << 20;
 constexpr Duration kAskAgainAfter = 1s;
 constexpr Duration kCatchUpAllowance = 10ms;  // Of the pace, after a late timer.
 
@@ -36,7 +36,7 @@ void SpentFetch::ask() {
   alarm_.ring_by(now + kAskAgainAfter / 4);
   while (next_to_ask_ < portions_ && asked_.size() < kMaxAskedPortions &&
          asked_.size() * portion_bytes_ < kMaxAskedBytes &&
-         (next_to_ask_ - taken_) * portion_bytes_ < kMaxWaitingBytes) {
+         (next_to_ask_ - taken_) * portion_bytes_ < kMaxUntakenBytes) {
     if (now < paced_until_) return alarm_.ring_by(paced_until_);
     paced_until_ = std::max(paced_until_, now - kCatchUpAllowance) +
                    time_to_move(portion_bytes_, context_.setup.policy.history.spent_bytes_per_s);

@@ -1,1 +1,1 @@
-pledger_part(validator_server DEPS pledger_discovery pledger_config pledger_validator)
+pledger_part(validator_server ALONE wire.cpp DEPS pledger_discovery pledger_config pledger_validator)

@@ -7,16 +7,16 @@
 namespace pledger::service {
 namespace {
 
-using Import = Story;
+using Importing = Story;
 
-TEST_F(Import, AFileWithABadRowEntersNothing) {
+TEST_F(Importing, AFileWithABadRowEntersNothing) {
   const json error = upload("a,draw,1\nb,draw,#N/A\nc,lend,1\n").json()["error"];
   EXPECT_EQ(error["code"], "bad_rows");
   EXPECT_EQ(error["rows"].size(), 2);
   EXPECT_EQ(drawn(), "300.00");
 }
 
-TEST_F(Import, AReferenceThatRestsOnAGuessedEncodingWaitsForTheClerksWord) {
+TEST_F(Importing, AReferenceThatRestsOnAGuessedEncodingWaitsForTheClerksWord) {
   const std::string file = "reference,operation,amount\n\xC8-1,draw,5\n";
   EXPECT_EQ(send(request_by("enterer", "POST /v1/imports", file)).code(), "encoding_unclear");
   EXPECT_EQ(drawn(), "300.00");
@@ -25,7 +25,7 @@ TEST_F(Import, AReferenceThatRestsOnAGuessedEncodingWaitsForTheClerksWord) {
   EXPECT_EQ(get("/v1/history")["entries"][0]["ref"], "Č-1");
 }
 
-TEST_F(Import, ARefusedRowThatLaterCommittedIsNoSetbackAfterARestart) {
+TEST_F(Importing, ARefusedRowThatLaterCommittedIsNoSetbackAfterARestart) {
   require_approval_above("800");
   const std::string id = upload("a,draw,750\nkeeps it open,draw,900\n").json()["id"];
   ASSERT_EQ(drawn(), "300.00");
@@ -40,7 +40,7 @@ TEST_F(Import, ARefusedRowThatLaterCommittedIsNoSetbackAfterARestart) {
   EXPECT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"], json::array());
 }
 
-TEST_F(Import, TheSameRowsCountOnceHoweverTheyComeAgain) {
+TEST_F(Importing, TheSameRowsCountOnceHoweverTheyComeAgain) {
   const std::string id = upload("a,draw,1\nb,draw,2\n").json()["id"];
   EXPECT_EQ(upload("A,Draw,1.00\nB,DRAW,$2\n", "both").json()["id"], id);
   const std::string longer = upload("c,draw,4\nb,draw,2\na,draw,8\n").json()["id"];
@@ -50,7 +50,7 @@ TEST_F(Import, TheSameRowsCountOnceHoweverTheyComeAgain) {
   EXPECT_EQ(get("/v1/imports/" + longer + "/setbacks")["rows"][0]["reason"]["code"], "conflict");
 }
 
-TEST_F(Import, ItCarriesOnAfterPowerCutsAndCountsEachRowOnce) {
+TEST_F(Importing, ItCarriesOnAfterPowerCutsAndCountsEachRowOnce) {
   std::string rows;
   for (int row = 0; row < 1'200; ++row) rows += fmt::format("r{},draw,0.01\n", row);
   const std::string id = upload(rows + "too much,draw,699\n").json()["id"];
@@ -71,7 +71,7 @@ TEST_F(Import, ItCarriesOnAfterPowerCutsAndCountsEachRowOnce) {
   EXPECT_EQ(get("/v1/imports/" + id + "/setbacks")["rows"][0]["row"], 1'202);
 }
 
-TEST_F(Import, ARestartNeverShowsAnAnsweredRowAsPending) {
+TEST_F(Importing, ARestartNeverShowsAnAnsweredRowAsPending) {
   require_approval_above("10");
   std::string rows = "keeps it open,draw,20\n";
   for (int row = 0; row < 600; ++row) rows += fmt::format("r{},draw,0.01\n", row);
@@ -88,7 +88,7 @@ TEST_F(Import, ARestartNeverShowsAnAnsweredRowAsPending) {
   EXPECT_EQ(get(path), before);
 }
 
-TEST_F(Import, ARejectedRowIsNotPutForwardAgainByARestartOrAnUpload) {
+TEST_F(Importing, ARejectedRowIsNotPutForwardAgainByARestartOrAnUpload) {
   require_approval_above("10");
   const std::string rows = "a,draw,20\nb,draw,30\n";
   upload(rows);
@@ -100,7 +100,7 @@ TEST_F(Import, ARejectedRowIsNotPutForwardAgainByARestartOrAnUpload) {
   EXPECT_EQ(get("/v1/approvals")["count"], 1);
 }
 
-TEST_F(Import, WithdrawingAFileLeavesAColleaguesRequestsWaiting) {
+TEST_F(Importing, WithdrawingAFileLeavesAColleaguesRequestsWaiting) {
   require_approval_above("10");
   upload("a,draw,20\nshared,draw,30\n", "enterer");
   loop.run_for(1s);
@@ -118,7 +118,7 @@ TEST_F(Import, WithdrawingAFileLeavesAColleaguesRequestsWaiting) {
   EXPECT_EQ(get("/v1/approvals")["count"], 2);
 }
 
-TEST_F(Import, RejectedRowsAreRetriedOnlyWhenNamedAndAwaitApprovalAfresh) {
+TEST_F(Importing, RejectedRowsAreRetriedOnlyWhenNamedAndAwaitApprovalAfresh) {
   require_approval_above("10");
   const std::string path = "/v1/imports/" + upload("a,draw,20\n").json()["id"].get<std::string>();
   loop.run_for(1s);
@@ -132,7 +132,7 @@ TEST_F(Import, RejectedRowsAreRetriedOnlyWhenNamedAndAwaitApprovalAfresh) {
   EXPECT_EQ(get(path)["committed"], 1);
 }
 
-TEST_F(Import, ACorrectedRowIsRetriedButNotOneWhoseReferenceCommitted) {
+TEST_F(Importing, ACorrectedRowIsRetriedButNotOneWhoseReferenceCommitted) {
   upload("a,draw,900\nb,draw,1\n");
   ASSERT_EQ(drawn(), "301.00");
   const std::string path =
@@ -146,7 +146,7 @@ TEST_F(Import, ACorrectedRowIsRetriedButNotOneWhoseReferenceCommitted) {
   EXPECT_EQ(get(path)["conflicts"], 1);
 }
 
-TEST_F(Import, ARowWhoseReferenceAnotherWaitingRequestHoldsIsAConflictAtOnce) {
+TEST_F(Importing, ARowWhoseReferenceAnotherWaitingRequestHoldsIsAConflictAtOnce) {
   require_approval_above("10");
   enter(draw("a", "20"));
   const std::string id = upload("a,draw,5\n").json()["id"];
@@ -154,7 +154,7 @@ TEST_F(Import, ARowWhoseReferenceAnotherWaitingRequestHoldsIsAConflictAtOnce) {
   EXPECT_EQ(get("/v1/imports/" + id)["conflicts"], 1);
 }
 
-TEST_F(Import, AGuardOrAnOddDashNeverMakesASecondDraw) {
+TEST_F(Importing, AGuardOrAnOddDashNeverMakesASecondDraw) {
   enter(draw("004417", "1"));
   enter(draw("A\u20111", "2"));
   for (const json& again : {draw("'004417", "1"), draw("=\"004417\"", "1"), draw("A-1", "2")}) {
@@ -166,7 +166,7 @@ TEST_F(Import, AGuardOrAnOddDashNeverMakesASecondDraw) {
   EXPECT_EQ(get("/v1/imports/" + id)["committed"], 2);
 }
 
-TEST_F(Import, TheWalletsOwnStatementDrawsNothingAgain) {
+TEST_F(Importing, TheWalletsOwnStatementDrawsNothingAgain) {
   enter(draw("-7", "5"));
   std::string rows;
   const Response statement = call("viewer", "GET /v1/statement?format=csv");
@@ -181,7 +181,7 @@ TEST_F(Import, TheWalletsOwnStatementDrawsNothingAgain) {
   EXPECT_EQ(drawn(), "305.00");
 }
 
-TEST_F(Import, TheAnswerToAFileOfBadRowsIsShort) {
+TEST_F(Importing, TheAnswerToAFileOfBadRowsIsShort) {
   std::string rows;
   for (int row = 0; row < 5'000; ++row) rows += "x,y,z\n";
   const json error = upload(rows).json()["error"];
@@ -189,7 +189,7 @@ TEST_F(Import, TheAnswerToAFileOfBadRowsIsShort) {
   EXPECT_EQ(error["bad_rows"], 5'000);
 }
 
-TEST_F(Import, ThePreviewTellsRowsEnteredBeforeFromNewOnes) {
+TEST_F(Importing, ThePreviewTellsRowsEnteredBeforeFromNewOnes) {
   upload("a,draw,1\nb,draw,2\n");
   ASSERT_EQ(drawn(), "303.00");
   const json preview = send(request_by("enterer", "POST /v1/import-previews",
@@ -200,7 +200,7 @@ TEST_F(Import, ThePreviewTellsRowsEnteredBeforeFromNewOnes) {
   EXPECT_EQ(preview["new_totals"]["draws"], json({{"count", 1}, {"total", "4.00"}}));
 }
 
-TEST_F(Import, RefusedRowsAreRetriedOnceAndInOrderAndTheFilesCountFollows) {
+TEST_F(Importing, RefusedRowsAreRetriedOnceAndInOrderAndTheFilesCountFollows) {
   const std::string path =
       "/v1/imports/" +
       upload("a,repay,400\nb,draw,1000\nc,draw,100\n").json()["id"].get<std::string>();
@@ -217,7 +217,7 @@ TEST_F(Import, RefusedRowsAreRetriedOnceAndInOrderAndTheFilesCountFollows) {
   EXPECT_EQ(get("/v1/imports?before=" + newest)["imports"][0]["rows"], 3);
 }
 
-TEST_F(Import, ARowWaitsForAnEarlierOneThatItDependsOnAndThatAwaitsApproval) {
+TEST_F(Importing, ARowWaitsForAnEarlierOneThatItDependsOnAndThatAwaitsApproval) {
   require_approval_above("450");
   const std::string path =
       "/v1/imports/" + upload("a,draw,500\nb,repay,400\n").json()["id"].get<std::string>();
@@ -290,7 +290,7 @@ TEST_F(Pairs, APaymentOverItsLineCountsAsReturnedAsSoonAsTheFileHasFinished) {
               ::testing::HasSubstr("\"returning\""));
 }
 
-TEST_F(Import, RowsKeepTheirOrderAcrossSlicesAndRestarts) {
+TEST_F(Importing, RowsKeepTheirOrderAcrossSlicesAndRestarts) {
   std::string rows;
   for (int pair = 0; pair < 300; ++pair) {
     rows += fmt::format("r{0},draw,700\nr{0},repay,700\n", pair);

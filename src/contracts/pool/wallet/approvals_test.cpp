@@ -6,7 +6,7 @@ namespace {
 
 using consortium::kMill;
 
-Order held(Order order) {
+Order needing_approval(Order order) {
   order.needs_approval = true;
   return order;
 }
@@ -16,7 +16,7 @@ std::vector<wallet::Request> restated(const Order& order) { return {order.reques
 TEST(WalletApprovals, AHeldRequestWaitsAcrossARestartAndKeepsItsReference) {
   TestWorld world;
   TestParty mill(world, kMill);
-  mill.enter(held(draw("A", 400)));
+  mill.enter(needing_approval(draw("A", 400)));
   world.loop.run_for(5s);
   mill.cut_power_and_restart();
   mill.wait_until_ready();
@@ -38,7 +38,7 @@ TEST(WalletApprovals, ARejectionOrWithdrawalIsInHistoryAndSurvivesARestoreFromTh
   for (const Outcome outcome : {Outcome::rejected, Outcome::withdrawn}) {
     TestWorld world;
     TestParty mill(world, kMill);
-    const SharedTold told = mill.enter(held(draw("A", 400)));
+    const SharedTold told = mill.enter(needing_approval(draw("A", 400)));
     ASSERT_TRUE(mill->decline(restated(draw("A", 400)), to_wallet(outcome), "bo"));
     mill.settle();
     EXPECT_EQ(told->outcome(), outcome);
@@ -59,7 +59,7 @@ TEST(WalletApprovals, AnApprovalFromBeforeARestoreAndALaterRejectionGiveOneAnswe
   for (const bool approval_arrives_first : {false, true}) {
     TestWorld world;
     TestParty mill(world, kMill);
-    const SharedTold told = mill.enter(held(draw("A", 400)));
+    const SharedTold told = mill.enter(needing_approval(draw("A", 400)));
     world.loop.run_for(100ms);
     const Plan approved = world.ledger.plan(kMill, {{{Operation::draw, "A", {400}}}});
     const ledger::Transaction stuck = world.ledger.prove(kMill, approved).value();
@@ -78,7 +78,7 @@ TEST(WalletApprovals, AnApprovalFromBeforeARestoreAndALaterRejectionGiveOneAnswe
 TEST(WalletApprovals, AWaitThatRunsOutGivesTheRequestAsItStands) {
   TestWorld world;
   TestParty mill(world, kMill);
-  mill.enter(held(draw("A", 400)));
+  mill.enter(needing_approval(draw("A", 400)));
   std::vector<Answer> answers;
   for (const Duration patience : {1s, 60s}) {
     ASSERT_TRUE(mill->when_final(draw("A", 400).request(), patience,

@@ -7,7 +7,7 @@
 #include "contracts/pool/wallet/test_lines.h"
 #include "testing/seeds.h"
 
-namespace pledger::pool {
+namespace pledger::pool::line_order_test {
 namespace {
 
 using consortium::kAlder;
@@ -301,4 +301,4 @@ TEST(LineOrderProperty, AFileEndsAsItsRowsWouldOneByOne) {
 }
 
 }  // namespace
-}  // namespace pledger::pool
+}  // namespace pledger::pool::line_order_test

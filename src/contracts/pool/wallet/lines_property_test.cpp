@@ -7,7 +7,7 @@
 #include "contracts/pool/wallet/test_lines.h"
 #include "testing/seeds.h"
 
-namespace pledger::pool {
+namespace pledger::pool::lines_property_test {
 namespace {
 
 using consortium::kAlder;
@@ -209,4 +209,4 @@ TEST_P(LinesProperty, NoBankPaysOutMoreThanItGrantedAndAllBooksAgree) {
 INSTANTIATE_TEST_SUITE_P(Seeds, LinesProperty, ::testing::Range<uint64_t>(1, 5));
 
 }  // namespace
-}  // namespace pledger::pool
+}  // namespace pledger::pool::lines_property_test

@@ -4,7 +4,7 @@
 
 #include "contracts/pool/wallet/test_lines.h"
 
-namespace pledger::pool {
+namespace pledger::pool::lines_test {
 namespace {
 
 using consortium::kAlder;
@@ -272,4 +272,4 @@ TEST_F(Lines, APaymentBehindItsDrawIsWithdrawnIfTheDrawFails) {
 }
 
 }  // namespace
-}  // namespace pledger::pool
+}  // namespace pledger::pool::lines_test
