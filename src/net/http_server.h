@@ -23,7 +23,11 @@ class Responder {
 
   void begin_stream(unsigned status, Headers headers) const;
   // False once the client has gone. One that falls `max_stream_backlog_bytes` behind is cut off.
-  bool write(std::string_view chunk) const;
+  // The server holds the chunk until the socket takes it, so a writer can tell when to wait.
+  bool write(SharedBytes chunk) const;
+  void end_stream() const;
+  // Closes the connection, so that the client cannot take a part of a stream for the whole.
+  void cut_off() const;
 
   bool is_open() const;  // False once nobody waits for the answer.
   // Equal for answers that one thread sends.

@@ -229,7 +229,8 @@ TEST_P(EitherVersion, AStreamEndsWithItsResponder) {
   auto answer = begin(*client, {.target = "/hold"});
   for (const Responder& stream : await_held(1)) {
     stream.begin_stream(200, {});
-    EXPECT_TRUE(stream.write("one ") && stream.write("") && stream.write("two"));
+    EXPECT_TRUE(stream.write(share("one ")) && stream.write(share("")) &&
+                stream.write(share("two")));
   }
   EXPECT_EQ(as_text(answer.get().value().body), "one two");
   EXPECT_EQ(begin(*client, {.target = "/drop"}).get().value().status, 500);
@@ -242,7 +243,37 @@ TEST_P(EitherVersion, AStreamThatNobodyReadsIsCutOff) {
   const Responder stream = await_held(1).at(0);
   loop.stop();
   stream.begin_stream(200, {});
-  EXPECT_TRUE(eventually([&] { return !stream.write(std::string(1 << 20, 'x')); }));
+  EXPECT_TRUE(eventually([&] { return !stream.write(share(Bytes(1 << 20))); }));
+}
+
+TEST_P(EitherVersion, AChunkIsHeldUntilTheClientHasRoomForIt) {
+  serve();
+  const auto client = open({address, trust});
+  auto answer = begin(*client, {.target = "/hold"});
+  size_t written = 0;
+  for (const Responder& stream : await_held(1)) {
+    stream.begin_stream(200, {});
+    // Far more than the backlog, which a writer that waits never reaches.
+    for (; written < 32 << 20; written += 1 << 20) {
+      SharedBytes chunk = share(Bytes(1 << 20));
+      const std::weak_ptr<const Bytes> held = chunk;
+      ASSERT_TRUE(stream.write(std::move(chunk)));
+      ASSERT_TRUE(eventually([&] { return held.expired(); }));
+    }
+  }
+  EXPECT_EQ(answer.get().value().body.size(), written);
+}
+
+TEST_P(EitherVersion, AStreamThatIsCutOffIsNoAnswer) {
+  serve();
+  const auto client = open({address, trust});
+  auto answer = begin(*client, {.target = "/hold"});
+  for (const Responder& stream : await_held(1)) {
+    stream.begin_stream(200, {});
+    stream.write(share("half"));
+    stream.cut_off();
+  }
+  EXPECT_FALSE(answer.get());
 }
 
 TEST_F(HttpTest, ATimeoutMakesRoomInAFullPoolAndTheServerNotices) {

@@ -40,7 +40,7 @@ class MemberLimitsTest : public ::testing::Test, public TestRig {
   }
 
   void keep_sending(const net::Responder& responder) {
-    if (!responder.write("x")) return;
+    if (!responder.write(net::share("x"))) return;
     loop.after(std::chrono::milliseconds(100), [=, this] { keep_sending(responder); });
   }
 

@@ -10,16 +10,25 @@ constexpr size_t kMaxConnections = 8'000;
 class SocketChannel final : public Channel {
  public:
   explicit SocketChannel(net::Responder responder) : responder_(std::move(responder)) {}
+  ~SocketChannel() override {
+    if (is_streaming_) responder_.cut_off();
+  }
 
   void send(net::HttpReply reply) override { responder_.send(std::move(reply)); }
   void begin_stream(net::Headers headers) override {
+    is_streaming_ = true;
     responder_.begin_stream(200, std::move(headers));
   }
-  bool write(std::string_view chunk) override { return responder_.write(chunk); }
+  void write(net::SharedBytes chunk) override { responder_.write(std::move(chunk)); }
+  void end_stream(bool is_whole) override {
+    is_streaming_ = false;
+    is_whole ? responder_.end_stream() : responder_.cut_off();
+  }
   bool is_open() const override { return responder_.is_open(); }
 
  private:
   net::Responder responder_;
+  bool is_streaming_ = false;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <xlsxwriter.h>
 
+#include "base/codec.h"
 #include "base/descriptor.h"
 #include "base/files.h"
 #include "sheets/damage.h"
@@ -67,9 +68,14 @@ auto unwritten(std::string_view why) {
 
 }  // namespace
 
+void WorkbookWriter::add(const std::vector<Cell>& row) {
+  rows_.push_back(encode(row));
+  rows_.back().shrink_to_fit();
+}
+
 // The library writes only to files. All of them are kept in memory and have no lasting name, since
 // a party's requests may reach a disk only in encrypted form.
-Result<Bytes> WorkbookWriter::finish() const {
+Result<Bytes> WorkbookWriter::finish(const std::function<bool()>& is_abandoned) const {
   const Descriptor file(::memfd_create("workbook", MFD_CLOEXEC));
   const std::string path = fmt::format("/proc/self/fd/{}", file.get());
   std::string scratch = "/dev/shm";
@@ -91,10 +97,11 @@ Result<Bytes> WorkbookWriter::finish() const {
     worksheet_set_column(sheet, column, column, headings_[column].width_in_characters, nullptr);
     write(0, column, {headings_[column].text});
   }
-  for (size_t row = 0; row < rows_.size(); ++row) {
-    for (size_t column = 0; column < headings_.size(); ++column) {
-      write(row + 1, column, rows_[row].at(column));
-    }
+  for (size_t row = 0; row < rows_.size() && error == LXW_NO_ERROR; ++row) {
+    if (is_abandoned && is_abandoned()) error = LXW_ERROR_PARAMETER_VALIDATION;
+    const auto cells = decode<std::vector<Cell>>(rows_[row]).value();
+    for (size_t column = 0; column < headings_.size(); ++column)
+      write(row + 1, column, cells.at(column));
   }
   if (const lxw_error closed = workbook_close(book); error == LXW_NO_ERROR) error = closed;
   if (error != LXW_NO_ERROR) return unwritten(lxw_strerror(error));

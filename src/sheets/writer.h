@@ -1,6 +1,7 @@
 // Writing a workbook, with libxlsxwriter.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,7 @@ struct Cell {
   std::string text;  // A number has a decimal point and no grouping.
   Type type{};
 };
+constexpr Cell::Type last_value(Cell::Type) { return Cell::Type::amount; }
 
 // An .xlsx file with one sheet. Errors are `storage`.
 class WorkbookWriter {
@@ -27,13 +29,13 @@ class WorkbookWriter {
   explicit WorkbookWriter(std::vector<Heading> headings) : headings_(std::move(headings)) {}
 
   // Takes a cell for each heading.
-  void add(std::vector<Cell> row) { rows_.push_back(std::move(row)); }
-  // It may take seconds, so keep it off the loop.
-  Result<Bytes> finish() const;
+  void add(const std::vector<Cell>& row);
+  // It may take seconds, so keep it off the loop. It gives up once `is_abandoned` says so.
+  Result<Bytes> finish(const std::function<bool()>& is_abandoned = {}) const;
 
  private:
   std::vector<Heading> headings_;
-  std::vector<std::vector<Cell>> rows_;
+  std::vector<Bytes> rows_;  // Encoded, which takes a fifth of the room.
 };
 
 }  // namespace pledger::sheets

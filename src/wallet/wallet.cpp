@@ -31,8 +31,9 @@ class RunningWallet final : public Wallet, Host {
         client_(ports_.loop, ports_.transport, std::move(ledger), &ports_.scanning),
         contracts_(std::move(contracts)),
         catalogue_(catalogue_of(contracts_)),
-        book_(ports_.loop, store_, catalogue_,
-              [this](SharedRecord record) { announce(std::move(record)); }),
+        book_(
+            ports_.loop, store_, catalogue_,
+            [this](SharedRecord record) { announce(std::move(record)); }, observers_.on_hold_ended),
         desk_({ports_.loop, store_, book_, contracts_, catalogue_, counters_, options.max_pending,
                std::bind_front(&RunningWallet::check, this),
                std::bind_front(&RunningWallet::on_entered, this)}),
@@ -126,12 +127,14 @@ class RunningWallet final : public Wallet, Host {
   void history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) override {
     when_current(
         [this, query = std::move(query), done = std::move(done)](Result<> current) mutable {
-          if (!current) return done(fail(current.error()));
-          store_.history(std::move(query),
-                         [done = std::move(done)](Result<std::vector<HistoryRow>> rows) mutable {
-                           done(rows.and_then(from_rows));
-                         });
+          current ? more_history(std::move(query), std::move(done)) : done(fail(current.error()));
         });
+  }
+  void more_history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) override {
+    store_.history(std::move(query),
+                   [this, done = std::move(done)](Result<std::vector<HistoryRow>> rows) mutable {
+                     done(is_ready_ ? rows.and_then(from_rows) : catching_up());
+                   });
   }
 
   const Catalogue& catalogue() const override { return catalogue_; }

@@ -47,6 +47,8 @@ struct Counters {
 struct Observers {
   // A request got its outcome, whoever entered it.
   std::function<void(const RequestState&)> on_outcome;
+  // A request no longer awaits approval, and has no outcome yet. It must not call the wallet.
+  std::function<void(const RequestState&)> on_hold_ended;
   // A line was added to the history. That is up to a seal after the outcome.
   std::function<void(const HistoryEntry&)> on_history;
   // A transaction committed, this long after it was first sent.
@@ -116,6 +118,9 @@ class Wallet {
   virtual void when_current(Callback<Result<>> done) = 0;
   // It waits as `when_current` does.
   virtual void history(HistoryQuery query, Callback<Result<std::vector<HistoryEntry>>> done) = 0;
+  // The same without that wait, for the further pages of a long read.
+  virtual void more_history(HistoryQuery query,
+                            Callback<Result<std::vector<HistoryEntry>>> done) = 0;
 
   virtual const Catalogue& catalogue() const = 0;
   virtual const Contracts& contracts() const = 0;

@@ -158,6 +158,17 @@ class WalletGroupTest(unittest.TestCase):
         answer = json.load(draw.getresponse())
         self.assertEqual((answer.get("status"), answer.get("repeat")), ("committed", False), answer)
 
+    def test_a_long_reply_comes_whole_through_each_member(self) -> None:
+        self.start()
+        self.call(0, "PUT", "/v1/policy", {"approval_above": "0.00"})
+        rows = "".join(f"R{row},draw,0.01\n" for row in range(3000))
+        client = Client(self.login)
+        file = client("beginImport", f"reference,operation,amount\n{rows}".encode())["id"]
+        eventually(lambda: client("showImport", id=file)["awaiting_approval"] == 3000, "the rows")
+        for member in range(3):
+            listed = self.call(member, "GET", f"/v1/imports/{file}/approvals")[1]["rows"]
+            self.assertEqual([row["row"] for row in listed], list(range(2, 3002)))
+
     def test_its_status_is_as_described(self) -> None:
         self.start()
         self.assertEqual(Client(self.login)("showGroup")["state"], "trusted")

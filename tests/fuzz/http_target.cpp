@@ -66,7 +66,7 @@ class Server final : ServerSession::Owner {
     if (request.path() == "/hold") return held_.push_back(responder);
     if (request.path() == "/stream") {
       responder.begin_stream(200, request.headers);
-      responder.write(request.target);
+      responder.write(share(request.target));
     } else if (request.path() != "/drop") {
       responder.send({200, {{"X-Echo", request.query()["x"]}}, {share(std::move(request.body))}});
     }

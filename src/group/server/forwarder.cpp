@@ -33,7 +33,8 @@ Forwarder::Forwarder(Loop& loop, FindLeader find_leader, ExpectsLeader expects_l
       send_(std::move(send)),
       next_id_(crypto::random<CallId>()),
       alarm_(loop, [this] { on_new_leader(); }),
-      sweep_(loop, [this] { drop_abandoned(); }) {}
+      sweep_(loop, [this] { drop_abandoned(); }),
+      pacing_(loop, [this] { report_taken(); }) {}
 
 void Forwarder::take(net::HttpRequest request, bool may_repeat,
                      std::unique_ptr<service::Channel> channel) {
@@ -43,6 +44,7 @@ void Forwarder::take(net::HttpRequest request, bool may_repeat,
   // It goes first, so that it counts in place of any that the client sent.
   request.headers.emplace(request.headers.begin(), service::kCallHeader,
                           std::to_string(crypto::random<uint64_t>()));
+  request.headers.emplace_back(kPacedHeader, "1");
   wait({{0, std::move(request.method), std::move(request.target), to_wire(request.headers),
          std::move(request.client_host)},
         net::share(std::move(request.body)),
@@ -88,7 +90,7 @@ void Forwarder::send_waiting() {
 void Forwarder::drop_abandoned() {
   for (auto next = sent_.begin(); next != sent_.end();) {
     const auto& [id, call] = *next++;
-    if (call.request.method != "GET" || call.channel->is_open()) continue;
+    if ((call.request.method != "GET" && !call.is_streaming) || call.channel->is_open()) continue;
     send_(call.sent_to->member, {id, ClientGone{}});
     remove(id);
   }
@@ -128,7 +130,7 @@ Forwarder::Call Forwarder::remove(CallId id) {
 
 void Forwarder::lose(CallId id) {
   Call call = remove(id);
-  if (call.is_streaming) return;  // The stream ends, and its client resumes.
+  if (call.is_streaming) return;  // The stream breaks off, and its client asks again.
   call.may_have_acted = call.request.method != "GET";
   call.may_repeat ? wait(std::move(call)) : give_up(call);
 }
@@ -140,24 +142,34 @@ void Forwarder::receive(NodeId from, Parcel parcel) {
   Call& call = found->second;
   std::visit(
       Overloaded{[&](Reply& reply) {
+                   if (call.is_streaming) return remove(id).channel->end_stream(/*is_whole=*/true);
                    remove(id).channel->send(
                        {reply.status, from_wire(std::move(reply.headers)), std::move(parcel.body)});
                  },
                  [&](StreamBegins& stream) {
                    call.is_streaming = true;
+                   call.is_paced = take_paced_header(stream.headers);
                    call.channel->begin_stream(from_wire(std::move(stream.headers)));
                  },
-                 [&](StreamData&) { on_stream_data(from, parcel); }, [&](Ended&) { lose(id); },
-                 [&](NotTaken&) { wait(remove(id)); }, [](auto&) {}},
+                 [&](StreamData&) { on_stream_data(call, std::move(parcel.body)); },
+                 [&](Ended&) { lose(id); }, [&](NotTaken&) { wait(remove(id)); }, [](auto&) {}},
       parcel.head);
 }
 
-void Forwarder::on_stream_data(NodeId from, const Parcel& parcel) {
-  for (const net::SharedBytes& chunk : parcel.body) {
-    if (sent_.at(parcel.call).channel->write(as_text(*chunk))) continue;
-    send_(from, {parcel.call, ClientGone{}});
-    remove(parcel.call);
-    return;
+void Forwarder::on_stream_data(Call& call, std::vector<net::SharedBytes> chunks) {
+  if (call.is_paced) {
+    call.untaken.emplace_back(chunks.empty() ? nullptr : chunks.back());
+    pacing_.ring_by(loop_.now() + kLookAgain);
+  }
+  for (net::SharedBytes& chunk : chunks) call.channel->write(std::move(chunk));
+}
+
+void Forwarder::report_taken() {
+  for (auto& [id, call] : sent_) {
+    for (; !call.untaken.empty() && call.untaken.front().expired(); call.untaken.pop_front()) {
+      send_(call.sent_to->member, {id, Taken{}});
+    }
+    if (!call.untaken.empty()) pacing_.ring_by(loop_.now() + kLookAgain);
   }
 }
 

@@ -14,7 +14,8 @@ struct Leader {
 };
 
 // A call waits out an election. One that was with a leader when it fell is made again if that is
-// safe, and otherwise gets `no_answer`, since it may have taken effect. Used from one loop.
+// safe, and otherwise gets `no_answer`, since it may have taken effect. A stream breaks off.
+// The leader is told what the client has taken, and writes no faster. Used from one loop.
 class Forwarder {
  public:
   // None of these may call back.
@@ -39,6 +40,8 @@ class Forwarder {
     std::optional<Leader> sent_to;
     unsigned tries = 0;
     bool is_streaming = false;
+    bool is_paced = false;
+    std::deque<std::weak_ptr<const Bytes>> untaken{};  // The last chunk of each StreamData.
   };
   using Calls = std::map<CallId, Call>;
 
@@ -49,7 +52,8 @@ class Forwarder {
   Call remove(CallId id);
   void lose(CallId id);
   void lose_if(const std::function<bool(const Leader&)>& is_lost);
-  void on_stream_data(NodeId from, const Parcel& parcel);
+  void on_stream_data(Call& call, std::vector<net::SharedBytes> chunks);
+  void report_taken();
 
   Loop& loop_;
   FindLeader find_leader_;
@@ -61,6 +65,7 @@ class Forwarder {
   size_t held_bytes_ = 0;
   Alarm alarm_;
   Alarm sweep_;
+  Alarm pacing_;
 };
 
 }  // namespace pledger::group

@@ -24,7 +24,8 @@ class ClerkChannel final : public service::Channel {
   explicit ClerkChannel(Clerk& clerk) : clerk_(clerk) {}
   void send(net::HttpReply reply) override { clerk_.reply = std::move(reply); }
   void begin_stream(net::Headers) override {}
-  bool write(std::string_view) override { return true; }
+  void write(net::SharedBytes) override {}
+  void end_stream(bool) override {}
   bool is_open() const override { return clerk_.is_waiting; }
 
  private:
@@ -116,6 +117,73 @@ TEST_F(ForwarderTest, WithNoNewLeaderTheClerkLearnsWhetherTheCallMayHaveTakenEff
   EXPECT_EQ(clerk.error(), "no_answer");
   post(true);
   EXPECT_EQ(clerk.error(), "no_leader");
+}
+
+struct Client {
+  net::Headers headers;
+  std::vector<net::SharedBytes> unread;
+  bool is_whole = false;
+};
+
+class ToClient final : public service::Channel {
+ public:
+  explicit ToClient(Client& client) : client_(client) {}
+
+  void send(net::HttpReply /*reply*/) override { FAIL(); }
+  void begin_stream(net::Headers headers) override { client_.headers = std::move(headers); }
+  void write(net::SharedBytes chunk) override { client_.unread.push_back(std::move(chunk)); }
+  void end_stream(bool is_whole) override { client_.is_whole = is_whole; }
+  bool is_open() const override { return true; }
+
+ private:
+  Client& client_;
+};
+
+class ForwardedStream : public ::testing::Test {
+ protected:
+  static constexpr NodeId kLeader = 1;
+
+  void begin(std::vector<Header> headers) {
+    forwarder.take({}, true, std::make_unique<ToClient>(client));
+    from_leader(StreamBegins{std::move(headers)});
+    for (const char* text : {"one", "two"}) from_leader(StreamData{}, {net::share(text)});
+  }
+  void from_leader(Head head, std::vector<net::SharedBytes> body = {}) {
+    forwarder.receive(kLeader, {sent.front().call, std::move(head), std::move(body)});
+  }
+  size_t reported_taken() {
+    loop.run_for(1s);
+    return std::ranges::count_if(
+        sent, [](const Parcel& each) { return std::holds_alternative<Taken>(each.head); });
+  }
+
+  testing::VirtualLoop loop;
+  Client client;
+  std::vector<Parcel> sent;
+  Forwarder forwarder{loop, [] { return Leader{kLeader, 1}; }, [] { return true; },
+                      [this](NodeId, Parcel parcel) { sent.push_back(std::move(parcel)); }};
+};
+
+TEST_F(ForwardedStream, TheLeaderHearsOfEachChunkOnceTheClientHasTakenIt) {
+  begin({{kPacedHeader, "1"}});
+  EXPECT_TRUE(client.headers.empty());
+  EXPECT_EQ(reported_taken(), 0);
+  client.unread.erase(client.unread.begin());
+  EXPECT_EQ(reported_taken(), 1);
+  from_leader(Reply{});
+  EXPECT_TRUE(client.is_whole);
+}
+
+TEST_F(ForwardedStream, ItBreaksOffIfTheLeaderFalls) {
+  begin({{kPacedHeader, "1"}});
+  from_leader(Ended{});
+  EXPECT_FALSE(client.is_whole);
+}
+
+TEST_F(ForwardedStream, AnOlderLeaderIsSentNothingThatItCannotRead) {
+  begin({});
+  client.unread.clear();
+  EXPECT_EQ(reported_taken(), 0);
 }
 
 }  // namespace

@@ -28,9 +28,16 @@ struct Request {
   std::string client_host;
 };
 struct ClientGone {};
+struct Taken {};  // The client's socket has taken one more StreamData.
+
+// A member puts this header on its Requests, and the leader on StreamBegins, to say that it knows
+// of Taken and that a Reply ends a stream. Release 0.2 does not.
+inline constexpr const char* kPacedHeader = "Pledger-Paced";
+// Removes that header, and returns whether it was there.
+bool take_paced_header(std::vector<Header>& headers);
 
 // From the leader.
-struct Reply {
+struct Reply {  // After StreamBegins it is empty, and says that the stream is whole.
   uint32_t status = 0;
   std::vector<Header> headers;
 };
@@ -38,10 +45,11 @@ struct StreamBegins {
   std::vector<Header> headers;
 };
 struct StreamData {};
-struct Ended {};     // A stream is over, or the call will get no answer. It may have taken effect.
+struct Ended {};     // The call will get no answer, or no more. It may have taken effect.
 struct NotTaken {};  // The call has had no effect.
 
-using Head = std::variant<Request, ClientGone, Reply, StreamBegins, StreamData, Ended, NotTaken>;
+using Head =
+    std::variant<Request, ClientGone, Reply, StreamBegins, StreamData, Ended, NotTaken, Taken>;
 
 struct Parcel {
   CallId call = 0;

@@ -21,7 +21,8 @@ class Repairs::Channel final : public service::Channel {
     spdlog::warn("the group has made the operator's change to its clerks or policy");
   }
   void begin_stream(net::Headers) override {}
-  bool write(std::string_view) override { return false; }
+  void write(net::SharedBytes) override {}
+  void end_stream(bool) override {}
   bool is_open() const override { return true; }
 
  private:

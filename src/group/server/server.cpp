@@ -132,7 +132,8 @@ class Process final : public service::Server {
 
   void on_parcel(NodeId from, Parcel parcel) {
     const auto* request = std::get_if<Request>(&parcel.head);
-    if (request == nullptr && !std::holds_alternative<ClientGone>(parcel.head)) {
+    if (request == nullptr && !std::holds_alternative<ClientGone>(parcel.head) &&
+        !std::holds_alternative<Taken>(parcel.head)) {
       return forwarder_.receive(from, std::move(parcel));
     }
     if (request != nullptr && find_leader() != Leader{self_, request->term}) {

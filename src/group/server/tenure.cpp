@@ -28,8 +28,8 @@ net::HttpRequest to_http(Request head, const std::vector<net::SharedBytes>& body
 
 class Tenure::Channel final : public service::Channel {
  public:
-  Channel(Tenure& tenure, CallId id, IsWanted is_wanted)
-      : tenure_(tenure), id_(id), is_wanted_(std::move(is_wanted)) {}
+  Channel(Tenure& tenure, CallId id, const Call& call)
+      : tenure_(tenure), id_(id), is_wanted_(call.is_wanted), is_paced_(call.is_paced) {}
   ~Channel() override {
     if (!has_replied_) pass({id_, Ended{}});
   }
@@ -38,10 +38,24 @@ class Tenure::Channel final : public service::Channel {
     has_replied_ = true;
     pass({id_, Reply{reply.status, to_wire(reply.headers)}, std::move(reply.body)});
   }
-  void begin_stream(net::Headers headers) override { pass({id_, StreamBegins{to_wire(headers)}}); }
-  bool write(std::string_view chunk) override {
-    pass({id_, StreamData{}, {net::share(chunk)}});
-    return is_open();
+  void begin_stream(net::Headers headers) override {
+    // A member of release 0.2 would pass a broken download off as whole, so it gets one reply.
+    if (!is_paced_ && net::find_header(headers, "Content-Type") != "text/event-stream") {
+      gathered_ = {.headers = std::move(headers)};
+      return;
+    }
+    if (is_paced_) headers.emplace_back(kPacedHeader, "1");
+    pass({id_, StreamBegins{to_wire(headers)}});
+  }
+  void write(net::SharedBytes chunk) override {
+    if (gathered_) return gathered_->body.push_back(net::share(*chunk));
+    pass({id_, StreamData{}, {std::move(chunk)}});
+  }
+  void end_stream(bool is_whole) override {
+    if (is_whole && (is_paced_ || gathered_))
+      return send(std::move(gathered_).value_or(net::HttpReply{}));
+    has_replied_ = true;
+    pass({id_, Ended{}});
   }
   bool is_open() const override { return *is_wanted_; }
 
@@ -56,6 +70,8 @@ class Tenure::Channel final : public service::Channel {
   Tenure& tenure_;
   const CallId id_;
   const IsWanted is_wanted_;
+  const bool is_paced_;
+  std::optional<net::HttpReply> gathered_;
   bool has_replied_ = false;
 };
 
@@ -106,9 +122,14 @@ void Tenure::commit(std::shared_ptr<const wallet::WriteBatch> batch, Task done) 
 
 void Tenure::take(NodeId from, Parcel parcel) {
   const CallId id = parcel.call;
+  if (std::holds_alternative<Taken>(parcel.head)) {
+    const auto call = calls_.find(id);
+    if (call != calls_.end() && !call->second.untaken.empty()) call->second.untaken.pop_front();
+    return;
+  }
   auto* head = std::get_if<Request>(&parcel.head);
   if (head == nullptr) return forget(id);
-  calls_[id] = {from, std::make_shared<std::atomic<bool>>(true)};
+  calls_[id] = {from, std::make_shared<std::atomic<bool>>(true), take_paced_header(head->headers)};
   net::HttpRequest request = to_http(std::move(*head), parcel.body);
   // Nothing comes of a request until the group has saved it, which a deposed leader cannot do.
   const bool is_harmless = request.method == "GET" || request.path() == "/v1/requests";
@@ -126,7 +147,7 @@ void Tenure::serve(CallId id, net::HttpRequest request) {
   const auto call = calls_.find(id);
   if (call == calls_.end()) return;
   if (!is_serving_) return (void)early_.emplace_back(id, std::move(request));
-  auto channel = std::make_unique<Channel>(*this, id, call->second.is_wanted);
+  auto channel = std::make_unique<Channel>(*this, id, call->second);
   runtime_.loop().post(
       [this, request = std::move(request), channel = std::move(channel)]() mutable {
         service::Service& service = runtime_.service();
@@ -142,6 +163,11 @@ void Tenure::answer(Parcel parcel) {
   const auto call = calls_.find(parcel.call);
   if (call == calls_.end()) return;
   const NodeId to = call->second.from;
+  if (call->second.is_paced && std::holds_alternative<StreamData>(parcel.head)) {
+    call->second.untaken.push_back(parcel.body.back());
+    // The forwarder may be this member's own, and it waits for the last owner to let go.
+    parcel.body.back() = net::share(*parcel.body.back());
+  }
   if (std::holds_alternative<Reply>(parcel.head) || std::holds_alternative<Ended>(parcel.head)) {
     calls_.erase(call);
   }

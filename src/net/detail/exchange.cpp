@@ -12,7 +12,7 @@ Exchange::Exchange(std::shared_ptr<EventLoop> loop, ServerSession& session, Requ
 
 Exchange::~Exchange() {
   if (state_ == State::streaming) {
-    post([](ServerSession& session, RequestId id) { session.protocol().end_stream(id); });
+    end_stream();
   } else if (state_ == State::unanswered) {
     reply(error_reply(500, "no_answer", "the server dropped this request; send it again"));
   }
@@ -38,6 +38,10 @@ void Exchange::reply(HttpReply reply) {
   });
 }
 
+void Exchange::end_stream() {
+  post([](ServerSession& session, RequestId id) { session.protocol().end_stream(id); });
+}
+
 void Responder::send(HttpReply reply) const {
   if (exchange_->begin(Exchange::State::answered)) exchange_->reply(std::move(reply));
 }
@@ -49,20 +53,30 @@ void Responder::begin_stream(unsigned status, Headers headers) const {
   });
 }
 
-bool Responder::write(std::string_view chunk) const {
+bool Responder::write(SharedBytes chunk) const {
   if (exchange_->state_ != Exchange::State::streaming || !is_open()) return false;
-  if (chunk.empty()) return true;
+  if (chunk->empty()) return true;
   const std::shared_ptr<RequestGauge>& gauge = exchange_->gauge_;
-  if (gauge->posted_bytes.fetch_add(chunk.size()) > exchange_->max_backlog_bytes_) {
-    exchange_->post([](ServerSession& session, RequestId) { session.cut_off(); });
-    gauge->open = false;
+  if (gauge->posted_bytes.fetch_add(chunk->size()) > exchange_->max_backlog_bytes_) {
+    cut_off();
     return false;
   }
-  exchange_->post([gauge, bytes = share(chunk)](ServerSession& session, RequestId id) {
-    gauge->posted_bytes -= bytes->size();
-    session.protocol().write_chunk(id, bytes);
+  exchange_->post([gauge, chunk = std::move(chunk)](ServerSession& session, RequestId id) {
+    gauge->posted_bytes -= chunk->size();
+    session.protocol().write_chunk(id, chunk);
   });
   return true;
+}
+
+void Responder::end_stream() const {
+  Exchange::State expected = Exchange::State::streaming;
+  if (exchange_->state_.compare_exchange_strong(expected, Exchange::State::answered))
+    exchange_->end_stream();
+}
+
+void Responder::cut_off() const {
+  exchange_->post([](ServerSession& session, RequestId) { session.cut_off(); });
+  exchange_->gauge_->open = false;
 }
 
 const void* Responder::sender() const { return exchange_->loop_.get(); }

@@ -19,6 +19,7 @@ class Exchange {
 
   bool begin(State answer);
   void reply(HttpReply reply);
+  void end_stream();
   void post(Callback<ServerSession&, RequestId> step);
 
   const std::shared_ptr<EventLoop> loop_;

@@ -70,12 +70,13 @@ class Http1Server final : public ServerProtocol {
     if (session_.queued_bytes() > session_.options().max_stream_backlog_bytes)
       return session_.cut_off();
     if (session_.is_drained()) enter(Phase::streaming);
-    session_.send(format_chunk(as_text(*chunk)));
+    session_.send(format_chunk_head(chunk->size()), chunk);
+    session_.send("\r\n");
   }
 
   void end_stream(RequestId) override {
     if (phase_ != Phase::streaming) return;
-    session_.send(format_chunk({}));
+    session_.send(format_chunk_head(0) + "\r\n");
     enter(Phase::replying);
   }
 

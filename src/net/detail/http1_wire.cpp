@@ -136,8 +136,6 @@ std::string format_reply_head(unsigned status, const Headers& headers,
   return finish_head(std::move(head), headers);
 }
 
-std::string format_chunk(std::string_view chunk) {
-  return fmt::format("{:x}\r\n{}\r\n", chunk.size(), chunk);
-}
+std::string format_chunk_head(size_t size) { return fmt::format("{:x}\r\n", size); }
 
 }  // namespace pledger::net

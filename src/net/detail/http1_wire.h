@@ -31,6 +31,6 @@ std::string format_reply_head(unsigned status, const Headers& headers,
                               std::optional<size_t> body_bytes, bool keep_alive);
 
 // An empty chunk ends the body.
-std::string format_chunk(std::string_view chunk);
+std::string format_chunk_head(size_t size);
 
 }  // namespace pledger::net

@@ -60,6 +60,10 @@ void Call::reply(const nlohmann::json& body, unsigned status, const net::Headers
 }
 
 void Call::send_error(const Error& error, const nlohmann::json& details, net::Headers headers) {
+  if (is_streaming_.exchange(false)) {
+    spdlog::warn("a long reply broke off with the code {}", error.code);
+    return channel_->end_stream(/*is_whole=*/false);
+  }
   send(error_reply(error, details, std::move(headers)));
 }
 
@@ -67,10 +71,30 @@ void Call::send(net::HttpReply reply) {
   if (!is_answered_.exchange(true)) channel_->send(guarded(std::move(reply)));
 }
 
-void Call::begin_stream(std::string content_type) {
+void Call::begin_stream(net::Headers headers) {
   if (is_answered_.exchange(true)) return;
   is_streaming_ = true;
-  channel_->begin_stream(with_guards({{"Content-Type", std::move(content_type)}}));
+  channel_->begin_stream(with_guards(std::move(headers)));
+}
+
+// Other calls may share the bytes, so the channel gets an owner that is this call's alone.
+void Call::write(net::SharedBytes chunk) {
+  if (!is_streaming_) return;
+  const Bytes* bytes = chunk.get();
+  net::SharedBytes own(std::make_shared<net::SharedBytes>(std::move(chunk)), bytes);
+  unsent_.emplace_back(own, bytes->size());
+  channel_->write(std::move(own));
+}
+
+void Call::end_stream() {
+  if (is_streaming_.exchange(false)) channel_->end_stream(/*is_whole=*/true);
+}
+
+size_t Call::unsent_bytes() {
+  while (!unsent_.empty() && unsent_.front().first.expired()) unsent_.pop_front();
+  size_t bytes = 0;
+  for (const auto& [chunk, size] : unsent_) bytes += size;
+  return bytes;
 }
 
 }  // namespace pledger::service

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "net/http.h"
@@ -9,13 +10,16 @@
 
 namespace pledger::service {
 
-// Either `send` once, or `begin_stream` and then `write`. Destroying it ends a stream.
+// Either `send` once, or `begin_stream`, `write` and `end_stream`. Unless a stream is ended as
+// whole, the client sees it break off.
 class Channel {
  public:
   virtual ~Channel() = default;
   virtual void send(net::HttpReply reply) = 0;
   virtual void begin_stream(net::Headers headers) = 0;
-  virtual bool write(std::string_view chunk) = 0;  // False once the client has gone.
+  // Holds the chunk until the client's socket has taken it.
+  virtual void write(net::SharedBytes chunk) = 0;
+  virtual void end_stream(bool is_whole) = 0;
   virtual bool is_open() const = 0;  // Whether the client still waits. Any thread may ask.
 };
 
@@ -28,12 +32,17 @@ class Call {
       : request(std::move(request)), channel_(std::move(channel)) {}
 
   void reply(const nlohmann::json& body, unsigned status = 200, const net::Headers& headers = {});
+  // If a stream has begun, this breaks it off.
   void send_error(const Error& error, const nlohmann::json& details = {},
                   net::Headers headers = {});
   void send(net::HttpReply reply);
 
-  void begin_stream(std::string content_type);
-  bool write(std::string_view chunk) { return is_streaming_ && channel_->write(chunk); }
+  // One thread at a time may use these four.
+  void begin_stream(net::Headers headers);
+  void write(net::SharedBytes chunk);
+  void end_stream();
+  size_t unsent_bytes();  // Of the stream: written, and not yet taken by the client's socket.
+
   bool is_answered() const { return is_answered_; }
   // False once the caller has gone, so that long work for it can stop.
   bool is_wanted() const { return channel_->is_open(); }
@@ -45,7 +54,8 @@ class Call {
  private:
   std::unique_ptr<Channel> channel_;
   std::atomic<bool> is_answered_ = false;
-  bool is_streaming_ = false;
+  std::atomic<bool> is_streaming_ = false;
+  std::deque<std::pair<std::weak_ptr<const Bytes>, size_t>> unsent_;  // Chunks, with their sizes.
 };
 
 net::HttpReply json_reply(const nlohmann::json& body, unsigned status = 200,

@@ -1,10 +1,15 @@
 #include "service/api/context.h"
 
+#include "service/api/download.h"
+
 namespace pledger::service {
 namespace {
 
 // Longer than an election, and shorter than a client waits before it blames the wallet.
 constexpr std::chrono::seconds kPatienceForLedger{10};
+// A download waits while its client has yet to take more than this.
+constexpr size_t kMostUnsentBytes = 256 << 10;
+constexpr std::chrono::milliseconds kBetweenLooks{5};
 
 // Clients send a call again on this code, and the message tells people whose trouble it is.
 Error why_behind(const Context& context) {
@@ -30,6 +35,26 @@ void give_up_if_cut_off(Context& context, const std::weak_ptr<SealWaiter>& weak)
     waiter->call->send_error(why_behind(context));
     *waiter = {};
   }));
+}
+
+struct List {
+  Call::Ptr call;
+  JsonDownload download;
+  size_t count = 0;
+  absl::AnyInvocable<nlohmann::json(size_t)> view;
+  nlohmann::json rest;
+  size_t next = 0;
+};
+
+void send_some(Context& context, std::unique_ptr<List> list) {
+  const size_t end = std::min(list->count, list->next + Slicer::kRows);
+  while (list->next < end) list->download.add(list->view(list->next++));
+  if (end == list->count) return list->download.finish(list->rest);
+  const Call::Ptr call = list->call;
+  context.in_next_slice(call, [&context, list = std::move(list)]() mutable {
+    send_some(context, std::move(list));
+    return Result<>();
+  });
 }
 
 }  // namespace
@@ -68,6 +93,27 @@ void Context::close_period(uint64_t until_ms, Callback<Result<uint64_t>> done) {
       kPatience, [until_ms, done = std::move(done)](const Result<uint64_t>& closed) mutable {
         done(closed.map([&](uint64_t closed_ms) { return std::min(until_ms, closed_ms); }));
       });
+}
+
+void Context::in_next_slice(Call::Ptr call, Slice slice) {
+  wallet.store().slicer().run(
+      lifetime.guard([this, call = std::move(call), slice = std::move(slice)]() mutable {
+        if (!call->is_wanted()) return;
+        if (call->unsent_bytes() > kMostUnsentBytes) {
+          return loop.after(kBetweenLooks,
+                            lifetime.guard([this, call, slice = std::move(slice)]() mutable {
+                              in_next_slice(call, std::move(slice));
+                            }));
+        }
+        if (const Result<> done = slice(); !done) call->send_error(done.error());
+      }));
+}
+
+void Context::reply_with_list(const Call::Ptr& call, const std::string& array_name, size_t count,
+                              absl::AnyInvocable<nlohmann::json(size_t)> view,
+                              nlohmann::json rest) {
+  send_some(*this, std::make_unique<List>(call, JsonDownload(call, array_name), count,
+                                          std::move(view), std::move(rest)));
 }
 
 void Context::reply_when_durable(Call::Ptr call, nlohmann::json body, unsigned status,

@@ -48,6 +48,14 @@ struct Context {
   void reply_to_change_of_access(Call::Ptr call, std::string action, nlohmann::json body,
                                  unsigned status = 200);
 
+  // Runs a slice of long work for `call` in its turn, once the caller has taken most of what was
+  // written to it. It never does if the caller leaves first. An error becomes the reply.
+  using Slice = absl::AnyInvocable<Result<>()>;
+  void in_next_slice(Call::Ptr call, Slice slice);
+  // Answers with `rest`, and an array of `view(index)` for each index below `count`.
+  void reply_with_list(const Call::Ptr& call, const std::string& array_name, size_t count,
+                       absl::AnyInvocable<nlohmann::json(size_t)> view, nlohmann::json rest);
+
   // Runs `work()` on `workers`, then `done(its result)` here. An error from `done` becomes the
   // reply.
   template <class Work, class Done>
@@ -88,6 +96,7 @@ struct Context {
   const Slots stranger_password_slots{64};  // Apart, so that guessing cannot use up the clerks'.
   // The wallet's disk workers must outnumber these, or its writes could wait behind them.
   const Slots search_slots{4};
+  const Slots download_slots{16};
   const Slots backup_slots{1};
   const Slots ledger_slots{64};  // For calls that wait on the validators, apart from requests.
   SlowCalls slow_calls;

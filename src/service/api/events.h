@@ -10,7 +10,7 @@ namespace pledger::service {
 //
 // Two readers serve all streams, so their number does not decide how much of the wallet's loop
 // they take. One follows the end of the history. The other gives a page in turn to each stream that
-// has yet to reach the end.
+// has yet to reach the end, or whose client has fallen behind.
 class Events {
  public:
   static constexpr size_t kMaxStreams = 256;
@@ -35,12 +35,13 @@ class Events {
   using Page = std::vector<wallet::HistoryEntry>;
 
   void wake(Reader& reader);
+  void rest(Reader& reader, Duration time);
   std::optional<uint64_t> next_page_for(const Reader& reader) const;
   // Sends the page to each of the reader's streams that it continues, and returns how long to rest.
   Duration hand_out(Reader& reader, uint64_t from_sequence, const Page& page);
   void beat_later(uint64_t id);
   // Ends the stream if its client has gone, or its clerk may no longer view.
-  bool write(uint64_t id, std::string_view chunk);
+  bool write(uint64_t id, net::SharedBytes chunk);
 
   Loop& loop_;
   wallet::Wallet& wallet_;

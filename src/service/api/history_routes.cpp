@@ -30,31 +30,34 @@ struct Reading {
   Slots::Slot slot{};
   std::vector<HistoryEntry> found{};
 
-  void read() && {
+  // With wallet::Wallet::history for the first page, and `more_history` for the rest.
+  void read(decltype(&wallet::Wallet::history) read_page) && {
     wallet::Wallet& wallet = context.wallet;
     const HistoryQuery page = query;
-    wallet.history(page, [reading = std::move(*this)](auto entries) mutable {
+    (wallet.*read_page)(page, [reading = std::move(*this)](auto entries) mutable {
       if (!entries) return reading.call->send_error(entries.error());
       for (const HistoryEntry& entry : *entries) {
         if (reading.search.names(entry)) reading.found.push_back(entry);
       }
       if (entries->size() < reading.query.limit || reading.found.size() > reading.limit) {
-        return reading.reply();
+        return std::move(reading).reply();
       }
       if (!reading.call->is_wanted()) return;
       reading.query.until_sequence = entries->back().sequence;
       reading.query.limit = kMaxPageEntries;
-      std::move(reading).read();
+      std::move(reading).read(&wallet::Wallet::more_history);
     });
   }
 
-  void reply() {
-    const bool has_more = found.size() > limit;
-    if (has_more) found.resize(limit);
-    json entries = json::array();
-    for (const HistoryEntry& entry : found) entries.push_back(context.views().entry(entry));
-    call->reply({{"entries", std::move(entries)},
-                 {"next_before", has_more ? json(found.back().sequence) : json()}});
+  void reply() && {
+    const size_t count = std::min(limit, found.size());
+    json rest{{"next_before", found.size() > limit ? json(found[count - 1].sequence) : json()}};
+    context.reply_with_list(
+        call, "entries", count,
+        [views = context.views(), found = std::move(found)](size_t index) {
+          return views.entry(found[index]);
+        },
+        std::move(rest));
   }
 };
 
@@ -75,7 +78,7 @@ Result<> show_history(Context& context, const Call::Ptr& call) {
   query.is_abandoned = [call] { return !call->is_wanted(); };
   const auto slot = query.containing.empty() ? Slots::Slot() : context.search_slots.take();
   PLEDGER_TRY(slot);
-  Reading{context, call, *search, std::move(query), limit, *slot}.read();
+  Reading{context, call, *search, std::move(query), limit, *slot}.read(&wallet::Wallet::history);
   return {};
 }
 

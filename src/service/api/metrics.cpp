@@ -50,7 +50,8 @@ class MetricsChannel final : public Channel {
     channel_->send(std::move(reply));
   }
   void begin_stream(net::Headers headers) override { channel_->begin_stream(std::move(headers)); }
-  bool write(std::string_view chunk) override { return channel_->write(chunk); }
+  void write(net::SharedBytes chunk) override { channel_->write(std::move(chunk)); }
+  void end_stream(bool is_whole) override { channel_->end_stream(is_whole); }
   bool is_open() const override { return channel_->is_open(); }
 
  private:

@@ -9,9 +9,7 @@ using nlohmann::json;
 using Requests = std::map<wallet::Ticket, wallet::SharedRecord>;
 
 constexpr size_t kMaxListed = 1'000;
-// The requests belong to the loop that answers clerks, so a long search is made in short turns.
-constexpr size_t kComparisonsPerTurn = 4'000;
-constexpr std::chrono::milliseconds kBetweenTurns{2};
+constexpr size_t kComparisonsPerSlice = 2'000;
 
 struct Listing {
   Context& context;
@@ -22,7 +20,7 @@ struct Listing {
   bool is_oldest_first = true;
   std::optional<wallet::Ticket> passed;  // The last request that was looked at.
   Slots::Slot slot{};
-  json listed = json::array();
+  std::vector<RequestState> listed{};
 
   Requests::const_iterator next() const {
     if (is_oldest_first) return passed ? requests.upper_bound(*passed) : requests.begin();
@@ -31,13 +29,12 @@ struct Listing {
   }
 
   void take_turn() && {
-    const Views views = context.views();
-    for (size_t work = 0; work < kComparisonsPerTurn; work += 1 + search.text.size()) {
+    for (size_t work = 0; work < kComparisonsPerSlice; work += 1 + search.text.size()) {
       const auto request = next();
       if (request == requests.end()) return reply(json());
       if (search.finds(request->second->state())) {
         if (listed.size() == limit) return reply(*passed);
-        listed.push_back(views.state(request->second->state()));
+        listed.push_back(request->second->state());
       }
       passed = request->first;
     }
@@ -45,22 +42,26 @@ struct Listing {
   }
 
   void go_on_later() && {
-    if (!call->is_wanted()) return;
     if (!slot) {
       auto taken = context.search_slots.take();
       if (!taken) return call->send_error(taken.error());
       slot = std::move(*taken);
     }
     Context& owner = context;
-    owner.loop.after(kBetweenTurns, owner.lifetime.guard([rest = std::move(*this)]() mutable {
+    const Call::Ptr caller = call;
+    owner.in_next_slice(caller, [rest = std::move(*this)]() mutable {
       std::move(rest).take_turn();
-    }));
+      return Result<>();
+    });
   }
 
   void reply(json next_after) {
-    call->reply({{"count", requests.size()},
-                 {"requests", std::move(listed)},
-                 {"next_after", std::move(next_after)}});
+    const size_t count = listed.size();
+    context.reply_with_list(call, "requests", count,
+                            [views = context.views(), listed = std::move(listed)](size_t index) {
+                              return views.state(listed[index]);
+                            },
+                            {{"count", requests.size()}, {"next_after", std::move(next_after)}});
   }
 };
 

@@ -51,6 +51,7 @@ class Plugin {
                            nlohmann::json& /*view*/) const {}
   virtual void add_present(const wallet::Wallet& /*wallet*/, const wallet::RequestState& /*state*/,
                            nlohmann::json& /*view*/) const {}
+  virtual void on_hold_ended(const wallet::RequestState& /*state*/) {}
   virtual void on_outcome(const wallet::RequestState& /*state*/) {}
 };
 

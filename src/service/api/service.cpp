@@ -15,6 +15,10 @@ Result<> Service::start(Setup setup, wallet::Ports ports) {
   auto wallet = wallet::Wallet::open(
       setup.seed, setup.validators, plugins_.make_contracts(), std::move(ports), {},
       {.on_outcome = [this](const wallet::RequestState& state) { on_outcome(state); },
+       .on_hold_ended =
+           [this](const wallet::RequestState& state) {
+             for (const auto& plugin : plugins_.all()) plugin->on_hold_ended(state);
+           },
        .on_history = [this](const wallet::HistoryEntry&) { context_->events.on_history(); }});
   PLEDGER_TRY(wallet);
   wallet_ = std::move(*wallet);

@@ -14,12 +14,16 @@ class Recorder final : public Channel {
 
   void send(net::HttpReply reply) override {
     begin(reply.status, std::move(reply.headers));
-    for (const net::SharedBytes& part : reply.body) write(as_text(*part));
+    for (const net::SharedBytes& part : reply.body) write(part);
+    end_stream(true);
   }
   void begin_stream(net::Headers headers) override { begin(200, std::move(headers)); }
-  bool write(std::string_view chunk) override {
-    response_->text += chunk;
-    return is_open();
+  void write(net::SharedBytes chunk) override {
+    response_->text += as_text(*chunk);
+    if (response_->unread) response_->unread->push_back(std::move(chunk));
+  }
+  void end_stream(bool is_whole) override {
+    (is_whole ? response_->is_whole : response_->is_over) = true;
   }
   bool is_open() const override { return response_.use_count() > 1; }
 
@@ -56,7 +60,7 @@ TestService::TestService(notes::MemberId member, consortium::TestGenesis genesis
   wait_until_ready();
 }
 
-std::shared_ptr<const Response> TestService::begin(net::HttpRequest request) {
+std::shared_ptr<Response> TestService::begin(net::HttpRequest request) {
   auto response = std::make_shared<Response>();
   service_->handle(std::move(request), std::make_unique<Recorder>(response));
   return response;
@@ -64,7 +68,13 @@ std::shared_ptr<const Response> TestService::begin(net::HttpRequest request) {
 
 Response TestService::send(net::HttpRequest request) {
   const auto response = begin(std::move(request));
-  PLEDGER_CHECK(loop.run_until([&] { return response->status != 0; }, 90s));
+  PLEDGER_CHECK(loop.run_until(
+      [&] {
+        const bool is_endless =
+            net::find_header(response->headers, "Content-Type") == "text/event-stream";
+        return response->is_whole || response->is_over || is_endless;
+      },
+      90s));
   return *response;
 }
 

@@ -13,7 +13,10 @@ struct Response {
   unsigned status = 0;
   net::Headers headers;
   std::string text;
-  bool is_over = false;  // The service has let go of the call.
+  bool is_over = false;  // The service has let go of the call, or broken its reply off.
+  bool is_whole = false;
+  // Set it for a client that stops reading. It holds each chunk, as a full socket would.
+  std::optional<std::vector<net::SharedBytes>> unread;
 
   nlohmann::json json() const { return nlohmann::json::parse(text); }
   // The error's code, or "" for a success.
@@ -30,7 +33,7 @@ class TestService {
               size_t cores = wallet::Proving::kUnlimited);
 
   // Returns at once.
-  std::shared_ptr<const Response> begin(net::HttpRequest request);
+  std::shared_ptr<Response> begin(net::HttpRequest request);
   // These run the loop until there is an answer. `line` is like "GET /v1/balances".
   Response send(net::HttpRequest request);
   Response call(const std::string& clerk, std::string_view line, const nlohmann::json& body = {});

@@ -194,6 +194,7 @@ void Book::end_hold(const SharedRecord& record) {
   record->pending_since = loop_.now();
   pending_.insert(held_.extract(record->ticket()));
   save(*record);
+  if (on_hold_ended_) on_hold_ended_(record->state());
 }
 
 void Book::save(const RequestRecord& record) {

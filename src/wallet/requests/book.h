@@ -11,10 +11,14 @@ class Book {
  public:
   using ByTicket = std::map<Ticket, SharedRecord>;
 
-  // `on_outcome` is told once of each request that gets one.
+  // `on_outcome` is told once of each request that gets one. `on_hold_ended` may be empty.
   Book(const Loop& loop, Store& store, const Catalogue& catalogue,
-       Callback<SharedRecord> on_outcome)
-      : loop_(loop), store_(store), catalogue_(catalogue), on_outcome_(std::move(on_outcome)) {}
+       Callback<SharedRecord> on_outcome, std::function<void(const RequestState&)> on_hold_ended)
+      : loop_(loop),
+        store_(store),
+        catalogue_(catalogue),
+        on_outcome_(std::move(on_outcome)),
+        on_hold_ended_(std::move(on_hold_ended)) {}
 
   // Rewrites the pending requests of a version 1 store. Its answers are read as they are.
   static Result<> upgrade(Store& store);
@@ -65,6 +69,7 @@ class Book {
   Store& store_;
   const Catalogue& catalogue_;
   Callback<SharedRecord> on_outcome_;
+  std::function<void(const RequestState&)> on_hold_ended_;
   std::map<Identity, SharedRecord, std::less<>> unsealed_;
   ByTicket held_;
   ByTicket pending_;

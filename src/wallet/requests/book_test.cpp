@@ -19,7 +19,7 @@ class Spellings : public ::testing::Test {
   testing::VirtualLoop loop;
   Store store{loop, loop, std::make_shared<MemoryStorage>()};
   Catalogue catalogue{{}};
-  Book book{loop, store, catalogue, [](const SharedRecord&) {}};
+  Book book{loop, store, catalogue, [](const SharedRecord&) {}, {}};
 };
 
 TEST_F(Spellings, ThoseInAReleasedStoreAreFoundByAnyOther) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <deque>
 #include <mutex>
 
 #include "base/files.h"
@@ -93,15 +94,21 @@ class Database final : public Storage {
   }
 
   Result<std::vector<HistoryRow>> history(const HistoryQuery& query) override {
-    auto spans = in_turn([&] { return history_table::spans_for(connection_, query); });
-    PLEDGER_TRY(spans);
+    auto left = in_turn([&] { return history_table::bounds_of(connection_, query); });
+    PLEDGER_TRY(left);
     std::vector<HistoryRow> rows;
-    for (history_table::Span& span : *spans) {
-      while (!span.empty() && rows.size() < query.limit) {
-        if (query.is_abandoned && query.is_abandoned()) return fail("busy", "the caller has gone");
-        PLEDGER_TRY(
-            in_turn([&] { return history_table::read_some(connection_, query, span, rows); }));
+    std::deque<history_table::Span> spans;
+    while (rows.size() < query.limit && !(spans.empty() && left->empty())) {
+      if (query.is_abandoned && query.is_abandoned()) return fail("busy", "the caller has gone");
+      const auto lock = take_turn();
+      if (spans.empty()) {
+        const auto next = history_table::next_spans(connection_, query, *left);
+        PLEDGER_TRY(next);
+        spans.assign(next->begin(), next->end());
+      } else {
+        PLEDGER_TRY(history_table::read_some(connection_, query, spans.front(), rows));
       }
+      while (!spans.empty() && spans.front().empty()) spans.pop_front();
     }
     return rows;
   }

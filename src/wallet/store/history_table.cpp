@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kRowsPerTurn = 1024;
 constexpr uint64_t kRowsPerBlock = 256;
+constexpr uint64_t kBlocksPerTurn = 32;
 
 // A Bloom filter of a block's runs of characters, and the table that holds it.
 struct Summary {
@@ -18,26 +19,34 @@ struct Summary {
   size_t bytes;
   const char* select_end;
   const char* select_after;
+  const char* select_later_end;
+  const char* select_earlier_end;
   const char* insert;
 };
 
 // A few hundred invoice numbers hold nearly every run of three digits, so a longer search goes by
 // runs of four. Four of these summaries fit in a page.
-constexpr Summary kLongRuns{4,
-                            4,
-                            1,
-                            976,
-                            "SELECT max(until) FROM blocks",
-                            "SELECT * FROM blocks WHERE until > ? ORDER BY until",
-                            "INSERT INTO blocks VALUES(?, ?, ?, ?)"};
+constexpr Summary kLongRuns{
+    4,
+    4,
+    1,
+    976,
+    "SELECT max(until) FROM blocks",
+    "SELECT * FROM blocks WHERE until > ? ORDER BY until",
+    "SELECT until FROM blocks WHERE until > ? ORDER BY until LIMIT 1 OFFSET ?",
+    "SELECT until FROM blocks WHERE until < ? ORDER BY until DESC LIMIT 1 OFFSET ?",
+    "INSERT INTO blocks VALUES(?, ?, ?, ?)"};
 // A short search has few runs to rule a block out by, so each has more bits. Two fit in a page.
-constexpr Summary kShortRuns{1,
-                             3,
-                             3,
-                             1976,
-                             "SELECT max(until) FROM short_blocks",
-                             "SELECT * FROM short_blocks WHERE until > ? ORDER BY until",
-                             "INSERT INTO short_blocks VALUES(?, ?, ?, ?)"};
+constexpr Summary kShortRuns{
+    1,
+    3,
+    3,
+    1976,
+    "SELECT max(until) FROM short_blocks",
+    "SELECT * FROM short_blocks WHERE until > ? ORDER BY until",
+    "SELECT until FROM short_blocks WHERE until > ? ORDER BY until LIMIT 1 OFFSET ?",
+    "SELECT until FROM short_blocks WHERE until < ? ORDER BY until DESC LIMIT 1 OFFSET ?",
+    "INSERT INTO short_blocks VALUES(?, ?, ?, ?)"};
 
 std::vector<uint32_t> gram_bits(const Summary& summary, std::string_view text) {
   constexpr uint64_t kMixer = 0x9E3779B97F4A7C15;
@@ -133,18 +142,16 @@ Result<uint64_t> first_at(sql::Connection& connection, uint64_t unix_time_ms, Sp
   return span.from;
 }
 
-Result<Span> bounds_of(sql::Connection& connection, const HistoryQuery& query) {
-  const auto last = connection.number("SELECT max(sequence) FROM history");
-  PLEDGER_TRY(last);
-  const Span all{query.from_sequence, std::min(query.until_sequence, **last + 1)};
-  const auto from =
-      query.from_time_ms == 0 ? all.from : first_at(connection, query.from_time_ms, all);
-  const auto until = query.until_time_ms >= HistoryQuery::kNoEnd
-                         ? all.until
-                         : first_at(connection, query.until_time_ms, all);
-  PLEDGER_TRY(from);
-  PLEDGER_TRY(until);
-  return Span{*from, std::min(*until, all.until)};
+// Cuts the next blocks off `bounds`, at the end where the query begins.
+Result<Span> take_blocks(sql::Connection& connection, const Summary& summary, bool newest_first,
+                         Span& bounds) {
+  const auto edge =
+      newest_first ? connection.number(summary.select_earlier_end, bounds.until, kBlocksPerTurn)
+                   : connection.number(summary.select_later_end, bounds.from, kBlocksPerTurn);
+  PLEDGER_TRY(edge);
+  if (!*edge || **edge <= bounds.from || **edge >= bounds.until) return std::exchange(bounds, {});
+  return newest_first ? Span{**edge, std::exchange(bounds.until, **edge)}
+                      : Span{std::exchange(bounds.from, **edge), **edge};
 }
 
 }  // namespace
@@ -159,13 +166,27 @@ Result<> append(sql::Connection& connection, std::span<const HistoryRow> rows) {
   return summarise_full_blocks(connection, kShortRuns);
 }
 
-Result<std::vector<Span>> spans_for(sql::Connection& connection, const HistoryQuery& query) {
-  const auto bounds = bounds_of(connection, query);
-  PLEDGER_TRY(bounds);
+Result<Span> bounds_of(sql::Connection& connection, const HistoryQuery& query) {
+  const auto last = connection.number("SELECT max(sequence) FROM history");
+  PLEDGER_TRY(last);
+  const Span all{query.from_sequence, std::min(query.until_sequence, **last + 1)};
+  const auto from =
+      query.from_time_ms == 0 ? all.from : first_at(connection, query.from_time_ms, all);
+  const auto until = query.until_time_ms >= HistoryQuery::kNoEnd
+                         ? all.until
+                         : first_at(connection, query.until_time_ms, all);
+  PLEDGER_TRY(from);
+  PLEDGER_TRY(until);
+  return Span{*from, std::min(*until, all.until)};
+}
+
+Result<std::vector<Span>> next_spans(sql::Connection& connection, const HistoryQuery& query,
+                                     Span& left) {
+  if (query.containing.empty() && query.with_labels == 0)
+    return std::vector{std::exchange(left, {})};
   const Sieve sieve(query);
-  if (bounds->empty() || (query.containing.empty() && query.with_labels == 0)) {
-    return std::vector{*bounds};
-  }
+  const auto bounds = take_blocks(connection, sieve.summary(), query.newest_first, left);
+  PLEDGER_TRY(bounds);
 
   std::vector<Span> spans;
   uint64_t unsummarised = bounds->from;

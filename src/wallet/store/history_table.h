@@ -27,8 +27,13 @@ struct Span {
 // Within a transaction.
 Result<> append(sql::Connection& connection, std::span<const HistoryRow> rows);
 
-// Where the rows that the query wants may be, in the query's order.
-Result<std::vector<Span>> spans_for(sql::Connection& connection, const HistoryQuery& query);
+// The sequence numbers within the query's bounds.
+Result<Span> bounds_of(sql::Connection& connection, const HistoryQuery& query);
+
+// Where the wanted rows may be among the next few thousand, in the query's order. It narrows
+// `left` to the rest.
+Result<std::vector<Span>> next_spans(sql::Connection& connection, const HistoryQuery& query,
+                                     Span& left);
 
 // Adds the wanted rows among the next thousand or so, and narrows `span` to what is left.
 Result<> read_some(sql::Connection& connection, const HistoryQuery& query, Span& span,

@@ -1,5 +1,7 @@
 #include "wallet/store/memory_storage.h"
 
+#include <utility>
+
 namespace pledger::wallet {
 
 WriteBatch MemoryStorage::Contents::apply(const WriteBatch& batch) {
@@ -19,6 +21,9 @@ WriteBatch MemoryStorage::Contents::apply(const WriteBatch& batch) {
 Result<> MemoryStorage::apply(const WriteBatch& batch) {
   const std::scoped_lock lock(mutex_);
   if (full_) return fail("storage", "the disk is full");
+  size_t rows = batch.history.size();
+  for (const auto& [name, table] : batch.tables) rows += table.size();
+  work_.largest_batch = std::max(work_.largest_batch, rows);
   undo_.push_back(contents_.apply(batch));
   return {};
 }
@@ -37,6 +42,7 @@ Result<> MemoryStorage::sync() {
 
 Result<std::optional<Bytes>> MemoryStorage::get(std::string_view table, ByteView key) {
   const std::scoped_lock lock(mutex_);
+  ++work_.gets;
   const auto& rows = contents_.tables[std::string(table)];
   const auto row = rows.find(to_bytes(key));
   if (row == rows.end()) return std::nullopt;
@@ -78,6 +84,7 @@ Result<std::vector<HistoryRow>> MemoryStorage::history(const HistoryQuery& query
       found.push_back(row);
     }
   }
+  work_.history_rows += found.size();
   return found;
 }
 
@@ -103,6 +110,11 @@ void MemoryStorage::set_full(bool full) {
 void MemoryStorage::cut_power_after(size_t syncs) {
   const std::scoped_lock lock(mutex_);
   last_sync_ = syncs_ + syncs;
+}
+
+MemoryStorage::Work MemoryStorage::take_work() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(work_, {});
 }
 
 bool MemoryStorage::has_power() const {

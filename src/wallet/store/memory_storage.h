@@ -27,6 +27,15 @@ class MemoryStorage final : public Storage {
   size_t syncs() const;
   size_t size_bytes() const;
 
+  // For tests of how work is spread.
+  struct Work {
+    size_t gets = 0;
+    size_t history_rows = 0;   // That were read.
+    size_t largest_batch = 0;  // In rows.
+  };
+  // Since the last call.
+  Work take_work();
+
  private:
   struct Contents {
     std::map<std::string, std::map<Bytes, Bytes>, std::less<>> tables;
@@ -41,6 +50,7 @@ class MemoryStorage final : public Storage {
   std::vector<WriteBatch> undo_;  // One for each unsynced batch.
   size_t synced_history_ = 0;
   size_t syncs_ = 0;
+  Work work_;
   size_t last_sync_ = std::numeric_limits<size_t>::max();
   bool has_power_ = true;
   bool full_ = false;

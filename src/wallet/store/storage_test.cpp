@@ -99,6 +99,26 @@ TEST_F(DatabaseTest, ASearchFindsEveryRareRowAmongMany) {
             (std::vector{batch.history[1400], batch.history[700]}));
 }
 
+TEST_F(DatabaseTest, ASearchOfManyTurnsMissesNoRowInEitherDirection) {
+  const auto database = open();
+  WriteBatch batch;
+  for (uint64_t index = 0; index < 20'000; ++index)
+    batch.history.push_back({2 * index, index, 1, "INV-"});
+  ASSERT_TRUE(database->apply(batch));
+  for (const char* text : {"v", "inv-"}) {
+    HistoryQuery query{.from_sequence = 2,
+                       .until_sequence = 39'998,
+                       .containing = {{text}},
+                       .newest_first = false,
+                       .limit = 20'000};
+    std::vector expected(batch.history.begin() + 1, batch.history.end() - 1);
+    EXPECT_TRUE(database->history(query).value() == expected);
+    query.newest_first = true;
+    std::ranges::reverse(expected);
+    EXPECT_TRUE(database->history(query).value() == expected);
+  }
+}
+
 TEST(HistoryTable, ASearchOfAnyLengthPassesOverBlocksThatLackIt) {
   auto connection = sql::Connection::open(":memory:").value();
   ASSERT_TRUE(connection.script(history_table::kSchema));
@@ -111,10 +131,16 @@ TEST(HistoryTable, ASearchOfAnyLengthPassesOverBlocksThatLackIt) {
   for (const char* text : {"q", "7v", "1-7", "q1-7v"}) {
     uint64_t to_read = 0;
     bool finds_it = false;
-    for (const auto spans = history_table::spans_for(connection, {.containing = {{text}}});
-         const history_table::Span& span : spans.value()) {
-      to_read += span.until - span.from;
-      finds_it |= span.from <= 9'000 && 9'000 < span.until;
+    for (history_table::Span left{0, rows.size()}; !left.empty();) {
+      const uint64_t from = left.from;
+      for (const auto spans = history_table::next_spans(
+               connection, {.containing = {{text}}, .newest_first = false}, left);
+           const history_table::Span& span : spans.value()) {
+        to_read += span.until - span.from;
+        finds_it |= span.from <= 9'000 && 9'000 < span.until;
+      }
+      EXPECT_LT((left.empty() ? rows.size() : left.from) - from, 10'000)
+          << "one turn took them all";
     }
     EXPECT_TRUE(finds_it) << text;
     EXPECT_LT(to_read, rows.size() / 20) << text;

@@ -31,21 +31,30 @@ Store::Store(Loop& loop, Workers& disk, std::shared_ptr<Storage> storage, Replic
     : loop_(loop), disk_(disk), storage_(std::move(storage)), replication_(replication) {}
 
 void Store::put(std::string_view table, Bytes key, Bytes value) {
+  count_write(key.size() + value.size());
   open_table(table).insert_or_assign(std::move(key), std::move(value));
 }
 
 void Store::erase(std::string_view table, Bytes key) {
+  count_write(key.size());
   open_table(table).insert_or_assign(std::move(key), std::nullopt);
 }
 
 void Store::append(HistoryRow row) {
+  count_write(row.text.size() + row.body.size());
   open_.history.push_back(std::move(row));
-  write_within(kLinger);
 }
 
 void Store::when_durable(Task task, Duration patience) {
   open_waiters_.push_back(std::move(task));
   write_within(patience);
+}
+
+void Store::in_next_slice(Task slice) {
+  slicer_.run([this, slice = std::move(slice)]() mutable {
+    if (!is_full()) return slice();
+    when_durable([this, slice = std::move(slice)]() mutable { in_next_slice(std::move(slice)); });
+  });
 }
 
 Result<std::optional<Bytes>> Store::get(std::string_view table, const Bytes& key) const {
@@ -103,9 +112,15 @@ std::optional<Error> Store::failure() const {
 }
 
 WriteBatch::Table& Store::open_table(std::string_view table) {
-  write_within(kLinger);
   const auto found = open_.tables.find(table);
   return found != open_.tables.end() ? found->second : open_.tables[std::string(table)];
+}
+
+void Store::count_write(size_t bytes) {
+  constexpr size_t kBytesPerRow =
+      100;  // Finding a row's place costs about as much as writing these.
+  open_bytes_ += kBytesPerRow + bytes;
+  write_within(is_full() ? Duration{} : kLinger);
 }
 
 void Store::write_within(Duration patience) {
@@ -125,6 +140,7 @@ void Store::set_alarm() {
 
 void Store::write_next() {
   due_.reset();
+  open_bytes_ = 0;
   writing_ = std::make_shared<const WriteBatch>(std::exchange(open_, {}));
   writing_waiters_ = std::exchange(open_waiters_, {});
   writing_since_ = loop_.now();

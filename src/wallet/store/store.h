@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/codec.h"
-#include "base/loop.h"
+#include "base/slicer.h"
 #include "wallet/store/storage.h"
 
 namespace pledger::wallet {
@@ -47,6 +47,14 @@ class Store {
   // With `patience` the sync may start that much later, and so serve more writes.
   void when_durable(Task task, Duration patience = {});
 
+  // Whether the unsaved writes are as many as one batch should have. Readers wait while a batch is
+  // applied, so long work asks this between its slices, and others need not.
+  bool is_full() const { return open_bytes_ >= kFullBytes; }
+  // Runs a slice of long work in its turn, once the store is not full.
+  void in_next_slice(Task slice);
+  // For long work that writes nothing.
+  Slicer& slicer() { return slicer_; }
+
   // These see every write so far, and do not wait for a sync.
   Result<std::optional<Bytes>> get(std::string_view table, const Bytes& key) const;
   Result<std::vector<Row>> list(std::string_view table, const Bytes& prefix = {}) const;
@@ -87,12 +95,15 @@ class Store {
   std::optional<Error> failure() const;
 
  private:
+  static constexpr size_t kFullBytes = 128 << 10;
+
   struct Written {
     Result<> result;
     bool can_retry = false;
   };
 
   WriteBatch::Table& open_table(std::string_view table);
+  void count_write(size_t bytes);
   void write_within(Duration patience);
   void set_alarm();
   void write_next();
@@ -107,6 +118,7 @@ class Store {
   std::shared_ptr<Storage> storage_;
   Replication* replication_;
   WriteBatch open_;
+  size_t open_bytes_ = 0;
   std::vector<Task> open_waiters_;
   std::shared_ptr<const WriteBatch> writing_;
   std::vector<Task> writing_waiters_;
@@ -115,6 +127,7 @@ class Store {
   std::map<uint64_t, Callback<const Error&>> waiting_reads_;
   uint64_t next_read_ = 0;
   std::optional<Error> failure_;
+  Slicer slicer_{loop_};
   Lifetime lifetime_;
 };
 

@@ -26,14 +26,14 @@ void add_undoing(const std::optional<wallet::Undoing>& undoing, json& view) {
                     {"may_try_again", undoing->may_try_again}};
 }
 
-// The committed request of an entry, whoever made it.
-std::optional<wallet::Request> committed_in(const wallet::HistoryEntry& entry) {
-  if (const auto* got = std::get_if<wallet::Transfer>(&entry.what)) {
-    return wallet::Request{got->operation, got->ref, got->amount};
-  }
+// A payment is about its id, and an answer has that id as its reference.
+std::optional<pool::Place> payment_named_in(const wallet::HistoryEntry& entry) {
+  if (entry.about.empty()) return std::nullopt;
   const auto* own = std::get_if<wallet::Decision>(&entry.what);
-  if (own == nullptr || own->outcome != wallet::Outcome::committed) return std::nullopt;
-  return own->request;
+  const auto* got = std::get_if<wallet::Transfer>(&entry.what);
+  const bool is_payment =
+      (own ? own->request.operation : got->operation) == to_wallet(Operation::pay);
+  return pool::parse_place(is_payment ? entry.about : own ? own->request.ref : got->ref);
 }
 
 }  // namespace
@@ -54,8 +54,7 @@ void add_aftermath(const pool::Engine& engine, const wallet::HistoryEntry& entry
   if (own != nullptr && own->request.operation == to_wallet(Operation::release)) {
     add_undoing(undoing_of_release(engine.book(), entry.position, own->request.ref), view);
   }
-  if (!view.contains("payment")) return;
-  const auto place = pool::parse_place(view["payment"]["id"].get<std::string>());
+  const auto place = payment_named_in(entry);
   const auto payment = place ? engine.book().payments().find(*place) : std::nullopt;
   if (!payment || !*payment) return;
   add_payment(**payment, view);
@@ -95,24 +94,15 @@ void when_aftermath_is_known(Context& context, const RequestState& state, bool i
   });
 }
 
-PaymentsAtEnd::PaymentsAtEnd(std::span<const wallet::HistoryEntry> entries) {
-  for (const wallet::HistoryEntry& entry : entries) {
-    // An answer is about a payment only if it found that payment open.
-    const auto answer = entry.about.empty() ? std::nullopt : committed_in(entry);
-    if (!answer || !answers_a_payment(pool::from_wallet(answer->operation))) continue;
-    const bool is_accepted = answer->operation == to_wallet(Operation::accept);
-    answered_.emplace(std::pair(answer->ref, to_string(answer->amount)),
-                      is_accepted ? PaymentStatus::accepted : PaymentStatus::returned);
-  }
-}
-
-json PaymentsAtEnd::added_to(json view) const {
-  if (!view.contains("payment")) return view;
-  const auto found = answered_.find(
-      std::pair(view["payment"]["id"].get<std::string>(), view["amount"].get<std::string>()));
-  view["payment"]["status"] =
-      to_string(found != answered_.end() ? found->second : PaymentStatus::awaiting);
-  return view;
+Result<std::optional<PaymentStatus>> payment_status_at(const pool::Engine& engine,
+                                                       const wallet::HistoryEntry& entry,
+                                                       uint64_t time_ms) {
+  const std::optional<pool::Place> place = payment_named_in(entry);
+  if (!place) return std::nullopt;
+  const auto payment = engine.book().payments().find(*place);
+  PLEDGER_TRY(payment);
+  const bool was_decided = *payment && (*payment)->decided_ms.value_or(time_ms) < time_ms;
+  return was_decided ? (*payment)->status : PaymentStatus::awaiting;
 }
 
 }  // namespace pledger::service

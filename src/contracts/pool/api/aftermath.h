@@ -22,17 +22,9 @@ void explain_refused_draw(const wallet::Wallet& wallet, nlohmann::json& view);
 void when_aftermath_is_known(Context& context, const RequestState& state, bool is_repeat,
                              Callback<Result<>> done);
 
-// Where the payments of a statement stood at its end. It goes by the statement's own entries, so
-// the same period always reads the same. Any thread may use it.
-class PaymentsAtEnd {
- public:
-  explicit PaymentsAtEnd(std::span<const wallet::HistoryEntry> entries);
-  // Takes a view from Views::recorded.
-  nlohmann::json added_to(nlohmann::json view) const;
-
- private:
-  // By id and amount, since an answer for another amount decides nothing.
-  std::map<std::pair<std::string, std::string>, pool::PaymentStatus> answered_;
-};
+// Where the payment that an entry is about stood just before a time, if it is about one.
+Result<std::optional<pool::PaymentStatus>> payment_status_at(const pool::Engine& engine,
+                                                             const wallet::HistoryEntry& entry,
+                                                             uint64_t time_ms);
 
 }  // namespace pledger::service

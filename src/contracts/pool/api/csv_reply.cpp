@@ -7,13 +7,6 @@ namespace pledger::service {
 
 using nlohmann::json;
 
-void pass_on_if_long(std::string& text, net::HttpReply& reply) {
-  constexpr size_t kPartBytes = 1 << 20;
-  if (text.size() < kPartBytes) return;
-  reply.body.push_back(net::share(text));
-  text.clear();
-}
-
 // Some clients, curl among them, read only the plain form.
 std::string as_attachment(std::string_view file_name) {
   const std::string encoded = net::percent_encode(file_name);
@@ -27,14 +20,17 @@ std::string text_at(const json& row, const json::json_pointer& pointer) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
-CsvReply::CsvReply(std::vector<Column> columns) : columns_(std::move(columns)) {
-  text_ = "\uFEFF";  // Without it, Excel reads the file in a local code page.
+CsvReply::CsvReply(Call::Ptr call, std::string_view file_name, std::vector<Column> columns)
+    : columns_(std::move(columns)),
+      download_(std::move(call), {{"Content-Type", "text/csv; charset=utf-8"},
+                                  {"Content-Disposition", as_attachment(file_name)}}) {
+  download_.add("\uFEFF");  // Without it, Excel reads the file in a local code page.
   std::vector<std::string> headings;
   for (const Column& column : columns_) {
     headings.push_back(column.heading);
     pointers_.emplace_back(column.pointer);
   }
-  sheets::append_record(text_, headings);
+  add_record(headings);
 }
 
 void CsvReply::add(const json& row) {
@@ -43,15 +39,13 @@ void CsvReply::add(const json& row) {
     cells[index] = text_at(row, pointers_[index]);
     if (columns_[index].is_users_text) cells[index] = sheets::as_text_cell(cells[index]);
   }
-  sheets::append_record(text_, cells);
-  pass_on_if_long(text_, reply_);
+  add_record(cells);
 }
 
-net::HttpReply CsvReply::finish(std::string_view file_name) && {
-  reply_.body.push_back(net::share(text_));
-  reply_.headers = {{"Content-Type", "text/csv; charset=utf-8"},
-                    {"Content-Disposition", as_attachment(file_name)}};
-  return std::move(reply_);
+void CsvReply::add_record(std::span<const std::string> cells) {
+  std::string text;
+  sheets::append_record(text, cells);
+  download_.add(text);
 }
 
 }  // namespace pledger::service

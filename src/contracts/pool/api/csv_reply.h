@@ -1,9 +1,7 @@
 // A download that spreadsheets open, with a row for each JSON object.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
-#include "net/http.h"
+#include "service/api/download.h"
 
 namespace pledger::service {
 
@@ -13,28 +11,26 @@ struct Column {
   bool is_users_text = false;
 };
 
-// A million rows are hundreds of megabytes, so the text leaves for the reply in parts, and is never
-// a single string.
-void pass_on_if_long(std::string& text, net::HttpReply& reply);
-
 // The Content-Disposition that saves a reply under this name, which may be a user's text.
 std::string as_attachment(std::string_view file_name);
 
 // The value as a cell shows it.
 std::string text_at(const nlohmann::json& row, const nlohmann::json::json_pointer& pointer);
 
+// As a Download.
 class CsvReply {
  public:
-  explicit CsvReply(std::vector<Column> columns);
+  CsvReply(Call::Ptr call, std::string_view file_name, std::vector<Column> columns);
 
   void add(const nlohmann::json& row);
-  net::HttpReply finish(std::string_view file_name) &&;
+  void finish() { download_.finish(); }
 
  private:
+  void add_record(std::span<const std::string> cells);
+
   std::vector<Column> columns_;
   std::vector<nlohmann::json::json_pointer> pointers_;
-  std::string text_;
-  net::HttpReply reply_;
+  Download download_;
 };
 
 }  // namespace pledger::service

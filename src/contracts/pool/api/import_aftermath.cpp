@@ -11,8 +11,8 @@ bool has_aftermath(pool::Operation operation) {
          operation == pool::Operation::accept;
 }
 
-RequestName key_of(const sheets::Row& row) {
-  return {to_wallet(row.request.operation), notes::plain_ref(row.request.ref)};
+size_t hash_of(wallet::Operation operation, const std::string& ref) {
+  return absl::HashOf(operation, notes::plain_ref(ref));
 }
 
 }  // namespace
@@ -27,94 +27,134 @@ bool ImportAftermath::concerns(const Import& import) {
   return std::ranges::any_of(import.sums, has_aftermath, &sheets::Sum::operation);
 }
 
-void ImportAftermath::count(const Import& import, Callback<Result<Counts>> done) {
+void ImportAftermath::count(const Call::Ptr& call, const Import& import,
+                            Callback<const Counts&> done) {
   if (!concerns(import)) return done(Counts{});
-  const ImportId id = import.id;
-  File& file = files_[id];
-  file.uploader = import.clerk;
-  imports_.walk(
-      imports_.rows_of(id),
-      [this, id, &file, index = file.rows_read](const sheets::Row& row,
-                                                const MaybeState& state) mutable {
-        if (index++ != file.rows_read) return true;  // Another call has read it meanwhile.
-        ++file.rows_read;
-        if (has_aftermath(row.request.operation)) look_at(id, row, state);
-        return true;
-      },
-      [this, id, done = std::move(done)](const Result<>& walked) mutable {
-        walked ? refresh(id, std::move(done)) : done(fail(walked.error()));
-      },
-      file.rows_read);
+  File& file = files_.try_emplace(import.id, import.id, import.clerk).first->second;
+  const Result<> begun =
+      refresh(call, file, 0, [&file, done = std::move(done)]() mutable { done(file.counts); });
+  if (!begun) call->send_error(begun.error());
 }
 
 void ImportAftermath::on_final(const RequestState& state) {
   if (!has_aftermath(pool::from_wallet(state.request.operation))) return;
-  const RequestName name{state.request.operation, notes::plain_ref(state.request.ref)};
+  const size_t hash = hash_of(state.request.operation, state.request.ref);
   for (auto& [id, file] : files_) {
-    const auto found = file.followed.find(name);
-    if (found != file.followed.end()) found->second.is_stale = true;
+    const auto found = file.indexes.find(hash);
+    if (found != file.indexes.end()) file.followed.at(found->second).is_stale = true;
   }
 }
 
-void ImportAftermath::refresh(const ImportId& id, Callback<Result<Counts>> done) {
-  const File& file = files_.at(id);
-  const std::map<pool::Place, pool::Payment>& open = engine().book().payments().open();
-  std::vector<sheets::Row> changed;
-  for (const auto& [name, each] : file.followed) {
-    const auto payment = each.undecided ? open.find(*each.undecided) : open.end();
-    const bool has_moved = each.undecided && (payment == open.end() ||
-                                              (payment->second.status == PaymentStatus::awaiting) !=
-                                                  (each.count == &Counts::awaiting));
-    if (each.is_stale || has_moved) changed.push_back(each.row);
+// A slice passes over many rows that are as they were, or reads the rows from one that is not.
+Result<> ImportAftermath::refresh(const Call::Ptr& call, File& file, uint32_t first, Task done) {
+  constexpr size_t kMostPassed = 32 * Slicer::kRows;
+  auto next = file.followed.lower_bound(first);
+  for (size_t passed = 0; passed < kMostPassed && next != file.followed.end(); ++passed, ++next) {
+    if (!must_look_again(file, next->second)) continue;
+    uint32_t index = next->first;
+    const auto rows = imports_.tables().slice(file.id, index);
+    PLEDGER_TRY(rows);
+    for (const sheets::Row& row : *rows) {
+      const auto each = file.followed.find(index++);
+      if (each == file.followed.end() || !must_look_again(file, each->second)) continue;
+      const auto state = imports_.look_up(row);
+      PLEDGER_TRY(state);
+      look_at(file, index - 1, row, *state);
+    }
+    next = file.followed.lower_bound(index);
+    break;
   }
+  if (next == file.followed.end()) {
+    read_new_rows(call, file, std::move(done));
+    return {};
+  }
+  context_.in_next_slice(
+      call, [this, call, &file, first = next->first, done = std::move(done)]() mutable {
+        return refresh(call, file, first, std::move(done));
+      });
+  return {};
+}
+
+void ImportAftermath::read_new_rows(const Call::Ptr& call, File& file, Task done) {
   imports_.walk(
-      Imports::rows_in(std::move(changed)),
-      [this, id, &file](const sheets::Row& row, const MaybeState& state) {
-        if (file.followed.contains(key_of(row))) look_at(id, row, state);
+      call, imports_.rows_of(file.id),
+      [this, &file, index = file.rows_read](const sheets::Row& row,
+                                            const MaybeState& state) mutable {
+        if (index++ != file.rows_read) return true;  // Another call has read it meanwhile.
+        if (has_aftermath(row.request.operation)) look_at(file, file.rows_read, row, state);
+        ++file.rows_read;
         return true;
       },
-      [&file, done = std::move(done)](const Result<>& walked) mutable {
-        Counts counts = file.settled;
-        for (const auto& [name, each] : file.followed) {
-          if (each.count != nullptr) ++(counts.*each.count);
-        }
-        done(walked.map([&] { return counts; }));
-      });
+      [done = std::move(done)]() mutable {
+        done();
+        return Result<>();
+      },
+      file.rows_read);
 }
 
-void ImportAftermath::look_at(const ImportId& id, const sheets::Row& row, const MaybeState& state) {
-  File& file = files_.at(id);
-  Followed& followed = file.followed[key_of(row)] = {row};
-  if (!state) return;
+// A payment that is still open is in memory, so this recounts it on the way.
+bool ImportAftermath::must_look_again(File& file, Followed& row) const {
+  if (row.is_stale || !row.undecided) return row.is_stale;
+  const auto& open = engine().book().payments().open();
+  const auto payment = open.find(*row.undecided);
+  if (payment == open.end()) return true;
+  file.recount(row,
+               payment->second.status == PaymentStatus::awaiting ? Kind::awaiting : Kind::returned);
+  return false;
+}
+
+void ImportAftermath::File::recount(Followed& row, Kind kind) {
+  const Kind before = std::exchange(row.kind, kind);
+  counts.awaiting += size_t{kind == Kind::awaiting} - size_t{before == Kind::awaiting};
+  counts.returned += size_t{kind == Kind::returned} - size_t{before == Kind::returned};
+}
+
+void ImportAftermath::look_at(File& file, uint32_t index, const sheets::Row& row,
+                              const MaybeState& state) {
+  const size_t hash = hash_of(to_wallet(row.request.operation), row.request.ref);
+  const std::optional<Followed> now = judge(file, row, state);
+  Followed& followed = file.followed[index];
+  file.recount(followed, now ? now->kind : Kind::uncounted);
+  if (now) {
+    followed = *now;
+    file.indexes[hash] = index;
+    return;
+  }
+  file.followed.erase(index);
+  file.indexes.erase(hash);
+  if (file.indexes.empty()) file.indexes.rehash(0);
+}
+
+std::optional<ImportAftermath::Followed> ImportAftermath::judge(File& file, const sheets::Row& row,
+                                                                const MaybeState& state) const {
+  if (!state) return Followed{};
   if (ending_of(row.request, *state) != Ending::committed) {
     // Only a returned payment can lose its reference after it has committed. If the reference has
     // had another round, the file's own count tells whether that happened to this row.
-    if (state->request.round == 0 || row.request.operation != pool::Operation::pay) return;
-    const std::optional<bool> had_committed = imports_.counts_as_committed(id, *state);
-    followed.is_stale = !had_committed.has_value();
-    if (had_committed.value_or(false)) followed.count = &Counts::returned;
-    return;
+    if (state->request.round == 0 || row.request.operation != pool::Operation::pay)
+      return Followed{};
+    const std::optional<bool> had_committed = imports_.counts_as_committed(file.id, *state);
+    return Followed{.kind = had_committed.value_or(false) ? Kind::returned : Kind::uncounted,
+                    .is_stale = !had_committed.has_value()};
   }
   if (row.request.operation == pool::Operation::accept) {
-    if (is_anothers_acceptance(file.uploader, row, *state)) ++file.settled.accepted_by_others;
-    file.followed.erase(key_of(row));
-    return;
+    if (is_anothers_acceptance(file.uploader, row, *state)) ++file.counts.accepted_by_others;
+    return std::nullopt;
   }
-  if (state->position >= wallet_.follower().head()->header.end) {
-    followed.is_stale = true;  // The book has yet to read it.
-    if (engine().is_payment_to_a_bank(*state)) followed.count = &Counts::awaiting;
-    return;
+  // The book has yet to read it.
+  if (state->position >= context_.wallet.follower().head()->header.end) {
+    return Followed{
+        .kind = engine().is_payment_to_a_bank(*state) ? Kind::awaiting : Kind::uncounted,
+        .is_stale = true};
   }
   const std::optional<pool::Payment> payment = engine().payment_of(*state);
   if (payment && payment->status != PaymentStatus::accepted) {
-    followed.count =
-        payment->status == PaymentStatus::awaiting ? &Counts::awaiting : &Counts::returned;
-    if (payment->is_open()) followed.undecided = payment->place;
-    return;
+    return Followed{payment->is_open() ? std::optional(payment->place) : std::nullopt,
+                    payment->status == PaymentStatus::awaiting ? Kind::awaiting : Kind::returned};
   }
-  if (payment) ++file.settled.accepted;
-  if (engine().undoing_of(*state)) ++file.settled.releases_not_kept;
-  file.followed.erase(key_of(row));
+  if (payment) ++file.counts.accepted;
+  if (engine().undoing_of(*state)) ++file.counts.releases_not_kept;
+  return std::nullopt;
 }
 
 }  // namespace pledger::service

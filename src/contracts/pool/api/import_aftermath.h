@@ -2,6 +2,9 @@
 // what the banks have made of them, and the acceptances that were another clerk's.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
 #include "contracts/pool/api/imports.h"
 #include "contracts/pool/wallet/engine.h"
 
@@ -24,34 +27,44 @@ class ImportAftermath {
     size_t accepted_by_others = 0;
   };
 
-  ImportAftermath(Imports& imports, wallet::Wallet& wallet) : imports_(imports), wallet_(wallet) {}
+  ImportAftermath(Context& context, Imports& imports) : context_(context), imports_(imports) {}
 
   static bool concerns(const Import& import);
-  // `done` runs at once if there is little to look up.
-  void count(const Import& import, Callback<Result<Counts>> done);
+  // `done` runs at once if there is little to look up, and otherwise after slices of work for
+  // `call`.
+  void count(const Call::Ptr& call, const Import& import, Callback<const Counts&> done);
   void on_final(const RequestState& state);
 
  private:
+  enum class Kind : uint8_t { uncounted, awaiting, returned };
   struct Followed {
-    sheets::Row row;
-    size_t Counts::* count = nullptr;      // The one that it adds to, if any.
     std::optional<pool::Place> undecided;  // Its payment, while that is open.
+    Kind kind{};
     bool is_stale = false;
   };
   struct File {
+    ImportId id;
     std::string uploader;
-    size_t rows_read = 0;
-    Counts settled;
-    std::map<RequestName, Followed> followed;
+    uint32_t rows_read = 0;
+    Counts counts;
+    absl::btree_map<uint32_t, Followed> followed;   // By the row's index.
+    absl::flat_hash_map<size_t, uint32_t> indexes;  // Of those rows, by a hash of their names.
+
+    void recount(Followed& row, Kind kind);
   };
 
-  const pool::Engine& engine() const { return wallet_.contract<pool::Engine>(); }
-  void refresh(const ImportId& id, Callback<Result<Counts>> done);
-  void look_at(const ImportId& id, const sheets::Row& row,
+  const pool::Engine& engine() const { return context_.wallet.contract<pool::Engine>(); }
+  Result<> refresh(const Call::Ptr& call, File& file, uint32_t first, Task done);
+  void read_new_rows(const Call::Ptr& call, File& file, Task done);
+  bool must_look_again(File& file, Followed& row) const;
+  void look_at(File& file, uint32_t index, const sheets::Row& row,
                const std::optional<RequestState>& state);
+  // None once the row has been counted for good.
+  std::optional<Followed> judge(File& file, const sheets::Row& row,
+                                const std::optional<RequestState>& state) const;
 
+  Context& context_;
   Imports& imports_;
-  wallet::Wallet& wallet_;
   std::map<ImportId, File> files_;
 };
 

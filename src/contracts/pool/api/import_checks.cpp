@@ -112,20 +112,18 @@ class Checks {
 
 }  // namespace
 
-void check_against_wallet(Context& context, const sheets::Sheet& sheet,
-                          Callback<Result<std::vector<sheets::BadRow>>> done) {
+void check_against_wallet(Context& context, const Call::Ptr& call, const sheets::Sheet& sheet,
+                          absl::AnyInvocable<Result<>(std::vector<sheets::BadRow>)> done) {
   const auto checks = std::make_shared<Checks>(engine_of(context), sheet);
-  auto walk = [&context, checks, rows = checks->rows_of_concern(sheet.rows),
+  auto walk = [&context, call, checks, rows = checks->rows_of_concern(sheet.rows),
                done = std::move(done)]() mutable {
     imports_of(context).walk(
-        Imports::rows_in(std::move(rows)),
+        call, Imports::rows_in(std::move(rows)),
         [checks](const sheets::Row& row, const MaybeState& state) {
           checks->check(row, state);
           return true;
         },
-        [checks, done = std::move(done)](const Result<>& walked) mutable {
-          done(walked.map([&] { return checks->finish(); }));
-        });
+        [checks, done = std::move(done)]() mutable { return done(checks->finish()); });
   };
   if (std::ranges::none_of(sheet.rows, is_a_switch)) return walk();
   // Another copy of the wallet may have switched the line. If the ledger is out of reach the file

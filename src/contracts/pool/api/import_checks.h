@@ -5,8 +5,8 @@
 
 namespace pledger::service {
 
-// Gives the bad rows in order. The sheet need not outlive the call.
-void check_against_wallet(Context& context, const sheets::Sheet& sheet,
-                          Callback<Result<std::vector<sheets::BadRow>>> done);
+// Gives the bad rows in order. An error from `done` becomes the reply.
+void check_against_wallet(Context& context, const Call::Ptr& call, const sheets::Sheet& sheet,
+                          absl::AnyInvocable<Result<>(std::vector<sheets::BadRow>)> done);
 
 }  // namespace pledger::service

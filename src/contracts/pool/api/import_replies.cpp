@@ -51,12 +51,14 @@ void count_from(const std::shared_ptr<Showing>& showing, size_t index) {
     if (ImportAftermath::concerns(showing->imports[index])) break;
   }
   if (index == showing->imports.size()) return showing->answer(std::move(showing->views));
-  pool_of(context).import_aftermath->count(showing->imports[index], [&context, showing,
-                                                                     index](const auto& counts) {
-    if (!counts) return showing->call->send_error(counts.error());
-    showing->views[index] = with_counts(std::move(showing->views[index]), *counts);
-    context.loop.post(context.lifetime.guard([showing, index] { count_from(showing, index + 1); }));
-  });
+  pool_of(context).import_aftermath->count(
+      showing->call, showing->imports[index], [&context, showing, index](const auto& counts) {
+        showing->views[index] = with_counts(std::move(showing->views[index]), counts);
+        context.in_next_slice(showing->call, [showing, index] {
+          count_from(showing, index + 1);
+          return Result<>();
+        });
+      });
 }
 
 }  // namespace
@@ -112,31 +114,24 @@ json row_json(const Context& context, const sheets::Row& row,
   return view;
 }
 
-Result<> begin_once(Context& context, const Call::Ptr& call, const Import& import,
-                    std::span<const sheets::Row> rows, const Source& source) {
-  const auto earlier = imports_of(context).find(import.id);
-  PLEDGER_TRY(earlier);
-  if (*earlier) {
-    PLEDGER_TRY(imports_of(context).tables().complete_rows(import.id, rows));
-  } else {
-    if (context.wallet.follower().self() == nullptr) {
-      return fail("not_a_member", "the consortium has not admitted this party");
-    }
-    PLEDGER_TRY(imports_of(context).begin(import, rows));
-    imports_of(context).tables().put_source(import.id, source);
-    context.recent_calls.note(*call, encode(import.id));
-  }
-  const bool is_repeat = *earlier && !context.recent_calls.has_entered(*call, encode(import.id));
-  const auto answer = [&context, call, is_repeat](json view) {
+void begin_once(Context& context, const Call::Ptr& call, const Import& import,
+                std::vector<sheets::Row> rows, Source source) {
+  const auto answer = [&context, call](json view, bool is_repeat) {
     view["repeat"] = is_repeat;
     context.reply_when_durable(call, std::move(view), is_repeat ? 200 : 202);
   };
-  if (*earlier) {
-    show_imports(context, call, {**earlier}, [answer](const json& views) { answer(views[0]); });
-  } else {
-    answer(with_counts(import_json(context, import), {}));  // No row is counted yet.
-  }
-  return {};
+  imports_of(context).begin_once(
+      import, std::move(rows), std::move(source), [=, &context](const auto& earlier) {
+        if (!earlier) return call->send_error(earlier.error());
+        if (!*earlier) {
+          context.recent_calls.note(*call, encode(import.id));
+          return answer(with_counts(import_json(context, import), {}),
+                        false);  // No row is counted yet.
+        }
+        const bool is_repeat = !context.recent_calls.has_entered(*call, encode(import.id));
+        show_imports(context, call, {**earlier},
+                     [=](const json& views) { answer(views[0], is_repeat); });
+      });
 }
 
 }  // namespace pledger::service

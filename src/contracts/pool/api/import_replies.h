@@ -24,7 +24,7 @@ nlohmann::json row_json(const Context& context, const sheets::Row& row,
                         const std::optional<RequestState>& state, std::string_view unentered);
 
 // Saves and begins `import`, unless one has its id already. Either way, that is the answer.
-Result<> begin_once(Context& context, const Call::Ptr& call, const Import& import,
-                    std::span<const sheets::Row> rows, const Source& source);
+void begin_once(Context& context, const Call::Ptr& call, const Import& import,
+                std::vector<sheets::Row> rows, Source source);
 
 }  // namespace pledger::service

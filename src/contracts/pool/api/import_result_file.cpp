@@ -29,7 +29,14 @@ const std::vector<ResultColumn>& columns() {
   return kColumns;
 }
 
-std::variant<CsvReply, sheets::WorkbookWriter> make_writer(bool is_workbook) {
+std::string name_for(std::string_view upload_name, bool is_workbook) {
+  const std::string stem(upload_name.substr(0, upload_name.rfind('.')));
+  return (stem.empty() ? "upload" : stem) + (is_workbook ? "-result.xlsx" : "-result.csv");
+}
+
+std::variant<CsvReply, sheets::WorkbookWriter> make_writer(const Call::Ptr& call,
+                                                           const std::string& name,
+                                                           bool is_workbook) {
   std::vector<Column> of_csv;
   std::vector<sheets::WorkbookWriter::Heading> of_workbook;
   for (const ResultColumn& each : columns()) {
@@ -37,12 +44,16 @@ std::variant<CsvReply, sheets::WorkbookWriter> make_writer(bool is_workbook) {
     of_workbook.push_back({each.column.heading, each.width_in_characters});
   }
   if (is_workbook) return sheets::WorkbookWriter(std::move(of_workbook));
-  return CsvReply(std::move(of_csv));
+  return CsvReply(call, name, std::move(of_csv));
 }
 
 }  // namespace
 
-ResultFile::ResultFile(bool is_workbook) : writer_(make_writer(is_workbook)) {}
+ResultFile::ResultFile(const Call::Ptr& call, std::string_view upload_name, bool is_workbook,
+                       Slots::Slot slot)
+    : name_(name_for(upload_name, is_workbook)),
+      slot_(std::move(slot)),
+      writer_(make_writer(call, name_, is_workbook)) {}
 
 void ResultFile::add(const json& row) {
   if (auto* csv = std::get_if<CsvReply>(&writer_)) return csv->add(row);
@@ -50,19 +61,19 @@ void ResultFile::add(const json& row) {
   cells.reserve(columns().size());
   for (const ResultColumn& each : columns())
     cells.push_back({text_at(row, each.pointer), each.type});
-  std::get<sheets::WorkbookWriter>(writer_).add(std::move(cells));
+  std::get<sheets::WorkbookWriter>(writer_).add(cells);
 }
 
-Result<net::HttpReply> ResultFile::finish(std::string_view upload_name) && {
-  const std::string stem(upload_name.substr(0, upload_name.rfind('.')));
-  const std::string name = (stem.empty() ? "upload" : stem) + "-result";
-  if (auto* csv = std::get_if<CsvReply>(&writer_)) return std::move(*csv).finish(name + ".csv");
-  return std::get<sheets::WorkbookWriter>(writer_).finish().map([&](const Bytes& file) {
-    return net::HttpReply{
-        .headers = {{"Content-Type",
-                     "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet"},
-                    {"Content-Disposition", as_attachment(name + ".xlsx")}},
-        .body = {net::share(as_text(file))}};
+void ResultFile::finish(Context& context, const Call::Ptr& call) {
+  if (auto* csv = std::get_if<CsvReply>(&writer_)) return csv->finish();
+  context.setup.workers.run([call, name = name_, slot = slot_,
+                             writer = std::get<sheets::WorkbookWriter>(std::move(writer_))] {
+    Result<Bytes> file = writer.finish([&] { return !call->is_wanted(); });
+    if (!file) return call->send_error(file.error());
+    call->send({.headers = {{"Content-Type",
+                             "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet"},
+                            {"Content-Disposition", as_attachment(name)}},
+                .body = {net::share(std::move(*file))}});
   });
 }
 

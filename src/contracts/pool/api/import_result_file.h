@@ -4,20 +4,25 @@
 #include <variant>
 
 #include "contracts/pool/api/csv_reply.h"
+#include "service/api/context.h"
 #include "sheets/writer.h"
 
 namespace pledger::service {
 
 class ResultFile {
  public:
-  explicit ResultFile(bool is_workbook);
+  // It keeps the slot until the file is made.
+  ResultFile(const Call::Ptr& call, std::string_view upload_name, bool is_workbook,
+             Slots::Slot slot);
 
   // Takes a row as the API shows it.
   void add(const nlohmann::json& row);
-  // It may take seconds, so keep it off the loop.
-  Result<net::HttpReply> finish(std::string_view upload_name) &&;
+  // Answers the call, now or later.
+  void finish(Context& context, const Call::Ptr& call);
 
  private:
+  std::string name_;
+  Slots::Slot slot_;
   std::variant<CsvReply, sheets::WorkbookWriter> writer_;
 };
 

@@ -28,17 +28,14 @@ Result<Import> named(const Context& context, const Call& call) {
 template <class Reader>
 Result<> answer_from_rows(Context& context, const Call::Ptr& call, Reader reader) {
   const auto import = named(context, *call);
-  const auto slot = pool_of(context).import_walk_slots.take();
+  const auto slot = context.download_slots.take();
   PLEDGER_TRY(import);
   PLEDGER_TRY(slot);
   const auto shared = std::make_shared<Reader>(std::move(reader));
   const auto read = [&context, call, shared, import = *import, held = *slot] {
-    imports_of(context).walk(imports_of(context).rows_of(import.id),
+    imports_of(context).walk(call, imports_of(context).rows_of(import.id),
                              std::bind_front(&Reader::visit, shared, import),
-                             [call, shared, import, held](Result<> done) {
-                               if (done) done = shared->finish(call, import);
-                               if (!done) call->send_error(done.error());
-                             });
+                             [call, shared, import, held] { return shared->finish(call, import); });
   };
   when_payments_are_known(context, {&*import, 1}, read);
   return {};
@@ -97,26 +94,26 @@ bool awaits_approval(const Context& /*context*/, const Import& import, const she
 
 struct RowList {
   const Context& context;
+  JsonDownload download;
   bool (*is_wanted)(const Context&, const Import&, const sheets::Row&,
                     const RequestState&) = nullptr;
   uint64_t after = 0;
   uint64_t limit = 0;
   uint64_t listed = 0;
   uint32_t last_number = 0;
-  std::string text = R"({"rows":[)";  // A JSON tree of every row would be ten times as large.
 
   bool visit(const Import& import, const sheets::Row& row, const MaybeState& state) {
     // A page never parts a draw from its payment, since the next one starts after their number.
     if (listed >= limit && row.number != last_number) return false;
     if (row.number <= after || !state || !is_wanted(context, import, row, *state)) return true;
     last_number = row.number;
-    text += (listed++ == 0 ? "" : ",\n") + to_text(result_of(context, import, row, state));
+    ++listed;
+    download.add(result_of(context, import, row, state));
     return true;
   }
 
-  Result<> finish(const Call::Ptr& call, const Import& /*import*/) {
-    text += "]}\n";
-    call->send({.headers = {{"Content-Type", "application/json"}}, .body = {net::share(text)}});
+  Result<> finish(const Call::Ptr& /*call*/, const Import& /*import*/) {
+    download.finish();
     return {};
   }
 };
@@ -124,13 +121,16 @@ struct RowList {
 template <auto kIsWanted>
 Result<> list_rows(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
-  RowList list{context, kIsWanted, query.number("after", 0, UINT32_MAX).value_or(0),
+  RowList list{context,
+               {call, "rows"},
+               kIsWanted,
+               query.number("after", 0, UINT32_MAX).value_or(0),
                query.number("limit", 1, sheets::kMaxRows).value_or(sheets::kMaxRows)};
   PLEDGER_TRY(query.check());
   return answer_from_rows(context, call, std::move(list));
 }
 
-struct Download {
+struct ResultRows {
   Context& context;
   std::vector<sheets::BadRow> left_out;
   ResultFile file;
@@ -152,16 +152,10 @@ struct Download {
     }
   }
 
-  Result<> finish(const Call::Ptr& call, const Import& import) {
+  Result<> finish(const Call::Ptr& call, const Import& /*import*/) {
     add_left_out_before(UINT32_MAX);
-    return context.offload(
-        context.setup.workers, imports_of(context).result_slots, call,
-        [whole = std::make_shared<ResultFile>(std::move(file)), name = import.name] {
-          return std::move(*whole).finish(name);
-        },
-        [call](Result<net::HttpReply> reply) {
-          return std::move(reply).map([&](net::HttpReply&& made) { call->send(std::move(made)); });
-        });
+    file.finish(context, call);
+    return {};
   }
 };
 
@@ -176,11 +170,17 @@ Result<> download(Context& context, const Call::Ptr& call) {
   if (format && format != "csv" && format != "xlsx") {
     return fail("bad_request", "`format` is csv or xlsx");
   }
-  auto source = named(context, *call).and_then(std::bind_front(source_of, std::cref(context)));
+  const auto import = named(context, *call);
+  PLEDGER_TRY(import);
+  auto source = source_of(context, *import);
   PLEDGER_TRY(source);
-  ResultFile file(format ? format == "xlsx" : source->is_workbook);
+  // A workbook can only be made whole, so few are under way at once.
+  const bool is_workbook = format ? format == "xlsx" : source->is_workbook;
+  const auto slot = is_workbook ? imports_of(context).workbook_slots.take() : Slots::Slot();
+  PLEDGER_TRY(slot);
+  ResultFile file(call, import->name, is_workbook, *slot);
   return answer_from_rows(context, call,
-                          Download{context, std::move(source->left_out), std::move(file)});
+                          ResultRows{context, std::move(source->left_out), std::move(file)});
 }
 
 // The name by which a retry asks for the row, if the row can be asked afresh at all.
@@ -218,17 +218,26 @@ struct Retry {
     return true;
   }
 
-  Result<> finish(const Call::Ptr& call, const Import& import) const {
+  Result<> finish(const Call::Ptr& call, const Import& import) {
     if (rows.empty()) return fail("no_change", "this file has no such row to try again");
     const Result<Source> source = source_of(context, import);
     PLEDGER_TRY(source);
-    crypto::Hasher hasher("pledger.import.retry");
-    encode_to(hasher, id_of(rows));
-    encode_to(hasher, rounds);
-    Import retry{{hasher.finish()}, import.name, call->clerk.name, context.loop.unix_time_ms()};
+    Import retry{{}, import.name, call->clerk.name, context.loop.unix_time_ms()};
     retry.is_retry = true;
-    for (const sheets::Row& row : rows) add_to(retry.sums, row.request);
-    return begin_once(context, call, retry, rows, {source->is_workbook});
+    auto name_it = [retry, rows = std::move(rows), rounds = std::move(rounds)]() mutable {
+      crypto::Hasher hasher("pledger.import.retry");
+      encode_to(hasher, id_of(rows));
+      encode_to(hasher, rounds);
+      retry.id = {hasher.finish()};
+      for (const sheets::Row& row : rows) add_to(retry.sums, row.request);
+      return std::pair(retry, std::move(rows));
+    };
+    return context.offload(
+        context.setup.workers, pool_of(context).upload_slots, call, std::move(name_it),
+        [&context = context, call, is_workbook = source->is_workbook](auto named) {
+          begin_once(context, call, named.first, std::move(named.second), {is_workbook});
+          return Result<>();
+        });
   }
 };
 

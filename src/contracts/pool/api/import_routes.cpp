@@ -77,7 +77,6 @@ void send_read_error(Call& call, const sheets::ReadError& failure) {
 // refuses the file, and this answers the call.
 std::optional<Upload> without(std::vector<sheets::BadRow> bad_rows, Upload upload, Call& call,
                               const sheets::ReadOptions& options) {
-  if (bad_rows.empty()) return upload;
   auto rest = sheets::settle(std::move(upload.sheet), std::move(bad_rows), options);
   if (!rest) {
     send_read_error(call, rest.error());
@@ -96,6 +95,7 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(options);
   if (name.size() > kMaxNameBytes) return fail("bad_request", "`name` is over 255 bytes");
   const auto read = [call, name, options = *options]() -> std::optional<Upload> {
+    if (!call->is_wanted()) return std::nullopt;
     auto sheet = sheets::read_sheet(call->request.body, options);
     if (!sheet) {
       send_read_error(*call, sheet.error());
@@ -109,11 +109,14 @@ Result<> with_upload(Context& context, const Call::Ptr& call) {
     const auto slot = imports_of(context).check_slots.take();
     PLEDGER_TRY(slot);
     const auto upload = std::make_shared<Upload>(std::move(*read));
-    check_against_wallet(context, upload->sheet, [=, &context, held = *slot](auto bad_rows) {
-      if (!bad_rows) return call->send_error(bad_rows.error());
-      auto sound = without(std::move(*bad_rows), std::move(*upload), *call, options);
-      const Result<> done = sound ? kThen(context, call, std::move(*sound)) : Result<>();
-      if (!done) call->send_error(done.error());
+    check_against_wallet(context, call, upload->sheet, [=, &context, held = *slot](auto bad_rows) {
+      if (bad_rows.empty()) return kThen(context, call, std::move(*upload));
+      return context.offload(
+          context.setup.workers, pool_of(context).upload_slots, call,
+          [=] { return without(bad_rows, std::move(*upload), *call, options); },
+          [&context, call](std::optional<Upload> sound) {
+            return sound ? kThen(context, call, std::move(*sound)) : Result<>();
+          });
     });
     return {};
   };
@@ -156,21 +159,20 @@ struct Forecast {
 
 Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
   const auto earlier = imports_of(context).find(upload.id);
-  const auto slot = pool_of(context).import_walk_slots.take();
+  const auto slot = pool_of(context).preview_slots.take();
   PLEDGER_TRY(earlier);
   PLEDGER_TRY(slot);
   json view = sheets::preview_json(upload.sheet);
   const auto forecast =
       std::make_shared<Forecast>(Forecast{context, context.approvals.threshold()});
   imports_of(context).walk(
-      Imports::rows_in(std::move(upload.sheet.rows)),
+      call, Imports::rows_in(std::move(upload.sheet.rows)),
       [forecast](const sheets::Row& row, const std::optional<RequestState>& state) {
         forecast->add(row, state);
         return true;
       },
       [&context, call, forecast, earlier = *earlier, view = std::move(view),
-       held = *slot](const Result<>& walked) mutable {
-        if (!walked) return call->send_error(walked.error());
+       held = *slot]() mutable {
         view.update(forecast->to_json());
         std::vector<Import> imports;
         if (earlier) imports.push_back(*earlier);
@@ -178,6 +180,7 @@ Result<> preview(Context& context, const Call::Ptr& call, Upload upload) {
           view["earlier"] = shown.empty() ? json() : shown[0];
           call->reply(view);
         });
+        return Result<>();
       });
   return {};
 }
@@ -186,10 +189,10 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
   sheets::Sheet& sheet = upload.sheet;
   PLEDGER_TRY(check_encoding_is_sure(sheet));
   PLEDGER_TRY(imports_of(context).tables().remember(std::move(sheet.layout)));
-  return begin_once(
-      context, call,
-      {upload.id, upload.name, call->clerk.name, context.loop.unix_time_ms(), sheet.sums},
-      sheet.rows, {sheet.encoding.empty(), std::move(sheet.left_out)});
+  begin_once(context, call,
+             {upload.id, upload.name, call->clerk.name, context.loop.unix_time_ms(), sheet.sums},
+             std::move(sheet.rows), {sheet.encoding.empty(), std::move(sheet.left_out)});
+  return {};
 }
 
 }  // namespace

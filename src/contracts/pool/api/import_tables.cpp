@@ -112,18 +112,13 @@ Result<std::vector<Import>> ImportTables::all() const {
   return store_.list_as<Import>(kImportsTable);
 }
 
-void ImportTables::put_rows(const ImportId& id, std::span<const sheets::Row> rows) {
-  for (size_t first = 0; first < rows.size(); first += kChunkRows) {
-    const auto chunk = rows.subspan(first, std::min(kChunkRows, rows.size() - first));
-    store_.put(kRowsTable, encode(id, wallet::ordered_key(first / kChunkRows)),
+void ImportTables::put_rows(const ImportId& id, std::span<const sheets::Row> rows, size_t first) {
+  static_assert(kSliceRows % kChunkRows == 0);
+  for (size_t at = 0; at < rows.size(); at += kChunkRows) {
+    const auto chunk = rows.subspan(at, std::min(kChunkRows, rows.size() - at));
+    store_.put(kRowsTable, encode(id, wallet::ordered_key((first + at) / kChunkRows)),
                encode(Rows(chunk.begin(), chunk.end())));
   }
-}
-
-Result<> ImportTables::complete_rows(const ImportId& id, std::span<const sheets::Row> rows) {
-  return slice(id, rows.size() - 1).map([&](const Rows& last) {
-    if (last.empty()) put_rows(id, rows);
-  });
 }
 
 Result<Rows> ImportTables::slice(const ImportId& id, size_t first) const {

@@ -1,6 +1,7 @@
 // What the wallet's store keeps of uploaded files.
 #pragma once
 
+#include "base/slicer.h"
 #include "contracts/pool/api/import.h"
 #include "wallet/store/store.h"
 
@@ -16,7 +17,7 @@ struct Setback {
 
 class ImportTables {
  public:
-  static constexpr size_t kSliceRows = 512;
+  static constexpr size_t kSliceRows = Slicer::kRows;
 
   explicit ImportTables(wallet::Store& store) : store_(store) {}
 
@@ -28,9 +29,8 @@ class ImportTables {
   Result<std::optional<Import>> find(const ImportId& id) const;
   Result<std::vector<Import>> all() const;
 
-  void put_rows(const ImportId& id, std::span<const sheets::Row> rows);
-  // Puts back the rows that version 1 dropped, when the same file comes again.
-  Result<> complete_rows(const ImportId& id, std::span<const sheets::Row> rows);
+  // `first` is a multiple of kSliceRows, and the index of the first of `rows`.
+  void put_rows(const ImportId& id, std::span<const sheets::Row> rows, size_t first = 0);
   // kSliceRows rows from `first`, or fewer at the end.
   Result<std::vector<sheets::Row>> slice(const ImportId& id, size_t first) const;
 

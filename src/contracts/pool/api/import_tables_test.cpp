@@ -62,7 +62,7 @@ TEST_F(ImportTablesTest, AFinishedReleasedImportKeepsItsCountsAndItsRefusedRows)
   EXPECT_THAT(tables.setbacks({{}, "C"}).value(),
               ElementsAre(Field(&Setback::ending, Ending::refused)));
 
-  ASSERT_TRUE(tables.complete_rows(id, std::vector{row, row, row}));
+  tables.put_rows(id, std::vector{row, row, row});
   EXPECT_EQ(tables.slice(id, 0)->size(), 3);
 }
 

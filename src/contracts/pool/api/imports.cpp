@@ -8,8 +8,8 @@
 namespace pledger::service {
 namespace {
 
-// A single request takes many turns of the loop, and must not meet a slice in each.
-constexpr std::chrono::milliseconds kBetweenSlices{25};
+constexpr std::chrono::milliseconds kBetweenLooks{25};
+constexpr size_t kRowsSavedAtOnce = 16 * Slicer::kRows;
 constexpr std::chrono::seconds kAfterError{1};
 // The planner looks at every waiting request for each proof, so a file keeps only so many rows
 // before it. They fill every proof that 64 cores can have in flight.
@@ -35,23 +35,70 @@ Result<> Imports::load() {
     const auto entered = tables_.entered(import.id);
     PLEDGER_TRY(entered);
     open_[import.id] = {import, *entered};
-    wallet_.when_ready(lifetime_.guard([this, id = import.id] { feed_later(id, {}); }));
+    wallet_.when_ready(lifetime_.guard([this, id = import.id] { feed_later(id); }));
   }
   return {};
 }
 
-Result<> Imports::begin(const Import& import, std::span<const sheets::Row> rows) {
-  if (const auto& failure = wallet_.store().failure()) return fail(*failure);
-  size_t open_rows = rows.size();
-  for (const auto& [id, open] : open_) open_rows += open.import.rows();
-  if (open_rows > kMaxOpenRows) {
-    return fail("too_many_pending", "earlier files are still in progress: upload this one later");
+void Imports::begin_once(Import import, std::vector<sheets::Row> rows, Source source,
+                         Callback<Result<std::optional<Import>>> done) {
+  Saving saving{std::move(import), std::move(rows), std::move(source), std::move(done)};
+  if (saving_.contains(saving.import.id)) {
+    return loop_.after(kBetweenLooks, lifetime_.guard([this, twin = std::move(saving)]() mutable {
+      begin_once(std::move(twin.import), std::move(twin.rows), std::move(twin.source),
+                 std::move(twin.done));
+    }));
   }
-  tables_.put(import);
-  tables_.put_rows(import.id, rows);
-  open_[import.id] = {import};
-  feed_later(import.id, {});
-  return {};
+  const Result<bool> is_needed = needs_saving(saving);
+  if (!is_needed) return saving.done(fail(is_needed.error()));
+  if (!*is_needed) return end_saving(saving);
+  saving_[saving.import.id] = saving.rows.size();
+  save_some(std::make_unique<Saving>(std::move(saving)));
+}
+
+Result<bool> Imports::needs_saving(const Saving& saving) const {
+  const auto earlier = find(saving.import.id);
+  PLEDGER_TRY(earlier);
+  // Release 0.1 dropped the rows of a finished import, and the same file brings them back.
+  if (*earlier) {
+    return tables_.slice(saving.import.id, saving.rows.size() - 1).map([](const auto& last) {
+      return last.empty();
+    });
+  }
+  if (wallet_.follower().self() == nullptr) {
+    return fail("not_a_member", "the consortium has not admitted this party");
+  }
+  if (const auto& failure = wallet_.store().failure()) return fail(*failure);
+  size_t open_rows = saving.rows.size();
+  for (const auto& [id, open] : open_) open_rows += open.import.rows();
+  for (const auto& [id, rows] : saving_) open_rows += rows;
+  if (open_rows <= kMaxOpenRows) return true;
+  return fail("too_many_pending", "earlier files are still in progress: upload this one later");
+}
+
+// The import itself is saved last, so a crash meanwhile leaves only rows that nothing reads. The
+// next upload of the file writes over them.
+void Imports::save_some(std::unique_ptr<Saving> saving) {
+  const auto rest = std::span(saving->rows).subspan(saving->saved);
+  const auto some = rest.first(std::min(rest.size(), kRowsSavedAtOnce));
+  tables_.put_rows(saving->import.id, some, saving->saved);
+  saving->saved += some.size();
+  if (some.size() == rest.size()) return end_saving(*saving);
+  wallet_.store().in_next_slice(lifetime_.guard(
+      [this, saving = std::move(saving)]() mutable { save_some(std::move(saving)); }));
+}
+
+void Imports::end_saving(Saving& saving) {
+  const ImportId& id = saving.import.id;
+  saving_.erase(id);
+  auto earlier = find(id);
+  if (earlier && !*earlier) {
+    tables_.put(saving.import);
+    tables_.put_source(id, saving.source);
+    open_[id] = {saving.import};
+    feed_later(id);
+  }
+  saving.done(std::move(earlier));
 }
 
 Result<std::optional<Import>> Imports::find(const ImportId& id) const {
@@ -80,16 +127,8 @@ Result<std::vector<Import>> Imports::newest(size_t limit,
 }
 
 Imports::Awaiting Imports::awaiting_approval(const Import& import) const {
-  Awaiting awaiting;
-  if (!open_.contains(import.id)) return awaiting;
-  const auto is_its_row = [&](const auto& entry) { return entry.second.import == import.id; };
-  for (const auto& [ticket, held] : wallet_.held()) {
-    const auto [first, last] = unsettled_.equal_range(filing_name(held->request()));
-    if (std::none_of(first, last, is_its_row)) continue;
-    ++awaiting.rows;
-    awaiting.from_others += held->state().clerk != import.clerk ? 1 : 0;
-  }
-  return awaiting;
+  const auto found = open_.find(import.id);
+  return found != open_.end() ? found->second.awaiting : Awaiting{};
 }
 
 std::optional<bool> Imports::counts_as_committed(const ImportId& id,
@@ -110,47 +149,61 @@ Imports::Rows Imports::rows_in(std::vector<sheets::Row> rows) {
   };
 }
 
-void Imports::walk(Rows rows, Visit visit, Callback<Result<>> done, size_t first) {
-  const Instant start = loop_.now();
+void Imports::walk(const Call::Ptr& call, Rows rows, Visit visit, Context::Slice done,
+                   size_t first) {
   const auto slice = rows(first);
-  const auto states = slice.and_then([&](const auto& each) { return look_up(each); });
-  if (!states) return done(fail(states.error()));
-  for (size_t index = 0; index < slice->size(); ++index) {
-    if (!visit((*slice)[index], (*states)[index])) return done(Result<>());
+  if (!slice) return call->send_error(slice.error());
+  bool goes_on = slice->size() == ImportTables::kSliceRows;
+  for (const sheets::Row& row : *slice) {
+    const auto state = look_up(row);
+    if (!state) return call->send_error(state.error());
+    if (visit(row, *state)) continue;
+    goes_on = false;
+    break;
   }
-  if (slice->size() < ImportTables::kSliceRows) return done(Result<>());
-  // A walk takes at most a third of the loop's time.
-  loop_.after(2 * (loop_.now() - start),
-              lifetime_.guard([this, rows = std::move(rows), visit = std::move(visit),
-                               done = std::move(done), next = first + slice->size()]() mutable {
-                walk(std::move(rows), std::move(visit), std::move(done), next);
-              }));
+  if (!goes_on) {
+    if (const Result<> ended = done(); !ended) call->send_error(ended.error());
+    return;
+  }
+  context_.in_next_slice(call, [this, call, rows = std::move(rows), visit = std::move(visit),
+                                done = std::move(done), next = first + slice->size()]() mutable {
+    walk(call, std::move(rows), std::move(visit), std::move(done), next);
+    return Result<>();
+  });
+}
+
+void Imports::on_hold_ended(const RequestState& state) {
+  const auto [first, last] = unsettled_.equal_range(filing_name(state.request));
+  for (auto entry = first; entry != last; ++entry) set_hold(entry->second, Hold::none);
+}
+
+void Imports::set_hold(Place& place, Hold hold) {
+  Awaiting& awaiting = open_.at(place.import).awaiting;
+  const Hold before = std::exchange(place.hold, hold);
+  awaiting.rows += size_t{hold != Hold::none} - size_t{before != Hold::none};
+  awaiting.from_others += size_t{hold == Hold::anothers} - size_t{before == Hold::anothers};
 }
 
 void Imports::on_final(const RequestState& state) {
   revise_setbacks(state);
   std::vector<Place> places;
   while (auto entry = unsettled_.extract(filing_name(state.request))) {
+    set_hold(entry.mapped(), Hold::none);
     places.push_back(std::move(entry.mapped()));
   }
   for (const Place& place : places) follow(place, state);
 }
 
-Result<std::vector<std::optional<RequestState>>> Imports::look_up(
-    std::span<const sheets::Row> rows) const {
-  std::vector<std::optional<RequestState>> states;
-  for (const sheets::Row& row : rows) {
-    auto state = approvals_.find(filing_name(to_wallet(row.request)));
-    PLEDGER_TRY(state);
-    states.push_back(std::move(*state));
-  }
-  return states;
+Result<std::optional<RequestState>> Imports::look_up(const sheets::Row& row) const {
+  return context_.approvals.find(filing_name(to_wallet(row.request)));
 }
 
 void Imports::feed_later(const ImportId& id, Duration delay) {
   loop_.after(delay, lifetime_.guard([this, id] {
-    // Every error here passes: the wallet is catching up, is full, or waits for disk space.
-    if (!feed(open_.at(id))) feed_later(id, kAfterError);
+    wallet_.store().in_next_slice(lifetime_.guard([this, id] {
+      // Every error here passes: the wallet is catching up, is full, or waits for disk space.
+      if (!feed(open_.at(id))) feed_later(id, kAfterError);
+    }));
   }));
 }
 
@@ -159,7 +212,7 @@ Result<> Imports::feed(Open& open) {
   const size_t first = open.followed;
   const size_t unanswered = first - open.import.tally.final();
   if (first >= open.entered && unanswered >= kMostUnansweredRows + wallet_.held().size()) {
-    feed_later(id, kBetweenSlices);
+    feed_later(id, kBetweenLooks);
     return {};
   }
   auto rows = tables_.slice(id, first);
@@ -174,15 +227,20 @@ Result<> Imports::feed(Open& open) {
     open.entered = end;
     tables_.set_entered(id, end);
   }
-  const auto states = look_up(*rows);
-  PLEDGER_TRY(states);
-  if (end < open.import.rows()) feed_later(id, kBetweenSlices);
+  std::vector<RequestState> states;
+  for (const sheets::Row& row : *rows) {
+    auto state = look_up(row);
+    PLEDGER_TRY(state);
+    PLEDGER_CHECK(state->has_value());
+    states.push_back(std::move(**state));
+  }
+  if (end < open.import.rows()) feed_later(id);
   for (size_t index = first; index < end; ++index) {
-    const std::optional<RequestState>& state = (*states)[index - first];
-    PLEDGER_CHECK(state.has_value());
-    if (state->outcome) revise_setbacks(*state);  // In case a crash came before the news of it.
+    const RequestState& state = states[index - first];
+    if (state.outcome) revise_setbacks(state);  // In case a crash came before the news of it.
     ++open.followed;
-    follow({id, index, (*rows)[index - first].request}, *state);  // The last may destroy `open`.
+    // The last may destroy `open`.
+    follow({id, uint32_t(index), Hold::none, (*rows)[index - first].request}, state);
   }
   return {};
 }
@@ -194,11 +252,11 @@ Result<> Imports::enter(const Import& import, std::span<const sheets::Row> rows)
     if (!sheets::begins_pair(rows, index)) continue;
     wallet_.contract<pool::Engine>().pair(to_wallet(rows[index + 1].request));
   }
-  return approvals_.enter_many(requests, import.clerk, file_of(import.id), import.is_retry);
+  return context_.approvals.enter_many(requests, import.clerk, file_of(import.id), import.is_retry);
 }
 
 // Counts the row if it has ended, and otherwise waits for that.
-void Imports::follow(const Place& place, const RequestState& state) {
+void Imports::follow(Place place, const RequestState& state) {
   const RequestName name = filing_name(state.request);
   const std::optional<Ending> ending = ending_of(place.request, state);
   if (auto setbacks = tables_.setbacks(name)) {
@@ -209,11 +267,13 @@ void Imports::follow(const Place& place, const RequestState& state) {
     if (is_setback) setbacks->push_back({place.import, place.index, place.request, *ending});
     if (is_setback || stale > 0) tables_.set_setbacks(name, *setbacks);
   }
+  Import& import = open_.at(place.import).import;
   if (!ending) {
-    unsettled_.emplace(name, place);
+    if (state.is_held)
+      set_hold(place, state.clerk == import.clerk ? Hold::uploaders : Hold::anothers);
+    unsettled_.emplace(name, std::move(place));
     return;
   }
-  Import& import = open_.at(place.import).import;
   ++import.tally[*ending];
   if (!import.finished()) return;
   tables_.put(import);

@@ -2,8 +2,7 @@
 #pragma once
 
 #include "contracts/pool/api/import_tables.h"
-#include "service/api/slots.h"
-#include "service/approvals/approvals.h"
+#include "service/api/context.h"
 
 namespace pledger::service {
 
@@ -18,12 +17,13 @@ class Imports {
   // Gets a row and whatever holds its reference now. Returning false ends the walk.
   using Visit = absl::AnyInvocable<bool(const sheets::Row&, const std::optional<RequestState>&)>;
 
-  Imports(Loop& loop, Approvals& approvals, wallet::Wallet& wallet)
-      : loop_(loop), approvals_(approvals), wallet_(wallet), tables_(wallet.store()) {}
+  explicit Imports(Context& context)
+      : context_(context), loop_(context.loop), wallet_(context.wallet), tables_(wallet_.store()) {}
   Result<> load();
 
-  // For an `id` that `find` does not know.
-  Result<> begin(const Import& import, std::span<const sheets::Row> rows);
+  // Saves the rows and begins the import, unless one has its id already. `done` gets that one.
+  void begin_once(Import import, std::vector<sheets::Row> rows, Source source,
+                  Callback<Result<std::optional<Import>>> done);
 
   // After a restart these two fail with `catching_up` until an open import's rows are counted
   // again.
@@ -42,15 +42,19 @@ class Imports {
 
   Rows rows_of(const ImportId& id) const;
   static Rows rows_in(std::vector<sheets::Row> rows);
-  // Looks up each row, in order, and pauses between slices so that other calls are served.
-  void walk(Rows rows, Visit visit, Callback<Result<>> done, size_t first = 0);
+  // Looks up each row in order, in slices of work for `call`, and then runs `done`. The first slice
+  // runs at once.
+  void walk(const Call::Ptr& call, Rows rows, Visit visit, Context::Slice done, size_t first = 0);
+  // Whatever holds the row's reference now.
+  Result<std::optional<RequestState>> look_up(const sheets::Row& row) const;
 
   ImportTables& tables() { return tables_; }
 
+  void on_hold_ended(const RequestState& state);
   void on_final(const RequestState& state);
 
-  const Slots check_slots{4};   // For uploads that have been read and are being checked.
-  const Slots result_slots{4};  // For result files that are being written.
+  const Slots check_slots{4};     // For uploads that have been read and are being checked.
+  const Slots workbook_slots{4};  // For results that are being written as workbooks.
 
  private:
   // An open import's tally is not saved: after a restart its rows are looked up again.
@@ -58,27 +62,41 @@ class Imports {
     Import import;
     uint64_t entered = 0;  // Rows that the desk has taken, in this run or an earlier one.
     size_t followed = 0;   // Rows that are in `import.tally` or in `unsettled_`.
+    Awaiting awaiting{};
 
     Result<Import> counted() const;
   };
+  enum class Hold : uint8_t { none, uploaders, anothers };
   struct Place {
     ImportId import;
-    size_t index = 0;
+    uint32_t index = 0;
+    Hold hold{};  // Whose request awaits approval under the row's reference.
     pool::LedgerRequest request;
   };
+  struct Saving {
+    Import import;
+    std::vector<sheets::Row> rows;
+    Source source;
+    Callback<Result<std::optional<Import>>> done;
+    size_t saved = 0;
+  };
 
-  Result<std::vector<std::optional<RequestState>>> look_up(std::span<const sheets::Row> rows) const;
-  void feed_later(const ImportId& id, Duration delay);
+  Result<bool> needs_saving(const Saving& saving) const;
+  void save_some(std::unique_ptr<Saving> saving);
+  void end_saving(Saving& saving);
+  void set_hold(Place& place, Hold hold);
+  void feed_later(const ImportId& id, Duration delay = {});
   Result<> feed(Open& open);
   Result<> enter(const Import& import, std::span<const sheets::Row> rows);
-  void follow(const Place& place, const RequestState& state);
+  void follow(Place place, const RequestState& state);
   void revise_setbacks(const RequestState& state);
   void recount(const Setback& setback, Ending ending);
 
+  Context& context_;
   Loop& loop_;
-  Approvals& approvals_;
   wallet::Wallet& wallet_;
   ImportTables tables_;
+  std::map<ImportId, size_t> saving_;  // The number of rows of each.
   std::map<ImportId, Open> open_;
   std::multimap<RequestName, Place> unsettled_;
   Lifetime lifetime_;

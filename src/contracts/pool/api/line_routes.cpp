@@ -53,8 +53,9 @@ json lines_json(const Lines& lines, const notes::Registry& registry, notes::Memb
   return view;
 }
 
-net::HttpReply lines_csv(json view) {
-  CsvReply csv({{"side", "/side"},
+void send_csv(const Call::Ptr& call, json view) {
+  CsvReply csv(call, "lines.csv",
+               {{"side", "/side"},
                 {"member", "/member", true},
                 {"limit", "/limit"},
                 {"paid out", "/paid_out"},
@@ -73,7 +74,7 @@ net::HttpReply lines_csv(json view) {
   for (json& line : view["lines"]) add("lent", line);
   if (!view["lines"].empty()) add("total lent", view["totals"]);
   for (json& line : view["borrowed"]) add("borrowed", line);
-  return std::move(csv).finish("lines.csv");
+  csv.finish();
 }
 
 Result<> show_lines(Context& context, const Call::Ptr& call) {
@@ -86,7 +87,7 @@ Result<> show_lines(Context& context, const Call::Ptr& call) {
     context.setup.workers.run([call, is_csv, head = follower.head(), self = follower.self()->id,
                                lines = Lines(book.lines().begin(), book.lines().end())] {
       json view = lines_json(lines, head->registry(), self);
-      is_csv ? call->send(lines_csv(std::move(view))) : call->reply(view);
+      is_csv ? send_csv(call, std::move(view)) : call->reply(view);
     });
     return Result<>();
   });

@@ -66,9 +66,10 @@ void read_paybacks(Context& context, const PaybackQuery& query,
     pays.containing.push_back(
         {context.wallet.follower().head()->registry().members().at(*query.counterparty).name});
   }
-  context.wallet.history(pays, [&context, query, done = std::move(done)](auto entries) mutable {
-    done(entries.and_then([&](const auto& read) { return page_of(context, query, read); }));
-  });
+  context.wallet.more_history(
+      pays, [&context, query, done = std::move(done)](auto entries) mutable {
+        done(entries.and_then([&](const auto& read) { return page_of(context, query, read); }));
+      });
 }
 
 }  // namespace pledger::service

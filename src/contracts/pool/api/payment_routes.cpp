@@ -16,7 +16,6 @@ using pool::Place;
 constexpr size_t kMaxListed = 1'000;
 constexpr size_t kMostEntriesSearched = 4'000;
 constexpr size_t kMaxSearchBytes = 256;
-constexpr const char* kExportName = "payments.csv";
 
 json payment_json(const Context& context, const Payment& payment) {
   const auto members = context.wallet.follower().head()->registry().members();
@@ -116,22 +115,26 @@ json deciders_of(const Context& context, const std::vector<Payment>& payments) {
 }
 
 // `found` has one more than the limit if there is a next page, unless a search gave up at a place.
-void reply_with_page(Context& context, Call& call, const Query& query, std::vector<Payment> found,
-                     std::optional<Place> next = std::nullopt) {
+void reply_with_page(Context& context, const Call::Ptr& call, const Query& query,
+                     std::vector<Payment> found, std::optional<Place> next = std::nullopt) {
   if (found.size() > query.limit) {
     found.resize(query.limit);
     next = found.back().place;
   }
-  json payments = json::array();
-  for (const Payment& payment : found) payments.push_back(payment_json(context, payment));
-  call.reply({{"payments", std::move(payments)},
-              {"decided_by", deciders_of(context, found)},
-              {"awaiting", engine_of(context).book().count_awaiting(query.filter.is_received)},
-              {"next_before", next ? json(to_string(*next)) : json()}});
+  json rest{{"decided_by", deciders_of(context, found)},
+            {"awaiting", engine_of(context).book().count_awaiting(query.filter.is_received)},
+            {"next_before", next ? json(to_string(*next)) : json()}};
+  const size_t count = found.size();
+  context.reply_with_list(
+      call, "payments", count,
+      [&context, found = std::move(found)](size_t index) {
+        return payment_json(context, found[index]);
+      },
+      std::move(rest));
 }
 
 // Adds the payments from before `query.before` that the entries name.
-Result<> reply_with_entries(Context& context, Call& call, const Query& query,
+Result<> reply_with_entries(Context& context, const Call::Ptr& call, const Query& query,
                             std::vector<Payment> found,
                             const std::vector<wallet::HistoryEntry>& entries) {
   std::optional<Place> last;
@@ -166,7 +169,7 @@ Result<> search(Context& context, const Call::Ptr& call, Query query) {
                                 to_string(payment.place));
   });
   if (!has_older || found->size() > query.limit) {
-    reply_with_page(context, *call, query, std::move(*found));
+    reply_with_page(context, call, query, std::move(*found));
     return {};
   }
   wallet::HistoryQuery older = text;
@@ -177,65 +180,68 @@ Result<> search(Context& context, const Call::Ptr& call, Query query) {
   older.is_abandoned = [call] { return !call->is_wanted(); };
   context.wallet.history(older, [&context, call, query, slot, found](const auto& entries) {
     const Result<> replied = entries.and_then(
-        [&](const auto& read) { return reply_with_entries(context, *call, query, *found, read); });
+        [&](const auto& read) { return reply_with_entries(context, call, query, *found, read); });
     if (!replied) call->send_error(replied.error());
   });
   return {};
 }
 
-void export_paybacks(Context& context, const Call::Ptr& call, PaybackQuery query, Slots::Slot slot,
-                     CsvReply csv) {
-  query.limit = kMaxListed;
-  read_paybacks(
-      context, query, [=, &context, csv = std::move(csv)](Result<PaybackPage> page) mutable {
-        if (!page) return call->send_error(page.error());
-        for (json& view : page->views) {
-          view.update(
-              {{"status", "paid back"}, {"change", "-" + view["amount"].get<std::string>()}});
-          csv.add(view);
-        }
-        if (!page->next_before) return call->send(std::move(csv).finish(kExportName));
-        query.before = *page->next_before;
-        export_paybacks(context, call, query, slot, std::move(csv));
-      });
+struct Export {
+  Context& context;
+  Call::Ptr call;
+  Slots::Slot slot;
+  CsvReply csv;
+};
+
+Result<> export_paybacks(const std::shared_ptr<Export>& out, PaybackQuery query) {
+  query.limit = Slicer::kRows;
+  read_paybacks(out->context, query, [out, query](Result<PaybackPage> page) mutable {
+    if (!page) return out->call->send_error(page.error());
+    for (json& view : page->views) {
+      view.update({{"status", "paid back"}, {"change", "-" + view["amount"].get<std::string>()}});
+      out->csv.add(view);
+    }
+    if (!page->next_before) return out->csv.finish();
+    query.before = *page->next_before;
+    out->context.in_next_slice(out->call, [out, query] { return export_paybacks(out, query); });
+  });
+  return {};
 }
 
-// A page at a time, so that the wallet's own work goes on between them.
-void export_from(Context& context, const Call::Ptr& call, Query query, Slots::Slot slot,
-                 CsvReply csv) {
+Result<> export_payments(const std::shared_ptr<Export>& out, Query query) {
   const auto page =
-      engine_of(context).book().payments().list(query.filter, query.before, kMaxListed);
-  if (!page) return call->send_error(page.error());
+      engine_of(out->context).book().payments().list(query.filter, query.before, Slicer::kRows);
+  PLEDGER_TRY(page);
   for (const Payment& payment : *page) {
-    json view = payment_json(context, payment);
+    json view = payment_json(out->context, payment);
     if (payment.status == PaymentStatus::accepted) view["change"] = view["amount"];
-    csv.add(view);
+    out->csv.add(view);
   }
-  if (page->size() < kMaxListed) {
-    if (query.filter.status) return call->send(std::move(csv).finish(kExportName));
-    return export_paybacks(context, call, paybacks_beside(query), slot, std::move(csv));
+  if (page->size() == Slicer::kRows) {
+    query.before = page->back().place;
+    out->context.in_next_slice(out->call, [out, query] { return export_payments(out, query); });
+    return {};
   }
-  query.before = page->back().place;
-  context.loop.after(std::chrono::milliseconds(5),
-                     context.lifetime.guard([=, &context, csv = std::move(csv)]() mutable {
-                       export_from(context, call, query, slot, std::move(csv));
-                     }));
+  if (!query.filter.status) return export_paybacks(out, paybacks_beside(query));
+  out->csv.finish();
+  return {};
 }
 
 Result<> answer(Context& context, const Call::Ptr& call, const Query& query) {
   if (query.is_csv) {
-    return pool_of(context).statement_slots.take().map([&](const Slots::Slot& slot) {
-      export_from(context, call, query, slot,
-                  CsvReply({{"id", "/id"},
-                            {"time", "/time"},
-                            {"from", "/from", true},
-                            {"to", "/to", true},
-                            {"reference", "/ref", true},
-                            {"amount", "/amount"},
-                            {"status", "/status"},
-                            {"reason", "/reason"},
-                            {"decided at", "/decided_at"},
-                            {"paid out change", "/change"}}));
+    return context.download_slots.take().and_then([&](const Slots::Slot& slot) {
+      CsvReply csv(call, "payments.csv",
+                   {{"id", "/id"},
+                    {"time", "/time"},
+                    {"from", "/from", true},
+                    {"to", "/to", true},
+                    {"reference", "/ref", true},
+                    {"amount", "/amount"},
+                    {"status", "/status"},
+                    {"reason", "/reason"},
+                    {"decided at", "/decided_at"},
+                    {"paid out change", "/change"}});
+      return export_payments(std::make_shared<Export>(context, call, slot, std::move(csv)), query);
     });
   }
   if (!query.search.empty()) return search(context, call, query);
@@ -244,7 +250,7 @@ Result<> answer(Context& context, const Call::Ptr& call, const Query& query) {
       .payments()
       .list(query.filter, query.before, query.limit + 1)
       .map([&](std::vector<Payment> found) {
-        reply_with_page(context, *call, query, std::move(found));
+        reply_with_page(context, call, query, std::move(found));
       });
 }
 

@@ -11,8 +11,8 @@ std::unique_ptr<wallet::Contract> PoolPlugin::make_contract() {
 }
 
 Result<> PoolPlugin::open(Context& context) {
-  imports.emplace(context.loop, context.approvals, context.wallet);
-  import_aftermath.emplace(*imports, context.wallet);
+  imports.emplace(context);
+  import_aftermath.emplace(context, *imports);
   return imports->load();
 }
 

@@ -24,13 +24,13 @@ class PoolPlugin final : public Plugin {
                    nlohmann::json& view) const override;
   void add_present(const wallet::Wallet& wallet, const RequestState& state,
                    nlohmann::json& view) const override;
+  void on_hold_ended(const wallet::RequestState& state) override { imports->on_hold_ended(state); }
   void on_outcome(const wallet::RequestState& state) override;
 
   std::optional<Imports> imports;
   std::optional<ImportAftermath> import_aftermath;
   const Slots upload_slots{4};
-  const Slots import_walk_slots{4};  // For calls that look up each row of a file.
-  const Slots statement_slots{2};
+  const Slots preview_slots{4};
 };
 
 inline PoolPlugin& pool_of(const Context& context) { return context.plugins.get<PoolPlugin>(); }

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "contracts/pool/wallet/codes.h"
-#include "wallet/wallet.h"
+#include "contracts/pool/wallet/payments.h"
+#include "service/api/context.h"
 
 namespace pledger::service {
 
@@ -14,19 +15,22 @@ struct Period {
 // The end of a period for which none was given.
 inline constexpr uint64_t kOpenEnd = wallet::HistoryQuery::kNoEnd;
 
-// What committed in a period. `opening` plus every entry's change is `closing`.
-struct Statement {
-  Period period;
-  pool::Balances opening;
-  std::vector<wallet::HistoryEntry> entries;
-  pool::Balances closing;
-  bool is_complete = false;  // Otherwise it stops before the end that was asked for.
+// Takes what committed in a period, on any one thread at a time. `opening` plus every entry's
+// change is `closing`.
+class StatementWriter {
+ public:
+  virtual ~StatementWriter() = default;
+  virtual void begin(const pool::Balances& opening) = 0;
+  // `payment` is where the entry's payment stood at the period's end, so it always reads the same.
+  virtual void add(const wallet::HistoryEntry& entry,
+                   std::optional<pool::PaymentStatus> payment) = 0;
+  virtual void finish(const pool::Balances& closing) = 0;
 };
 
-inline constexpr size_t kMaxStatementEntries = 2'000'000;
-
-// Fails with `too_large` beyond kMaxStatementEntries.
-void read_statement(wallet::Wallet& wallet, Period period, Callback<Result<Statement>> done);
+// Gives the writer a closed period a page at a time, as fast as the caller takes what it writes.
+// An error becomes the reply, or breaks it off.
+void send_statement(Context& context, const Call::Ptr& call, Period period,
+                    std::shared_ptr<StatementWriter> writer, Slots::Slot slot);
 
 // The balances just before a time.
 void read_balances_at(wallet::Wallet& wallet, uint64_t time_ms,

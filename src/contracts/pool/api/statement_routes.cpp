@@ -1,7 +1,6 @@
 // Statements, as JSON and as CSV.
 #include <fmt/format.h>
 
-#include "contracts/pool/api/aftermath.h"
 #include "contracts/pool/api/csv_reply.h"
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/api/statement.h"
@@ -22,25 +21,46 @@ std::string file_name(std::string_view party, Period period, bool is_csv) {
       day(std::max(period.until_ms, period.from_ms + 1) - 1), is_csv ? "csv" : "json");
 }
 
-net::HttpReply write_json(const Statement& statement, const Views& views, const std::string& name) {
-  net::HttpReply reply{.headers = {{"Content-Type", "application/json"},
-                                   {"Content-Disposition", as_attachment(name)}}};
-  std::string text = to_text({{"from", time_text(statement.period.from_ms)},
-                              {"until", time_text(statement.period.until_ms)},
-                              {"complete", statement.is_complete},
-                              {"opening", balances_json(statement.opening)},
-                              {"closing", balances_json(statement.closing)}});
-  text.back() = ',';
-  text += R"("entries":[)";
-  const PaymentsAtEnd payments(statement.entries);
-  for (const wallet::HistoryEntry& entry : statement.entries) {
-    text += (&entry == statement.entries.data() ? "\n" : ",\n") +
-            to_text(payments.added_to(views.recorded(entry)));
-    pass_on_if_long(text, reply);
-  }
-  reply.body.push_back(net::share(text + "]}\n"));
-  return reply;
+json view_of(const Views& views, const wallet::HistoryEntry& entry,
+             std::optional<pool::PaymentStatus> payment) {
+  json view = views.recorded(entry);
+  if (payment) view["payment"]["status"] = to_string(*payment);
+  return view;
 }
+
+// What a statement says of itself.
+struct Heading {
+  Period period;
+  bool is_complete = false;  // Otherwise it stops before the end that was asked for.
+  std::string file_name;
+};
+
+class JsonWriter final : public StatementWriter {
+ public:
+  JsonWriter(Call::Ptr call, Views views, Heading heading)
+      : call_(std::move(call)), views_(std::move(views)), heading_(std::move(heading)) {}
+
+  void begin(const pool::Balances& opening) override {
+    download_.emplace(call_, "entries",
+                      json{{"from", time_text(heading_.period.from_ms)},
+                           {"until", time_text(heading_.period.until_ms)},
+                           {"complete", heading_.is_complete},
+                           {"opening", balances_json(opening)}},
+                      net::Headers{{"Content-Disposition", as_attachment(heading_.file_name)}});
+  }
+  void add(const wallet::HistoryEntry& entry, std::optional<pool::PaymentStatus> payment) override {
+    download_->add(view_of(views_, entry, payment));
+  }
+  void finish(const pool::Balances& closing) override {
+    download_->finish({{"closing", balances_json(closing)}});
+  }
+
+ private:
+  Call::Ptr call_;
+  Views views_;
+  Heading heading_;
+  std::optional<JsonDownload> download_;
+};
 
 std::vector<Column> columns() {
   return {{"time", "/time"},
@@ -61,22 +81,36 @@ std::vector<Column> columns() {
           {"payment reference", "/payment/ref", true}};
 }
 
-json balance_line(const char* name, uint64_t time_ms, const pool::Balances& balances) {
-  return {{"time", time_text(time_ms)}, {"operation", name}, {"balances", balances_json(balances)}};
-}
+class CsvWriter final : public StatementWriter {
+ public:
+  CsvWriter(Call::Ptr call, Views views, const Heading& heading)
+      : views_(std::move(views)),
+        period_(heading.period),
+        csv_(std::move(call), heading.file_name, columns()) {}
 
-net::HttpReply write_csv(const Statement& statement, const Views& views, const std::string& name) {
-  CsvReply csv(columns());
-  const PaymentsAtEnd payments(statement.entries);
-  csv.add(balance_line("opening balance", statement.period.from_ms, statement.opening));
-  for (const wallet::HistoryEntry& entry : statement.entries) {
-    json line = payments.added_to(views.recorded(entry));
-    if (line["received"] == true) line["operation"].get_ref<std::string&>() += " received";
-    csv.add(line);
+  void begin(const pool::Balances& opening) override {
+    add_balances("opening balance", period_.from_ms, opening);
   }
-  csv.add(balance_line("closing balance", statement.period.until_ms, statement.closing));
-  return std::move(csv).finish(name);
-}
+  void add(const wallet::HistoryEntry& entry, std::optional<pool::PaymentStatus> payment) override {
+    json line = view_of(views_, entry, payment);
+    if (line["received"] == true) line["operation"].get_ref<std::string&>() += " received";
+    csv_.add(line);
+  }
+  void finish(const pool::Balances& closing) override {
+    add_balances("closing balance", period_.until_ms, closing);
+    csv_.finish();
+  }
+
+ private:
+  void add_balances(const char* name, uint64_t time_ms, const pool::Balances& balances) {
+    csv_.add(
+        {{"time", time_text(time_ms)}, {"operation", name}, {"balances", balances_json(balances)}});
+  }
+
+  Views views_;
+  Period period_;
+  CsvReply csv_;
+};
 
 // A key reads nothing after the act that replaces it, so its statement would lack later entries.
 Result<> check_key_is_present(const Context& context) {
@@ -89,16 +123,16 @@ Result<> check_key_is_present(const Context& context) {
 
 void send(Context& context, const Call::Ptr& call, Period closed, bool is_complete, bool is_csv,
           const Slots::Slot& slot) {
-  read_statement(context.wallet, closed, [=, &context](Result<Statement> statement) {
-    if (!statement) return call->send_error(statement.error());
-    statement->is_complete = is_complete;
-    const notes::Member* self = context.wallet.follower().self();
-    const std::string name = file_name(self ? self->name : "no-member", closed, is_csv);
-    context.setup.workers.run([call, is_csv, slot, name, views = context.views(),
-                               statement = std::move(*statement)] {
-      call->send(is_csv ? write_csv(statement, views, name) : write_json(statement, views, name));
-    });
-  });
+  const notes::Member* self = context.wallet.follower().self();
+  const Heading heading{closed, is_complete,
+                        file_name(self ? self->name : "no-member", closed, is_csv)};
+  std::shared_ptr<StatementWriter> writer;
+  if (is_csv) {
+    writer = std::make_shared<CsvWriter>(call, context.views(), heading);
+  } else {
+    writer = std::make_shared<JsonWriter>(call, context.views(), heading);
+  }
+  send_statement(context, call, closed, std::move(writer), slot);
 }
 
 Result<> show(Context& context, const Call::Ptr& call) {
@@ -108,7 +142,7 @@ Result<> show(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(query.check());
   PLEDGER_TRY(is_csv);
   if (period.from_ms > period.until_ms) return fail("bad_request", "`from` is after `until`");
-  const auto slot = pool_of(context).statement_slots.take();
+  const auto slot = context.download_slots.take();
   PLEDGER_TRY(slot);
   context.close_period(period.until_ms, [=, &context](const Result<uint64_t>& until_ms) {
     if (!until_ms) return call->send_error(until_ms.error());

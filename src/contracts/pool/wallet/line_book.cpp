@@ -275,16 +275,23 @@ void LineBook::pay_back(const LineId& id, Amount amount) {
 
 // Marks for return the payments that no longer fit, serving the oldest first.
 void LineBook::object_beyond(const LineId& id, Amount allowed, Objection objection) {
-  for (const Place& place : std::set(awaiting_[id])) {
-    Payment payment = payments_.open().at(place);
-    if (payment.amount <= allowed) {
-      allowed -= payment.amount;
+  if (line(id).awaiting <= allowed) return;
+  const bool is_received = id.lender == self_;
+  absl::btree_map<Place, Amount>& kept = awaiting_[id];
+  std::vector<Place> run;
+  auto next_to_return = to_return_.end();
+  for (const auto& [place, amount] : std::exchange(kept, {})) {
+    if (amount <= allowed) {
+      allowed -= amount;
+      kept.emplace_hint(kept.end(), place, amount);
+      payments_.object_to(std::exchange(run, {}), objection);
       continue;
     }
-    payment.status = PaymentStatus::returning;
-    payment.objection = objection;
-    put(payment);
+    run.push_back(place);
+    --counts_awaiting_.at(is_received);
+    if (is_received) next_to_return = std::next(to_return_.insert(next_to_return, place));
   }
+  payments_.object_to(run, objection);
 }
 
 void LineBook::put(const Payment& payment) {
@@ -295,15 +302,14 @@ void LineBook::put(const Payment& payment) {
 }
 
 void LineBook::track(const Payment& payment, bool is_added) {
-  const auto update = [&](std::set<Place>& places) {
-    is_added ? void(places.insert(payment.place)) : void(places.erase(payment.place));
-  };
   if (payment.is_received) reserved_cash_ += is_added ? payment.amount : -payment.amount;
   if (payment.status == PaymentStatus::awaiting) {
-    update(awaiting_[payment.line]);
+    auto& awaiting = awaiting_[payment.line];
+    is_added ? void(awaiting.emplace(payment.place, payment.amount))
+             : void(awaiting.erase(payment.place));
     counts_awaiting_.at(payment.is_received) += is_added ? 1 : -1;
   } else if (payment.is_received) {
-    update(to_return_);
+    is_added ? void(to_return_.insert(payment.place)) : void(to_return_.erase(payment.place));
   }
 }
 

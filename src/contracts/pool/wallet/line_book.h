@@ -2,6 +2,9 @@
 // member's history, so the seed restores it.
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
 #include <set>
 
 #include "contracts/pool/wallet/codes.h"
@@ -52,7 +55,7 @@ class LineBook {
 
   // What this member's wallet owes without being asked: payments and room to give back as a bank,
   // and as a borrower, the lines that have been cut.
-  const std::set<Place>& payments_to_return() const { return to_return_; }
+  const absl::btree_set<Place>& payments_to_return() const { return to_return_; }
   const std::map<ledger::Position, Excess>& room_to_return() const { return excesses_; }
   const std::set<LineId>& cut_lines() const { return cut_lines_; }
   // The cash of undecided payments, and the room that is to go back.
@@ -96,9 +99,9 @@ class LineBook {
   std::map<ledger::Position, Excess> excesses_;
 
   // These follow from the above.
-  std::map<LineId, std::set<Place>> awaiting_;
+  std::map<LineId, absl::btree_map<Place, Amount>> awaiting_;
   std::array<size_t, 2> counts_awaiting_{};
-  std::set<Place> to_return_;
+  absl::btree_set<Place> to_return_;
   std::set<LineId> cut_lines_;
   Amount reserved_cash_;
 };

@@ -1,12 +1,15 @@
 #include "contracts/pool/wallet/payments.h"
 
+#include <ranges>
+
 #include "contracts/pool/rules/batch.h"
 
 namespace pledger::pool {
 namespace {
 
-constexpr std::string_view kOpenTable = "open_payments.1";        // By place.
-constexpr std::string_view kDecidedTable = "decided_payments.1";  // By place.
+constexpr std::string_view kOpenTable = "open_payments.1";          // By place.
+constexpr std::string_view kDecidedTable = "decided_payments.1";    // By place.
+constexpr std::string_view kObjectedTable = "objected_payments.1";  // By the first one's place.
 // A key for each filter that a payment passes, and no value.
 constexpr std::string_view kIndexTable = "payment_index.1";
 
@@ -48,22 +51,79 @@ bool PaymentFilter::accepts(const Payment& payment) const {
 }
 
 Result<> Payments::load() {
-  return store_.list_as<Payment>(kOpenTable).map([&](std::vector<Payment>&& saved) {
-    for (Payment& payment : saved) open_.emplace_hint(open_.end(), payment.place, payment);
-  });
+  const auto saved = store_.list_as<Payment>(kOpenTable);
+  const auto objections = store_.list_as<Objected>(kObjectedTable);
+  PLEDGER_TRY(saved);
+  PLEDGER_TRY(objections);
+  for (const Payment& payment : *saved) open_.emplace_hint(open_.end(), payment.place, payment);
+  // Where one range is within another, the inner one came first, and it begins later.
+  for (const Objected& objected : std::views::reverse(*objections)) {
+    for (auto& [place, payment] : std::ranges::subrange(open_.lower_bound(objected.first),
+                                                        open_.upper_bound(objected.last))) {
+      if (payment.line != objected.line || payment.status != PaymentStatus::awaiting) continue;
+      payment.status = PaymentStatus::returning;
+      payment.objection = objected.objection;
+    }
+    rewriting_.push_back({objected, objected.first});
+  }
+  if (!rewriting_.empty()) rewrite_later();
+  return {};
 }
 
 void Payments::put(const Payment& payment) {
   if (const auto earlier = open_.extract(payment.place)) {
-    for (Bytes& key : index_keys(payment, earlier.mapped().status)) store_.erase(kIndexTable, key);
+    // Its row may not have been rewritten since it was objected to.
+    for (const PaymentStatus status : {PaymentStatus::awaiting, earlier.mapped().status}) {
+      for (Bytes& key : index_keys(payment, status)) store_.erase(kIndexTable, key);
+    }
     store_.erase(kOpenTable, key_of(payment.place));
   } else {
     for (Bytes& key : index_keys(payment, std::nullopt)) store_.put(kIndexTable, key, {});
   }
+  save(payment);
+  if (payment.is_open()) open_.emplace(payment.place, payment);
+}
+
+void Payments::save(const Payment& payment) {
   for (Bytes& key : index_keys(payment, payment.status)) store_.put(kIndexTable, key, {});
   store_.put(payment.is_open() ? kOpenTable : kDecidedTable, key_of(payment.place),
              encode(payment));
-  if (payment.is_open()) open_.emplace(payment.place, payment);
+}
+
+void Payments::object_to(std::span<const Place> places, Objection objection) {
+  if (places.empty()) return;
+  auto next = open_.begin();
+  for (const Place& place : places) {
+    if (next == open_.end() || next->first != place) next = open_.find(place);
+    next->second.status = PaymentStatus::returning;
+    next++->second.objection = objection;
+  }
+  const Objected objected{open_.at(places.front()).line, places.front(), places.back(), objection};
+  store_.put(kObjectedTable, key_of(objected.first), encode(objected));
+  rewriting_.push_back({objected, objected.first});
+  if (rewriting_.size() == 1) store_.is_full() ? rewrite_later() : rewrite_some();
+}
+
+void Payments::rewrite_some() {
+  for (size_t rows = 0; rows < Slicer::kRows && !rewriting_.empty(); ++rows) {
+    auto& [objected, next] = rewriting_.front();
+    const auto found = open_.lower_bound(next);
+    if (found == open_.end() || found->first > objected.last) {
+      store_.erase(kObjectedTable, key_of(objected.first));
+      rewriting_.pop_front();
+      continue;
+    }
+    const auto& [place, payment] = *found;
+    next = {place.position, uint8_t(place.index + 1)};
+    if (payment.line != objected.line) continue;
+    for (Bytes& key : index_keys(payment, PaymentStatus::awaiting)) store_.erase(kIndexTable, key);
+    save(payment);
+  }
+  if (!rewriting_.empty()) rewrite_later();
+}
+
+void Payments::rewrite_later() {
+  store_.in_next_slice(lifetime_.guard([this] { rewrite_some(); }));
 }
 
 Result<std::optional<Payment>> Payments::find(const Place& place) const {
@@ -87,8 +147,21 @@ Result<std::optional<Payment>> Payments::find(ledger::Position position,
   return std::nullopt;
 }
 
+std::vector<Payment> Payments::list_open(const PaymentFilter& filter, std::optional<Place> before,
+                                         size_t most) const {
+  std::vector<Payment> payments;
+  auto next = std::reverse_iterator(before ? open_.lower_bound(*before) : open_.end());
+  for (; next != open_.rend() && payments.size() < most; ++next) {
+    if (filter.accepts(next->second)) payments.push_back(next->second);
+  }
+  return payments;
+}
+
 Result<std::vector<Payment>> Payments::list(const PaymentFilter& filter,
                                             std::optional<Place> before, size_t most) const {
+  // The index lags behind an objection. It is kept up for a member of release 0.2, which may lead.
+  if (filter.status && *filter.status <= PaymentStatus::returning)
+    return list_open(filter, before, most);
   const Bytes prefix = encode(filter);
   Bytes first = before ? index_key(filter, *before) : prefix;
   std::vector<Payment> payments;

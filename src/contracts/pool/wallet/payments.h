@@ -52,12 +52,16 @@ class Payments {
   Result<> load();
   // Adds a payment, or replaces an open one.
   void put(const Payment& payment);
+  // Marks payments for return. They are awaiting ones of one line, in order, and none of its others
+  // that await is between them. However many they are, it writes only a few rows in this task.
+  void object_to(std::span<const Place> places, Objection objection);
 
   const std::map<Place, Payment>& open() const { return open_; }
   Result<std::optional<Payment>> find(const Place& place) const;
   // The one with this reference, among those that the transaction at `position` made.
   Result<std::optional<Payment>> find(ledger::Position position, const std::string& ref) const;
-  // The newest first. It may miss changes that the store has not written out yet.
+  // The newest first. Unless it asks for an open status, it may miss changes that the store has not
+  // written out yet.
   Result<std::vector<Payment>> list(const PaymentFilter& filter, std::optional<Place> before,
                                     size_t most) const;
 
@@ -69,9 +73,29 @@ class Payments {
     std::map<std::string, Place> places;  // By reference.
   };
 
+  // Stands in the store for the payments of one `object_to`, until their own rows are rewritten.
+  struct Objected {
+    LineId line;
+    Place first;
+    Place last;
+    Objection objection{};
+  };
+  struct Rewriting {
+    Objected objected;
+    Place next;
+  };
+
+  void save(const Payment& payment);
+  void rewrite_some();
+  void rewrite_later();
+  std::vector<Payment> list_open(const PaymentFilter& filter, std::optional<Place> before,
+                                 size_t most) const;
+
   wallet::Store& store_;
   mutable Searched searched_;
   std::map<Place, Payment> open_;
+  std::deque<Rewriting> rewriting_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pledger::pool
