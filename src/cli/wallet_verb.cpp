@@ -76,7 +76,7 @@ void add_init(CLI::App& wallet, const char* name, const char* help, bool is_rest
   on_run(verb, [options] { return init(*options); });
 }
 
-Result<> check(const fs::path& file) {
+Result<> check_wallet(const fs::path& file) {
   const auto warnings = config::load<Config>(file).and_then(service::check);
   PLEDGER_TRY(warnings);
   for (const std::string& warning : *warnings) fmt::print(stderr, "warning: {}\n", warning);
@@ -146,11 +146,11 @@ void add_wallet_verb(CLI::App& app, BeforeWallet before_wallet) {
   auto only_check = std::make_shared<bool>();
   add_configured(wallet, "run", "Serve the party's clerks",
                  [only_check, before_wallet = std::move(before_wallet)](const fs::path& file) {
-                   return *only_check ? check(file) : run(file, before_wallet);
+                   return *only_check ? check_wallet(file) : run(file, before_wallet);
                  })
       .add_flag("--check", *only_check, "The same as `wallet check`");
   add_configured(wallet, "check", "Check the configuration, its files and the way to the ledger",
-                 check);
+                 check_wallet);
   add_configured(wallet, "seed", "Print the seed. Whoever has it can act as the party", print_seed);
   auto is_restore = std::make_shared<bool>();
   add_configured(

@@ -7,7 +7,7 @@ namespace {
 
 using sample::Chain;
 
-Transaction transaction(Format format, uint64_t serial, const Anchor& anchor) {
+Transaction transaction_in(Format format, uint64_t serial, const Anchor& anchor) {
   return sample::transaction(serial, anchor, {}, format);
 }
 
@@ -26,11 +26,11 @@ void switch_format(Chain& chain) {
 
 TEST(Formats, EachRecordIsReadBackInItsOwnAndAnUnknownOneIsRefused) {
   for (const Format format : {Format::v1, Format::v2}) {
-    const Transaction one = transaction(format, 1, {});
+    const Transaction one = transaction_in(format, 1, {});
     const std::vector<Record> records{one, Act{{.steps = {one}, .format = format}}};
     EXPECT_EQ(decode<std::vector<Record>>(encode(records)), records);
   }
-  Bytes bytes = encode(transaction(Format::v2, 1, {}));
+  Bytes bytes = encode(transaction_in(Format::v2, 1, {}));
   for (const uint8_t number : {0, 1, 3}) {
     bytes[7] = number;
     EXPECT_FALSE(decode<Transaction>(bytes));
@@ -38,12 +38,13 @@ TEST(Formats, EachRecordIsReadBackInItsOwnAndAnUnknownOneIsRefused) {
 }
 
 TEST(Formats, AnActHoldsOnlyTransactionsOfItsOwn) {
-  EXPECT_FALSE(prepare({}, Act{{.steps = {transaction(Format::v1, 1, {})}, .format = Format::v2}}));
+  EXPECT_FALSE(
+      prepare({}, Act{{.steps = {transaction_in(Format::v1, 1, {})}, .format = Format::v2}}));
 }
 
 TEST(Formats, TheScanFileTellsOfEachActAndTheDetailRowOfItsContract) {
   Chain chain{Format::v2};
-  const Motion motion{1, "", {transaction(Format::v2, 1, {})}, {1, 2, 3}, Format::v2};
+  const Motion motion{1, "", {transaction_in(Format::v2, 1, {})}, {1, 2, 3}, Format::v2};
   const Receipt receipt = chain.submit(signed_act(chain, motion));
   chain.seal();
   Seal seal = *read_seal(chain.seals.back().files);
@@ -60,9 +61,9 @@ TEST(Formats, TheScanFileTellsOfEachActAndTheDetailRowOfItsContract) {
 TEST(TheSwitch, SealsWhatCommittedAndLeavesOnlyItsOwnRootValid) {
   Chain chain{Format::v1};
   const Anchor old = chain.anchor();
-  const Transaction unsealed = transaction(Format::v1, 1, old);
+  const Transaction unsealed = transaction_in(Format::v1, 1, old);
   const Receipt receipt = chain.submit(unsealed);
-  const Transaction early = transaction(Format::v2, 2, old);
+  const Transaction early = transaction_in(Format::v2, 2, old);
   EXPECT_EQ(chain.submit(early).verdict, Verdict::stale_root);
 
   switch_format(chain);
@@ -71,22 +72,23 @@ TEST(TheSwitch, SealsWhatCommittedAndLeavesOnlyItsOwnRootValid) {
   EXPECT_EQ(*records_of(*read_seal(chain.seals.back().files)), std::vector<Record>{unsealed});
   EXPECT_EQ(chain.submit(unsealed), receipt);
   for (const Transaction& late :
-       {early, transaction(Format::v2, 3, old), transaction(Format::v1, 4, old),
-        transaction(Format::v1, 5, chain.anchor())}) {
+       {early, transaction_in(Format::v2, 3, old), transaction_in(Format::v1, 4, old),
+        transaction_in(Format::v1, 5, chain.anchor())}) {
     EXPECT_EQ(chain.submit(late).verdict, Verdict::stale_root);
   }
   EXPECT_EQ(chain.submit(signed_act(chain, {.sequence = 1, .format = Format::v1})).verdict,
             Verdict::stale_root);
-  EXPECT_EQ(chain.submit(transaction(Format::v2, 6, chain.anchor())).verdict, Verdict::committed);
+  EXPECT_EQ(chain.submit(transaction_in(Format::v2, 6, chain.anchor())).verdict,
+            Verdict::committed);
   chain.seal();
   EXPECT_EQ(chain.ledger.head().format, Format::v2);
 }
 
 TEST(TheSwitch, OldNullifiersStaySpent) {
   Chain chain{Format::v1};
-  chain.submit(transaction(Format::v1, 1, chain.anchor()));
+  chain.submit(transaction_in(Format::v1, 1, chain.anchor()));
   switch_format(chain);
-  EXPECT_EQ(chain.submit(transaction(Format::v2, 1, chain.anchor())).verdict, Verdict::spent);
+  EXPECT_EQ(chain.submit(transaction_in(Format::v2, 1, chain.anchor())).verdict, Verdict::spent);
 }
 
 TEST(TheSwitch, AnIdleLedgerMakesItOnce) {
@@ -104,7 +106,7 @@ TEST(TheSwitch, AReplicaLearnsOfItFromTheSealOrACheckpoint) {
   switch_format(ahead);
   ASSERT_TRUE(behind.ledger.absorb(*read_seal(ahead.seals.back().files)));
   EXPECT_EQ(encode(behind.ledger.checkpoint()), encode(ahead.ledger.checkpoint()));
-  EXPECT_EQ(behind.submit(transaction(Format::v2, 1, old)).verdict, Verdict::stale_root);
+  EXPECT_EQ(behind.submit(transaction_in(Format::v2, 1, old)).verdict, Verdict::stale_root);
   EXPECT_EQ(Ledger(ahead.id, ahead.spent, ahead.ledger.checkpoint()).format(), Format::v2);
 }
 

@@ -7,8 +7,8 @@ namespace pledger::service {
 namespace {
 
 // Another change to the members can make the lock fail, so the ledger is read again either way.
-void submit(Context& context, const Call::Ptr& call, const ledger::Transaction& lock,
-            Slots::Slot slot) {
+void submit_lock(Context& context, const Call::Ptr& call, const ledger::Transaction& lock,
+                 Slots::Slot slot) {
   context.wallet.client().submit(
       lock, context.lifetime.guard([&context, call, slot](const protocol::Reply& reply) {
         const Result<> going = reply.answer == protocol::Answer::invalid
@@ -25,7 +25,7 @@ Result<> lock_self(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(slot);
   auto on_proved =
       context.lifetime.guard([&context, call, slot](const Result<ledger::Transaction>& lock) {
-        lock ? submit(context, call, *lock, *slot) : call->send_error(lock.error());
+        lock ? submit_lock(context, call, *lock, *slot) : call->send_error(lock.error());
       });
   return with_fresh_seal(
       context, call, [&context, call, on_proved](const wallet::SealView& head) -> Result<> {

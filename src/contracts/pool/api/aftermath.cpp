@@ -10,7 +10,7 @@ using nlohmann::json;
 using pool::Operation;
 using pool::PaymentStatus;
 
-constexpr std::chrono::seconds kPatienceForQuorum{5};
+constexpr std::chrono::seconds kPatienceForPresentLine{5};
 
 void add_payment(const pool::Payment& payment, json& view) {
   view["payment"] = {{"id", to_string(payment.place)},
@@ -83,8 +83,8 @@ void when_aftermath_is_known(Context& context, const RequestState& state, bool i
   }
   if (!is_repeat || !is_switch(operation)) return done(Result<>());
   // The clerk means the line as it is now, and another copy of the wallet may have changed it.
-  context.fresh_seal.await(kPatienceForQuorum, [&context, state, done = std::move(done)](
-                                                   const Result<uint64_t>& read) mutable {
+  context.fresh_seal.await(kPatienceForPresentLine, [&context, state, done = std::move(done)](
+                                                        const Result<uint64_t>& read) mutable {
     if (!read) return done(fail(read.error()));
     const auto undoing = engine_of(context).undoing_of(state);
     if (!undoing) return done(Result<>());

@@ -41,7 +41,7 @@ Result<> answer_from_rows(Context& context, const Call::Ptr& call, Reader reader
   return {};
 }
 
-Result<> list(Context& context, const Call::Ptr& call) {
+Result<> list_imports(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const size_t limit = query.number("limit", 1, kMaxListedImports).value_or(20);
   const std::optional<std::string> last_seen = query.optional_text("before");
@@ -56,7 +56,7 @@ Result<> list(Context& context, const Call::Ptr& call) {
   return {};
 }
 
-Result<> show(Context& context, const Call::Ptr& call) {
+Result<> show_import(Context& context, const Call::Ptr& call) {
   return named(context, *call).map([&](const Import& import) {
     show_imports(context, call, {import}, [call](const json& views) { call->reply(views[0]); });
   });
@@ -193,7 +193,7 @@ std::optional<std::string_view> kind_of_retry(const Context& context, const shee
 
 // The chosen rows become an import of their own, which keeps their order across a restart. Its id
 // comes from their failures, so two clerks who ask at once make one retry.
-struct Retry {
+struct RetriedRows {
   Context& context;
   std::set<std::string, std::less<>> kinds;
   std::vector<sheets::Row> rows;
@@ -245,7 +245,7 @@ Result<> retry(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const std::string stated = query.optional_text("rows").value_or("refused");
   PLEDGER_TRY(query.check());
-  Retry retry{context, absl::StrSplit(stated, ',')};
+  RetriedRows retry{context, absl::StrSplit(stated, ',')};
   const std::set<std::string, std::less<>> known = {"corrected", "refused", "rejected", "returned"};
   if (!std::ranges::includes(known, retry.kinds)) {
     return fail("bad_request", "`rows` lists any of refused, rejected, returned and corrected");
@@ -256,8 +256,8 @@ Result<> retry(Context& context, const Call::Ptr& call) {
 }  // namespace
 
 Routes import_result_routes() {
-  return {{"GET", "/v1/imports", Role::view, list},
-          {"GET", "/v1/imports/{id}", Role::view, show},
+  return {{"GET", "/v1/imports", Role::view, list_imports},
+          {"GET", "/v1/imports/{id}", Role::view, show_import},
           {"GET", "/v1/imports/{id}/setbacks", Role::view, list_rows<is_setback>},
           {"GET", "/v1/imports/{id}/approvals", Role::view, list_rows<awaits_approval>},
           {"GET", "/v1/imports/{id}/result", Role::view, download},

@@ -62,7 +62,7 @@ class JsonWriter final : public StatementWriter {
   std::optional<JsonDownload> download_;
 };
 
-std::vector<Column> columns() {
+std::vector<Column> statement_columns() {
   return {{"time", "/time"},
           {"entry", "/operation"},
           {"reference", "/ref", true},
@@ -86,7 +86,7 @@ class CsvWriter final : public StatementWriter {
   CsvWriter(Call::Ptr call, Views views, const Heading& heading)
       : views_(std::move(views)),
         period_(heading.period),
-        csv_(std::move(call), heading.file_name, columns()) {}
+        csv_(std::move(call), heading.file_name, statement_columns()) {}
 
   void begin(const pool::Balances& opening) override {
     add_balances("opening balance", period_.from_ms, opening);
@@ -135,7 +135,7 @@ void send(Context& context, const Call::Ptr& call, Period closed, bool is_comple
   send_statement(context, call, closed, std::move(writer), slot);
 }
 
-Result<> show(Context& context, const Call::Ptr& call) {
+Result<> show_statement(Context& context, const Call::Ptr& call) {
   Input query = query_of(*call);
   const Period period{query.time_ms("from").value_or(0), query.time_ms("until").value_or(kOpenEnd)};
   const Result<bool> is_csv = wants_csv(query);
@@ -159,6 +159,6 @@ Result<> show(Context& context, const Call::Ptr& call) {
 
 }  // namespace
 
-Routes statement_routes() { return {{"GET", "/v1/statement", Role::view, show}}; }
+Routes statement_routes() { return {{"GET", "/v1/statement", Role::view, show_statement}}; }
 
 }  // namespace pledger::service
