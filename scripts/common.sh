@@ -35,11 +35,12 @@ spare_memory_mib() {
   echo "$spare"
 }
 
-# parallel_jobs MIB: one job for each core, or fewer if each needs that much memory.
+# parallel_jobs MIB: one job for each core, or fewer if each needs that much memory. The jobs get
+# one of MEMORY_SHARES equal shares of it.
 parallel_jobs() {
   local cores fit
   cores=$(nproc)
-  fit=$(($(spare_memory_mib) / $1))
+  fit=$(($(spare_memory_mib) / ${MEMORY_SHARES:-1} / $1))
   echo $((fit < 1 ? 1 : fit < cores ? fit : cores))
 }
 
@@ -50,5 +51,16 @@ configure() {
 
 # compile FOLDER [TARGET...]
 compile() {
-  ninja -C "$1" -j "$(parallel_jobs 1200)" "${@:2}"
+  ninja -C "$1" -j "$(parallel_jobs 2000)" "${@:2}"
+}
+
+# folder_for [SANITIZERS]
+folder_for() {
+  echo "build${1:+-${1//,/-}}"
+}
+
+# build_tests [SANITIZERS]
+build_tests() {
+  configure "$(folder_for "$1")" -DPLEDGER_TESTS=ON -DPLEDGER_SANITIZE="$1" &&
+    compile "$(folder_for "$1")"
 }
