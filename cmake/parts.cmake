@@ -27,7 +27,7 @@ endfunction()
 # pledger_part(NAME [FOLDERS ...] [ALONE ...] [DEPS ...] [TEST_DEPS ...])
 # Makes library pledger_NAME from this folder's sources, and NAME_test from its *_test.cpp files.
 # FOLDERS names subfolders whose sources belong to the same library. ALONE names sources that must
-# be objects of their own, because some program replaces them or must not link them.
+# be objects of their own: some program replaces them or must not link them, or they define a macro.
 function(pledger_part name)
   cmake_parse_arguments(ARG "" "" "FOLDERS;ALONE;DEPS;TEST_DEPS" ${ARGN})
   set(patterns *.cpp *.h)
