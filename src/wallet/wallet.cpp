@@ -2,8 +2,8 @@
 
 #include "notes/ref.h"
 #include "wallet/desk.h"
-#include "wallet/format.h"
 #include "wallet/reader.h"
+#include "wallet/upgrade/tables.h"
 
 namespace pledger::wallet {
 namespace {
@@ -40,7 +40,7 @@ class RunningWallet final : public Wallet, Host {
         reader_({ports_.loop, contracts_, catalogue_, store_, book_, observers_}) {}
 
   Result<> open() {
-    PLEDGER_TRY(check_format(store_));
+    PLEDGER_TRY(upgrade_tables(store_));
     const auto unanswered = book_.load();
     PLEDGER_TRY(unanswered);
     std::vector<Listener*> listeners = ports_.listeners;

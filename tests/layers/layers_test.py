@@ -47,6 +47,12 @@ class Layers(unittest.TestCase):
         later = order[order.index("consortium"):]
         self.assertEqual([layer for layer in later if layer.startswith("contracts")], [])
 
+    def test_only_upgrades_read_the_rows_of_the_first_release(self) -> None:
+        readers = [str(path) for path in product_files()
+                   if re.search(r'#include ".*/version1\.h"', (SOURCE / path).read_text())]
+        self.assertNotEqual(readers, [])
+        self.assertEqual([name for name in readers if not re.search("upgrade|version1", name)], [])
+
     def test_the_validators_jobs_include_only_from_earlier_ones(self) -> None:
         order = re.findall(r"FOLDERS (.*)", (SOURCE / "validator/CMakeLists.txt").read_text())[0]
         folders = order.split()

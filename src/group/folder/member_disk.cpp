@@ -2,6 +2,7 @@
 
 #include "service/clerks/provenance.h"
 #include "service/folder/store_file.h"
+#include "wallet/upgrade/old_rows.h"
 
 namespace pledger::group {
 namespace {
@@ -24,6 +25,8 @@ class MemberDisk final : public Disk {
     if (provenance->stage == service::Provenance::Stage::put_back) {
       PLEDGER_TRY(Applied::erase(**storage));
     }
+    // Also after a copy, since its giver may run a release that left those rows as they were.
+    PLEDGER_TRY(wallet::rewrite_old_rows(**storage));
     return storage;
   }
 

@@ -1,8 +1,6 @@
 #include "service/approvals/approvals.h"
 
-#include <spdlog/spdlog.h>
-
-#include "service/approvals/version1.h"
+#include "service/approvals/upgrade.h"
 
 namespace pledger::service {
 namespace {
@@ -14,7 +12,7 @@ const Bytes kOnlyRow = {0};
 }  // namespace
 
 Result<> Approvals::load() {
-  wallet_.when_ready(lifetime_.guard([this] { move_version_1_approvals(); }));
+  PLEDGER_TRY(upgrade_approvals(loop_, wallet_, lifetime_));
   const auto threshold = wallet_.store().get_as<notes::Amount>(kThresholdTable, kOnlyRow);
   PLEDGER_TRY(threshold);
   threshold_ = *threshold;
@@ -32,13 +30,6 @@ void Approvals::set_threshold(std::optional<notes::Amount> threshold) {
 
 Result<> Approvals::remove_threshold(wallet::Storage& storage) {
   return storage.apply_and_sync({.tables = {{kThresholdTable, {{kOnlyRow, std::nullopt}}}}});
-}
-
-void Approvals::move_version_1_approvals() {
-  const Result<> moved = version1::move_approvals(wallet_);
-  if (moved) return;
-  spdlog::error("could not take over the requests that await approval: {}", moved.error().message);
-  loop_.after(std::chrono::seconds(10), lifetime_.guard([this] { move_version_1_approvals(); }));
 }
 
 wallet::Order Approvals::order_for(const wallet::Request& request, const std::string& clerk,

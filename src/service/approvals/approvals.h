@@ -46,7 +46,6 @@ class Approvals {
                           bool try_again) const;
   // Who entered a request that awaits approval.
   Result<std::string> clerk_of(const wallet::Request& request) const;
-  void move_version_1_approvals();
 
   Loop& loop_;
   wallet::Wallet& wallet_;

@@ -1,8 +1,7 @@
 // Version 1 kept requests that awaited approval, and rejected ones, in the service's own tables.
 #pragma once
 
-#include "wallet/requests/version1.h"
-#include "wallet/wallet.h"
+#include "wallet/upgrade/version1.h"
 
 namespace pledger::service::version1 {
 
@@ -17,8 +16,5 @@ struct Held {
 
 using HeldOrEntered = std::variant<Held, wallet::version1::RequestState>;
 wallet::RequestState upgraded(const HeldOrEntered& old);
-
-// Moves them into the wallet, which must be ready. It then puts the rejections on the ledger.
-Result<> move_approvals(wallet::Wallet& wallet);
 
 }  // namespace pledger::service::version1

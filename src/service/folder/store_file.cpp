@@ -4,6 +4,7 @@
 #include "service/clerks/provenance.h"
 #include "service/folder/seed_file.h"
 #include "wallet/store/database.h"
+#include "wallet/upgrade/old_rows.h"
 
 namespace pledger::service {
 namespace {
@@ -56,6 +57,8 @@ Result<std::shared_ptr<wallet::Storage>> open_storage(const fs::path& data,
     provenance->generation = expected + 1;
     PLEDGER_TRY(provenance->save(**storage));
   }
+  // Only now, since a crash during this long step must not hide that the store was put back.
+  PLEDGER_TRY(wallet::rewrite_old_rows(**storage));
   return storage;
 }
 

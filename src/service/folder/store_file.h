@@ -12,8 +12,9 @@ inline constexpr const char* kMemberFile = "group.member";
 // Whether the wallet is one of a group's three members.
 bool is_in_group(const std::filesystem::path& data);
 
-// Opens the store in `data`, or makes an empty one, and records in it any sign that it was put
-// back. Fails with `in_use` while the wallet runs, and with `in_group` for a member of a group.
+// Opens the store in `data`, or makes an empty one. It records any sign that the store was put
+// back, and rewrites the rows of release 0.1. Fails with `in_use` while the wallet runs, and with
+// `in_group` for a member of a group.
 Result<std::shared_ptr<wallet::Storage>> open_storage(const std::filesystem::path& data,
                                                       const notes::Seed& seed);
 

@@ -2,49 +2,10 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "wallet/history/history.h"
-#include "wallet/requests/version1.h"
+#include "wallet/history/row_version.h"
 
 namespace pledger::wallet {
 namespace {
-
-// History is never rewritten. A row with this label begins with its version, and one without is of
-// version 1.
-constexpr uint32_t kVersionedLabel = 1U << 15;
-constexpr uint8_t kVersion = 2;
-
-struct Version1Decision {
-  version1::Request request;
-  Outcome outcome{};
-};
-
-struct Version1Transfer {
-  MemberId from = 0;
-  Operation operation{};
-  Amount amount;
-};
-
-struct Version1Entry {
-  uint64_t sequence = 0;
-  uint64_t unix_time_ms = 0;
-  ledger::Position position = 0;
-  std::variant<Version1Decision, Version1Transfer, Opening> what;
-  std::string clerks;
-  notes::Values change{};
-  notes::Values after{};
-
-  HistoryEntry upgraded() const {
-    const Overloaded upgrade{[](const Version1Decision& old) -> Event {
-                               return Decision{old.request.upgraded(), old.outcome};
-                             },
-                             [](const Version1Transfer& old) -> Event {
-                               return Transfer{old.from, old.operation, old.amount};
-                             },
-                             [](const Opening& opening) -> Event { return opening; }};
-    const auto [clerk, approver] = version1::split_clerks(clerks);
-    return {sequence, unix_time_ms, position, std::visit(upgrade, what),
-            clerk,    change,       after,    approver};
-  }
-};
 
 uint32_t label_of(Outcome outcome) {
   if (outcome == Outcome::committed) return kCommittedLabel;
@@ -79,7 +40,7 @@ HistoryRow to_row(const HistoryEntry& entry, const notes::Registry& registry) {
   HistoryRow row{.sequence = entry.sequence,
                  .unix_time_ms = entry.unix_time_ms,
                  .labels = kVersionedLabel,
-                 .body = encode_versioned(kVersion, entry)};
+                 .body = encode_versioned(kEntryVersion, entry)};
   std::visit(Overloaded{
                  [&](const Decision& decision) {
                    const Request& request = decision.request;
@@ -101,9 +62,7 @@ HistoryRow to_row(const HistoryEntry& entry, const notes::Registry& registry) {
 Result<std::vector<HistoryEntry>> from_rows(std::span<const HistoryRow> rows) {
   std::vector<HistoryEntry> entries;
   for (const HistoryRow& row : rows) {
-    auto entry = (row.labels & kVersionedLabel) != 0
-                     ? decode_versioned<HistoryEntry>(kVersion, row.body)
-                     : decode<Version1Entry>(row.body).map(&Version1Entry::upgraded);
+    auto entry = decode_versioned<HistoryEntry>(kEntryVersion, row.body);
     PLEDGER_TRY(entry);
     entries.push_back(std::move(*entry));
   }

@@ -5,42 +5,15 @@
 
 #include "base/check.h"
 #include "notes/ref.h"
+#include "wallet/requests/book_tables.h"
 #include "wallet/requests/spellings.h"
-#include "wallet/requests/version1.h"
 
 namespace pledger::wallet {
 namespace {
 
-constexpr std::string_view kPendingTable = "pending";  // By ticket.
-constexpr std::string_view kAnswersTable = "answers";  // By operation and ref: the newest round.
 constexpr std::string_view kLeavesTable = "attempt_leaves.1";  // By ticket.
 
-// A store may hold millions of answers, so those of version 1 are never rewritten. They begin with
-// their operation, which is below 128. Later ones begin with 128 plus their version.
-constexpr uint8_t kAnswerVersion = 128 + 2;
-
-Result<RequestState> decode_answer(ByteView row) {
-  if (row.empty() || row[0] >= 128) return decode_versioned<RequestState>(kAnswerVersion, row);
-  return decode<version1::RequestState>(row).map(&version1::RequestState::upgraded);
-}
-
 }  // namespace
-
-Result<> Book::upgrade(Store& store) {
-  struct Pending {
-    Ticket ticket = 0;
-    FileId file = 0;
-    version1::RequestState state;
-  };
-  PLEDGER_TRY(spellings::remember_all(store, kAnswersTable));
-  return store.list_as<Pending>(kPendingTable).map([&](const std::vector<Pending>& rows) {
-    for (const auto& [ticket, file, state] : rows) {
-      store.erase(kPendingTable, encode(ticket));
-      store.put(kPendingTable, ordered_key(ticket),
-                encode(RequestRecord::Saved{ticket, file, state.upgraded()}));
-    }
-  });
-}
 
 Result<Book::ByTicket> Book::load() {
   auto rows = store_.list_as<RequestRecord::Saved>(kPendingTable);
@@ -88,7 +61,7 @@ Result<SharedRecord> Book::find_exactly(Operation operation, const std::string& 
   const auto row = store_.get(kAnswersTable, encode(catalogue_.refs_of(operation), ref));
   PLEDGER_TRY(row);
   if (!*row) return nullptr;
-  return decode_answer(**row).map([](RequestState&& state) {
+  return decode_versioned<RequestState>(kAnswerVersion, **row).map([](RequestState&& state) {
     return std::make_shared<RequestRecord>(RequestRecord{.saved = {.state = std::move(state)}});
   });
 }

@@ -20,8 +20,6 @@ class Book {
         on_outcome_(std::move(on_outcome)),
         on_hold_ended_(std::move(on_hold_ended)) {}
 
-  // Rewrites the pending requests of a version 1 store. Its answers are read as they are.
-  static Result<> upgrade(Store& store);
   // Returns the requests that have no outcome, in order of entry.
   Result<ByTicket> load();
 

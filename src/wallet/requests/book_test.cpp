@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "testing/virtual_loop.h"
-#include "wallet/requests/version1.h"
 #include "wallet/store/memory_storage.h"
+#include "wallet/testing/old_draws.h"
+#include "wallet/upgrade/old_rows.h"
+#include "wallet/upgrade/tables.h"
 
 namespace pledger::wallet {
 namespace {
@@ -17,7 +19,8 @@ class Spellings : public ::testing::Test {
   }
 
   testing::VirtualLoop loop;
-  Store store{loop, loop, std::make_shared<MemoryStorage>()};
+  std::shared_ptr<Storage> storage = std::make_shared<MemoryStorage>();
+  Store store{loop, loop, storage};
   Catalogue catalogue{{}};
   Book book{loop, store, catalogue, [](const SharedRecord&) {}, {}};
 };
@@ -27,8 +30,11 @@ TEST_F(Spellings, ThoseInAReleasedStoreAreFoundByAnyOther) {
     store.put("answers", encode(Operation{}, ref),
               encode(version1::RequestState{.request = {.ref = ref}}));
   }
+  store.append(old_draws(1).history.front());
+  store.put("wallet_format", {0}, {1});
   loop.run_for(2 * Store::kLinger);
-  ASSERT_TRUE(Book::upgrade(store));
+  ASSERT_TRUE(rewrite_old_rows(*storage));
+  ASSERT_TRUE(upgrade_tables(store));
 
   for (const char* ref : {"'007", "007", "=\"007\""}) EXPECT_EQ(holder_of(ref), "'007");
   EXPECT_EQ(holder_of("A\u20101-2"), "A-1\u20132");

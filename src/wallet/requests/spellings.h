@@ -9,8 +9,6 @@ namespace pledger::wallet::spellings {
 
 // Call it for each request that enters the store. It writes nothing for a plain reference.
 void remember(Store& store, Operation operation, const std::string& ref);
-// Does so for each row of a table whose keys are an operation and a reference.
-Result<> remember_all(Store& store, std::string_view table);
 
 // The other spelling that a request with this plain reference has, if there is one.
 Result<std::optional<std::string>> find(const Store& store, Operation operation,

@@ -43,10 +43,12 @@ class Database final : public Storage {
       : connection_(std::move(connection)), log_(connection_.log_file()) {}
 
   Result<> apply(const WriteBatch& batch) override {
-    const auto lock = take_turn();
-    Result<> written = write(batch);
-    if (!written) (void)connection_.script("ROLLBACK");  // Some errors have already done so.
-    return written;
+    return in_transaction([&] { return write(batch); });
+  }
+
+  Result<> reencode_history(std::span<const HistoryRow> rows) override {
+    PLEDGER_TRY(in_transaction([&] { return history_table::reencode(connection_, rows); }));
+    return sync();
   }
 
   Result<> sync() override {
@@ -141,8 +143,15 @@ class Database final : public Storage {
     return in_turn([&] { return connection_.script(text); });
   }
 
+  Result<> in_transaction(const std::function<Result<>()>& change) {
+    const auto lock = take_turn();
+    Result<> written = connection_.run("BEGIN").and_then(change).and_then(
+        [&] { return connection_.run("COMMIT"); });
+    if (!written) (void)connection_.script("ROLLBACK");  // Some errors have already done so.
+    return written;
+  }
+
   Result<> write(const WriteBatch& batch) {
-    PLEDGER_TRY(connection_.run("BEGIN"));
     for (const auto& [table, changes] : batch.tables) {
       for (const auto& [key, value] : changes) {
         PLEDGER_TRY(value ? connection_.run("INSERT OR REPLACE INTO rows VALUES(?, ?, ?)",
@@ -151,8 +160,7 @@ class Database final : public Storage {
                                             as_bytes(table), key));
       }
     }
-    PLEDGER_TRY(history_table::append(connection_, batch.history));
-    return connection_.run("COMMIT");
+    return history_table::append(connection_, batch.history);
   }
 
   Result<> copy_main_file(const std::filesystem::path& to) {

@@ -166,6 +166,14 @@ Result<> append(sql::Connection& connection, std::span<const HistoryRow> rows) {
   return summarise_full_blocks(connection, kShortRuns);
 }
 
+Result<> reencode(sql::Connection& connection, std::span<const HistoryRow> rows) {
+  for (const HistoryRow& row : rows) {
+    PLEDGER_TRY(connection.run("UPDATE history SET labels = ?, body = ? WHERE sequence = ?",
+                               row.labels, row.body, row.sequence));
+  }
+  return {};
+}
+
 Result<Span> bounds_of(sql::Connection& connection, const HistoryQuery& query) {
   const auto last = connection.number("SELECT max(sequence) FROM history");
   PLEDGER_TRY(last);

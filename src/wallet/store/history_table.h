@@ -24,8 +24,9 @@ struct Span {
   bool empty() const { return from >= until; }
 };
 
-// Within a transaction.
+// Both within a transaction.
 Result<> append(sql::Connection& connection, std::span<const HistoryRow> rows);
+Result<> reencode(sql::Connection& connection, std::span<const HistoryRow> rows);
 
 // The sequence numbers within the query's bounds.
 Result<Span> bounds_of(sql::Connection& connection, const HistoryQuery& query);

@@ -1,5 +1,6 @@
 #include "wallet/store/memory_storage.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace pledger::wallet {
@@ -37,6 +38,19 @@ Result<> MemoryStorage::sync() {
   ++syncs_;
   undo_.clear();
   synced_history_ = contents_.history.size();
+  return {};
+}
+
+// It syncs first, so that a cut of power leaves the rows as they were.
+Result<> MemoryStorage::reencode_history(std::span<const HistoryRow> rows) {
+  PLEDGER_TRY(sync());
+  const std::scoped_lock lock(mutex_);
+  for (const HistoryRow& row : rows) {
+    const auto kept =
+        std::ranges::lower_bound(contents_.history, row.sequence, {}, &HistoryRow::sequence);
+    kept->labels = row.labels;
+    kept->body = row.body;
+  }
   return {};
 }
 

@@ -11,6 +11,7 @@ class MemoryStorage final : public Storage {
  public:
   Result<> apply(const WriteBatch& batch) override;
   Result<> sync() override;
+  Result<> reencode_history(std::span<const HistoryRow> rows) override;
   Result<std::optional<Bytes>> get(std::string_view table, ByteView key) override;
   Result<std::vector<Row>> list(std::string_view table, ByteView prefix) override;
   Result<std::vector<Bytes>> keys(std::string_view table, ByteView first, size_t most) override;

@@ -76,6 +76,9 @@ class Storage {
   Result<> apply_and_sync(const WriteBatch& batch) {
     return apply(batch).and_then([this] { return sync(); });
   }
+  // For an upgrade: gives existing rows these labels and bodies, all or none, and syncs. A search
+  // by a label that a row gains here may miss it.
+  virtual Result<> reencode_history(std::span<const HistoryRow> rows) = 0;
 
   virtual Result<std::optional<Bytes>> get(std::string_view table, ByteView key) = 0;
   // The rows whose keys start with `prefix`, in byte order.

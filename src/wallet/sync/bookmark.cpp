@@ -3,8 +3,6 @@
 namespace pledger::wallet {
 namespace {
 
-constexpr uint8_t kVersion = 2;
-constexpr std::string_view kCursor = "sync.cursor";
 constexpr std::string_view kFields = "sync.fields";
 
 // About 8 s at the peak, and at most 48 MB for a restart to fetch again.
@@ -15,33 +13,14 @@ uint64_t stretch_of(const ledger::SealHeader& header) {
   return (header.end + header.number * kRowsForEachSeal) / kRowsBetweenWaypoints;
 }
 
-struct SavedInVersion1 {
-  ledger::LedgerId ledger;
-  ledger::SealHeader cursor;
-  ledger::SealHeader waypoint;
-  ledger::Frontier frontier;
-  bool has_fields = false;
-  bool has_met_other_copy = false;
-};
-
 }  // namespace
-
-// Version 1 does not say whether a restore was under way, so it is taken for one.
-Result<Bookmark::Saved> Bookmark::decode_saved(ByteView bytes) {
-  if (bytes.empty() || bytes.front() != 1) return decode_versioned<Saved>(kVersion, bytes);
-  return decode_versioned<SavedInVersion1>(1, bytes).map([](const SavedInVersion1& old) {
-    return Saved{old.ledger,     old.cursor,
-                 old.waypoint,   old.frontier,
-                 old.has_fields, old.has_met_other_copy ? DetailNeed::kForGood : DetailNeed::kOpen};
-  });
-}
 
 Result<SharedSeal> Bookmark::load(const ledger::LedgerId& ledger) {
   saved_.ledger = ledger;
-  const auto row = store_.get(kCursor, {});
+  const auto row = store_.get(Saved::kTable, {});
   PLEDGER_TRY(row);
   if (!*row) return nullptr;
-  const auto saved = decode_saved(**row);
+  const auto saved = decode_versioned<Saved>(Saved::kVersion, **row);
   PLEDGER_TRY(saved);
   if (saved->ledger != ledger) {
     return fail("wrong_ledger", "this wallet's store belongs to another ledger");
@@ -86,7 +65,7 @@ void Bookmark::set_waypoint(const SealView& seal) {
   save_fields(seal.fields);
 }
 
-void Bookmark::save() { store_.put(kCursor, {}, encode_versioned(kVersion, saved_)); }
+void Bookmark::save() { store_.put(Saved::kTable, {}, encode_versioned(Saved::kVersion, saved_)); }
 
 void Bookmark::save_fields(const ledger::Fields& fields) {
   if (!std::exchange(saved_.has_fields, true)) {

@@ -13,6 +13,18 @@ namespace pledger::wallet {
 
 class Bookmark {
  public:
+  struct Saved {
+    static constexpr uint8_t kVersion = 2;
+    static constexpr std::string_view kTable = "sync.cursor";  // It has one row, with no key.
+
+    ledger::LedgerId ledger;
+    ledger::SealHeader cursor;
+    ledger::SealHeader waypoint;
+    ledger::Frontier frontier;  // At the waypoint, like the fields.
+    bool has_fields = false;
+    ledger::SealNumber details_for_others = DetailNeed::kOpen;
+  };
+
   explicit Bookmark(Store& store) : store_(store) {}
 
   // Returns the waypoint's view: null if the store is new.
@@ -39,16 +51,6 @@ class Bookmark {
   void save();
 
  private:
-  struct Saved {
-    ledger::LedgerId ledger;
-    ledger::SealHeader cursor;
-    ledger::SealHeader waypoint;
-    ledger::Frontier frontier;  // At the waypoint, like the fields.
-    bool has_fields = false;
-    ledger::SealNumber details_for_others = DetailNeed::kOpen;
-  };
-
-  static Result<Saved> decode_saved(ByteView bytes);
   void save_fields(const ledger::Fields& fields);
 
   Store& store_;

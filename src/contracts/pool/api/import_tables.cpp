@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "service/approvals/version1.h"
-
 namespace pledger::service {
 namespace {
 
@@ -30,75 +28,7 @@ struct SavedSource {
   uint32_t rows_left_out = 0;
 };
 
-constexpr const char* kOldImportsTable = "imports.1";
-constexpr const char* kOldRowsTable = "import_rows.1";
-constexpr const char* kOldSetbacksTable = "import_setbacks.1";
-
-struct OldSum {
-  size_t count = 0;
-  notes::Amount total;
-};
-struct OldImport {
-  ImportId id;
-  std::string name;
-  std::string clerk;
-  uint64_t entered_ms = 0;
-  OldSum draws;
-  OldSum repayments;
-  Tally tally;
-};
-struct OldSetback {
-  sheets::Row row;
-  version1::HeldOrEntered state;
-};
-
 }  // namespace
-
-Result<> ImportTables::upgrade() {
-  const auto olds = store_.list_as<OldImport>(kOldImportsTable);
-  PLEDGER_TRY(olds);
-  for (const OldImport& old : *olds) {
-    const Import import{old.id,
-                        old.name,
-                        old.clerk,
-                        old.entered_ms,
-                        {{pool::Operation::draw, old.draws.count, old.draws.total},
-                         {pool::Operation::repay, old.repayments.count, old.repayments.total}},
-                        old.tally};
-    put(import);
-    const auto rows = store_.get_as<Rows>(kOldRowsTable, encode(old.id));
-    PLEDGER_TRY(rows);
-    if (*rows) {
-      put_rows(old.id, **rows);
-    } else {
-      PLEDGER_TRY(upgrade_finished(old.id));
-    }
-    const auto setbacks = store_.list(kOldSetbacksTable, encode(old.id));
-    PLEDGER_TRY(setbacks);
-    for (const auto& [key, value] : *setbacks) store_.erase(kOldSetbacksTable, key);
-    store_.erase(kOldRowsTable, encode(old.id));
-    store_.erase(kOldImportsTable, encode(old.id));
-  }
-  return {};
-}
-
-Result<> ImportTables::upgrade_finished(const ImportId& id) {
-  auto olds = store_.list_as<OldSetback>(kOldSetbacksTable, encode(id));
-  PLEDGER_TRY(olds);
-  std::ranges::sort(*olds, {}, [](const OldSetback& old) { return old.row.number; });
-  Rows rows;
-  for (const OldSetback& old : *olds) {
-    const RequestState state = version1::upgraded(old.state);
-    auto filed = setbacks(filing_name(state.request));
-    PLEDGER_TRY(filed);
-    filed->push_back({id, rows.size(), old.row.request,
-                      ending_of(old.row.request, state).value_or(Ending::rejected)});
-    set_setbacks(filing_name(state.request), *filed);
-    rows.push_back(old.row);
-  }
-  put_rows(id, rows);
-  return {};
-}
 
 void ImportTables::put(const Import& import) {
   store_.put(kImportsTable, encode(import.id), encode(import));

@@ -21,10 +21,6 @@ class ImportTables {
 
   explicit ImportTables(wallet::Store& store) : store_(store) {}
 
-  // Moves the imports of version 1 to today's tables. That version dropped the rows of a finished
-  // import, apart from those that did not commit.
-  Result<> upgrade();
-
   void put(const Import& import);
   Result<std::optional<Import>> find(const ImportId& id) const;
   Result<std::vector<Import>> all() const;
@@ -51,8 +47,6 @@ class ImportTables {
   Result<> remember(sheets::KnownLayout layout);
 
  private:
-  Result<> upgrade_finished(const ImportId& id);
-
   wallet::Store& store_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "contracts/pool/api/imports_upgrade.h"
 #include "contracts/pool/wallet/engine.h"
 
 namespace pledger::service {
@@ -27,7 +28,7 @@ Result<Import> Imports::Open::counted() const {
 }
 
 Result<> Imports::load() {
-  PLEDGER_TRY(tables_.upgrade());
+  PLEDGER_TRY(upgrade_imports(wallet_.store()));
   const auto imports = tables_.all();
   PLEDGER_TRY(imports);
   for (const Import& import : *imports) {

@@ -1,7 +1,8 @@
-#include "contracts/pool/api/import_tables.h"
+#include "contracts/pool/api/imports_upgrade.h"
 
 #include <gmock/gmock.h>
 
+#include "contracts/pool/api/import_tables.h"
 #include "service/approvals/version1.h"
 #include "testing/virtual_loop.h"
 #include "wallet/store/memory_storage.h"
@@ -35,7 +36,7 @@ TEST_F(ImportTablesTest, AReleasedImportKeepsItsRowsAndNoStoredValueGrowsWithThe
   }
   put_released_import(rows.size(), {});
   store.put("import_rows.1", encode(id), encode(rows));
-  ASSERT_TRUE(tables.upgrade());
+  ASSERT_TRUE(upgrade_imports(store));
 
   EXPECT_EQ(tables.find(id).value().value().rows(), rows.size());
   std::vector<sheets::Row> kept;
@@ -55,7 +56,7 @@ TEST_F(ImportTablesTest, AFinishedReleasedImportKeepsItsCountsAndItsRefusedRows)
   const version1::HeldOrEntered state = wallet::version1::RequestState{
       .request = {.ref = "C", .amount = {300}}, .outcome = wallet::Outcome{1}};
   store.put("import_setbacks.1", encode(id, row.number), encode(row, state));
-  ASSERT_TRUE(tables.upgrade());
+  ASSERT_TRUE(upgrade_imports(store));
 
   EXPECT_EQ(tables.find(id).value().value().tally.committed, 2);
   EXPECT_THAT(tables.slice(id, 0).value(), ElementsAre(Field(&sheets::Row::number, 4)));

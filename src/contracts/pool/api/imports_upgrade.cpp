@@ -1,0 +1,83 @@
+#include "contracts/pool/api/imports_upgrade.h"
+
+#include <algorithm>
+
+#include "contracts/pool/api/import_tables.h"
+#include "service/approvals/version1.h"
+
+namespace pledger::service {
+namespace {
+
+constexpr const char* kOldImportsTable = "imports.1";
+constexpr const char* kOldRowsTable = "import_rows.1";
+constexpr const char* kOldSetbacksTable = "import_setbacks.1";
+
+struct OldSum {
+  size_t count = 0;
+  notes::Amount total;
+};
+struct OldImport {
+  ImportId id;
+  std::string name;
+  std::string clerk;
+  uint64_t entered_ms = 0;
+  OldSum draws;
+  OldSum repayments;
+  Tally tally;
+};
+struct OldSetback {
+  sheets::Row row;
+  version1::HeldOrEntered state;
+};
+
+Result<> upgrade_finished(wallet::Store& store, const ImportId& id) {
+  ImportTables tables(store);
+  auto olds = store.list_as<OldSetback>(kOldSetbacksTable, encode(id));
+  PLEDGER_TRY(olds);
+  std::ranges::sort(*olds, {}, [](const OldSetback& old) { return old.row.number; });
+  std::vector<sheets::Row> rows;
+  for (const OldSetback& old : *olds) {
+    const RequestState state = version1::upgraded(old.state);
+    auto filed = tables.setbacks(filing_name(state.request));
+    PLEDGER_TRY(filed);
+    filed->push_back({id, rows.size(), old.row.request,
+                      ending_of(old.row.request, state).value_or(Ending::rejected)});
+    tables.set_setbacks(filing_name(state.request), *filed);
+    rows.push_back(old.row);
+  }
+  tables.put_rows(id, rows);
+  return {};
+}
+
+}  // namespace
+
+Result<> upgrade_imports(wallet::Store& store) {
+  ImportTables tables(store);
+  const auto olds = store.list_as<OldImport>(kOldImportsTable);
+  PLEDGER_TRY(olds);
+  for (const OldImport& old : *olds) {
+    const Import import{old.id,
+                        old.name,
+                        old.clerk,
+                        old.entered_ms,
+                        {{pool::Operation::draw, old.draws.count, old.draws.total},
+                         {pool::Operation::repay, old.repayments.count, old.repayments.total}},
+                        old.tally};
+    tables.put(import);
+    const auto rows = store.get_as<std::vector<sheets::Row>>(kOldRowsTable, encode(old.id));
+    PLEDGER_TRY(rows);
+    if (*rows) {
+      tables.put_rows(old.id, **rows);
+    } else {
+      PLEDGER_TRY(upgrade_finished(store, old.id));
+    }
+    const auto setbacks = store.list(kOldSetbacksTable, encode(old.id));
+    PLEDGER_TRY(setbacks);
+    for (const auto& [key, value] : *setbacks) store.erase(kOldSetbacksTable, key);
+    store.erase(kOldRowsTable, encode(old.id));
+    store.erase(kOldImportsTable, encode(old.id));
+  }
+  return {};
+}
+
+}  // namespace pledger::service

@@ -1,0 +1,78 @@
+#include "service/approvals/upgrade.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "service/approvals/version1.h"
+
+namespace pledger::service {
+namespace {
+
+using version1::Held;
+
+// The waiting ones come first, since one may have been entered again after its rejection.
+constexpr std::array kOldTables{"approvals_waiting.1", "approvals_rejected.1"};
+
+Result<> move_one(wallet::Wallet& wallet, const Held& held) {
+  const wallet::Request request = held.request.upgraded();
+  const auto known = wallet.find(request.operation, request.ref);
+  PLEDGER_TRY(known);
+  // It was entered again after its rejection, or another copy of the wallet has answered it.
+  if (*known && (*known)->request.ref == request.ref && (*known)->request.round >= request.round)
+    return {};
+  wallet::Order order = wallet::order_of(request, held.clerk);
+  order.try_again = held.try_again;
+  order.needs_approval = true;
+  order.entered_ms = held.entered_ms;
+  PLEDGER_TRY(wallet.enter(std::move(order), {}));
+  if (held.rejected_by.empty()) return {};
+  return wallet.decline({&request, 1}, *version1::upgraded(held).outcome, held.rejected_by);
+}
+
+Result<> move_all(wallet::Wallet& wallet) {
+  for (const char* table : kOldTables) {
+    auto rows = wallet.store().list_as<Held>(table);
+    PLEDGER_TRY(rows);
+    std::ranges::sort(*rows, {}, &Held::sequence);
+    for (const Held& held : *rows) {
+      PLEDGER_TRY(move_one(wallet, held));
+      wallet.store().erase(table, encode(held.request.operation, held.request.ref));
+    }
+  }
+  return {};
+}
+
+void move_or_try_later(Loop& loop, wallet::Wallet& wallet, const Lifetime& lifetime) {
+  const Result<> moved = move_all(wallet);
+  if (moved) return;
+  spdlog::error("could not take over the requests that await approval: {}", moved.error().message);
+  loop.after(std::chrono::seconds(10),
+             lifetime.guard([&] { move_or_try_later(loop, wallet, lifetime); }));
+}
+
+}  // namespace
+
+wallet::RequestState version1::upgraded(const HeldOrEntered& old) {
+  const auto* held = std::get_if<Held>(&old);
+  if (held == nullptr) return std::get<wallet::version1::RequestState>(old).upgraded();
+  wallet::RequestState state{held->request.upgraded(), held->clerk, held->entered_ms};
+  state.is_held = held->rejected_by.empty();
+  state.declined_by = held->rejected_by;
+  using enum wallet::Outcome;
+  if (!state.is_held) state.outcome = held->rejected_by == held->clerk ? withdrawn : rejected;
+  return state;
+}
+
+Result<> upgrade_approvals(Loop& loop, wallet::Wallet& wallet, const Lifetime& lifetime) {
+  for (const char* table : kOldTables) {
+    const auto rows = wallet.store().list(table);
+    PLEDGER_TRY(rows);
+    if (rows->empty()) continue;
+    wallet.when_ready(lifetime.guard([&] { move_or_try_later(loop, wallet, lifetime); }));
+    break;
+  }
+  return {};
+}
+
+}  // namespace pledger::service

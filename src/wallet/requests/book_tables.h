@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace pledger::wallet {
+
+inline constexpr std::string_view kPendingTable = "pending";  // By ticket.
+inline constexpr std::string_view kAnswersTable =
+    "answers";  // By operation and ref: the newest round.
+
+// An answer's first byte is 128 plus its version. Release 0.1's began with their operation, which
+// is smaller.
+inline constexpr uint8_t kAnswerVersionBase = 128;
+inline constexpr uint8_t kAnswerVersion = kAnswerVersionBase + 2;
+
+}  // namespace pledger::wallet

@@ -1,0 +1,100 @@
+#include "wallet/upgrade/tables.h"
+
+#include "wallet/requests/book_tables.h"
+#include "wallet/requests/record.h"
+#include "wallet/requests/spellings.h"
+#include "wallet/sync/bookmark.h"
+#include "wallet/upgrade/version1.h"
+
+namespace pledger::wallet {
+namespace {
+
+constexpr std::string_view kFormatTable = "wallet_format";
+constexpr uint8_t kTablesVersion = 2;
+
+Result<> remember_spellings_of_answers(Store& store) {
+  constexpr size_t kKeysAtOnce = 10'000;
+  struct Key {
+    Operation operation{};
+    std::string ref;
+  };
+  for (Bytes first;;) {
+    const auto keys = store.saved_keys(kAnswersTable, first, kKeysAtOnce);
+    PLEDGER_TRY(keys);
+    if (keys->empty()) return {};
+    for (const Bytes& bytes : *keys) {
+      const auto key = decode<Key>(bytes);
+      PLEDGER_TRY(key);
+      spellings::remember(store, key->operation, key->ref);
+    }
+    first = keys->back();
+    first.push_back(0);
+  }
+}
+
+Result<> upgrade_pending(Store& store) {
+  struct Pending {
+    Ticket ticket = 0;
+    FileId file = 0;
+    version1::RequestState state;
+  };
+  return store.list_as<Pending>(kPendingTable).map([&](const std::vector<Pending>& rows) {
+    for (const auto& [ticket, file, state] : rows) {
+      store.erase(kPendingTable, encode(ticket));
+      store.put(kPendingTable, ordered_key(ticket),
+                encode(RequestRecord::Saved{ticket, file, state.upgraded()}));
+    }
+  });
+}
+
+// Version 1 saved its attempts. None can commit after the ledger's switch of formats, and one that
+// committed before is read from the feed, so its requests only have to stay pending.
+Result<> drop_attempts(Store& store) {
+  constexpr std::string_view kAttemptsTable = "attempts";
+  return store.list(kAttemptsTable).map([&](const std::vector<Row>& attempts) {
+    for (const Row& row : attempts) store.erase(kAttemptsTable, row.key);
+  });
+}
+
+// Version 1 does not say whether a restore was under way, so it is taken for one.
+Result<> upgrade_cursor(Store& store) {
+  struct SavedInVersion1 {
+    ledger::LedgerId ledger;
+    ledger::SealHeader cursor;
+    ledger::SealHeader waypoint;
+    ledger::Frontier frontier;
+    bool has_fields = false;
+    bool has_met_other_copy = false;
+  };
+  using Saved = Bookmark::Saved;
+  const auto row = store.get(Saved::kTable, {});
+  PLEDGER_TRY(row);
+  if (!*row || !has_prefix(**row, encode(uint8_t{1}))) return {};
+  return decode_versioned<SavedInVersion1>(1, **row).map([&](const SavedInVersion1& old) {
+    const Saved saved{
+        old.ledger,     old.cursor,
+        old.waypoint,   old.frontier,
+        old.has_fields, old.has_met_other_copy ? DetailNeed::kForGood : DetailNeed::kOpen};
+    store.put(Saved::kTable, {}, encode_versioned(Saved::kVersion, saved));
+  });
+}
+
+}  // namespace
+
+Result<> upgrade_tables(Store& store) {
+  const Bytes key = encode(uint8_t{0});
+  const auto version = store.get(kFormatTable, key);
+  PLEDGER_TRY(version);
+  if (*version == encode(uint8_t{1})) {
+    PLEDGER_TRY(remember_spellings_of_answers(store));
+    PLEDGER_TRY(upgrade_pending(store));
+    PLEDGER_TRY(drop_attempts(store));
+  } else if (*version) {
+    PLEDGER_TRY(decode_versioned<std::monostate>(kTablesVersion, **version));
+  }
+  if (*version != encode(kTablesVersion)) store.put(kFormatTable, key, encode(kTablesVersion));
+  // Whatever the version, since release 0.2 upgraded the cursor only when it next moved.
+  return upgrade_cursor(store);
+}
+
+}  // namespace pledger::wallet
