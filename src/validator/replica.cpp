@@ -26,7 +26,7 @@ Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServe
       awaited_since_(context.now()),
       endings_(std::move(endings)),
       tick_due_(context.now()),
-      pace_(context),
+      cadence_(context),
       checks_(context),
       cosigning_(context, checks_),
       exchange_(context, bodies_, checks_, std::bind_front(&Replica::body_held, this)),
@@ -37,9 +37,9 @@ Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServe
                 {head(), [this] { return replay_.overloaded() || ordering_.halt().has_value(); },
                  std::bind_front(&Replay::absorb, &replay_)},
                 history_of(storage), known_leader()),
-      ordering_(context, pace_, bodies_, exchange_, replay_, storage.log,
+      ordering_(context, cadence_, bodies_, exchange_, replay_, storage.log,
                 std::move(storage.log_contents), ordering_events()),
-      proposer_(context, pace_, bodies_, exchange_, ordering_),
+      proposer_(context, cadence_, bodies_, exchange_, ordering_),
       sealing_(context, ordering_, replay_,
                {.format = std::bind_front(&FormatSwitch::due, &format_switch_),
                 .segment = std::bind_front(&OldSeals::due_record, &old_seals_),
@@ -49,7 +49,7 @@ Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServe
       clock_check_(context),
       signer_choice_(context),
       signing_(context, checks_, signer_choice_, known_leader()),
-      spreading_(context, pace_, signing_, exchange_, bodies_, ordering_, proposer_,
+      spreading_(context, cadence_, signing_, exchange_, bodies_, ordering_, proposer_,
                  std::bind_front(&Intake::settle, &intake_)),
       held_results_(head(), cross_check_,
                     {.sealed =
@@ -70,7 +70,7 @@ Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServe
                 {.confirm = std::bind_front(&Replica::confirm, this, protocol::Confirm{}),
                  .passed = std::bind_front(&Intake::submit, &intake_)}),
       upkeep_(context, storage.ledger, ordering_, std::bind_front(&Replica::fault, this)),
-      old_seals_(context, pace_, storage.ledger, ordering_, head(), shard_server,
+      old_seals_(context, cadence_, storage.ledger, ordering_, head(), shard_server,
                  {.is_ready = std::bind_front(&Replica::is_current, this),
                   .record_due = std::bind_front(&Sealing::record_is_due, &sealing_),
                   .seal_damaged = std::bind_front(&SealRepair::report, &repair_)}),
@@ -334,7 +334,7 @@ void Replica::tick() {
   catch_up_.tick();
   update_state();
   withdraw_if_history_is_late();
-  pace_.tick(head().end);
+  cadence_.tick(head().end);
   clock_check_.tick(ordering_.core().majority_time_ms(now));
   signer_choice_.tick();
   intake_.tick();

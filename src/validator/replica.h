@@ -86,7 +86,7 @@ class Replica {
   FeedServer::State feed_state_ = FeedServer::State::closed;
   Instant tick_due_;
 
-  Pace pace_;
+  Cadence cadence_;
   BodyStore bodies_;
   ProofChecks checks_;
   Cosigning cosigning_;

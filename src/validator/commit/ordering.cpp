@@ -27,11 +27,11 @@ order::Saved load_bodies(LogContents contents, BodyStore& bodies, Instant now) {
 
 }  // namespace
 
-Ordering::Ordering(Context& context, const Pace& pace, BodyStore& bodies, BodyExchange& exchange,
-                   Replay& replay, std::shared_ptr<store::OrderLog> log, LogContents contents,
-                   Events events)
+Ordering::Ordering(Context& context, const Cadence& cadence, BodyStore& bodies,
+                   BodyExchange& exchange, Replay& replay, std::shared_ptr<store::OrderLog> log,
+                   LogContents contents, Events events)
     : context_(context),
-      pace_(pace),
+      cadence_(cadence),
       bodies_(bodies),
       replay_(replay),
       events_(std::move(events)),
@@ -84,7 +84,7 @@ bool Ordering::admits(ByteView bytes) const {
 void Ordering::drain() {
   const Instant now = context_.now();
   events_.before_output(now);
-  core_.set_pace(pace_.broadcast_gap_per_voter());
+  core_.set_pace(cadence_.broadcast_gap_per_voter());
   core_.set_unix_time(context_.threads.loop.unix_time_ms());
   order::Output output = core_.drain(now);
   wake_alarm_.ring_by(output.wake_at);

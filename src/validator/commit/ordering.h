@@ -2,8 +2,8 @@
 
 #include "order/core.h"
 #include "store/log_writer.h"
+#include "validator/batches/cadence.h"
 #include "validator/batches/missing_bodies.h"
-#include "validator/batches/pace.h"
 #include "validator/commit/logged_bodies.h"
 #include "validator/commit/replay.h"
 #include "validator/timing.h"
@@ -22,7 +22,7 @@ class Ordering {
     Callback<order::Index> seals_wanted;
   };
 
-  Ordering(Context& context, const Pace& pace, BodyStore& bodies, BodyExchange& exchange,
+  Ordering(Context& context, const Cadence& cadence, BodyStore& bodies, BodyExchange& exchange,
            Replay& replay, std::shared_ptr<store::OrderLog> log, LogContents contents,
            Events events);
 
@@ -53,7 +53,7 @@ class Ordering {
   void notice_leader();
 
   Context& context_;
-  const Pace& pace_;
+  const Cadence& cadence_;
   BodyStore& bodies_;
   Replay& replay_;
   Events events_;

@@ -7,10 +7,10 @@ constexpr Duration kRetryDelay = 10ms;
 
 }  // namespace
 
-Proposer::Proposer(Context& context, Pace& pace, const BodyStore& bodies, BodyExchange& exchange,
-                   Ordering& ordering)
+Proposer::Proposer(Context& context, Cadence& cadence, const BodyStore& bodies,
+                   BodyExchange& exchange, Ordering& ordering)
     : context_(context),
-      pace_(pace),
+      cadence_(cadence),
       bodies_(bodies),
       exchange_(exchange),
       ordering_(ordering),
@@ -41,7 +41,7 @@ void Proposer::leader_changed() {
 void Proposer::committed(order::Index index) {
   for (; !uncommitted_.empty() && uncommitted_.front().first <= index; uncommitted_.pop_front()) {
     const Duration latency = context_.now() - uncommitted_.front().second;
-    pace_.entry_committed_after(latency);
+    cadence_.entry_committed_after(latency);
     context_.metrics.observe(Stage::commit, latency);
   }
 }

@@ -3,7 +3,7 @@
 #include <deque>
 #include <set>
 
-#include "validator/batches/pace.h"
+#include "validator/batches/cadence.h"
 #include "validator/commit/ordering.h"
 
 namespace pledger::validator {
@@ -11,7 +11,7 @@ namespace pledger::validator {
 // On the leader, puts the id of every body that it holds into the log, many to an entry.
 class Proposer {
  public:
-  Proposer(Context& context, Pace& pace, const BodyStore& bodies, BodyExchange& exchange,
+  Proposer(Context& context, Cadence& cadence, const BodyStore& bodies, BodyExchange& exchange,
            Ordering& ordering);
 
   void offer(const BodyId& id);
@@ -26,7 +26,7 @@ class Proposer {
   Instant due() const;
 
   Context& context_;
-  Pace& pace_;
+  Cadence& cadence_;
   const BodyStore& bodies_;
   BodyExchange& exchange_;
   Ordering& ordering_;

@@ -2,7 +2,7 @@
 
 namespace pledger::validator {
 
-OldSeals::OldSeals(Context& context, const Pace& pace,
+OldSeals::OldSeals(Context& context, const Cadence& cadence,
                    const std::shared_ptr<store::StoredLedger>& stored, const Ordering& ordering,
                    const Head& head, ShardServer& server, Events events)
     : context_(context),
@@ -12,7 +12,7 @@ OldSeals::OldSeals(Context& context, const Pace& pace,
       head_(head),
       events_(std::move(events)),
       fetch_(context, server, [this] { return ordering_.core().leader(); }),
-      keeper_(context, pace, stored, head.coded, fetch_, {[this] { report(); }, on_damage()}),
+      keeper_(context, cadence, stored, head.coded, fetch_, {[this] { report(); }, on_damage()}),
       reader_(context, archive_, keeper_, fetch_, on_damage()),
       rounds_(
           context, ordering, head, archive_,

@@ -16,11 +16,11 @@ constexpr Duration kLongestStep = 25ms;
 
 }  // namespace
 
-ShardKeeper::ShardKeeper(Context& context, const Pace& pace,
+ShardKeeper::ShardKeeper(Context& context, const Cadence& cadence,
                          std::shared_ptr<store::StoredLedger> stored,
                          const ledger::CodedHistory& recorded, ShardFetch& fetch, Events events)
     : context_(context),
-      pace_(pace),
+      cadence_(cadence),
       stored_(std::move(stored)),
       recorded_(recorded),
       fetch_(fetch),
@@ -97,7 +97,7 @@ void ShardKeeper::run(Job job, Done done) {
 // Coding gives way to a flood of records, since whole seals are as safe. A rebuild does not.
 Duration ShardKeeper::rest_after(Duration step) const {
   const double share =
-      context_.setup.policy.history.share_of_core * (coding_ ? pace_.spare_share() : 1);
+      context_.setup.policy.history.share_of_core * (coding_ ? cadence_.spare_share() : 1);
   return std::chrono::duration_cast<Duration>(std::min(step, kLongestStep) * (1 / share - 1));
 }
 

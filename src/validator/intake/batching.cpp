@@ -10,9 +10,9 @@ constexpr int kBurstOfBatches = 8;
 
 }  // namespace
 
-Batching::Batching(Context& context, const Pace& pace, Events events)
+Batching::Batching(Context& context, const Cadence& cadence, Events events)
     : context_(context),
-      pace_(pace),
+      cadence_(cadence),
       events_(std::move(events)),
       fresh_alarm_(context.threads.loop, [this] { pass_on(); }),
       cut_alarm_(context.threads.loop, [this] { pass_on(); }) {}
@@ -43,14 +43,14 @@ bool Batching::has_room_for(const Submission& submission) const {
 }
 
 Instant Batching::cut_due() const {
-  return paid_until_ - (kBurstOfBatches - 1) * pace_.batch_gap();
+  return paid_until_ - (kBurstOfBatches - 1) * cadence_.batch_gap();
 }
 
 // A batch that filled early leaves no debt, or a flood would hold up the records that follow it.
 void Batching::cut(Records last) {
   PLEDGER_CHECK(!keys_.empty() && keys_.size() <= kMaxBatchRecords && bytes_ <= kMaxBatchBytes);
   const Instant now = context_.now();
-  const Duration gap = pace_.batch_gap();
+  const Duration gap = cadence_.batch_gap();
   paid_until_ = std::clamp(paid_until_ + gap, now + gap, now + kBurstOfBatches * gap);
   for (const Instant joined_at : std::exchange(joined_at_, {})) {
     context_.metrics.observe(Stage::queue, now - joined_at);

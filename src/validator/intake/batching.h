@@ -2,12 +2,12 @@
 
 #include <deque>
 
-#include "validator/batches/pace.h"
+#include "validator/batches/cadence.h"
 #include "validator/intake/submission.h"
 
 namespace pledger::validator {
 
-// Divides the records that were taken into batches, which end at the pace. Records are passed on
+// Divides the records that were taken into batches, which end at the cadence. Records are passed on
 // as they come, so that their proofs are checked while their batch is still open.
 class Batching {
  public:
@@ -17,7 +17,7 @@ class Batching {
     Callback<Records, std::vector<SubmissionKey>> cut;
   };
 
-  Batching(Context& context, const Pace& pace, Events events);
+  Batching(Context& context, const Cadence& cadence, Events events);
 
   void add(Submission submission);
 
@@ -28,7 +28,7 @@ class Batching {
   void cut(Records last);
 
   Context& context_;
-  const Pace& pace_;
+  const Cadence& cadence_;
   Events events_;
   std::deque<Submission> fresh_;
   // Of the open batch.

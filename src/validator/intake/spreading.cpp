@@ -11,18 +11,18 @@ constexpr Duration kPatience = 10s;
 
 }  // namespace
 
-Spreading::Spreading(Context& context, Pace& pace, Signing& signing, BodyExchange& exchange,
+Spreading::Spreading(Context& context, Cadence& cadence, Signing& signing, BodyExchange& exchange,
                      const BodyStore& bodies, const Ordering& ordering, Proposer& proposer,
                      Settle settle)
     : context_(context),
-      pace_(pace),
+      cadence_(cadence),
       signing_(signing),
       exchange_(exchange),
       bodies_(bodies),
       ordering_(ordering),
       proposer_(proposer),
       settle_(std::move(settle)),
-      batching_(context, pace,
+      batching_(context, cadence,
                 {.grew = std::bind_front(&Signing::add, &signing),
                  .cut = std::bind_front(&Spreading::sign, this)}) {}
 
@@ -63,7 +63,7 @@ void Spreading::judged(const Judged& judged) {
   if (!found) return;
   const Spread& spread = found.mapped();
   context_.metrics.observe(Stage::order, context_.now() - spread.sent_at);
-  pace_.batch_settled_after(context_.now() - spread.cut_at);
+  cadence_.batch_settled_after(context_.now() - spread.cut_at);
   const bool all_judged = judged.receipts.size() == spread.keys.size();
   for (size_t place = 0; place < spread.keys.size(); ++place) {
     settle_(spread.keys[place],

@@ -12,7 +12,7 @@ class Spreading {
  public:
   using Settle = Callback<SubmissionKey, Outcome>;
 
-  Spreading(Context& context, Pace& pace, Signing& signing, BodyExchange& exchange,
+  Spreading(Context& context, Cadence& cadence, Signing& signing, BodyExchange& exchange,
             const BodyStore& bodies, const Ordering& ordering, Proposer& proposer, Settle settle);
 
   void add(Submission submission) { batching_.add(std::move(submission)); }
@@ -38,7 +38,7 @@ class Spreading {
   void give_up_those_before(Instant time);
 
   Context& context_;
-  Pace& pace_;
+  Cadence& cadence_;
   Signing& signing_;
   BodyExchange& exchange_;
   const BodyStore& bodies_;

@@ -1,4 +1,4 @@
-#include "validator/batches/pace.h"
+#include "validator/batches/cadence.h"
 
 #include "validator/batches/proof_checks.h"
 
@@ -39,7 +39,7 @@ Duration Queueing::get() const {
   return typical_.get() - std::min({least_, least_before_, typical_.get()});
 }
 
-void Pace::tick(ledger::Position ledger_end) {
+void Cadence::tick(ledger::Position ledger_end) {
   const Instant now = context_.now();
   batches_.tick(now);
   entries_.tick(now);
@@ -52,28 +52,28 @@ void Pace::tick(ledger::Position ledger_end) {
   cores_for_records_ += (std::min(cores, most) - cores_for_records_) / 8;
 }
 
-Duration Pace::batch_gap() const {
+Duration Cadence::batch_gap() const {
   const Duration affordable = gap_for(kCostOfBody * context_.size(), cores_for_overhead());
   return std::max(std::min(affordable, kLongestBatchGap),
                   std::min(batches_.get() / 2, kLongestGapForQueueing));
 }
 
-Duration Pace::broadcast_gap_per_voter() const {
+Duration Cadence::broadcast_gap_per_voter() const {
   const Duration affordable = gap_for(kCostOfEntry, kShareForEntries * cores_for_overhead());
   const Duration gap = std::min(std::max(affordable, entries_.get() / 2), kLongestBroadcastGap);
   return std::max(gap / context_.size(), context_.setup.policy.order.pace_per_voter);
 }
 
-double Pace::spare_share() const {
+double Cadence::spare_share() const {
   return cores_for_overhead() / context_.setup.policy.cores_for_overhead;
 }
 
-double Pace::cores_for_overhead() const {
+double Cadence::cores_for_overhead() const {
   const Policy& policy = context_.setup.policy;
   return std::max(policy.cores_for_overhead - cores_for_records_, policy.least_cores_for_overhead);
 }
 
-Duration Pace::cost_of_record() const {
+Duration Cadence::cost_of_record() const {
   const BodyRules& rules = context_.rules;
   const ValidatorId verifiers =
       rules.everyone_verifies() ? context_.size() : rules.signers_needed();

@@ -23,9 +23,9 @@ class Queueing {
 // Says how far apart this validator's batches, and a leader's broadcasts, should be. Every
 // validator pays for each of them whatever its size, so they get the CPU time that the ledger's
 // records leave over. They also move apart while they meet queues on their way.
-class Pace {
+class Cadence {
  public:
-  explicit Pace(const Context& context) : context_(context) {}
+  explicit Cadence(const Context& context) : context_(context) {}
 
   void tick(ledger::Position ledger_end);
   void batch_settled_after(Duration latency) { batches_.add(latency); }

@@ -26,21 +26,21 @@ void set_delay(Story& story, Duration delay) {
   story.cluster.set_network([delay](ValidatorId, ValidatorId, ByteView) { return delay; });
 }
 
-TEST(Pace, DistanceAloneHoldsUpNoRecord) {
+TEST(Cadence, DistanceAloneHoldsUpNoRecord) {
   Story story(3);
   set_delay(story, 30ms);
   story.loop.run_for(4s);
   EXPECT_EQ(batches_of_a_stream(story), 200);
 }
 
-TEST(Pace, BatchesGrowWhenCommitsBecomeSlow) {
+TEST(Cadence, BatchesGrowWhenCommitsBecomeSlow) {
   Story story(3);
   EXPECT_EQ(batches_of_a_stream(story), 200);
   set_delay(story, 30ms);
   EXPECT_LT(batches_of_a_stream(story), 70);
 }
 
-TEST(Pace, BatchesGrowWhileTheLedgersRecordsNeedTheCores) {
+TEST(Cadence, BatchesGrowWhileTheLedgersRecordsNeedTheCores) {
   Policy policy = tiny_policy();
   policy.cores_for_overhead = 0.5;
   policy.least_cores_for_overhead = 0.01;
@@ -54,7 +54,7 @@ TEST(Pace, BatchesGrowWhileTheLedgersRecordsNeedTheCores) {
   EXPECT_EQ(batches_of_a_stream(story), 200);
 }
 
-TEST(Pace, UnderSteadyLoadOnlyHeartbeatsGoWithoutAnEntry) {
+TEST(Cadence, UnderSteadyLoadOnlyHeartbeatsGoWithoutAnEntry) {
   Policy policy = tiny_policy();
   policy.order.pace_per_voter = 3ms;
   Story story(3, 2, policy);
