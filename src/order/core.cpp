@@ -208,6 +208,14 @@ Instant Core::next_broadcast() const {
 
 void Core::set_pace(Duration per_voter) { parts_->local.pace_per_voter = per_voter; }
 
+// One stall is soon over and says little, so each sample is capped and weighs little.
+void Core::timer_was_late(Duration lag) {
+  constexpr Duration kLongestCounted = std::chrono::milliseconds(30);
+  constexpr int kSamplesInAverage = 64;
+  Duration& usual = parts_->local.usual_lag;
+  usual += (std::min(lag, kLongestCounted) - usual) / kSamplesInAverage;
+}
+
 void Core::set_unix_time(uint64_t unix_time_ms) { parts_->local.unix_time_ms = unix_time_ms; }
 
 ReadId Core::read() { return ++parts_->local.last_read; }

@@ -77,6 +77,8 @@ class Core {
   Instant next_broadcast() const;
   // Replaces `Config::pace_per_voter`, from the next broadcast on.
   void set_pace(Duration per_voter);
+  // How late one of the host's regular timers ran. A leader that often waits for a CPU hands over.
+  void timer_was_late(Duration lag);
   // This node's calendar. The core only passes it on, and times nothing by it.
   void set_unix_time(uint64_t unix_time_ms);
   // Starts a linearizable read. The core keeps asking, across leaders, until `Output::read`

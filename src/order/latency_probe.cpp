@@ -13,7 +13,7 @@ void LatencyProbe::on_pong(const Sender& from, const Pong& pong, Instant now) {
   if (result_ || pong.trial != trial_ || from.standing != Standing::trusted) return;
   answered_.insert(from.id);
   if (!local_.quorum().margin([&](NodeId id) { return answered_.contains(id); })) return;
-  result_ = std::max(now - started_, local_.log.sync_time(now));
+  result_ = std::max(now - started_, local_.log.sync_time(now)) + local_.cost_of_lag();
 }
 
 }  // namespace pledger::order

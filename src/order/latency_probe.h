@@ -1,5 +1,6 @@
 // Measures how quickly this node could commit if it led: the slower of a round trip to a trusted
-// majority and a sync of its own disk.
+// majority and a sync of its own disk, plus its usual waits for a CPU. One round trip would miss
+// those, since it begins while the node is running.
 #pragma once
 
 #include <set>

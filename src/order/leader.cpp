@@ -183,12 +183,15 @@ void Leader::check_contact(Instant now) {
       local_.quorum().margin([&](NodeId id) { return is_trusted_and_heard(id, now); }));
 }
 
-// Whether its disk, or a quorum's answer to its broadcasts, takes longer than a heartbeat. A voter
-// that was just heard from is not asked to answer one, so the heartbeat before the last is judged.
+// Whether its disk, or a quorum's answer to its broadcasts, takes longer than a heartbeat, or its
+// waits for a CPU take half of one. A voter that was just heard from is not asked to answer a
+// heartbeat, so the one before the last is judged.
 bool Leader::is_slow(Instant now) {
   const uint64_t answered = highest_supported(
       [](const Progress& voter) { return Support{*voter.standing, 0, voter.acked_serial}; });
-  return answered < answer_due_for_ || local_.log.sync_time(now) > local_.config.heartbeat;
+  const Duration heartbeat = local_.config.heartbeat;
+  return answered < answer_due_for_ || local_.log.sync_time(now) > heartbeat ||
+         local_.cost_of_lag() > heartbeat / 2;
 }
 
 std::optional<NodeId> Leader::successor(Instant now) const {

@@ -28,6 +28,10 @@ struct Local {
     if (may_fail) promised_old_disks.reset();
   }
 
+  // What waiting for a CPU would add to the slower commits if this node led. A commit waits for the
+  // leader four times, and stalls come in spells of about four times their average wait.
+  Duration cost_of_lag() const { return 16 * usual_lag; }
+
   void save(Term term, std::optional<Vote> vote) {
     log.set_hard_state({term, vote, log.hard_state().blank});
   }
@@ -49,6 +53,7 @@ struct Local {
   Recovery recovery;
   Index commit;
   Duration pace_per_voter;
+  Duration usual_lag{};  // How long an event waits for this node's thread, on average.
   ReadId last_read = 0;
   ConfirmedRead confirmed_read;
   std::optional<Instant> quorum_contact_at;

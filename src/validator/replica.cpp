@@ -283,6 +283,7 @@ void Replica::progressed(Result<Progress> progress) {
   agreement_.progressed(*progress);
   catch_up_.progressed(*progress);
   if (!progress->seals.empty()) intake_.seal_reached();
+  proposer_.progressed(*progress);
   cross_check_.progressed(*progress);
   held_results_.hold(std::move(*progress));
   release_cross_checked();
@@ -328,7 +329,9 @@ void Replica::fault(const Error& error) {
 
 void Replica::tick() {
   const Instant now = context_.now();
-  context_.metrics.observe(Stage::loop_lag, now - std::exchange(tick_due_, now + kTickGap));
+  const Duration lag = now - std::exchange(tick_due_, now + kTickGap);
+  context_.metrics.observe(Stage::loop_lag, lag);
+  ordering_.tell().timer_was_late(lag);
   context_.metrics.body_bytes.Set(bodies_.bytes());
   ticker_.ring_by(tick_due_);
   catch_up_.tick();

@@ -41,6 +41,8 @@ struct Policy {
   // ledger's records take their own cost out of the first, down to the second.
   double cores_for_overhead = 2;
   double least_cores_for_overhead = 0.25;
+  // For a leader's messages. One thread sends them all, and every commit waits in its queue.
+  double cores_for_leading = 0.5;
   Duration longest_backlog = std::chrono::milliseconds(60);  // Of proofs. Then it answers `busy`.
 };
 

@@ -5,12 +5,15 @@
 namespace pledger::validator {
 namespace {
 
-// Measured CPU time on a follower, its network included. An entry takes two messages, a sync and
-// the waking of three threads.
-constexpr Duration kCostOfBody = 130us;
-constexpr Duration kCostOfEntry = 250us;
+// These costs are CPU time as measured on virtual machines, with their network's share.
+// For each body, a validator receives one message and, on average, sends one.
+constexpr Duration kCostOfBody = 300us;
 constexpr Duration kCostOfCarryingRecord = 35us;
+// On a follower, an entry takes two messages, a sync and the waking of three threads.
+constexpr Duration kCostOfEntry = 600us;
 constexpr double kShareForEntries = 0.125;
+// On the leader, for each follower: the entry, its acknowledgement and any notice of its commit.
+constexpr Duration kCostOfFollower = 90us;
 
 constexpr Duration kLongestGapForQueueing = 200ms;
 // For a validator with a fraction of a core. Any longer, and wallets take the wait for overload.
@@ -59,9 +62,12 @@ Duration Cadence::batch_gap() const {
 }
 
 Duration Cadence::broadcast_gap_per_voter() const {
-  const Duration affordable = gap_for(kCostOfEntry, kShareForEntries * cores_for_overhead());
-  const Duration gap = std::min(std::max(affordable, entries_.get() / 2), kLongestBroadcastGap);
-  return std::max(gap / context_.size(), context_.setup.policy.order.pace_per_voter);
+  const Policy& policy = context_.setup.policy;
+  const Duration for_followers = gap_for(kCostOfEntry, kShareForEntries * cores_for_overhead());
+  const Duration for_leader = gap_for(kCostOfFollower * context_.size(), policy.cores_for_leading);
+  const Duration gap =
+      std::min(std::max({for_followers, for_leader, entries_.get() / 2}), kLongestBroadcastGap);
+  return std::max(gap / context_.size(), policy.order.pace_per_voter);
 }
 
 double Cadence::spare_share() const {

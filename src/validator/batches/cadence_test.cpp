@@ -74,5 +74,31 @@ TEST(Cadence, UnderSteadyLoadOnlyHeartbeatsGoWithoutAnEntry) {
   EXPECT_LE(messages, story.status(leader).order.last - before + 1s / policy.order.heartbeat);
 }
 
+// Stops each of these validators for 30 ms in every 110, as a busy host does.
+void starve(Story& story, const std::vector<ValidatorId>& starved) {
+  for (int spell = 0; spell < 100; ++spell) {
+    for (const ValidatorId id : starved) story.cluster.pause(id);
+    story.loop.run_for(30ms);
+    for (const ValidatorId id : starved) story.cluster.resume(id);
+    story.loop.run_for(60ms + 10ms * (spell % 5));
+  }
+}
+
+TEST(Leading, ALeaderThatOftenWaitsForACpuHandsOver) {
+  Story story(5);
+  const ValidatorId starved = story.leader();
+  const order::Term term = story.status(starved).order.term;
+  starve(story, {starved});
+  EXPECT_NE(story.leader(), starved);
+  EXPECT_EQ(story.status(story.leader()).order.term, term + 1);
+}
+
+TEST(Leading, NobodyHandsOverWhenAllWaitForACpu) {
+  Story story(5);
+  const order::Term term = story.status(story.leader()).order.term;
+  starve(story, story.cluster.all());
+  EXPECT_EQ(story.status(story.leader()).order.term, term);
+}
+
 }  // namespace
 }  // namespace pledger::validator::testing

@@ -10,7 +10,7 @@ namespace pledger::validator {
 // Finds how far a second validator's replay has given the same results as this one's. Nothing
 // beyond that is told to a client, so one validator that goes wrong gives no wrong answer.
 //
-// The leader sends its mark unasked to whoever will need it, just behind the commit notice. Others
+// The leader sends its mark unasked to whoever will need it, with the commit notice. Others
 // are asked only when that is late or differs, and by the leader itself.
 class CrossCheck {
  public:

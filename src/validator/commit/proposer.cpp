@@ -46,6 +46,16 @@ void Proposer::committed(order::Index index) {
   }
 }
 
+// An origin cannot answer without the leader's mark of the entry, which is made only now. Telling
+// it of the commit any sooner would cost the leader a second packet.
+void Proposer::progressed(const Progress& progress) {
+  if (!ordering_.leads()) return;
+  order::Core& core = ordering_.tell();
+  for (const auto& [mark, origins] : progress.marks) {
+    for (const ValidatorId origin : origins) core.hurry(origin, mark.index);
+  }
+}
+
 void Proposer::propose_if_due(Instant now) {
   if (offered_.empty() || !ordering_.leads()) return;
   if (now < due()) return alarm_.ring_by(due());
@@ -64,7 +74,6 @@ bool Proposer::propose(const std::vector<BodyId>& ids, Instant now) {
   order::Core& core = ordering_.tell();
   const auto point = core.propose(encode_command(OrderBodies{ids, core.majority_time_ms(now)}));
   if (!point) return false;
-  for (const BodyId& id : ids) core.hurry(bodies_.find(id)->origin(), point->index);
   uncommitted_.emplace_back(point->index, now);
   return true;
 }

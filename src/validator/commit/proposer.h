@@ -18,6 +18,8 @@ class Proposer {
   void receive(ValidatorId from, const Proposal& proposal);
   void leader_changed();
   void committed(order::Index index);
+  // Call it before the marks are sent, so that each leaves in one write with its commit notice.
+  void progressed(const Progress& progress);
   // An entry is made just as the core may broadcast, so that every broadcast carries one.
   void propose_if_due(Instant now);
 

@@ -55,8 +55,9 @@ void plan_cores(const Config& config, Member& member) {
   member.shares_machine = sharing > 1 && config.cores == 0;
   member.cores = std::ceil(cores);
   Policy& policy = member.setup.policy;
-  policy.cores_for_overhead = cores / (member.shares_machine ? 16 : 2);
+  policy.cores_for_overhead = cores / (member.shares_machine ? 4 : 2);
   policy.least_cores_for_overhead = policy.cores_for_overhead / (member.shares_machine ? 1 : 8);
+  policy.cores_for_leading = std::min(policy.cores_for_leading, cores / 4);
   policy.history.share_of_core = std::clamp(cores / 8, 0.125, 0.5);
   // Sending a wallet to another validator on the same cores gains nothing.
   if (member.shares_machine) policy.longest_backlog = std::chrono::milliseconds(500);
