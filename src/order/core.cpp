@@ -270,6 +270,8 @@ std::optional<NodeId> Core::leader() const {
 
 Term Core::term() const { return parts_->local.term(); }
 
+Index Core::last_index() const { return parts_->local.log.last().index; }
+
 const Membership& Core::membership() const { return parts_->local.log.membership(); }
 
 Nonce Core::nonce() const { return parts_->local.recovery.nonce(); }

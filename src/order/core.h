@@ -109,6 +109,7 @@ class Core {
 
   std::optional<NodeId> leader() const;
   Term term() const;
+  Index last_index() const;
   const Membership& membership() const;  // The newest in this node's log.
   Nonce nonce() const;
   // On a leader: the nonce of a voter that is trusted and answers. No later start of that voter has

@@ -69,7 +69,8 @@ void Context::broadcast(const Message& message) const {
 std::vector<ValidatorId> Context::reachable_peers() const {
   std::vector<ValidatorId> peers;
   for (const ValidatorId peer : validators_->members()) {
-    if (peer != self() && phase_of(peer) != ledger::Phase::joining && transport.reaches(peer)) {
+    if (peer != self() && phase_of(peer) != ledger::Phase::joining &&
+        transport.version_for(peer) > 0) {
       peers.push_back(peer);
     }
   }

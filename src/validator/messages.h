@@ -10,7 +10,11 @@
 
 namespace pledger::validator {
 
-inline constexpr uint8_t kWireVersion = 2;
+// Two peers agree on a version as they connect. Version 3 only adds a kind of message, so every
+// message still begins with the oldest.
+inline constexpr uint8_t kOldestWireVersion = 2;
+inline constexpr uint8_t kFirstWithCouriers = 3;
+inline constexpr uint8_t kWireVersion = 3;
 inline constexpr size_t kMaxIdsInMessage = 1024;
 
 // Asks a validator of another operator to verify a batch's proofs. A batch comes in parts as its
@@ -115,7 +119,7 @@ using Message =
                  SealsWanted, SealCopies, SealClaim, Fragment, Mark, MarkWanted, CheckDeclined,
                  Ping, Pong, EmptySealWanted, HoldingWanted, HoldingReport, SegmentsWanted,
                  SegmentCopies, BlocksWanted, BlocksCopy, SnapshotWanted, SnapshotCopy, SpentWanted,
-                 SpentCopy, SetNews, ChangeReport, FormatReport>;
+                 SpentCopy, SetNews, ChangeReport, FormatReport, SignedBody>;
 
 SharedBytes encode_message(const Message& message);
 Result<Message> decode_message(ByteView bytes);

@@ -23,6 +23,7 @@ Metrics::Metrics()
       proofs_verified(counter("proofs_verified", "Proofs that this validator verified")),
       hedges(counter("hedges", "Further signers asked because one was slow")),
       checks_declined(counter("checks_declined", "Batches of peers declined for a backlog")),
+      bodies_handed_over(counter("bodies_handed_over", "Own bodies that a courier was to spread")),
       bodies_fetched(counter("bodies_fetched", "Bodies asked for because they had not arrived")),
       seals_fetched(counter("seals_fetched", "Seals taken from peers")),
       segments_coded(counter("segments_coded", "Shards made from whole seals")),

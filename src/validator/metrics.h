@@ -42,6 +42,7 @@ class Metrics {
   prometheus::Counter& proofs_verified;
   prometheus::Counter& hedges;
   prometheus::Counter& checks_declined;
+  prometheus::Counter& bodies_handed_over;
   prometheus::Counter& bodies_fetched;
   prometheus::Counter& seals_fetched;
   prometheus::Counter& segments_coded;

@@ -49,7 +49,8 @@ Replica::Replica(Context& context, Storage storage, FeedServer& feed, ShardServe
       clock_check_(context),
       signer_choice_(context),
       signing_(context, checks_, signer_choice_, known_leader()),
-      spreading_(context, cadence_, signing_, exchange_, bodies_, ordering_, proposer_,
+      courier_(context, cadence_, signer_choice_, bodies_, exchange_, known_leader()),
+      spreading_(context, cadence_, signing_, exchange_, courier_, bodies_, ordering_, proposer_,
                  std::bind_front(&Intake::settle, &intake_)),
       held_results_(head(), cross_check_,
                     {.sealed =
@@ -122,6 +123,9 @@ void Replica::receive(ValidatorId from, Message message) {
           [&](BodyCopy& copy) {
             const Bringer bringer{from, ordering_.core().leader() == from};
             if (wants_bodies()) exchange_.receive(bringer, std::move(copy));
+          },
+          [&](SignedBody& body) {
+            if (wants_bodies()) courier_.receive(from, std::move(body));
           },
           [&](const BodiesWanted& wanted) { exchange_.serve(from, wanted); },
           [&](const Proposal& proposal) { proposer_.receive(from, proposal); },

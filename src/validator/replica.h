@@ -101,6 +101,7 @@ class Replica {
   ClockCheck clock_check_;
   SignerChoice signer_choice_;
   Signing signing_;
+  Courier courier_;
   Spreading spreading_;
   HeldResults held_results_;
   Intake intake_;

@@ -26,6 +26,8 @@ validator::Policy draw_policy(Dice& dice, size_t validators) {
   policy.sizes.nullifiers.run_entries = dice.any_of({100, 1000});
   policy.sizes.nullifiers.filter_budget_bytes = dice.any_of({0, 600, 1 << 20});
   policy.order.max_in_flight = dice.any_of({4, 4096});
+  // So little that bodies go by courier, even among a few validators at a low rate.
+  if (dice.one_in(3)) policy.cores_for_overhead = policy.least_cores_for_overhead = 0.005;
   return policy;
 }
 

@@ -1,6 +1,7 @@
 #include "validator/batches/batch.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "crypto/hash.h"
 
@@ -17,13 +18,12 @@ Digest<struct TaggedTag> tagged_of(const BatchHash& batch, const Attestation& at
 
 }  // namespace
 
-std::vector<PairTag> SignedBody::tags_for(ValidatorId receiver) const {
-  std::vector<PairTag> theirs;
-  for (const Attestation& attestation : std::span(body->attestations).subspan(1)) {
-    const PairTags& all = tags.at(attestation.signer);
-    theirs.push_back(receiver < all.size() ? all[receiver] : PairTag{});
+BodyCopy SignedBody::copy_for(ValidatorId receiver) const {
+  BodyCopy copy{id, body};
+  for (const PairTags& all : tags | std::views::take(body->attestations.size())) {
+    copy.tags.push_back(receiver < all.size() ? all[receiver] : PairTag{});
   }
-  return theirs;
+  return copy;
 }
 
 BodyRules::BodyRules(const ledger::Charter& charter)

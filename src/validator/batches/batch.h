@@ -2,8 +2,6 @@
 // becomes a body, which travels to everyone while the log orders only its id.
 #pragma once
 
-#include <map>
-
 #include "ledger/batch_sums.h"
 #include "ledger/genesis.h"
 #include "validator/batches/pair_keys.h"
@@ -44,7 +42,7 @@ struct BodyCopy {
   BodyId id;
   SharedBody body;
   // Each co-signer's tag for this receiver, which spares it checking that signature. Only the
-  // origin sends them, and they may be wrong.
+  // origin or its courier sends them, and they may be wrong.
   std::vector<PairTag> tags;
 };
 
@@ -54,13 +52,13 @@ struct Bringer {
   bool leads = false;
 };
 
-// A body as its origin first has it.
+// A body as its origin first has it, and as it hands it to a courier.
 struct SignedBody {
   BodyId id;
   SharedBody body;
-  std::map<ValidatorId, PairTags> tags;  // By co-signer.
+  std::vector<PairTags> tags;  // Of each co-signer, in the order of their attestations.
 
-  std::vector<PairTag> tags_for(ValidatorId receiver) const;
+  BodyCopy copy_for(ValidatorId receiver) const;
 };
 
 // The records of a body that no signer named as bad, and their sums if that is all of them.

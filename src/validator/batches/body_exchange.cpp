@@ -26,17 +26,14 @@ Result<PreparedBatch> unpacked(const Context& context, Bringer from, const BodyC
 // After the leader, in the order of its broadcasts, so that the followers who get an entry first
 // are those who got its bodies first.
 void BodyExchange::spread(const SignedBody& own, std::optional<ValidatorId> leader) {
-  BodyCopy copy{own.id, own.body};
   const auto send_to = [&](ValidatorId peer) {
-    if (peer == context_.self()) return;
-    copy.tags = own.tags_for(peer);
-    context_.send(peer, copy);
+    if (peer != context_.self()) context_.send(peer, own.copy_for(peer));
   };
   if (leader) send_to(*leader);
   for (const ValidatorId peer : context_.validators()->members()) {
     if (peer != leader) send_to(peer);
   }
-  receive({context_.self()}, std::move(copy));
+  receive({context_.self()}, {own.id, own.body});
 }
 
 void BodyExchange::receive(Bringer from, BodyCopy copy) {

@@ -18,6 +18,7 @@ class BodyExchange {
   void spread(const SignedBody& own, std::optional<ValidatorId> leader);
   void receive(Bringer from, BodyCopy copy);
   void serve(ValidatorId from, const BodiesWanted& wanted) const;
+  bool is_checking(const BodyId& id) const { return checking_.contains(id); }
 
   // Asks for those of `ids` that are neither held nor being checked.
   void fetch(ValidatorId holder, std::vector<BodyId> ids);

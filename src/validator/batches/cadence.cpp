@@ -1,5 +1,7 @@
 #include "validator/batches/cadence.h"
 
+#include <cmath>
+
 #include "validator/batches/proof_checks.h"
 
 namespace pledger::validator {
@@ -8,6 +10,8 @@ namespace {
 // These costs are CPU time as measured on virtual machines, with their network's share.
 // For each body, a validator receives one message and, on average, sends one.
 constexpr Duration kCostOfBody = 300us;
+// What is left of that when it comes in one packet with others: its tag, and decoding its sums.
+constexpr Duration kCostOfCouriersBody = 35us;
 constexpr Duration kCostOfCarryingRecord = 35us;
 // On a follower, an entry takes two messages, a sync and the waking of three threads.
 constexpr Duration kCostOfEntry = 600us;
@@ -20,6 +24,13 @@ constexpr Duration kLongestGapForQueueing = 200ms;
 constexpr Duration kLongestBatchGap = 360ms;
 constexpr Duration kLongestBroadcastGap = 30ms;
 constexpr Duration kWindow = 5s;
+
+// A courier adds a hop and a wait, which is quicker than a gap only if the gap is this long.
+constexpr Duration kLeastGapForCouriers = 30ms;
+// A courier sends each to everyone, and its own work waits meanwhile.
+constexpr double kRecordsForCourier = 12;
+
+double seconds_of(Duration time) { return time / 1.0s; }
 
 Duration gap_for(Duration cost, double cores) {
   return std::chrono::duration_cast<Duration>(cost / cores);
@@ -48,18 +59,40 @@ void Cadence::tick(ledger::Position ledger_end) {
   entries_.tick(now);
   const auto last = std::exchange(last_tick_, {{now, ledger_end}});
   if (!last || last->first == now) return;
-  const double cores =
-      static_cast<double>(ledger_end - last->second) * cost_of_record() / (now - last->first);
+  const double rate =
+      static_cast<double>(ledger_end - last->second) / seconds_of(now - last->first);
   // Seals that were fetched look like a flood, which should be forgotten soon.
-  const double most = 4 * context_.setup.policy.cores_for_overhead;
-  cores_for_records_ += (std::min(cores, most) - cores_for_records_) / 8;
+  const double most = 4 * context_.setup.policy.cores_for_overhead / seconds_of(cost_of_record());
+  records_per_s_ += (std::min(rate, most) - records_per_s_) / 8;
 }
 
 Duration Cadence::batch_gap() const {
-  const Duration affordable = gap_for(kCostOfBody * context_.size(), cores_for_overhead());
-  return std::max(std::min(affordable, kLongestBatchGap),
-                  std::min(batches_.get() / 2, kLongestGapForQueueing));
+  const Duration for_queueing = std::min(batches_.get() / 2, kLongestGapForQueueing);
+  return couriers() > 0 ? for_queueing : std::max(gap_without_couriers(), for_queueing);
 }
+
+Duration Cadence::gap_without_couriers() const {
+  return std::min(gap_for(kCostOfBody * context_.size(), cores_for_overhead()), kLongestBatchGap);
+}
+
+// With couriers, nearly every record has a body of its own. So they suit the rates at which that is
+// too dear without them, and affordable with them. Beyond those, batches fill quickly anyway.
+size_t Cadence::couriers() const {
+  const double bodies_per_core = records_per_s_ / cores_for_overhead();
+  if (gap_without_couriers() < kLeastGapForCouriers ||
+      bodies_per_core * seconds_of(kCostOfBody) < 0.5 ||
+      bodies_per_core * seconds_of(kCostOfCouriersBody) > 1) {
+    return 0;
+  }
+  const Duration turn = broadcast_gap_per_voter() * context_.size();
+  return std::ceil(records_per_s_ * seconds_of(turn) / kRecordsForCourier);
+}
+
+Duration Cadence::courier_wait() const {
+  return std::min(gap_without_couriers() / 5, kLongestBroadcastGap);
+}
+
+Duration Cadence::longest_detour() const { return gap_without_couriers() * 2 / 3; }
 
 Duration Cadence::broadcast_gap_per_voter() const {
   const Policy& policy = context_.setup.policy;
@@ -76,7 +109,8 @@ double Cadence::spare_share() const {
 
 double Cadence::cores_for_overhead() const {
   const Policy& policy = context_.setup.policy;
-  return std::max(policy.cores_for_overhead - cores_for_records_, policy.least_cores_for_overhead);
+  const double for_records = records_per_s_ * seconds_of(cost_of_record());
+  return std::max(policy.cores_for_overhead - for_records, policy.least_cores_for_overhead);
 }
 
 Duration Cadence::cost_of_record() const {

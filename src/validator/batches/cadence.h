@@ -33,10 +33,15 @@ class Cadence {
 
   Duration batch_gap() const;
   Duration broadcast_gap_per_voter() const;
+  // How many couriers share a turn, or 0 if origins should spread their own bodies.
+  size_t couriers() const;
+  Duration courier_wait() const;    // For more bodies, after the first.
+  Duration longest_detour() const;  // The round trip beyond which a courier saves no time.
   // Of the CPU time for work other than records, the part that the present rate leaves.
   double spare_share() const;
 
  private:
+  Duration gap_without_couriers() const;
   double cores_for_overhead() const;
   Duration cost_of_record() const;
 
@@ -44,7 +49,7 @@ class Cadence {
   Queueing batches_;
   Queueing entries_;
   std::optional<std::pair<Instant, ledger::Position>> last_tick_;
-  double cores_for_records_ = 0;
+  double records_per_s_ = 0;
 };
 
 }  // namespace pledger::validator

@@ -12,6 +12,7 @@ class SignerChoice {
 
   // At least one of `candidates`, which must not be empty.
   std::vector<ValidatorId> nearest(std::vector<ValidatorId> candidates) const;
+  Duration expected_round_trip(ValidatorId id) const;  // Long, for a peer that has not answered.
   // Until it answers another ping.
   void avoid(ValidatorId peer) { peers_[peer].round_trip.reset(); }
 
@@ -26,7 +27,6 @@ class SignerChoice {
   };
 
   void ping(ValidatorId id);
-  Duration expected_round_trip(ValidatorId id) const;
 
   const Context& context_;
   std::vector<Peer> peers_;

@@ -49,7 +49,7 @@ void Signing::receive(ValidatorId from, CheckReply reply) {
   round.awaited.erase(from);
   typical_lateness_.add(context_.now() - round.checked_at.value_or(context_.now()));
   round.attestations.push_back(std::move(reply.attestation));
-  round.tags[from] = std::move(reply.tags);
+  round.tags.push_back(std::move(reply.tags));
   finish_if_signed(round);
 }
 

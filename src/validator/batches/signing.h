@@ -40,7 +40,7 @@ class Signing {
     Instant closed_at;
     std::optional<Instant> checked_at;  // By this validator.
     std::vector<Attestation> attestations;
-    std::map<ValidatorId, PairTags> tags;
+    std::vector<PairTags> tags;
 
     uint64_t salt() const { return check.batch().salt; }
   };

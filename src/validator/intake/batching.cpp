@@ -42,8 +42,10 @@ bool Batching::has_room_for(const Submission& submission) const {
          encoded_size(Batch{}) + bytes_ + submission.bytes <= kMaxBatchBytes;
 }
 
+// A debt that was run up under a longer gap holds no batch for more than the present one.
 Instant Batching::cut_due() const {
-  return paid_until_ - (kBurstOfBatches - 1) * cadence_.batch_gap();
+  const Duration gap = cadence_.batch_gap();
+  return std::min(paid_until_ - (kBurstOfBatches - 1) * gap, last_cut_ + gap);
 }
 
 // A batch that filled early leaves no debt, or a flood would hold up the records that follow it.
@@ -52,6 +54,7 @@ void Batching::cut(Records last) {
   const Instant now = context_.now();
   const Duration gap = cadence_.batch_gap();
   paid_until_ = std::clamp(paid_until_ + gap, now + gap, now + kBurstOfBatches * gap);
+  last_cut_ = now;
   for (const Instant joined_at : std::exchange(joined_at_, {})) {
     context_.metrics.observe(Stage::queue, now - joined_at);
   }

@@ -37,6 +37,7 @@ class Batching {
   size_t bytes_ = 0;
 
   Instant paid_until_;
+  Instant last_cut_;
   Alarm fresh_alarm_;
   Alarm cut_alarm_;  // Apart from the last, or each record would set a new timer.
 };

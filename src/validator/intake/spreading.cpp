@@ -12,12 +12,13 @@ constexpr Duration kPatience = 10s;
 }  // namespace
 
 Spreading::Spreading(Context& context, Cadence& cadence, Signing& signing, BodyExchange& exchange,
-                     const BodyStore& bodies, const Ordering& ordering, Proposer& proposer,
-                     Settle settle)
+                     Courier& courier, const BodyStore& bodies, const Ordering& ordering,
+                     Proposer& proposer, Settle settle)
     : context_(context),
       cadence_(cadence),
       signing_(signing),
       exchange_(exchange),
+      courier_(courier),
       bodies_(bodies),
       ordering_(ordering),
       proposer_(proposer),
@@ -38,7 +39,8 @@ void Spreading::spread(const SignedBody& own, const std::vector<SubmissionKey>& 
   std::vector<SubmissionKey> admitted = settle_bad(*own.body, keys);
   if (admitted.empty()) return;
   spread_[own.id] = {own.body, std::move(admitted), cut_at, now, now};
-  exchange_.spread(own, ordering_.core().leader());
+  const order::Core& core = ordering_.core();
+  if (!courier_.hand_over(own, core.last_index())) exchange_.spread(own, core.leader());
 }
 
 // A proof that only a co-signer calls bad may fare better with the next one.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "validator/batches/courier.h"
 #include "validator/batches/signing.h"
 #include "validator/commit/proposer.h"
 #include "validator/intake/batching.h"
@@ -13,7 +14,8 @@ class Spreading {
   using Settle = Callback<SubmissionKey, Outcome>;
 
   Spreading(Context& context, Cadence& cadence, Signing& signing, BodyExchange& exchange,
-            const BodyStore& bodies, const Ordering& ordering, Proposer& proposer, Settle settle);
+            Courier& courier, const BodyStore& bodies, const Ordering& ordering, Proposer& proposer,
+            Settle settle);
 
   void add(Submission submission) { batching_.add(std::move(submission)); }
   void judged(const Judged& judged);
@@ -41,6 +43,7 @@ class Spreading {
   Cadence& cadence_;
   Signing& signing_;
   BodyExchange& exchange_;
+  Courier& courier_;
   const BodyStore& bodies_;
   const Ordering& ordering_;
   Proposer& proposer_;

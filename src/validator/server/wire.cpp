@@ -1,11 +1,11 @@
-// There has been only one version so far, so there is nothing to translate.
+// No version has changed a message so far, so there is nothing to translate.
 #include "validator/server/wire.h"
 
 #include "validator/messages.h"
 
 namespace pledger::validator {
 
-WireVersions wire_versions() { return {kWireVersion, kWireVersion}; }
+WireVersions wire_versions() { return {kOldestWireVersion, kWireVersion}; }
 
 net::SharedBytes frame_of(net::SharedBytes message, uint32_t) { return message; }
 

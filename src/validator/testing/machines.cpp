@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "crypto/random.h"
+#include "validator/messages.h"
 #include "validator/storage.h"
 
 namespace pledger::validator::testing {
@@ -33,7 +34,9 @@ class Machines::Link final : public Transport {
   void send(ValidatorId to, SharedBytes message) override {
     machines_.send(self_, to, std::move(message));
   }
-  bool reaches(ValidatorId peer) const override { return machines_.reaches(self_, peer); }
+  uint32_t version_for(ValidatorId peer) const override {
+    return machines_.reaches(self_, peer) ? kWireVersion : 0;
+  }
   size_t queued_bytes(ValidatorId) const override { return 0; }
   // Nothing is kept, which is the worst that can happen to a real machine's file.
   void follow(const ledger::SharedSet&) override {}

@@ -1,0 +1,79 @@
+#include "validator/batches/courier.h"
+
+namespace pledger::validator {
+namespace {
+
+// Past this, a body is only held, as if its origin had sent it to this validator alone.
+constexpr size_t kMaxWaiting = 256;
+// A prime, so that the couriers of one turn are not those of the next.
+constexpr uint64_t kStride = 1009;
+
+}  // namespace
+
+Courier::Courier(Context& context, const Cadence& cadence, const SignerChoice& choice,
+                 const BodyStore& bodies, BodyExchange& exchange, KnownLeader leader)
+    : context_(context),
+      cadence_(cadence),
+      choice_(choice),
+      bodies_(bodies),
+      exchange_(exchange),
+      leader_(std::move(leader)),
+      alarm_(context.threads.loop, [this] { deliver(); }) {}
+
+bool Courier::hand_over(const SignedBody& own, order::Index last) {
+  if (cadence_.couriers() == 0) return false;
+  const std::optional<ValidatorId> courier = whose_turn(last);
+  if (!courier) return false;
+  context_.metrics.bodies_handed_over.Increment();
+  courier == context_.self() ? receive(*courier, own) : context_.send(*courier, own);
+  return true;
+}
+
+// It passes over the leader, which is busy enough, and those that are far or silent. So each site
+// has couriers of its own. Origins that choose differently only cost some more packets.
+std::optional<ValidatorId> Courier::whose_turn(order::Index last) const {
+  const ledger::ValidatorIds& members = context_.validators()->members();
+  const uint64_t first = last * kStride + context_.self() % cadence_.couriers();
+  for (size_t passed = 0; passed < members.size(); ++passed) {
+    const ValidatorId id = members[(first + passed) % members.size()];
+    if (id == leader_() || context_.phase_of(id) != ledger::Phase::voting) continue;
+    if (id == context_.self()) return id;
+    if (context_.transport.version_for(id) >= kFirstWithCouriers &&
+        choice_.expected_round_trip(id) < cadence_.longest_detour()) {
+      return id;
+    }
+  }
+  return std::nullopt;
+}
+
+void Courier::receive(ValidatorId from, SignedBody body) {
+  exchange_.receive({from, from == leader_()}, body.copy_for(context_.self()));
+  if (waiting_.size() < kMaxWaiting) waiting_.push_back(std::move(body));
+  alarm_.ring_by(context_.now() + cadence_.courier_wait());
+}
+
+// The leader comes last. Otherwise a courier that stalls halfway would hold up every later entry,
+// until the rest had fetched its bodies.
+void Courier::deliver() {
+  std::vector<SignedBody> checked;
+  for (SignedBody& one : std::exchange(waiting_, {})) {
+    // The copy that was checked, since the one that came with this id may be another.
+    if (SharedBody body = bodies_.find(one.id)) {
+      checked.push_back({one.id, std::move(body), std::move(one.tags)});
+    } else if (exchange_.is_checking(one.id)) {
+      waiting_.push_back(std::move(one));
+    }
+  }
+  const auto send_to = [&](ValidatorId peer) {
+    if (peer == context_.self()) return;
+    for (const SignedBody& one : checked) context_.send(peer, one.copy_for(peer));
+  };
+  const std::optional<ValidatorId> leader = leader_();
+  for (const ValidatorId peer : context_.validators()->members()) {
+    if (peer != leader) send_to(peer);
+  }
+  if (leader) send_to(*leader);
+  if (!waiting_.empty()) alarm_.ring_by(context_.now() + cadence_.courier_wait());
+}
+
+}  // namespace pledger::validator
