@@ -10,28 +10,31 @@ namespace pledger::ledger {
 namespace {
 
 constexpr uint16_t kUsedBit = 0x8000;
-// In buckets. A longer one means that the shard is about two thirds full.
+// In buckets. A longer one means that the index is about two thirds full.
 constexpr size_t kLongestSearch = 8;
 constexpr double kLeastSlotsForKey = 1.7;
+constexpr SealNumber kSealsBetweenRenewals = 16;
 
+// The place, the print and the shard come from different bits of the hash.
 size_t first_place(size_t buckets, uint64_t hash) {
   return absl::Uint128High64(absl::uint128(hash) * buckets);
 }
 
-}  // namespace
+uint16_t print_of(uint64_t hash) { return hash >> 8; }
 
-inline RecentKeys::Entry RecentKeys::entry_of(const RequestKey& key, Stamp stamp) {
-  Entry entry{.stamp = stamp};
-  static_assert(RequestKey::kSize == sizeof entry.tail + sizeof entry.head);
-  std::memcpy(&entry.tail, key.bytes.data(), sizeof entry.tail);
-  std::memcpy(&entry.head, key.bytes.data() + sizeof entry.tail, sizeof entry.head);
-  return entry;
-}
+uint16_t stamp_of(SealNumber seal) { return seal | kUsedBit; }
+
+}  // namespace
 
 // Seeded anew in each process, so that nobody can search for keys that crowd one place. It only
 // places a key: no answer depends on it.
-[[gnu::flatten]] inline uint64_t RecentKeys::hash_of(const Entry& entry) {
-  return absl::HashOf(entry.tail, entry.head);
+[[gnu::flatten]] inline uint64_t RecentKeys::hash_of(const RequestKey& key) {
+  uint64_t first = 0;
+  uint16_t rest = 0;
+  static_assert(RequestKey::kSize == sizeof first + sizeof rest);
+  std::memcpy(&first, key.bytes.data(), sizeof first);
+  std::memcpy(&rest, key.bytes.data() + sizeof first, sizeof rest);
+  return absl::HashOf(first, rest);
 }
 
 inline RecentKeys::Stamp RecentKeys::age_of(Stamp stamp) const {
@@ -57,39 +60,43 @@ inline uint16_t RecentKeys::live_slots(const Bucket& bucket) const {
   return live;
 }
 
-inline bool RecentKeys::contains(const Shard& shard, const Entry& entry, uint64_t hash) const {
-  size_t place = first_place(shard.size(), hash);
-  for (size_t searched = 0; searched < shard.size(); ++searched) {
-    const Bucket& bucket = shard[place];
-    uint16_t same_heads = 0;
-    for (const uint16_t head : bucket.heads) same_heads += head == entry.head ? 1 : 0;
-    for (size_t at = 0; same_heads > 0 && at < kSlots; ++at) {
-      if (bucket.heads[at] == entry.head && bucket.tails[at] == entry.tail &&
-          is_live(bucket.stamps[at])) {
+inline bool RecentKeys::contains(const Shard& shard, const RequestKey& key, uint64_t hash) const {
+  const std::span<const Bucket> index = shard.index.items();
+  const uint16_t print = print_of(hash);
+  size_t place = first_place(index.size(), hash);
+  for (size_t searched = 0; searched < index.size(); ++searched) {
+    const Bucket& bucket = index[place];
+    uint16_t same_prints = 0;
+    for (const uint16_t one : bucket.prints) same_prints += one == print ? 1 : 0;
+    for (size_t at = 0; same_prints > 0 && at < kSlots; ++at) {
+      if (bucket.prints[at] != print || !is_live(bucket.stamps[at])) continue;
+      const std::vector<RequestKey>& keys = shard.keys[bucket.stamps[at] % kWindowSeals];
+      if (std::ranges::any_of(keys, [&](const RequestKey& one) {
+            return std::memcmp(&one, &key, sizeof key) == 0;
+          })) {
         return true;
       }
     }
     if (!is_live(bucket.stamps.back())) break;
-    if (++place == shard.size()) place = 0;
+    if (++place == index.size()) place = 0;
   }
   return false;
 }
 
-inline bool RecentKeys::insert(Shard& shard, const Entry& entry, uint64_t hash,
+inline bool RecentKeys::insert(std::span<Bucket> index, uint64_t hash, Stamp stamp,
                                size_t most_buckets) const {
-  size_t place = first_place(shard.size(), hash);
-  for (size_t searched = 0; searched < std::min(most_buckets, shard.size()); ++searched) {
-    Bucket& bucket = shard[place];
+  size_t place = first_place(index.size(), hash);
+  for (size_t searched = 0; searched < std::min(most_buckets, index.size()); ++searched) {
+    Bucket& bucket = index[place];
     const size_t at = std::countr_one(live_slots(bucket));
     if (at < kSlots) {
-      bucket.heads[at] = entry.head;
-      bucket.stamps[at] = entry.stamp;
-      bucket.tails[at] = entry.tail;
+      bucket.prints[at] = print_of(hash);
+      bucket.stamps[at] = stamp;
       return true;
     }
     Stamp& overflow = bucket.stamps.back();
-    if (!is_live(overflow) || age_of(entry.stamp) < age_of(overflow)) overflow = entry.stamp;
-    if (++place == shard.size()) place = 0;
+    if (!is_live(overflow) || age_of(stamp) < age_of(overflow)) overflow = stamp;
+    if (++place == index.size()) place = 0;
   }
   return false;
 }
@@ -98,22 +105,17 @@ void RecentKeys::foresee(const ContractId& contract, std::span<const RequestKey>
   const auto shards = by_contract_.find(contract);
   if (shards == by_contract_.end()) return;
   for (const RequestKey& key : keys) {
-    const uint64_t hash = hash_of(entry_of(key));
-    const Shard& shard = shards->second[hash % kShards];
-    if (shard.empty()) continue;
-    const Bucket& bucket = shard[first_place(shard.size(), hash)];
-    __builtin_prefetch(&bucket);
-    __builtin_prefetch(&bucket.tails.front());
-    __builtin_prefetch(&bucket.tails.back());
+    const uint64_t hash = hash_of(key);
+    const std::span<const Bucket> index = shards->second[hash % kShards].index.items();
+    __builtin_prefetch(index.data() + first_place(index.size(), hash));
   }
 }
 
 bool RecentKeys::has_any(const ContractId& contract, std::span<const RequestKey> keys) const {
   const auto shards = by_contract_.find(contract);
   return shards != by_contract_.end() && std::ranges::any_of(keys, [&](const RequestKey& key) {
-           const Entry entry = entry_of(key);
-           const uint64_t hash = hash_of(entry);
-           return contains(shards->second[hash % kShards], entry, hash);
+           const uint64_t hash = hash_of(key);
+           return contains(shards->second[hash % kShards], key, hash);
          });
 }
 
@@ -123,44 +125,55 @@ void RecentKeys::add(const ContractId& contract, std::span<const RequestKey> key
   if (keys.empty()) return;
   Shards& shards = by_contract_[contract];
   for (const RequestKey& key : keys) {
-    const Entry entry = entry_of(key, static_cast<Stamp>(seal | kUsedBit));
-    const uint64_t hash = hash_of(entry);
+    const uint64_t hash = hash_of(key);
     Shard& shard = shards[hash % kShards];
-    if (insert(shard, entry, hash, kLongestSearch)) continue;
-    rebuild(shards, hash % kShards);
-    PLEDGER_CHECK(insert(shard, entry, hash, SIZE_MAX));
+    shard.keys[seal % kWindowSeals].push_back(key);
+    if (!insert(shard.index.items(), hash, stamp_of(seal), kLongestSearch)) {
+      reindex(shards, hash % kShards);
+    }
   }
 }
 
+// Their slots stay until they expire, and match no key.
 void RecentKeys::forget_unsealed() {
   for (auto& [contract, shards] : by_contract_) {
-    for (size_t index = 0; index < kShards; ++index) rebuild(shards, index, 1);
+    for (Shard& shard : shards) shard.keys[open_seal_ % kWindowSeals].clear();
   }
 }
 
-// Rebuilding one shard for each seal gives memory back after a peak, and drops every expired key
+// Renewing each index now and then gives memory back after a peak, and drops every expired slot
 // long before its stamp comes round again.
 void RecentKeys::advance() {
-  static_assert(kShards + kWindowSeals < kUsedBit);
+  static_assert(kUsedBit % kWindowSeals == 0);  // So a stamp names its place in the ring.
+  static_assert(kShards * kSealsBetweenRenewals + kWindowSeals < kUsedBit);
   ++open_seal_;
-  for (auto& [contract, shards] : by_contract_) rebuild(shards, open_seal_ % kShards);
+  for (auto& [contract, shards] : by_contract_) {
+    for (Shard& shard : shards) {
+      // The expired seal's room is used again, if it suits the present rate.
+      const size_t expected = shard.keys[(open_seal_ - 1) % kWindowSeals].size();
+      std::vector<RequestKey>& keys = shard.keys[open_seal_ % kWindowSeals];
+      keys.clear();
+      if (keys.capacity() > 2 * expected) keys.shrink_to_fit();
+      if (keys.capacity() < expected) keys.reserve(expected + expected / 4);
+    }
+    if (open_seal_ % kSealsBetweenRenewals == 0) {
+      reindex(shards, open_seal_ / kSealsBetweenRenewals % kShards);
+    }
+  }
 }
 
 // Shards fill at the same rate. Each doubles from a size of its own, so that they come due evenly
 // spread in time.
-void RecentKeys::rebuild(Shards& shards, size_t index, size_t least_age) const {
-  const Shard old = std::move(shards[index]);
+void RecentKeys::reindex(Shards& shards, size_t which) const {
+  Shard& shard = shards[which];
   size_t live = 0;
-  for (const Bucket& bucket : old) live += std::popcount(live_slots(bucket));
-  double slots = kSlots * std::exp2(1.0 * index / kShards);
+  for (const std::vector<RequestKey>& keys : shard.keys) live += keys.size();
+  double slots = kSlots * std::exp2(1.0 * which / kShards);
   while (slots < kLeastSlotsForKey * live) slots *= 2;
-  Shard& shard = shards[index] = Shard(std::ceil(slots / kSlots));
-  for (const Bucket& bucket : old) {
-    for (uint16_t left = live_slots(bucket); left != 0; left &= left - 1) {
-      const size_t at = std::countr_zero(left);
-      const Entry entry{bucket.tails[at], bucket.heads[at], bucket.stamps[at]};
-      if (age_of(entry.stamp) < least_age) continue;
-      PLEDGER_CHECK(insert(shard, entry, hash_of(entry), SIZE_MAX));
+  shard.index = LargeArray<Bucket>(std::ceil(slots / kSlots));
+  for (SealNumber seal = first_kept(open_seal_ - 1); seal <= open_seal_; ++seal) {
+    for (const RequestKey& key : shard.keys[seal % kWindowSeals]) {
+      PLEDGER_CHECK(insert(shard.index.items(), hash_of(key), stamp_of(seal), SIZE_MAX));
     }
   }
 }

@@ -7,6 +7,7 @@
 
 #include <map>
 
+#include "base/large_array.h"
 #include "ledger/transaction.h"
 
 namespace pledger::ledger {
@@ -34,37 +35,36 @@ class RecentKeys {
  private:
   // The low bits of a seal's number, with the top bit set. Zero marks an empty slot.
   using Stamp = uint16_t;
-  // A key is kept in two parts, so that one vector instruction compares the heads of a bucket.
-  struct Entry {
-    uint64_t tail = 0;
-    uint16_t head = 0;
-    Stamp stamp = 0;
-  };
-  // Three cache lines. A key goes to the first bucket, from its own on, that has an empty or
-  // expired slot. So nothing is ever erased, and a steady load needs no rebuilding. Buckets are
-  // wide because only the first is fetched ahead, and a search that goes on waits for memory.
+  // One cache line of the index, with a few bits of each key's hash and the seal that holds it. A
+  // key goes to the first bucket, from its own on, that has an empty or expired slot. So nothing is
+  // ever erased, and a steady load needs no rebuilding. Buckets are wide because only the first is
+  // fetched ahead, and a search that goes on waits for memory.
   static constexpr size_t kSlots = 15;
   struct alignas(64) Bucket {
-    std::array<uint16_t, kSlots + 1> heads;
+    std::array<uint16_t, kSlots + 1> prints;
     std::array<Stamp, kSlots + 1> stamps;  // The last is of the youngest key that found no room.
-    std::array<uint64_t, kSlots> tails;
   };
-  using Shard = std::vector<Bucket>;
-  // At full load there are twenty million keys, and rebuilding them at once would stall replay.
-  static constexpr size_t kShards = 1024;
+  // The keys themselves are only appended to, and are read only when a print matches. So nearly
+  // every lookup touches one line, of an index that is smaller than the keys.
+  struct Shard {
+    LargeArray<Bucket> index;
+    std::array<std::vector<RequestKey>, kWindowSeals> keys;  // By seal, in a ring.
+  };
+  // At full load there are twenty million keys. Indexing them all anew would stall replay, and one
+  // seal's would take too long to search.
+  static constexpr size_t kShards = 64;
   using Shards = std::array<Shard, kShards>;
 
-  static Entry entry_of(const RequestKey& key, Stamp stamp = 0);
-  static uint64_t hash_of(const Entry& entry);
+  static uint64_t hash_of(const RequestKey& key);
   // Seals since the stamped one. It is 0 for the open seal.
   Stamp age_of(Stamp stamp) const;
   bool is_live(Stamp stamp) const;
   uint16_t live_slots(const Bucket& bucket) const;  // A bit for each.
-  bool contains(const Shard& shard, const Entry& entry, uint64_t hash) const;
+  bool contains(const Shard& shard, const RequestKey& key, uint64_t hash) const;
   // Fails if it finds no room in so many buckets.
-  bool insert(Shard& shard, const Entry& entry, uint64_t hash, size_t most_buckets) const;
-  // Keeps the live keys that are at least `least_age` old.
-  void rebuild(Shards& shards, size_t index, size_t least_age = 0) const;
+  bool insert(std::span<Bucket> index, uint64_t hash, Stamp stamp, size_t most_buckets) const;
+  // Makes a shard's index anew from its keys.
+  void reindex(Shards& shards, size_t which) const;
 
   SealNumber open_seal_;
   std::map<ContractId, Shards> by_contract_;

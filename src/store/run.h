@@ -3,10 +3,10 @@
 // have a filter in memory, which spares nearly all reads for nullifiers that it lacks.
 #pragma once
 
+#include "base/large_array.h"
 #include "store/checked_file.h"
 #include "store/filter.h"
 #include "store/hash_range.h"
-#include "store/large_array.h"
 #include "store/packed_entry.h"
 
 namespace pledger::store {

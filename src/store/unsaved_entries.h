@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/large_array.h"
+#include "base/large_array.h"
 #include "store/packed_entry.h"
 
 namespace pledger::store {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <span>
 
-namespace pledger::store {
+namespace pledger {
 
 // Zeroed, and aligned to a cache line. Much of it lies in huge pages: where access is random, each
 // one would otherwise miss the TLB as well as the cache.
@@ -13,12 +13,13 @@ std::shared_ptr<void> allocate_large(size_t bytes);
 template <class T>
 class LargeArray {
  public:
+  LargeArray() = default;
   explicit LargeArray(size_t count) : memory_(allocate_large(count * sizeof(T))), count_(count) {}
   std::span<T> items() const { return {static_cast<T*>(memory_.get()), count_}; }
 
  private:
   std::shared_ptr<void> memory_;
-  size_t count_;
+  size_t count_ = 0;
 };
 
-}  // namespace pledger::store
+}  // namespace pledger

@@ -1,4 +1,4 @@
-#include "store/large_array.h"
+#include "base/large_array.h"
 
 #include <sys/mman.h>
 
@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 
-namespace pledger::store {
+namespace pledger {
 namespace {
 
 constexpr size_t kHugePageBytes = 2 << 20;
@@ -36,4 +36,4 @@ std::shared_ptr<void> allocate_large(size_t bytes) {
   return {mapping, start};
 }
 
-}  // namespace pledger::store
+}  // namespace pledger
