@@ -11,9 +11,16 @@
 namespace pledger::store {
 
 Checksum checksum_of(ByteView bytes, uint64_t context) {
-  PLEDGER_CHECK(bytes.size() <= std::numeric_limits<int>::max());
-  const Checksum start = crc32_iscsi(reinterpret_cast<uint8_t*>(&context), sizeof context, ~0U);
-  return ~crc32_iscsi(const_cast<uint8_t*>(bytes.data()), static_cast<int>(bytes.size()), start);
+  return checksum_of_portions({&bytes, 1}, context);
+}
+
+Checksum checksum_of_portions(std::span<const ByteView> portions, uint64_t context) {
+  Checksum sum = crc32_iscsi(reinterpret_cast<uint8_t*>(&context), sizeof context, ~0U);
+  for (const ByteView portion : portions) {
+    PLEDGER_CHECK(portion.size() <= std::numeric_limits<int>::max());
+    sum = crc32_iscsi(const_cast<uint8_t*>(portion.data()), static_cast<int>(portion.size()), sum);
+  }
+  return ~sum;
 }
 
 Bytes with_checksum(Bytes bytes, uint64_t context) {

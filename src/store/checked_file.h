@@ -10,6 +10,7 @@ using Checksum = uint32_t;
 
 // CRC-32C. `context` is where the bytes belong, so that right bytes in a wrong place fail too.
 Checksum checksum_of(ByteView bytes, uint64_t context = 0);
+Checksum checksum_of_portions(std::span<const ByteView> portions, uint64_t context);  // As one.
 
 Bytes with_checksum(Bytes bytes, uint64_t context = 0);
 std::optional<ByteView> without_checksum(ByteView bytes, uint64_t context = 0);

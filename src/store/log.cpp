@@ -3,6 +3,7 @@
 #include "store/log.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "crypto/random.h"
 #include "store/checked_file.h"
@@ -24,14 +25,22 @@ struct SegmentHeader {
 constexpr size_t kHeaderBytes = 1 + sizeof(SegmentHeader) + sizeof(Checksum);
 constexpr size_t kFramePrefixBytes = sizeof(uint64_t) + sizeof(uint32_t);
 
-Bytes encode_frame(uint64_t salt, uint64_t offset, std::span<const ByteView> records) {
+// Returns where the frame ends. The log is read only at a start, so it stays out of the page cache.
+Result<uint64_t> write_frame(File& file, uint64_t salt, uint64_t offset,
+                             std::span<const ByteView> records) {
   size_t size = 0;
   for (const ByteView record : records) size += encoded_size(record);
-  Bytes frame;
-  frame.reserve(kFramePrefixBytes + size + sizeof(Checksum));
-  append_encoded(frame, salt, static_cast<uint32_t>(size));
-  for (const ByteView record : records) append_encoded(frame, record);
-  return with_checksum(std::move(frame), offset);
+  const Bytes prefix = encode(salt, static_cast<uint32_t>(size));
+  std::deque<Bytes> lengths;
+  std::vector<ByteView> frame{prefix};
+  for (const ByteView record : records) {
+    frame.emplace_back(lengths.emplace_back(encode(static_cast<uint32_t>(record.size()))));
+    frame.push_back(record);
+  }
+  const Bytes checksum = encode(checksum_of_portions(frame, offset));
+  frame.emplace_back(checksum);
+  PLEDGER_TRY(file.write_bulk(offset, frame));
+  return offset + prefix.size() + size + checksum.size();
 }
 
 // The encoded records of the frame at `offset`, if it is whole.
@@ -124,10 +133,10 @@ Result<> Log::erase(FileSystem& disk) {
 Result<> Log::write(std::span<const ByteView> records) {
   if (!current_.file) return write_in_new_segment(records);
   PLEDGER_TRY(settle_doubt());
-  const Bytes frame = encode_frame(current_.salt, current_.size, records);
-  PLEDGER_TRY(current_.file->write(current_.size, frame));
+  const auto end = write_frame(*current_.file, current_.salt, current_.size, records);
+  PLEDGER_TRY(end);
   PLEDGER_TRY(current_.file->sync());
-  current_.size += frame.size();
+  current_.size = *end;
   return {};
 }
 
@@ -141,15 +150,15 @@ Result<> Log::write_in_new_segment(std::span<const ByteView> records) {
   PLEDGER_TRY(file);
 
   const SegmentHeader header{crypto::random<uint64_t>(), current_.size};
-  const Bytes frame = encode_frame(header.salt, kHeaderBytes, records);
   PLEDGER_TRY((*file)->write(0, with_checksum(encode_versioned(kVersion, header), number)));
-  PLEDGER_TRY((*file)->write(kHeaderBytes, frame));
+  const auto end = write_frame(**file, header.salt, kHeaderBytes, records);
+  PLEDGER_TRY(end);
   PLEDGER_TRY((*file)->sync());
   names_in_doubt_ = true;
   PLEDGER_TRY(disk_->rename(spare, numbered_name(kLogPrefix, number)));
   PLEDGER_TRY(disk_->sync_names());
   names_in_doubt_ = false;
-  current_ = {number, header.salt, kHeaderBytes + frame.size(), std::move(*file)};
+  current_ = {number, header.salt, *end, std::move(*file)};
   return {};
 }
 

@@ -86,7 +86,11 @@ class PosixFile final : public File {
   Result<> write_bulk(uint64_t offset, std::span<const ByteView> pieces) override {
     uint64_t end = offset;
     for (const ByteView piece : pieces) end += piece.size();
-    if (end - offset < kLeastDirectBytes) return File::write_bulk(offset, pieces);
+    if (end - offset < kLeastDirectBytes) {
+      Bytes whole(end - offset);
+      gather(pieces, 0, whole);
+      return write(offset, whole);
+    }
     const auto buffer = std::make_unique_for_overwrite<DirectBuffer>();
     for (uint64_t at = offset; at < end;) {
       const bool whole_blocks = at % kBlockBytes == 0 && end - at >= kBlockBytes;

@@ -72,22 +72,26 @@ Bytes Run::lay_out(std::span<const PackedEntry> entries) {
   label_.home_pages = total * 100 / kFillPercent / sizeof Page::content + 1;
   Bytes file(label_.home_pages * sizeof(Page));
   const std::span<FilterBlock> blocks = filter_.items();
+  // Apart from the pages, since lines that lie 4 KiB apart crowd each other out of the cache.
+  std::vector<uint16_t> used(label_.home_pages);
   for (const PackedEntry& entry : entries) {
     const ByteView bytes = entry.bytes();
     size_t at = home_of(entry.hash);
-    while (pages_in(file)[at].used + bytes.size() > sizeof Page::content) {
+    while (used[at] + bytes.size() > sizeof Page::content) {
       pages_in(file)[at].overflows = 1;
-      if (++at == pages_in(file).size()) file.resize(file.size() + sizeof(Page));
+      if (++at < used.size()) continue;
+      file.resize(file.size() + sizeof(Page));
+      used.push_back(0);
     }
-    Page& page = pages_in(file)[at];
-    std::ranges::copy(bytes, page.content.begin() + page.used);
-    page.used += bytes.size();
+    std::ranges::copy(bytes, pages_in(file)[at].content.begin() + used[at]);
+    used[at] += bytes.size();
     if (has_filter()) {
       blocks[label_.range.part_of(entry.hash, blocks.size())].add(FilterBlock::of(entry.hash));
     }
   }
   for (Page& page : pages_in(file)) {
     page.version = kVersion;
+    page.used = used[label_.pages];
     page.checksum = page.expected_checksum(label_.number, label_.pages++);
   }
   return file;
