@@ -1,6 +1,6 @@
 // Stands in for all the origins and co-signers of a large cluster. It takes the place of the last
-// validator of a test cluster, and sends the others signed bodies at a steady rate. They carry those
-// as they would any peer's, and like 58 validators of 60 they verify none of the proofs.
+// validator of a test cluster, and sends the others signed bodies at a steady rate. They carry
+// those as they would any peer's, and like 58 validators of 60 they verify none of the proofs.
 // bench/validator/carry runs it, and measures them.
 
 #include <CLI/CLI.hpp>
@@ -87,7 +87,8 @@ class StandIn {
                           std::make_shared<Body>(std::move(bytes), attestations),
                           {tags_of(hash, attestations[1], cosigners_keys_)}};
     loop_.post([this, body] {
-      for (ValidatorId id = 0; id < self(); ++id) mesh_->send(id, encode_message(body.copy_for(id)));
+      for (ValidatorId id = 0; id < self(); ++id)
+        mesh_->send(id, encode_message(body.copy_for(id)));
     });
   }
 
