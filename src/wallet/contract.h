@@ -105,6 +105,8 @@ class Contract {
   }
   // Whether a draft that has been proved may be sent.
   virtual Review review(Draft::Id /*draft*/) { return Review::send; }
+  // The draft has its receipt. Its seal is still to come.
+  virtual void on_committed(Draft::Id /*draft*/) {}
   // The draft can never commit, so its requests and notes are free again.
   virtual void on_dropped(Draft::Id draft) = 0;
 

@@ -263,6 +263,8 @@ void Outbox::on_commit(Attempt& attempt, ledger::Position position) {
     if (parts_.observers.on_commit) parts_.observers.on_commit(now - attempt.sent_at);
   }
   attempt.stage = Stage::committed;
+  attempt.contract->on_committed(attempt.draft);
+  if (!in_review_.empty()) wake();
 }
 
 // Request keys are short, so another member's may match one of these by chance. It expires with

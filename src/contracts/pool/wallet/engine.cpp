@@ -286,7 +286,7 @@ Review Engine::review_on_lines(wallet::Draft::Id draft) {
   for (const wallet::Ticket ticket : found->second->tickets) {
     const std::optional<Outcome> refusal = admission_->refusal_of(ticket);
     if (!refusal) continue;
-    planner_.finish(draft);
+    planner_.forget(draft);
     admission_->refuse(wallet::RecordView(records_.at(ticket)), *refusal);
     review = Review::drop;
   }

@@ -63,6 +63,7 @@ class Engine final : public wallet::Contract {
   std::optional<wallet::Draft> next_or_replace(const wallet::SealView& head,
                                                std::span<const wallet::Draft::Id> young) override;
   wallet::Review review(wallet::Draft::Id draft) override;
+  void on_committed(wallet::Draft::Id draft) override { planner_.on_committed(draft); }
   void on_dropped(wallet::Draft::Id draft) override;
   std::optional<std::vector<wallet::HistoryLine>> read(
       const wallet::SealView& seal, const wallet::Finding& finding,

@@ -27,6 +27,8 @@ void PrintTo(const Seen& seen, std::ostream* out) {
 
 class RelayView : public TestWorld {
  public:
+  using TestWorld::TestWorld;
+
   // Everything that is sent in `span`, with one seal of somebody else's every half second.
   std::vector<Seen> watch(Duration span) {
     const Instant began = loop.now();
@@ -120,6 +122,25 @@ TEST(RelayView, AnAbandonedProofLeavesNoTrace) {
   const auto together = traffic_of(440ms, 5, 0);
   EXPECT_EQ(traffic_of(0ms, 5, 1), together);
   EXPECT_EQ(traffic_of(200ms, 69'995, 1), together);
+}
+
+// The press has no debt, so each repayment relies on the draw before it and the rows go as runs.
+TEST(RelayView, RowsThatDependOnEachOtherLookLikeAnyOthers) {
+  const auto traffic_of = [](bool repays) {
+    RelayView world(consortium::sample_consortium(6), 8);
+    TestParty party(world, kPress);
+    world.loop.run_for(Instant(2s) - world.loop.now());
+    std::vector<Order> rows;
+    while (rows.size() < 150) {
+      const std::string ref = std::to_string(rows.size());
+      rows.push_back(repays && rows.size() % 2 == 1 ? repay(ref, 5) : draw(ref, 5));
+    }
+    EXPECT_TRUE(party->enter_file(rows, {}, {}));
+    const std::vector<Seen> seen = world.watch(5s);
+    EXPECT_EQ(party->counters().committed, rows.size());
+    return seen;
+  };
+  EXPECT_EQ(traffic_of(true), traffic_of(false));
 }
 
 TEST(RelayView, AWalletSendsNothingWhenItIsPaid) {

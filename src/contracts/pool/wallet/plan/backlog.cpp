@@ -11,15 +11,6 @@ namespace {
 constexpr std::array<Outcome, Sums::kParts> kReasons{Outcome::no_room, Outcome::no_debt,
                                                      Outcome::no_cash};
 
-Outcome outcome_against(const Sums& balance, const Entry& entry) {
-  for (size_t part = 0; part < Sums::kParts; ++part) {
-    if (entry.change[part] < 0 && balance[part] + entry.change[part] < 0) return kReasons[part];
-  }
-  return Outcome::committed;
-}
-
-bool can_be_barred(Operation operation) { return bar(true, {}, operation).has_value(); }
-
 // The part of the reserve that the entry may take: none if the whole balance lacks the amount.
 Sums share_of_reserve(const Entry& entry, const Sums& balance, const Sums& reserve) {
   const Sums wanted = Sums::of(entry.want.reserved);
@@ -33,6 +24,16 @@ void draw_on_reserve(Entry& entry, const Sums& balance, const Sums& reserve) {
   entry.change = change + entry.from_reserve;
 }
 
+// The entry is judged with its whole share of the reserve, which earlier requests have yet to take.
+std::bitset<Sums::kParts> lacking(const Entry& entry, const Sums& balance, const Sums& reserve) {
+  const Sums change = entry.change_of_notes() + share_of_reserve(entry, balance, reserve);
+  std::bitset<Sums::kParts> parts;
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    parts[part] = change[part] < 0 && balance[part] + change[part] < 0;
+  }
+  return parts;
+}
+
 Sums parts_with_reserve(Sums sums, const Sums& reserve) {
   for (size_t part = 0; part < Sums::kParts; ++part) {
     if (reserve[part] == 0) sums.parts[part] = 0;
@@ -42,68 +43,20 @@ Sums parts_with_reserve(Sums sums, const Sums& reserve) {
 
 size_t part_of(Outcome refusal) { return std::ranges::find(kReasons, refusal) - kReasons.begin(); }
 
-// The first open rows of a file, for as long as they could all go in one transaction.
-class Run {
- public:
-  bool is_tied() const { return is_tied_; }
-  // Whether the row must wait until a run that is tied has been sealed.
-  bool holds_up() const { return is_tied_ && has_ended_; }
-  bool can_carry(const Entry& refusal) const {
-    return !has_ended_ && !refusal.job && refusal.has_lacked[part_of(*refusal.outcome)];
-  }
-  void tie(Entry& row) {
-    row.tied_to = length_;
-    is_tied_ = true;
-  }
-  // Call it for each row with no ruling, once that has been judged.
-  void add(const Entry& row) {
-    is_tied_ |= row.tied_to.has_value();
-    const bool can_join = row.is_waiting() && row.is_ready && (row.commits() || row.tied_to);
-    has_ended_ |= !can_join || ++length_ == kMaxRequestsPerTx;
-  }
-  void end() { has_ended_ = true; }
-
- private:
-  size_t length_ = 0;
-  bool is_tied_ = false;
-  bool has_ended_ = false;
-};
-
-// What a file's earlier rows leave open for its later ones.
+// Earlier rows of a file that may commit or not, and what that leaves open for a later row.
 class OpenRows {
  public:
-  // Whether the row gets one outcome however the rows with none turn out, and leaves theirs alone.
+  // Whether the row gets one outcome however these turn out, and leaves theirs alone.
   bool can_decide(const Entry& row, const Sums& balance) const {
-    const Outcome at_worst = outcome_against(balance - may_lose_, row);
-    return at_worst == outcome_against(balance + may_gain_, row) &&
+    const Outcome at_worst = row.outcome_against(balance - may_lose_);
+    return at_worst == row.outcome_against(balance + may_gain_) &&
            (at_worst != Outcome::committed || !row.change.overlaps(may_lack_));
   }
-  // Whether the row's outcome holds even if a freeze or a suspension stops earlier rows.
-  bool survives_a_bar(const Entry& row, const Sums& balance) const {
-    return outcome_against(balance - may_lose_ - stoppable_gains_ - tied_.losses, row) ==
-           outcome_against(balance + may_gain_ + stoppable_losses_ + tied_.gains, row);
-  }
-  // Whether committing the row now could undo an earlier refusal, or change its reason.
-  bool must_wait(const Entry& row) const {
-    return row.change.overlaps(lacked_) || row.change.losses().overlaps(not_lacked_);
-  }
-  // A row overtakes those with no outcome, and must leave what they would need.
+  bool empty() const { return may_gain_ == Sums{} && may_lose_ == Sums{}; }
   const Sums& may_lose() const { return may_lose_; }
 
-  // `before` is the balance without the row, and without what anything in flight will yield.
-  void add_commit(Entry& row, const Sums& before) {
-    if (row.change.overlaps(reliant_needs_)) row.follows = oldest_reliant_job_;
-    if (row.change.losses().overlaps(stoppable_gains_) &&
-        outcome_against(before - stoppable_gains_, row) != Outcome::committed) {
-      reliant_needs_ += row.change.losses();
-      oldest_reliant_job_ = std::min(oldest_reliant_job_, row.is_in_flight ? *row.job : kNoJob);
-    }
-    if (!can_be_barred(row.want.request.operation) && stoppable_losses_ == Sums{}) return;
-    stoppable_gains_ += row.change.gains();
-    stoppable_losses_ += row.change.losses();
-  }
-  void add_undecided(const Entry& row, const Sums& balance) {
-    if (outcome_against(balance - may_lose_, row) != Outcome::committed) {
+  void add(const Entry& row, const Sums& balance) {
+    if (row.outcome_against(balance - may_lose_) != Outcome::committed) {
       may_lack_ += row.change.losses();
     }
     may_gain_ += row.change.gains();
@@ -111,6 +64,7 @@ class OpenRows {
   }
   // `kept` includes the rows of earlier calls.
   void add_kept(const Undecided& kept, const Sums& balance) {
+    if (kept == kept_) return;
     const auto [gains, losses] = kept - std::exchange(kept_, kept);
     may_gain_ += gains;
     may_lose_ += losses;
@@ -118,33 +72,29 @@ class OpenRows {
       if ((may_lose_ - balance).overlaps(side)) may_lack_ += side;
     }
   }
-  void add_tied_refusal(const Entry& row) { tied_ += {row.change.gains(), row.change.losses()}; }
-  void add_doubtful_refusal(const Entry& row, const Sums& balance) {
-    for (size_t part = 0; part < Sums::kParts; ++part) {
-      const Sums::Cents needed = row.change.losses()[part];
-      (balance[part] < needed ? lacked_ : not_lacked_).parts[part] += needed;
-    }
-  }
 
  private:
-  // Of rows with no outcome: the most that they could add and take, and what they might lack.
+  // The most that they could add and take, and what they might lack.
   Sums may_gain_;
   Sums may_lose_;
   Sums may_lack_;
   Undecided kept_;  // Those of them that are at the gate.
-  // Of the rows that are to commit, from the first that a bar could stop.
-  Sums stoppable_gains_;
-  Sums stoppable_losses_;
-  Undecided tied_;  // The refusals of a run, which might commit if a bar stopped it.
-  // Of rows that rely on those: what they need, and the oldest job that commits any of them.
-  Sums reliant_needs_;
-  JobId oldest_reliant_job_ = std::numeric_limits<JobId>::max();
-  // Of refusals that are not certain yet: what they need and lack, and what they need and have.
-  Sums lacked_;
-  Sums not_lacked_;
 };
 
 }  // namespace
+
+bool Entry::is_decided_by_balance() const {
+  return !want.ruling && outcome && (commits() || part_of(*outcome) < Sums::kParts);
+}
+
+bool Entry::has_been_true() const { return has_lacked[part_of(*outcome)]; }
+
+Outcome Entry::outcome_against(const Sums& balance) const {
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    if (change[part] < 0 && balance[part] + change[part] < 0) return kReasons[part];
+  }
+  return Outcome::committed;
+}
 
 void Backlog::enter(Entry entry) {
   const Ticket ticket = entry.want.ticket;
@@ -166,19 +116,24 @@ void Backlog::assign(const Job& job) {
   for (const auto& [ticket, outcome] : job.items) {
     Entry& entry = entries_.at(ticket);
     entry.job = job.id;
-    set_in_flight(entry, outcome == Outcome::committed);
+    const bool is_in_run = entry.want.in_file && entry.want.lane == job.run_of;
+    set_carried(entry, outcome,
+                outcome == Outcome::committed || (is_in_run && entry.is_decided_by_balance()));
   }
+}
+
+void Backlog::discount(const Job& job) {
+  for (const auto& [ticket, outcome] : job.items) set_carried(entries_.at(ticket), outcome, false);
 }
 
 void Backlog::release(const Job& job) {
-  for (const Job::Item& item : job.items) {
-    Entry& entry = entries_.at(item.ticket);
-    entry.job.reset();
-    set_in_flight(entry, false);
-  }
+  discount(job);
+  for (const Job::Item& item : job.items) entries_.at(item.ticket).job.reset();
 }
 
-void Backlog::set_in_flight(Entry& entry, bool is_in_flight) {
+void Backlog::set_carried(Entry& entry, Outcome outcome, bool is_carried) {
+  entry.is_carried = is_carried;
+  const bool is_in_flight = is_carried && outcome == Outcome::committed;
   if (std::exchange(entry.is_in_flight, is_in_flight) == is_in_flight) return;
   const auto count = [&](Sums& sum, const Sums& part) { is_in_flight ? sum += part : sum -= part; };
   count(in_flight_.change, entry.change);
@@ -205,9 +160,11 @@ struct Backlog::Ahead {
   bool waits_for_sent = false;  // Some entry does, so those that were sent must not wait for it.
 };
 
+// What the earlier rows of a file leave for its next one.
 struct Backlog::File {
-  OpenRows earlier;
-  Run run;
+  OpenRows undecided;  // Those with no outcome, or with one that a bar gives.
+  OpenRows unsealed;   // All without a ruling, since a freeze or a restart may yet stop any.
+  Sums change;         // What `Ahead::in_turn` has counted for them.
 };
 
 void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
@@ -229,14 +186,19 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
     if (want.was_sent) ahead.owed -= parts_with_reserve(owed_to(want.ticket), reserve);
     const bool in_file = want.in_file && !(want.was_sent && ahead.waits_for_sent);
     File& file = in_file ? files[want.lane] : none = {};
-    if (in_file) file.earlier.add_kept(entry->kept_before, ahead.balance);
-    if (!in_file || reserve != Sums{} || entry->kept_before != Undecided{}) file.run.end();
+    const Sums without_file = ahead.in_turn - file.change;
+    if (in_file) {
+      file.undecided.add_kept(entry->kept_before, ahead.balance);
+      file.unsealed.add_kept(entry->kept_before, without_file);
+    }
     const bool had_ruling = want.ruling.has_value();
     judge(*entry, had_ruling ? want.ruling : bar(want.request.operation), ahead, file);
     if (want.ruling && !had_ruling) rulings.push_back({want.ticket, *want.ruling});
-    if (!want.ruling) file.run.add(*entry);
+    if (in_file && !want.ruling) file.unsealed.add(*entry, without_file);
+    ahead.needed += entry->needs;
     if (!entry->commits() && !entry->is_in_flight) continue;
     ahead.in_turn += entry->change;
+    file.change += entry->change;
     totals_.amounts += want.request.amount.cents;
   }
   totals_.change = ahead.balance - sealed;
@@ -247,39 +209,39 @@ void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Fi
   const Want& want = entry.want;
   entry.is_ready = true;
   entry.is_certain = want.ruling || (fixed && entry.mark <= confirmed_);
-  entry.needed_before = ahead.needed;
-  entry.follows.reset();
-  if (entry.is_in_flight) {
-    entry.outcome = fixed.value_or(Outcome::committed);
-    return file.earlier.add_commit(entry, ahead.balance - entry.change - in_flight_.gains);
-  }
-  if (entry.job && entry.tied_to) {
-    entry.is_certain = true;
+  entry.needs_run = false;
+  entry.is_behind_undecided = !file.undecided.empty();
+  entry.needs = {};
+  // A row that overtakes those with no outcome must leave what they would need.
+  entry.needed_before = ahead.needed + file.undecided.may_lose();
+  if (entry.is_carried) {
+    if (entry.is_in_flight) entry.outcome = fixed.value_or(Outcome::committed);
+    entry.is_certain |= !entry.is_in_flight;
     return;
   }
-  entry.tied_to.reset();
   if (want.reserved != Balances{} || entry.from_reserve != Sums{}) {
     draw_on_reserve(entry, ahead.balance, ahead.reserve_left);
   }
-  for (size_t part = 0; part < Sums::kParts && entry.mark <= confirmed_ && ahead.reserve == Sums{};
-       ++part) {
-    if (entry.change[part] < 0 && ahead.sealed[part] + entry.change[part] < 0)
-      entry.has_lacked.set(part);
-  }
-  entry.outcome = fixed.value_or(outcome_against(ahead.balance, entry));
+  if (entry.mark <= confirmed_) entry.has_lacked |= lacking(entry, ahead.sealed, ahead.reserve);
+  entry.outcome = fixed.value_or(entry.outcome_against(ahead.balance));
   if (want.ruling) return;
   // A bar may be lifted before its refusal commits, and the row is then judged afresh.
-  if (fixed) return file.earlier.add_undecided(entry, ahead.balance);
+  if (fixed) return file.undecided.add(entry, ahead.balance);
   if (!want.in_file) keep_refusal(entry, ahead);
   const bool must_yield = !want.was_sent && ahead.owed != Sums{} &&
-                          outcome_against(ahead.balance - ahead.owed, entry) != entry.outcome;
+                          entry.outcome_against(ahead.balance - ahead.owed) != entry.outcome;
   ahead.waits_for_sent |= must_yield;
-  if (must_yield || entry.refusal == Refusal::rescued || file.run.holds_up() ||
-      (want.in_file && !file.earlier.can_decide(entry, ahead.balance))) {
+  if (must_yield || entry.refusal == Refusal::rescued ||
+      (want.in_file && !file.undecided.can_decide(entry, ahead.balance))) {
     entry.outcome.reset();
-    return file.earlier.add_undecided(entry, ahead.balance);
+    return file.undecided.add(entry, ahead.balance);
   }
-  entry.commits() ? judge_commit(entry, ahead, file) : judge_refusal(entry, ahead, file);
+  entry.needs_run = want.in_file && !file.unsealed.can_decide(entry, ahead.in_turn - file.change);
+  entry.is_ready = !entry.needs_run;
+  if (!entry.commits()) return judge_refusal(entry, ahead);
+  entry.needs = entry.change.losses();
+  ahead.balance += entry.change;
+  ahead.reserve_left -= entry.from_reserve;
 }
 
 // Later requests that are in flight do not rescue a refusal, since it would then displace others
@@ -289,7 +251,7 @@ void Backlog::keep_refusal(Entry& entry, const Ahead& ahead) {
   if (entry.refusal > Refusal::stands) return;
   if (entry.refusal == Refusal::stands && entry.commits()) {
     if (!ahead.needed.overlaps(entry.change.losses()))
-      entry.outcome = outcome_against(ahead.in_turn, entry);
+      entry.outcome = entry.outcome_against(ahead.in_turn);
     if (entry.commits() && !entry.is_row && !entry.want.was_sent) {
       entry.refusal = Refusal::rescued;
       return;
@@ -298,40 +260,17 @@ void Backlog::keep_refusal(Entry& entry, const Ahead& ahead) {
   entry.refusal = entry.commits() ? Refusal::none : Refusal::stands;
 }
 
-void Backlog::judge_commit(Entry& entry, Ahead& ahead, File& file) const {
-  entry.is_ready = !file.earlier.must_wait(entry);
-  entry.needed_before += file.earlier.may_lose();
-  if (file.run.is_tied()) file.run.tie(entry);
-  file.earlier.add_commit(entry, ahead.balance - in_flight_.gains);
-  ahead.balance += entry.change;
-  ahead.reserve_left -= entry.from_reserve;
-  ahead.needed += entry.change.losses();
-}
-
 // A refusal that turns out false takes its whole job with it. So before it is certain, it joins
 // other requests only if nothing but another member's payment can make it so.
-void Backlog::judge_refusal(Entry& entry, Ahead& ahead, File& file) const {
-  const size_t part = part_of(*entry.outcome);
-  // It is judged with its whole share of the reserve, which earlier requests have yet to take.
-  const auto is_true_of = [&](const Sums& balance) {
-    const Sums change = entry.change_of_notes() + share_of_reserve(entry, balance, ahead.reserve);
-    return change[part] < 0 && (balance + change)[part] < 0;
-  };
-  const bool stands_alone = file.earlier.survives_a_bar(entry, ahead.balance);
-  if (stands_alone && entry.mark <= confirmed_ && is_true_of(ahead.sealed)) {
+void Backlog::judge_refusal(Entry& entry, const Ahead& ahead) const {
+  if (!entry.needs_run && entry.has_been_true()) {
     entry.is_certain = true;
     entry.want.ruling = entry.outcome;
     return;
   }
-  if (file.run.can_carry(entry)) {
-    file.run.tie(entry);
-    return file.earlier.add_tied_refusal(entry);
-  }
-  entry.is_ready =
-      stands_alone && !file.run.is_tied() && is_true_of(ahead.sealed + in_flight_.gains);
-  stands_alone ? file.earlier.add_doubtful_refusal(entry, ahead.balance)
-               : file.earlier.add_undecided(entry, ahead.balance);
-  ahead.needed += parts_with_reserve(entry.change.losses(), ahead.reserve);
+  entry.is_ready &=
+      lacking(entry, ahead.sealed + in_flight_.gains, ahead.reserve)[part_of(*entry.outcome)];
+  entry.needs = parts_with_reserve(entry.change.losses(), ahead.reserve);
 }
 
 }  // namespace pledger::pool::plan

@@ -19,8 +19,6 @@ using Bar = std::function<std::optional<Outcome>(Operation)>;
 // A count of entries so far. Tickets do not serve, since an approval enters an old one again.
 using Mark = uint64_t;
 
-inline constexpr JobId kNoJob = 0;
-
 // The most that some rows with no outcome could add to the balance, and take from it.
 struct Undecided {
   Sums gains;
@@ -43,27 +41,26 @@ enum class Refusal : uint8_t {
 
 struct Entry {
   Want want;
-  bool is_row = false;      // Of a file or a flood.
-  bool is_resumed = false;  // A row that a transaction from before a restart may yet commit.
-  Undecided kept_before;    // The earlier rows of its file that are still at the gate.
+  bool is_row = false;    // Of a file or a flood.
+  Undecided kept_before;  // The earlier rows of its file that are still at the gate.
   Mark mark = 0;
-  Sums change;                // To the balance beyond the reserve, if it commits.
-  Sums from_reserve;          // What it then takes from the reserve besides.
-  std::optional<JobId> job;   // The one that carries it.
-  bool is_in_flight = false;  // Its job commits it.
+  Sums change;               // To the balance beyond the reserve, if it commits.
+  Sums from_reserve;         // What it then takes from the reserve besides.
+  std::optional<JobId> job;  // The one that carries it.
+  // Its job fixes its outcome, because it commits there or is part of a run. Otherwise it is judged
+  // afresh each time, and the job is dropped if the outcome changes.
+  bool is_carried = false;
+  bool is_in_flight = false;  // It is carried, and commits.
 
   // The rest is set by Backlog::judge.
   Refusal refusal = Refusal::none;
-  std::optional<Outcome> outcome;  // None while that depends on an approval.
-  bool is_ready = false;           // It may join any job.
-  bool is_certain = false;         // Of a refusal: it may be sent.
-  Sums needed_before;              // By the earlier requests that may commit and are not in flight.
-  // Set if it yields what earlier rows of its file would lack after a freeze, so that it must not
-  // commit before them. It is the oldest of their jobs, or kNoJob while one is not in flight.
-  std::optional<JobId> follows;
-  // Set if its outcome holds only in one transaction with the earlier rows of its file that have no
-  // ruling. It is their number.
-  std::optional<size_t> tied_to;
+  std::optional<Outcome> outcome;    // None while that depends on an approval.
+  bool is_ready = false;             // It may join any job.
+  bool is_certain = false;           // Of a refusal: it may be sent.
+  bool needs_run = false;            // Its outcome depends on earlier rows of its file: see Run.
+  bool is_behind_undecided = false;  // An earlier row of its file has no outcome.
+  Sums needs;                        // What later requests must leave for it, if they overtake it.
+  Sums needed_before;                // The same for all earlier requests.
   // The parts that the sealed balance has lacked for it, at some time since it was confirmed.
   std::bitset<Sums::kParts> has_lacked;
 
@@ -72,6 +69,9 @@ struct Entry {
   bool is_waiting() const { return outcome && !job; }
   bool commits() const { return outcome == Outcome::committed; }
   bool is_refused() const { return outcome && !commits(); }
+  bool is_decided_by_balance() const;
+  bool has_been_true() const;  // Of a refusal for want of money.
+  Outcome outcome_against(const Sums& balance) const;
 };
 
 // Requests are judged in order of place, against the balance that the transactions in flight will
@@ -82,20 +82,16 @@ struct Entry {
 // committed when the request came. Receipts do not count: they could show a draw but miss the
 // grant before it.
 //
-// A file's rows get exactly the outcomes of running them in order. So a row that would add to what
-// an earlier row lacks waits until that refusal is certain, and a row whose outcome depends on one
-// that awaits approval, or that a freeze or a suspension bars, waits for it. So does a refusal
-// that is due to earlier rows which such a bar could still stop. A row that relies on those is not
-// overtaken by one that yields the same, or it would live off that one if they were stopped.
-//
-// Those waits would cost a file at its limit a turnaround for every few rows. So its first open
-// rows may also go as a *run*: one transaction, which commits or fails whole, with the refusals
-// among them that have already been true.
+// A file's rows get exactly the outcomes of running them in order. A row may go in any order if it
+// gets one outcome whichever of the earlier rows commit, and changes none of theirs. Any other
+// needs a Run. One that depends on a row which awaits approval, or which a freeze or a suspension
+// bars, has no outcome until that row has one.
 //
 // Where there is a reserve, no request takes what an earlier one lacks until that refusal is
 // certain. A restart could otherwise commit the earlier one while the later is still in flight, and
 // the reserve's notes would cover both. For the same reason, a request waits after a restart if it
-// needs what a later one that `was_sent` takes.
+// needs what a later one that `was_sent` takes. That comes before a file's order, which rows that
+// overtook one that awaited approval may then lose.
 class Backlog {
  public:
   // What the requests that are to commit add up to.
@@ -116,6 +112,8 @@ class Backlog {
   void erase(Ticket ticket);  // It must have no job.
   Entry& at(Ticket ticket) { return entries_.at(ticket); }
   void assign(const Job& job);
+  // The job will never be sent, but keeps its requests until it is released.
+  void discount(const Job& job);
   void release(const Job& job);
   Mark mark() const { return entered_; }
   void on_confirmed(Mark mark) { confirmed_ = std::max(confirmed_, mark); }
@@ -134,11 +132,10 @@ class Backlog {
   struct Ahead;
   struct File;
 
-  void set_in_flight(Entry& entry, bool is_in_flight);
+  void set_carried(Entry& entry, Outcome outcome, bool is_carried);
   void judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, File& file) const;
   static void keep_refusal(Entry& entry, const Ahead& ahead);
-  void judge_commit(Entry& entry, Ahead& ahead, File& file) const;
-  void judge_refusal(Entry& entry, Ahead& ahead, File& file) const;
+  void judge_refusal(Entry& entry, const Ahead& ahead) const;
   Sums owed_to(Ticket ticket) const;
 
   ByTicket entries_;

@@ -12,31 +12,38 @@ bool Basket::has_space_for(const Entry& entry) const {
   return !is_full() && space_.fits({entry.want.request, *entry.outcome});
 }
 
-bool Basket::has_its_run(const Entry& row) const {
-  const auto is_earlier = [&](const Entry* other) {
-    return other->want.in_file && other->want.lane == row.want.lane && !other->want.ruling &&
-           other->rank() < row.rank();
-  };
-  return std::cmp_greater_equal(std::ranges::count_if(entries_, is_earlier), *row.tied_to);
+// What the earlier requests that are neither here nor in flight need.
+Sums Basket::overtaken_by(const Entry& entry) const {
+  Sums overtaken = entry.needed_before;
+  for (const Entry* other : entries_) {
+    const bool is_settled_here = other->commits() || other->needs_run;
+    if (is_settled_here && other->rank() < entry.rank()) overtaken -= other->needs;
+  }
+  return overtaken;
 }
 
 bool Basket::allows(const Entry& entry) const {
-  if (!has_space_for(entry) || (entry.tied_to && !has_its_run(entry))) return false;
+  if (!has_space_for(entry)) return false;
   if (!entry.commits()) return true;
-  if (!(expected_ + change_).can_take(entry.change)) return false;
+  if (!balance().can_take(entry.change)) return false;
   const Sums lack = (least_before_ + change_ + entry.change).losses();
-  const Sums counted_on = lack.min(entry.change.losses());
-  if (counted_on.overlaps(reserve_)) return false;
-  if (entry.want.in_file && has_resumed_rows_ && counted_on != Sums{}) return false;
-  Sums overtaken = entry.needed_before;
-  for (const Entry* other : entries_) {
-    if (other->commits() && other->rank() < entry.rank()) overtaken -= other->change.losses();
-  }
+  if (lack.min(entry.change.losses()).overlaps(reserve_)) return false;
+  const Sums overtaken = overtaken_by(entry);
   for (size_t part = 0; part < Sums::kParts; ++part) {
-    const Sums balance = entry.want.in_file || reserve_[part] > 0 ? least_ : expected_ + change_;
-    if (entry.follows == kNoJob && entry.change[part] > 0 && overtaken[part] > 0) return false;
+    const Sums left = entry.want.in_file || reserve_[part] > 0 ? least_ : balance();
     const bool competes = entry.change[part] < 0 && overtaken[part] > 0;
-    if (competes && balance[part] + entry.change[part] < overtaken[part]) return false;
+    if (competes && left[part] + entry.change[part] < overtaken[part]) return false;
+  }
+  return true;
+}
+
+bool Basket::leaves_enough(const Entries& run) const {
+  Sums change;
+  for (const Entry* row : run) change += row->commits() ? row->change : Sums{};
+  const Sums overtaken = overtaken_by(*run.back());
+  for (size_t part = 0; part < Sums::kParts; ++part) {
+    const Sums left = reserve_[part] > 0 ? least_before_ + change_ : balance();
+    if (change[part] < 0 && left[part] < overtaken[part]) return false;
   }
   return true;
 }

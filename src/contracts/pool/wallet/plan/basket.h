@@ -21,9 +21,7 @@ struct Capacity {
 // its earlier rows would then be judged against less than they had.
 //
 // Where there is a reserve, no request counts on that either. Its notes would cover the request at
-// once, and the reserve would be short if what was in flight then failed. Nor does any row while
-// transactions from before a restart may commit, since one of those could take some rows out of a
-// job in flight and leave the others uncovered.
+// once, and the reserve would be short if what was in flight then failed.
 class Basket {
  public:
   Basket(const Backlog& backlog, const Sums& sealed, const Sums& reserve, const Capacity& capacity)
@@ -31,7 +29,6 @@ class Basket {
         least_(sealed - backlog.in_flight().losses),
         least_before_(least_),
         reserve_(reserve),
-        has_resumed_rows_(std::ranges::any_of(backlog.in_order(), &Entry::is_resumed)),
         space_(capacity.registry),
         most_requests_(capacity.most_requests) {}
 
@@ -39,21 +36,23 @@ class Basket {
   bool has_space_for(const Entry& entry) const;
   bool allows(const Entry& entry) const;
   void add(const Entry& entry);
+  // As `allows`, for the rows of a run, taken together. They are the last that were added.
+  bool leaves_enough(const Entries& run) const;
 
   const Entries& entries() const { return entries_; }
+  Sums balance() const { return expected_ + change_; }  // Once it and those in flight commit.
   Sums change_of_notes() const { return change_ - from_reserve_; }
   bool is_full() const { return entries_.size() == most_requests_; }
   // How many notes the transaction can make for the member.
   size_t outputs() const { return ledger::kNotesPerTx - (space_.sends() ? 1 : 0); }
 
  private:
-  bool has_its_run(const Entry& row) const;
+  Sums overtaken_by(const Entry& entry) const;
 
   Sums expected_;      // The balance once the transactions in flight commit.
   Sums least_;         // The balance if they only take, and the same for `entries_`.
   Sums least_before_;  // Without `entries_`.
   Sums reserve_;
-  bool has_resumed_rows_;
   Batch space_;
   size_t most_requests_;
   Sums change_;

@@ -1,7 +1,8 @@
 // One story for each rule of the choice of notes.
 #include <gtest/gtest.h>
 
-#include "contracts/pool/wallet/plan/testing/party.h"
+#include "contracts/pool/wallet/plan/testing/dice.h"
+#include "testing/seeds.h"
 
 namespace pledger::pool::plan {
 namespace {
@@ -99,16 +100,32 @@ TEST(IdleMerges, StopHurryingOnceTheyGainLittle) {
   EXPECT_LT(party.rehearsal.counts().merges, merges + 60);
 }
 
-TEST(Runs, AFileAtItsLimitTakesATurnaroundForManyRefusals) {
+TEST(IdleMerges, BeginWithinAMinuteOfTheWalletsStart) {
   Party party;
-  party.open_room(1000, 8);
-  party.rehearsal.open({{}, {1'000'000}, {1'000'000}});
-  for (int64_t row = 0; row < 640; ++row) {
-    party.enter(row % 4 == 3 ? repay : draw, 500 + row * 37 % 500, {.in_file = true});
-  }
+  party.open_room(8000, 8);
+  party.loop.run_for(45s);
+  party.enter(draw, 8000);
   ASSERT_TRUE(party.settle());
-  EXPECT_GT(std::ranges::count(party.outcomes(), Outcome::no_room), 200);
-  EXPECT_LT(party.longest_wait(), 25s);
+  EXPECT_LT(party.longest_wait(), 1200ms);
+}
+
+// Each repayment's cash comes just before it, so the large one needs all that is in the wallet.
+TEST(Claims, AStreamOfSmallRepaymentsDoesNotStarveALargeOne) {
+  for (const uint32_t seed : test_seeds(1, 10)) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    Party party({.seed = seed});
+    for (int note = 0; note < 2; ++note) party.rehearsal.open({.drawn = {400'000}});
+    for (uint64_t step = 0; step < 1200; ++step) {
+      const int64_t cents = step == 20 ? 20'000 : step == 30 ? 100'000 : dice.cents();
+      party.rehearsal.receive({.cash = {cents}});
+      party.loop.after(700ms, [=, &party] { party.enter(repay, cents, {.lane = step % 8}); });
+      party.loop.run_for(50ms);
+    }
+    party.loop.run_for(1s);
+    ASSERT_TRUE(party.settle());
+    EXPECT_LT(party.longest_wait(), 20s);  // The stream lasts a minute.
+  }
 }
 
 }  // namespace

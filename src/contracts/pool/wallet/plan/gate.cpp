@@ -176,7 +176,7 @@ void Gate::let_in(Lane& lane, size_t most_waiting, Backlog& line) {
 }
 
 void Gate::pass(Lane& lane, Ticket row, Backlog& line) {
-  Entry entry{.want = take_out(row, line), .is_row = true, .is_resumed = row <= may_be_in_flight_};
+  Entry entry{.want = take_out(row, line), .is_row = true};
   entry.want.place = Place{row};
   entry.kept_before = lane.kept_before(row);
   lane.rows.insert(row);

@@ -17,15 +17,6 @@ Rehearsal::Settings slow_settings(Dice& dice) {
   return settings;
 }
 
-void enter_with_approval(Party& party, Dice& dice, Operation operation, int64_t cents, Want want) {
-  want.is_held = dice.one_in(25);
-  const Ticket ticket = party.enter(operation, cents, want);
-  if (!want.is_held) return;
-  const auto ruling = dice.one_in(3) ? std::optional(Outcome::rejected) : std::nullopt;
-  party.loop.after(dice.below(8000) * 1ms,
-                   [&party, ticket, ruling] { party.rehearsal.decide(ticket, ruling); });
-}
-
 TEST(MixedTraffic, EveryRequestEndsAndEveryRefusalIsTrue) {
   for (const uint32_t seed : test_seeds(1, 150)) {
     SCOPED_TRACE(seed);
@@ -43,7 +34,9 @@ TEST(MixedTraffic, EveryRequestEndsAndEveryRefusalIsTrue) {
       const Want want{.lane = uint64_t(in_file ? 10 + dice.below(2) : dice.below(4)),
                       .in_file = in_file};
       for (int64_t left = dice.below(is_bulk ? 120 : 3); left >= 0; --left) {
-        enter_with_approval(party, dice, dice.operation(), dice.cents(), want);
+        const int64_t cents = dice.cents();
+        const Operation operation = dice.operation();
+        dice.enter(party, operation, cents, want, dice.one_in(25));
       }
       if (dice.one_in(5)) {
         const Balances sent =

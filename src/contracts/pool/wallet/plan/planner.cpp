@@ -3,37 +3,61 @@
 namespace pledger::pool::plan {
 namespace {
 
+constexpr size_t kCallsUntilDormant = 30;  // Of `tidy`, so about a minute.
+
 bool commits(const std::optional<Job>& job, Ticket ticket) {
   return job && std::ranges::count(job->items, Job::Item{ticket, Outcome::committed}) > 0;
 }
 
-// The requests that may join a job, in groups that may share one. A transaction with rows that
-// follow others is sent only after their seal. Single requests must not wait for that, so the two
-// kinds then take turns.
-std::vector<Entries> ready_in(const Backlog& line, bool is_rows_turn) {
+// The requests that may join any job, apart from the rows that go in the run.
+Entries ready_in(const Backlog& line, const Run* run) {
   Entries ready;
   for (const Entry* entry : line.in_order()) {
-    const bool goes_alone = entry->want.note && entry->commits();
-    if (entry->is_waiting() && entry->is_ready && !goes_alone) ready.push_back(entry);
+    const bool goes_apart = (entry->want.note && entry->commits()) || (run && run->has_row(*entry));
+    if (entry->is_waiting() && entry->is_ready && !goes_apart) ready.push_back(entry);
   }
-  const auto follows = [](const Entry* entry) { return entry->follows > kNoJob; };
-  if (std::ranges::none_of(ready, follows)) return {ready};
-  std::vector<Entries> groups(2);
-  for (const Entry* entry : ready) groups[entry->is_row == is_rows_turn ? 0 : 1].push_back(entry);
-  return groups;
+  return ready;
 }
 
 }  // namespace
 
 void Planner::finish(JobId id) {
+  on_committed(id);
+  forget(id);
+}
+
+void Planner::on_committed(JobId id) {
   const auto found = jobs_.find(id);
   if (found == jobs_.end()) return;
-  backlog_.release(found->second);
-  for (const Piece& input : found->second.inputs) {
+  found->second.state = Open::committed;
+  for (auto& [other_id, other] : jobs_) other.follows.erase(id);
+}
+
+void Planner::forget(JobId id) {
+  const auto found = jobs_.find(id);
+  if (found == jobs_.end()) return;
+  doom_followers_of(id);
+  backlog_.release(found->second.job);
+  for (const Piece& input : found->second.job.inputs) {
     if (!set_aside_.contains(input.id)) free_.add(input);
   }
   jobs_.erase(found);
   is_judged_ = false;
+}
+
+void Planner::fail(JobId id) {
+  doom_followers_of(id);
+  failed_.push_back(id);
+}
+
+void Planner::doom_followers_of(JobId id) {
+  for (auto& [other_id, other] : jobs_) {
+    if (!other.follows.contains(id) || other.state == Open::doomed) continue;
+    other.state = Open::doomed;
+    backlog_.discount(other.job);
+    doom_followers_of(other_id);
+    is_judged_ = false;
+  }
 }
 
 void Planner::add(const Piece& piece) {
@@ -44,8 +68,8 @@ void Planner::add(const Piece& piece) {
 
 void Planner::remove(const Piece& piece) {
   const auto spender = std::ranges::find_if(
-      jobs_, [&](const auto& job) { return std::ranges::count(job.second.inputs, piece); });
-  if (spender != jobs_.end()) finish(spender->first);
+      jobs_, [&](const auto& job) { return std::ranges::count(job.second.job.inputs, piece); });
+  if (spender != jobs_.end()) forget(spender->first);
   if (set_aside_.erase(piece.id) == 0) free_.remove(piece);
   sealed_ -= Sums::of(piece.balances);
   is_judged_ = false;
@@ -53,7 +77,7 @@ void Planner::remove(const Piece& piece) {
 
 void Planner::settle(Ticket ticket) {
   const auto found = backlog_.entries().find(ticket);
-  if (found != backlog_.entries().end() && found->second.job) finish(*found->second.job);
+  if (found != backlog_.entries().end() && found->second.job) forget(*found->second.job);
   gate_.erase(ticket, backlog_);
   std::erase_if(rulings_, [&](const Job::Item& ruling) { return ruling.ticket == ticket; });
   is_judged_ = false;
@@ -81,7 +105,7 @@ void Planner::set_bar(Bar bar) {
 
 void Planner::enter(Want want) {
   if (want.note) set_aside_.at(want.note->id) = want.ticket;
-  quiet_calls_ = 0;
+  calls_until_dormant_ = kCallsUntilDormant;
   gate_.enter(std::move(want), backlog_);
   is_judged_ = false;
 }
@@ -149,16 +173,7 @@ bool Planner::is_void(const Job& job) const {
 
 bool Planner::is_certain(const Job& job) const {
   return std::ranges::all_of(job.items, [&](const Job::Item& item) {
-    const Entry& entry = backlog_.entries().at(item.ticket);
-    if (item.outcome != Outcome::committed) return entry.is_certain;
-    return !entry.follows || entry.follows == kNoJob || entry.follows >= job.id;
-  });
-}
-
-// The job with the rows that it follows may have been dropped since.
-bool Planner::would_overtake(const Job& job) const {
-  return std::ranges::any_of(job.items, [&](const Job::Item& item) {
-    return backlog_.entries().at(item.ticket).follows == kNoJob;
+    return item.outcome == Outcome::committed || backlog_.entries().at(item.ticket).is_certain;
   });
 }
 
@@ -167,9 +182,7 @@ std::optional<Job> Planner::next(const notes::Registry& registry, size_t cores,
   while (!failed_.empty()) {
     const JobId id = failed_.front();
     failed_.pop_front();
-    if (review(id) == Review::drop) continue;
-    if (!would_overtake(jobs_.at(id))) return jobs_.at(id);
-    finish(id);
+    if (review(id) != Review::drop) return jobs_.at(id).job;
   }
   judge();
   auto job = spend_note_set_aside();
@@ -202,19 +215,24 @@ std::optional<Job> Planner::spend_note_set_aside() const {
 std::optional<Job> Planner::compose(const Backlog& line, const Capacity& capacity, size_t cores,
                                     std::span<const JobId> without) const {
   Supply supply{free_};
-  for (const auto& [id, job] : jobs_) {
+  size_t followers = 0;
+  for (const auto& [id, open] : jobs_) {
     if (std::ranges::count(without, id) > 0) continue;
-    for (const Output& output : job.outputs) supply.coming.push_back(output.balances);
+    for (const Output& output : open.job.outputs) supply.coming.push_back(output.balances);
+    followers += open.follows.empty() ? 0 : 1;
   }
   const Basket basket(line, unreserved(), reserve_, capacity);
-  for (const Entries& ready : ready_in(line, is_rows_turn_)) {
-    const Turns turns = take_turns(ready, basket);
-    if (turns.batch.empty()) continue;
-    const size_t later_jobs = (turns.waiting - 1) / turns.batch.size();
+  const auto choose_with = [&](const Run* run) {
+    const Turns turns = take_turns(ready_in(line, run), basket);
+    const size_t later_jobs = turns.batch.empty() ? 0 : (turns.waiting - 1) / turns.batch.size();
     supply.busy_cores = std::min(cores, jobs_.size() - without.size() + later_jobs);
-    if (auto job = choose(turns, basket, supply, !has_just_merged_)) return job;
+    return choose(turns, run, basket, supply, !has_just_merged_);
+  };
+  // Where commits are slow, more runs would only make single requests wait behind them.
+  if (const auto run = followers < cores ? Run::first_in(line, basket) : std::nullopt) {
+    if (auto job = choose_with(&*run); job && job->run_of) return job;
   }
-  return std::nullopt;
+  return choose_with(nullptr);
 }
 
 // Doubtful refusals are proved early, to be sent as soon as they are certain. Those of single
@@ -223,7 +241,7 @@ std::optional<Job> Planner::prove_refusals(const Capacity& capacity, bool with_r
   Basket basket(backlog_, unreserved(), reserve_, capacity);
   Job job;
   for (const Entry* entry : backlog_.in_order()) {
-    if (!entry->is_waiting() || !entry->is_refused() || entry->is_ready) continue;
+    if (!entry->is_waiting() || !entry->is_refused() || entry->is_ready || entry->needs_run) continue;
     if ((entry->is_row && !with_rows) || !basket.allows(*entry)) continue;
     basket.add(*entry);
     job.items.push_back({entry->want.ticket, *entry->outcome});
@@ -265,9 +283,10 @@ std::optional<Job> Planner::compose_without(std::span<const JobId> ids, const Ca
   Pieces inputs;
   std::vector<Job::Item> items;
   for (const JobId id : ids) {
-    if (!jobs_.contains(id)) return std::nullopt;
-    std::ranges::copy(jobs_.at(id).inputs, std::back_inserter(inputs));
-    std::ranges::copy(jobs_.at(id).items, std::back_inserter(items));
+    const auto follows_it = [id](const auto& other) { return other.second.follows.contains(id); };
+    if (!jobs_.contains(id) || std::ranges::any_of(jobs_, follows_it)) return std::nullopt;
+    std::ranges::copy(jobs_.at(id).job.inputs, std::back_inserter(inputs));
+    std::ranges::copy(jobs_.at(id).job.items, std::back_inserter(items));
   }
   if (std::ranges::any_of(inputs,
                           [&](const Piece& input) { return set_aside_.contains(input.id); }))
@@ -289,7 +308,6 @@ std::optional<Job> Planner::compose_without(std::span<const JobId> ids, const Ca
 
 std::optional<Job> Planner::tidy(uint64_t dice) {
   constexpr uint64_t kCallsForUnhurriedMerge = 10;
-  constexpr size_t kCallsUntilDormant = 30;
   // These take under 50 merges, so that thousands of wallets can hurry without loading the ledger.
   constexpr size_t kNotesSoonMerged = 256;
   constexpr double kWorthwhileGain = 0.1;
@@ -299,7 +317,8 @@ std::optional<Job> Planner::tidy(uint64_t dice) {
   if (!calls_until_chosen_) calls_until_chosen_ = dice % kCallsForUnhurriedMerge;
   const bool is_chosen = (*calls_until_chosen_)-- == 0;
   if (is_chosen) calls_until_chosen_ = dice % (2 * kCallsForUnhurriedMerge - 1);
-  const bool is_dormant = ++quiet_calls_ > kCallsUntilDormant;
+  const bool is_dormant = calls_until_dormant_ == 0;
+  if (!is_dormant) --calls_until_dormant_;
   std::optional<Job> job;
   if (free_.size() > kNotesSoonMerged) {
     job = merge_for_gain(free_, is_dormant && is_chosen ? 0 : kWorthwhileGain);
@@ -324,20 +343,31 @@ std::optional<Job> Planner::renew(std::span<const Piece> pieces) {
   return job.inputs.empty() ? std::nullopt : std::optional(start(std::move(job)));
 }
 
+// Of those that have yet to commit.
+std::set<JobId> Planner::jobs_with_rows_of(uint64_t file) const {
+  std::set<JobId> ids;
+  for (const Entry* row : backlog_.in_order()) {
+    const bool is_of_file = row->is_carried && row->want.in_file && row->want.lane == file;
+    if (is_of_file && jobs_.at(*row->job).state == Open::pending) ids.insert(*row->job);
+  }
+  return ids;
+}
+
 Job Planner::start(Job job) {
-  for (const JobId id : job.replaces) finish(id);
+  for (const JobId id : job.replaces) forget(id);
   if (!job.replaces.empty()) judge();
   job.id = next_job_++;
   has_just_merged_ = job.is_merge;
   for (const Piece& input : job.inputs) {
     if (!set_aside_.contains(input.id)) free_.remove(input);
   }
+  Open open{job, job.run_of ? jobs_with_rows_of(*job.run_of) : std::set<JobId>{}};
+  open.job.replaces.clear();
+  jobs_.emplace(job.id, std::move(open));
   backlog_.assign(job);
-  is_rows_turn_ = has_single(job);
   for (const auto& [ticket, outcome] : job.items) {
     if (outcome == Outcome::committed) gate_.on_started(backlog_.at(ticket), reserve_);
   }
-  jobs_.emplace(job.id, job).first->second.replaces.clear();
   is_judged_ = false;
   return job;
 }
@@ -345,11 +375,13 @@ Job Planner::start(Job job) {
 Review Planner::review(JobId id) {
   judge();
   const auto found = jobs_.find(id);
-  if (found == jobs_.end() || is_void(found->second)) {
-    finish(id);
+  if (found == jobs_.end()) return Review::drop;
+  const auto& [job, follows, state] = found->second;
+  if (state == Open::doomed || is_void(job)) {
+    forget(id);
     return Review::drop;
   }
-  return is_certain(found->second) ? Review::send : Review::wait;
+  return follows.empty() && is_certain(job) ? Review::send : Review::wait;
 }
 
 }  // namespace pledger::pool::plan

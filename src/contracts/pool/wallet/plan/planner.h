@@ -1,7 +1,15 @@
 // Chooses the transactions for one member's requests. It has no clock and no I/O.
 //
 // The caller asks for a job whenever a proof can start. A job spends only sealed notes, so none
-// depends on another, and a failure cancels nothing else.
+// needs another's change. Each rule of docs/note-choice.md is in one function:
+//
+//   A short line            Gate::let_in           Claim in turn       claim_in_turn
+//   Single requests first   Gate::place_for        Merge for a claim   Claim::merge
+//   Judged in order         Backlog::judge         Supersede           Planner::supersede
+//   A refusal stands        Backlog::keep_refusal  Runs                Run::stops
+//   Sharing a transaction   take_turns             Shape               sweep and cut
+//   Overtaking              Basket::allows         Idle merges         Planner::tidy
+//   Netting                 netted
 #pragma once
 
 #include <deque>
@@ -55,12 +63,15 @@ class Planner {
   std::optional<Job> tidy(uint64_t dice);
   // A job that only turns some of these notes into new ones, if any is free.
   std::optional<Job> renew(std::span<const Piece> pieces);
-  // Whether a job that has been proved may be sent. One with a refusal, or with rows that must
-  // follow others of their file, may have to wait for a seal. After `drop` the job is forgotten.
+  // Whether a job that has been proved may be sent. One with a refusal may have to wait for a seal,
+  // and one with a run for another job's commit. After `drop` the job is forgotten.
   Review review(JobId id);
+  void on_committed(JobId id);
+  // The job was never sent, and never will be.
+  void forget(JobId id);
   // The job's transaction cannot commit. If it can, `next` gives the same job again, since
   // request keys link a failed transaction to every one that carries any of its requests.
-  void fail(JobId id) { failed_.push_back(id); }
+  void fail(JobId id);
 
   // Refusals that became certain since the last call. Save them before a later job is sent, and
   // after a restart enter them as rulings.
@@ -81,10 +92,23 @@ class Planner {
   }
 
  private:
+  // A job from its start to its seal.
+  struct Open {
+    enum State : uint8_t {
+      pending,
+      committed,
+      doomed,  // One that it follows did not commit. It keeps its requests until its review.
+    };
+    Job job;
+    std::set<JobId> follows;  // The jobs that must commit before it is sent.
+    State state = pending;
+  };
+
   void judge();
   bool is_void(const Job& job) const;
   bool is_certain(const Job& job) const;
-  bool would_overtake(const Job& job) const;
+  void doom_followers_of(JobId id);
+  std::set<JobId> jobs_with_rows_of(uint64_t file) const;
   Sums unreserved() const { return sealed_ - reserve_; }
   std::optional<Job> spend_note_set_aside() const;
   std::optional<Job> compose(const Backlog& line, const Capacity& capacity, size_t cores,
@@ -105,15 +129,14 @@ class Planner {
   Sums sealed_;  // Of all notes, free or not.
   Sums reserve_;
   std::map<notes::PieceId, std::optional<Ticket>> set_aside_;  // These are never in `free_`.
-  std::map<JobId, Job> jobs_;                                  // From their start to their seal.
+  std::map<JobId, Open> jobs_;
   std::deque<JobId> failed_;
   std::vector<Job::Item> rulings_;
   JobId next_job_ = 1;
-  size_t quiet_calls_ = 0;                      // Of `tidy`, since a request was entered.
+  size_t calls_until_dormant_ = 0;              // Of `tidy`. Each request puts that off.
   std::optional<uint64_t> calls_until_chosen_;  // Of `tidy`.
   bool has_just_merged_ = false;
-  bool is_merging_ = false;    // `tidy` has begun, and has more to do.
-  bool is_rows_turn_ = false;  // The last job carried a single request.
+  bool is_merging_ = false;  // `tidy` has begun, and has more to do.
   bool is_judged_ = false;
 };
 

@@ -131,7 +131,7 @@ TEST(Planner, ADrawWaitsForTheRowsThatWouldLiveOffItAfterAFreeze) {
   const Job second = planner.next(*registry, 8).value();
   EXPECT_EQ(planner.review(first.id), Review::send);
   EXPECT_EQ(planner.review(second.id), Review::wait);
-  for (const Job::Item& item : first.items) planner.settle(item.ticket);
+  planner.on_committed(first.id);
   EXPECT_EQ(planner.review(second.id), Review::send);
 }
 

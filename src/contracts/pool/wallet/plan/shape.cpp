@@ -77,7 +77,7 @@ void sweep(Job& job, const Sums& change, size_t slots, const Supply& supply) {
   const auto spare = [&](size_t part) { return surplus(supply, job.inputs, part); };
   while (job.inputs.size() < kInputs) {
     const size_t part = std::ranges::max(parts, {}, spare);
-    const std::optional<Piece> smallest = supply.free.smallest_with(part, 1, job.inputs);
+    const std::optional<Piece> smallest = supply.free.smallest_of_kind(part, job.inputs);
     if (spare(part) < 0 || !smallest) return;
     const Pieces large = next_largest(supply.free, part, 1, job.inputs);
     job.inputs.push_back(spare(part) > kScattered && !large.empty() ? large.front() : *smallest);

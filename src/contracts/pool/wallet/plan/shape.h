@@ -5,8 +5,7 @@
 
 namespace pledger::pool::plan {
 
-// Until its clerks have been quiet for a while, a wallet merges notes only if it has six more than
-// this.
+// For a while after a request, a wallet merges notes only if it has six more than this.
 inline constexpr size_t kNotesKept = 24;
 
 struct Supply {

@@ -41,6 +41,13 @@ std::optional<Piece> Stock::smallest_with(size_t part, Sums::Cents least,
   return next != by_part_[part].end() ? std::optional(next->piece) : std::nullopt;
 }
 
+std::optional<Piece> Stock::smallest_of_kind(size_t part, const Pieces& taken) const {
+  for (const auto& [rank, piece] : by_part_[part]) {
+    if (rank == std::ranges::max(piece.balances.values()) && !is_among(piece, taken)) return piece;
+  }
+  return std::nullopt;
+}
+
 Pieces Stock::largest(size_t part, size_t most, const Pieces& taken, size_t skipped) const {
   Pieces pieces;
   size_t seen = 0;

@@ -21,6 +21,8 @@ class Stock {
   const Sums& total() const { return total_; }
 
   std::optional<Piece> smallest_with(size_t part, Sums::Cents least, const Pieces& taken) const;
+  // The smallest note that holds no more of another part than of this one.
+  std::optional<Piece> smallest_of_kind(size_t part, const Pieces& taken) const;
   // Up to `most` notes, the largest first, after the `skipped` largest.
   Pieces largest(size_t part, size_t most, const Pieces& taken = {}, size_t skipped = 0) const;
   // Up to six notes that hold `need` together, if any do.

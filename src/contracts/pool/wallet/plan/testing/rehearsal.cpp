@@ -233,6 +233,8 @@ void Rehearsal::judge(const Job& job, uint32_t life) {
   for (const auto& [ticket, outcome] : job.items) {
     std::exchange(pending_.at(ticket).done, nullptr)(outcome);
   }
+  if (life == life_) planner_.on_committed(job.id);
+  wake();
   at_next_seal([this, job, life] { seal(job, life); });
 }
 

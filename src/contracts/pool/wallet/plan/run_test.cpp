@@ -1,0 +1,86 @@
+// Files whose rows depend on each other.
+#include <gtest/gtest.h>
+
+#include "contracts/pool/wallet/plan/testing/dice.h"
+#include "testing/seeds.h"
+
+namespace pledger::pool::plan {
+namespace {
+
+using enum Operation;
+
+// A row that a freeze refuses or an approver rejects changes nothing, and the others are judged
+// without it. The rehearsal checks that every refusal was true at some place in the ledger's order.
+TEST(Runs, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
+  size_t frozen = 0;
+  size_t refused = 0;
+  for (const uint32_t seed : test_seeds(1, 400)) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    Rehearsal::Settings settings = dice.settings();
+    settings.commit = (1 + dice.below(dice.one_in(2) ? 1000 : 50)) * 1ms;
+    if (dice.one_in(4)) settings.reserve = {{dice.cents()}, {}, {dice.below(2) * dice.cents()}};
+    Party party(settings);
+    dice.open(party);
+    Balances balances = party.rehearsal.balances();
+    if (settings.reserve != Balances{}) party.rehearsal.open(settings.reserve);
+    party.rehearsal.fails = [&] { return dice.one_in(15); };
+    const bool has_approvals = dice.one_in(3);
+    const bool pays = dice.one_in(3);
+    std::vector<std::pair<Operation, Amount>> rows(1 + dice.below(250));
+    for (auto& [operation, amount] : rows) {
+      operation = pays ? dice.operation() : dice.below(5) < 2 ? repay : draw;
+      amount = {dice.cents()};
+      dice.enter(party, operation, amount.cents, {.in_file = true}, has_approvals && dice.one_in(30));
+    }
+    // With all three, keeping the reserve whole comes before the order: see Backlog.
+    const bool may_restart = !has_approvals || settings.reserve == Balances{};
+    for (int act = 0; act < 8; ++act) {
+      party.loop.run_for(dice.below(act % 2 == 0 ? 3000 : 1200) * 1ms);
+      party.rehearsal.set_frozen(act % 2 == 0);
+      party.loop.run_for(dice.below(300) * 1ms);
+      if (dice.one_in(4) && may_restart) party.rehearsal.restart();
+    }
+    ASSERT_TRUE(party.settle());
+    const std::vector<Outcome> outcomes = party.outcomes();
+    for (size_t row = 0; row < rows.size(); ++row) {
+      const auto [operation, amount] = rows[row];
+      frozen += outcomes[row] == Outcome::frozen;
+      if (outcomes[row] == Outcome::frozen || outcomes[row] == Outcome::rejected) continue;
+      const auto refusal = shortfall(balances, operation, amount);
+      ASSERT_EQ(outcomes[row], refusal.value_or(Outcome::committed)) << "row " << row;
+      refusal ? void(++refused) : void(balances += change_for_sender(operation, amount));
+    }
+  }
+  EXPECT_GT(frozen, 1000U);
+  EXPECT_GT(refused, 1000U);
+}
+
+// With a turnaround for each transaction this would take 13 s at least.
+TEST(Runs, AFileAtItsLimitIsProvedOnAllCores) {
+  Party party;
+  party.open_room(1000, 8);
+  for (int note = 0; note < 8; ++note) party.rehearsal.open({{}, {125'000}, {125'000}});
+  for (int64_t row = 0; row < 640; ++row) {
+    party.enter(row % 4 == 3 ? repay : draw, 500 + row * 37 % 500, {.in_file = true});
+  }
+  ASSERT_TRUE(party.settle());
+  EXPECT_GT(std::ranges::count(party.outcomes(), Outcome::no_room), 200);
+  EXPECT_LT(party.longest_wait(), 8s);
+}
+
+TEST(Runs, OneThatFollowsAFailedJobIsNeverSent) {
+  const auto registry = registry_of({notes::Role::bank, notes::Role::exporter});
+  Planner planner(2);
+  for (ledger::Position at = 0; at < 2; ++at) planner.add({{at}, {.room = {1000}}});
+  planner.enter({.ticket = 1, .request = {draw, "A", {100}}, .in_file = true});
+  planner.enter({.ticket = 2, .request = {repay, "B", {100}}, .in_file = true});
+  planner.enter({.ticket = 3, .request = {draw, "C", {100}}, .in_file = true});
+  const Job first = planner.next(*registry, 8).value();
+  const Job second = planner.next(*registry, 8).value();
+  planner.fail(first.id);
+  EXPECT_EQ(planner.review(second.id), Review::drop);
+}
+
+}  // namespace
+}  // namespace pledger::pool::plan
