@@ -117,15 +117,13 @@ class Play {
   const Results& results() const { return results_; }
 
   void print() const {
-    for (auto [kind, waits] : waits_) {
-      std::ranges::sort(waits);
+    for (const auto& [kind, waits] : waits_) {
       std::string late;
       for (const double end_s : kRoundEndsS) {
         const auto count = std::ranges::count_if(waits, [&](double wait) { return wait > end_s; });
         late += fmt::format("  {:.2f}% over {} s", 100.0 * count / waits.size(), end_s);
       }
-      fmt::print("{:<16}{}  p99.9 {:.3f} s{}\n", kind, describe_spread(waits, 1, "s"),
-                 waits[waits.size() * 999 / 1000], late);
+      fmt::print("{:<16}{}{}\n", kind, describe_spread(waits, 1, "s"), late);
     }
     const Rehearsal::Counts all = counts();
     const double transactions = all.transactions - while_idle_.transactions;

@@ -153,6 +153,15 @@ void Lane::play(Instant start) {
     const MemberId party = stage_.workload.requests[index].party;
     if (parties_.contains(party) || served_.contains(party)) requests_.push_back(index);
   }
+  // Proofs count from the first request, so merges in the idle time before it are left out.
+  if (!stage_.workload.requests.empty()) {
+    const std::chrono::duration<double> idle(stage_.workload.requests.front().at_s - elapsed_s());
+    loop_.after(
+        std::max(Duration{}, std::chrono::floor<Duration>(idle) - std::chrono::milliseconds(10)),
+        [this] {
+          for (auto& [id, party] : parties_) party.counters_before_start = party.wallet->counters();
+        });
+  }
   schedule_restarts();
   enter_due();
 }

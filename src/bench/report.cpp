@@ -27,6 +27,7 @@ void print_waits(const Workload& workload, const Results& results, const Measure
   const MemberId busiest = std::ranges::max_element(traffic) - traffic.begin();
   std::vector<double> all;
   std::vector<double> of_busiest;
+  std::vector<double> singles;
   std::map<std::string, std::vector<double>> by_outcome;
   std::map<std::string, std::vector<double>> by_kind;
   for (size_t index = 0; index < workload.requests.size(); ++index) {
@@ -34,6 +35,7 @@ void print_waits(const Workload& workload, const Results& results, const Measure
     const auto& answer = results.answers[index];
     if (!answer) continue;
     const double wait_s = all.emplace_back(answer->answered_s - request.at_s);
+    if (!request.is_row()) singles.push_back(wait_s);
     if (request.party == busiest) of_busiest.push_back(wait_s);
     by_restart[restarted.contains(request.party) ? "restarted wallets" : "the other wallets"]
         .push_back(wait_s);
@@ -42,6 +44,9 @@ void print_waits(const Workload& workload, const Results& results, const Measure
   }
   fmt::print("entry to answer       {}\n", describe_spread(all, 1, "s"));
   fmt::print("  the busiest party   {}\n", describe_spread(of_busiest, 1, "s"));
+  if (singles.size() < all.size()) {
+    fmt::print("  apart from rows     {}\n", describe_spread(singles, 1, "s"));
+  }
   for (const auto* groups : {&by_restart, &by_outcome, &by_kind}) {
     if (groups->size() < 2 || groups->size() > kMostKinds) continue;
     for (const auto& [name, waits] : *groups) {
@@ -131,9 +136,10 @@ void print_loads(const Measures& measures) {
 
 void print_proofs(const Measures& measures, size_t requests) {
   fmt::print(
-      "proofs                {:.3f} a request; {} made again; {} for housekeeping; at most {} at "
-      "once for one party\n",
+      "proofs                {:.3f} a request; {} made again; {} for housekeeping ({:.1f}%); at "
+      "most {} at once for one party\n",
       double(measures.proofs) / requests, measures.proofs_again, measures.housekeeping_proofs,
+      100.0 * measures.housekeeping_proofs / std::max<uint64_t>(1, measures.proofs),
       measures.most_proofs_at_once);
   fmt::print("prover                cpu in {} wallets, delay in {}\n", measures.cpu_prover_wallets,
              measures.delay_prover_wallets);
@@ -147,8 +153,8 @@ std::string describe_spread(std::vector<double> values, double scale, std::strin
   if (values.empty()) return "none";
   std::ranges::sort(values);
   const auto at = [&](double share) { return percentile(values, share) * scale; };
-  return fmt::format("p50 {1:.3f} {0}  p99 {2:.3f} {0}  max {3:.3f} {0}  ({4})", unit, at(0.5),
-                     at(0.99), at(1), values.size());
+  return fmt::format("p50 {1:.3f} {0}  p99 {2:.3f} {0}  max {3:.3f} {0}  ({4})  p99.9 {5:.3f} {0}",
+                     unit, at(0.5), at(0.99), at(1), values.size(), at(0.999));
 }
 
 Result<> report(const Workload& workload, const Results& results, const Measures& measures,
