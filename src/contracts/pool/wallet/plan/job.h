@@ -65,7 +65,7 @@ struct Job {
   bool is_full = false;   // It had no space for another request, or a note that one needs.
   bool is_merge = false;  // Its inputs were chosen for a request that needs more than six notes.
   std::optional<uint64_t> run_of;  // The file of which it carries a Run.
-  std::vector<JobId> replaces;  // Their proofs are abandoned, and must never be sent.
+  std::vector<JobId> replaces;     // Their proofs are abandoned, and must never be sent.
 };
 
 }  // namespace pledger::pool::plan

@@ -241,7 +241,8 @@ std::optional<Job> Planner::prove_refusals(const Capacity& capacity, bool with_r
   Basket basket(backlog_, unreserved(), reserve_, capacity);
   Job job;
   for (const Entry* entry : backlog_.in_order()) {
-    if (!entry->is_waiting() || !entry->is_refused() || entry->is_ready || entry->needs_run) continue;
+    if (!entry->is_waiting() || !entry->is_refused() || entry->is_ready || entry->needs_run)
+      continue;
     if ((entry->is_row && !with_rows) || !basket.allows(*entry)) continue;
     basket.add(*entry);
     job.items.push_back({entry->want.ticket, *entry->outcome});

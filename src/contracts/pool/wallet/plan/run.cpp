@@ -15,8 +15,8 @@ bool can_be_carried(const Entry& row) {
 
 }  // namespace
 
-// The rows with no outcome, or with one that a ruling or a bar gives, are left out. Backlog has seen
-// to it that they and the others do not depend on each other.
+// The rows with no outcome, or with one that a ruling or a bar gives, are left out. Backlog has
+// seen to it that they and the others do not depend on each other.
 std::optional<Run> Run::first_in(const Backlog& line, const Basket& basket) {
   absl::btree_map<uint64_t, Run> runs;
   for (const Entry* row : line.in_order()) {

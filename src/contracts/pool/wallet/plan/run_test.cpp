@@ -31,7 +31,8 @@ TEST(Runs, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
     for (auto& [operation, amount] : rows) {
       operation = pays ? dice.operation() : dice.below(5) < 2 ? repay : draw;
       amount = {dice.cents()};
-      dice.enter(party, operation, amount.cents, {.in_file = true}, has_approvals && dice.one_in(30));
+      dice.enter(party, operation, amount.cents, {.in_file = true},
+                 has_approvals && dice.one_in(30));
     }
     // With all three, keeping the reserve whole comes before the order: see Backlog.
     const bool may_restart = !has_approvals || settings.reserve == Balances{};
