@@ -331,7 +331,7 @@ paths:
         - {name: format, in: query, schema: {enum: [json, csv], default: json}}
       responses:
         "200":
-          description: At most 2,000,000 entries, oldest first.
+          description: The entries are oldest first.
           content:
             application/json:
               schema:

@@ -223,7 +223,6 @@ def pay_and_stop(exporter: Party, bank: Party, payments: int) -> None:
 
 
 def act_beside_waiting_rows(party: Party, entries: int, waiting: int) -> None:
-    call(party.admin, "/v1/balances")
     party.admin("setPolicy", {"approval_above": "0.50"})
     sheet = sheet_of("H", waiting, "draw,1.00,")
     with party.watching("preview"):
@@ -241,6 +240,9 @@ def act_beside_waiting_rows(party: Party, entries: int, waiting: int) -> None:
     with party.watching("statement"):
         statement = fetch(party.clerk, "/v1/statement?format=csv")
     check_statement(statement, entries)
+    with party.watching("full statement"):
+        statement = fetch(party.admin, "/v1/disclosure/statements", b"{}")
+    assert statement.count(b'"position"') >= entries
     with party.watching("list file's rows"):
         listed = fetch(party.clerk, f"{held}/approvals")
     assert len(json.loads(listed)["rows"]) == waiting

@@ -40,36 +40,27 @@ Json entry_json(const wallet::HistoryEntry& entry, const notes::Registry& regist
 // Gathers a statement entry by entry.
 class StatementBuilder {
  public:
+  explicit StatementBuilder(FullStatement::TakePart take_part) {
+    made_.take_part = std::move(take_part);
+  }
+
   void add(const wallet::HistoryEntry& entry, bool is_covered, const notes::Registry& registry) {
     if (!is_covered) {
       ++made_.later_entries;
       return;
     }
-    if (made_.entry_count <= kMaxStatementEntries) made_.add_entry(entry_json(entry, registry));
+    made_.add_entry(entry_json(entry, registry));
     closing_ = pool::Balances::of(entry.after);
   }
 
   // `newest` gives the members, and `last` is the statement's seal.
   Result<FullStatement> finish(const notes::ViewingKey& key, const wallet::SealView& newest,
                                const ledger::SealHeader& last) {
-    const notes::Member* member = newest.registry().find(address_of(key));
-    if (member != nullptr && member->keys.address != address_of(key)) {
-      return fail("not_a_member", member->name +
-                                      " has a new key, and this one cannot see what came after "
-                                      "that. The new viewing key reads the whole history");
-    }
-    // Under another exchange key, what others sent to the member would be missing.
-    if (member == nullptr || member->keys != public_keys(key)) {
-      return fail("not_a_member", "this is not the viewing key of any member of this ledger");
-    }
-    if (made_.entry_count > kMaxStatementEntries) {
-      return fail("too_large",
-                  "the statement would have over 2,000,000 entries: name an earlier seal, or give "
-                  "receipts");
-    }
+    const auto member = member_shown_by(key, newest);
+    PLEDGER_TRY(member);
     made_.head =
         document::new_document(kStatementKind, {{"ledger", to_hex(newest.ledger)},
-                                                {"member", member->name},
+                                                {"member", (*member)->name},
                                                 {"seal", last.number},
                                                 {"seal_hash", to_hex(hash_of(last))},
                                                 {"time", document::format_time(last.unix_time_ms)},
@@ -120,9 +111,25 @@ auto no_such_seal() { return fail("not_found", "the ledger has no such seal"); }
 
 }  // namespace
 
+Result<const notes::Member*> member_shown_by(const notes::ViewingKey& key,
+                                             const wallet::SealView& newest) {
+  const notes::Member* member = newest.registry().find(address_of(key));
+  if (member != nullptr && member->keys.address != address_of(key)) {
+    return fail("not_a_member", member->name +
+                                    " has a new key, and this one cannot see what came after "
+                                    "that. The new viewing key reads the whole history");
+  }
+  // Under another exchange key, what others sent to the member would be missing.
+  if (member == nullptr || member->keys != public_keys(key)) {
+    return fail("not_a_member", "this is not the viewing key of any member of this ledger");
+  }
+  return member;
+}
+
 Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingKey& key,
-                                     std::optional<ledger::SealNumber> through) {
-  StatementBuilder statement;
+                                     std::optional<ledger::SealNumber> through,
+                                     FullStatement::TakePart take_part) {
+  StatementBuilder statement(std::move(take_part));
   wallet::HistoryBuilder entries;
   ledger::SealHeader last;
   const auto newest = reader.read(key, [&](const wallet::SharedSeal& seal, auto findings) {
@@ -141,8 +148,9 @@ Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingK
 
 Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory& history,
                                          const notes::ViewingKey& key,
-                                         std::optional<ledger::SealNumber> through) {
-  constexpr size_t kEntriesInAPage = 5000;
+                                         std::optional<ledger::SealNumber> through,
+                                         FullStatement::TakePart take_part) {
+  constexpr size_t kEntriesInAPage = 1000;
   const wallet::SealView& head = *history.head;
   ledger::SealHeader last = head.header;
   if (through > last.number) return no_such_seal();
@@ -151,7 +159,8 @@ Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory&
     PLEDGER_TRY(seal);
     last = seal->header;
   }
-  StatementBuilder statement;
+  PLEDGER_TRY(member_shown_by(key, head));
+  StatementBuilder statement(std::move(take_part));
   const auto genesis_end = add_genesis(reader, head, key, statement);
   PLEDGER_TRY(genesis_end);
   wallet::HistoryQuery query{.newest_first = false, .limit = kEntriesInAPage};

@@ -8,12 +8,14 @@
 
 namespace pledger::disclosure {
 
-inline constexpr size_t kMaxStatementEntries = 2'000'000;
+// Fails with `not_a_member` unless the key shows all of a member's history, as of `newest`.
+Result<const notes::Member*> member_shown_by(const notes::ViewingKey& key,
+                                             const wallet::SealView& newest);
 
-// Up to the newest seal, unless `through` names one. Fails with `not_a_member`, `not_found` or
-// `too_large`.
+// Up to the newest seal, unless `through` names one. Fails with `not_a_member` or `not_found`.
 Result<FullStatement> make_statement(LedgerReader& reader, const notes::ViewingKey& key,
-                                     std::optional<ledger::SealNumber> through);
+                                     std::optional<ledger::SealNumber> through,
+                                     FullStatement::TakePart take_part = {});
 
 // What a wallet has stored of its own member. `read` blocks.
 struct OwnHistory {
@@ -25,6 +27,7 @@ struct OwnHistory {
 // that `through` names.
 Result<FullStatement> make_own_statement(LedgerReader& reader, const OwnHistory& history,
                                          const notes::ViewingKey& key,
-                                         std::optional<ledger::SealNumber> through);
+                                         std::optional<ledger::SealNumber> through,
+                                         FullStatement::TakePart take_part = {});
 
 }  // namespace pledger::disclosure

@@ -62,8 +62,11 @@ Result<FullStatement> with_head(FullStatement statement, Json head) {
 }  // namespace
 
 void FullStatement::add_entry(const Json& entry) {
-  constexpr size_t kPartBytes = 1 << 20;
+  constexpr size_t kPartBytes = 256 << 10;
   if (entry_count++ > 0) entries.back() += ",\n";
+  if (take_part && !entries.empty() && entries.back().size() >= kPartBytes) {
+    take_part(std::exchange(entries.back(), {}));
+  }
   if (entries.empty() || entries.back().size() >= kPartBytes) entries.emplace_back();
   entries.back() += entry.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

@@ -17,6 +17,10 @@ struct FullStatement {
   size_t entry_count = 0;
   size_t later_entries = 0;  // Those that the ledger holds beyond the statement's seal.
 
+  // If set, it takes each part of `entries` once that is complete, so only the last one stays.
+  using TakePart = std::function<void(std::string)>;
+  TakePart take_part;
+
   void add_entry(const Json& entry);
   // The document's text, in parts.
   std::vector<std::string> into_text() &&;

@@ -109,8 +109,8 @@ class Wallet {
   virtual Result<> when_final(const Request& request, Duration patience,
                               Callback<const Answer&> done) = 0;
   // Requests with no outcome, in order of entry: those that await approval, and all the others.
-  virtual const std::map<Ticket, SharedRecord>& held() const = 0;
-  virtual const std::map<Ticket, SharedRecord>& pending() const = 0;
+  virtual const RecordsByTicket& held() const = 0;
+  virtual const RecordsByTicket& pending() const = 0;
 
   // An outcome comes on its receipt, up to a seal before the contracts have read it. This waits
   // until they have read every outcome given before the call, or fails with `catching_up` after

@@ -1,12 +1,25 @@
-"""An extract with too many transactions says where to cut it."""
+"""A long statement is streamed, and an extract with too many transactions says where to cut it."""
 
 import unittest
 
 from described import Client
-from local_cluster import running_cluster
+from local_cluster import eventually, running_cluster
 
 
 class LongExtractTest(unittest.TestCase):
+    def test_a_streamed_statement_is_the_same_from_the_store_and_the_ledger(self) -> None:
+        with running_cluster(exporters=1, proving_ms=0) as cluster:
+            party = Client(cluster.login_file("exporter-0001"))
+            rows = "".join(f"R{row},draw,0.01\n" for row in range(3000))
+            file = party("beginImport", f"reference,operation,amount\n{rows}".encode())["id"]
+            eventually(lambda: party("showImport", id=file)["committed"] == 3000, "the rows")
+            own = party("makeFullStatement", {})["statement"]
+            self.assertEqual(sum("ref" in entry for entry in own["entries"]), 3000)
+            asked = {**party("giveViewingKey"), "seal": str(own["seal"])}
+            self.assertEqual(party("makeFullStatement", asked)["statement"], own)
+            asked["seal"] = str(own["seal"] + 10_000)
+            self.assertEqual(party.refusal("makeFullStatement", asked)["code"], "not_found")
+
     def test_the_cut_leaves_parts_that_fit(self) -> None:
         with running_cluster(exporters=1, proving_ms=1) as cluster:
             mill = Client(cluster.login_file("exporter-0001"))

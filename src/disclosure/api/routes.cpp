@@ -1,5 +1,6 @@
 // What a party may choose to show a lender or an auditor, and how they check it.
 #include <future>
+#include <thread>
 
 #include "contracts/pool/wallet/codes.h"
 #include "contracts/pool/wallet/state_of.h"
@@ -9,6 +10,7 @@
 #include "disclosure/receipt.h"
 #include "notes/earlier_keys.h"
 #include "proof/mock.h"
+#include "service/api/download.h"
 #include "service/api/member_names.h"
 #include "service/api/orders.h"
 #include "wallet/history/own_rows.h"
@@ -56,22 +58,36 @@ Result<> give_viewing_key(Context& context, const Call::Ptr& call) {
   return {};
 }
 
-net::HttpReply statement_reply(disclosure::FullStatement&& made) {
-  net::HttpReply reply = net::make_reply(
-      200, "application/json",
-      R"({"later_entries":)" + std::to_string(made.later_entries) + R"(,"statement":)");
-  for (std::string& part : std::move(made).into_text()) {
-    reply.body.push_back(net::share(std::exchange(part, {})));
-  }
-  reply.body.push_back(net::share("}\n"));
-  return reply;
+constexpr std::string_view kStatementStart = "{\"statement\":{\"entries\":[\n";
+
+// Streams a statement's entries from a slow call's thread, which waits while the client is behind.
+disclosure::FullStatement::TakePart sender_to(const Call::Ptr& call, std::stop_token stop) {
+  return [call, stop = std::move(stop)](const std::string& part) {
+    if (!call->is_answered()) {
+      call->begin_stream({{"Content-Type", "application/json"}});
+      call->write(net::share(kStatementStart));
+    }
+    call->write(net::share(part));
+    while (call->unsent_bytes() > kMostUnsentBytes && !stop.stop_requested()) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    }
+  };
+}
+
+// What `sender_to` has not sent. The head comes last, since it is known only then.
+net::HttpReply rest_of_statement(const Call::Ptr& call, const disclosure::FullStatement& made) {
+  std::string text(call->is_answered() ? "" : kStatementStart);
+  for (const std::string& part : made.entries) text += part;
+  text += "\n]," + made.head.dump().substr(1);
+  text += R"(,"later_entries":)" + std::to_string(made.later_entries) + "}\n";
+  return net::make_reply(200, "application/json", text);
 }
 
 // Lets a slow call's thread read the wallet's history. Each call blocks.
 auto history_reader(Context& context) {
   auto ask =
       context.lifetime.guard([&context](const wallet::HistoryQuery& query, const Promise& promise) {
-        context.wallet.history(
+        context.wallet.more_history(
             query, [promise](Result<Entries> page) { promise->set_value(std::move(page)); });
       });
   return [&loop = context.loop, ask](const std::stop_token& stop,
@@ -80,21 +96,36 @@ auto history_reader(Context& context) {
     loop.post([ask = ask, query, promise]() mutable { ask(query, promise); });
     auto page = promise->get_future();
     // A wallet that is stopping may never answer.
-    while (page.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
-      if (stop.stop_requested()) return fail("busy", "the wallet is stopping");
+    while (!stop.stop_requested()) {
+      if (page.wait_for(std::chrono::milliseconds(100)) == std::future_status::ready)
+        return page.get();
     }
-    return page.get();
+    return fail("busy", "the wallet is stopping");
   };
 }
 
 Result<> make_own_statement(Context& context, const Call::Ptr& call, std::optional<uint64_t> seal) {
-  return read_ledger(
-      context, call,
-      [read = history_reader(context), seal, key = own_key(context),
-       head = context.wallet.follower().head()](LedgerReader& reader) {
-        const disclosure::OwnHistory history{head, std::bind_front(read, reader.stop_token())};
-        return disclosure::make_own_statement(reader, history, key, seal).map(statement_reply);
-      });
+  return read_ledger(context, call,
+                     [call, read = history_reader(context), seal, key = own_key(context),
+                      head = context.wallet.follower().head()](LedgerReader& reader) {
+                       const disclosure::OwnHistory history{
+                           head, std::bind_front(read, reader.stop_token())};
+                       return disclosure::make_own_statement(reader, history, key, seal,
+                                                             sender_to(call, reader.stop_token()))
+                           .map(std::bind_front(rest_of_statement, call));
+                     });
+}
+
+// Whatever the wallet's own seal can refute is refused now, before a long reply begins.
+Result<> make_anothers_statement(Context& context, const Call::Ptr& call,
+                                 const notes::ViewingKey& key, std::optional<uint64_t> seal) {
+  const wallet::SealView& head = *context.wallet.follower().head();
+  if (seal > head.header.number) return fail("not_found", "the ledger has no such seal");
+  PLEDGER_TRY(disclosure::member_shown_by(key, head));
+  return read_ledger(context, call, [call, key, seal](LedgerReader& reader) {
+    return disclosure::make_statement(reader, key, seal, sender_to(call, reader.stop_token()))
+        .map(std::bind_front(rest_of_statement, call));
+  });
 }
 
 Result<> make_statement(Context& context, const Call::Ptr& call) {
@@ -102,17 +133,15 @@ Result<> make_statement(Context& context, const Call::Ptr& call) {
   const std::optional<std::string> text = input.optional_text("viewing_key");
   const std::optional<uint64_t> seal = input.number("seal", 1, INT64_MAX);
   PLEDGER_TRY(input.check());
-  if (!text) {
-    context.fresh_seal.await(kPatienceForSeal, then_or_error(context, call, [&context, call, seal] {
-                               return make_own_statement(context, call, seal);
-                             }));
-    return {};
-  }
-  const Result<notes::ViewingKey> key = notes::import_viewing_key(*text);
-  PLEDGER_TRY(key);
-  return read_ledger(context, call, [key, seal](LedgerReader& reader) {
-    return disclosure::make_statement(reader, *key, seal).map(statement_reply);
-  });
+  std::optional<notes::ViewingKey> key;
+  if (text)
+    PLEDGER_TRY(notes::import_viewing_key(*text).map([&](const auto& read) { key = read; }));
+  context.fresh_seal.await(kPatienceForSeal,
+                           then_or_error(context, call, [&context, call, key, seal] {
+                             return key ? make_anothers_statement(context, call, *key, seal)
+                                        : make_own_statement(context, call, seal);
+                           }));
+  return {};
 }
 
 // The key that the member had when it made this row.

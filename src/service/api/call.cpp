@@ -68,6 +68,10 @@ void Call::send_error(const Error& error, const nlohmann::json& details, net::He
 }
 
 void Call::send(net::HttpReply reply) {
+  if (is_streaming_) {
+    for (net::SharedBytes& part : reply.body) write(std::move(part));
+    return end_stream();
+  }
   if (!is_answered_.exchange(true)) channel_->send(guarded(std::move(reply)));
 }
 

@@ -35,6 +35,7 @@ class Call {
   // If a stream has begun, this breaks it off.
   void send_error(const Error& error, const nlohmann::json& details = {},
                   net::Headers headers = {});
+  // If a stream has begun, the body is its end.
   void send(net::HttpReply reply);
 
   // One thread at a time may use these four.

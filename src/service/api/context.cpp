@@ -7,8 +7,6 @@ namespace {
 
 // Longer than an election, and shorter than a client waits before it blames the wallet.
 constexpr std::chrono::seconds kPatienceForLedger{10};
-// A download waits while its client has yet to take more than this.
-constexpr size_t kMostUnsentBytes = 256 << 10;
 constexpr std::chrono::milliseconds kBetweenLooks{5};
 
 // Clients send a call again on this code, and the message tells people whose trouble it is.

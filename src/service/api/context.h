@@ -99,7 +99,7 @@ struct Context {
   const Slots download_slots{16};
   const Slots backup_slots{1};
   const Slots ledger_slots{64};  // For calls that wait on the validators, apart from requests.
-  SlowCalls slow_calls;
+  SlowCalls slow_calls{loop};
   Lifetime lifetime;
 };
 

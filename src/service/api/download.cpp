@@ -15,16 +15,13 @@ net::Headers of_json(net::Headers headers) {
 void Download::add(std::string_view text) {
   text_ += text;
   if (text_.size() < kChunkBytes) return;
-  if (!std::exchange(has_begun_, true)) call_->begin_stream(std::move(headers_));
+  if (!std::exchange(has_begun_, true)) call_->begin_stream(headers_);
   call_->write(net::share(text_));
   text_.clear();
 }
 
 void Download::finish() {
-  if (!has_begun_)
-    return call_->send({.headers = std::move(headers_), .body = {net::share(text_)}});
-  call_->write(net::share(text_));
-  call_->end_stream();
+  call_->send({.headers = std::move(headers_), .body = {net::share(text_)}});
 }
 
 JsonDownload::JsonDownload(Call::Ptr call, const std::string& array_name,

@@ -5,6 +5,9 @@
 
 namespace pledger::service {
 
+// Long work for a call waits while its client has yet to take more than this.
+inline constexpr size_t kMostUnsentBytes = 256 << 10;
+
 // The text leaves in chunks as it is added. Add it from Context::in_next_slice, which waits for a
 // slow client. A short text leaves as an ordinary reply, so until the first chunk the call may
 // still get an error. After that an error, or dropping the call, breaks the reply off.

@@ -6,7 +6,7 @@ namespace pledger::service {
 namespace {
 
 using nlohmann::json;
-using Requests = std::map<wallet::Ticket, wallet::SharedRecord>;
+using Requests = wallet::RecordsByTicket;
 
 constexpr size_t kMaxListed = 1'000;
 constexpr size_t kComparisonsPerSlice = 2'000;

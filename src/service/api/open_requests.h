@@ -7,6 +7,6 @@ namespace pledger::service {
 
 // Answers with a page of `requests`, which are the wallet's pending or held ones.
 Result<> list_open(Context& context, const Call::Ptr& call,
-                   const std::map<wallet::Ticket, wallet::SharedRecord>& requests);
+                   const wallet::RecordsByTicket& requests);
 
 }  // namespace pledger::service

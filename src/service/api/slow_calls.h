@@ -3,37 +3,52 @@
 #include <atomic>
 #include <stop_token>
 
+#include "base/alarm.h"
 #include "net/worker_pool.h"
 #include "service/api/call.h"
 
 namespace pledger::service {
 
 // A thread for calls that may take minutes, one at a time. It and the threads that it starts give
-// way to the clerks' work. Destroying it asks the work to stop.
+// way to the clerks' work. The work is asked to stop when its caller leaves, or this is destroyed.
 class SlowCalls {
  public:
+  // It returns the reply or, if it has begun a stream, the rest of that.
   using Work = absl::AnyInvocable<Result<net::HttpReply>(std::stop_token)>;
 
+  explicit SlowCalls(Loop& loop) : loop_(loop), alarm_(loop, [this] { watch_caller(); }) {}
   ~SlowCalls() { stop_.request_stop(); }
 
-  // Answers `call` with what `work` returns.
   Result<> run(const Call::Ptr& call, Work work) {
     if (running_.exchange(true)) {
       return fail("busy",
                   "the wallet is reading the whole ledger or opening a total: try again later");
     }
     if (!thread_) thread_.emplace("slow-call", 1, net::Priority::low);
-    thread_->run([this, call, work = std::move(work)]() mutable {
-      Result<net::HttpReply> answer = work(stop_.get_token());
+    stop_ = {};
+    call_ = call;
+    thread_->run([this, call, work = std::move(work), stop = stop_.get_token()]() mutable {
+      Result<net::HttpReply> answer = work(stop);
       running_ = false;
       answer ? call->send(std::move(*answer)) : call->send_error(answer.error());
     });
+    watch_caller();
     return {};
   }
 
  private:
+  void watch_caller() {
+    const Call::Ptr call = call_.lock();
+    if (!call) return;
+    if (!call->is_wanted()) return void(stop_.request_stop());
+    alarm_.ring_by(loop_.now() + std::chrono::milliseconds(250));
+  }
+
+  Loop& loop_;
   std::atomic<bool> running_ = false;
   std::stop_source stop_;
+  std::weak_ptr<Call> call_;
+  Alarm alarm_;
   std::optional<net::WorkerPool> thread_;
 };
 

@@ -11,7 +11,7 @@ namespace {
 
 using nlohmann::json;
 
-constexpr std::chrono::minutes kTimeout{5};  // A long statement is sent only once it is whole.
+constexpr std::chrono::minutes kTimeout{5};          // Time for the longest statement.
 constexpr size_t kMaxAnswerBytes = size_t{2} << 30;  // Room for the longest statement.
 constexpr std::chrono::milliseconds kPause{250};
 // A proxy in front of a group hangs up on its callers while the group changes its leader.

@@ -35,15 +35,15 @@ Result<Book::ByTicket> Book::load() {
 SharedRecord Book::find_unsealed(Operation operation, const std::string& ref) const {
   constexpr uint16_t kLastRound = std::numeric_limits<uint16_t>::max();
   const Operation refs = catalogue_.refs_of(operation);
-  auto newest = unsealed_.upper_bound(std::tie(refs, ref, kLastRound));
+  auto newest = unsealed_.upper_bound(Identity{refs, ref, kLastRound});
   if (newest == unsealed_.begin()) return nullptr;
-  const auto& [found_refs, found_ref, round] = (--newest)->first;
-  return found_refs == refs && found_ref == ref ? newest->second : nullptr;
+  const Request& found = (*--newest)->request();
+  return catalogue_.refs_of(found.operation) == refs && found.ref == ref ? *newest : nullptr;
 }
 
 SharedRecord Book::find_unsealed(const Request& request) const {
-  const auto found = unsealed_.find(identity_of(request));
-  return found != unsealed_.end() ? found->second : nullptr;
+  const auto found = unsealed_.find(request);
+  return found != unsealed_.end() ? *found : nullptr;
 }
 
 Result<SharedRecord> Book::find(Operation operation, const std::string& ref) const {
@@ -125,7 +125,7 @@ RequestState Book::archive(const Decision& decision, const ledger::TreeHash& lea
     if (!record->state().outcome) correct_clerk(*record, decision, leaf, unix_time_ms);
     decide(decision, position);
     store_.erase(kPendingTable, ordered_key(record->ticket()));
-    unsealed_.erase(unsealed_.find(identity_of(request)));
+    unsealed_.erase(record);
   } else {
     spellings::remember(store_, request.operation, request.ref);
     record = std::make_shared<RequestRecord>();
@@ -142,7 +142,7 @@ SharedRecord Book::remember(RequestRecord::Saved saved) {
       RequestRecord{.saved = std::move(saved), .pending_since = loop_.now()});
   spellings::remember(store_, record->request().operation, record->request().ref);
   next_ticket_ = std::max(next_ticket_, record->ticket() + 1);
-  PLEDGER_CHECK(unsealed_.emplace(identity_of(record->request()), record).second);
+  PLEDGER_CHECK(unsealed_.insert(record).second);
   (record->state().is_held ? held_ : pending_).emplace(record->ticket(), record);
   return record;
 }

@@ -1,6 +1,8 @@
 // Every request that the member has made: in memory until its outcome is sealed, then on disk.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "wallet/requests/catalogue.h"
 #include "wallet/requests/record.h"
 #include "wallet/store/store.h"
@@ -9,7 +11,7 @@ namespace pledger::wallet {
 
 class Book {
  public:
-  using ByTicket = std::map<Ticket, SharedRecord>;
+  using ByTicket = RecordsByTicket;
 
   // `on_outcome` is told once of each request that gets one. `on_hold_ended` may be empty.
   Book(const Loop& loop, Store& store, const Catalogue& catalogue,
@@ -52,10 +54,22 @@ class Book {
 
  private:
   // Of all requests with one identity, from any copy of the wallet, only one gets an outcome.
-  using Identity = std::tuple<Operation, std::string, uint16_t>;
-  std::tuple<Operation, const std::string&, uint16_t> identity_of(const Request& request) const {
-    return {catalogue_.refs_of(request.operation), request.ref, request.round};
-  }
+  using Identity = std::tuple<Operation, std::string_view, uint16_t>;
+  // A record is its own key, since a wallet may hold half a million.
+  struct ByIdentity {
+    using is_transparent = void;
+
+    explicit ByIdentity(const Catalogue& catalogue) : catalogue(&catalogue) {}
+
+    Identity of(const Request& request) const {
+      return {catalogue->refs_of(request.operation), request.ref, request.round};
+    }
+    Identity of(const SharedRecord& record) const { return of(record->request()); }
+    static const Identity& of(const Identity& identity) { return identity; }
+    bool operator()(const auto& one, const auto& other) const { return of(one) < of(other); }
+
+    const Catalogue* catalogue;
+  };
 
   SharedRecord remember(RequestRecord::Saved saved);
   void correct_clerk(RequestRecord& record, const Decision& decision, const ledger::TreeHash& leaf,
@@ -68,7 +82,7 @@ class Book {
   const Catalogue& catalogue_;
   Callback<SharedRecord> on_outcome_;
   std::function<void(const RequestState&)> on_hold_ended_;
-  std::map<Identity, SharedRecord, std::less<>> unsealed_;
+  absl::btree_set<SharedRecord, ByIdentity> unsealed_{ByIdentity(catalogue_)};
   ByTicket held_;
   ByTicket pending_;
   Ticket next_ticket_ = 1;

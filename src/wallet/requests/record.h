@@ -1,6 +1,8 @@
 // A request from its entry until its outcome is in a seal.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 
 #include "base/loop.h"
@@ -31,7 +33,7 @@ struct RequestRecord {
   std::vector<ledger::TreeHash> earlier_attempts;
   // The seal at which the ledger first called its key spent, though the member had not used it.
   std::optional<ledger::SealNumber> blocked_since;
-  std::map<uint64_t, Task> waiters;  // Each runs once there is an outcome.
+  absl::btree_map<uint64_t, Task> waiters;  // Each runs once there is an outcome.
 
   Ticket ticket() const { return saved.ticket; }
   const RequestState& state() const { return saved.state; }
@@ -40,6 +42,7 @@ struct RequestRecord {
 };
 
 using SharedRecord = std::shared_ptr<RequestRecord>;
+using RecordsByTicket = absl::btree_map<Ticket, SharedRecord>;
 using RecordView = std::shared_ptr<const RequestRecord>;
 
 }  // namespace pledger::wallet

@@ -50,6 +50,8 @@ class Store {
   // Whether the unsaved writes are as many as one batch should have. Readers wait while a batch is
   // applied, so long work asks this between its slices, and others need not.
   bool is_full() const { return open_bytes_ >= kFullBytes; }
+  // Whether so much is unsaved that even the feed should wait for the disk.
+  bool is_far_behind() const { return open_bytes_ >= 16 * kFullBytes; }
   // Runs a slice of long work in its turn, once the store is not full.
   void in_next_slice(Task slice);
   // For long work that writes nothing.

@@ -155,6 +155,10 @@ class FeedFollower final : public Follower {
 
   void read_ready_seals() {
     while (const SealScanner::Scanned* scanned = failure_ ? nullptr : scanner_->front()) {
+      if (ports_.store.is_far_behind()) {
+        wait_for_disk();
+        break;
+      }
       const SharedSeal seal = scanned->seal;
       if (mode_ == Mode::applying && keyring_.lacks_keys(*seal)) start_over(seal);
       if (mode_ == Mode::applying) {
@@ -171,6 +175,15 @@ class FeedFollower final : public Follower {
     }
     turn_back_if_at_head();
     wake_waiters();
+  }
+
+  // A wallet that is being rebuilt reads seals faster than a disk takes its history.
+  void wait_for_disk() {
+    if (std::exchange(waits_for_disk_, true)) return;
+    ports_.store.when_durable(lifetime_.guard([this] {
+      waits_for_disk_ = false;
+      read_ready_seals();
+    }));
   }
 
   // Fetching this seal's detail file, or stopping here, would show the seal. So the wallet scans on
@@ -312,6 +325,7 @@ class FeedFollower final : public Follower {
   ledger::Position confirmed_ = 0;
   std::multimap<ledger::Position, Task> waiters_;
   bool is_telling_findings_ = false;
+  bool waits_for_disk_ = false;
   std::optional<Error> failure_;
 };
 

@@ -179,7 +179,7 @@ void Imports::on_hold_ended(const RequestState& state) {
 }
 
 void Imports::set_hold(Place& place, Hold hold) {
-  Awaiting& awaiting = open_.at(place.import).awaiting;
+  Awaiting& awaiting = place.open->awaiting;
   const Hold before = std::exchange(place.hold, hold);
   awaiting.rows += size_t{hold != Hold::none} - size_t{before != Hold::none};
   awaiting.from_others += size_t{hold == Hold::anothers} - size_t{before == Hold::anothers};
@@ -190,7 +190,7 @@ void Imports::on_final(const RequestState& state) {
   std::vector<Place> places;
   while (auto entry = unsettled_.extract(filing_name(state.request))) {
     set_hold(entry.mapped(), Hold::none);
-    places.push_back(std::move(entry.mapped()));
+    places.push_back(entry.mapped());
   }
   for (const Place& place : places) follow(place, state);
 }
@@ -240,8 +240,9 @@ Result<> Imports::feed(Open& open) {
     const RequestState& state = states[index - first];
     if (state.outcome) revise_setbacks(state);  // In case a crash came before the news of it.
     ++open.followed;
+    const pool::LedgerRequest& asked = (*rows)[index - first].request;
     // The last may destroy `open`.
-    follow({id, uint32_t(index), Hold::none, (*rows)[index - first].request}, state);
+    follow({&open, asked.amount, uint32_t(index), asked.to, asked.operation}, state);
   }
   return {};
 }
@@ -259,27 +260,29 @@ Result<> Imports::enter(const Import& import, std::span<const sheets::Row> rows)
 // Counts the row if it has ended, and otherwise waits for that.
 void Imports::follow(Place place, const RequestState& state) {
   const RequestName name = filing_name(state.request);
-  const std::optional<Ending> ending = ending_of(place.request, state);
+  Import& import = place.open->import;
+  const ImportId id = import.id;
+  const pool::LedgerRequest asked{place.operation, state.request.ref, place.amount, place.to};
+  const std::optional<Ending> ending = ending_of(asked, state);
   if (auto setbacks = tables_.setbacks(name)) {
     // One may have been filed before a restart.
     const size_t stale =
-        std::erase_if(*setbacks, [&](const Setback& old) { return old.import == place.import; });
+        std::erase_if(*setbacks, [&](const Setback& old) { return old.import == id; });
     const bool is_setback = ending && ending != Ending::committed;
-    if (is_setback) setbacks->push_back({place.import, place.index, place.request, *ending});
+    if (is_setback) setbacks->push_back({id, place.index, asked, *ending});
     if (is_setback || stale > 0) tables_.set_setbacks(name, *setbacks);
   }
-  Import& import = open_.at(place.import).import;
   if (!ending) {
     if (state.is_held)
       set_hold(place, state.clerk == import.clerk ? Hold::uploaders : Hold::anothers);
-    unsettled_.emplace(name, std::move(place));
+    unsettled_.emplace(name, place);
     return;
   }
   ++import.tally[*ending];
   if (!import.finished()) return;
   tables_.put(import);
-  tables_.set_entered(place.import, std::nullopt);
-  open_.erase(place.import);
+  tables_.set_entered(id, std::nullopt);
+  open_.erase(id);
 }
 
 void Imports::revise_setbacks(const RequestState& state) {

@@ -67,11 +67,14 @@ class Imports {
     Result<Import> counted() const;
   };
   enum class Hold : uint8_t { none, uploaders, anothers };
+  // A row that has no answer yet. Its reference is its key in `unsettled_`.
   struct Place {
-    ImportId import;
+    Open* open = nullptr;  // It stays until all its rows have answers.
+    notes::Amount amount;
     uint32_t index = 0;
+    std::optional<notes::MemberId> to;
+    pool::Operation operation{};
     Hold hold{};  // Whose request awaits approval under the row's reference.
-    pool::LedgerRequest request;
   };
   struct Saving {
     Import import;
@@ -84,7 +87,7 @@ class Imports {
   Result<bool> needs_saving(const Saving& saving) const;
   void save_some(std::unique_ptr<Saving> saving);
   void end_saving(Saving& saving);
-  void set_hold(Place& place, Hold hold);
+  static void set_hold(Place& place, Hold hold);
   void feed_later(const ImportId& id, Duration delay = {});
   Result<> feed(Open& open);
   Result<> enter(const Import& import, std::span<const sheets::Row> rows);
@@ -98,7 +101,7 @@ class Imports {
   ImportTables tables_;
   std::map<ImportId, size_t> saving_;  // The number of rows of each.
   std::map<ImportId, Open> open_;
-  std::multimap<RequestName, Place> unsettled_;
+  absl::btree_multimap<RequestName, Place> unsettled_;
   Lifetime lifetime_;
 };
 

@@ -11,15 +11,15 @@ constexpr size_t kRows = 3'000;
 
 class LongWork : public Story {
  protected:
-  static std::string rows_of(const char* rest) {
+  static std::string rows_of(const char* rest, char prefix = 'R') {
     std::string rows = "reference,operation,amount,to\n";
-    for (size_t row = 0; row < kRows; ++row) rows += fmt::format("R{},{}\n", row, rest);
+    for (size_t row = 0; row < kRows; ++row) rows += fmt::format("{}{},{}\n", prefix, row, rest);
     return rows;
   }
 
   // Returns the import's path once all its rows are counted under `until`.
-  std::string upload_all(const char* rest, const char* until) {
-    const Response begun = send(request_by("enterer", "POST /v1/imports", rows_of(rest)));
+  std::string upload_all(const char* rest, const char* until, char prefix = 'R') {
+    const Response begun = send(request_by("enterer", "POST /v1/imports", rows_of(rest, prefix)));
     const std::string path = "/v1/imports/" + begun.json()["id"].get<std::string>();
     for (int look = 0; look < 60 && get(path)[until] != kRows; ++look) loop.run_for(1s);
     EXPECT_EQ(get(path)[until], kRows);
@@ -125,6 +125,19 @@ TEST_F(LongWork, WaitingRowsAreSavedAndListedInSmallTasks) {
   slow->unread.reset();
   loop.run_for(1s);
   EXPECT_EQ(slow->json()["rows"].size(), kRows);
+}
+
+TEST_F(LongWork, ARebuildWaitsForItsDisk) {
+  for (const char file : {'A', 'B', 'C', 'D'}) upload_all("draw,0.01,", "committed", file);
+  put_back(std::make_shared<wallet::MemoryStorage>());
+  storage->set_full(true);
+  loop.run_for(20s);
+  storage->set_full(false);
+  wait_until_ready();
+  loop.run_for(2s);
+  // Each request has a row of history and an answer, so all four files have 8 times `kRows`.
+  EXPECT_LT(storage->take_work().largest_batch, 5 * kRows);
+  EXPECT_EQ(call("admin", "GET /v1/balances").json()["drawn"], "420.00");
 }
 
 TEST_F(LongWork, AnUploadThatIsCutShortOrSentTwiceAtOnceIsEnteredOnce) {

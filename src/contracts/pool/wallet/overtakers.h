@@ -5,7 +5,7 @@
 // the notes of a reserve would cover both. So the wallet saves which requests overtook.
 #pragma once
 
-#include <set>
+#include <absl/container/btree_set.h>
 
 #include "wallet/requests/record.h"
 #include "wallet/store/store.h"
@@ -34,7 +34,7 @@ class Overtakers {
   };
 
   wallet::Store& store_;
-  std::set<wallet::Ticket> kept_back_;
+  absl::btree_set<wallet::Ticket> kept_back_;
   std::map<wallet::Ticket, wallet::Request> saved_;
 };
 
