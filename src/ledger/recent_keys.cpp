@@ -13,11 +13,19 @@ constexpr uint16_t kUsedBit = 0x8000;
 // In buckets. A longer one means that the index is about two thirds full.
 constexpr size_t kLongestSearch = 8;
 constexpr double kLeastSlotsForKey = 1.7;
+// An index grows straight to the size that the present rate will need, but a short burst must not
+// claim the memory of a flood.
+constexpr size_t kMostGrowth = 6;
+constexpr size_t kPrefetchAhead = 16;
 constexpr SealNumber kSealsBetweenRenewals = 16;
 
 // The place, the print and the shard come from different bits of the hash.
 size_t first_place(size_t buckets, uint64_t hash) {
   return absl::Uint128High64(absl::uint128(hash) * buckets);
+}
+
+void prefetch(auto index, uint64_t hash) {
+  __builtin_prefetch(index.data() + first_place(index.size(), hash));
 }
 
 uint16_t print_of(uint64_t hash) { return hash >> 8; }
@@ -106,8 +114,7 @@ void RecentKeys::foresee(const ContractId& contract, std::span<const RequestKey>
   if (shards == by_contract_.end()) return;
   for (const RequestKey& key : keys) {
     const uint64_t hash = hash_of(key);
-    const std::span<const Bucket> index = shards->second[hash % kShards].index.items();
-    __builtin_prefetch(index.data() + first_place(index.size(), hash));
+    prefetch(shards->second[hash % kShards].index.items(), hash);
   }
 }
 
@@ -168,12 +175,17 @@ void RecentKeys::reindex(Shards& shards, size_t which) const {
   Shard& shard = shards[which];
   size_t live = 0;
   for (const std::vector<RequestKey>& keys : shard.keys) live += keys.size();
+  const size_t at_present_rate = kWindowSeals * shard.keys[(open_seal_ - 1) % kWindowSeals].size();
+  const size_t expected = std::clamp(at_present_rate, live, kMostGrowth * live);
   double slots = kSlots * std::exp2(1.0 * which / kShards);
-  while (slots < kLeastSlotsForKey * live) slots *= 2;
+  while (slots < kLeastSlotsForKey * expected) slots *= 2;
   shard.index = LargeArray<Bucket>(std::ceil(slots / kSlots));
+  const std::span<Bucket> index = shard.index.items();
   for (SealNumber seal = first_kept(open_seal_ - 1); seal <= open_seal_; ++seal) {
-    for (const RequestKey& key : shard.keys[seal % kWindowSeals]) {
-      PLEDGER_CHECK(insert(shard.index.items(), hash_of(key), stamp_of(seal), SIZE_MAX));
+    const std::vector<RequestKey>& keys = shard.keys[seal % kWindowSeals];
+    for (size_t at = 0; at < keys.size(); ++at) {
+      if (at + kPrefetchAhead < keys.size()) prefetch(index, hash_of(keys[at + kPrefetchAhead]));
+      PLEDGER_CHECK(insert(index, hash_of(keys[at]), stamp_of(seal), SIZE_MAX));
     }
   }
 }
