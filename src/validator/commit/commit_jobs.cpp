@@ -1,0 +1,53 @@
+#include "validator/commit/commit_jobs.h"
+
+namespace pledger::validator {
+
+CommitJobs::CommitJobs(Context& context, Storage& storage, BatchJobs& batches, Events events)
+    : replay(context, storage.ledger, std::move(events.progressed)),
+      cross_check(
+          context, replay.head(), [this] { return ordering.core().leader(); },
+          std::move(events.cross_checked)),
+      ordering(context, batches.cadence, batches.bodies, batches.exchange, replay, storage.log,
+               std::move(storage.log_contents),
+               {.before_output = std::bind_front(&Proposer::propose_if_due, &proposer),
+                .leader_changed =
+                    [this, tell_others = std::move(events.leader_changed)]() mutable {
+                      proposer.leader_changed();
+                      sealing.leader_changed();
+                      tell_others();
+                    },
+                .committed = std::bind_front(&Proposer::committed, &proposer),
+                .read_confirmed = std::move(events.read_confirmed),
+                .seals_wanted = std::move(events.seals_wanted)}),
+      proposer(context, batches.cadence, batches.bodies, batches.exchange, ordering),
+      sealing(context, ordering, replay,
+              {.format = std::bind_front(&FormatSwitch::due, &format_switch),
+               .segment = std::move(events.due_segment),
+               .update = std::move(events.due_update)}),
+      format_switch(context, ordering, replay.head(),
+                    std::bind_front(&Sealing::record_is_due, &sealing)),
+      clock_check(context),
+      held_results(replay.head(), cross_check, std::move(events.released)),
+      upkeep(context, storage.ledger, ordering, std::move(events.fault)) {}
+
+void CommitJobs::body_held(const BodyId& id, std::span<const ledger::Prepared> records) {
+  replay.read_ahead(records);
+  ordering.unblock();
+  proposer.offer(id);
+}
+
+void CommitJobs::progressed(Progress progress) {
+  sealing.progressed(progress);
+  upkeep.progressed(progress);
+  proposer.progressed(progress);
+  cross_check.progressed(progress);
+  held_results.hold(std::move(progress));
+}
+
+void CommitJobs::tick(Instant now) {
+  clock_check.tick(ordering.core().majority_time_ms(now));
+  upkeep.tick();
+  format_switch.tick();
+}
+
+}  // namespace pledger::validator

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "validator/batches/batch_jobs.h"
+#include "validator/commit/clock_check.h"
+#include "validator/commit/format_switch.h"
+#include "validator/commit/held_results.h"
+#include "validator/commit/proposer.h"
+#include "validator/commit/sealing.h"
+#include "validator/commit/upkeep.h"
+#include "validator/storage.h"
+
+namespace pledger::validator {
+
+// One replica's jobs that order bodies, replay them, close seals and make those durable.
+struct CommitJobs {
+  struct Events {
+    Callback<Result<Progress>> progressed;  // Pass it on to `progressed`, after the other jobs.
+    Task cross_checked;
+    HeldResults::Events released;
+    Task leader_changed;
+    Callback<order::ConfirmedRead> read_confirmed;
+    Callback<order::Index> seals_wanted;
+    std::function<std::optional<ledger::CodedHistory>()> due_segment;
+    std::function<std::optional<ledger::SignedUpdate>()> due_update;
+    Callback<Error> fault;
+  };
+
+  // It takes the log's contents out of `storage`.
+  CommitJobs(Context& context, Storage& storage, BatchJobs& batches, Events events);
+
+  void body_held(const BodyId& id, std::span<const ledger::Prepared> records);
+  void progressed(Progress progress);
+  void tick(Instant now);
+
+  Replay replay;
+  CrossCheck cross_check;
+  Ordering ordering;
+  Proposer proposer;
+  Sealing sealing;
+  FormatSwitch format_switch;
+  ClockCheck clock_check;
+  HeldResults held_results;
+  Upkeep upkeep;
+};
+
+}  // namespace pledger::validator

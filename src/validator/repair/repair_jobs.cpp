@@ -1,0 +1,90 @@
+#include "validator/repair/repair_jobs.h"
+
+namespace pledger::validator {
+
+RepairJobs::RepairJobs(Context& context, const Storage& storage, const CatchUp::History& history,
+                       CommitJobs& commits, const ReadSeals& read, Events events)
+    : context_(context),
+      stored_(storage.ledger),
+      commits_(commits),
+      events_(std::move(events)),
+      awaited_seals_(stored_->damaged_recent_seals()),
+      awaited_since_(context.now()),
+      catch_up_(context,
+                {commits.replay.head(),
+                 [&commits] {
+                   return commits.replay.overloaded() || commits.ordering.halt().has_value();
+                 },
+                 std::bind_front(&Replay::absorb, &commits.replay)},
+                history, [&commits] { return commits.ordering.core().leader(); }),
+      fragment_sender_(context),
+      joiner_(context),
+      seal_server_(context, read, fragment_sender_),
+      snapshot_server_(context, storage.ledger, fragment_sender_),
+      seal_repair_(context, storage.archive(), std::bind_front(&RepairJobs::repaired, this)),
+      agreement_(context, commits.replay, read, events_.fault) {
+  if (!awaited_seals_.empty()) seal_repair_.report(awaited_seals_.front());
+}
+
+bool RepairJobs::may_vote() const {
+  return awaited_seals_.empty() && (catch_up_.has_whole_history() || catch_up_.is_stranded());
+}
+
+std::optional<Message> RepairJobs::join(ValidatorId from, const Fragment& fragment) {
+  catch_up_.hearing_from(from);
+  return joiner_.add(from, fragment);
+}
+
+void RepairJobs::progressed(const Progress& progress) {
+  agreement_.progressed(progress);
+  catch_up_.progressed(progress);
+}
+
+void RepairJobs::tick() {
+  catch_up_.tick();
+  seal_repair_.tick();
+  agreement_.tick();
+}
+
+// A snapshot would fill the leader's link, which every commit crosses.
+void RepairJobs::receive(ValidatorId from, const SealsWanted& wanted) {
+  seal_server_.serve(from, wanted,
+                     {.last = commits_.replay.head().seal.number,
+                      .whole_history = catch_up_.has_whole_history(),
+                      .coded_through = commits_.replay.head().coded.through,
+                      .snapshot_end = commits_.ordering.leads() ? 0 : stored_->snapshot_end()});
+}
+
+void RepairJobs::receive(ValidatorId from, SealCopies copies) {
+  if (copies.last == 0) return catch_up_.receive(from, std::move(copies));
+  if (catch_up_.prefers_snapshot(copies)) return events_.snapshot_wanted(from);
+  if (awaits_seal(copies.first) && copies.last < copies.first) return give_up_awaited_seal();
+  seal_repair_.awaits(copies) ? seal_repair_.receive(std::move(copies))
+                              : catch_up_.receive(from, std::move(copies));
+}
+
+bool RepairJobs::awaits_seal(ledger::SealNumber number) const {
+  return !awaited_seals_.empty() && awaited_seals_.front() == number;
+}
+
+// The last stays in the list, since this start must not vote: its ledger lacks their keys.
+void RepairJobs::repaired(ledger::SealNumber number) {
+  if (!awaits_seal(number)) return;
+  if (awaited_seals_.size() == 1) {
+    return events_.fault({store::kDamaged, "recent seals were damaged, and are mended"});
+  }
+  awaited_seals_.pop_front();
+  awaited_since_ = context_.now();
+  seal_repair_.report(awaited_seals_.front());
+}
+
+// Peers may hold it only as entries, which cannot commit again without this validator's vote. With
+// no checkpoint it starts from before that seal, and can then vote as a stranded validator does.
+void RepairJobs::give_up_awaited_seal() {
+  if (context_.now() - awaited_since_ < kHistoryPatience) return;
+  context_.threads.archive.run(
+      [&disk = context_.disk] { std::ignore = store::NullifierStore::erase(disk); });
+  events_.fault({store::kDamaged, "a recent seal is damaged, and a peer lacks it too"});
+}
+
+}  // namespace pledger::validator

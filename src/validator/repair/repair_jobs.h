@@ -1,0 +1,67 @@
+#pragma once
+
+#include "validator/commit/commit_jobs.h"
+#include "validator/repair/agreement.h"
+#include "validator/repair/catch_up.h"
+#include "validator/repair/seal_repair.h"
+#include "validator/repair/seal_server.h"
+#include "validator/repair/snapshot_server.h"
+
+namespace pledger::validator {
+
+// How long a validator waits for seals that it cannot do without, before it starts again.
+inline constexpr Duration kHistoryPatience = 3s;
+
+// One replica's jobs that fetch the seals which it lacks or has spoiled, serve those that peers
+// lack, and notice if its ledger differs from theirs.
+class RepairJobs {
+ public:
+  // After either of these the replica should end.
+  struct Events {
+    std::function<void(const Error&)> fault;
+    Callback<ValidatorId> snapshot_wanted;  // From that peer.
+  };
+
+  RepairJobs(Context& context, const Storage& storage, const CatchUp::History& history,
+             CommitJobs& commits, const ReadSeals& read, Events events);
+
+  // Whether it has every seal that it needs in order to vote, or must vote to get them.
+  bool may_vote() const;
+
+  void receive(ValidatorId from, const SealsWanted& wanted);
+  void receive(ValidatorId from, SealCopies copies);
+  // Gives the message that this fragment completes.
+  std::optional<Message> join(ValidatorId from, const Fragment& fragment);
+  void seal_damaged(ledger::SealNumber number) { seal_repair_.report(number); }
+  void progressed(const Progress& progress);
+  void tick();
+
+  const CatchUp& catch_up() const { return catch_up_; }
+  CatchUp& catch_up() { return catch_up_; }
+  SnapshotServer& snapshot_server() { return snapshot_server_; }
+  Agreement& agreement() { return agreement_; }
+
+ private:
+  bool awaits_seal(ledger::SealNumber number) const;
+  void repaired(ledger::SealNumber number);
+  void give_up_awaited_seal();
+
+  Context& context_;
+  std::shared_ptr<store::StoredLedger> stored_;
+  const CommitJobs& commits_;
+  Events events_;
+  // Damaged seals whose request keys still count. Nothing can be judged without them. They are
+  // mended from the newest down, so that each copy is checked against the seal after it.
+  std::deque<ledger::SealNumber> awaited_seals_;
+  Instant awaited_since_;  // For the first of them.
+
+  CatchUp catch_up_;
+  FragmentSender fragment_sender_;
+  FragmentJoiner joiner_;
+  SealServer seal_server_;
+  SnapshotServer snapshot_server_;
+  SealRepair seal_repair_;
+  Agreement agreement_;
+};
+
+}  // namespace pledger::validator
