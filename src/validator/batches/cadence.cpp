@@ -76,12 +76,13 @@ Duration Cadence::gap_without_couriers() const {
 }
 
 // With couriers, nearly every record has a body of its own. So they suit the rates at which that is
-// too dear without them, and affordable with them. Beyond those, batches fill quickly anyway.
+// too dear without them, and cheap with them: over half of the budget, and under half. At higher
+// rates batches fill quickly anyway.
 size_t Cadence::couriers() const {
   const double bodies_per_core = records_per_s_ / cores_for_overhead();
   if (gap_without_couriers() < kLeastGapForCouriers ||
       bodies_per_core * seconds_of(kCostOfBody) < 0.5 ||
-      bodies_per_core * seconds_of(kCostOfCouriersBody) > 1) {
+      bodies_per_core * seconds_of(kCostOfCouriersBody) > 0.5) {
     return 0;
   }
   const Duration turn = broadcast_gap_per_voter() * context_.size();
