@@ -12,7 +12,7 @@ using plan::Job;
 using plan::Piece;
 using wallet::Review;
 
-constexpr size_t kMostUnaskedAtOnce = 2'000;
+constexpr size_t kMostUnaskedAtOnce = 16 * Slicer::kRows;
 
 Result<Standing> standing_of(const wallet::Wallet& wallet) {
   if (wallet.ready()) return wallet.contract<Engine>().standing();
@@ -251,15 +251,17 @@ void Engine::tidy_later() {
   const Duration pause(crypto::random_below(2 * plan::kTidyPause.count()));
   host_->loop().after(pause, lifetime_.guard([this] {
     is_time_to_tidy_ = true;
-    enter_unasked();
+    enter_unasked(kMostUnaskedAtOnce / Slicer::kRows);
     host_->wake();
     tidy_later();
   }));
 }
 
 // Only the timer calls this. A prompt answer would let a relay link it to what it answers.
-void Engine::enter_unasked() {
-  if (!host_->ready()) return;
+// Each slice works the requests out afresh, since a seal may have come in between.
+void Engine::enter_unasked(size_t slices_left) {
+  if (!host_->ready() || slices_left == 0) return;
+  size_t entered = 0;
   for (const wallet::Request& request :
        unasked_requests(book(), holdings_->total(), kMostUnaskedAtOnce)) {
     if (is_answer(from_wallet(request.operation))) admission_->withdraw_held_answer(request.ref);
@@ -269,6 +271,9 @@ void Engine::enter_unasked() {
       continue;
     // The wallet is full or cannot write, and the next turn of the timer will try again.
     if (!host_->enter_unasked(request)) return;
+    if (++entered < Slicer::kRows) continue;
+    return host_->store().in_next_slice(
+        lifetime_.guard([this, slices_left] { enter_unasked(slices_left - 1); }));
   }
 }
 

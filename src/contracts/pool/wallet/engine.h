@@ -83,7 +83,7 @@ class Engine final : public wallet::Contract {
   void save_places();
   wallet::Draft draft_of(const plan::Job& job, const wallet::SealView& head) const;
   void tidy_later();
-  void enter_unasked();
+  void enter_unasked(size_t slices_left);
 
   wallet::Host* host_ = nullptr;
   notes::ViewingKey viewing_key_;
@@ -102,7 +102,7 @@ class Engine final : public wallet::Contract {
   std::set<wallet::Ticket> releases_;
   // Released notes with room to be returned. In a freeze, a return has to spend that very note.
   std::map<ledger::Position, plan::Piece> released_;
-  std::map<wallet::Ticket, wallet::RecordView> records_;
+  absl::btree_map<wallet::Ticket, wallet::RecordView> records_;
   // The planner judges lazily, so even a look at it may change it.
   mutable plan::Planner planner_;
   mutable State::Ptr judged_under_;

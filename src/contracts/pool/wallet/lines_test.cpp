@@ -43,6 +43,24 @@ class Lines : public ::testing::Test {
   TestParty mill{world, kMill};
 };
 
+TEST_F(Lines, TheReturnsAfterAStopAreEnteredASliceAtATime) {
+  constexpr size_t kPayments = 600;
+  for (size_t each = 0; each < kPayments; ++each)
+    mill.enter(send(pay, "P" + std::to_string(each), 1, kAlder));
+  rest();
+  ASSERT_EQ(book_of(alder).count_awaiting(true), kPayments);
+  alder.enter(send(stop, "STOP", 0, kMill));
+  size_t pending = 0;
+  size_t most_in_a_task = 0;
+  const auto are_all_returned = [&] {
+    const size_t before = std::exchange(pending, alder->pending().size());
+    most_in_a_task = std::max(most_in_a_task, pending - std::min(pending, before));
+    return book_of(alder).payments().open().empty();
+  };
+  EXPECT_TRUE(world.loop.run_until(are_all_returned, 60s));
+  EXPECT_LT(most_in_a_task, kPayments / 3);
+}
+
 TEST_F(Lines, PaymentsThatShareATransactionComeOneByOne) {
   for (const char* ref : {"A", "B", "C"}) mill.enter(send(pay, ref, 100, kAlder));
   mill.enter(pool::draw("BETWEEN", 1));
