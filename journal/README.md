@@ -63,6 +63,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [signed-feed](signed-feed.md) | A validator signs the last seal of each reply | Yes. A relay now also wants a second validator's word |
 | [pacing-the-feed](pacing-the-feed.md) | Spread each seal's replies over time, so that votes do not wait behind them | Yes, and relays now do the same |
 | [two-lanes](two-lanes.md) | A wallet reads from two relays in turn | Yes |
+| [feed-on-full-links](feed-on-full-links.md) | Wallets keep off the relays for calls, and learn how long to wait from the quicker relay, so that full links are not flooded | Yes |
 | [no-private-retrieval](no-private-retrieval.md) | Every wallet reads the whole scan feed, with no private retrieval | Yes |
 | [tls-channel](tls-channel.md) | One class drives OpenSSL for the mesh and for HTTP | Yes |
 
