@@ -6,6 +6,10 @@ namespace pledger::net {
 namespace {
 
 constexpr size_t kMostBytesPerCall = 256 << 10;
+// What is to be sent starts this far into its buffer. Large buffers, OpenSSL's among them, start at
+// a page, and AMD's Zen 3 copies slowly to an offset in a page that is just past the source's. That
+// cost a relay a third more: see journal/relay-cpu.md.
+constexpr size_t kSkewBytes = 2048;
 
 // Every connection of a thread works in the same buffers, which therefore stay in the processor's
 // cache. The next task may overwrite them.
@@ -167,33 +171,36 @@ void Channel::send(std::string head, SharedBytes whole, ByteView part) {
 
 void Channel::flush() {
   if (writing_ || closed_) return;
-  Bytes& wire = scratch().wire;
-  wire.clear();
-  const Result<> encrypted = tls_.encrypt(established_ ? gather_queue() : ByteView(), wire);
+  Bytes& buffer = scratch().wire;
+  buffer.resize(kSkewBytes);
+  const Result<> encrypted = tls_.encrypt(established_ ? gather_queue() : ByteView(), buffer);
   if (!encrypted) return abort(encrypted.error());
+  const ByteView wire = ByteView(buffer).subspan(kSkewBytes);
   if (wire.empty()) return;
   writing_ = true;
   const size_t written = socket_.write_now(wire);
   if (written == wire.size())
     return loop_->post([self = shared_from_this()] { self->end_write(); });
-  write_buffer_ = to_bytes(ByteView(wire).subspan(written));
+  write_buffer_ = to_bytes(wire.subspan(written));
   write(0);
 }
 
 // OpenSSL fills its records only from one run of bytes, and allocates a buffer for each run.
 ByteView Channel::gather_queue() {
   Bytes& plain = scratch().plain;
-  plain.clear();
-  while (!queue_.empty() && plain.size() < kMostBytesPerCall) {
+  plain.resize(kSkewBytes);
+  size_t size = 0;
+  while (!queue_.empty() && size < kMostBytesPerCall) {
     Outgoing& outgoing = queue_.front();
     ByteView next = outgoing.next();
-    next = next.first(std::min(next.size(), kMostBytesPerCall - plain.size()));
+    next = next.first(std::min(next.size(), kMostBytesPerCall - size));
     plain.insert(plain.end(), next.begin(), next.end());
+    size += next.size();
     outgoing.taken += next.size();
     if (outgoing.next().empty()) queue_.pop_front();
   }
-  queued_bytes_ -= plain.size();
-  return plain;
+  queued_bytes_ -= size;
+  return ByteView(plain).last(size);
 }
 
 void Channel::write(size_t offset) {
