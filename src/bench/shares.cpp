@@ -13,7 +13,8 @@ std::vector<size_t> traffic_of(const Workload& workload) {
 
 std::vector<std::vector<MemberId>> split(std::vector<MemberId> parties,
                                          const std::vector<size_t>& traffic, size_t count) {
-  // An idle wallet still scans every seal, which costs about a quarter of an average one's work.
+  // Following costs a wallet more than this. Counting it low keeps other wallets' seals off the
+  // threads of the busiest parties, whose requests would wait behind them.
   const size_t idle_work = 1 + std::reduce(traffic.begin(), traffic.end()) / traffic.size() / 4;
   std::ranges::stable_sort(parties, std::greater{}, [&](MemberId party) { return traffic[party]; });
   std::vector<std::vector<MemberId>> groups(count);
