@@ -199,7 +199,8 @@ void FileStream::on_response(ledger::SealNumber first, const net::SharedControl&
   const Ask asked = std::move(*found);
   asks.erase(found);
   if (response.status == Response::kOk && accept(request, asked, response)) {
-    fill();
+    alarm_.call_off();  // It was most likely set for this request, and would wake us for nothing.
+    review();
     return on_ready_();
   }
   const bool may_not_exist = at_end_ == AtEnd::poll && files_.upper_bound(first) == files_.end();
