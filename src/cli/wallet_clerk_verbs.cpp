@@ -134,7 +134,8 @@ Result<> confirm_restore(const Caller& caller, bool is_sure) {
     PLEDGER_TRY(confirmed);
     stated->update(*confirmed);
   }
-  // This is no reason to fail: a wallet whose key was replaced is restored, and can send no mark.
+  // A missing record only earns a warning: a wallet whose key was replaced also counts as restored,
+  // and it cannot put a mark on the ledger.
   if (!stated->value("recorded", true)) fmt::print(stderr, "{}", kNotRecorded);
   return caller.print(stated, [&](const json& shown) {
     for (const json& clerk : shown["clerks"]) print_clerk(clerk);

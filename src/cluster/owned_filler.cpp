@@ -59,7 +59,7 @@ class Owner {
   notes::MemberId id() const { return id_; }
   bool has_nothing() const { return pieces_.empty(); }
 
-  // Pieces that so few rows cannot spend stay as they are.
+  // Each row spends a fixed number of pieces, so any beyond what `rows` can spend are left unspent.
   void cut_into(size_t rows, double spread) {
     pieces_.resize(std::min(pieces_.size(), rows * ledger::kNullifiersPerTx));
     pool::Balances total;

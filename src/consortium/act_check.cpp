@@ -23,7 +23,7 @@ Bytes sum_named_in(const ledger::Fields& fields) {
   return encode(terms.sum_key, terms.sum_field);
 }
 
-// These keep single amounts closed.
+// Whether the fields that stop anyone from decrypting a single amount are unchanged.
 bool keeps_guards_of_the_sum(const ledger::Fields& before, const ledger::Fields& after) {
   const auto keeps = [&](const ledger::FieldName& field) {
     return before.agrees_on(after, pool::contract(), field);
@@ -50,7 +50,8 @@ Result<> rebuild(const PublicView& view, const ledger::Fields& after,
 
 Result<> check_acts(const ledger::LedgerId& ledger, const ledger::Fields& before,
                     const ledger::Fields& after, std::span<const ledger::ActNotice> acts) {
-  // An act that is made again below changes them only as a new sum may.
+  // Acts with a notice are rebuilt and compared below, which lets only a new sum change these
+  // fields.
   if (acts.empty() && !keeps_guards_of_the_sum(before, after)) {
     return bad_act(
         "an act has changed the key of the pool's total, its openers or its interval, so single "

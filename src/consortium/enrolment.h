@@ -11,8 +11,8 @@ struct BankKeys {
   crypto::SignerKey governor;
   crypto::PointBytes
       opener;  // The bank's part of the key that the pool's total is encrypted under.
-  // That the bank knows the secret of `opener`. Otherwise it could publish a key that cancels all
-  // the others, and open every amount alone.
+  // Proves that the bank knows the secret of `opener`. Otherwise it could publish a key that
+  // cancels all the others, and decrypt every amount alone.
   EqualLogs possession;
   bool operator==(const BankKeys&) const = default;
 };

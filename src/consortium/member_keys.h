@@ -14,10 +14,10 @@ inline constexpr uint64_t kLockNoticeMs = 7 * kDayMs;
 // Made by whoever holds the new seed.
 NewKey new_key_of(const std::string& name, notes::Role role, const notes::SpendingKey& key,
                   const notes::ViewingKey& replaced);
-// It also covers the wrapped key, which the banks cannot check.
+// The fingerprint also covers the wrapped key, since the banks have no other way to check that.
 std::string fingerprint_of(const NewKey& change);
 
-// All that can be checked before there is consent or notice.
+// Makes the checks that need neither the member's consent nor a period of notice.
 Result<> check_change(const PublicView& view, const NewKey& change);
 // Fails with `needs_consent` if the change has none, and the banks' lock is too young at this time.
 Result<> check_notice(const PublicView& view, const NewKey& change, uint64_t unix_time_ms);

@@ -32,8 +32,8 @@ struct Excess {
   Error error() const;
 };
 
-// Of the member's committed requests, and what others sent to it. Fails with `not_found` if there
-// is none.
+// Makes an extract of the member's committed requests, and of what others sent to it. Fails with
+// `not_found` if there are none.
 Result<std::variant<document::Json, Excess>> make_extract(LedgerReader& reader,
                                                           const proof::Prover& prover,
                                                           const notes::ViewingKey& key,

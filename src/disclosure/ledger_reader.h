@@ -31,7 +31,8 @@ class LedgerReader final : private wallet::Listener {
   // `hides_member` out only for the caller's own key, or for nobody's.
   Result<wallet::SharedSeal> read(const notes::ViewingKey& key, OnSeal on_seal,
                                   bool hides_member = true);
-  // One seal that exists, on a validator's signature. This shows a relay which.
+  // Fetches one seal that exists, trusting a validator's signature. The relay sees which seal it
+  // is.
   Result<wallet::FetchedSeal> fetch(ledger::SealNumber number);
   const std::stop_token& stop_token() const { return stop_; }
 

@@ -26,7 +26,8 @@ Result<std::vector<Located>> locate_all(LedgerReader& reader, const notes::Viewi
   if (found.size() < positions.size()) {
     return fail("false_receipt", "the ledger has no record at this position");
   }
-  // Asking for one file shows which seal it is about, so only an old receipt's reader does.
+  // Fetching a single seal shows the relay which one the reader cares about, so it is done only for
+  // old receipts, which lack their detail row.
   for (const auto& [index, header] : lacking_detail) {
     const auto fetched = reader.fetch(header.number);
     PLEDGER_TRY(fetched);

@@ -25,7 +25,7 @@ Result<std::vector<Located>> locate_all(LedgerReader& reader, const notes::Viewi
 notes::ViewingKey nobodys_key();
 
 using Locate = std::function<Result<Located>(ledger::Position)>;
-// Under a key that is nobody's.
+// Reads the ledger under a key that belongs to no member.
 Locate locate_as_stranger(LedgerReader& reader);
 
 }  // namespace pledger::disclosure

@@ -43,7 +43,7 @@ class CopyTaker {
  public:
   CopyTaker(CopyPorts ports, NodeId self);
 
-  // It takes a copy unless the applier gets this far by other means.
+  // Fetches a copy of the store, unless the applier reaches `index` from the log first.
   void need(order::Index index, std::optional<NodeId> leader);
   // Asks this leader from now on, if it needs a copy.
   void turn_to(std::optional<NodeId> leader);

@@ -24,7 +24,7 @@ constexpr bool is_coded_among(size_t validators) {
 // How many shards rebuild a new segment: its `k`.
 constexpr size_t shards_needed(size_t validators) { return validators / 3; }
 
-// So many holders leave `needed` shards in every majority of the validators.
+// The number of holders for which every majority of the validators has `needed` shards.
 constexpr size_t holders_needed(size_t validators, size_t needed) {
   return validators - (validators / 2 + 1) + needed;
 }
@@ -41,8 +41,8 @@ struct CodedHistory {
   SealNumber through = 0;  // The last seal of the last segment. Whole copies up to it may go.
   SegmentHash last;        // Of the last segment.
   std::vector<Holding> holdings;  // Of the last segment, by rising id.
-  // Of the ledger's checkpoint at the seal before the one that recorded this. A snapshot is that
-  // checkpoint with its nullifiers.
+  // The hash of the ledger's checkpoint, one seal before this record was written. A snapshot is
+  // that checkpoint with its nullifiers.
   CheckpointHash snapshot;
   bool operator==(const CodedHistory&) const = default;
 };

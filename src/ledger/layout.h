@@ -73,7 +73,7 @@ template <HasLayout T>
   return ok;
 }
 
-// The codec finds these two.
+// The codec finds encode_custom and its counterpart for decoding by argument-dependent lookup.
 template <class Sink, HasLayout T>
 void encode_custom(Sink& sink, const T& value) {
   if (value.format != Format::v1) {

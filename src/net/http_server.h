@@ -45,8 +45,8 @@ class Doorman {
 
   // Before the handshake.
   virtual bool admits_network(const std::string& network) = 0;
-  // After it, with the name in the client's certificate. The server keeps the result until the
-  // connection closes, and closes it at once if that is null.
+  // Called after the handshake, with the name in the client's certificate. The server keeps the
+  // result until the connection closes, and closes the connection at once if the result is null.
   virtual std::shared_ptr<void> admit_client(const std::string& name,
                                              const std::string& network) = 0;
   // For each request's header. False closes the connection.

@@ -84,7 +84,8 @@ void Election::leader_disconnected(Instant now) {
   doubts_leader_until_ = now + local_.config.heartbeat / 2;
   wait({}, now);
   first_stage_ = Stage::pre_vote;
-  // Those who noticed sooner are still waiting for this node's support.
+  // Nodes that noticed the leader's loss sooner were refused, and still wait for this node's
+  // support.
   for (const auto& [id, refused] : std::exchange(refused_, {})) {
     if (now - refused.at < loyalty(local_.config.election_timeout))
       on_request_vote(refused.from, refused.request, now);

@@ -69,7 +69,8 @@ class Election {
   Stage first_stage_ = Stage::probe;
   unsigned leaderless_terms_ = 0;
   bool is_appointed_ = false;
-  // The best that this node is waiting for. Each waits for a better, so none wait in a ring.
+  // The best candidate that this node is waiting for. A node waits only for a better candidate than
+  // itself, so the waits cannot form a cycle.
   std::optional<Candidacy> favourite_;
   std::map<NodeId, Candidacy> refused_;  // Pre-votes of this term, for loyalty's sake.
 

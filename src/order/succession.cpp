@@ -11,8 +11,9 @@ constexpr Duration kMargin = 25ms;
 constexpr Duration kLongestTrial = 2s;
 constexpr Duration kAfterLoss = 150ms;
 constexpr Duration kAfterDraw = 400ms;
-// A leader that was chosen for being quick, and is slow from the start, is slowed by leading. So
-// would the next be. Its losses count once it has gone this long without one, or in the end anyway.
+// If a leader was chosen for being quick and is slow from the start, leading itself is what slows
+// it, and a successor would be as slow. So lost trials count against it only after it has gone
+// kGoodSpell without one, or after kLongestProbation.
 constexpr Duration kGoodSpell = 5s;
 constexpr Duration kLongestProbation = 10min;
 

@@ -35,7 +35,8 @@ struct Reply {
   // The newest seal that the validator would serve, or 0. It vouches for a feed from a cache.
   ledger::SealNumber seal = 0;
   ledger::SealHash seal_hash;
-  // What wallets choose validators and time their hedges by. The rest of a call's wait is the way.
+  // Wallets choose validators and time their hedges by these two. The rest of a call's wait is time
+  // on the network.
   uint32_t held_us = 0;        // How long the validator held this call.
   uint32_t usual_wait_us = 0;  // How long it has held records lately, or 0 if it has had none.
   // The newest seal that holds a ledger::PublicState, or 0. It may be later than `seal`.

@@ -24,7 +24,7 @@ class Canvass {
   struct Plan {
     protocol::FeedRange range;
     size_t at_once = 1;
-    // It asks one more validator each time that this passes, as long as `is_due` is null or holds.
+    // Each time that this much time passes, one more validator is asked, unless `is_due` says no.
     Duration patience{};
     std::function<bool()> is_due = nullptr;
     std::optional<ValidatorId> first = std::nullopt;

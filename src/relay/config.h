@@ -26,7 +26,7 @@ config::Settings settings_of(Config& config);
 
 inline constexpr const char* kSetFile = "validator-set";  // In the scratch folder.
 
-// As this relay last knew them.
+// The validators as this relay last knew them.
 Result<ledger::SharedSet> load_validators(const Config& config);
 
 }  // namespace pledger::relay

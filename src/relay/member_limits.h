@@ -37,7 +37,7 @@ class MemberLimits final : public net::Doorman {
   struct Member {
     explicit Member(const Options& options);
 
-    // Each has one more owner for every connection, or request for the feed, that is open.
+    // Each open connection, or open request for the feed, holds a copy, so `use_count` counts them.
     std::shared_ptr<bool> connections = std::make_shared<bool>();
     std::shared_ptr<bool> open_reads = std::make_shared<bool>();
     Allowance handshakes;

@@ -36,7 +36,7 @@ void Mirror::keep_watch() {
   }
   if (newest || has_started_) {
     const bool is_live = ports_.roster.reaches_quorum(ports_.loop.now());
-    // One that is still reading the seals that exist holds polls for those, with or without a
+    // A relay that is still fetching existing seals holds the polls for them, even without a
     // quorum.
     recent_.set_state(is_live || newest > recent_.last() ? State::live : State::cut_off);
     has_started_ = true;

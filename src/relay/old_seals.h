@@ -12,7 +12,7 @@ class OldSeals {
   OldSeals(const FeedPorts& ports, fanout::ReplyPacer& pacer) : ports_(ports), pacer_(pacer) {}
 
   void get(const protocol::FeedRange& range, fanout::Reader reader);
-  // As it must when the genesis's signer may have left.
+  // Call it when the validator that signed the kept genesis may have been removed.
   void forget_genesis() { genesis_.clear(); }
 
  private:

@@ -45,8 +45,8 @@ struct ReadOptions {
   std::string encoding;
   std::string sheet;
   std::optional<NumberFormat> number_format;
-  // That of every row, for a list with no column of operations. It is never remembered, since a
-  // list of cuts may have the headings of a list of grants.
+  // The operation of every row, for a list with no column of operations. It is never remembered,
+  // since a list of cuts may have the same headings as a list of grants.
   std::string operation;
   bool leaves_out_bad_rows = false;
   Mapping mapping;

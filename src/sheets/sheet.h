@@ -42,7 +42,8 @@ struct BadRow {
 struct Sheet {
   std::string encoding;  // Empty for a workbook.
   std::string name;      // Of the workbook's sheet that was read.
-  // As it was read, if the encoding was guessed and another would have read it differently.
+  // The reference as it was read, if the encoding was guessed and another would read it
+  // differently.
   std::optional<std::string> ref_to_check;
   NumberFormat number_format{};
   std::vector<Row> rows;

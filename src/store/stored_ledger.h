@@ -31,8 +31,8 @@ class StoredLedger {
   NullifierStore& nullifiers() { return *nullifiers_; }  // For what any thread may call.
   Archive& archive() { return *archive_; }
 
-  // Those whose request keys still count, the newest first. The ledger can judge nothing without
-  // them: `put` a copy of each, and open again.
+  // The damaged seals whose request keys still count, the newest first. The ledger can judge
+  // nothing without them: `put` a copy of each, and open again.
   const std::deque<ledger::SealNumber>& damaged_recent_seals() const {
     return damaged_recent_seals_;
   }
@@ -54,7 +54,8 @@ class StoredLedger {
   // Saves a checkpoint that is due, or else merges some nullifier files: under a second of work.
   // After a failure such as kDiskFull nothing is lost, and it can be called again.
   Result<> maintain();
-  // So many nullifiers or seals await the disk that the ledger should pause, to bound memory.
+  // Whether so many nullifiers or seals await the disk that the ledger should pause, to bound
+  // memory.
   bool overloaded() const;
 
   // These three may be called from any thread.

@@ -27,7 +27,7 @@ struct Context {
 
   void send(ValidatorId to, const Message& message) const;
   void broadcast(const Message& message) const;
-  // Those who have the ledger, so no joiners.
+  // The reachable peers that hold the ledger, which leaves out those that are still joining.
   std::vector<ValidatorId> reachable_peers() const;
   void refuse(ValidatorId from, const Error& error);
 

@@ -11,8 +11,9 @@
 
 namespace pledger::wallet {
 
-// It answers no request, and is a contract only so that the outbox asks it for drafts. It must come
-// before the contract whose transactions it borrows, which reads the marks that were not made here.
+// Marks answer no request. They are a contract only so that the outbox asks them for drafts. They
+// must come before the contract whose transactions they borrow, since that one reads the marks that
+// were made elsewhere.
 class Marks final : public Contract {
  public:
   // Builds a transaction of that contract, with this salt, which spends and makes nothing.

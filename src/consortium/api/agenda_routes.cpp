@@ -73,8 +73,8 @@ Result<OpenProposal> find_open(const PublicView& view, const std::string& hash) 
               "this proposal is not open: it may have been enacted, been voided or expired");
 }
 
-// It goes by the wallet's clock. An idle ledger's time stands still, so by that no proposal would
-// expire and no notice run out. Signing asks the ledger for the time.
+// The list goes by the wallet's clock, because an idle ledger's time stands still, and no proposal
+// or notice would ever run out. Signing does ask the ledger for the time.
 Result<> list(Context& context, const Call::Ptr& call) {
   const auto slot = context.ledger_slots.take();
   PLEDGER_TRY(slot);

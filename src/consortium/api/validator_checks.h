@@ -6,7 +6,8 @@
 
 namespace pledger::service {
 
-// All that a wallet can tell by itself. Any other measure passes.
+// Checks a measure about the validators as far as a wallet can without asking one. Any other
+// measure passes.
 Result<> check_validators(const ledger::Charter& charter, const consortium::PublicView& view,
                           const consortium::Measure& measure);
 

@@ -13,7 +13,8 @@ struct NewMember {
 struct NewGroup {
   net::Address first;  // Where the others reach the wallet that exists.
   std::array<NewMember, kMembers - 1> others;
-  // With any, it makes a new authority and certificate for these and the members' hosts.
+  // If this is not empty, the group gets a new authority, and a certificate for these hosts and the
+  // members' own.
   std::vector<std::string> hosts;
 };
 

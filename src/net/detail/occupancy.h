@@ -50,7 +50,7 @@ class Occupancy::Seat {
   Seat& operator=(const Seat&) = delete;
   ~Seat();
 
-  // It has made a request, so it no longer gives way.
+  // Call it once the connection has made a request. It is then no longer closed to make room.
   void keep();
   // Changes one request's bytes from `before` to `after`. False if they grew past the share.
   bool resize(size_t before, size_t after);

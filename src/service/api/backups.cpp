@@ -100,7 +100,7 @@ void Backups::update_after(Work work) {
     if (const Result<> worked = work(place); !worked) status.problem = worked.error();
     const auto times = place.times();
     if (!times) status.problem = times.error();
-    // One that was dated by a wrong clock must not put off the next.
+    // A backup that a wrong clock dated in the future must not delay the next one.
     for (const uint64_t time_ms : times.value_or(std::vector<uint64_t>{})) {
       if (time_ms <= now_ms) status.newest_ms = time_ms;
     }

@@ -32,7 +32,7 @@ class Backups {
 
   const BackupSchedule& schedule() const { return setup_.schedule; }
   const Status& status() const { return status_; }
-  // Of the newest in the second place.
+  // The age of the newest backup in the scheduled backups' folder.
   std::optional<Duration> age() const;
 
  private:

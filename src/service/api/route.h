@@ -24,7 +24,7 @@ struct Route {
   // Answers the call, now or later, or else returns the error to reply with.
   Result<> (*handle)(Context&, const Call::Ptr&);
   size_t max_body_bytes = kMaxJsonBytes;
-  // It is open while a restore is unconfirmed, and itself refuses whatever would be new.
+  // The route stays open while a restore is unconfirmed, and its handler refuses any new request.
   bool answers_repeats = false;
   bool is_repeatable = false;
 };

@@ -32,7 +32,7 @@ struct Clerk {
 
   // Whoever may enter or approve may also view. Administering gives no other right.
   bool may(Role role) const;
-  // It may, and it has a way to sign in.
+  // Whether the clerk has the role, and also a way to sign in.
   bool can_act_as(Role role) const { return may(role) && (token || !password_hash.empty()); }
 };
 

@@ -28,7 +28,7 @@ struct Overlay {
 struct Styles {
   std::vector<Style> of_cells = {{std::make_shared<ShownAs>(""), {}, std::string(kWhite)}};
   std::vector<Overlay> overlays;
-  // Those that any cell has.
+  // The font colours that at least one cell uses.
   std::set<std::string> font_colours;
   std::set<std::string> fills = {std::string(kWhite)};
 

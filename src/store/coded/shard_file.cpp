@@ -17,7 +17,7 @@ uint64_t offset_of(uint64_t block, uint32_t block_bytes) {
          block * (block_bytes + sizeof(Checksum));
 }
 
-// So that a right block in a wrong place fails its checksum.
+// Goes into each block's checksum, so that a sound block in the wrong place fails it.
 uint64_t place_of(SegmentIndex index, uint64_t block) { return index << 32 | block; }
 
 std::string draft_name(SegmentIndex index) { return numbered_name(kShardDraftPrefix, index); }

@@ -5,7 +5,7 @@
 namespace pledger::validator {
 namespace {
 
-// So few are soon done, even if the whole process has just been held up.
+// This many records are always quick to check, even if the whole process has just been held up.
 constexpr size_t kFewRecords = 8;
 
 }  // namespace

@@ -52,7 +52,7 @@ class FeedServer {
   std::shared_ptr<const store::Archive> archive_;
   fanout::ReplyPacer pacer_;
   fanout::RecentSeals recent_;
-  // Of replies from the archive that are being read or sent.
+  // The bytes of replies from the archive that are being read or sent.
   std::shared_ptr<std::atomic<size_t>> busy_bytes_ = std::make_shared<std::atomic<size_t>>();
 };
 

@@ -34,7 +34,7 @@ SealsRead read_seals(const store::Archive& archive, ledger::SealNumber first,
 
 }  // namespace
 
-// Of one shard. Its steps block.
+// Reads one shard through, in steps that block on the disk.
 class ShardScrub::Reading {
  public:
   Reading(store::HolderDisk own, store::SegmentIndex index) : own_(own), index_(index) {}

@@ -7,7 +7,8 @@
 namespace pledger::validator {
 namespace {
 
-// Of all the shards together that one step of a rebuild fetches, unless one chunk is more.
+// The bytes that one step of a rebuild fetches from all shards together, unless one chunk is
+// larger.
 constexpr size_t kBytesInStep = 1 << 20;
 
 }  // namespace

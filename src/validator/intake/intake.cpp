@@ -71,7 +71,7 @@ void Intake::settle(const SubmissionKey& key, const Outcome& outcome) {
   PLEDGER_CHECK(!entry.empty());
   Pending& pending = entry.mapped();
   PLEDGER_CHECK(pending_cost_ >= pending.cost && pending_bytes_ >= pending.bytes);
-  // Those two promise that the record was not passed on.
+  // The answers `busy` and `unavailable` promise that the record was not passed on.
   PLEDGER_CHECK(outcome.answer != Answer::busy && outcome.answer != Answer::unavailable);
   pending_cost_ -= pending.cost;
   pending_bytes_ -= pending.bytes;

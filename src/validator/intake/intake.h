@@ -39,7 +39,7 @@ class Intake {
     void answer(const Outcome& outcome);
   };
 
-  // It names a seal that this validator has not reached.
+  // A call that names a seal which this validator has not reached yet.
   struct Early {
     Submission submission;
     Respond respond;

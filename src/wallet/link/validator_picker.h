@@ -22,7 +22,7 @@ class ValidatorPicker {
 
   // Any validator that has not failed lately.
   uint32_t explore(Instant now) const;
-  // One that has just answered and is quick, if there is one outside `taken`.
+  // Prefers a quick validator that has just answered, if there is one outside `taken`.
   uint32_t choose(Instant now, std::span<const uint32_t> taken) const;
 
   bool trusts_any(Instant now) const;
@@ -41,7 +41,7 @@ class ValidatorPicker {
   void on_declined(uint32_t validator, Instant now);
   // No reply came.
   void on_failed(uint32_t validator, Instant now);
-  // Those that were nearer than `way` have probably been lost with their relays.
+  // Validators that were nearer than `way` have probably been lost together with their relays.
   void on_site_lost(Duration way, Instant now);
 
  private:

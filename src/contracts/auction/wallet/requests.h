@@ -32,7 +32,7 @@ Result<Lot> lot_of(const ledger::Fields& fields, notes::MemberId self,
 // The lot under which the seller has listed this invoice, on any terms and in any spelling.
 std::optional<Lot> listed_as(const ledger::Fields& fields, notes::MemberId seller,
                              const std::string& invoice);
-// Of a bid that `lot_of` accepts.
+// The rate of a bid that `lot_of` accepts.
 Rate rate_of(const wallet::Request& bid);
 
 }  // namespace pledger::auction

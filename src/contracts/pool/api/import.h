@@ -14,7 +14,8 @@ using ImportId = Digest<struct ImportIdTag>;
 enum class Ending : uint8_t { committed, refused, rejected, conflict };
 constexpr Ending last_value(Ending) { return Ending::conflict; }
 
-// Of the row that asks for `request`, given what holds its reference. None while it has no answer.
+// How the row that asks for `request` ended, given the request that holds its reference. None while
+// it has no answer.
 std::optional<Ending> ending_of(const pool::LedgerRequest& request, const RequestState& state);
 
 struct Tally {

@@ -23,7 +23,7 @@ Result<std::optional<json>> payback_in(const Context& context, const PaybackQuer
   if (payer.role != notes::Role::bank || query.counterparty.value_or(other) != other) {
     return std::nullopt;
   }
-  // Between two banks it is a payment too, which counts only once it is accepted.
+  // Cash sent to another bank is also a payment on that bank's line, and counts only once accepted.
   if (const auto place = pool::parse_place(entry.about)) {
     const auto payment = engine_of(context).book().payments().find(*place);
     PLEDGER_TRY(payment);

@@ -5,7 +5,7 @@
 namespace pledger::pool {
 namespace {
 
-// Of the note that goes to the counterparty: its flags with the largest room and cash, and the
+// The most bytes that the counterparty's note takes for its flags, room and cash, and for the
 // sender's id that marks a release.
 constexpr size_t kMaxSentContentBytes = 19;
 constexpr size_t kMaxReleaseMarkBytes = 3;

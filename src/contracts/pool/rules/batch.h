@@ -7,8 +7,8 @@ namespace pledger::pool {
 
 inline constexpr size_t kMaxRequestsPerTx = ledger::kRequestKeysPerTx;
 
-// The decisions that it accepts fit together, in any order and beside any inputs and outputs. It
-// does not look at balances.
+// Collects decisions that are sure to fit in one transaction, in any order and beside any inputs
+// and outputs. It does not look at balances.
 class Batch {
  public:
   // The registry must outlive it.

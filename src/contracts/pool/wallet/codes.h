@@ -25,9 +25,9 @@ inline wallet::Decision to_wallet(const Decision& decision) {
 constexpr bool is_pools(wallet::Operation operation) {
   return operation <= to_wallet(last_value(Operation{}));
 }
-// An opening is, since only the pool has those.
+// Whether the entry belongs to the pool. An opening always does, since no other contract has them.
 bool is_pools(const wallet::HistoryEntry& entry);
-// These take one of the pool's.
+// The argument must be one of the pool's operations or outcomes.
 constexpr Operation from_wallet(wallet::Operation operation) {
   return static_cast<Operation>(operation);
 }

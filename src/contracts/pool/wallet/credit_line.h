@@ -25,8 +25,8 @@ struct LineId {
 struct CreditLine {
   Amount limit;     // What the bank granted, less the releases that it kept.
   Amount paid_out;  // The payments that it accepted, less what it paid back. May be below zero.
-  // The undecided payments that were within the line when they came. One that is to be returned
-  // since still counts, because its acceptance may be on its way.
+  // The undecided payments that were within the line when they came. A payment that has since been
+  // marked for return still counts, because its acceptance may already be on its way.
   Amount awaiting;
   Amount cut;          // The part of the limit that the bank has called back, and not yet got.
   Amount written_off;  // A part of `paid_out`. Only the bank knows it.

@@ -10,7 +10,7 @@ void Claim::add(const Sums& need) {
   }
 }
 
-// Takes the note that makes good the most, and of those the largest.
+// Takes the note that covers the most of `lack`, and the largest such note if several tie.
 bool Claim::take_largest(const Sums& lack) {
   const auto worth = [&](const Balances& note) {
     const Sums::Cents use = use_of(note, lack);
