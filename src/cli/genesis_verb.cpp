@@ -26,7 +26,7 @@ void print_draft(const Founding& founding) {
              founding.charter.name, banks, founding.members.size() - banks,
              founding.charter.validators.size(), to_string(founding.capacity));
   fmt::print("The pool's total can be opened once in {:g} days.\n",
-             static_cast<double>(founding.opening_interval_ms) / kDayMs);
+             static_cast<double>(founding.decryption_interval_ms) / kDayMs);
 }
 
 Result<> check_founders(const Founding& founding, const fs::path& list) {
@@ -54,7 +54,7 @@ struct DraftOptions {
   Paths members;
   Paths validators;
   std::string verifiers = "2";
-  double interval_days = static_cast<double>(kDefaultOpeningIntervalMs) / kDayMs;
+  double interval_days = static_cast<double>(kDefaultDecryptionIntervalMs) / kDayMs;
   fs::path out;
 };
 

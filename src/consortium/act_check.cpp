@@ -29,7 +29,7 @@ bool keeps_guards_of_the_sum(const ledger::Fields& before, const ledger::Fields&
     return before.agrees_on(after, pool::contract(), field);
   };
   return (keeps(pool::kTermsField) || sum_named_in(before) == sum_named_in(after)) &&
-         keeps(pool::kOpenersField) && keeps(pool::kOpeningIntervalField) &&
+         keeps(pool::kOpenersField) && keeps(pool::kDecryptionIntervalField) &&
          keeps(kClosedSumsField) && keeps(kDeparturesField);
 }
 

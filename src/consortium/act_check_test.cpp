@@ -44,7 +44,7 @@ class ActCheck : public testing::Test {
             ledger::Assign{pool::kTermsField, encode_terms(own_field)},
             ledger::Insert{pool::kOpenersField, encode(kCedar), encode(own_key.sum_key)},
             ledger::Clear{pool::kOpenersField},
-            ledger::Assign{pool::kOpeningIntervalField, encode(uint64_t{1})}};
+            ledger::Assign{pool::kDecryptionIntervalField, encode(uint64_t{1})}};
   }
 
   TestLedger ledger;

@@ -76,7 +76,7 @@ TEST_F(Ceremony, FoundersNamesMustNotLookAlike) {
 
 TEST_F(Ceremony, OpeningsHoldOnlyForTheDraftThatTheBanksRead) {
   std::vector<ledger::Transaction> files = openings(500, 300, 200);
-  founding.opening_interval_ms = 1;
+  founding.decryption_interval_ms = 1;
   EXPECT_THAT(assemble(founding, files, verifier).error().message,
               testing::HasSubstr("another draft"));
   files = openings(500, 300, 200);

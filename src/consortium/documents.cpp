@@ -191,7 +191,7 @@ Json to_document(const Founding& founding) {
                                    {"verifiers", charter.verifiers},
                                    {"validators", list_of(charter.validators, validator_json)},
                                    {"capacity", to_string(founding.capacity)},
-                                   {"opening_interval_ms", founding.opening_interval_ms},
+                                   {"opening_interval_ms", founding.decryption_interval_ms},
                                    {"members", members_json(founding.members)}});
 }
 

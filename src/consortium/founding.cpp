@@ -21,7 +21,7 @@ ledger::Script pool_script(const Founding& founding, const pool::State& state) {
   ledger::Transcript transcript{
       ledger::Assign{pool::kTermsField, encode_terms(state.terms())},
       ledger::Assign{pool::kCapacityField, encode(founding.capacity)},
-      ledger::Assign{pool::kOpeningIntervalField, encode(founding.opening_interval_ms)}};
+      ledger::Assign{pool::kDecryptionIntervalField, encode(founding.decryption_interval_ms)}};
   for (const notes::Member& member : state.registry().members()) {
     transcript.push_back(record_member(member));
     if (const std::optional<BankKeys>& bank = founding.members[member.id].bank) {

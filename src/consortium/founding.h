@@ -9,13 +9,13 @@ namespace pledger::consortium {
 
 inline constexpr uint64_t kDayMs = 24 * 3'600'000ULL;
 // The shortest month, so that every month's end can be opened.
-inline constexpr uint64_t kDefaultOpeningIntervalMs = 28 * kDayMs;
+inline constexpr uint64_t kDefaultDecryptionIntervalMs = 28 * kDayMs;
 
 // All that the founders agree on in public.
 struct Founding {
   ledger::Charter charter;
   notes::Amount capacity;
-  uint64_t opening_interval_ms = kDefaultOpeningIntervalMs;
+  uint64_t decryption_interval_ms = kDefaultDecryptionIntervalMs;
   std::vector<Enrolment> members;  // A member's id is its index.
 };
 

@@ -62,8 +62,8 @@ std::vector<Sum> sums_of(const ledger::Fields& fields) {
   return sums;
 }
 
-uint64_t opening_interval_ms(const ledger::Fields& fields) {
-  return decode<uint64_t>(fields.value(pool::contract(), pool::kOpeningIntervalField)).value();
+uint64_t decryption_interval_ms(const ledger::Fields& fields) {
+  return decode<uint64_t>(fields.value(pool::contract(), pool::kDecryptionIntervalField)).value();
 }
 
 ledger::Query record_next_opener(notes::MemberId bank, const crypto::PointBytes& key) {
@@ -89,10 +89,10 @@ Result<> check_departures(const PublicView& view, uint64_t unix_time_ms) {
       return fail("too_soon", "no act has said that the key of " + name + " leaves");
     const Departure departure = decode<Departure>(*notice).value();
     const uint64_t given_at = time_of_act(view.fields, departure.act).value();
-    if (!departure.has_consent && unix_time_ms < given_at + opening_interval_ms(view.fields)) {
+    if (!departure.has_consent && unix_time_ms < given_at + decryption_interval_ms(view.fields)) {
       return fail("too_soon",
                   fmt::format("without its consent, the key of {} stays in the sum until {}", name,
-                              format_time(given_at + opening_interval_ms(view.fields))));
+                              format_time(given_at + decryption_interval_ms(view.fields))));
     }
   }
   return {};

@@ -1,8 +1,9 @@
 // The pool's total is a chain of encrypted sums, each under the keys of the banks of its time. Each
 // sum after the first holds the change since it began.
 //
-// A key leaves only with its holder's consent, or an opening interval after a public act said that
-// it would. So one honest bank keeps single amounts closed, or has that long to warn the others.
+// A key leaves only with its holder's consent, or a decryption interval after a public act said
+// that it would. So one honest bank keeps single amounts closed, or has that long to warn the
+// others.
 #pragma once
 
 #include <map>
@@ -37,7 +38,7 @@ struct Departure {
 
 // Oldest first. The last is the present one.
 std::vector<Sum> sums_of(const ledger::Fields& fields);
-uint64_t opening_interval_ms(const ledger::Fields& fields);
+uint64_t decryption_interval_ms(const ledger::Fields& fields);
 
 ledger::Query record_next_opener(notes::MemberId bank, const crypto::PointBytes& key);
 // Gives notice that the bank's key in the present sum, if it has one, is to leave.

@@ -26,7 +26,7 @@ struct TestConsortium {
   std::vector<TestMember> members;  // A member's id is its index. At least one is a bank.
   std::vector<TestLimit> limits;
   // The least time between two openings of `outstanding`.
-  uint64_t opening_interval_ms = kDefaultOpeningIntervalMs;
+  uint64_t decryption_interval_ms = kDefaultDecryptionIntervalMs;
   // The equal notes that a member's room is cut into, and likewise its debt with its cash. Every
   // three take a transaction.
   uint16_t pieces = pool::kOpeningNotes;

@@ -41,11 +41,11 @@ Bytes share_context(const PublicView& view, ledger::SealNumber seal,
   return encode(as_bytes("share"), view.pool->scope(), seal, value);
 }
 
-// A sum starts from nothing, so its start is as good as an opening, whether or not there was one.
+// A sum starts from nothing, so its start is as good as a decryption, whether or not there was one.
 bool is_too_soon(const ledger::Fields& fields, const PeriodEnd& end,
                  std::span<const PeriodEnd> earlier) {
   const auto is_near = [&](uint64_t time_ms) {
-    return end.unix_time_ms < time_ms + opening_interval_ms(fields);
+    return end.unix_time_ms < time_ms + decryption_interval_ms(fields);
   };
   return std::ranges::any_of(sums_of(fields),
                              [&](const Sum& sum) {

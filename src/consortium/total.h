@@ -1,5 +1,5 @@
-// Opening `outstanding`, the sum of all that is drawn, with a share from each bank that holds a key
-// of it. See sums.h for how those banks change.
+// Decrypting `outstanding`, the sum of all that is drawn, with a share from each bank that holds a
+// key of it. See sums.h for how those banks change.
 #pragma once
 
 #include "consortium/governance.h"

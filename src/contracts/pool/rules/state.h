@@ -16,8 +16,8 @@ inline constexpr const char* kCapacityField = "capacity";  // Value: encoded Amo
 inline constexpr const char* kOutstandingField = "outstanding";
 // Item: an encoded MemberId of a founding bank. Value: its part of the sum key.
 inline constexpr const char* kOpenersField = "openers";
-// Value: the least time between two openings of `outstanding`, as an encoded uint64_t.
-inline constexpr const char* kOpeningIntervalField = "opening_interval_ms";
+// Value: the least time between two decryptions of `outstanding`, as an encoded uint64_t.
+inline constexpr const char* kDecryptionIntervalField = "opening_interval_ms";
 // Value: the encoded naming of the next seal at which `outstanding` may be opened.
 inline constexpr const char* kPeriodEndField = "period_end";
 
