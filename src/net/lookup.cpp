@@ -5,12 +5,6 @@
 
 namespace pledger::net {
 
-bool is_ip_address(const std::string& host) {
-  boost::system::error_code error;
-  boost::asio::ip::make_address(host, error);
-  return !error;
-}
-
 std::optional<std::string> look_up(const std::string& host) {
   using boost::asio::ip::tcp;
   boost::asio::io_context context;

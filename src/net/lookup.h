@@ -7,8 +7,6 @@
 
 namespace pledger::net {
 
-bool is_ip_address(const std::string& host);
-
 // An IP address of the host. Of a name with both kinds it is the IPv4 one, so that a server that
 // listens on a name and a relay that calls it agree.
 std::optional<std::string> look_up(const std::string& host);

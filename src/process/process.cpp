@@ -77,19 +77,6 @@ net::EventLoop& spawning_thread() {
 
 }  // namespace
 
-Result<fs::path> find_program(const std::string& name) {
-  const char* path = std::getenv("PATH");
-  const std::vector<std::string> folders =
-      absl::StrSplit(fmt::format("{}:/usr/local/sbin:/usr/sbin", path != nullptr ? path : ""), ':',
-                     absl::SkipEmpty());
-  for (const std::string& folder : folders) {
-    if (fs::path found = fs::path(folder) / name; ::access(found.c_str(), X_OK) == 0) {
-      return found;
-    }
-  }
-  return fail("no_program", fmt::format("{0} is not installed; try 'apt-get install {0}'", name));
-}
-
 Result<Process> Process::spawn(const std::vector<std::string>& command, const fs::path& log,
                                Tie tie) {
   std::vector<std::string> whole;
@@ -138,14 +125,6 @@ bool Process::await_end(Clock::time_point deadline) const {
 void Process::kill() const {
   signal(SIGKILL);
   await_end(Clock::time_point::max());
-}
-
-Result<> run_to_end(const std::vector<std::string>& command, const fs::path& log) {
-  const auto child = Process::spawn(command, log, Tie::dies_with_us);
-  PLEDGER_TRY(child);
-  int status = 0;
-  if (::waitpid(child->id(), &status, 0) == child->id() && status == 0) return {};
-  return fail("program_failed", fmt::format("{} failed:\n{}", command.front(), end_of_log(log)));
 }
 
 Error become(std::vector<std::string> command) {

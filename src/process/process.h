@@ -10,9 +10,6 @@
 
 namespace pledger::process {
 
-// Searches PATH, and then the folders of system programs, which a user's PATH lacks.
-Result<std::filesystem::path> find_program(const std::string& name);
-
 enum class Tie { dies_with_us, detached };
 
 // Names one process for good: Linux reuses ids, but not together with the start time.
@@ -40,9 +37,6 @@ class Process {
   int id_;
   std::string started_;
 };
-
-// Fails with the end of its output unless it exits with 0.
-Result<> run_to_end(const std::vector<std::string>& command, const std::filesystem::path& log);
 
 // Replaces this process with the command, and returns only if it cannot.
 Error become(std::vector<std::string> command);
