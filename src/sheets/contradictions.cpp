@@ -44,7 +44,7 @@ std::string Contradictions::objection_to(const Record& record, const Line& line)
   if (!verb) return "";
   const bool is_own = !pool::has_counterparty(verb->operation);
   if (is_own && !is_unused(line.counterparty) && named_in(line.counterparty) != Named::self) {
-    return fmt::format("the name {} {}", quoted(line.counterparty), kDrawHasNoParty);
+    return fmt::format("the name {} {}", in_quotes(line.counterparty), kDrawHasNoParty);
   }
   const std::string counterparty = fold(line.counterparty);
   for (size_t column = 0; column < record.cells.size(); ++column) {
@@ -57,7 +57,7 @@ std::string Contradictions::objection_to(const Record& record, const Line& line)
     }
     if (names_another_operation(cell, kind, *verb)) why = kOtherOperation;
     if (!why.empty()) {
-      return fmt::format("{} in column {} {}", quoted(cell), layout_.name_of(column), why);
+      return fmt::format("{} in column {} {}", in_quotes(cell), layout_.name_of(column), why);
     }
   }
   return "";

@@ -127,7 +127,7 @@ std::string list_headings(const Layout& layout) {
   std::vector<std::string> listed;
   for (const std::string& heading : layout.headings) {
     if (!heading.empty() && listed.size() < kMaxHeadingsInMessage)
-      listed.push_back(quoted(heading));
+      listed.push_back(in_quotes(heading));
   }
   if (listed.empty()) return "The file has no row of headings.";
   return fmt::format("The headings found are {}.", fmt::join(listed, ", "));
@@ -155,7 +155,8 @@ Result<> check_stated_operation(const Layout& layout) {
     return unclear("state either every row's operation, or the columns that give it, but not both");
   }
   if (Words(layout.mapping).find(layout.stated_operation)) return {};
-  return unclear(quoted(layout.stated_operation) + " is not an operation, such as grant or draw");
+  return unclear(in_quotes(layout.stated_operation) +
+                 " is not an operation, such as grant or draw");
 }
 
 Result<> check_none_is_missing(const Layout& layout) {
@@ -173,7 +174,7 @@ Result<> check_none_is_missing(const Layout& layout) {
           "repayments, but not both");
     }
     if (!stated.empty()) {
-      missing.push_back(quoted(stated));
+      missing.push_back(in_quotes(stated));
     } else if (is_joint || column.index == &Layout::reference) {
       missing.emplace_back(column.name);
     }
@@ -196,7 +197,7 @@ bool is_rival(const Layout& layout, size_t column) {
 
 std::string Layout::name_of(size_t column) const {
   const bool is_headed = column < keys.size() && !keys[column].empty();
-  return is_headed ? quoted(headings[column]) : std::to_string(column + 1);
+  return is_headed ? in_quotes(headings[column]) : std::to_string(column + 1);
 }
 
 // Columns found count first. Then cells without a digit, which tell headings from titles and data.
@@ -235,13 +236,13 @@ Result<> check(const Layout& layout) {
                                : std::ranges::count(layout.keys, heading_key(heading));
     if (namesakes > 1) {
       return unclear(fmt::format("two columns are headed {}: rename the one that is not the {}",
-                                 quoted(heading), column.name));
+                                 in_quotes(heading), column.name));
     }
     const bool is_name_as_reference =
         column.index == &Layout::counterparty && index == layout.reference;
     if (!taken.insert(*index).second && !is_name_as_reference) {
       return unclear(
-          fmt::format("the column {} cannot hold the {} as well", quoted(heading), column.name));
+          fmt::format("the column {} cannot hold the {} as well", in_quotes(heading), column.name));
     }
   }
   return {};
@@ -252,8 +253,8 @@ Result<> check_amount_has_no_rival(const Layout& layout) {
   for (size_t column = 0; column < layout.keys.size(); ++column) {
     if (layout.ignores(column) && is_rival(layout, column)) {
       return unclear(fmt::format("both {} and {} could be the amounts: state which column is",
-                                 quoted(layout.headings[*layout.amount]),
-                                 quoted(layout.headings[column])));
+                                 in_quotes(layout.headings[*layout.amount]),
+                                 in_quotes(layout.headings[column])));
     }
   }
   return {};

@@ -113,7 +113,7 @@ class LineReader {
  private:
   void object_to(const Record& record, std::string_view cell, std::string_view why) {
     lines_.push_back({.number = static_cast<uint32_t>(record.row),
-                      .flaw = fmt::format("{} {}", quoted(cell), why),
+                      .flaw = fmt::format("{} {}", in_quotes(cell), why),
                       .flaw_spoils_others = true});
   }
 

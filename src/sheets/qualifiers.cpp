@@ -94,7 +94,7 @@ std::string Qualifiers::objection_to(const Record& record, std::string_view oper
           *row);
     }
     if (why.empty()) continue;
-    return fmt::format("{} in column {} {}", quoted(cell), layout_.name_of(column), why);
+    return fmt::format("{} in column {} {}", in_quotes(cell), layout_.name_of(column), why);
   }
   return "";
 }

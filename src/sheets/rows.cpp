@@ -45,7 +45,7 @@ Error unclear_format(const Line& line) {
   return {"number_format_unclear",
           fmt::format("row {}: the amount {} reads differently with a decimal point and a decimal "
                       "comma, and no other cell settles it: state the number format",
-                      line.number, quoted(line.amount))};
+                      line.number, in_quotes(line.amount))};
 }
 
 class RowReader {
@@ -75,7 +75,7 @@ class RowReader {
  private:
   void complain(std::string_view name, std::string_view cell, std::string_view why) {
     problems_.push_back(cell.empty() ? fmt::format("the {} is empty", name)
-                                     : fmt::format("the {} {} {}", name, quoted(cell), why));
+                                     : fmt::format("the {} {} {}", name, in_quotes(cell), why));
   }
 
   void read_cells(const Line& line, const Result<std::string>& number) {

@@ -53,9 +53,10 @@ Result<Table> find_in_workbook(ByteView file, const ReadOptions& options) {
     auto layout = find_layout(records, options);
     PLEDGER_TRY(layout);
     if (layout->is_complete() && best.layout.is_complete()) {
-      return fail("sheet_unclear", fmt::format("both the sheets {} and {} have requests: state "
-                                               "which to read",
-                                               sheets::quoted(best.name), sheets::quoted(name)));
+      return fail("sheet_unclear",
+                  fmt::format("both the sheets {} and {} have requests: state "
+                              "which to read",
+                              sheets::in_quotes(best.name), sheets::in_quotes(name)));
     }
     if (!best.records || layout->is_likelier_than(best.layout)) {
       best = {.records = records, .layout = std::move(*layout), .name = name};
@@ -63,7 +64,7 @@ Result<Table> find_in_workbook(ByteView file, const ReadOptions& options) {
   }
   if (best.records) return best;
   return fail("sheet_unclear",
-              "the workbook has no visible sheet named " + sheets::quoted(options.sheet));
+              "the workbook has no visible sheet named " + sheets::in_quotes(options.sheet));
 }
 
 Result<Table> find_table(ByteView file, const ReadOptions& options) {
@@ -84,7 +85,8 @@ std::vector<std::string> list_headings(const Layout& layout, bool only_ignored) 
     const std::string& heading = layout.headings[column];
     if (listed.size() == kMaxListedHeadings) break;
     if (is_blank(heading) || (only_ignored && !layout.ignores(column))) continue;
-    listed.push_back(heading.size() <= kMaxListedHeadingBytes ? heading : sheets::quoted(heading));
+    listed.push_back(heading.size() <= kMaxListedHeadingBytes ? heading
+                                                              : sheets::in_quotes(heading));
   }
   return listed;
 }
@@ -176,7 +178,7 @@ Result<> check_encoding_is_sure(const Sheet& sheet) {
   return fail("encoding_unclear",
               fmt::format("the encoding {0} is only a guess, and the reference {1} depends on it: "
                           "state {0} if that reference is right, or else the file's true encoding",
-                          sheet.encoding, sheets::quoted(*sheet.ref_to_check)));
+                          sheet.encoding, sheets::in_quotes(*sheet.ref_to_check)));
 }
 
 nlohmann::json totals_json(const std::vector<Sum>& sums) {

@@ -52,7 +52,7 @@ Result<Text> decode_text(ByteView bytes, const std::string& encoding) {
   if (U_FAILURE(status)) {
     return fail("unreadable_text", fmt::format("{} is not a known encoding: state one such as "
                                                "UTF-8, UTF-16 or windows-1252",
-                                               quoted(text.encoding)));
+                                               in_quotes(text.encoding)));
   }
   // A replaced byte would make two different references one.
   ucnv_setToUCallBack(converter.getAlias(), UCNV_TO_U_CALLBACK_STOP, nullptr, nullptr, nullptr,
@@ -90,7 +90,7 @@ std::string heading_key(std::string_view utf8) {
   return key;
 }
 
-std::string quoted(std::string_view utf8) {
+std::string in_quotes(std::string_view utf8) {
   if (utf8.size() <= kMaxQuotedBytes) return fmt::format("{:?}", utf8);
   size_t end = kMaxQuotedBytes;
   while (end > 0 && U8_IS_TRAIL(utf8[end])) --end;

@@ -23,6 +23,6 @@ bool is_blank(std::string_view utf8);
 std::string heading_key(std::string_view utf8);
 
 // A cell as a message shows it: in quotes, shortened, and with control characters escaped.
-std::string quoted(std::string_view utf8);
+std::string in_quotes(std::string_view utf8);
 
 }  // namespace pledger::sheets

@@ -12,7 +12,7 @@
 namespace pledger::store {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+constexpr uint8_t kLogVersion = 1;
 // A busy validator drops this many segments at once.
 constexpr size_t kMaxSpares = 10;
 
@@ -77,7 +77,7 @@ Result<SegmentHeader> read_header(FileSystem& disk, SegmentNumber number) {
   PLEDGER_TRY(bytes);
   const auto header = without_checksum(*bytes, number);
   if (!header) return damaged(name);
-  return decode_versioned<SegmentHeader>(kVersion, *header);
+  return decode_versioned<SegmentHeader>(kLogVersion, *header);
 }
 
 }  // namespace
@@ -150,7 +150,7 @@ Result<> Log::write_in_new_segment(std::span<const ByteView> records) {
   PLEDGER_TRY(file);
 
   const SegmentHeader header{crypto::random<uint64_t>(), current_.size};
-  PLEDGER_TRY((*file)->write(0, with_checksum(encode_versioned(kVersion, header), number)));
+  PLEDGER_TRY((*file)->write(0, with_checksum(encode_versioned(kLogVersion, header), number)));
   const auto end = write_frame(**file, header.salt, kHeaderBytes, records);
   PLEDGER_TRY(end);
   PLEDGER_TRY((*file)->sync());

@@ -5,7 +5,7 @@
 namespace pledger::store {
 namespace {
 
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kRunVersion = 2;
 // Fuller pages would take less disk, and more of them would overflow and cost a second read.
 constexpr size_t kFillPercent = 85;
 // The log shares the disk, and its next sync waits for whatever is in flight. A run is read again
@@ -90,7 +90,7 @@ Bytes Run::lay_out(std::span<const PackedEntry> entries) {
     }
   }
   for (Page& page : pages_in(file)) {
-    page.version = kVersion;
+    page.version = kRunVersion;
     page.used = used[label_.pages];
     page.checksum = page.expected_checksum(label_.number, label_.pages++);
   }

@@ -72,7 +72,7 @@ class Checks {
           "the row is marked as entered, but this wallet has no {} with the reference {}. A "
           "spreadsheet may have changed it, as by dropping zeros: put it right, or clear the row's "
           "status and receipt if it is new",
-          to_string(row.request.operation), sheets::quoted(row.request.ref));
+          to_string(row.request.operation), sheets::in_quotes(row.request.ref));
     }
     if (!is_answer(row.request.operation)) return "";
     const Result<> fits = check_answer(engine_.book(), to_wallet(row.request));
