@@ -1,6 +1,7 @@
 #include "contracts/pool/wallet/engine.h"
 
 #include "contracts/pool/wallet/line_rules.h"
+#include "contracts/pool/wallet/lines_upgrade.h"
 #include "contracts/pool/wallet/state_of.h"
 #include "contracts/pool/wallet/undoing.h"
 #include "crypto/random.h"
@@ -40,7 +41,10 @@ Standing Engine::standing() const {
 // It cannot be made sooner, since a wallet that has just opened may not know who its member is.
 LineBook& Engine::current_book() const {
   const wallet::Follower& follower = host_->follower();
-  if (follower.self() != nullptr) book_->begin(follower.head()->registry(), follower.self()->id);
+  if (!book_->has_begun() && follower.self() != nullptr) {
+    book_->begin(follower.self()->id);
+    apply_old_dealings(*book_, follower.head()->registry(), std::exchange(old_dealings_, {}));
+  }
   return *book_;
 }
 
@@ -61,6 +65,10 @@ Result<> Engine::open(wallet::Host& host) {
   viewing_key_ = notes::viewing_key(host.key());
   tidy_later();
   PLEDGER_TRY(book_.emplace(host.store()).load());
+  if (!book_->has_begun()) {
+    PLEDGER_TRY(
+        read_old_dealings(host.store()).map([&](auto read) { old_dealings_ = std::move(read); }));
+  }
   admission_.emplace(host, *book_, std::bind_front(&Engine::admit, this));
   PLEDGER_TRY(admission_->load());
   PLEDGER_TRY(overtakers_.emplace(host.store()).load());

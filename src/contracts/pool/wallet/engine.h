@@ -88,7 +88,8 @@ class Engine final : public wallet::Contract {
   wallet::Host* host_ = nullptr;
   notes::ViewingKey viewing_key_;
   std::optional<Holdings> holdings_;
-  mutable std::optional<LineBook> book_;  // The first look may have to rebuild it.
+  mutable std::optional<LineBook> book_;  // It begins at the first look that knows the member.
+  mutable std::vector<wallet::HistoryEntry> old_dealings_;  // Until then.
   std::optional<Admission> admission_;
   std::optional<Overtakers> overtakers_;
   std::optional<Places> places_;

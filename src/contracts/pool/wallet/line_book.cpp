@@ -37,39 +37,11 @@ Result<> LineBook::load() {
   }
   for (const Excess& excess : *excesses) excesses_.emplace(excess.place.position, excess);
   for (const auto& [place, payment] : payments_.open()) track(payment, true);
-  return self_ ? Result<>() : load_old_history();
-}
-
-// In format 1 each of these only adds to a line, so their order does not matter.
-Result<> LineBook::load_old_history() {
-  for (const Operation operation : {Operation::grant, Operation::release, Operation::pay}) {
-    wallet::HistoryQuery query{
-        .with_labels = wallet::kCommittedLabel | wallet::label_of(to_wallet(operation)),
-        .newest_first = false,
-        .limit = 100'000};
-    while (true) {
-      auto page = store_.saved_history(query).and_then(wallet::from_rows);
-      PLEDGER_TRY(page);
-      if (page->empty()) break;
-      query.from_sequence = page->back().sequence + 1;
-      std::ranges::move(*page, std::back_inserter(old_history_));
-    }
-  }
-  std::ranges::sort(old_history_, {}, &wallet::HistoryEntry::sequence);
   return {};
 }
 
-void LineBook::begin(const notes::Registry& registry, MemberId self) {
-  if (std::exchange(self_, self)) return;
-  // A transaction's entries go in together, since a payment's place is its index among them.
-  std::vector<wallet::HistoryLine> lines;
-  for (auto entry = old_history_.begin(); entry != old_history_.end(); ++entry) {
-    lines.push_back({entry->what});
-    if (entry + 1 != old_history_.end() && entry[1].position == entry->position) continue;
-    apply({registry, ledger::Format::v1, entry->position, entry->unix_time_ms}, lines);
-    lines.clear();
-  }
-  old_history_ = std::vector<wallet::HistoryEntry>();
+void LineBook::begin(MemberId self) {
+  self_ = self;
   store_.put(kBegunTable, kOnlyRow, encode(self));
 }
 

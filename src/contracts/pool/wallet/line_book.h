@@ -31,9 +31,9 @@ class LineBook {
   explicit LineBook(wallet::Store& store) : store_(store), payments_(store) {}
 
   Result<> load();
-  // Says who the member is, before anything is applied. A store from before there were lines has
-  // only its history, and the first call works them out from that.
-  void begin(const notes::Registry& registry, MemberId self);
+  // Says who the member is, once in the life of the store and before anything is applied.
+  void begin(MemberId self);
+  bool has_begun() const { return self_.has_value(); }
 
   void open(const OpeningLine& opening);
   // Applies a transaction's lines of history. It adds to each what only the book knows: the id of a
@@ -76,7 +76,6 @@ class LineBook {
     LineId receivers_line() const { return {to, from}; }
   };
 
-  Result<> load_old_history();
   void apply(const Dealing& dealing);
   void release(const Dealing& dealing);
   void pay(const Dealing& dealing);
@@ -93,7 +92,6 @@ class LineBook {
 
   wallet::Store& store_;
   std::optional<MemberId> self_;
-  std::vector<wallet::HistoryEntry> old_history_;  // Until `begin`.
   std::map<LineId, CreditLine> lines_;
   Payments payments_;
   std::map<ledger::Position, Excess> excesses_;

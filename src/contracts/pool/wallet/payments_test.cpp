@@ -36,7 +36,7 @@ class ManyPayments : public ::testing::Test {
     book.reset();
     storage = storage->after_power_cut();
     ASSERT_TRUE(book.emplace(store.emplace(loop, loop, storage)).load());
-    book->begin(ledger.state()->registry(), kAlder);
+    book->begin(kAlder);
   }
   void apply(wallet::Event what) {
     wallet::HistoryLine line{std::move(what)};
