@@ -28,7 +28,7 @@ TEST(EventLoop, ATimerRunsOnlyWhileItIsKeptAndMayOutliveTheLoop) {
     loop.after(5ms, [&] { finished.set_value(); });
   });
   finished.get_future().wait();
-  EXPECT_THAT(order, testing::ElementsAre(1));
+  EXPECT_THAT(order, ::testing::ElementsAre(1));
 }
 
 TEST(EventLoop, ADroppedTimerFreesItsTaskWithoutWaitingForItsTime) {

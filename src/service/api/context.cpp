@@ -7,7 +7,7 @@ namespace {
 
 // Longer than an election, and shorter than a client waits before it blames the wallet.
 constexpr std::chrono::seconds kPatienceForLedger{10};
-constexpr std::chrono::milliseconds kBetweenLooks{5};
+constexpr std::chrono::milliseconds kBetweenBufferChecks{5};
 
 // Clients send a call again on this code, and the message tells people whose trouble it is.
 Error why_behind(const Context& context) {
@@ -98,7 +98,7 @@ void Context::in_next_slice(Call::Ptr call, Slice slice) {
       lifetime.guard([this, call = std::move(call), slice = std::move(slice)]() mutable {
         if (!call->is_wanted()) return;
         if (call->unsent_bytes() > kMostUnsentBytes) {
-          return loop.after(kBetweenLooks,
+          return loop.after(kBetweenBufferChecks,
                             lifetime.guard([this, call, slice = std::move(slice)]() mutable {
                               in_next_slice(call, std::move(slice));
                             }));

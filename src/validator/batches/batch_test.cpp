@@ -14,10 +14,10 @@ constexpr ValidatorId kCosigner = 2;
 constexpr ValidatorId kCosignersColleague = 3;
 constexpr ValidatorId kThird = 4;
 constexpr ValidatorId kReceiver = 5;
-constexpr ValidatorId kValidators = 6;
+constexpr ValidatorId kValidatorsInBatch = 6;
 
 Operators with_colleagues() {
-  Operators operators = make_operators(kValidators);
+  Operators operators = make_operators(kValidatorsInBatch);
   auto& validators = operators.charter.validators;
   validators[kOriginsColleague].operator_name = validators[kOrigin].operator_name;
   validators[kCosignersColleague].operator_name = validators[kCosigner].operator_name;
@@ -67,8 +67,8 @@ TEST_F(BodyRulesTest, ABodyNeedsTheSignaturesOfDifferentOperatorsOverItsOwnBytes
     EXPECT_FALSE(is_taken(copy_of({by(kOrigin), by(kOrigin)}), from));
     EXPECT_FALSE(is_taken(copy_of({by(kOrigin), by(kOriginsColleague)}), from));
     EXPECT_FALSE(is_taken(copy_of({by(kOrigin), acquitting}), from));
-    EXPECT_FALSE(is_taken(copy_of({by(kOrigin), forged_as(kValidators)}), from));
-    EXPECT_FALSE(is_taken(copy_of({forged_as(kValidators), by(kCosigner)}), from));
+    EXPECT_FALSE(is_taken(copy_of({by(kOrigin), forged_as(kValidatorsInBatch)}), from));
+    EXPECT_FALSE(is_taken(copy_of({forged_as(kValidatorsInBatch), by(kCosigner)}), from));
     EXPECT_FALSE(is_taken({others_id, std::make_shared<Body>(other)}, from));
     EXPECT_FALSE(is_taken({{}, good.body}, from));
   }
@@ -93,8 +93,8 @@ TEST_F(BodyRulesTest, NoOperatorAloneGetsABodyTakenWhateverItSignsAndTags) {
   const auto best = [&](ValidatorId id) {
     return std::ranges::count(liars, id) > 0 ? by(id) : forged_as(id);
   };
-  for (ValidatorId first = 0; first < kValidators; ++first) {
-    for (ValidatorId second = 0; second < kValidators; ++second) {
+  for (ValidatorId first = 0; first < kValidatorsInBatch; ++first) {
+    for (ValidatorId second = 0; second < kValidatorsInBatch; ++second) {
       for (const ValidatorId liar : liars) {
         const BodyCopy copy =
             copy_of({best(first), best(second)}, {tag(best(second), liar, kReceiver)});
