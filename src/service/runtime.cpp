@@ -1,8 +1,8 @@
 #include "service/runtime.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
+#include "base/allocator.h"
 #include "base/cores.h"
 
 namespace pledger::service {
@@ -16,13 +16,6 @@ unsigned provers_for(const Config& config) {
   return provers;
 }
 
-// Left alone, glibc raises both thresholds to the largest block that was ever freed. Each thread
-// that has read one large file then keeps tens of megabytes for good.
-void return_large_blocks_at_once() {
-  mallopt(M_MMAP_THRESHOLD, 1 << 20);
-  mallopt(M_TRIM_THRESHOLD, 2 << 20);
-}
-
 }  // namespace
 
 Runtime::Runtime(const Config& config)
@@ -32,7 +25,7 @@ Runtime::Runtime(const Config& config)
       scanning_("scan", std::min(4U, usable_cores())),
       prover_(config.proving_time),
       proving_(loop_, provers_, prover_, cores_, config.proving_time) {
-  return_large_blocks_at_once();
+  return_freed_memory_at_once();
 }
 
 Runtime::~Runtime() {

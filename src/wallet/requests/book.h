@@ -65,7 +65,7 @@ class Book {
       return {catalogue->refs_of(request.operation), request.ref, request.round};
     }
     Identity of(const SharedRecord& record) const { return of(record->request()); }
-    static const Identity& of(const Identity& identity) { return identity; }
+    static Identity of(const Identity& identity) { return identity; }
     bool operator()(const auto& one, const auto& other) const { return of(one) < of(other); }
 
     const Catalogue* catalogue;
