@@ -1,12 +1,12 @@
 #include "validator/batches/courier.h"
 
+#include <random>
+
 namespace pledger::validator {
 namespace {
 
 // Past this, a body is only held, as if its origin had sent it to this validator alone.
 constexpr size_t kMaxWaiting = 256;
-// A prime, so that the couriers of one turn are not those of the next.
-constexpr uint64_t kStride = 1009;
 
 }  // namespace
 
@@ -30,12 +30,15 @@ bool Courier::hand_over(const SignedBody& own, order::Index last) {
 }
 
 // It passes over the leader, which is busy enough, and those that are far or silent. So each site
-// has couriers of its own. Origins that choose differently only cost some more packets.
+// has couriers of its own. Every origin makes the same draws, and those that still choose
+// differently only cost some more packets. Trying the next id in place of a new draw would give one
+// validator the turns of all the far ones before it.
 std::optional<ValidatorId> Courier::whose_turn(order::Index last) const {
   const ledger::ValidatorIds& members = context_.validators()->members();
-  const uint64_t first = last * kStride + context_.self() % cadence_.couriers();
-  for (size_t passed = 0; passed < members.size(); ++passed) {
-    const ValidatorId id = members[(first + passed) % members.size()];
+  std::minstd_rand draw(last * members.size() + context_.self() % cadence_.couriers());
+  draw.discard(1);  // The first is a plain multiple of the seed.
+  for (size_t tries = 0; tries < members.size(); ++tries) {
+    const ValidatorId id = members[draw() % members.size()];
     if (id == leader_() || context_.phase_of(id) != ledger::Phase::voting) continue;
     if (id == context_.self()) return id;
     if (context_.transport.version_for(id) >= kFirstWithCouriers &&

@@ -89,6 +89,23 @@ TEST_F(Couriers, AreNeverFarAway) {
   EXPECT_EQ(far_handed, 0);
 }
 
+TEST_F(Couriers, OfOneSiteShareTheTurnsOfThoseFarAway) {
+  const std::vector<ValidatorId> site{0, 1, 2, 3, 4};
+  std::map<ValidatorId, int> handed_to;
+  int handed = 0;
+  story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    if (is_a<SignedBody>(bytes)) {
+      ++handed_to[to];
+      ++handed;
+    }
+    return (from < site.size()) == (to < site.size()) ? 1ms : 40ms;
+  });
+  story.loop.run_for(4s);
+  for (int round = 0; round < 3; ++round) EXPECT_EQ(play(story, site).size(), kRecords);
+  EXPECT_GT(handed, 100);
+  for (const auto& [courier, count] : handed_to) EXPECT_LT(count, handed * 0.45) << courier;
+}
+
 // Its word counts as one operator's, so a courier that passed these on would help to admit them.
 TEST_F(Couriers, PassOnNoBodyThatTheyHaveNotChecked) {
   const ValidatorId liar = story.follower(0);
