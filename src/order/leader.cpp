@@ -207,7 +207,7 @@ bool Leader::hand_over(Instant now) {
   const std::optional<NodeId> successor = this->successor(now);
   if (!successor) return has_left();
   Progress& voter = peers_.at(*successor);
-  Append last = next_append(voter, false, now);
+  Append last = next_append(voter, Occasion::broadcast, now);
   const bool is_whole = last.hands_over = voter.sent == local_.log.last().index;
   local_.send(*successor, voter.nonce, std::move(last));
   return is_whole;
@@ -241,17 +241,24 @@ Instant Leader::broadcast(Instant now) {
     if (id == config.self) continue;
     const bool is_urgent = std::erase_if(voter.awaited, is_committed) > 0;
     if (is_heartbeat || ((may_send || is_urgent) && has_news(voter, now))) {
-      local_.send(id, voter.nonce, next_append(voter, is_heartbeat, now));
+      const Occasion occasion = is_heartbeat ? Occasion::heartbeat
+                                : may_send   ? Occasion::broadcast
+                                             : Occasion::notice;
+      local_.send(id, voter.nonce, next_append(voter, occasion, now));
       ++sent;
     }
     has_more = has_more || has_news(voter, now);
   }
   if (may_send || sent > 0) ++next_serial_;
-  if (may_send) paced_until_ = now + sent * local_.pace_per_voter;
+  if (may_send) {
+    // A heartbeat goes to everyone regardless, so a broadcast just before it would be paid twice.
+    const Duration gap = sent * local_.pace_per_voter;
+    paced_until_ = now + gap + gap / 2 > heartbeat_at_ ? heartbeat_at_ : now + gap;
+  }
   return has_more ? next_broadcast() : heartbeat_at_;
 }
 
-Append Leader::next_append(Progress& voter, bool is_heartbeat, Instant now) {
+Append Leader::next_append(Progress& voter, Occasion occasion, Instant now) {
   const Log& log = local_.log;
   voter.sent = std::max(voter.sent, log.base().index);
   Append message{.serial = next_serial_, .previous = log.point_at(voter.sent), .base = log.base()};
@@ -260,9 +267,12 @@ Append Leader::next_append(Progress& voter, bool is_heartbeat, Instant now) {
   voter.commit_sent = std::min(local_.commit, voter.sent);
   message.commit = log.point_at(voter.commit_sent);
 
-  // Entries draw an acknowledgement once they are synced, which serves reads as well.
-  const bool is_quiet = is_heartbeat && now - voter.heard_at >= local_.config.heartbeat / 2;
-  const bool read_waits = voter.asked_serial < read_serial_ && message.entries.empty();
+  // Entries draw an acknowledgement once they are synced, which serves reads as well. A notice
+  // reaches too few voters to confirm a read, so it asks for none.
+  const Duration patience = local_.config.heartbeat / (message.entries.empty() ? 2 : 1);
+  const bool is_quiet = occasion == Occasion::heartbeat && now - voter.heard_at >= patience;
+  const bool read_waits =
+      occasion != Occasion::notice && voter.asked_serial < read_serial_ && message.entries.empty();
   message.wants_ack = is_quiet || read_waits || voter.probing;
   if (message.wants_ack || !message.entries.empty()) voter.asked_serial = next_serial_;
 

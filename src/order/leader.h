@@ -28,6 +28,9 @@ class Leader {
   Instant broadcast(Instant now);
 
  private:
+  // A notice tells one voter of a commit, between broadcasts.
+  enum class Occasion : uint8_t { heartbeat, broadcast, notice };
+
   Progress& self() { return peers_.at(local_.config.self); }
   Point append(Payload payload);
   void meet(const Sender& voter);
@@ -49,7 +52,7 @@ class Leader {
 
   bool has_news(const Progress& voter, Instant now) const;
   Index committed_rejoin(const Progress& voter) const;
-  Append next_append(Progress& voter, bool is_heartbeat, Instant now);
+  Append next_append(Progress& voter, Occasion occasion, Instant now);
 
   Local& local_;
   Peers peers_;        // The voters, the learners and this node.

@@ -74,6 +74,27 @@ TEST(Cadence, UnderSteadyLoadOnlyHeartbeatsGoWithoutAnEntry) {
   EXPECT_LE(messages, story.status(leader).order.last - before + 1s / policy.order.heartbeat);
 }
 
+TEST(Leading, ABusyLeaderAsksEachFollowerForOneAcknowledgementInEachGap) {
+  Policy policy = tiny_policy();
+  policy.order.pace_per_voter = 5500us;  // A gap of 22 ms, which leaves 6 before each heartbeat.
+  Story story(5, 2, policy);
+  const ValidatorId leader = story.leader();
+  const ValidatorId origin = story.follower();
+  int acknowledgements = 0;
+  story.cluster.set_network([&](ValidatorId from, ValidatorId to, ByteView bytes) {
+    acknowledgements += from == origin && to == leader && is_a<order::Message>(bytes) ? 1 : 0;
+    return 1ms;
+  });
+  for (int sent = 0; sent < 1000; ++sent) {
+    send(story, origin);
+    story.cluster.call(story.follower(1), protocol::Confirm{}, [](protocol::Reply) {});
+    story.cluster.call(story.follower(2), protocol::Confirm{}, [](protocol::Reply) {});
+    story.loop.run_for(2ms);
+  }
+  EXPECT_GT(acknowledgements, 2s / 30ms);
+  EXPECT_LE(acknowledgements, 2s / 22ms);
+}
+
 // Stops each of these validators for 30 ms in every 110, as a busy host does.
 void starve(Story& story, const std::vector<ValidatorId>& starved) {
   for (int spell = 0; spell < 100; ++spell) {
