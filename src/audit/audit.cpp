@@ -5,6 +5,7 @@
 #include <set>
 
 #include "audit/proof_checks.h"
+#include "ledger/system_fields.h"
 #include "ledger/validator_set.h"
 #include "ledger/wanted_format.h"
 #include "store/filler.h"
@@ -126,6 +127,7 @@ class Auditor {
 
   // The validators write two fields about themselves, with no act.
   Result<> record_validators(const Seal& seal) {
+    PLEDGER_TRY(ledger::check_understood(seal.scan.changes));
     for (const ledger::FieldChange& change : seal.scan.changes) {
       if (change.key.contract != ledger::kSystem || !change.value) continue;
       if (change.key.field == ledger::kVotersField) ledger_.record(change);

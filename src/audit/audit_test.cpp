@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/sample.h"
+#include "ledger/validator_set.h"
 #include "store/ageing.h"
 #include "store/filler.h"
 #include "store/memory_file_system.h"
@@ -141,6 +142,15 @@ TEST_F(AuditTest, FindsAChangeThatNoRecordMade) {
   forged.scan.changes.push_back({{ledger::sample::kContract, "capacity"}, Bytes{9}});
   put(disk_, ledger::encode_seal(forged));
   EXPECT_EQ(run().error().message, "seal 3 is not what its records give");
+}
+
+TEST_F(AuditTest, DoesNotCallALaterReleasesChangeOfValidatorsAForgery) {
+  ledger::Seal later = ledger::read_seal(seal(disk_, {transaction(1)})).value();
+  later.scan.changes.insert(
+      later.scan.changes.begin(),
+      {{ledger::kSystem, ledger::kSetUpdatesField, encode(uint64_t{0})}, Bytes(3, 0xff)});
+  put(disk_, ledger::encode_seal(later));
+  EXPECT_EQ(run().error().code, "needs_upgrade");
 }
 
 TEST_F(AuditTest, FindsANoteHiddenInFiller) {

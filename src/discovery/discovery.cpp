@@ -1,10 +1,12 @@
 #include "discovery/discovery.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <future>
 
 #include "base/files.h"
+#include "ledger/system_fields.h"
 #include "net/http_client.h"
 #include "protocol/routes.h"
 
@@ -13,8 +15,12 @@ namespace {
 
 constexpr Duration kPatience = std::chrono::seconds(2);
 
-ledger::SharedSet advanced_by(const ledger::SharedSet& set, ByteView encoded) {
+ledger::SharedSet advanced_by(const ledger::SharedSet& set, ByteView encoded,
+                              const std::string& source) {
   const auto updates = ledger::decode_updates(encoded);
+  if (!updates && updates.error().code == ledger::kNeedsUpgrade) {
+    spdlog::error("{} says that {}", source, updates.error().message);
+  }
   return updates ? ledger::advanced(set, *updates) : set;
 }
 
@@ -59,15 +65,18 @@ ledger::SharedSet ask_for_updates(ledger::SharedSet set, std::span<const net::Ad
   for (const net::Address& address : addresses) {
     bodies.push_back(std::async(std::launch::async, [&] {
       const auto response = net::fetch(address, trust_anyone(), request, kPatience);
-      return response ? response->body : Bytes{};
+      return response && response->status == 200 ? response->body : Bytes{};
     }));
   }
-  for (std::future<Bytes>& body : bodies) set = advanced_by(set, body.get());
+  for (size_t index = 0; index < bodies.size(); ++index) {
+    set = advanced_by(set, bodies[index].get(), to_string(addresses[index]));
+  }
   return set;
 }
 
 ledger::SharedSet load_set(const ledger::Charter& charter, const std::filesystem::path& file) {
-  return advanced_by(ledger::ValidatorSet::of_founders(charter), read_file(file).value_or(Bytes{}));
+  return advanced_by(ledger::ValidatorSet::of_founders(charter), read_file(file).value_or(Bytes{}),
+                     file.string());
 }
 
 Result<> save_set(const ledger::ValidatorSet& set, const std::filesystem::path& file) {

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/sorted_set.h"
 #include "crypto/hash.h"
+#include "ledger/system_fields.h"
 
 namespace pledger::ledger {
 namespace {
@@ -20,6 +21,10 @@ ValidatorIds first_ids(size_t count) {
 }
 
 FieldKey key_of_update(uint64_t number) { return {kSystem, kSetUpdatesField, encode(number)}; }
+
+const Error kLaterUpdate{kNeedsUpgrade,
+                         "the list of validators has a form that this release cannot read; "
+                         "install the newest release"};
 
 }  // namespace
 
@@ -113,12 +118,20 @@ SharedSet advanced(const SharedSet& set, const Fields& fields) {
   return advanced(set, updates);
 }
 
+Result<> check_next_update(const ValidatorSet& set, const Fields& fields) {
+  const Bytes* next = fields.find(key_of_update(set.version()));
+  if (next == nullptr || decode<SignedUpdate>(*next)) return {};
+  return fail(kLaterUpdate);
+}
+
 Bytes encode_updates(std::span<const SignedUpdate> updates) {
   return encode_versioned(kUpdatesVersion, std::vector(updates.begin(), updates.end()));
 }
 
 Result<std::vector<SignedUpdate>> decode_updates(ByteView bytes) {
-  return decode_versioned<std::vector<SignedUpdate>>(kUpdatesVersion, bytes);
+  auto updates = decode_versioned<std::vector<SignedUpdate>>(kUpdatesVersion, bytes);
+  if (!updates && updates.error().code == "unknown_version") return fail(kLaterUpdate);
+  return updates;
 }
 
 Voters voters_of(const Fields& fields, size_t founders) {

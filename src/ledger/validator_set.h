@@ -85,7 +85,11 @@ class ValidatorSet {
 SharedSet advanced(const SharedSet& set, std::span<const SignedUpdate> updates);
 SharedSet advanced(const SharedSet& set, const Fields& fields);
 
-// As updates are served over HTTPS and kept in a file.
+// Fails with kNeedsUpgrade if the fields hold the update that follows `set`, in a form that only a
+// later release can read.
+Result<> check_next_update(const ValidatorSet& set, const Fields& fields);
+
+// As updates are served over HTTPS and kept in a file. A later release's fail with kNeedsUpgrade.
 Bytes encode_updates(std::span<const SignedUpdate> updates);
 Result<std::vector<SignedUpdate>> decode_updates(ByteView bytes);
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "relay/test_validators.h"
+#include "testing/captured_log.h"
 #include "testing/seeded_random.h"
 #include "testing/virtual_loop.h"
 #include "testing/virtual_process.h"
@@ -30,6 +31,7 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     Duration feed_delay{};
     std::function<void(ledger::SealFiles&)> alter;
     bool is_cut_off = false;  // From the others, so it has no new seal.
+    bool has_later_release = false;
   };
 
   void request(const ledger::SharedSet&, ValidatorId to, const net::HttpRequest& request,
@@ -48,6 +50,12 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     auto reply = feed.answer(to, request.path(), validator.alter).value_or(net::HttpReply{});
     const bool is_feed = protocol::parse_feed_path(request.path()).has_value();
     if (validator.is_cut_off) reply = {is_feed ? 204U : 503U};
+    if (validator.has_later_release && reply.status == 200 &&
+        (is_feed || protocol::parse_updates_path(request.path()))) {
+      Bytes body(100, 99);
+      if (is_feed) protocol::append_feed_file(body = {}, Bytes(100, 99));
+      reply.body = {net::share(std::move(body))};
+    }
     process.after(validator.delay + (is_feed ? validator.feed_delay : 0s),
                   [finish, reply] { finish(response_of(reply)); });
     process.after(timeout, [finish] { finish(fail("timeout", "")); });
@@ -111,6 +119,25 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
   size_t members = 0;
   std::optional<Relay> relay;
 };
+
+TEST_F(RelayCoreTest, ItNamesAValidatorWhoseListItCannotReadOnceAndGoesOn) {
+  const testing::CapturedLog log;
+  validators[3].has_later_release = true;
+  start();
+  loop.run_for(10s);
+  EXPECT_EQ(log.count("validator 3 says that the list of validators has a form"), 1);
+  const ledger::SealNumber seal = feed.close_seal();
+  expect_true_files({seal});
+}
+
+TEST_F(RelayCoreTest, ItSaysWhyItServesNoSealOfALaterFormat) {
+  start();
+  const testing::CapturedLog log;
+  for (Validator& validator : validators) validator.has_later_release = true;
+  feed.close_seal();
+  loop.run_for(10s);
+  EXPECT_EQ(log.count("seal 2 in a format that this release cannot read"), 1);
+}
 
 TEST_F(RelayCoreTest, ASealIsReadOnceAndReachesItsReadersInAFreshOrder) {
   start();

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "ledger/system_fields.h"
 #include "protocol/routes.h"
 
 namespace pledger::relay {
@@ -35,8 +36,14 @@ void SetFollower::keep_asking() {
 }
 
 void SetFollower::ask(ValidatorId id) {
-  const auto on_reply = [this](const Result<net::HttpResponse>& response) {
-    const auto updates = ledger::decode_updates(response ? response->body : Bytes{});
+  const auto on_reply = [this, id](const Result<net::HttpResponse>& response) {
+    if (!response || response->status != 200) return;
+    const auto updates = ledger::decode_updates(response->body);
+    // Nobody has signed the answer, so it must not stop the relay.
+    if (!updates && updates.error().code == ledger::kNeedsUpgrade &&
+        unreadable_.insert(id).second) {
+      spdlog::error("validator {} says that {}", id, updates.error().message);
+    }
     const ledger::SharedSet before = roster_.validators();
     const ledger::SharedSet after = updates ? ledger::advanced(before, *updates) : before;
     if (after == before) return;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "relay/roster.h"
 
 namespace pledger::relay {
@@ -23,6 +25,7 @@ class SetFollower {
   Roster& roster_;
   OnChange on_change_;
   size_t rounds_ = 0;
+  std::set<ValidatorId> unreadable_;  // Those whose later release the log has named.
   Lifetime lifetime_;
 };
 

@@ -53,11 +53,24 @@ Witnesses::Witnesses(const FeedPorts& ports, ledger::SealNumber seal,
   if (known) plan.heard = {known->signer};
   if (known && count(std::move(*known))) return;
   canvass_.emplace(ports, plan,
-                   [this, range = plan.range](ValidatorId, const net::HttpResponse& reply) {
+                   [this, range = plan.range](ValidatorId from, const net::HttpResponse& reply) {
+                     note_if_unreadable(from, range, reply);
                      auto vote = signed_header_in(*ports_.roster.validators(), range, reply);
                      if (vote && count(*vote)) canvass_->stop();
                      return vote.has_value();
                    });
+}
+
+// One validator's word must not stop the relay, so it only says why it may be waiting.
+void Witnesses::note_if_unreadable(ValidatorId from, const protocol::FeedRange& range,
+                                   const net::HttpResponse& reply) {
+  const auto files = files_in(range, reply);
+  if (!files || files->front().empty() || is_known(ledger::Format{files->front().front()})) return;
+  if (std::exchange(has_met_later_format_, true)) return;
+  spdlog::error(
+      "validator {} has seal {} in a format that this release cannot read; install the newest "
+      "release",
+      from, range.first);
 }
 
 // True once there are enough.

@@ -30,11 +30,14 @@ class Witnesses {
             Callback<SignedHeader> done);
 
  private:
+  void note_if_unreadable(ValidatorId from, const protocol::FeedRange& range,
+                          const net::HttpResponse& reply);
   bool count(SignedHeader vote);
 
   const FeedPorts ports_;
   Callback<SignedHeader> done_;
   std::vector<SignedHeader> votes_;
+  bool has_met_later_format_ = false;
   std::optional<Canvass> canvass_;
   Lifetime lifetime_;
 };

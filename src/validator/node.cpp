@@ -4,6 +4,7 @@
 
 #include "crypto/random.h"
 #include "fanout/seal_replies.h"
+#include "ledger/system_fields.h"
 #include "net/process_metrics.h"
 #include "validator/intake/calls.h"
 #include "validator/membership/set_gossip.h"
@@ -125,6 +126,7 @@ struct Node::Parts {
   uint64_t challenge = crypto::random<uint64_t>();
   Calls calls{context, supervisor};
   Supervisor supervisor;  // Last, since it starts at once.
+  bool has_met_later_release = false;
 };
 
 Node::Node(Setup setup, const Ports& ports)
@@ -154,8 +156,12 @@ void Node::receive(ValidatorId from, ByteView message) {
 
 void Node::receive_updates(ByteView updates) {
   Context& context = parts_->context;
-  if (const auto decoded = ledger::decode_updates(updates)) {
-    context.adopt(ledger::advanced(context.validators(), *decoded));
+  const auto decoded = ledger::decode_updates(updates);
+  if (decoded) return context.adopt(ledger::advanced(context.validators(), *decoded));
+  // Anyone can send these, so they halt nothing and are logged once.
+  if (decoded.error().code == ledger::kNeedsUpgrade &&
+      !std::exchange(parts_->has_met_later_release, true)) {
+    spdlog::error("a peer says that {}", decoded.error().message);
   }
 }
 

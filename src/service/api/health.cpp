@@ -28,6 +28,9 @@ std::optional<Error> Health::problem() const {
   if (auto fault = wallet_.fault()) return fault;
   const wallet::Progress progress = wallet_.follower().progress();
   const bool has_heard = wallet_.ready() || progress.confirmed > 0;
+  if (!wallet_.ready() || !is_ledger_reachable()) {
+    if (auto obstacle = wallet_.client().validators().obstacle()) return obstacle;
+  }
   if (!has_heard || !is_ledger_reachable()) {
     if (auto obstacle = wallet_.client().obstacle()) return obstacle;
     if (has_heard) return Error{"no_quorum", "no quorum of validators answers"};

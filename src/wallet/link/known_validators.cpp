@@ -1,5 +1,9 @@
 #include "wallet/link/known_validators.h"
 
+#include <spdlog/spdlog.h>
+
+#include "ledger/system_fields.h"
+
 namespace pledger::wallet {
 namespace {
 
@@ -20,10 +24,15 @@ ledger::SharedSet KnownValidators::set() const {
 
 void KnownValidators::adopt(ledger::SharedSet newer) const {
   const std::scoped_lock lock(mutex_);
-  if (newer->version() > set_->version()) set_ = std::move(newer);
+  if (newer->version() <= set_->version()) return;
+  set_ = std::move(newer);
+  obstacle_.reset();
 }
 
-void KnownValidators::learn(const ledger::Fields& fields) const { adopt(advanced(set(), fields)); }
+Result<> KnownValidators::learn(const ledger::Fields& fields) const {
+  adopt(advanced(set(), fields));
+  return check_next_update(*set(), fields);
+}
 
 void KnownValidators::ask(Transport& transport, uint32_t source, Instant now) const {
   {
@@ -33,9 +42,22 @@ void KnownValidators::ask(Transport& transport, uint32_t source, Instant now) co
   }
   transport.get_updates(source, set()->version(), kAskTimeout,
                         [self = shared_from_this()](const Response& response) {
-                          if (const auto updates = ledger::decode_updates(response.body))
-                            self->adopt(advanced(self->set(), *updates));
+                          if (response.status == Response::kOk) self->on_answer(response.body);
                         });
+}
+
+void KnownValidators::on_answer(ByteView answer) const {
+  const auto updates = ledger::decode_updates(answer);
+  if (updates) adopt(advanced(set(), *updates));
+  const std::scoped_lock lock(mutex_);
+  if (updates || updates.error().code != ledger::kNeedsUpgrade) return obstacle_.reset();
+  if (!obstacle_) spdlog::error("a relay says that {}", updates.error().message);
+  obstacle_ = updates.error();
+}
+
+std::optional<Error> KnownValidators::obstacle() const {
+  const std::scoped_lock lock(mutex_);
+  return obstacle_;
 }
 
 }  // namespace pledger::wallet

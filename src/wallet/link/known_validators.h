@@ -18,20 +18,26 @@ class KnownValidators : public std::enable_shared_from_this<KnownValidators> {
 
   ledger::SharedSet set() const;
 
-  // From a seal's public fields, which is the usual way.
-  void learn(const ledger::Fields& fields) const;
+  // From a seal's public fields, which is the usual way. It fails if they hold an update that only
+  // a later release can read, after which the set may name validators that have left.
+  Result<> learn(const ledger::Fields& fields) const;
   // For when the feed cannot tell, since its signer is unknown or nobody that is known answers. It
   // does nothing if somebody has just asked.
   void ask(Transport& transport, uint32_t source, Instant now) const;
+  // Why the last answer to `ask` was of no use, if a later release gave it. Nobody has signed that
+  // answer, so it may explain trouble but must cause none.
+  std::optional<Error> obstacle() const;
 
   const ledger::LedgerId ledger;
 
  private:
   void adopt(ledger::SharedSet newer) const;
+  void on_answer(ByteView answer) const;
 
   mutable std::mutex mutex_;
   mutable ledger::SharedSet set_;
   mutable Instant next_ask_ = Instant::min();
+  mutable std::optional<Error> obstacle_;
 };
 
 }  // namespace pledger::wallet

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ledger/system_fields.h"
+
 namespace pledger::wallet {
 namespace {
 
@@ -36,7 +38,6 @@ Feed::Feed(Loop& loop, Workers& workers, Client& client, ledger::ActCheck check_
 
 void Feed::start(const SharedSeal& from, Receiver receiver) {
   receiver_ = std::move(receiver);
-  if (from) client_.validators().learn(from->fields);
   chain_.emplace(client_.validators().ledger, from, check_acts_);
   scans_.seek(chain_->needs_genesis() ? 1 : chain_->next());
   if (!from) {
@@ -45,6 +46,7 @@ void Feed::start(const SharedSeal& from, Receiver receiver) {
   }
   client_.observe(lifetime_.guard(std::bind_front(&Feed::on_reply, this)));
   keep_asking();
+  if (from) learn_from(*from);
 }
 
 void Feed::acknowledge(const SealView& seal) {
@@ -114,6 +116,7 @@ void Feed::on_state(FetchedSeal seal) {
   readings_.clear();
   rows_handed_out_ += weight_of(**view);
   give(view);
+  learn_from(**view);
   search_again();
   pump();
 }
@@ -173,14 +176,24 @@ void Feed::link_next() {
   const auto seal = chain_->extend(std::move(*fetched));
   follow_up_dissent();
   if (!seal) return seal.error().code == "bad_seal" ? reject(seal.error()) : stop(seal.error());
-  client_.validators().learn((*seal)->fields);
   rows_handed_out_ += weight_of(**seal);
   give(seal);
+  learn_from(**seal);
   if (ledger::state_seal_of((*seal)->fields) == (*seal)->header.number) search_again();
 }
 
 void Feed::search_again() {
   if (std::exchange(has_cut_skip_short_, false)) searched_from_ = 0;
+}
+
+// A seal may announce that what follows it needs a later release. Going on would mean trusting
+// validators that have left, or waiting in silence for a seal that can be read.
+void Feed::learn_from(const SealView& seal) {
+  const Result<> learnt = client_.validators().learn(seal.fields);
+  if (!learnt) return stop(learnt.error());
+  if (!is_known(ledger::format_of(seal.fields))) {
+    stop({ledger::kNeedsUpgrade, "the ledger has a newer format; install the newest release"});
+  }
 }
 
 void Feed::give(Result<SharedSeal> seal) {

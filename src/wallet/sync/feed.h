@@ -30,6 +30,7 @@ class Feed {
   void compare_with_genesis();
   bool read_next();
   void link_next();
+  void learn_from(const SealView& seal);
   void give(Result<SharedSeal> seal);
   void reject(const Error& error);
   void stop(const Error& error);

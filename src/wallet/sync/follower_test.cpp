@@ -417,6 +417,32 @@ TEST_F(FollowerTest, OneValidatorsFalseWordNeitherStopsNorStallsAWallet) {
   }
 }
 
+TEST_F(FollowerTest, StopsAfterASealThatAnnouncesWhatOnlyALaterReleaseReads) {
+  const std::vector<ledger::FieldChange> changes{
+      {{ledger::kSystem, ledger::kSetUpdatesField, encode(uint64_t{0})}, Bytes(3, 0xff)},
+      {{ledger::kSystem, ledger::kFormatField}, Bytes{3}}};
+  for (const ledger::FieldChange& change : changes) {
+    network.validators.assign(5, {});
+    network.relays.assign(network.relays.size(), {});
+    const auto viewer = open(kMill);
+    expect_complete(*viewer, kMill);
+    network.validators.assign(5, {FakeNetwork::Health::silent});
+    const ledger::SealNumber next = ledger.anchor().seal + 1;
+    for (FakeNetwork::Relay& relay : network.relays) {
+      relay.tamper = [&](ledger::SealNumber number, ledger::Part part, Bytes& file) {
+        if (number != next) return;
+        ledger::Seal seal = ledger.seals().at(number - 1);
+        seal.scan.changes.insert(seal.scan.changes.begin(), change);
+        file = ledger::encode_seal(seal)[index_of(part)];
+      };
+      relay.has_validators_help = true;
+    }
+    add_strangers(1, 1);
+    loop.run_for(5s);
+    EXPECT_EQ(viewer->follower->failure().value_or(Error{}).code, "needs_upgrade");
+  }
+}
+
 TEST_F(FollowerTest, StopsIfTwoValidatorsNameAnotherNextSeal) {
   const auto viewer = open(kMill);
   expect_complete(*viewer, kMill);
