@@ -57,3 +57,37 @@ the difference that we sought. Its failovers, at 7b97912, had a p99 of 1.87 to 2
 In the later series a time limit often ended the other parties' driver before it had written its results. The group's waits are whole in every run
 above, but the check of all answers ran only for eight of the last row's fifteen runs, seven of them failovers, and found every answer right. The first two
 rows lack a third run, in which the limit ended the clerks' driver too. In one of those the other driver had [crashed](lost-site.md#a-crash-that-only-real-clocks-could-show).
+
+## A healthy group that changed its leader
+
+Once, with 32 tests running under sanitizers, a clerk who signed in at a follower was told that the leader had changed.
+
+| Guess | Trial | Changes of leader |
+| --- | --- | --- |
+| Hashing the password stalls the member's loop | Three sanitized groups and their browsers on three cores, 42 sign-ins | None, and no loop woke 100 ms late |
+| The machine is short of cores | The same beside 45 busy processes, 12 sign-ins | None |
+| The disk is busy | Eight synced writes of 600 MB beside two groups, 30 sign-ins | None. This disk stayed quick |
+| One sync is slow | `strace` delayed one `fdatasync` of the leader's log by 80 ms, in a sign-in | 3 of 3, and 0 of 3 after the fix |
+
+A slow leader hands over after losing [four trials in a row](slow-leader.md), and a trial took the time of the leader's last write, however old.
+A sign-in writes the throttle's count and then hashes, so nothing else was written, and one slow sync lost all four. After a trial that a finished
+write has lost, the next now waits for another write. Forgetting a write's time after a while would also do, but would never replace a
+quiet leader whose every write is slow. The failed run's logs were gone, so this is the only cause that we could reproduce, and not a proven one.
+
+Two more changes make the clerk's answer independent of the cause.
+
+**Calls wait for an election that is known to be under way.** They used to get `no_leader` 0.7 s after the last contact, which one slow vote or a
+stall of the whole machine exceeds. A longer timeout would slow every failover from a member that is cut off. So a member waits up to 5 s only if
+the term has risen, which takes a majority, or if its own loop woke late.
+
+**A member repeats the calls that are safe to repeat.** Doing only that would answer a clerk's own first entry with `repeat: true`, and a clerk
+wires nothing for a repeated acceptance. A `try_again` could also make two rounds. Comparing the entry's time with the call's would rest on
+two machines' clocks. So each call has a random id, and the store keeps for two minutes what each id entered, in the batch of the entry itself.
+A leader of 0.2 keeps no ids, so during an upgrade such a call is answered as if its client had sent it again.
+Approvals and changes of clerks still get `no_answer`, since their second try would be refused as already done.
+
+## Limits that the manual leaves out
+
+- A leader also confirms its lead before it takes a call that could act outside the group's log, so a deposed one admits no clerk whom its successor removed.
+- Only the leader knows the clerks, so a member reads a call's body before its credentials are checked, within the usual limits for one address.
+- The member that gives a copy of the store holds it in memory for a moment.
