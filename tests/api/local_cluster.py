@@ -24,6 +24,18 @@ def eventually(holds: Callable[[], object], what: str) -> None:
         raise AssertionError(f"gave up waiting for {what}")
 
 
+def await_leader(read_status: Callable[[], Any]) -> int:
+    """A busy machine may hold an election at any moment, and a status then names no leader."""
+    named: list[int | None] = []
+
+    def names_one() -> bool:
+        named.append(read_status().get("leader"))
+        return named[-1] is not None
+    eventually(names_one, "a leader")
+    assert named[-1] is not None
+    return named[-1]
+
+
 def pledger(*arguments: str | Path, exits: int = 0) -> subprocess.CompletedProcess[str]:
     return run_exiting(exits, PLEDGER, *arguments)
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from browser import Browser
 from clerk_case import ClerkCase
-from local_cluster import LocalCluster, eventually, group_status
+from local_cluster import LocalCluster, await_leader, eventually, group_status
 
 PARTY = "exporter-0001"
 ROWS = 3000
@@ -32,7 +32,7 @@ class FailoverTest(ClerkCase):
         address = self.cluster.login(PARTY)["wallet"]
         authority = self.cluster.login_file(PARTY).with_name("authority.pem")
         eventually(lambda: group_status(address, authority).get("may_fail") == 1, "a whole group")
-        leader = group_status(address, authority)["leader"]
+        leader = await_leader(lambda: group_status(address, authority))
         self.start_as(f"{PARTY}@{leader % 2 + 1}")
         file = self.folder / "draws.csv"
         file.write_text("Ref,Type,Amount\n" + "".join(f"A{row},draw,1.00\n" for row in range(ROWS)))

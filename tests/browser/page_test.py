@@ -6,7 +6,7 @@ import signal
 import unittest
 
 from clerk_case import PASSWORD, ClerkCase
-from local_cluster import eventually, pledger
+from local_cluster import await_leader, eventually, pledger
 
 
 class PageTest(ClerkCase):
@@ -219,9 +219,8 @@ class PageTest(ClerkCase):
         self.addCleanup(self.cluster.run, "start")
         self.visit("exporter-0006")
         self.sign_in()
-        status = self.cluster.status()
-        validators = status["validators"]
-        self.kill(validators.pop(status["leader"]))
+        validators = self.cluster.status()["validators"]
+        self.kill(validators.pop(await_leader(self.cluster.status)))
         self.enter("no-leader", "10")
         self.expect_answer("NO-LEADER.*Committed")
 

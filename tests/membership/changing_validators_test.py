@@ -7,7 +7,8 @@ from collections.abc import Sequence
 from contextlib import closing
 from pathlib import Path
 
-from local_cluster import LocalCluster, eventually, pledger, reserve_address, validator_name
+from local_cluster import (LocalCluster, await_leader, eventually, pledger, reserve_address,
+                           validator_name)
 from steady_load import ask, history_of, steady_load
 
 CLERK, RESTORED = "exporter-0001", "exporter-0002"
@@ -46,11 +47,11 @@ class ChangingValidatorsTest(unittest.TestCase):
         with steady_load(self.cluster, CLERK):
             self.cluster.run("add-validator")
             self.cluster.run("add-validator")
-            dead = 1 if self.cluster.status()["leader"] == 0 else 0
+            dead = 1 if await_leader(self.cluster.status) == 0 else 0
             self.cluster.run("stop", "--only", validator_name(dead))
             self.remove(dead)
             eventually(lambda: self.cluster.status()["can_commit"], "a leader")
-            self.remove(self.cluster.status()["leader"])
+            self.remove(await_leader(self.cluster.status))
 
             members = self.members()
             self.assertEqual(len(members), 7)

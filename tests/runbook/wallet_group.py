@@ -6,7 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from deployment import Deployment
-from local_cluster import eventually, group_status, reserve_two_addresses
+from local_cluster import await_leader, eventually, group_status, reserve_two_addresses
 from machine import Machine
 
 
@@ -61,7 +61,7 @@ class WalletGroup:
             assert (folder / in_use).read_text() == (member.home / "member.pem").read_text(), in_use
 
     def replace_the_leader(self, await_commits: Callable[[], None]) -> None:
-        dead = group_status(self.addresses[0], self.authority)["leader"]
+        dead = await_leader(lambda: group_status(self.addresses[0], self.authority))
         self.members[dead].switch_off()
         await_commits()
         self.members[dead - 1].follow("Replacing a member", MEMBER=str(dead),
