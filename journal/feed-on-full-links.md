@@ -54,7 +54,23 @@ None is enough alone, since any fixed timer that is left keeps the loop going. W
 It must fade, or one relay could go on using the patience that an overload had taught. (a) alone also cut the waste on healthy links from 4% to 2%. At 97% of the links the lag still reaches 8 to 9 s while the site is away.
 There the feed itself must shrink, which is the job of the pace that relays publish.
 
+## Seals that are late for everyone
+
+The model had been too kind. On sixty validators of one core in three sites, the relays still sent 27% more than wallets used, and about as much *before* any fault. In the model a seal came every 250 ms exactly.
+On the machines it was often 150 ms late at every relay. Then every wallet polled a second relay, both relays got the seal together, and a cancellation from 40 ms away came too late.
+
+When a third of the model's seals come with the next, it sends 1.22 for each that is needed. So the second relay is now first asked only for the seal's header. If that comes at once, the first relay is the late one, and the files are
+asked for. If it was held, the seal is new, and the first relay gets up to 250 ms more. A first relay that has not delivered lately gets no such benefit.
+
+| Nine tenths of the links are needed after the loss | Sent, healthy | Sent, after the loss | Worst lag after it, s |
+| --- | --- | --- | --- |
+| Even seals, without the header; with it | 1.02; 1.01 | 1.11; 1.01 | 5.3, 5.9; 3.3, 2.5 |
+| Late seals, without; with | 1.21; 1.04 | 1.08; 1.01 | 4.6, 4.6; 3.9, 3.1 |
+
+These differ a little from the tables above, since a cancellation now takes time to reach the model's relay. Asking for the header also of a first relay that was long silent failed: dead relays were then marked too slowly, and a wallet did not catch up after an outage.
+
 ## What is left
 
-With five of six relays dead, a wallet may take 2.5 s to find the last. The test of that allows 3 s for finding it and reading 400 seals. It passes on its own seed, but on 27 of 41 seeds in all, against 23 before these changes.
-Avoiding a relay after one loss gave 31, giving each new request to the lane with fewer out gave 27, and giving up on a silent poll after 1.4 s gave 34. None was kept: the first and second add a rule for little, and the third would fail honest polls on a slow link.
+With five of six relays dead, a wallet may take 2.5 s to find the last. The test of that allows 3 s for finding it and reading 400 seals. It passes on its own seed, and on 36 of 41 seeds in all, against 23 before these changes.
+Three more rules were tried before the header came, when 27 passed. Avoiding a relay after one loss gave 31, giving each new request to the lane with fewer out gave 27, and giving up on a silent poll after 1.4 s gave 34.
+None was kept: the first two add a rule for little, and the third would fail honest polls on a slow link.

@@ -1,7 +1,6 @@
 #include "wallet/link/feed_sources.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "crypto/random.h"
 
@@ -25,7 +24,7 @@ FeedSources::FeedSources(Loop& loop, Transport& transport, const Routes* routes)
     : loop_(loop),
       transport_(transport),
       routes_(routes),
-      standings_(transport.sources(), {.delivered_at = loop.now()}) {}
+      standings_(transport.sources(), {.delivered_at = loop.now(), .alive_at = loop.now()}) {}
 
 bool FeedSources::is_pinged(uint32_t source) const {
   return routes_ != nullptr && transport_.routes() > 1 && source < transport_.routes();
@@ -35,26 +34,28 @@ bool FeedSources::is_for_calls(uint32_t source) const {
   return transport_.has_feed_relays() && source < transport_.routes();
 }
 
-bool FeedSources::has_delivered_within(Duration span, uint32_t source) const {
-  return standings_[source].delivered_at > loop_.now() - span;
+bool FeedSources::has_delivered_lately(uint32_t source) const {
+  return standings_[source].delivered_at > loop_.now() - kLately;
 }
 
 // Wallets that turned to the relays for calls whenever the feed was short would fill those links
 // too, and slow every clerk. So they do only if the feed's own relays cannot fill both lanes.
 bool FeedSources::is_spared(uint32_t source) const {
   if (!is_for_calls(source)) return false;
-  const auto delivering_within = [this](Duration span) -> size_t {
-    return std::ranges::count_if(std::views::iota(transport_.routes(), transport_.sources()),
-                                 std::bind_front(&FeedSources::has_delivered_within, this, span));
+  // One that is being avoided has had no chance to answer.
+  const auto is_alive = [since = loop_.now() - kLately - kAvoidedFor](const Standing& standing) {
+    return standing.alive_at > since;
   };
-  // One that is being avoided has had no chance to deliver.
-  return delivering_within(kLately) > 0 && delivering_within(kLately + kAvoidedFor) >= kLanes;
+  const auto for_feed = std::span(standings_).subspan(transport_.routes());
+  return std::ranges::count_if(for_feed, is_alive) >= int{kLanes} &&
+         std::ranges::max(for_feed, {}, &Standing::delivered_at).delivered_at >
+             loop_.now() - kLately;
 }
 
 // A lane that has had to take a worse source soon tries a better one again.
 bool FeedSources::has_run_out(const Lane& lane) const {
   if (!lane.source) return true;
-  return loop_.now() >= lane.drawn_at + (distance_of(*lane.source) > 0 ? kAvoidedFor : lane.life);
+  return loop_.now() >= lane.drawn_at + (distance_of(*lane.source) > 0 ? kLately : lane.life);
 }
 
 int FeedSources::distance_of(uint32_t source) const {
@@ -94,8 +95,8 @@ uint32_t FeedSources::of_lane(size_t index) {
             loop_.now(), 1s * (1 + crypto::random_below(kLongestLaneSeconds))};
   } else if (faults_of(*lane.source) != decltype(faults_of(0)){}) {
     lane.source = draw_best([&](uint32_t source) {
-      return std::tuple(faults_of(source), !has_delivered_within(kLately, source),
-                        distance_of(source), source != lane.source);
+      return std::tuple(faults_of(source), !has_delivered_lately(source), distance_of(source),
+                        source != lane.source);
     });
   }
   return *lane.source;
@@ -107,14 +108,18 @@ std::optional<uint32_t> FeedSources::best_besides(std::span<const uint32_t> trie
   const uint32_t best = draw_best([&](uint32_t source) {
     const bool is_in_lane = std::ranges::count(in_lanes, source) > 0;
     return std::tuple(is_spared(source), is_tried(source), trouble_of(source),
-                      !has_delivered_within(kLately, source), !is_in_lane, distance_of(source));
+                      !has_delivered_lately(source), !is_in_lane, distance_of(source));
   });
   return is_tried(best) ? std::nullopt : std::optional(best);
 }
 
 void FeedSources::on_delivered(uint32_t source) {
-  standings_[source].losses = 0;
-  standings_[source].delivered_at = loop_.now();
+  standings_[source] = {.delivered_at = loop_.now(), .alive_at = loop_.now()};
+}
+
+void FeedSources::on_full(uint32_t source) {
+  standings_[source].alive_at = loop_.now();
+  on_failed(source);
 }
 
 void FeedSources::on_overtaken(uint32_t source) {

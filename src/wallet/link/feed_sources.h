@@ -22,16 +22,21 @@ class FeedSources {
   // The best that is not in `tried`, and a lane's if that is as good. None if all are.
   std::optional<uint32_t> best_besides(std::span<const uint32_t> tried);
 
+  bool has_delivered_lately(uint32_t source) const;
+
   void on_delivered(uint32_t source);
   // Another source was asked later, and delivered first.
   void on_overtaken(uint32_t source);
   void on_failed(uint32_t source);
+  // It has refused for want of room.
+  void on_full(uint32_t source);
 
  private:
   struct Standing {
     uint32_t losses = 0;  // In a row.
     Instant avoided_until = Instant::min();
-    Instant delivered_at = Instant::min();
+    Instant delivered_at;
+    Instant alive_at;  // It delivered, or said that it was full.
   };
   struct Lane {
     std::optional<uint32_t> source;
@@ -41,7 +46,6 @@ class FeedSources {
 
   bool is_pinged(uint32_t source) const;
   bool is_for_calls(uint32_t source) const;
-  bool has_delivered_within(Duration span, uint32_t source) const;
   bool is_spared(uint32_t source) const;
   bool has_run_out(const Lane& lane) const;
   int distance_of(uint32_t source) const;

@@ -40,29 +40,38 @@ class Relays final : public Transport {
   void get(uint32_t source, const protocol::FeedRange& range, Duration,
            const net::SharedControl& control, Callback<Response> done) override {
     const auto pending = std::make_shared<Callback<Response>>(std::move(done));
-    control->on_cancel = [pending] { *pending = nullptr; };
+    control->on_cancel = [=, this] {
+      loop_.after(way_to(source), [pending] { *pending = nullptr; });
+    };
     const Instant arrives = loop_.now() + way_to(source);
-    const Instant published = closing_of(range.first) + kUntilRelaysHaveIt;
-    const Instant turn = arrives < published ? published + random_up_to(kToServeAll) : arrives;
+    const Instant published = publishing_of(range.first);
+    const Duration wait_for_turn = range.is_header_only ? 0s : random_up_to(kToServeAll);
+    const Instant turn = arrives < published ? published + wait_for_turn : arrives;
     loop_.after(turn - loop_.now(), [=, this] { send(source, range, pending); });
   }
 
   bool is_site_lost = false;
+  ledger::SealNumber stutters_from = UINT64_MAX;  // Then a third of the seals come with the next.
   uint64_t seals_sent = 0;
 
  private:
   static Duration way_to(uint32_t source) { return source % 3 == 0 ? 1ms : kBetweenSites; }
+
+  Instant publishing_of(ledger::SealNumber seal) const {
+    return closing_of(seal >= stutters_from && seal % 3 == 0 ? seal + 1 : seal) +
+           kUntilRelaysHaveIt;
+  }
 
   void send(uint32_t source, const protocol::FeedRange& range,
             const std::shared_ptr<Callback<Response>>& pending) {
     if (!*pending || (is_site_lost && source % 3 == 1)) return;
     Bytes body;
     Instant& free_at = free_at_[source];
-    for (auto seal = range.first;
-         seal < range.first + range.count && closing_of(seal) + kUntilRelaysHaveIt <= loop_.now();
-         ++seal) {
+    free_at = std::max(free_at, loop_.now());
+    const ledger::SealNumber end = range.first + (range.is_header_only ? 0 : range.count);
+    for (auto seal = range.first; seal < end && publishing_of(seal) <= loop_.now(); ++seal) {
       protocol::append_feed_file(body, Bytes(1));
-      free_at = std::max(free_at, loop_.now()) + time_for_seal_;
+      free_at += time_for_seal_;
       ++seals_sent;
     }
     loop_.after(free_at - loop_.now() + way_to(source), [pending, body = std::move(body)] {
@@ -84,6 +93,8 @@ class Crowd {
   }
 
   void set_site_lost(bool is_lost) { relays_.is_site_lost = is_lost; }
+
+  void start_stuttering() { relays_.stutters_from = loop_.now().time_since_epoch() / kSealGap + 8; }
 
   struct Reading {
     Duration worst_lag{};
@@ -141,13 +152,22 @@ TEST(FeedCrowd, LosingASiteStartsNoFloodOfSecondRequests) {
 
     crowd.set_site_lost(true);
     const Crowd::Reading meanwhile = crowd.read_for(20s);
-    EXPECT_LT(meanwhile.sent_for_each_needed, 1.11);
+    EXPECT_LT(meanwhile.sent_for_each_needed, 1.04);
     EXPECT_LT(meanwhile.worst_lag, 5s);
 
     crowd.set_site_lost(false);
     crowd.read_for(5s);
     EXPECT_LT(crowd.read_for(5s).worst_lag, 750ms);
   }
+}
+
+TEST(FeedCrowd, SealsThatAreLateAtEveryRelayAreStillSentOnce) {
+  const testing::SeededRandom random{15};
+  Crowd crowd(0.5);
+  crowd.start_stuttering();
+  const Crowd::Reading reading = crowd.read_for(20s);
+  EXPECT_LT(reading.sent_for_each_needed, 1.06);
+  EXPECT_LT(reading.worst_lag, 1s);
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ constexpr Duration kRangeTime = 500ms;
 constexpr size_t kSendersKept = 1024;
 
 // A busy ledger seals every 250 ms, and a relay takes most of that to serve all of its wallets.
+constexpr Duration kTimeToServeAll = 250ms;
 constexpr Duration kLeastPatience = 400ms;
 constexpr Duration kFetchTimeFadesIn = 10s;
 // A request of which nothing more has come for this long is taken for lost. A relay may need some
@@ -102,17 +103,18 @@ void FileStream::fill() {
 void FileStream::begin(ledger::SealNumber first, uint32_t count) {
   Request& request =
       requests_[first] = {.count = count, .lane = requests_made_++ % FeedSources::kLanes};
-  ask(first, request, sources_.of_lane(request.lane));
+  ask(first, request, sources_.of_lane(request.lane), Want::files);
   if (first <= known_) ask_again_by(request, loop_.now() + patience());
 }
 
-void FileStream::ask(ledger::SealNumber first, Request& request, uint32_t source) {
+void FileStream::ask(ledger::SealNumber first, Request& request, uint32_t source, Want want) {
   const size_t lane = request.tried.empty() ? request.lane : request.lane ^ 1;
   if (std::ranges::count(request.tried, source) == 0) request.tried.push_back(source);
-  Ask& ask = request.asks.emplace_back(Ask{source, lane, loop_.now(), first > known_});
+  Ask& ask = request.asks.emplace_back(Ask{source, lane, loop_.now(), first > known_, want});
   ask.cancels = {nullptr, [control = ask.control](void*) { control->cancel(); }};
   alarm_.ring_by(loop_.now() + kLongestSilentPoll);
-  sources_.transport().get(source, {first, request.count, part_}, kLongestTransfer, ask.control,
+  sources_.transport().get(source, {first, request.count, part_, want == Want::header},
+                           kLongestTransfer, ask.control,
                            lifetime_.guard([this, first, control = ask.control](Response response) {
                              on_response(first, control, std::move(response));
                            }));
@@ -127,9 +129,13 @@ void FileStream::ask_another(ledger::SealNumber first, Request& request) {
   if (is_full && asks.back().progress.moved_at(*asks.back().control, loop_.now()) >
                      std::max(asks.back().sent_at, loop_.now() - kLeastPatience))
     return;
+  if (const auto offerer = std::exchange(request.offered_by, {}); offerer && !is_full)
+    return ask(first, request, *offerer, Want::files);
   if (!sources_.best_besides(request.tried)) {
     request.tried.clear();
-    for (const Ask& ask : asks) request.tried.push_back(ask.source);
+    for (const Ask& ask : asks) {
+      if (ask.want == Want::files) request.tried.push_back(ask.source);
+    }
   }
   const std::optional<uint32_t> source = sources_.best_besides(request.tried);
   if (!source) return;
@@ -137,7 +143,9 @@ void FileStream::ask_another(ledger::SealNumber first, Request& request) {
     sources_.on_overtaken(asks.back().source);
     asks.pop_back();
   }
-  ask(first, request, *source);
+  const bool may_be_late_for_all =
+      !asks.empty() && asks.front().is_poll && sources_.has_delivered_lately(asks.front().source);
+  ask(first, request, *source, may_be_late_for_all ? Want::header : Want::files);
 }
 
 void FileStream::ask_again_by(Request& request, Instant time) {
@@ -198,6 +206,8 @@ void FileStream::on_response(ledger::SealNumber first, const net::SharedControl&
   if (found == asks.end()) return;
   const Ask asked = std::move(*found);
   asks.erase(found);
+  if (response.status == Response::kOk && asked.want == Want::header)
+    return on_offer(request->second, asked);
   if (response.status == Response::kOk && accept(request, asked, response)) {
     alarm_.call_off();  // It was most likely set for this request, and would wake us for nothing.
     review();
@@ -207,6 +217,15 @@ void FileStream::on_response(ledger::SealNumber first, const net::SharedControl&
   if (response.status == Response::kNotYet && may_not_exist)
     return on_not_yet(request, asked.source);
   on_failed(request->second, asked.source, response.status);
+}
+
+// A header that came at once shows that the first source is late. One that was held shows that the
+// seal is new, and the first source may be about to send it.
+void FileStream::on_offer(Request& request, const Ask& asked) {
+  request.offered_by = asked.source;
+  request.is_awaited = false;
+  request.due_at = Instant::max();
+  ask_again_by(request, loop_.now() + std::min(4 * (loop_.now() - asked.sent_at), kTimeToServeAll));
 }
 
 // One validator's word that a seal exists may be false, so it counts only until a source denies it.
@@ -221,14 +240,15 @@ void FileStream::on_not_yet(Requests::iterator request, uint32_t source) {
   if (is_kept) {
     request->second.is_awaited = true;
     request->second.failures = 0;
-    ask(first, request->second, source);
+    ask(first, request->second, source, Want::files);
   }
   fill();
 }
 
 void FileStream::on_failed(Request& request, uint32_t source, int status) {
-  sources_.on_failed(source);
+  status == Response::kTooManyCalls ? sources_.on_full(source) : sources_.on_failed(source);
   ++request.failures;
+  if (request.asks.size() == 1 && request.asks.front().want == Want::header) request.asks.clear();
   const Duration pause = request.asks.empty() ? pause_after(request.failures, status) : patience();
   if (request.asks.empty()) request.due_at = Instant::max();
   ask_again_by(request, loop_.now() + pause);

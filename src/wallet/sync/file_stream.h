@@ -18,8 +18,9 @@ struct FeedFile {
 
 // Seals that are known to exist are fetched in ranges, several at once, and later ones are polled
 // for. Requests take the two lanes in turn. One that is late goes to a second source as well, never
-// to more at once, and the loser is cancelled.
-// What it asks for depends only on seal numbers and the sizes of public files.
+// to more at once, and the loser is cancelled. A poll may be late because the seal is, and then
+// every wallet would get it twice. So the second source is first asked only for the header. What it
+// asks for depends only on seal numbers and the sizes of public files.
 class FileStream {
  public:
   enum class AtEnd : uint8_t { stop, poll };
@@ -40,12 +41,14 @@ class FileStream {
   std::optional<FeedFile> take();
 
  private:
+  enum class Want : uint8_t { files, header };
   // One GET. Destroying it cancels it.
   struct Ask {
     uint32_t source = 0;
     size_t lane = 0;
     Instant sent_at;
     bool is_poll = false;  // Its time then says nothing of the link.
+    Want want = Want::files;
     net::Progress progress{sent_at};
     net::SharedControl control = std::make_shared<net::RequestControl>();
     std::shared_ptr<void> cancels;
@@ -55,7 +58,8 @@ class FileStream {
     size_t lane = 0;        // Asked first.
     std::vector<Ask> asks;  // Oldest first.
     std::vector<uint32_t> tried;
-    Instant due_at = Instant::max();  // When to ask another source.
+    std::optional<uint32_t> offered_by;  // It has sent the header, so it is asked next.
+    Instant due_at = Instant::max();     // When to ask another source.
     uint32_t failures = 0;
     bool is_awaited = false;  // A source has said that the seal does not exist yet.
   };
@@ -67,13 +71,14 @@ class FileStream {
 
   void fill();
   void begin(ledger::SealNumber first, uint32_t count);
-  void ask(ledger::SealNumber first, Request& request, uint32_t source);
+  void ask(ledger::SealNumber first, Request& request, uint32_t source, Want want);
   void ask_another(ledger::SealNumber first, Request& request);
   void ask_again_by(Request& request, Instant time);
   void review();
   Duration patience() const;
   Duration longest_silence(const Request& request, const Ask& ask) const;
   void on_response(ledger::SealNumber first, const net::SharedControl& control, Response response);
+  void on_offer(Request& request, const Ask& asked);
   void on_not_yet(Requests::iterator request, uint32_t source);
   void on_failed(Request& request, uint32_t source, int status);
   bool accept(Requests::iterator request, const Ask& asked, Response& response);

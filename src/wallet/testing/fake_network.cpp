@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 using protocol::Answer;
 
 constexpr size_t kPacketBytes = 16 << 10;
+constexpr size_t kHeaderBytes = 150;  // About. Wallets do not read a header that comes alone.
 constexpr int kBadGateway = 502;
 constexpr Duration kSealInterval = 250ms;
 constexpr Duration kLookInterval = 5ms;
@@ -129,9 +130,10 @@ void FakeNetwork::get(uint32_t source, const protocol::FeedRange& range, Duratio
                       const net::SharedControl& control, Callback<Response> done) {
   fetched.push_back(range);
   ++relays.at(source).feed_requests;
-  most_open_for_a_seal = std::max(most_open_for_a_seal, ++open_requests_[range]);
-  const auto close = [this, range, is_open = std::make_shared<bool>(true)] {
-    if (std::exchange(*is_open, false)) --open_requests_[range];
+  const protocol::FeedRange files{range.first, range.count, range.part};
+  most_open_for_a_seal = std::max(most_open_for_a_seal, ++open_requests_[files]);
+  const auto close = [this, files, is_open = std::make_shared<bool>(true)] {
+    if (std::exchange(*is_open, false)) --open_requests_[files];
   };
   const Pending pending =
       expect(timeout, [close, done = std::move(done)](Response response) mutable {
@@ -171,6 +173,7 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
     if (relay.has_validators_help)
       signed_header = ledger::read_header(content).value_or(signed_header);
   }
+  if (range.is_header_only) body.resize(std::min(body.size(), kHeaderBytes));
   feed_bytes += body.size();
   const Duration queued = std::max(link_free_at_ - loop_.now(), Duration{});
   if (relay.stops_midway) {
