@@ -241,8 +241,9 @@ std::optional<Job> Planner::prove_refusals(const Capacity& capacity, bool with_r
   Basket basket(backlog_, unreserved(), reserve_, capacity);
   Job job;
   for (const Entry* entry : backlog_.in_order()) {
-    if (!entry->is_waiting() || !entry->is_refused() || entry->is_ready || entry->needs_run)
-      continue;
+    // A run carries the others for nothing, but has no space for a second counterparty.
+    const bool needs_a_start = !entry->needs_run || entry->want.request.to.has_value();
+    if (!entry->is_waiting() || !entry->is_refused() || entry->is_ready || !needs_a_start) continue;
     if ((entry->is_row && !with_rows) || !basket.allows(*entry)) continue;
     basket.add(*entry);
     job.items.push_back({entry->want.ticket, *entry->outcome});

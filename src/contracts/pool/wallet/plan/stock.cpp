@@ -1,5 +1,7 @@
 #include "contracts/pool/wallet/plan/stock.h"
 
+#include <ranges>
+
 #include "base/check.h"
 
 namespace pledger::pool::plan {
@@ -33,14 +35,6 @@ void Stock::remove(const Piece& piece) {
   }
 }
 
-std::optional<Piece> Stock::smallest_with(size_t part, Sums::Cents least,
-                                          const Pieces& taken) const {
-  if (least > notes::kMaxAmount.cents) return std::nullopt;
-  auto next = by_part_[part].lower_bound({.rank = {int64_t(least)}});
-  while (next != by_part_[part].end() && is_among(next->piece, taken)) ++next;
-  return next != by_part_[part].end() ? std::optional(next->piece) : std::nullopt;
-}
-
 std::optional<Piece> Stock::smallest_of_kind(size_t part, const Pieces& taken) const {
   for (const auto& [rank, piece] : by_part_[part]) {
     if (rank == std::ranges::max(piece.balances.values()) && !is_among(piece, taken)) return piece;
@@ -58,19 +52,41 @@ Pieces Stock::largest(size_t part, size_t most, const Pieces& taken, size_t skip
   return pieces;
 }
 
-// Each part offers its smallest note that is enough, or else its largest, and the most useful wins.
-std::optional<Pieces> Stock::cover(Sums need, Pieces taken) const {
+// A large note is out of reach for a turnaround once it is spent, and a large request may come
+// meanwhile. So it is taken only if smaller ones will not do.
+std::optional<Pieces> Stock::cover(const Sums& need, const Pieces& taken) const {
+  const std::optional<Pieces> inputs = cover(need, taken, true);
+  return inputs ? inputs : cover(need, taken, false);
+}
+
+// The largest note that is less than `need`, if `most_smaller` such notes add up to that. Otherwise
+// it is the smallest that is enough, or else the largest of all.
+std::optional<Piece> Stock::offer(size_t part, Sums::Cents need, const Pieces& taken,
+                                  size_t most_smaller) const {
+  const auto& order = by_part_[part];
+  const auto is_free = [&](const Ranked& note) { return !is_among(note.piece, taken); };
+  const auto split =
+      need > notes::kMaxAmount.cents ? order.end() : order.lower_bound({.rank = {int64_t(need)}});
+  auto smaller = std::ranges::subrange(std::reverse_iterator(split), order.rend()) |
+                 std::views::filter(is_free);
+  Sums::Cents sum = 0;
+  for (const Ranked& note : smaller | std::views::take(most_smaller)) sum += note.rank.cents;
+  const auto enough = std::find_if(split, order.end(), is_free);
+  if (sum < need && enough != order.end()) return enough->piece;
+  return smaller.empty() ? std::nullopt : std::optional(smaller.front().piece);
+}
+
+// Each part that is still needed offers a note, and the most useful wins.
+std::optional<Pieces> Stock::cover(Sums need, Pieces taken, bool small_first) const {
   Pieces inputs;
   while (need != Sums{}) {
     if (inputs.size() == kInputs) return std::nullopt;
     Pieces offers;
     for (size_t part = 0; part < Sums::kParts; ++part) {
       if (need[part] == 0) continue;
-      const std::optional<Piece> enough = smallest_with(part, need[part], taken);
-      if (enough) offers.push_back(*enough);
-      const Pieces most = largest(part, 1, taken);
-      if (most.empty()) return std::nullopt;
-      offers.push_back(most.front());
+      const auto note = offer(part, need[part], taken, small_first ? kInputs - inputs.size() : 0);
+      if (!note) return std::nullopt;
+      offers.push_back(*note);
     }
     const auto use = [&](const Piece& piece) { return use_of(piece.balances, need); };
     const Piece& best = inputs.emplace_back(std::ranges::max(offers, {}, use));

@@ -20,13 +20,12 @@ class Stock {
   size_t count(size_t part) const { return by_part_[part].size(); }
   const Sums& total() const { return total_; }
 
-  std::optional<Piece> smallest_with(size_t part, Sums::Cents least, const Pieces& taken) const;
   // The smallest note that holds no more of another part than of this one.
   std::optional<Piece> smallest_of_kind(size_t part, const Pieces& taken) const;
   // Up to `most` notes, the largest first, after the `skipped` largest.
   Pieces largest(size_t part, size_t most, const Pieces& taken = {}, size_t skipped = 0) const;
   // Up to six notes that hold `need` together, if any do.
-  std::optional<Pieces> cover(Sums need, Pieces taken) const;
+  std::optional<Pieces> cover(const Sums& need, const Pieces& taken) const;
 
  private:
   struct Ranked {
@@ -36,6 +35,10 @@ class Stock {
       return std::tie(rank, piece.id) < std::tie(other.rank, other.piece.id);
     }
   };
+
+  std::optional<Pieces> cover(Sums need, Pieces taken, bool small_first) const;
+  std::optional<Piece> offer(size_t part, Sums::Cents need, const Pieces& taken,
+                             size_t most_smaller) const;
 
   std::array<absl::btree_set<Ranked>, Sums::kParts> by_part_;
   absl::btree_set<notes::PieceId> ids_;
