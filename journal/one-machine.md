@@ -19,12 +19,12 @@ how long its cores waited for the host, in all, during a job of 90 s in the firs
 Every answer was right in the first two rows, and no request went unanswered. The second run of the first row was also profiled for 4 s.
 The runs with HAProxy were stopped 52, 32 and 36 s after their traffic began, so only the first shows that it falls behind.
 
-## Why the target is met only when the host is quiet
+## Why the target was met only when the host was quiet
 
-The run takes about 22 cores: the wallets 10.5, the verifiers 5.4, the relays 2.8, and the rest of the validators 3.
+The run took about 22 cores: the wallets 10.5, the verifiers 5.4, the relays 2.8, and the rest of the validators 3.
 A relay sends each seal in two thirds of the time until the next, so by arithmetic about 28 are wanted while it does.
 Some thread waited for a core for a third of the time, although 30% of the cores' time was idle. With so little room,
-the p99 rose with the time that the host took away. That is a correlation in a few runs, and no single request was traced.
+the p99 rose with the time that the host took away. That was only a correlation, until the requests were traced below.
 
 ## What failed
 
@@ -32,5 +32,43 @@ We ran the wallets' threads below the validators and relays. When the priority w
 the p99 was 1.31, 1.22 and 1.47 s at nice 10, against 1.19, 1.42 and 1.60 s just before each. Whole runs there gave 1.25 and 3.17 s with it,
 and 2.57 and 1.24 s without. The noise was larger than any gain, so the change was not kept.
 
-Not tried: another allocator, although `malloc` and `free` take a ninth of the driver; and sharing wallets among the driver's threads
-by the present cost of following, which `split` still puts at a quarter of an average wallet's work.
+## Cheaper wallets, and another allocator
+
+After [the second pass on following](following-cheaply.md), we ran 20 s of seed 1 once with each allocator, preloaded into every process.
+
+| Allocator | p99, s | Wallets' cores | A validator's memory, MB | The wallets', GB | Waited for the host, s of a job of 75 |
+| --- | --- | --- | --- | --- | --- |
+| The C library's | 1.24 | 10.2 | 356 | 10.3 | 8 |
+| **mimalloc** (`57c1741`) | 1.21 | 9.6 | 245 | 9.9 | 1 |
+| mimalloc on huge pages | 1.18 | 9.2 | 359 | 13.4 | 3 |
+| jemalloc on huge pages | 1.29 | 9.5 | 331 | 10.9 | 51 |
+
+Every answer was right. One run each cannot rank the p99s, so we chose by CPU and memory. Huge pages would save the benchmark's wallets 4% more, but a lone wallet and a relay gain little or nothing.
+The relays in these runs still had [a slow copy](relay-cpu.md) under mimalloc. A build with a sanitizer keeps the sanitizer's allocator.
+
+## Where the slowest requests waited
+
+In the same runs, a temporary patch to the outbox wrote the time of each request's every stage. These are means over the slowest 1%, in ms.
+
+| Run | Until a proof was begun for it | Building | Proving | Waiting for the disk | Submission to commit |
+| --- | --- | --- | --- | --- | --- |
+| All requests, in the second run | 36 | 2 | 1,002 | 0 | 14 |
+| The C library's | 205 | 4 | 1,040 | 0 | 74 |
+| mimalloc | 191 | 3 | 1,027 | 0 | 51 |
+| mimalloc on huge pages | 260 | 1 | 1,004 | 0 | 17 |
+| jemalloc, when the host took 51 s | 141 | 6 | 1,059 | 0 | 124 |
+
+There are two causes. In the quickest run, 395 of the slowest 402 lost most time in their own wallet, before a proof began, and 355 were entered in the first two seconds of traffic.
+That wait is the wallet's spacing of its proofs, which more cores for the machine would not shorten.
+The other cause is a lack of cores. A proof here is only a timer of 1 s, so its excess is time in which the wallet's thread did not run. It rose along with the time to commit,
+and when the host took 51 s the commit was the worst stage for 213 of the 402. In each run five to seven of the wallets' 32 threads were waiting for a core, on average. The disk was never the cause.
+
+## Sharing wallets among threads
+
+We suspected that `split` overloads some threads, since it counts following as a quarter of an average wallet's requests, and following is most of the cost.
+The three threads with the busiest parties used 2 to 5% of a core, the next three 17 to 24%, and the other 26 from 26 to 30%. An even share would be 25%.
+That would spare the fullest thread a sixth, and put about 95 wallets' seals ahead of the busiest parties' requests. So the shares stay.
+
+## What is left
+
+**The target is met while the host leaves the machine its cores,** with about 40 ms to spare. The run still takes about 21 cores, so it is missed when the host takes much.

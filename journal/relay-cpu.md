@@ -11,7 +11,7 @@ The benchmark runs the relay as a process of its own, in front of three stand-in
 Each reader has its own certificate and connection, keeps two polls out as a wallet does, and compares every byte.
 Cores are scaled to the whole demand, so a relay that falls behind does not look cheap.
 
-All figures are from loopback. Those before the last two sections are from a virtual machine of 32 cores with a load average of 25 to 110, and from runs of 3 s.
+All figures are from loopback. Those before the section on an idle machine are from a virtual machine of 32 cores with a load average of 25 to 110, and from runs of 3 s.
 The same program varied by 10 to 20% between runs, so old and new took turns. The machine had no counter of instructions.
 On loopback the sender also pays for the kernel's receiving, and for waking the reader.
 
@@ -81,9 +81,47 @@ The readers are shuffled, and so are the runs. These took turns for 5 s each, on
 Letting the threads sleep for 4 ms when idle gave 1.86 cores against 2.27, in one pair on the loaded machine. It would delay every handshake, so runs were chosen.
 Fewer threads are no answer, since two have no room for larger seals: under load their lag passed 2 s.
 
+That was a median of 1.7 cores. No function of ours had 2% of the profile.
+
+## Another allocator, and a slow copy
+
+Allocation was 9% of the profile, and the largest functions of ours were the first to touch a connection after 250 ms. So we tried other allocators, and huge pages.
+The loaded machine was of family 26, and ran three relays side by side. The quiet one was of family 25, and ran them in turn for 4 s each. All had eight threads.
+
+| Cores for 3,040 readers | Loaded, against the C library's beside it | Quiet | Quiet, sending from mid-page (`179a516`) |
+| --- | --- | --- | --- |
+| The C library's allocator | | 1.48, 1.44 | 1.65, 1.70, 1.52, 1.42 |
+| **mimalloc** | 5 and 8% less | 1.97, 1.92 | **1.43, 1.52, 1.69, 1.34** |
+| mimalloc on huge pages | 14 and 8% less | 1.85, 2.06 | 1.50, 1.73, 1.60, 1.36 |
+| jemalloc | 8% less, and the same | | |
+| jemalloc on huge pages | 13 to 19% less | 1.38, 1.56 | |
+
+The last two columns are from different hours, so compare only within a column.
+
+On the loaded machine mimalloc was a gain, and on the quiet one it cost a third more. mimalloc starts large buffers at a page, so OpenSSL copied each record to an offset in a page
+a few bytes past its source's. We suspected that this processor's `rep movsb` is slow for such a pair, and moved the source by 2 KB. The loss went away.
+With that in place, telling the C library not to use the instruction changed nothing beyond the noise.
+
+Huge pages looked like the main gain on the loaded machine, and gained nothing on the quiet one, for 40% more memory. They were not kept.
+jemalloc hangs at its start under libfaketime, which the promise check uses. mimalloc's own gain here, about 5%, is within the noise. It stays for [what it saves elsewhere](one-machine.md).
+
 ## What is left
 
-**The target is missed, at a median of 1.7 cores with eight threads.** One run of three met it. In the profile above, encryption and the kernel are now nearly two thirds.
-No function of ours has 2%. The largest are the first to touch a connection or a member after 250 ms, so they probably wait for memory.
+**A relay takes about 1.5 cores, so it is at the target and has no margin:** the median of the four runs above is 1.48, and two of them were over.
+The host moves the figure by more than any change of this pass did.
 
-Not tried: kernel TLS, which this kernel lacks; frames larger than 16 KB, which could save only part of nghttp2's 6%; and a newer OpenSSL.
+| Share of the profile, with mimalloc on the loaded machine | |
+| --- | --- |
+| AES-GCM | 31% |
+| The kernel's sending, which on loopback includes its receiving | 23% |
+| Reading a poll, from the socket to the relay's handler | 15% |
+| The three copies, and OpenSSL's other work for a record | 13% |
+| Framing a reply | 7% |
+| The feed's thread | 6% |
+
+- **A newer OpenSSL is the next step.** The same program with OpenSSL 3.5 took 133, 130 and 131 µs for a reply, beside 164, 169 and 154 with Debian 12's 3.0.
+  That was with 1,500 readers on family 26, which has AVX-512. The quiet machine has not, so it may gain less.
+- ChaCha20 and AES-256 were within 3% of AES-128 in `openssl speed`, so the choice of cipher stays.
+- Not tried: frames that are larger, or are made once for all readers. Each frame names its stream, which differs between readers, and all framing is 7%.
+  Nor kernel TLS, which this kernel lacks.
+- The default of one thread for each core stays, since in runs 32 threads cost about what eight do.
