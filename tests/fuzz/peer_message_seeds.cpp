@@ -23,6 +23,10 @@ class Seeds {
     Bytes& kept = by_kind_[inner != nullptr ? fmt::format("order-{}", inner->body.index())
                                             : fmt::format("kind-{}", message.index())];
     if (bytes.size() > kept.size() && bytes.size() <= kMaxSeedBytes) kept = to_bytes(bytes);
+    // So small a cluster uses no couriers, and an empty body cannot be encoded.
+    if (const auto* copy = std::get_if<validator::BodyCopy>(&message)) {
+      offer(*validator::encode_message(validator::SignedBody{copy->id, copy->body}));
+    }
   }
 
   void listen_to(validator::testing::Story& story) {
@@ -49,7 +53,8 @@ class Seeds {
   void offer_empty(const Kind& kind) {
     if constexpr (std::is_constructible_v<order::Body, Kind>) {
       offer(*validator::encode_message(order::Message{.body = kind}));
-    } else if constexpr (!std::is_same_v<Kind, validator::BodyCopy>) {
+    } else if constexpr (!std::is_same_v<Kind, validator::BodyCopy> &&
+                         !std::is_same_v<Kind, validator::SignedBody>) {
       offer(*validator::encode_message(kind));
     }
   }
