@@ -174,7 +174,8 @@ void Routes::on_ping(uint32_t id, const Response& response) {
   const bool was_first = route.pings_answered++ == 0;
   // A quick ping proves that a relay is near. A slow one may have met a busy moment.
   route.round_trip = std::min(took, route.round_trip ? 2 * *route.round_trip + 1ms : took);
-  // It included a handshake. A quiet wallet would keep that time, and be slow to notice a loss.
+  // The first reply's time included a handshake. A quiet wallet would keep that estimate and be
+  // slow to notice a loss, so it measures again.
   if (was_first) ping(id);
   route.last_ping_time = took;
   route.ping_answered_at = loop_.now();

@@ -41,7 +41,9 @@ uint32_t draw_from_best(std::span<const uint32_t> validators, PlaceOf place_of) 
   return candidates[crypto::random_below(candidates.size())];
 }
 
-// Of up to six it is the least, since a quiet wallet stops its search at the first quick validator.
+// The wait that about a third of the validators beat. With six samples or fewer it is the shortest,
+// because a quiet wallet stops its search at the first quick validator, so its other samples are
+// the slow ones.
 Duration lower_tercile(std::vector<Duration> waits) {
   if (waits.empty()) return {};
   const auto tercile = waits.begin() + std::max<ptrdiff_t>(std::ssize(waits) - 4, 0) / 3;
