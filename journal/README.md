@@ -104,6 +104,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [simulator](simulator.md) | Run the real code on virtual time, cheaply enough for a million seeds | Yes |
 | [promise-check](promise-check.md) | Check real processes with code that shares nothing with the product | Yes |
 | [tests-of-the-faults-in-0.2](tests-of-the-faults-in-0.2.md) | A fix counts only once its test has been seen to fail on 0.2 | Yes |
+| [less-code](less-code.md) | Compile a folder as one unit, keep test ledgers in a second program, and upgrade a store once | Yes |
 | [lint-time](lint-time.md) | Run clang-tidy on several neighbouring files as one | Yes |
 | [owned-history](owned-history.md) | Age the benchmark's ledger with notes that its wallets really own | Yes, but own-feeds changed how wallets get them |
 | [own-feeds](own-feeds.md) | Each of the benchmark's wallets reads its own feed, from a prepared store | Yes |

@@ -16,3 +16,5 @@ every header and template instance, so dropping a few would have gained little.
 
 A clash of names costs time and never fails the run. The price is that an unused `using` goes
 unreported if a later file of its group uses that name.
+
+The private names were renamed after all, to [compile a folder as one unit](less-code.md).
