@@ -7,7 +7,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 option(PLEDGER_TESTS "Build the tests and the micro-benchmarks" ON)
 # Neighbours share most of their headers, so a cold build takes about half the CPU time this way. An
 # editor that wants a command for each file needs it off. See journal/less-code.md.
-option(PLEDGER_UNITY "Compile the sources of a folder together" OFF)
+option(PLEDGER_UNITY "Compile the sources of a folder together" ON)
 set(PLEDGER_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
 
 add_compile_options(-g1 -Wall -Wextra -Werror -Wno-missing-field-initializers)
