@@ -43,7 +43,7 @@ class Purse {
     if (free_ == nullptr) return false;
     std::erase_if(claimed,
                   [&](const Piece& note) { return std::ranges::count(inputs_, note) > 0; });
-    std::optional<Pieces> inputs = free_->cover(need, std::move(claimed));
+    std::optional<Pieces> inputs = free_->cover(need, claimed);
     if (inputs) inputs_ = std::move(*inputs);
     return inputs.has_value();
   }
