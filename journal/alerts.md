@@ -34,3 +34,6 @@ forecast of a disk's growth needs a day, so only `promtool` has seen it.
 Its healthy cluster has five validators, real proving times, 300 clerks on two wallets of three provers, a file of
 10,000 rows and a request that awaits approval. At 185 requests a second on a shared 32-core machine, the longest wait
 that a scrape saw was 2.8 s, against the alert's 15 s, and nothing fired. The rules have not been run at 2,000 a second.
+
+The 14 causes were run again at 5d2eab6, after the changes to the relay, the planner and the validator's jobs, and each fired exactly
+its alerts. The healthy cluster was not run again.
