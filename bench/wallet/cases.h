@@ -42,6 +42,6 @@ Result<> time_history(const std::filesystem::path& folder, uint64_t entries);
 Result<> time_new_references(const std::filesystem::path& folder, uint64_t answers);
 Result<> time_many_stores(const std::filesystem::path& folder, size_t stores);
 void compare_troubles();
-void compare_loads();
+void compare_loads(std::optional<size_t> only);
 
 }  // namespace pledger::wallet_bench

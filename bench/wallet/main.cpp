@@ -38,7 +38,10 @@ int main(int argc, char** argv) {
   });
 
   app.add_subcommand("hedging", "Model calls to failing validators")->callback(compare_troubles);
-  app.add_subcommand("overload", "Model wallets that offer too much")->callback(compare_loads);
+  std::optional<size_t> row;
+  CLI::App* overload = app.add_subcommand("overload", "Model wallets that offer too much");
+  overload->add_option("--row", row, "Only this row of the table, counted from 0");
+  overload->callback([&] { compare_loads(row); });
 
   CLI11_PARSE(app, argc, argv);
   if (!result) fmt::print(stderr, "{}\n", result.error().message);

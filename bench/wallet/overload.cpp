@@ -16,7 +16,8 @@ namespace {
 using namespace std::chrono_literals;
 using wallet::PacedParty;
 
-constexpr Duration kSpan = 30s;
+constexpr Duration kSpan = 60s;
+constexpr Duration kRootLasts = 15s;  // After the proof.
 constexpr Duration kSealGap = 250ms;
 constexpr size_t kScale = 20;  // The real ledger has so many times the parties and the rates.
 constexpr size_t kExporters = 3000 / kScale;
@@ -31,13 +32,21 @@ struct Load {
   size_t most_requests;
 };
 
-void measure(const Load& load, int ceiling, Duration longest_queue) {
+struct Cluster {
+  int ceiling;
+  Duration longest_queue = 60ms;
+  Duration commit_time = 20ms;
+};
+
+std::string measure(const Load& load, const Cluster& cluster) {
+  const auto [ceiling, longest_queue, commit_time] = cluster;
   const testing::SeededRandom seeded(7);
   testing::VirtualLoop loop;
   consortium::TestLedger ledger;
   wallet::FakeNetwork network(loop, ledger, 60);
   network.verifying_time = Duration(1s) / ceiling;
   network.longest_queue = longest_queue;
+  network.commit_time = commit_time;
   const auto merge = ledger.prove(consortium::kMill, ledger.plan(consortium::kMill, {})).value();
 
   PacedParty::Waits waits;
@@ -55,9 +64,10 @@ void measure(const Load& load, int ceiling, Duration longest_queue) {
     parties.emplace_back(loop, network, merge, waits, bank);
   }
   size_t sealed = 0;
+  std::vector<size_t> seal_ends;
   std::function<void()> seal = [&] {
     const size_t records = waits.of_records.size() - sealed;
-    sealed += records;
+    seal_ends.push_back(sealed += records);
     for (PacedParty& party : parties) party.on_seal(kScale * records, kSealGap);
     loop.after(kSealGap, seal);
   };
@@ -71,26 +81,57 @@ void measure(const Load& load, int ceiling, Duration longest_queue) {
     network.envelopes.clear();
   }
   const double used = 1.0 * std::ssize(waits.of_records) / (ceiling * kSpan / 1s);
-  loop.run_until([&] { return std::ranges::all_of(parties, &PacedParty::is_idle); }, 10min);
+  // Of each two seconds after the first ten.
+  double least_used = 1;
+  for (size_t end = 48; end < seal_ends.size(); end += 8) {
+    least_used = std::min(least_used, (seal_ends[end] - seal_ends[end - 8]) / 2.0 / ceiling);
+  }
+  while (!std::ranges::all_of(parties, &PacedParty::is_idle)) {
+    loop.run_for(1s);
+    network.envelopes.clear();
+  }
   std::ranges::sort(waits.of_requests);
   std::ranges::sort(waits.of_records);
-  fmt::print("{:<10}{:8}{:6} ms{:8.2f}{:11.2f}{:10} ms{:10} ms{:10} ms\n", load.name, ceiling,
-             longest_queue / 1ms, used,
-             1.0 * std::ssize(network.called) / std::ssize(waits.of_records),
-             percentile(waits.of_requests, 0.5) / 1ms, percentile(waits.of_requests, 0.99) / 1ms,
-             percentile(waits.of_records, 0.99) / 1ms);
+  const auto stale =
+      waits.of_records.end() - std::ranges::lower_bound(waits.of_records, kRootLasts);
+  size_t busy = 0;
+  for (const PacedParty& party : parties) busy += party.client().counts().busy;
+  return fmt::format(
+      "{:<10}{:8}{:6}{:7}{:6.2f}{:6.2f}{:6.2f}{:8}{:8}{:11}{:8}{:6}\n", load.name, ceiling,
+      longest_queue / 1ms, commit_time / 1ms, used, least_used,
+      1.0 * busy / std::ssize(waits.of_records), percentile(waits.of_requests, 0.5) / 1ms,
+      percentile(waits.of_requests, 0.99) / 1ms, percentile(waits.of_records, 0.99) / 1ms,
+      waits.of_records.back() / 1ms, stale);
 }
 
 }  // namespace
 
-void compare_loads() {
-  fmt::print("From a cold start, at a twentieth of the size. Waits include the proof.\n");
-  fmt::print("{:<10}{:>8}{:>9}{:>8}{:>11}{:>13}{:>13}{:>13}\n", "load", "ceiling", "queue", "used",
-             "envelopes", "median", "p99", "commit p99");
+void compare_loads(std::optional<size_t> only) {
+  const Load peak{"peak", 100, 1, 8, 64};
   const Load shared{"shared", 5000, 0.6, 64, 64};
-  for (const int ceiling : {1100, 900, 600}) measure(shared, ceiling, 60ms);
-  measure(shared, 900, 250ms);
-  for (const int ceiling : {1030, 900}) measure({"unshared", 1000, 0, 64, 1}, ceiling, 60ms);
+  const Load unshared{"unshared", 1000, 0, 64, 1};
+  const std::vector<std::pair<Load, Cluster>> cases{
+      {peak, {1100}},
+      {peak, {40, 250ms}},
+      {shared, {1100}},
+      {shared, {900}},
+      {shared, {600}},
+      {shared, {400}},
+      {shared, {900, 250ms}},
+      {shared, {900, 60ms, 250ms}},
+      {unshared, {1030}},
+      {unshared, {900}},
+      {unshared, {500}},
+      {unshared, {500, 60ms, 250ms}},
+      {{"unshared", 200, 0, 64, 1}, {100}},
+  };
+  fmt::print("A minute from a cold start, at a twentieth of the size. Times are in ms.\n");
+  fmt::print("{:<10}{:>8}{:>6}{:>7}{:>6}{:>6}{:>6}{:>8}{:>8}{:>11}{:>8}{:>6}\n", "load", "ceiling",
+             "queue", "commit", "used", "least", "busy", "median", "p99", "commit p99", "max",
+             "stale");
+  for (size_t row = 0; row < cases.size(); ++row) {
+    if (only.value_or(row) == row) fmt::print("{}", measure(cases[row].first, cases[row].second));
+  }
 }
 
 }  // namespace pledger::wallet_bench

@@ -30,7 +30,9 @@ class PacedParty final : private Proving {
         shape_(shape),
         loop_(loop),
         transaction_(transaction),
-        waits_(waits) {}
+        waits_(waits) {
+    keep_asking();
+  }
 
   void enter() {
     entered_.push_back(loop_.now());
@@ -45,6 +47,13 @@ class PacedParty final : private Proving {
   Duration proof_time() const override { return std::chrono::seconds(1); }
   void prove(const ledger::LedgerId&, Built, Callback<Result<ledger::Transaction>> done) override {
     loop_.after(proof_time(), [this, done = std::move(done)]() mutable { done(transaction_); });
+  }
+
+  // As a wallet does, though that one asks less often while it proves nothing.
+  void keep_asking() {
+    client_.confirm([this](const auto&) {
+      loop_.after(std::chrono::milliseconds(is_idle() ? 3000 : 500), [this] { keep_asking(); });
+    });
   }
 
   void dispatch() {
