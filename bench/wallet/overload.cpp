@@ -63,12 +63,9 @@ std::string measure(const Load& load, const Cluster& cluster) {
   while (parties.size() < shares.size()) {
     parties.emplace_back(loop, network, merge, waits, bank);
   }
-  size_t sealed = 0;
   std::vector<size_t> seal_ends;
   std::function<void()> seal = [&] {
-    const size_t records = waits.of_records.size() - sealed;
-    seal_ends.push_back(sealed += records);
-    for (PacedParty& party : parties) party.on_seal(kScale * records, kSealGap);
+    seal_ends.push_back(waits.of_records.size());
     loop.after(kSealGap, seal);
   };
   seal();

@@ -271,9 +271,9 @@ std::vector<std::string> Lane::describe_stuck() const {
     const std::optional<Error> fault = wallet.fault();
     if (wallet.ready() && wallet.pending().empty() && !fault) continue;
     lines.push_back(fmt::format(
-        "{} is at seal {}, with {} requests, {} transactions in hand and a call {} s old; {}",
+        "{} is at seal {}, with {} requests, {} transactions out and a call {} s old; {}",
         stage_.workload.name_of(id), wallet.follower().head()->header.number,
-        wallet.pending().size(), wallet.client().transactions_in_hand(),
+        wallet.pending().size(), wallet.client().records_out(),
         wallet.client().longest_wait() / std::chrono::seconds(1),
         fault ? fault->message : "it has no fault"));
   }

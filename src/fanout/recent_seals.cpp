@@ -85,10 +85,10 @@ void RecentSeals::answer(const protocol::FeedRange& range, Reader reader) {
     return serve_old_(range, std::move(reader));
   // A header is tiny, and a whole relay waits for it.
   if (range.is_header_only) return reader.respond(from_memory(range));
-  const auto age =
-      range.first + kNewestSeals > last_ ? ReplyPacer::Age::newest : ReplyPacer::Age::older;
-  if (!pacer_.has_room_for(age)) return reader.respond(pacer_.busy_reply());
-  pacer_.send(age, from_memory(range), std::move(reader));
+  using enum ReplyPacer::Age;
+  const auto if_new = range.part == Part::scan ? newest : newest_details;
+  pacer_.offer(range.first + kNewestSeals > last_ ? if_new : older, from_memory(range),
+               std::move(reader));
 }
 
 // In a fresh order each time: a wallet that was always last would name recognisably older roots.

@@ -1,5 +1,8 @@
 #include "fanout/reply_pacer.h"
 
+#include <algorithm>
+#include <span>
+
 #include "base/fading.h"
 
 namespace pledger::fanout {
@@ -29,9 +32,22 @@ ReplyPacer::Queued ReplyPacer::Queue::pop() {
   return first;
 }
 
+ReplyPacer::Waiting ReplyPacer::waiting_through(Age age) const {
+  Waiting waiting;
+  for (const Queue& ahead : std::span(queues_).first(static_cast<size_t>(age) + 1)) {
+    waiting.replies += ahead.replies.size();
+    waiting.bytes += ahead.bytes;
+  }
+  return waiting;
+}
+
 bool ReplyPacer::has_room_for(Age age) const {
-  const size_t ahead = newest_.bytes + (age == Age::older ? older_.bytes : 0);
-  return Seconds(ahead / bytes_per_s()) < kLongestQueue;
+  return Seconds(waiting_through(age).bytes / bytes_per_s()) < kLongestQueue;
+}
+
+void ReplyPacer::offer(Age age, net::HttpReply reply, Reader reader) {
+  queue(age).bytes_wanted += net::body_size(reply);
+  has_room_for(age) ? send(age, std::move(reply), std::move(reader)) : reader.respond(busy_reply());
 }
 
 net::HttpReply ReplyPacer::busy_reply() const {
@@ -40,10 +56,9 @@ net::HttpReply ReplyPacer::busy_reply() const {
 
 void ReplyPacer::send(Age age, net::HttpReply reply, Reader reader) {
   const size_t bytes = net::body_size(reply);
-  if (age == Age::newest) note_demand(bytes);
-  Queue& queue = age == Age::newest ? newest_ : older_;
-  queue.bytes += bytes;
-  queue.replies.push_back({std::move(reply), std::move(reader), bytes, loop_.now()});
+  if (age != Age::older) note_demand(bytes);
+  queue(age).bytes += bytes;
+  queue(age).replies.push_back({std::move(reply), std::move(reader), bytes, loop_.now()});
   if (waiting() == 1) alarm_.ring_by(next_);
 }
 
@@ -51,9 +66,10 @@ void ReplyPacer::note_demand(size_t bytes) {
   const Duration gap = loop_.now() - std::exchange(wanted_at_, loop_.now());
   wanted_bytes_per_s_ =
       wanted_bytes_per_s_ * fading(gap, kMemory) + bytes / Seconds(kMemory).count();
-  if (newest_.replies.empty()) crowd_ = crowd_bytes_ = 0;
-  crowd_ = std::max(crowd_, newest_.replies.size() + 1);
-  crowd_bytes_ = std::max(crowd_bytes_, newest_.bytes + bytes);
+  const Waiting newest = waiting_through(Age::newest_details);
+  if (newest.replies == 0) crowd_ = crowd_bytes_ = 0;
+  crowd_ = std::max(crowd_, newest.replies + 1);
+  crowd_bytes_ = std::max(crowd_bytes_, newest.bytes + bytes);
 }
 
 double ReplyPacer::bytes_per_s() const {
@@ -64,15 +80,19 @@ double ReplyPacer::bytes_per_s() const {
 
 void ReplyPacer::send_due() {
   const Instant now = loop_.now();
-  // The newest may leave them no time at all.
-  while (!older_.replies.empty() && now - older_.replies.front().since > 2 * kLongestQueue) {
-    older_.pop().reader.respond(busy_reply());
+  // Those that go first may leave them no time at all.
+  for (Queue& later : std::span(queues_).subspan(1)) {
+    while (!later.replies.empty() && now - later.replies.front().since > 2 * kLongestQueue) {
+      later.pop().reader.respond(busy_reply());
+    }
   }
   // A timer that is a little late costs no rate, but a stall is not made up for in a burst.
   next_ = std::max(next_, now - kMostLateness);
   Duration gap{};
   while (waiting() > 0 && next_ <= now) {
-    Queued first = (newest_.replies.empty() ? older_ : newest_).pop();
+    Queued first = std::ranges::find_if(queues_, [](const Queue& each) {
+                     return !each.replies.empty();
+                   })->pop();
     if (first.reader.has_left()) continue;
     const double rate = bytes_per_s();
     gap = std::chrono::duration_cast<Duration>(Seconds(first.bytes / rate));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "base/alarm.h"
@@ -8,8 +9,9 @@
 namespace pledger::fanout {
 
 // Every reader wants a seal at the same moment, and in bursts their replies would fill the
-// machine's link and hold up calls or votes. This spaces them out. The newest seals go first, and
-// older ones get the time that is left. For one loop.
+// machine's link and hold up calls or votes. This spaces them out. The newest seals' scan files go
+// first, since every wallet waits for those. Then come their detail files, and older seals get the
+// time that is left. For one loop.
 class ReplyPacer {
  public:
   struct Options {
@@ -20,7 +22,7 @@ class ReplyPacer {
     double headroom = 1.1;
     unsigned busy_status = 503;  // For replies that would wait too long.
   };
-  enum class Age : uint8_t { newest, older };
+  enum class Age : uint8_t { newest, newest_details, older };
 
   // How long a crowd takes at most, unless the link's rate is known to be too low for that.
   static constexpr Duration kLongestWait = std::chrono::milliseconds(330);
@@ -30,9 +32,13 @@ class ReplyPacer {
 
   bool has_room_for(Age age) const;
   void send(Age age, net::HttpReply reply, Reader reader);
+  // Sends it if there is room, and otherwise the busy reply.
+  void offer(Age age, net::HttpReply reply, Reader reader);
   net::HttpReply busy_reply() const;
 
-  size_t waiting() const { return newest_.replies.size() + older_.replies.size(); }
+  size_t waiting() const { return waiting_through(Age::older).replies; }
+  // Of all replies that were offered, whether or not there was room.
+  uint64_t bytes_wanted(Age age) const { return queue(age).bytes_wanted; }
   uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
@@ -45,18 +51,26 @@ class ReplyPacer {
   struct Queue {
     std::deque<Queued> replies;
     size_t bytes = 0;
+    uint64_t bytes_wanted = 0;
 
     Queued pop();
   };
+  struct Waiting {
+    size_t replies = 0;
+    size_t bytes = 0;
+  };
 
+  Queue& queue(Age age) { return queues_[static_cast<size_t>(age)]; }
+  const Queue& queue(Age age) const { return queues_[static_cast<size_t>(age)]; }
+  // Those of this age, and all that go before them.
+  Waiting waiting_through(Age age) const;
   void note_demand(size_t bytes);
   void send_due();
   double bytes_per_s() const;
 
   Loop& loop_;
   const Options options_;
-  Queue newest_;
-  Queue older_;
+  std::array<Queue, 3> queues_;  // By age.
   // The most of the newest that have waited since none did.
   size_t crowd_ = 0;
   size_t crowd_bytes_ = 0;

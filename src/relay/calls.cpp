@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include "protocol/pace.h"
 #include "protocol/routes.h"
 
 namespace pledger::relay {
@@ -21,7 +22,7 @@ net::HttpReply unreachable() {
 
 net::HttpReply reply_of(net::HttpResponse response) {
   net::HttpReply reply{response.status, {}, {net::share(std::move(response.body))}};
-  for (const char* name : {"Content-Type", protocol::kFaultHeader}) {
+  for (const char* name : {"Content-Type", protocol::kFaultHeader, protocol::kPaceHeader}) {
     if (const auto value = net::find_header(response.headers, name))
       reply.headers.emplace_back(name, *value);
   }

@@ -20,6 +20,7 @@ class Metrics {
   prometheus::Counter& feed_bytes;
   prometheus::Counter& feed_busy;
   prometheus::Gauge& seal;
+  prometheus::Gauge& pace_seconds;
   prometheus::Gauge& validators;
   prometheus::Gauge& reachable_validators;
   prometheus::Gauge& ready_validators;

@@ -13,11 +13,11 @@ constexpr fanout::RecentSeals::Options kInMemory{.most_seals = 1024, .most_bytes
 
 // A seal then reaches the last wallet in two thirds of the time until the next, and a third of the
 // rate is left for wallets that are catching up.
-fanout::ReplyPacer::Options pace_of(const Policy& policy) {
-  fanout::ReplyPacer::Options pace{
+fanout::ReplyPacer::Options spacing_of(const Policy& policy) {
+  fanout::ReplyPacer::Options spacing{
       .least_bytes_per_s = 200e6, .headroom = 1.5, .busy_status = kTooMany};
-  if (policy.feed_mbit > 0) pace.link_bytes_per_s = policy.feed_mbit * 1e6 / 8;
-  return pace;
+  if (policy.feed_mbit > 0) spacing.link_bytes_per_s = policy.feed_mbit * 1e6 / 8;
+  return spacing;
 }
 
 bool is_for_feed(std::string_view path) {
@@ -45,7 +45,8 @@ Relay::Relay(Policy policy, const Ports& ports, ledger::SharedSet validators)
       calls_(ports.call_loop, ports.calls, roster_),
       set_follower_(ports.feed_loop, ports.anyone, policy_.configured_validators, roster_,
                     std::bind_front(&Relay::on_new_validators, this)),
-      pacer_(ports.feed_loop, pace_of(policy_)),
+      pacer_(ports.feed_loop, spacing_of(policy_)),
+      pace_(pacer_, spacing_of(policy_).link_bytes_per_s),
       old_seals_({ports.feed_loop, ports.feed, roster_}, pacer_),
       recent_(ports.feed_loop, kInMemory, pacer_, std::bind_front(&OldSeals::get, &old_seals_)),
       mirror_({ports.feed_loop, ports.feed, roster_}, recent_) {}
@@ -108,9 +109,19 @@ void Relay::read_feed(const net::HttpRequest& request, fanout::Reader reader) {
   ports_.feed_loop.post([this, range = protocol::parse_feed_path(request.path()),
                          first_update = protocol::parse_updates_path(request.path()),
                          reader = std::move(reader)]() mutable {
-    if (range) return recent_.get(*range, std::move(reader));
+    if (range) return recent_.get(*range, told_the_pace(std::move(reader)));
     reader.respond(fanout::updates_reply(*roster_.validators(), first_update.value()));
   });
+}
+
+// Replies with seals are given on the feed's loop.
+fanout::Reader Relay::told_the_pace(fanout::Reader reader) {
+  reader.respond = [this, respond = std::move(reader.respond)](net::HttpReply reply) mutable {
+    if (const Duration pace = pace_.get(ports_.feed_loop.now()); pace > Duration{})
+      reply.headers.emplace_back(protocol::kPaceHeader, protocol::write_pace(pace));
+    respond(std::move(reply));
+  };
+  return reader;
 }
 
 void Relay::refuse_as_limited(Callback<net::HttpReply> respond) {
@@ -129,6 +140,7 @@ void Relay::handle_operator(const net::HttpRequest& request, Callback<net::HttpR
   ports_.feed_loop.post([this, respond = std::move(respond)]() mutable {
     const Roster::Counts counts = roster_.counts();
     metrics_.seal.Set(static_cast<double>(recent_.last()));
+    metrics_.pace_seconds.Set(pace_.get(ports_.feed_loop.now()) / std::chrono::duration<double>(1));
     metrics_.validators.Set(static_cast<double>(roster_.validators()->voters().size()));
     metrics_.reachable_validators.Set(static_cast<double>(counts.reachable));
     metrics_.ready_validators.Set(static_cast<double>(counts.ready));

@@ -3,6 +3,7 @@
 
 #include "net/process_metrics.h"
 #include "relay/calls.h"
+#include "relay/feed_pace.h"
 #include "relay/member_limits.h"
 #include "relay/metrics.h"
 #include "relay/mirror.h"
@@ -47,6 +48,7 @@ class Relay {
   std::optional<net::HttpReply> health(std::string_view path) const;
   void pass_on(uint32_t validator, net::HttpRequest request, Callback<net::HttpReply> respond);
   void read_feed(const net::HttpRequest& request, fanout::Reader reader);
+  fanout::Reader told_the_pace(fanout::Reader reader);
   void refuse_as_limited(Callback<net::HttpReply> respond);
   void on_new_validators(const ledger::SharedSet& validators);
 
@@ -59,6 +61,7 @@ class Relay {
   Calls calls_;
   SetFollower set_follower_;
   fanout::ReplyPacer pacer_;
+  FeedPace pace_;
   OldSeals old_seals_;
   fanout::RecentSeals recent_;
   Mirror mirror_;

@@ -31,6 +31,8 @@ Metrics::Metrics()
       snapshots_fetched(counter("snapshots_fetched", "Snapshots taken from peers")),
       bad_messages(counter("bad_messages", "Messages from peers that were refused")),
       restarts(counter("restarts", "Times that a storage fault made the validator start again")),
+      pace_seconds(gauge("pace_seconds",
+                         "The least gap between transactions that it last asked of wallets")),
       pending_records(gauge("pending_records", "Records taken and not yet judged")),
       body_bytes(gauge("body_bytes", "Bytes of batch bodies in memory")) {
   auto& stages = prometheus::BuildHistogram()

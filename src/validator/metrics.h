@@ -50,6 +50,7 @@ class Metrics {
   prometheus::Counter& snapshots_fetched;
   prometheus::Counter& bad_messages;
   prometheus::Counter& restarts;
+  prometheus::Gauge& pace_seconds;
   prometheus::Gauge& pending_records;
   prometheus::Gauge& body_bytes;
 

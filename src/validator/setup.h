@@ -35,6 +35,7 @@ struct Policy {
   // So many bytes of bodies close a seal even if nothing in them committed.
   size_t max_unsealed_bytes = 32 << 20;
   uint64_t disk_reserve_bytes = 0;
+  unsigned verifiers = 4;  // How many proofs can be checked at once.
   ledger::Format newest_format =
       ledger::kCurrentFormat;  // Tests raise it, to play a later release.
   // For what bodies and entries cost whatever their size. With less, batches wait longer. The

@@ -26,7 +26,6 @@ Result<> Reader::open(Storage& storage, Outbox& outbox, const Follower& follower
 }
 
 void Reader::on_seal(const SealView& seal, std::span<const Finding> findings) {
-  outbox_->on_seal(seal);
   for (const auto& contract : parts_.contracts) contract->on_seal(seal);
   for (const Finding& finding : findings) {
     for (HistoryLine& line : read(seal, finding)) {

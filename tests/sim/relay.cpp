@@ -6,10 +6,7 @@ namespace pledger::sim {
 
 using wallet::Response;
 
-Response response_of(const net::HttpReply& reply) {
-  const auto signature = net::find_header(reply.headers, protocol::kFeedSignatureHeader);
-  return {static_cast<int>(reply.status), whole(reply).body, std::string(signature.value_or(""))};
-}
+Response response_of(const net::HttpReply& reply) { return Response::of(whole(reply)); }
 
 class Relays::Connection final : public wallet::Transport {
  public:

@@ -92,6 +92,9 @@ std::string metrics_text(Context& context) {
       "How long the oldest pending request has waited since its entry or approval, files apart.");
   add("longest_call_seconds", seconds(wallet.client().longest_wait()),
       "How long the oldest open call to the validators has waited.");
+  add("pace_seconds", seconds(wallet.client().pace()),
+      "The least gap between its transactions that validators or relays ask for. 0 unless they are "
+      "short of capacity.");
   add("answers_total", counters.committed + counters.refused, "Requests that got their answer.");
   add("transactions_total", counters.transactions, "Transactions that committed.");
   add("proofs_total", counters.proofs, "Proofs started.");

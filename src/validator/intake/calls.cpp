@@ -46,13 +46,25 @@ void Calls::on_judged(Duration held) {
                     : usual + (held - usual) * gap.count() / (gap + kWaitFades).count();
 }
 
-Respond Calls::encrypting_replies(const crypto::Key& key, HttpRespond respond) {
-  return [this, key, arrived = context_.now(),
+void Calls::note_load(const Replica& replica) {
+  const ProofChecks& checks = replica.proof_checks();
+  const auto verifiers = static_cast<double>(context_.setup.policy.verifiers);
+  pace_.on_call(
+      context_.now(),
+      {std::min(static_cast<double>(checks.waiting_records()) / verifiers, 1.0), checks.backlog()});
+  context_.metrics.pace_seconds.Set(pace_.pace() / std::chrono::duration<double>(1));
+}
+
+Respond Calls::encrypting_replies(const crypto::Key& key, bool is_transaction,
+                                  HttpRespond respond) {
+  return [this, key, is_transaction, arrived = context_.now(),
           respond = std::move(respond)](Outcome outcome) mutable {
     const Duration held = context_.now() - arrived;
     if (outcome.answer == Answer::judged && outcome.source == Outcome::Source::ordering) {
       on_judged(held);
+      pace_.on_judged();
     }
+    if (is_transaction && outcome.answer == Answer::busy) pace_.on_refused();
     protocol::Reply reply{.answer = outcome.answer,
                           .receipt = outcome.receipt,
                           .held_us = static_cast<uint32_t>(held.count()),
@@ -67,6 +79,9 @@ Respond Calls::encrypting_replies(const crypto::Key& key, HttpRespond respond) {
     net::HttpReply http{200,
                         {{"Content-Type", "application/octet-stream"}},
                         {net::share(protocol::encrypt_reply(key, reply))}};
+    if (const Duration pace = pace_.pace(); pace > Duration{}) {
+      http.headers.emplace_back(protocol::kPaceHeader, protocol::encrypt_pace(key, pace));
+    }
     respond(outcome.answer == Answer::invalid ? marked_as_fault(std::move(http)) : std::move(http));
   };
 }
@@ -83,8 +98,10 @@ void Calls::serve(ByteView envelope, HttpRespond respond) {
   }
   context_.threads.loop.post([this, call = check_shape(ledger, std::move(opened->call)),
                               key = opened->reply_key, respond = std::move(respond)]() mutable {
-    Respond answer = encrypting_replies(key, std::move(respond));
+    Respond answer =
+        encrypting_replies(key, std::holds_alternative<Submission>(call), std::move(respond));
     Replica* replica = supervisor_.replica();
+    if (replica != nullptr) note_load(*replica);
     if (std::holds_alternative<Malformed>(call)) return answer({Answer::invalid});
     if (replica == nullptr) return answer({Answer::unavailable});
     if (auto* submission = std::get_if<Submission>(&call)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/pace_setter.h"
 #include "validator/repair/supervisor.h"
 
 namespace pledger::validator {
@@ -16,7 +17,8 @@ class Calls {
 
  private:
   // These are for the node's loop.
-  Respond encrypting_replies(const crypto::Key& key, HttpRespond respond);
+  Respond encrypting_replies(const crypto::Key& key, bool is_transaction, HttpRespond respond);
+  void note_load(const Replica& replica);
   Duration usual_wait() const;
   void on_judged(Duration held);
 
@@ -24,6 +26,7 @@ class Calls {
   const Supervisor& supervisor_;
   Duration usual_wait_{};
   Instant last_judged_;
+  protocol::ValidatorPace pace_;
 };
 
 }  // namespace pledger::validator

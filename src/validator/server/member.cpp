@@ -56,6 +56,7 @@ void plan_cores(const Config& config, Member& member) {
   member.cores = std::ceil(cores);
   Policy& policy = member.setup.policy;
   policy.cores_for_overhead = cores / (member.shares_machine ? 4 : 2);
+  policy.verifiers = member.cores;
   policy.least_cores_for_overhead = policy.cores_for_overhead / (member.shares_machine ? 1 : 8);
   policy.cores_for_leading = std::min(policy.cores_for_leading, cores / 4);
   policy.history.share_of_core = std::clamp(cores / 8, 0.125, 0.5);

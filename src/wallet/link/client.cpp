@@ -42,16 +42,14 @@ Client::Client(Loop& loop, Transport& transport, std::shared_ptr<const Validator
   follow_validators();
 }
 
-Client::CallId Client::submit(ledger::Record record, Done done, size_t requests) {
+Client::CallId Client::submit(ledger::Record record, Done done) {
   const CallId id = begin(std::move(record), std::move(done));
-  calls_.at(id).requests = requests;
   ++open_records_;
-  limit_.on_submitted(loop_.now());
   if (is_in_outage()) {  // Even a first copy is then paid for, so new records do not add to it.
     overdue_.emplace_back(id, calls_.at(id).timer);
     send_overdue();
   } else {
-    send_copy(id, calls_.at(id));
+    send_oldest_first(id, calls_.at(id));
   }
   return id;
 }
@@ -63,7 +61,15 @@ Client::CallId Client::confirm(Done done, protocol::Confirm call) {
   return id;
 }
 
-size_t Client::room() const { return limit() - std::min(limit(), open_records_); }
+Duration Client::pace() const { return std::max(pace_of_validators(), feed_sources_.pace()); }
+
+Duration Client::pace_of_validators() const {
+  return validators_pace_.get(loop_.now(), set_->voters().size() == 1);
+}
+
+ledger::SealNumber Client::newest_seal() const {
+  return newest_seal_.get(loop_.now(), set_->voters().size() == 1);
+}
 
 Duration Client::longest_wait() const {
   return calls_.empty() ? Duration{} : loop_.now() - calls_.begin()->second.began;
@@ -92,6 +98,7 @@ std::optional<Client::OpenCall> Client::end(CallId id) {
   if (kind_of(*call.mapped().call) == CallKind::record) {
     PLEDGER_CHECK(open_records_ > 0);
     --open_records_;
+    refused_.erase(id);
   }
   return std::move(call.mapped());
 }
@@ -102,14 +109,12 @@ void Client::send_again(CallId id, OpenCall& open) {
   if (!routes_.has_replied_since(open.last_route, open.last_sent)) routes_.check(open.last_route);
   const Duration waited = now - open.last_sent;
   // If every relay is slow, the copy is in one's queue, and another would only lengthen that.
-  if (is_out && waited < std::min(kQueuesOfACall * routes_.least_delay(), pace_.lost_after(now))) {
+  if (is_out &&
+      waited < std::min(kQueuesOfACall * routes_.least_delay(), retry_times_.lost_after(now))) {
     return send_after(id, open, std::max(kSecondLook, waited / 4));
   }
-  // Under overload a relay is late with pings too.
-  const bool is_cut_off = routes_.is_down(open.last_route) && !limit_.was_cut_lately(now);
-  // Under strain a copy is probably still in a queue.
-  const Duration until_lost =
-      (limit_.was_cut_lately(now) ? kCopyTimeout : pace_.lost_after(now)) - waited;
+  const bool is_cut_off = routes_.is_down(open.last_route);
+  const Duration until_lost = retry_times_.lost_after(now) - waited;
   if (is_out && kind_of(*open.call) == CallKind::record && until_lost > 0s && !is_cut_off) {
     if (may_hedge(id, open)) return send_copy(id, open);
     return send_after(id, open, std::min(until_lost, std::max(kSecondLook, waited / 4)));
@@ -127,7 +132,6 @@ void Client::send_again(CallId id, OpenCall& open) {
 // slow its recovery. So only the oldest record tries, and not while earlier ones are still being
 // answered, since it is then only waiting its turn in a queue.
 bool Client::may_hedge(CallId id, const OpenCall& open) {
-  if (limit_.was_cut_lately(loop_.now())) return false;
   const bool is_overtaken = newest_answered_ > open.last_sent;
   if (is_overtaken) picker_.on_overdue(open.waiting_on.back());
   const auto oldest = std::ranges::find_if(
@@ -138,7 +142,6 @@ bool Client::may_hedge(CallId id, const OpenCall& open) {
 
 // What a silent relay holds is sent again now, without waiting until each call is overdue.
 void Client::leave_route(uint32_t route) {
-  if (limit_.was_cut_lately(loop_.now())) return;
   picker_.on_site_lost(routes_.nearer_than_any(), loop_.now());
   for (auto& [id, open] : calls_) {
     if (!open.waiting_on.empty() && open.last_route == route) send_after(id, open, {});
@@ -151,7 +154,7 @@ void Client::send_overdue() {
     const auto call = calls_.find(id);
     if (call == calls_.end() || call->second.timer != timer) continue;
     if (!budget_.spend(loop_.now())) break;
-    send_copy(id, call->second);
+    send_oldest_first(id, call->second);
   }
   if (overdue_.empty() || std::exchange(will_send_overdue_, true)) return;
   loop_.after(RetryBudget::kTimeForOne, lifetime_.guard([this] {
@@ -167,8 +170,21 @@ void Client::follow_validators() {
   transport_.follow(set_);
 }
 
+// Busy validators take records by chance, and an unlucky one would wait until its root was stale.
+// So a record gives its turn to an older one that was refused, and takes over that one's pause.
+void Client::send_oldest_first(CallId id, OpenCall& open) {
+  const bool gives_way = !refused_.empty() && *refused_.begin() < id && open.waiting_on.empty() &&
+                         kind_of(*open.call) == CallKind::record;
+  if (!gives_way) return send_copy(id, open);
+  const CallId oldest = *refused_.begin();
+  refused_.insert(id);
+  send_after(id, open, std::max(calls_.at(oldest).due_at - loop_.now(), Duration{}));
+  send_copy(oldest, calls_.at(oldest));
+}
+
 void Client::send_copy(CallId id, OpenCall& open) {
   const Instant now = loop_.now();
+  refused_.erase(id);
   follow_validators();
   // Every validator that it knows may have left.
   if (now - std::max(open.began, answered_at_) > kOutageShowsAfter) {
@@ -207,10 +223,11 @@ Duration Client::hedge_delay(const OpenCall& open) const {
   const size_t copies =
       open.waiting_on.size() - std::min(open.on_lost_route, open.waiting_on.size());
   if (kind_of(*open.call) == CallKind::record) {
-    return pace_.record_hedge(now, picker_.expected_wait(open.waiting_on.back(), now), copies);
+    return retry_times_.record_hedge(now, picker_.expected_wait(open.waiting_on.back(), now),
+                                     copies);
   }
-  return picker_.trusts_any(now) ? pace_.confirm_hedge(now, copies)
-                                 : pace_.search_delay(now, now - open.began);
+  return picker_.trusts_any(now) ? retry_times_.confirm_hedge(now, copies)
+                                 : retry_times_.search_delay(now, now - open.began);
 }
 
 void Client::encrypt_and_post(const Copy& copy, std::shared_ptr<const protocol::Call> call) {
@@ -228,6 +245,7 @@ void Client::encrypt_and_post(const Copy& copy, std::shared_ptr<const protocol::
 }
 
 void Client::send_after(CallId id, OpenCall& open, Duration delay) {
+  open.due_at = loop_.now() + delay;
   loop_.after(delay, lifetime_.guard([this, id, timer = ++open.timer] {
     const auto call = calls_.find(id);
     if (call != calls_.end() && call->second.timer == timer) send_again(id, call->second);

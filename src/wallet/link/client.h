@@ -3,15 +3,17 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "ledger/genesis.h"
 #include "protocol/call.h"
 #include "wallet/link/feed_sources.h"
+#include "wallet/link/hearsay.h"
 #include "wallet/link/known_validators.h"
 #include "wallet/link/obstacles.h"
-#include "wallet/link/pace.h"
+#include "wallet/link/retry_budget.h"
+#include "wallet/link/retry_times.h"
 #include "wallet/link/routes.h"
-#include "wallet/link/throttle.h"
 #include "wallet/link/transport.h"
 #include "wallet/link/validator_picker.h"
 
@@ -19,7 +21,7 @@ namespace pledger::wallet {
 
 // A call goes on until it has a final answer or is cancelled: a timeout, an error from a relay,
 // `unknown`, `unavailable` and `busy` only send it again. Its first copy leaves at once, so
-// the caller must keep within `room`.
+// the caller must keep to the `pace`.
 // Used from one loop. Callbacks run later than the call, and never after destruction.
 class Client {
  public:
@@ -39,8 +41,8 @@ class Client {
   Client(Loop& loop, Transport& transport, std::shared_ptr<const Validators> validators,
          Workers* workers = nullptr);
 
-  // The answer is `judged` or `invalid`. How many `requests` it carries only steers the limit.
-  CallId submit(ledger::Record record, Done done, size_t requests = 1);
+  // The answer is `judged` or `invalid`.
+  CallId submit(ledger::Record record, Done done);
   // The answer is `confirmed`. It also finds a quick validator and a near relay, so
   // a `submit` in the next seconds is quick even if half of the validators are silent.
   CallId confirm(Done done, protocol::Confirm call = {});
@@ -51,14 +53,12 @@ class Client {
   using Observer = Callback<uint32_t, const protocol::Reply&>;
   void observe(Observer observer) { observer_ = std::move(observer); }
 
-  // How many transactions the wallet should have between the start of a proof and its verdict. It
-  // is the one sign that the ledger is busy, and is never below 1.
-  size_t limit() const { return limit_.get(loop_.now()); }
-  // How many more records the caller may be making or have submitted, if none is to go stale here.
-  size_t room() const;
-  void set_proofs_running(size_t count) { proofs_running_ = count; }
-  // Those between the start of a proof and a verdict.
-  size_t transactions_in_hand() const { return proofs_running_ + open_records_; }
+  // The slower of the paces that the validators and this wallet's relays publish.
+  Duration pace() const;
+  // The newest seal that validators have named, or 0. One of them cannot raise it.
+  ledger::SealNumber newest_seal() const;
+  // Those that have been submitted, and have no answer yet.
+  size_t records_out() const { return open_records_; }
   // How long the oldest open call has waited.
   Duration longest_wait() const;
   // Why calls get no answer, once none has had one for a while.
@@ -73,8 +73,8 @@ class Client {
     Done done;
     Instant began;
     Instant last_sent;
+    Instant due_at;                    // Of its timer.
     std::vector<uint32_t> waiting_on;  // The validators that hold a copy.
-    size_t requests = 1;
     uint32_t copies = 0;
     size_t on_lost_route = 0;  // How many of `waiting_on` were out when a relay was lost.
     uint32_t first_route = 0;
@@ -99,8 +99,10 @@ class Client {
   bool may_hedge(CallId id, const OpenCall& open);
   void leave_route(uint32_t route);
   void send_overdue();
+  Duration pace_of_validators() const;
   bool is_in_outage() const;
   void follow_validators();
+  void send_oldest_first(CallId id, OpenCall& open);
   void send_copy(CallId id, OpenCall& open);
   uint32_t next_route(OpenCall& open) const;
   Duration hedge_delay(const OpenCall& open) const;
@@ -122,13 +124,14 @@ class Client {
   Obstacles obstacles_;
   Instant answered_at_;
   Instant record_answered_at_;
-  Pace pace_;
-  Limit limit_;
+  RetryTimes retry_times_;
+  Hearsay<Duration> validators_pace_;
+  Hearsay<ledger::SealNumber> newest_seal_;
   RetryBudget budget_;
   Instant newest_answered_ = Instant::min();  // When the youngest answered record was sent.
   std::map<CallId, OpenCall> calls_;
   size_t open_records_ = 0;
-  size_t proofs_running_ = 0;
+  std::set<CallId> refused_;  // Records that wait to be sent again after `busy`.
   std::deque<std::pair<CallId, uint64_t>> overdue_;  // Waiting for `budget_`, with their timers.
   bool will_send_overdue_ = false;
   Observer observer_;

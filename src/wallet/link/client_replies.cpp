@@ -1,6 +1,7 @@
 // What the client learns and does when a copy of a call comes back.
 #include "base/check.h"
 #include "protocol/envelope.h"
+#include "protocol/pace.h"
 #include "wallet/link/client.h"
 
 namespace pledger::wallet {
@@ -10,9 +11,6 @@ using protocol::Answer;
 
 // Further Confirms that a quiet wallet sends in search of a quicker validator.
 constexpr uint32_t kMostSearches = 2;
-
-// This many for one call show that the ledger, and not just one validator, is busy.
-constexpr uint32_t kBusyAnswersOfStrain = 2;
 
 bool is_final(CallKind kind, Answer answer) {
   if (kind == CallKind::confirm) return answer == Answer::confirmed;
@@ -40,6 +38,8 @@ void Client::on_response(const Copy& copy, const crypto::Key& reply_key, const R
     return on_copy_failed(copy, is_limited);
   }
   routes_.on_reply(copy.route);
+  validators_pace_.add(copy.validator, loop_.now(), protocol::open_pace(reply_key, response.pace));
+  newest_seal_.add(copy.validator, loop_.now(), reply->seal);
   if (observer_) observer_(copy.validator, *reply);
   if (is_final(copy.kind, reply->answer)) return on_answer(copy, *reply);
   obstacles_.on_declined(reply->answer, loop_.now());
@@ -60,7 +60,7 @@ void Client::learn_from(const Copy& copy, const protocol::Reply& reply) {
                     copy.kind == CallKind::confirm ? std::max(usual, latency) : usual, way);
   // A late copy of a record may have found it committed already, so its time says nothing.
   if (copy.kind == CallKind::confirm || calls_.contains(copy.call))
-    pace_.on_answer(copy.kind, now, latency);
+    retry_times_.on_answer(copy.kind, now, latency);
   if (copy.kind == CallKind::record) newest_answered_ = std::max(newest_answered_, copy.sent);
 }
 
@@ -76,12 +76,7 @@ void Client::on_answer(const Copy& copy, const protocol::Reply& reply) {
   }
   routes_.on_answer(call->first_route, copy.route);
   budget_.on_answer();
-  if (copy.kind == CallKind::record) {
-    record_answered_at_ = loop_.now();
-    const bool is_late = loop_.now() - copy.sent > pace_.late_after();
-    limit_.on_answer(loop_.now(), !is_late && call->busy_answers == 0);
-    if (is_late) limit_.on_strain(loop_.now(), copy.sent, call->requests, proofs_running_);
-  }
+  if (copy.kind == CallKind::record) record_answered_at_ = loop_.now();
   if (copy.kind == CallKind::confirm && call->searches < kMostSearches &&
       picker_.trusts_only_slow(loop_.now())) {
     calls_.at(confirm([](const protocol::Reply&) {})).searches = call->searches + 1;
@@ -101,13 +96,11 @@ void Client::on_copy_failed(const Copy& copy, bool is_busy) {
   PLEDGER_CHECK(held != open.waiting_on.end());
   open.waiting_on.erase(held);
   if (!was_newest) return;  // A later copy has already taken its place.
-  if (copy.kind == CallKind::record && now - copy.sent > pace_.late_after())
-    limit_.on_strain(now, copy.sent, open.requests, proofs_running_);
-  if (!is_busy)
-    return send_after(copy.call, open, Pace::retry_delay(++open.failures, now - open.began));
-  if (++open.busy_answers == kBusyAnswersOfStrain)
-    limit_.on_strain(now, copy.sent, open.requests, proofs_running_);
-  send_after(copy.call, open, Pace::busy_delay(open.busy_answers, now - open.began));
+  if (is_busy && copy.kind == CallKind::record) refused_.insert(copy.call);
+  const Duration age = now - open.began;
+  send_after(copy.call, open,
+             is_busy ? RetryTimes::busy_delay(++open.busy_answers, age, pace_of_validators())
+                     : RetryTimes::retry_delay(++open.failures, age));
 }
 
 }  // namespace pledger::wallet

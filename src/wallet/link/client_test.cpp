@@ -184,7 +184,6 @@ TEST_F(ClientTest, BusyValidatorsAreLeftAlone) {
   set_first(60, {busy});
   submit();
   EXPECT_FALSE(answered_within(1s));
-  EXPECT_LE(client.limit(), 2U);
   EXPECT_FALSE(answered_within(20s));
   EXPECT_LT(client.counts().envelopes, 25U);
   set_first(60, {up});
@@ -235,7 +234,7 @@ TEST_F(ClientTest, AFewLateOrBusyValidatorsDoNotHoldUpAStream) {
   set_first(2, {.extra_hold = 900ms});
   const std::vector<Duration> waits = stream(500, 4s);
   EXPECT_LE(percentile(waits, 0.99), 110ms);
-  EXPECT_GT(client.limit(), 100U);
+  EXPECT_LT(client.pace(), 50ms);
 }
 
 TEST_F(ClientTest, SlowValidatorsAreAvoidedWithoutHedges) {
@@ -307,27 +306,54 @@ TEST_F(ClientTest, AMomentInWhichAllAreBusyCostsLittleMore) {
   EXPECT_LE(stream(200, 1s).back(), 200ms);
 }
 
-TEST_F(ClientTest, RoomForProofsShrinksUnderOverloadAndReturns) {
-  const size_t usual_room = client.room();
-  set_first(60, {busy});
-  submit();
-  EXPECT_FALSE(answered_within(1s));
-  EXPECT_LE(client.room(), 2U);
+TEST_F(ClientTest, ThePaceFollowsTheValidatorsAndEndsWithTheirWord) {
+  set_first(60, {.false_pace = 2s});
+  for (int count = 0; count < 3; ++count) attempt();
+  EXPECT_EQ(client.pace(), 2s);
   set_first(60, {up});
-  loop.run_for(15s);
-  EXPECT_EQ(client.room(), usual_room);
+  for (int count = 0; count < 3; ++count) attempt();
+  EXPECT_EQ(client.pace(), 0s);
 }
 
-TEST_F(ClientTest, AWalletWhoseTransactionsAreFullGivesWayLess) {
-  Client full(loop, network, network.directory());
+TEST_F(ClientTest, RefusedRecordsAreAnsweredOldestFirst) {
   set_first(60, {busy});
-  for (int count = 0; count < 16; ++count) {
-    client.submit(draw, [](const auto&) {}, 1);
-    full.submit(draw, [](const auto&) {}, 64);
-    loop.run_for(125ms);
+  std::vector<int> order;
+  for (int call = 0; call < 10; ++call) {
+    client.submit(draw, [&, call](const auto&) { order.push_back(call); });
+    loop.run_for(400ms);
   }
-  EXPECT_LT(client.limit(), full.limit());
-  EXPECT_LT(full.limit(), 16U);
+  set_first(60, {up});
+  ASSERT_TRUE(loop.run_until([&] { return order.size() == 10; }, 3s));
+  EXPECT_TRUE(std::ranges::is_sorted(order));
+}
+
+// There are three validators, so the liar's word is always among those that count.
+TEST_F(ClientTest, OneValidatorCanMoveNeitherThePaceNorTheNewestSeal) {
+  FakeNetwork three(loop, ledger, 3);
+  for (const auto& [honest, lie] : {std::pair(0s, 8s), {1s, 8s}, {1s, 0s}}) {
+    three.validators.assign(3, {.false_pace = honest});
+    three.validators[0] = {.lie = [](protocol::Reply& reply) { reply.seal += 1000; },
+                           .false_pace = lie};
+    Client wallet(loop, three, three.directory());
+    for (int count = 0; count < 50; ++count) {
+      wallet.confirm([](const auto&) {});
+      loop.run_for(100ms);
+      EXPECT_LE(wallet.pace(), honest);
+      EXPECT_LE(wallet.newest_seal(), ledger.seals().size());
+    }
+    EXPECT_EQ(wallet.pace(), honest);
+  }
+}
+
+TEST_F(ClientTest, OneRelayCannotSetThePaceUnlessItIsTheOnlyOneThatAnswers) {
+  FeedSources& sources = client.feed_sources();
+  sources.hear_pace(0, {.status = Response::kOk, .pace = "4000000000"});
+  sources.hear_pace(1, {.status = Response::kOk});
+  EXPECT_EQ(client.pace(), 0s);
+  sources.hear_pace(1, {.status = Response::kTooManyCalls, .pace = "700"});
+  EXPECT_EQ(client.pace(), 700ms);
+  sources.hear_pace(1, {.status = Response::kNone});
+  EXPECT_EQ(client.pace(), protocol::kSlowestPace);
 }
 
 TEST_F(ClientTest, AFalseProofIsFinal) {

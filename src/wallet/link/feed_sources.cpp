@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "crypto/random.h"
+#include "protocol/pace.h"
 
 namespace pledger::wallet {
 namespace {
@@ -111,6 +112,11 @@ std::optional<uint32_t> FeedSources::best_besides(std::span<const uint32_t> trie
                       !has_delivered_lately(source), !is_in_lane, distance_of(source));
   });
   return is_tried(best) ? std::nullopt : std::optional(best);
+}
+
+void FeedSources::hear_pace(uint32_t source, const Response& response) {
+  if (response.status == Response::kNone) return pace_.forget(source);
+  pace_.add(source, loop_.now(), protocol::read_pace(response.pace));
 }
 
 void FeedSources::on_delivered(uint32_t source) {

@@ -1,6 +1,7 @@
 // Which servers a wallet reads the feed from.
 #pragma once
 
+#include "wallet/link/hearsay.h"
 #include "wallet/link/routes.h"
 
 namespace pledger::wallet {
@@ -24,6 +25,11 @@ class FeedSources {
 
   bool has_delivered_lately(uint32_t source) const;
 
+  // A relay that is the only one to answer could hold this wallet back anyway, so it is believed.
+  Duration pace() const { return pace_.get(loop_.now(), true); }
+
+  // For every response to a request for seals that was not cancelled.
+  void hear_pace(uint32_t source, const Response& response);
   void on_delivered(uint32_t source);
   // Another source was asked later, and delivered first.
   void on_overtaken(uint32_t source);
@@ -59,6 +65,7 @@ class FeedSources {
   const Routes* routes_;
   std::vector<Standing> standings_;
   std::array<Lane, kLanes> lanes_;
+  Hearsay<Duration> pace_;
 };
 
 }  // namespace pledger::wallet

@@ -1,7 +1,6 @@
 #include "wallet/link/https_transport.h"
 
 #include "discovery/discovery.h"
-#include "protocol/feed_signature.h"
 
 namespace pledger::wallet {
 namespace {
@@ -11,15 +10,9 @@ constexpr size_t kMaxBodyBytes = 1 << 30;
 // Just under a relay's. A handshake costs the relay as much as twenty calls.
 constexpr Duration kIdleLimit = std::chrono::minutes(4);
 
-Response response_of(net::HttpResponse response) {
-  const auto signature = net::find_header(response.headers, protocol::kFeedSignatureHeader);
-  return {static_cast<int>(response.status), std::move(response.body),
-          std::string(signature.value_or(""))};
-}
-
 net::HttpDone responding_to(Callback<Response> done) {
   return [done = std::move(done)](Result<net::HttpResponse> response) mutable {
-    done(response ? response_of(std::move(*response)) : Response{.failure = response.error()});
+    done(response ? Response::of(std::move(*response)) : Response{.failure = response.error()});
   };
 }
 

@@ -20,7 +20,10 @@ struct Response {
   int status = kNone;
   Bytes body;
   std::string feed_signature;
-  Error failure;  // With kNone: the cause, if it is known.
+  std::string pace;  // As in protocol::kPaceHeader, or empty.
+  Error failure;     // With kNone: the cause, if it is known.
+
+  static Response of(net::HttpResponse response);
 };
 
 // Used from one loop. Each `done` runs once, on that loop, later than the call and by `timeout`.

@@ -17,7 +17,7 @@ constexpr Duration kPauseAfterFault = std::chrono::seconds(10);
 Outbox::Outbox(const Parts& parts)
     : parts_(parts),
       confirmer_(parts.ports.loop, parts.client, parts.follower),
-      pacer_(parts.ports.proving, parts.client),
+      pacer_(parts.ports.proving),
       meter_(parts.counters.waits) {}
 
 template <class Step>
@@ -44,13 +44,11 @@ void Outbox::wake() {
   }));
 }
 
-// The genesis and a test ledger's filler were not ordered, so they say nothing of the load.
-void Outbox::on_seal(const SealView& seal) {
-  const uint64_t time_ms = seal.header.unix_time_ms;
-  const uint64_t span_ms = time_ms - std::min(time_ms, std::exchange(seal_time_ms_, time_ms));
-  if (seal.header.closed_at.index == 0) return;
-  pacer_.on_seal(parts_.ports.loop.now(), seal.header.end - seal.tree.first(),
-                 std::chrono::milliseconds(span_ms));
+Pacer::Conditions Outbox::conditions() const {
+  const ledger::SealNumber read = parts_.follower.head()->header.number;
+  return {.pace = parts_.client.pace(),
+          .records_out = parts_.client.records_out(),
+          .seals_behind = std::max(parts_.client.newest_seal(), read) - read};
 }
 
 void Outbox::dispatch() {
@@ -58,14 +56,10 @@ void Outbox::dispatch() {
   Loop& loop = parts_.ports.loop;
   std::optional<Duration> wait;
   const bool is_resuming = std::exchange(is_resuming_, false);
-  while ((wait = pacer_.wait(loop.now(), is_resuming)) == Duration{}) {
+  while ((wait = pacer_.wait(loop.now(), conditions(), is_resuming)) == Duration{}) {
     if (!start_next()) return;
   }
-  if (!wait || std::exchange(has_alarm_, true)) return;
-  loop.after(*wait, lifetime_.guard([this] {
-    has_alarm_ = false;
-    dispatch();
-  }));
+  if (wait) alarm_.ring_by(loop.now() + *wait);
 }
 
 bool Outbox::start_next() {
@@ -138,7 +132,7 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head) {
   PLEDGER_CHECK(parts_.follower.has_applied_head());
   for (const Draft::Id replaced : draft.replaces) abandon(contract, replaced);
   const Id id = next_id_++;
-  Attempt& attempt = attempts_[id] = {id, &contract, draft.id, draft.is_full};
+  Attempt& attempt = attempts_[id] = {id, &contract, draft.id};
   attempt.started_at = attempt.oldest = parts_.ports.loop.now();
   for (const auto& [view, outcome] : draft.items) {
     const SharedRecord record = parts_.book.find_unsealed(view->request());
@@ -152,8 +146,7 @@ void Outbox::begin(Contract& contract, Draft& draft, const SealView& head) {
   ++counters.proofs;
   counters.housekeeping_proofs += draft.items.empty() ? 1 : 0;
   counters.most_proofs_at_once = std::max<uint64_t>(
-      counters.most_proofs_at_once,
-      pacer_.on_start(parts_.ports.loop.now(), draft.items.size(), draft.is_full));
+      counters.most_proofs_at_once, pacer_.on_start(parts_.ports.loop.now(), draft.is_full));
   confirm_later(id);
 
   auto on_built = [this, id, anchor = head.anchor()](Result<Built> built) {
@@ -223,13 +216,13 @@ void Outbox::send(Attempt& attempt) {
   attempt.stage = Stage::sent;
   attempt.sent_at = parts_.ports.loop.now();
   attempt.call = parts_.client.submit(
-      attempt.transaction, with_attempt(attempt.id, std::bind_front(&Outbox::on_reply, this)),
-      Pacer::weight_of(attempt.items.size(), attempt.is_full));
+      attempt.transaction, with_attempt(attempt.id, std::bind_front(&Outbox::on_reply, this)));
 }
 
 void Outbox::on_reply(Attempt& attempt, const protocol::Reply& reply) {
   PLEDGER_CHECK(attempt.stage == Stage::sent);
   attempt.call.reset();
+  wake();
   if (reply.answer == protocol::Answer::invalid) {
     return on_fault(attempt, {"invalid", "a validator found a transaction or its proof invalid"});
   }
@@ -255,7 +248,7 @@ void Outbox::on_commit(Attempt& attempt, ledger::Position position) {
   }
   if (attempt.stage == Stage::sent) {
     const Instant now = parts_.ports.loop.now();
-    pacer_.on_commit(now, now - attempt.sent_at);
+    pacer_.on_commit(now);
     for (const auto& [record, outcome] : attempt.items) {
       if (record->saved.file != 0) continue;
       meter_.on_answer(record->pending_since, attempt.started_at, attempt.sent_at, now);

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/alarm.h"
 #include "wallet/outbox/confirmer.h"
 #include "wallet/outbox/pacer.h"
 #include "wallet/requests/book.h"
@@ -40,8 +41,7 @@ class Outbox {
   void stop() { is_stopped_ = true; }
   // Asks the contracts for drafts and reviews, in a later task.
   void wake();
-  void on_seal(const SealView& seal);
-  bool is_ledger_busy() const { return pacer_.is_ledger_busy(parts_.ports.loop.now()); }
+  bool is_ledger_busy() const { return pacer_.is_busy(conditions()); }
   void confirm(Task task);
 
   bool has_made(const ledger::TreeHash& leaf) const { return by_leaf_.contains(leaf); }
@@ -69,7 +69,6 @@ class Outbox {
     Id id = 0;
     Contract* contract = nullptr;
     Draft::Id draft = 0;
-    bool is_full = false;
     std::vector<std::pair<SharedRecord, Outcome>> items;
     Stage stage = Stage::building;
     ledger::Transaction transaction;  // Its statement once it is built, and then its proof.
@@ -83,6 +82,7 @@ class Outbox {
   template <class Step>
   auto with_attempt(Id id, Step step);
 
+  Pacer::Conditions conditions() const;
   void dispatch();
   bool start_next();
   std::vector<Draft::Id> young_drafts(const Contract& contract) const;
@@ -104,7 +104,6 @@ class Outbox {
   Confirmer confirmer_;
   Pacer pacer_;
   WaitMeter meter_;
-  uint64_t seal_time_ms_ = 0;
   std::map<Id, Attempt> attempts_;
   std::map<ledger::TreeHash, Id> by_leaf_;
   std::set<Id> in_review_;
@@ -117,9 +116,9 @@ class Outbox {
   bool is_stopped_ = false;
   bool is_resuming_ = false;  // Until the first dispatch, if requests were pending at the start.
   bool will_dispatch_ = false;
-  bool has_alarm_ = false;
   ledger::Position committed_end_ = 0;
   std::optional<Error> fault_;
+  Alarm alarm_{parts_.ports.loop, [this] { dispatch(); }};
   Lifetime lifetime_;
 };
 

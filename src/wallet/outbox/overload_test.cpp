@@ -35,8 +35,9 @@ TEST_P(Overload, TwiceWhatTheClusterCanTakeDoesNotLowerWhatItTakes) {
   loop.run_for(20s);
   // It can take 1,900, since the first proof takes a second.
   EXPECT_GE(answers.size(), 1700U);
-  EXPECT_LT(parties.front().client().limit(), 100U);
+  for (const PacedParty& party : parties) EXPECT_LT(party.in_flight(), 100U);
   EXPECT_TRUE(loop.run_until([&] { return answers.size() == 4000; }, 25s));
+  EXPECT_LT(std::ranges::max(waits.of_records), 15s);  // A longer wait would outlast the root.
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Overload, ::testing::Range(1, 101));

@@ -206,6 +206,7 @@ void FileStream::on_response(ledger::SealNumber first, const net::SharedControl&
   if (found == asks.end()) return;
   const Ask asked = std::move(*found);
   asks.erase(found);
+  sources_.hear_pace(asked.source, response);
   if (response.status == Response::kOk && asked.want == Want::header)
     return on_offer(request->second, asked);
   if (response.status == Response::kOk && accept(request, asked, response)) {

@@ -92,6 +92,9 @@ void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pen
       queue > longest_queue && std::holds_alternative<ledger::Record>(*opened.call);
   const Health health = is_full ? Health::busy : validators[validator].health;
   protocol::Reply reply = answer(health, opened.call);
+  pace_.on_call(loop_.now(), {queue > 0s ? 1.0 : 0.0, queue});
+  if (reply.answer == Answer::judged) pace_.on_judged();
+  if (reply.answer == Answer::busy) pace_.on_refused();
   reply.seal = ledger_.seals().size();
   reply.seal_hash = ledger::hash_of(ledger_.seals().back().header);
   reply.state_seal = ledger::state_seal_of(ledger_.fields());
@@ -104,8 +107,14 @@ void FakeNetwork::take_call(uint32_t validator, const Bytes& envelope, const Pen
     reply.held_us = wait.count();
   }
   if (reply.answer == Answer::confirmed) reply.held_us = confirm_time.count();
-  respond(pending, one_way + Duration(reply.held_us),
-          {Response::kOk, protocol::encrypt_reply(opened.reply_key, reply)});
+  // As a real validator does, it gives the pace as of its reply.
+  loop_.after(Duration(reply.held_us), [=, this, key = opened.reply_key] {
+    const Duration pace = validators[validator].false_pace.value_or(pace_.pace());
+    respond(pending, one_way,
+            {.status = Response::kOk,
+             .body = protocol::encrypt_reply(key, reply),
+             .pace = pace > 0s ? protocol::encrypt_pace(key, pace) : ""});
+  });
 }
 
 protocol::Reply FakeNetwork::answer(Health health, const Result<protocol::Call>& call) {
@@ -158,7 +167,9 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
   }
   const ledger::SealNumber last = relay.stuck_at.value_or(ledger_.seals().size());
   if (range.first > last) {
-    if (loop_.now() >= hold_until) return respond(pending, 2 * one_way, {Response::kNotYet});
+    if (loop_.now() >= hold_until)
+      return respond(pending, 2 * one_way,
+                     {.status = Response::kNotYet, .pace = protocol::write_pace(relay.pace)});
     return loop_.after(kLookInterval,
                        [=, this] { serve(source, range, hold_until, pending, control); });
   }
@@ -186,7 +197,8 @@ void FakeNetwork::serve(uint32_t source, const protocol::FeedRange& range, Insta
   }
   link_free_at_ = loop_.now() + queued + std::ssize(body) * time_for_each_feed_byte;
   respond(pending, link_free_at_ - loop_.now() + 2 * one_way + relay.feed_delay,
-          {Response::kOk, std::move(body), protocol::sign_feed(0, signer_, signed_header)});
+          {Response::kOk, std::move(body), protocol::sign_feed(0, signer_, signed_header),
+           protocol::write_pace(relay.pace)});
 }
 
 const Bytes& FakeNetwork::file(ledger::SealNumber seal, ledger::Part part) {

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "consortium/testing/test_ledger.h"
+#include "protocol/pace_setter.h"
 #include "testing/virtual_loop.h"
 #include "wallet/link/client.h"
 
@@ -25,6 +26,7 @@ class FakeNetwork final : public Transport {
     Duration extra_hold{};   // Inside it, for records.
     // Changes what it says of the newest seal.
     std::function<void(protocol::Reply&)> lie = nullptr;
+    std::optional<Duration> false_pace;
   };
   struct Relay {
     bool silent = false;
@@ -40,7 +42,8 @@ class FakeNetwork final : public Transport {
     // Changes a feed file on its way.
     std::function<void(ledger::SealNumber, ledger::Part, Bytes&)> tamper;
     bool has_validators_help = false;  // One signs whatever it has changed.
-    size_t feed_requests = 0;          // That it has been sent.
+    Duration pace{};
+    size_t feed_requests = 0;  // That it has been sent.
   };
 
   // It seals every 250 ms. The ledger may also be used directly.
@@ -111,6 +114,7 @@ class FakeNetwork final : public Transport {
   ledger::Position committed_ = 0;
   Instant link_free_at_;
   Instant verifier_free_at_;
+  protocol::ValidatorPace pace_;  // All validators share one queue, and so one pace.
   Lifetime lifetime_;
 };
 

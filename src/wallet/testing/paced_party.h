@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/alarm.h"
 #include "wallet/outbox/pacer.h"
 #include "wallet/testing/fake_network.h"
 
@@ -38,8 +39,8 @@ class PacedParty final : private Proving {
     entered_.push_back(loop_.now());
     dispatch();
   }
-  void on_seal(size_t records, Duration span) { pacer_.on_seal(loop_.now(), records, span); }
   bool is_idle() const { return entered_.empty() && unanswered_ == 0; }
+  size_t in_flight() const { return unanswered_; }
   const Client& client() const { return client_; }
 
  private:
@@ -52,54 +53,52 @@ class PacedParty final : private Proving {
   // As a wallet does, though that one asks less often while it proves nothing.
   void keep_asking() {
     client_.confirm([this](const auto&) {
+      dispatch();
       loop_.after(std::chrono::milliseconds(is_idle() ? 3000 : 500), [this] { keep_asking(); });
     });
   }
 
   void dispatch() {
     std::optional<Duration> wait;
-    while (!entered_.empty() && (wait = pacer_.wait(loop_.now(), false)) == Duration{}) start();
-    if (entered_.empty() || !wait || std::exchange(has_alarm_, true)) return;
-    loop_.after(*wait, [this] {
-      has_alarm_ = false;
-      dispatch();
-    });
+    while (!entered_.empty() &&
+           (wait = pacer_.wait(loop_.now(), {client_.pace(), client_.records_out()}, false)) ==
+               Duration{}) {
+      start();
+    }
+    if (!entered_.empty() && wait) alarm_.ring_by(loop_.now() + *wait);
   }
 
   void start() {
     const auto end = entered_.begin() + std::min(entered_.size(), shape_.most_requests);
     const std::vector batch(entered_.begin(), end);
     const bool is_full = entered_.size() >= shape_.full_at;
-    prove({}, {}, [=, this](auto proved) { submit(std::move(*proved), batch, is_full); });
-    pacer_.on_start(loop_.now(), batch.size(), is_full);
+    prove({}, {}, [=, this](auto proved) { submit(std::move(*proved), batch); });
+    pacer_.on_start(loop_.now(), is_full);
     entered_.erase(entered_.begin(), end);
     ++unanswered_;
   }
 
-  void submit(ledger::Transaction proved, const std::vector<Instant>& batch, bool is_full) {
+  void submit(ledger::Transaction proved, const std::vector<Instant>& batch) {
     pacer_.on_end();
-    client_.submit(
-        std::move(proved),
-        [this, batch, sent = loop_.now()](const auto&) {
-          --unanswered_;
-          pacer_.on_commit(loop_.now(), loop_.now() - sent);
-          waits_.of_records.push_back(loop_.now() - sent);
-          for (const Instant entered : batch) waits_.of_requests.push_back(loop_.now() - entered);
-          dispatch();
-        },
-        Pacer::weight_of(batch.size(), is_full));
+    client_.submit(std::move(proved), [this, batch, sent = loop_.now()](const auto&) {
+      --unanswered_;
+      pacer_.on_commit(loop_.now());
+      waits_.of_records.push_back(loop_.now() - sent);
+      for (const Instant entered : batch) waits_.of_requests.push_back(loop_.now() - entered);
+      dispatch();
+    });
     dispatch();
   }
 
   Client client_;
-  Pacer pacer_{*this, client_};
+  Pacer pacer_{*this};
   Shape shape_;
   Loop& loop_;
   const ledger::Transaction& transaction_;
   Waits& waits_;
   std::deque<Instant> entered_;
   size_t unanswered_ = 0;
-  bool has_alarm_ = false;
+  Alarm alarm_{loop_, [this] { dispatch(); }};
 };
 
 }  // namespace pledger::wallet

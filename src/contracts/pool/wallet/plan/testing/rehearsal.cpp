@@ -89,8 +89,7 @@ void Rehearsal::restart() {
   in_review_.clear();
   proofs_.clear();
   last_call_ = {};
-  machine_.proving = 0;
-  pacer_.emplace(machine_, machine_);
+  pacer_.emplace(machine_);
   wake();
 }
 
@@ -111,7 +110,7 @@ void Rehearsal::wake() {
 void Rehearsal::dispatch() {
   for (const Job& job : std::exchange(in_review_, {})) review(job);
   std::optional<Duration> wait;
-  while ((wait = pacer_->wait(loop_.now(), false)) == Duration{}) {
+  while ((wait = pacer_->wait(loop_.now(), {.records_out = records_out_}, false)) == Duration{}) {
     if (!start_next()) return;
   }
   if (!wait || std::exchange(has_alarm_, true)) return;
@@ -168,7 +167,7 @@ void Rehearsal::start(Job job) {
   for (const Job::Item& item : job.items) {
     proof.oldest = std::min(proof.oldest, pending_.at(item.ticket).since);
   }
-  pacer_->on_start(loop_.now(), job.items.size(), job.is_full);
+  pacer_->on_start(loop_.now(), job.is_full);
   confirm(job.id);
   loop_.after(settings_.proof, in_this_life([this, job = std::move(job)] {
                 pacer_->on_end();
@@ -199,10 +198,10 @@ void Rehearsal::review(const Job& job) {
   const Review review = planner_.review(job.id);
   if (review == Review::wait) in_review_.push_back(job);
   if (review != Review::send) return;
-  ++machine_.sent;
+  ++records_out_;
   loop_.after(settings_.commit, [this, job, life = life_] {
-    --machine_.sent;
-    pacer_->on_commit(loop_.now(), settings_.commit);
+    --records_out_;
+    pacer_->on_commit(loop_.now());
     judge(job, life);
   });
 }

@@ -75,7 +75,7 @@ class Rehearsal {
     Instant start;
     Instant oldest;  // The entry of its oldest request.
   };
-  // What the pacer asks of the provers, and of a link to validators that never push back.
+  // What the pacer asks of the provers.
   struct Machine final : wallet::Proving {
     explicit Machine(const Settings& settings) : settings(settings) {}
 
@@ -85,14 +85,8 @@ class Rehearsal {
                Callback<Result<ledger::Transaction>>) override {
       halt("a rehearsal builds no statement", __FILE__, __LINE__);
     }
-    static size_t room() { return kUnlimited; }
-    static size_t limit() { return kUnlimited; }
-    void set_proofs_running(size_t count) { proving = count; }
-    size_t transactions_in_hand() const { return proving + sent; }
 
     const Settings& settings;
-    size_t proving = 0;
-    size_t sent = 0;
   };
 
   void wake();
@@ -138,7 +132,8 @@ class Rehearsal {
   std::vector<Job> in_review_;
   std::map<JobId, Proof> proofs_;  // Under way, and not abandoned.
   Machine machine_{settings_};
-  std::optional<wallet::PacerOver<Machine>> pacer_{std::in_place, machine_, machine_};
+  std::optional<wallet::Pacer> pacer_{std::in_place, machine_};
+  size_t records_out_ = 0;
   Mark started_mark_ = 0;  // As of the newest proof.
   Instant last_call_;      // To confirm a position.
   bool will_dispatch_ = false;

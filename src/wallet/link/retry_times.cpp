@@ -1,4 +1,4 @@
-#include "wallet/link/pace.h"
+#include "wallet/link/retry_times.h"
 
 #include <algorithm>
 
@@ -19,11 +19,6 @@ constexpr Duration kLeastRecordHedge = 50ms;
 constexpr Duration kLeastConfirmHedge = 60ms;
 // Several tries must fit in the time of a proof.
 constexpr Duration kLongestConfirmHedge = 350ms;
-// A queue this long serves nobody, and a hedge would have got round one slow validator sooner.
-constexpr Duration kLate = 750ms;
-// A Confirm waits in no queue of records, so one that is never quicker than this crosses sites.
-constexpr Duration kQuickestInOneSite = 50ms;
-constexpr Duration kMostForDistance = 500ms;
 constexpr Duration kLeastRetryDelay = 20ms;
 // If half of the validators refuse at once, all of these miss once in 250 calls.
 constexpr uint32_t kImmediateRetries = 7;
@@ -44,7 +39,7 @@ Duration backed_off(Duration first, size_t copies) {
 
 }  // namespace
 
-void Pace::Latencies::add(Instant now, Duration latency) {
+void RetryTimes::Latencies::add(Instant now, Duration latency) {
   if (samples_.size() == kSamples) samples_.erase(samples_.begin());
   samples_.push_back(latency);
   newest_ = now;
@@ -53,49 +48,46 @@ void Pace::Latencies::add(Instant now, Duration latency) {
   median_ = sorted[(sorted.size() - 1) / 2];
 }
 
-Duration Pace::Latencies::usual(Instant now, Duration life) const {
+Duration RetryTimes::Latencies::usual(Instant now, Duration life) const {
   return now - newest_ < life ? median_ : Duration{};
 }
 
-void Pace::on_answer(CallKind kind, Instant now, Duration latency) {
+void RetryTimes::on_answer(CallKind kind, Instant now, Duration latency) {
   (kind == CallKind::record ? records_ : confirms_).add(now, latency);
-  if (kind == CallKind::confirm) quickest_confirm_.add(now, latency);
 }
 
 // A validator's own word on how slow it is cannot put a copy off for longer than a lost one.
-Duration Pace::record_hedge(Instant now, Duration expected, size_t copies) const {
+Duration RetryTimes::record_hedge(Instant now, Duration expected, size_t copies) const {
   const Duration usual = std::max(expected, records_.usual(now, kRecordSampleLife));
   return backed_off(std::clamp(2 * usual, kLeastRecordHedge, lost_after(now)), copies);
 }
 
-Duration Pace::confirm_hedge(Instant now, size_t copies) const {
+Duration RetryTimes::confirm_hedge(Instant now, size_t copies) const {
   const Duration usual = confirms_.usual(now, kConfirmSampleLife);
   return backed_off(std::clamp(2 * usual, kLeastConfirmHedge, kLongestConfirmHedge), copies);
 }
 
-Duration Pace::lost_after(Instant now) const {
+Duration RetryTimes::lost_after(Instant now) const {
   return std::max(4 * records_.usual(now, kRecordSampleLife), kLongestDelay);
 }
 
-// Distance lengthens both a commit and an election, and neither is a queue.
-Duration Pace::late_after() const {
-  const Duration quickest = quickest_confirm_.get();
-  return kLate + (quickest > kQuickestInOneSite ? std::min(4 * quickest, kMostForDistance) : 0ms);
-}
-
-Duration Pace::search_delay(Instant now, Duration age) const {
+Duration RetryTimes::search_delay(Instant now, Duration age) const {
   return std::max(std::min(age / 3, kLongestDelay), confirm_hedge(now, 1));
 }
 
 // Both pauses grow with the trouble so far: a short one ends promptly, and a long one costs little.
-Duration Pace::retry_delay(uint32_t failures, Duration age) {
+Duration RetryTimes::retry_delay(uint32_t failures, Duration age) {
   if (failures <= kImmediateRetries) return {};
   return jittered(std::clamp(age / 6, kLeastRetryDelay, kLongestDelay));
 }
 
-Duration Pace::busy_delay(uint32_t busy_answers, Duration age) {
+Duration RetryTimes::busy_delay(uint32_t busy_answers, Duration age, Duration pace) {
+  constexpr Duration kLongest = 2 * kLongestDelay;
+  // All validators are then busy, and take records by chance. Older ones try more often, so that
+  // none waits until its root is stale.
+  if (pace > kLongestDelay) return jittered(kLongest * kLongest.count() / (kLongest + age).count());
   if (busy_answers <= kImmediateRetriesAfterBusy) return {};
-  return jittered(std::clamp(age, 2 * kLeastRetryDelay, 2 * kLongestDelay));
+  return jittered(std::clamp(age, 2 * kLeastRetryDelay, kLongest));
 }
 
 }  // namespace pledger::wallet

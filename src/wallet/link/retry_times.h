@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "wallet/link/quickest.h"
+#include "base/loop.h"
 
 namespace pledger::wallet {
 
@@ -12,7 +12,7 @@ enum class CallKind : uint8_t { confirm, record };
 // A hedge is a second copy sent while the first is unanswered. It waits a multiple of the time that
 // answers take just now, so one slow validator is passed over, and a slow or distant cluster gets
 // no more load.
-class Pace {
+class RetryTimes {
  public:
   // `latency` counts from the sending of the copy that was answered.
   void on_answer(CallKind kind, Instant now, Duration latency);
@@ -22,14 +22,12 @@ class Pace {
   Duration confirm_hedge(Instant now, size_t copies) const;
   // After this a record's copy is taken for lost, and the next is a retry rather than a hedge.
   Duration lost_after(Instant now) const;
-  // A record that has waited longer than this is a sign that the ledger is busy.
-  Duration late_after() const;
   // For a Confirm that began `age` ago, while no validator is known to answer.
   Duration search_delay(Instant now, Duration age) const;
   // After the call's n-th error, `unknown` or `unavailable`.
   static Duration retry_delay(uint32_t failures, Duration age);
   // After the call's n-th `busy`.
-  static Duration busy_delay(uint32_t busy_answers, Duration age);
+  static Duration busy_delay(uint32_t busy_answers, Duration age, Duration pace);
 
  private:
   // The median of the last few.
@@ -45,7 +43,6 @@ class Pace {
     Instant newest_;
   };
 
-  Quickest quickest_confirm_;
   Latencies records_;
   Latencies confirms_;
 };

@@ -1,0 +1,89 @@
+#include "wallet/outbox/pacer.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/fading.h"
+#include "protocol/pace.h"
+
+namespace pledger::wallet {
+namespace {
+
+// These are shares of a proof's time. A shorter gap would shorten no wait by much, and would use up
+// notes and the ledger's capacity.
+constexpr double kLeastThinGap = 0.05;
+constexpr double kSilence = 0.45;
+constexpr double kMostLostByAbandoning = 0.6;
+// In flight is from the start of a proof to its verdict. Under overload a record then waits about
+// as long as its proof took, which is enough to keep the ledger busy until the next proofs end.
+constexpr double kProofTimesInFlight = 2;
+// Transactions that are not full start this slowly until some have committed. Thousands of wallets
+// may wake together, and no pace can reach them until their first proofs have ended.
+constexpr double kFirstThinStarts = 2.5;
+// A healthy feed is never further behind than this.
+constexpr uint64_t kSealsOnTheWay = 3;
+constexpr Duration kPaceForFurtherSeal = std::chrono::milliseconds(500);
+
+Duration share_of(Duration time, double share) {
+  return std::chrono::round<Duration>(share * time);
+}
+
+}  // namespace
+
+std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions,
+                                    bool is_resuming) const {
+  const size_t most = most_in_flight(now, conditions.pace);
+  if (running_ >= proving_.slots() || running_ + conditions.records_out >= most)
+    return std::nullopt;
+  if (!last_start_ || (is_resuming && was_full_)) return Duration{};
+  Duration gap = proving_.proof_time() / static_cast<int64_t>(std::min(proving_.slots(), most));
+  if (!was_full_) gap = std::max({gap, least_thin_gap(), pace_of(conditions)});
+  return std::max(*last_start_ + gap - now, Duration{});
+}
+
+// A relay that does not know its link's rate cannot tell that its replies queue in the network. Its
+// wallets can, since they fall behind, and they then slow down as if it had asked them to.
+Duration Pacer::pace_of(const Conditions& conditions) {
+  const auto late = static_cast<int64_t>(conditions.seals_behind -
+                                         std::min(conditions.seals_behind, kSealsOnTheWay));
+  return std::max(conditions.pace, std::min(late, protocol::kSlowestPace / kPaceForFurtherSeal) *
+                                       kPaceForFurtherSeal);
+}
+
+// The cap follows this wallet's own commits, so it suits a ledger of any size, and no pace can keep
+// full transactions from a ledger that takes them. Beyond those, it allows for `starts` more in
+// each proof's time. By the cube, that is plenty while the pace only asks for fuller transactions,
+// and almost none once the pace is longer than a proof.
+size_t Pacer::most_in_flight(Instant now, Duration pace) const {
+  double starts = was_full_ ? static_cast<double>(proving_.slots()) : kFirstThinStarts;
+  if (pace > Duration{}) starts = std::min(starts, std::pow(1.0 * proving_.proof_time() / pace, 3));
+  return 1 + static_cast<size_t>(kProofTimesInFlight * starts + recent_commits(now));
+}
+
+Duration Pacer::least_thin_gap() const { return share_of(proving_.proof_time(), kLeastThinGap); }
+
+Duration Pacer::silence() const { return share_of(proving_.proof_time(), kSilence); }
+
+bool Pacer::is_young(Instant now, Instant start, Instant oldest) const {
+  return now - start < silence() &&
+         now - oldest < share_of(proving_.proof_time(), kMostLostByAbandoning);
+}
+
+size_t Pacer::on_start(Instant now, bool is_full) {
+  was_full_ = is_full;
+  last_start_ = now;
+  return ++running_;
+}
+
+void Pacer::on_commit(Instant now) {
+  recent_commits_ = recent_commits(now) + 1;
+  committed_at_ = now;
+}
+
+double Pacer::recent_commits(Instant now) const {
+  return recent_commits_ *
+         fading(now - committed_at_,
+                std::max(share_of(proving_.proof_time(), kProofTimesInFlight), Duration(1)));
+}
+
+}  // namespace pledger::wallet

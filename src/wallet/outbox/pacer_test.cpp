@@ -1,0 +1,112 @@
+// One wallet's real pacer and client, and the pace that it is given. All times are virtual.
+#include "wallet/outbox/pacer.h"
+
+#include <gtest/gtest.h>
+
+#include "testing/seeded_random.h"
+#include "wallet/testing/paced_party.h"
+
+namespace pledger::wallet {
+namespace {
+
+using namespace std::chrono_literals;
+
+class PacerTest : public ::testing::Test {
+ protected:
+  static constexpr PacedParty::Shape kExporter{.cores = 8, .most_requests = 64, .full_at = 64};
+  static constexpr PacedParty::Shape kBank{.cores = 32};
+
+  void publish(Duration pace) {
+    for (FakeNetwork::Validator& validator : network.validators) validator.false_pace = pace;
+  }
+
+  // Enters 20 requests a second for 10 s, and returns how many transactions commit meanwhile.
+  size_t transactions_of(PacedParty& party) {
+    waits = {};
+    for (int count = 0; count < 200; ++count) {
+      party.enter();
+      loop.run_for(50ms);
+    }
+    return waits.of_records.size();
+  }
+
+  testing::SeededRandom random{1};
+  testing::VirtualLoop loop;
+  consortium::TestLedger ledger;
+  FakeNetwork network{loop, ledger, 3};
+  ledger::Transaction merge =
+      ledger.prove(consortium::kMill, ledger.plan(consortium::kMill, {})).value();
+  PacedParty::Waits waits;
+};
+
+TEST_F(PacerTest, APaceMakesTransactionsFewerAndFullerUntilItEnds) {
+  PacedParty party(loop, network, merge, waits, kExporter);
+  transactions_of(party);
+  EXPECT_NEAR(transactions_of(party), 80, 1);
+  publish(1s);
+  transactions_of(party);
+  EXPECT_NEAR(transactions_of(party), 10, 1);
+  EXPECT_NEAR(waits.of_requests.size(), 200, 20);
+  publish(0s);
+  EXPECT_GE(transactions_of(party), 60U);
+}
+
+TEST_F(PacerTest, NoPaceKeepsFullTransactionsFromALedgerThatTakesThem) {
+  PacedParty party(loop, network, merge, waits, kBank);
+  publish(protocol::kSlowestPace);
+  loop.run_for(10s);
+  for (int count = 0; count < 2000; ++count) party.enter();
+  loop.run_for(30s);
+  EXPECT_GE(transactions_of(party), 310U);
+}
+
+TEST_F(PacerTest, OneValidatorsFalsePaceChangesNoWait) {
+  const auto waits_with = [&](Duration lie) {
+    network.validators[0].false_pace = lie;
+    PacedParty party(loop, network, merge, waits, kExporter);
+    transactions_of(party);
+    loop.run_for(2s);
+    loop.clear();
+    return waits.of_requests;
+  };
+  const std::vector<Duration> honest = waits_with(0s);
+  EXPECT_EQ(honest.size(), 200U);
+  EXPECT_EQ(waits_with(protocol::kSlowestPace), honest);
+}
+
+TEST_F(PacerTest, CommitsThatBecomeSlowerForGoodCostNoTransactions) {
+  PacedParty party(loop, network, merge, waits, kExporter);
+  transactions_of(party);
+  network.commit_time = 350ms;
+  transactions_of(party);
+  EXPECT_NEAR(transactions_of(party), 80, 1);
+}
+
+TEST_F(PacerTest, AnOutageStopsProofsAndLeavesNoTrace) {
+  PacedParty party(loop, network, merge, waits, kExporter);
+  transactions_of(party);
+  network.validators.assign(3, {FakeNetwork::Health::unavailable});
+  transactions_of(party);
+  EXPECT_LE(party.in_flight(), 16U);
+  network.validators.assign(3, {});
+  EXPECT_TRUE(loop.run_until([&] { return party.is_idle(); }, 3s));
+}
+
+TEST_F(PacerTest, AWalletWhoseFeedIsBehindSlowsDownAsIfItWereAsked) {
+  struct Cores final : Proving {
+    size_t slots() const override { return 8; }
+    Duration proof_time() const override { return 1s; }
+    void prove(const ledger::LedgerId&, Built, Callback<Result<ledger::Transaction>>) override {}
+  } const cores;
+  Pacer pacer(cores);
+  pacer.on_start(loop.now(), false);
+  const auto gap = [&](uint64_t seals) {
+    return pacer.wait(loop.now(), {.seals_behind = seals}, false);
+  };
+  EXPECT_EQ(gap(3), gap(0));
+  EXPECT_EQ(gap(5), 1s);
+  EXPECT_EQ(gap(UINT32_MAX), protocol::kSlowestPace);
+}
+
+}  // namespace
+}  // namespace pledger::wallet
