@@ -2,23 +2,16 @@
 
 #include "base/check.h"
 #include "protocol/envelope.h"
+#include "wallet/link/times.h"
 
 namespace pledger::wallet {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Longer than a validator holds a call before it answers `unknown`.
-constexpr Duration kCopyTimeout = 4s;
-// The answers to other calls may soon show that a copy is overdue after all.
-constexpr Duration kSecondLook = 50ms;
-// Longer than an election.
-constexpr Duration kOutageShowsAfter = 1s;
 // A call passes a relay twice, and a ping once. The third is for the validator's own time.
 constexpr int kQueuesOfACall = 3;
 constexpr uint32_t kCopiesByOneRoute = 3;
-// A relay that fails its pings may still carry calls, so in the end it is tried too.
-constexpr uint32_t kCopiesByWorkingRoutes = 6;
 
 // With no more records out than this, the loop has time to encrypt, and a hand-over adds a wait.
 constexpr size_t kMostEncryptedOnLoop = 8;
@@ -76,7 +69,7 @@ Duration Client::longest_wait() const {
 }
 
 bool Client::is_in_outage() const {
-  return std::min(longest_wait(), loop_.now() - answered_at_) >= kOutageShowsAfter;
+  return std::min(longest_wait(), loop_.now() - answered_at_) >= kStall;
 }
 
 std::optional<Error> Client::obstacle() const {
@@ -111,13 +104,13 @@ void Client::send_again(CallId id, OpenCall& open) {
   // If every relay is slow, the copy is in one's queue, and another would only lengthen that.
   if (is_out &&
       waited < std::min(kQueuesOfACall * routes_.least_delay(), retry_times_.lost_after(now))) {
-    return send_after(id, open, std::max(kSecondLook, waited / 4));
+    return send_after(id, open, std::max(kMoment, waited / 4));
   }
   const bool is_cut_off = routes_.is_down(open.last_route);
   const Duration until_lost = retry_times_.lost_after(now) - waited;
   if (is_out && kind_of(*open.call) == CallKind::record && until_lost > 0s && !is_cut_off) {
     if (may_hedge(id, open)) return send_copy(id, open);
-    return send_after(id, open, std::min(until_lost, std::max(kSecondLook, waited / 4)));
+    return send_after(id, open, std::min(until_lost, std::max(kMoment, waited / 4)));
   }
   if (is_cut_off) {
     open.on_lost_route = open.waiting_on.size();
@@ -187,7 +180,7 @@ void Client::send_copy(CallId id, OpenCall& open) {
   refused_.erase(id);
   follow_validators();
   // Every validator that it knows may have left.
-  if (now - std::max(open.began, answered_at_) > kOutageShowsAfter) {
+  if (now - std::max(open.began, answered_at_) > kStall) {
     validators_->ask(transport_, counts_.envelopes % transport_.sources(), now);
   }
   const CallKind kind = kind_of(*open.call);
@@ -215,7 +208,8 @@ uint32_t Client::next_route(OpenCall& open) const {
   open.tried_routes.push_back(open.last_route);
   if (!routes_.best_besides(open.tried_routes)) open.tried_routes = {open.last_route};
   const uint32_t next = routes_.best_besides(open.tried_routes).value_or(open.last_route);
-  return routes_.is_down(next) && open.copies < kCopiesByWorkingRoutes ? routes_.best() : next;
+  // A relay that fails its pings may still carry calls, so in the end it is tried too.
+  return routes_.is_down(next) && open.copies < 2 * kCopiesByOneRoute ? routes_.best() : next;
 }
 
 Duration Client::hedge_delay(const OpenCall& open) const {
@@ -235,7 +229,7 @@ void Client::encrypt_and_post(const Copy& copy, std::shared_ptr<const protocol::
                   call = std::move(call)] { return protocol::encrypt_call(ledger, key, *call); };
   auto post = [this, copy](protocol::EncryptedCall encrypted) {
     transport_.post(
-        copy.route, copy.validator, std::move(encrypted.envelope), kCopyTimeout,
+        copy.route, copy.validator, std::move(encrypted.envelope), kTimeout,
         lifetime_.guard([this, copy, key = encrypted.reply_key](const Response& response) {
           on_response(copy, key, response);
         }));

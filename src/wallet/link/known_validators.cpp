@@ -3,14 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/system_fields.h"
+#include "wallet/link/times.h"
 
 namespace pledger::wallet {
-namespace {
-
-constexpr Duration kAskGap = std::chrono::seconds(1);
-constexpr Duration kAskTimeout = std::chrono::seconds(4);
-
-}  // namespace
 
 std::shared_ptr<const KnownValidators> KnownValidators::of(const ledger::Charter& charter) {
   return std::make_shared<KnownValidators>(ledger::id_of(charter),
@@ -38,9 +33,9 @@ void KnownValidators::ask(Transport& transport, uint32_t source, Instant now) co
   {
     const std::scoped_lock lock(mutex_);
     if (now < next_ask_) return;
-    next_ask_ = now + kAskGap;
+    next_ask_ = now + kStall;
   }
-  transport.get_updates(source, set()->version(), kAskTimeout,
+  transport.get_updates(source, set()->version(), kTimeout,
                         [self = shared_from_this()](const Response& response) {
                           if (response.status == Response::kOk) self->on_answer(response.body);
                         });

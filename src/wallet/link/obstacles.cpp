@@ -1,12 +1,8 @@
 #include "wallet/link/obstacles.h"
 
+#include "wallet/link/times.h"
+
 namespace pledger::wallet {
-namespace {
-
-// Long enough for a stalled call to have tried every relay again.
-constexpr Duration kRememberedFor = std::chrono::seconds(10);
-
-}  // namespace
 
 void Obstacles::on_failure(const Response& response, Instant now) {
   const auto& [code, detail] = response.failure;
@@ -50,12 +46,12 @@ void Obstacles::on_declined(protocol::Answer answer, Instant now) {
 }
 
 void Obstacles::note(Stage stage, Error error, Instant now) {
-  if (furthest_ && furthest_->stage > stage && now - furthest_->met_at < kRememberedFor) return;
+  if (furthest_ && furthest_->stage > stage && now - furthest_->met_at < kShortMemory) return;
   furthest_ = {stage, std::move(error), now};
 }
 
 Error Obstacles::explain(Instant now) const {
-  if (furthest_ && now - furthest_->met_at < kRememberedFor) return furthest_->error;
+  if (furthest_ && now - furthest_->met_at < kShortMemory) return furthest_->error;
   return {"unreachable", "no relay answers"};
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "crypto/random.h"
+#include "wallet/link/times.h"
 
 namespace pledger::wallet {
 namespace {
@@ -10,13 +11,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kSamples = 15;
-constexpr Duration kRecordSampleLife = 10s;
-// A Confirm's time is mostly distance, which lasts.
-constexpr Duration kConfirmSampleLife = 10min;
-constexpr Duration kLongestDelay = 1s;
-// A healthy commit takes less, and a hedge sent then still commits within 100 ms.
-constexpr Duration kLeastRecordHedge = 50ms;
-constexpr Duration kLeastConfirmHedge = 60ms;
 // Several tries must fit in the time of a proof.
 constexpr Duration kLongestConfirmHedge = 350ms;
 constexpr Duration kLeastRetryDelay = 20ms;
@@ -33,7 +27,7 @@ Duration jittered(Duration delay) {
 // The second copy often goes to an untried validator, so its silence does not yet suggest load.
 Duration backed_off(Duration first, size_t copies) {
   Duration delay = first;
-  for (size_t copy = 2; copy < copies; ++copy) delay = std::min(3 * delay, kLongestDelay);
+  for (size_t copy = 2; copy < copies; ++copy) delay = std::min(3 * delay, kStall);
   return std::max(delay, first);
 }
 
@@ -58,36 +52,36 @@ void RetryTimes::on_answer(CallKind kind, Instant now, Duration latency) {
 
 // A validator's own word on how slow it is cannot put a copy off for longer than a lost one.
 Duration RetryTimes::record_hedge(Instant now, Duration expected, size_t copies) const {
-  const Duration usual = std::max(expected, records_.usual(now, kRecordSampleLife));
-  return backed_off(std::clamp(2 * usual, kLeastRecordHedge, lost_after(now)), copies);
+  const Duration usual = std::max(expected, records_.usual(now, kShortMemory));
+  return backed_off(std::clamp(2 * usual, kMoment, lost_after(now)), copies);
 }
 
 Duration RetryTimes::confirm_hedge(Instant now, size_t copies) const {
-  const Duration usual = confirms_.usual(now, kConfirmSampleLife);
-  return backed_off(std::clamp(2 * usual, kLeastConfirmHedge, kLongestConfirmHedge), copies);
+  const Duration usual = confirms_.usual(now, kLongMemory);
+  return backed_off(std::clamp(2 * usual, kMoment, kLongestConfirmHedge), copies);
 }
 
 Duration RetryTimes::lost_after(Instant now) const {
-  return std::max(4 * records_.usual(now, kRecordSampleLife), kLongestDelay);
+  return std::max(4 * records_.usual(now, kShortMemory), kStall);
 }
 
 Duration RetryTimes::search_delay(Instant now, Duration age) const {
-  return std::max(std::min(age / 3, kLongestDelay), confirm_hedge(now, 1));
+  return std::max(std::min(age / 3, kStall), confirm_hedge(now, 1));
 }
 
 // Both pauses grow with the trouble so far: a short one ends promptly, and a long one costs little.
 Duration RetryTimes::retry_delay(uint32_t failures, Duration age) {
   if (failures <= kImmediateRetries) return {};
-  return jittered(std::clamp(age / 6, kLeastRetryDelay, kLongestDelay));
+  return jittered(std::clamp(age / 6, kLeastRetryDelay, kStall));
 }
 
 Duration RetryTimes::busy_delay(uint32_t busy_answers, Duration age, Duration pace) {
-  constexpr Duration kLongest = 2 * kLongestDelay;
+  const Duration longest = 2 * kStall;
   // All validators are then busy, and take records by chance. Older ones try more often, so that
   // none waits until its root is stale.
-  if (pace > kLongestDelay) return jittered(kLongest * kLongest.count() / (kLongest + age).count());
+  if (pace > kStall) return jittered(longest * longest.count() / (longest + age).count());
   if (busy_answers <= kImmediateRetriesAfterBusy) return {};
-  return jittered(std::clamp(age, 2 * kLeastRetryDelay, kLongest));
+  return jittered(std::clamp(age, 2 * kLeastRetryDelay, longest));
 }
 
 }  // namespace pledger::wallet

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "crypto/random.h"
+#include "wallet/link/times.h"
 
 namespace pledger::wallet {
 namespace {
@@ -13,20 +14,16 @@ using namespace std::chrono_literals;
 // The first pings may meet the rush of many wallets starting, so the next follow soon.
 constexpr Duration kFirstSurveyGap = 500ms;
 constexpr Duration kLongestSurveyGap = 2min;
-constexpr Duration kPingTimeout = 4s;
-constexpr Duration kPingCountsFor = 2s;
-constexpr Duration kPingSlack = 50ms;
 // A relay that has not been heard for this long may be gone.
 constexpr Duration kQuietAfter = 150ms;
 // Less than the way to another site, and more than a busy moment adds.
 constexpr Duration kAsNear = 25ms;
 // A relay may answer pings and still lose calls.
 constexpr uint32_t kLossesToShun = 4;
-constexpr Duration kShunningLasts = 10s;
 // One connection is served by one of a relay's threads, so a busy wallet uses several relays.
 constexpr uint32_t kCopiesBeforeSpilling = 64;
 
-Duration ping_is_late_after(Duration round_trip) { return 2 * round_trip + kPingSlack; }
+Duration ping_is_late_after(Duration round_trip) { return 2 * round_trip + kMoment; }
 
 }  // namespace
 
@@ -39,9 +36,9 @@ Routes::Routes(Loop& loop, Transport& transport, std::function<void(uint32_t)> o
       survey_gap_(kFirstSurveyGap) {}
 
 Duration Routes::nearest() const {
-  Duration nearest = kPingTimeout;
+  Duration nearest = kTimeout;
   for (uint32_t id = 0; id < routes_.size(); ++id) {
-    if (!is_down(id)) nearest = std::min(nearest, routes_[id].round_trip.value_or(kPingTimeout));
+    if (!is_down(id)) nearest = std::min(nearest, routes_[id].round_trip.value_or(kTimeout));
   }
   return nearest;
 }
@@ -51,7 +48,7 @@ Duration Routes::least_delay() const {
   std::optional<Duration> least;
   for (const Route& route : routes_) {
     if (route.has_failed) continue;
-    const bool is_fresh = route.pings_answered > 1 && route.ping_answered_at > now - kPingCountsFor;
+    const bool is_fresh = route.pings_answered > 1 && route.ping_answered_at > now - kFresh;
     const Duration delay = std::max(is_fresh ? route.last_ping_time : Duration{},
                                     route.pinged_at ? now - *route.pinged_at : Duration{});
     least = std::min(least.value_or(delay), delay);
@@ -61,14 +58,14 @@ Duration Routes::least_delay() const {
 
 Duration Routes::nearer_than_any() const {
   const Duration round_trip = nearest();
-  return round_trip < kPingTimeout ? round_trip - kAsNear : Duration{};
+  return round_trip < kTimeout ? round_trip - kAsNear : Duration{};
 }
 
 std::vector<uint32_t> Routes::ranked() const {
   const auto rank_of = [&, now = loop_.now(), nearest = nearest()](uint32_t id) {
     const Route& route = routes_[id];
     const bool is_shunned = now < route.shunned_until;
-    const bool is_far = route.round_trip.value_or(kPingTimeout) > nearest + kAsNear;
+    const bool is_far = route.round_trip.value_or(kTimeout) > nearest + kAsNear;
     return std::tuple(is_down(id), is_shunned, is_far, route.copies_out / kCopiesBeforeSpilling,
                       (id + routes_.size() - favourite_) % routes_.size());
   };
@@ -151,7 +148,7 @@ void Routes::ping(uint32_t id) {
   if (routes_.size() == 1 || route.pinged_at) return;
   route.pinged_at = loop_.now();
   route.was_reported = false;
-  transport_.ping(id, kPingTimeout,
+  transport_.ping(id, kTimeout,
                   lifetime_.guard([this, id](const Response& response) { on_ping(id, response); }));
   if (!route.round_trip) return;
   loop_.after(ping_is_late_after(*route.round_trip) + 1ms,
@@ -168,7 +165,7 @@ void Routes::on_ping(uint32_t id, const Response& response) {
   route.pinged_at.reset();
   route.has_failed = response.status != Response::kOk;
   if (route.has_failed) {
-    next_survey_ = std::min(next_survey_, loop_.now() + kShunningLasts);
+    next_survey_ = std::min(next_survey_, loop_.now() + kShortMemory);
     return;
   }
   const bool was_first = route.pings_answered++ == 0;
@@ -189,7 +186,7 @@ void Routes::on_answer(uint32_t first, uint32_t last) {
   if (first == last) return;
   favourite_ = last;
   if (++routes_[first].losses >= kLossesToShun) {
-    routes_[first].shunned_until = loop_.now() + kShunningLasts;
+    routes_[first].shunned_until = loop_.now() + kShortMemory;
   }
 }
 

@@ -5,18 +5,14 @@
 
 #include "base/check.h"
 #include "crypto/random.h"
+#include "wallet/link/times.h"
 
 namespace pledger::wallet {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Longer than a proof, so that the Confirm at its start still counts.
-constexpr Duration kFreshFor = 2500ms;
-constexpr Duration kTrustLasts = 15s;
-constexpr Duration kMemoryLasts = 10min;
 constexpr Duration kAvoidedAfterDeclining = 300ms;
-constexpr Duration kAvoidedAfterFailing = 10s;
 constexpr size_t kEnoughToCompare = 3;
 // A busy wallet tries other validators before it gives one more than this at once.
 constexpr uint32_t kFairShare = 4;
@@ -72,38 +68,38 @@ uint32_t ValidatorPicker::explore(Instant now) const {
 }
 
 uint32_t ValidatorPicker::choose(Instant now, std::span<const uint32_t> taken) const {
-  const Duration slow = slow_above(lower_tercile(expected_waits(kTrustLasts, now)));
+  const Duration slow = slow_above(lower_tercile(expected_waits(kShortMemory, now)));
   return draw_from_best(choices_, [&](uint32_t validator) -> Place {
     const Standing& standing = standings_[validator];
     if (std::ranges::count(taken, validator) > 0) return {Rank::avoided, Instant::max()};
     if (now < standing.avoided_until) return {Rank::avoided, standing.avoided_until};
-    if (!standing.answered_within(kTrustLasts, now)) {
+    if (!standing.answered_within(kShortMemory, now)) {
       // It may be dead, so one copy at a time is enough to find out.
       return standing.copies_out > 0 ? Place{Rank::avoided, now} : Place{Rank::other, {}};
     }
     if (standing.expected_wait > slow || standing.copies_out >= kFairShare)
       return {Rank::other, {}};
-    return {Rank::quick, standing.answered_within(kFreshFor, now) ? Instant::min() : now};
+    return {Rank::quick, standing.answered_within(kFresh, now) ? Instant::min() : now};
   });
 }
 
 bool ValidatorPicker::trusts_any(Instant now) const {
   return std::ranges::any_of(standings_, [&](const Standing& standing) {
-    return standing.answered_within(kTrustLasts, now);
+    return standing.answered_within(kShortMemory, now);
   });
 }
 
 bool ValidatorPicker::trusts_only_slow(Instant now) const {
-  const std::vector<Duration> trusted = expected_waits(kTrustLasts, now);
+  const std::vector<Duration> trusted = expected_waits(kShortMemory, now);
   return !trusted.empty() && trusted.size() < std::min(kEnoughToCompare, choices_.size()) &&
-         std::ranges::min(trusted) > slow_above(lower_tercile(expected_waits(kMemoryLasts, now)));
+         std::ranges::min(trusted) > slow_above(lower_tercile(expected_waits(kLongMemory, now)));
 }
 
 Duration ValidatorPicker::expected_wait(uint32_t validator, Instant now) const {
   const Standing& standing = standings_[validator];
-  return standing.answered_within(kTrustLasts, now)
+  return standing.answered_within(kShortMemory, now)
              ? standing.expected_wait
-             : lower_tercile(expected_waits(kTrustLasts, now));
+             : lower_tercile(expected_waits(kShortMemory, now));
 }
 
 std::vector<Duration> ValidatorPicker::expected_waits(Duration answered_within, Instant now) const {
@@ -123,7 +119,7 @@ void ValidatorPicker::on_returned(uint32_t validator) {
 void ValidatorPicker::on_answer(uint32_t validator, Instant now, Duration expected_wait,
                                 Duration way) {
   Standing& standing = standings_[validator];
-  standing.expected_wait = standing.answered_within(kFreshFor, now)
+  standing.expected_wait = standing.answered_within(kFresh, now)
                                ? (standing.expected_wait + expected_wait) / 2
                                : expected_wait;
   standing.way = way;
@@ -137,7 +133,7 @@ void ValidatorPicker::on_declined(uint32_t validator, Instant now) {
 
 void ValidatorPicker::on_failed(uint32_t validator, Instant now) {
   standings_[validator].answered_at.reset();
-  standings_[validator].avoided_until = now + kAvoidedAfterFailing;
+  standings_[validator].avoided_until = now + kShortMemory;
 }
 
 void ValidatorPicker::on_site_lost(Duration way, Instant now) {
