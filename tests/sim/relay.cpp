@@ -1,6 +1,6 @@
 #include "sim/relay.h"
 
-#include "protocol/feed_signature.h"
+#include "protocol/pace.h"
 
 namespace pledger::sim {
 
@@ -122,10 +122,21 @@ Task Relays::hang(uint32_t id) {
   return [process] { process->resume(); };
 }
 
+// One relay and one validator ask for the slowest pace, and go on with that after all faults end.
+Task Relays::publish_false_pace(uint32_t id) {
+  if (world_.founding.fewest_voters() < 2 || links_.false_pacer) return [] {};
+  world_.trace("relay {} and v{} publish a false pace", id, possible_liar_);
+  links_.false_pacer = possible_liar_;
+  machines_[id].has_false_pace = true;
+  if (id != survivor_) return [] {};
+  // A relay that is left alone is believed.
+  return [this, id] { machines_[id].has_false_pace = false; };
+}
+
 Task Relays::strike() {
   const auto id = static_cast<uint32_t>(world_.dice.below(kCount));
   Machine& machine = machines_[id];
-  switch (world_.dice.below(6)) {
+  switch (world_.dice.below(7)) {
     case 0:
       return stop(id);
     case 1:
@@ -147,6 +158,8 @@ Task Relays::strike() {
       machine.added_delay = {};
       world_.trace("relay {} slows {} by degrees", id, *machine.slowed_wallet);
       return [&machine] { machine.slowed_wallet.reset(); };
+    case 5:
+      return publish_false_pace(id);
     default:
       if (world_.founding.fewest_voters() < 2) return [] {};
       world_.trace("v{} signs false seals", possible_liar_);
@@ -174,6 +187,7 @@ void Relays::send_back(Machine& machine, const net::HttpRequest& request, Respon
                        const Deliver& deliver) {
   const auto range = protocol::parse_feed_path(request.target);
   if (range && range->part == ledger::Part::scan) check_seals_in(response);
+  if (range && machine.has_false_pace) response.pace = protocol::write_pace(protocol::kSlowestPace);
   if (machine.lies) falsify(response);
   const bool is_slowed = range && machine.slowed_wallet == request.client_name;
   Weather weather = world_.to_wallets;

@@ -34,6 +34,7 @@ class Relays {
     ledger::SharedSet validators;  // On its disk.
     bool refuses = false;          // While it is down. Otherwise it is silent.
     bool lies = false;
+    bool has_false_pace = false;
     // It adds a little more delay to each reply of the feed for this wallet.
     std::optional<std::string> slowed_wallet;
     Duration added_delay{};
@@ -42,6 +43,7 @@ class Relays {
   void start(Machine& machine);
   Task stop(uint32_t id);
   Task hang(uint32_t id);
+  Task publish_false_pace(uint32_t id);
   void serve(Machine& machine, net::HttpRequest request, const std::function<bool()>& is_waiting,
              const Deliver& deliver);
   void send_back(Machine& machine, const net::HttpRequest& request, wallet::Response response,

@@ -2,6 +2,7 @@
 
 #include "fanout/seal_replies.h"
 #include "protocol/feed_signature.h"
+#include "protocol/pace.h"
 
 namespace pledger::sim {
 
@@ -82,15 +83,19 @@ void RelayLinks::post(ValidatorId to, const net::SharedBytes& envelope, const De
   on_machine(to, deliver, [=, this](validator::Node& node) {
     const CallCheck::Arrival call = check_.on_call(to, *envelope);
     if (call.transaction) submissions_.emplace_back(to, envelope);
-    node.handle({.method = "POST", .target = protocol::call_path(to), .body = *envelope},
-                [=, this, since = validators_.in_minority_since(to),
-                 in_minority_for = time_to_know_of_minority(to)](const net::HttpReply& reply) {
-                  net::HttpResponse response = whole(reply);
-                  const bool is_still_cut_off = validators_.in_minority_since(to) == since;
-                  check_.on_reply(call, response.body,
-                                  is_still_cut_off ? in_minority_for : std::nullopt);
-                  deliver(std::move(response));
-                });
+    node.handle(
+        {.method = "POST", .target = protocol::call_path(to), .body = *envelope},
+        [=, this, since = validators_.in_minority_since(to),
+         in_minority_for = time_to_know_of_minority(to)](const net::HttpReply& reply) {
+          net::HttpResponse response = whole(reply);
+          if (false_pacer == to) {
+            response.headers = {{protocol::kPaceHeader,
+                                 protocol::encrypt_pace(call.reply_key, protocol::kSlowestPace)}};
+          }
+          const bool is_still_cut_off = validators_.in_minority_since(to) == since;
+          check_.on_reply(call, response.body, is_still_cut_off ? in_minority_for : std::nullopt);
+          deliver(std::move(response));
+        });
   });
 }
 

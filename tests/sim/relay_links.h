@@ -21,6 +21,7 @@ class RelayLinks {
 
   // It signs seals with another date than the ledger's.
   std::optional<ValidatorId> liar;
+  std::optional<ValidatorId> false_pacer;  // It publishes the slowest pace.
 
  private:
   class Link;
