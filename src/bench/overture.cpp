@@ -15,23 +15,25 @@ Overture::Overture(const ledger::Charter& charter, cluster::SharedEndpoints endp
       transport_(wallet::open_https_transport(thread_.loop, std::move(endpoints))) {
   thread_.loop.call([&] {
     client_.emplace(thread_.loop, *transport_, wallet::Client::Validators::of(charter));
-    ask(0);
+    asking_
+        .emplace(
+            thread_.loop, *client_, [this] { return std::exchange(next_call_, {}); },
+            std::bind_front(&Overture::on_answer, this))
+        .wake();
   });
 }
 
-void Overture::ask(ledger::SealNumber wanted) {
-  client_->confirm([this](const protocol::Reply& reply) { on_reply(reply); },
-                   {.wanted_seal = wanted});
-}
-
-void Overture::on_reply(const protocol::Reply& reply) {
+Duration Overture::on_answer(const protocol::Reply& reply) {
   // Zero is from a validator that cannot serve the feed yet.
-  if (reply.seal != 0 && reply.seal < last_old_) return found_.set_value(std::nullopt);
-  if (reply.seal < last_quiet_) {
-    return thread_.loop.after(kAskGap, [this, next = reply.seal + 1] { ask(next); });
+  if (reply.seal != 0 && reply.seal < last_old_) {
+    found_.set_value(std::nullopt);
+  } else if (reply.seal < last_quiet_) {
+    next_call_ = {.wanted_seal = reply.seal + 1};
+  } else {
+    fetch_.emplace(thread_.loop, thread_, *client_, last_old_,
+                   [this](const wallet::FetchedSeal& seal) { found_.set_value(seal.header); });
   }
-  fetch_.emplace(thread_.loop, thread_, *client_, last_old_,
-                 [this](const wallet::FetchedSeal& seal) { found_.set_value(seal.header); });
+  return kAskGap;
 }
 
 Result<> Overture::await(const ledger::SealHeader& expected, Duration patience) {

@@ -5,6 +5,7 @@
 
 #include "bench/one_thread.h"
 #include "cluster/endpoints.h"
+#include "wallet/link/confirm_loop.h"
 #include "wallet/sync/seal_fetch.h"
 
 namespace pledger::bench {
@@ -26,14 +27,15 @@ class Overture {
   Result<> await(const ledger::SealHeader& expected, Duration patience);
 
  private:
-  void ask(ledger::SealNumber wanted);
-  void on_reply(const protocol::Reply& reply);
+  Duration on_answer(const protocol::Reply& reply);
 
   OneThread thread_{"overture"};
   const ledger::SealNumber last_old_;
   const ledger::SealNumber last_quiet_;
   std::unique_ptr<wallet::Transport> transport_;
   std::optional<wallet::Client> client_;
+  std::optional<protocol::Confirm> next_call_{std::in_place};
+  std::optional<wallet::ConfirmLoop> asking_;
   std::optional<wallet::SealFetch> fetch_;
   std::promise<std::optional<ledger::SealHeader>> found_;  // None if the ledger is shorter.
 };

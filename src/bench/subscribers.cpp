@@ -7,7 +7,7 @@
 #include "base/cores.h"
 #include "cluster/endpoints.h"
 #include "crypto/random.h"
-#include "wallet/link/client.h"
+#include "wallet/link/confirm_loop.h"
 #include "wallet/sync/file_stream.h"
 
 namespace pledger::bench {
@@ -30,19 +30,20 @@ class Subscriber {
         client_(loop, *transport_, validators),
         scans_(
             loop, client_.feed_sources(), ledger::Part::scan, wallet::FileStream::AtEnd::poll,
-            [this] { take(); }, validators.get()) {
-    loop.post([this, delay] { loop_.after(delay, [this] { keep_asking(); }); });
+            [this] { take(); }, validators.get()),
+        asking_(
+            loop, client_, [] { return protocol::Confirm{}; },
+            std::bind_front(&Subscriber::on_answer, this)) {
+    loop.post([this, delay] { loop_.after(delay, [this] { asking_.wake(); }); });
   }
 
   const std::vector<double>& lags_s() const { return lags_s_; }
 
  private:
-  void keep_asking() {
-    client_.confirm([this](const protocol::Reply& reply) {
-      scans_.know(reply.seal);
-      if (scans_.next() == 0) scans_.seek(reply.seal + 1);
-      loop_.after(kAskInterval, [this] { keep_asking(); });
-    });
+  Duration on_answer(const protocol::Reply& reply) {
+    scans_.know(reply.seal);
+    if (scans_.next() == 0) scans_.seek(reply.seal + 1);
+    return kAskInterval;
   }
 
   void take() {
@@ -59,6 +60,7 @@ class Subscriber {
   std::unique_ptr<wallet::Transport> transport_;
   wallet::Client client_;
   wallet::FileStream scans_;
+  wallet::ConfirmLoop asking_;
   std::vector<double> lags_s_;
 };
 

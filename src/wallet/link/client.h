@@ -48,6 +48,10 @@ class Client {
   CallId confirm(Done done, protocol::Confirm call = {});
   // Stops sending. A record that was already sent may still commit.
   void cancel(CallId call) { end(call); }
+  // The same for later. It does nothing once the client is gone.
+  Task canceller(CallId call) {
+    return lifetime_.guard([this, call] { end(call); });
+  }
 
   // Tells `observer` of every reply, final or not, and of the validator that gave it.
   using Observer = Callback<uint32_t, const protocol::Reply&>;

@@ -1,6 +1,7 @@
 // Asks a quorum how far the ledger has committed, for attempts whose proving starts.
 #pragma once
 
+#include "wallet/link/confirm_loop.h"
 #include "wallet/sync/follower.h"
 
 namespace pledger::wallet {
@@ -13,8 +14,7 @@ class Confirmer {
   // With a seal's wait, an answer still comes well within a proof's second.
   static constexpr Duration kPauseBetweenCalls = std::chrono::milliseconds(500);
 
-  Confirmer(Loop& loop, Client& client, Follower& follower)
-      : loop_(loop), client_(client), follower_(follower) {}
+  Confirmer(Loop& loop, Client& client, Follower& follower);
 
   // Runs `task` once the wallet has reached the position that the next call confirms.
   void join(Task task) { waiting_.push_back(std::move(task)); }
@@ -23,16 +23,15 @@ class Confirmer {
   void ask_for(Call wanted);
 
  private:
-  void call();
+  std::optional<protocol::Confirm> next();
+  Duration on_answer(const protocol::Reply& reply);
 
-  Loop& loop_;
-  Client& client_;
   Follower& follower_;
-  std::vector<Task> waiting_;  // For the next call.
+  std::vector<Task> waiting_;    // For the next call.
+  std::vector<Task> asked_for_;  // By the call that is out.
   Call made_ = 0;
   bool is_wanted_ = false;
-  bool is_busy_ = false;
-  Lifetime lifetime_;
+  ConfirmLoop calls_;
 };
 
 }  // namespace pledger::wallet

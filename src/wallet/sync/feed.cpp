@@ -34,7 +34,10 @@ Feed::Feed(Loop& loop, Workers& workers, Client& client, ledger::ActCheck check_
           loop, client.feed_sources(), ledger::Part::scan, FileStream::AtEnd::poll,
           [this] { pump(); }, &client.validators()),
       genesis_details_(loop, client.feed_sources(), ledger::Part::detail, FileStream::AtEnd::stop,
-                       [this] { pump(); }) {}
+                       [this] { pump(); }),
+      asking_(
+          loop, client, [] { return protocol::Confirm{}; },
+          [](const auto&) { return kAskInterval; }) {}
 
 void Feed::start(const SharedSeal& from, Receiver receiver) {
   receiver_ = std::move(receiver);
@@ -45,19 +48,13 @@ void Feed::start(const SharedSeal& from, Receiver receiver) {
     genesis_details_.know(1);
   }
   client_.observe(lifetime_.guard(std::bind_front(&Feed::on_reply, this)));
-  keep_asking();
+  asking_.wake();
   if (from) learn_from(*from);
 }
 
 void Feed::acknowledge(const SealView& seal) {
   rows_handed_out_ -= weight_of(seal);
   pump();
-}
-
-void Feed::keep_asking() {
-  client_.confirm(lifetime_.guard([this](const protocol::Reply&) {
-    loop_.after(kAskInterval, lifetime_.guard([this] { keep_asking(); }));
-  }));
 }
 
 void Feed::follow_up_dissent() {

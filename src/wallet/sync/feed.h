@@ -1,7 +1,7 @@
 // Follows the chain of seals, and checks each. It holds nothing secret.
 #pragma once
 
-#include "wallet/link/client.h"
+#include "wallet/link/confirm_loop.h"
 #include "wallet/sync/chain.h"
 #include "wallet/sync/seal_fetch.h"
 
@@ -35,7 +35,6 @@ class Feed {
   void reject(const Error& error);
   void stop(const Error& error);
   void on_reply(uint32_t validator, const protocol::Reply& reply);
-  void keep_asking();
   void follow_up_dissent();
   bool may_skip_to(ledger::SealNumber seal) const;
   void look_for_state();
@@ -60,6 +59,7 @@ class Feed {
   ledger::SealNumber searched_from_ = 0;
   bool has_cut_skip_short_ = false;  // So it searches again once it is past the next act.
   std::optional<SealFetch> state_fetch_;
+  ConfirmLoop asking_;
   std::optional<Chain> chain_;  // While it runs.
 };
 

@@ -1,6 +1,9 @@
 // Closes a period of the ledger's time, for statements.
 #pragma once
 
+#include <list>
+
+#include "wallet/link/confirm_loop.h"
 #include "wallet/sync/follower.h"
 
 namespace pledger::wallet {
@@ -19,14 +22,19 @@ class FreshSeal {
   void await(Duration patience, Callback<Result<uint64_t>> done);
 
  private:
-  struct Wait;
+  struct Wait {
+    Instant give_up_at;
+    Callback<Result<uint64_t>> done;
+    ledger::SealNumber wanted = 0;  // Known once the first call is answered.
+    std::optional<ConfirmLoop> asking;
+  };
 
-  void ask(const std::shared_ptr<Wait>& wait);
-  void poll(const std::shared_ptr<Wait>& wait);
+  void poll(std::list<Wait>::iterator wait);
 
   Loop& loop_;
   Client& client_;
   Follower& follower_;
+  std::list<Wait> waits_;
   Lifetime lifetime_;
 };
 
