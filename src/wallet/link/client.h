@@ -59,6 +59,7 @@ class Client {
 
   // The slower of the paces that the validators and this wallet's relays publish.
   Duration pace() const;
+  Duration pace_of_validators() const;
   // The newest seal that validators have named, or 0. One of them cannot raise it.
   ledger::SealNumber newest_seal() const;
   // Those that have been submitted, and have no answer yet.
@@ -103,7 +104,6 @@ class Client {
   bool may_hedge(CallId id, const OpenCall& open);
   void leave_route(uint32_t route);
   void send_overdue();
-  Duration pace_of_validators() const;
   bool is_in_outage() const;
   void follow_validators();
   void send_oldest_first(CallId id, OpenCall& open);

@@ -46,7 +46,8 @@ void Outbox::wake() {
 
 Pacer::Conditions Outbox::conditions() const {
   const ledger::SealNumber read = parts_.follower.head()->header.number;
-  return {.pace = parts_.client.pace(),
+  return {.validators_pace = parts_.client.pace_of_validators(),
+          .relays_pace = parts_.client.feed_sources().pace(),
           .records_out = parts_.client.records_out(),
           .seals_behind = std::max(parts_.client.newest_seal(), read) - read};
 }

@@ -20,8 +20,8 @@ constexpr double kProofTimesInFlight = 2;
 // Transactions that are not full start this slowly until some have committed. Thousands of wallets
 // may wake together, and no pace can reach them until their first proofs have ended.
 constexpr double kFirstThinStarts = 2.5;
-// A healthy feed is never further behind than this.
-constexpr uint64_t kSealsOnTheWay = 3;
+// A feed is further behind than this only if it cannot keep up, and not when a relay fails.
+constexpr uint64_t kSealsOnTheWay = 8;
 constexpr Duration kPaceForFurtherSeal = std::chrono::milliseconds(500);
 
 Duration share_of(Duration time, double share) {
@@ -32,7 +32,7 @@ Duration share_of(Duration time, double share) {
 
 std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions,
                                     bool is_resuming) const {
-  const size_t most = most_in_flight(now, conditions.pace);
+  const size_t most = most_in_flight(now, conditions.validators_pace);
   if (running_ >= proving_.slots() || running_ + conditions.records_out >= most)
     return std::nullopt;
   if (!last_start_ || (is_resuming && was_full_)) return Duration{};
@@ -46,14 +46,15 @@ std::optional<Duration> Pacer::wait(Instant now, const Conditions& conditions,
 Duration Pacer::pace_of(const Conditions& conditions) {
   const auto late = static_cast<int64_t>(conditions.seals_behind -
                                          std::min(conditions.seals_behind, kSealsOnTheWay));
-  return std::max(conditions.pace, std::min(late, protocol::kSlowestPace / kPaceForFurtherSeal) *
-                                       kPaceForFurtherSeal);
+  return std::max(
+      {conditions.validators_pace, conditions.relays_pace,
+       std::min(late, protocol::kSlowestPace / kPaceForFurtherSeal) * kPaceForFurtherSeal});
 }
 
 // The cap follows this wallet's own commits, so it suits a ledger of any size, and no pace can keep
 // full transactions from a ledger that takes them. Beyond those, it allows for `starts` more in
-// each proof's time. By the cube, that is plenty while the pace only asks for fuller transactions,
-// and almost none once the pace is longer than a proof.
+// each proof's time. By the cube, that is plenty while the validators' pace only asks for fuller
+// transactions, and almost none once the pace is longer than a proof.
 size_t Pacer::most_in_flight(Instant now, Duration pace) const {
   double starts = was_full_ ? static_cast<double>(proving_.slots()) : kFirstThinStarts;
   if (pace > Duration{}) starts = std::min(starts, std::pow(1.0 * proving_.proof_time() / pace, 3));

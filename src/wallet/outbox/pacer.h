@@ -18,7 +18,8 @@ class Pacer {
  public:
   // What the link says just now.
   struct Conditions {
-    Duration pace{};            // As published.
+    Duration validators_pace{};
+    Duration relays_pace{};
     size_t records_out = 0;     // Submitted, and without a verdict.
     uint64_t seals_behind = 0;  // That exist, and that this wallet has not read.
   };

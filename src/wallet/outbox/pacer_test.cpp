@@ -103,8 +103,9 @@ TEST_F(PacerTest, AWalletWhoseFeedIsBehindSlowsDownAsIfItWereAsked) {
   const auto gap = [&](uint64_t seals) {
     return pacer.wait(loop.now(), {.seals_behind = seals}, false);
   };
-  EXPECT_EQ(gap(3), gap(0));
-  EXPECT_EQ(gap(5), 1s);
+  EXPECT_EQ(gap(8), gap(0));
+  EXPECT_EQ(gap(10), 1s);
+  EXPECT_EQ(pacer.wait(loop.now(), {.relays_pace = 1s}, false), 1s);
   EXPECT_EQ(gap(UINT32_MAX), protocol::kSlowestPace);
 }
 

@@ -60,9 +60,10 @@ class PacedParty final : private Proving {
 
   void dispatch() {
     std::optional<Duration> wait;
-    while (!entered_.empty() &&
-           (wait = pacer_.wait(loop_.now(), {client_.pace(), client_.records_out()}, false)) ==
-               Duration{}) {
+    while (!entered_.empty() && (wait = pacer_.wait(loop_.now(),
+                                                    {.validators_pace = client_.pace(),
+                                                     .records_out = client_.records_out()},
+                                                    false)) == Duration{}) {
       start();
     }
     if (!entered_.empty() && wait) alarm_.ring_by(loop_.now() + *wait);
