@@ -186,6 +186,7 @@ void FileStream::review() {
       const uint32_t source = ask.source;
       request.asks.erase(request.asks.begin() + index);
       on_failed(request, source, Response::kNone);
+      if (request.asks.empty()) break;  // An ask for the header has gone with it.
     }
     if (request.due_at > now) {
       if (request.due_at != Instant::max()) alarm_.ring_by(request.due_at);
