@@ -59,7 +59,7 @@ In the same runs, a temporary patch to the outbox wrote the time of each request
 | jemalloc, when the host took 51 s | 141 | 6 | 1,059 | 0 | 124 |
 
 There are two causes. In the quickest run, 395 of the slowest 402 lost most time in their own wallet, before a proof began, and 355 were entered in the first two seconds of traffic.
-That wait is the wallet's spacing of its proofs, which more cores for the machine would not shorten.
+That wait is probably the wallet's spacing of its proofs, since it was longest in the run that was least short of cores.
 The other cause is a lack of cores. A proof here is only a timer of 1 s, so its excess is time in which the wallet's thread did not run. It rose along with the time to commit,
 and when the host took 51 s the commit was the worst stage for 213 of the 402. In each run five to seven of the wallets' 32 threads were waiting for a core, on average. The disk was never the cause.
 
@@ -71,4 +71,5 @@ That would spare the fullest thread a sixth, and put about 95 wallets' seals ahe
 
 ## What is left
 
-**The target is met while the host leaves the machine its cores,** with about 40 ms to spare. The run still takes about 21 cores, so it is missed when the host takes much.
+**The target was met in the three runs in which the host took under 10 s, and missed in the one in which it took 51.** The run still takes about 21 cores, so there is little room.
+The chosen allocator has one run, of 20 s. The three seeds of 30 s at the top have not been run again.

@@ -92,7 +92,7 @@ The loaded machine was of family 26, and ran three relays side by side. The quie
 | --- | --- | --- | --- |
 | The C library's allocator | | 1.48, 1.44 | 1.65, 1.70, 1.52, 1.42 |
 | **mimalloc** | 5 and 8% less | 1.97, 1.92 | **1.43, 1.52, 1.69, 1.34** |
-| mimalloc on huge pages | 14 and 8% less | 1.85, 2.06 | 1.50, 1.73, 1.60, 1.36 |
+| mimalloc on huge pages | 14 and 7% less | 1.85, 2.06 | 1.50, 1.73, 1.60, 1.36 |
 | jemalloc | 8% less, and the same | | |
 | jemalloc on huge pages | 13 to 19% less | 1.38, 1.56 | |
 
@@ -121,7 +121,7 @@ The host moves the figure by more than any change of this pass did.
 
 - **A newer OpenSSL is the next step.** The same program with OpenSSL 3.5 took 133, 130 and 131 µs for a reply, beside 164, 169 and 154 with Debian 12's 3.0.
   That was with 1,500 readers on family 26, which has AVX-512. The quiet machine has not, so it may gain less.
-- ChaCha20 and AES-256 were within 3% of AES-128 in `openssl speed`, so the choice of cipher stays.
+- ChaCha20 and AES-256 were within about 3% of AES-128 in `openssl speed`, so the choice of cipher stays.
 - Not tried: frames that are larger, or are made once for all readers. Each frame names its stream, which differs between readers, and all framing is 7%.
   Nor kernel TLS, which this kernel lacks.
 - The default of one thread for each core stays, since in runs 32 threads cost about what eight do.
