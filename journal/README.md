@@ -62,7 +62,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [lost-site](lost-site.md) | The relay finds lost validators for all its wallets, and wallets allow for distance | Yes, though the relay now probes on its connection for calls |
 | [signed-feed](signed-feed.md) | A validator signs the last seal of each reply | Yes. A relay now also wants a second validator's word |
 | [pacing-the-feed](pacing-the-feed.md) | Spread each seal's replies over time, so that votes do not wait behind them | Yes, and relays now do the same |
-| [two-lanes](two-lanes.md) | A wallet reads from two relays in turn | Yes |
+| [two-lanes](two-lanes.md) | A wallet reads from two relays in turn | Yes, but feed-on-full-links changed when it asks the other |
 | [feed-on-full-links](feed-on-full-links.md) | Wallets keep off the relays for calls, and learn how long to wait from the quicker relay, so that full links are not flooded | Yes |
 | [no-private-retrieval](no-private-retrieval.md) | Every wallet reads the whole scan feed, with no private retrieval | Yes |
 | [tls-channel](tls-channel.md) | One class drives OpenSSL for the mesh and for HTTP | Yes |
@@ -74,9 +74,9 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [wallet-port](wallet-port.md) | One wallet serves every contract, and its outbox pulls drafts from them | Yes |
 | [counted-notes](counted-notes.md) | Plan notes so that a party's clerks never wait on each other, given unlimited provers | No. note-choice replaced this planner |
 | [note-choice](note-choice.md) | Start full transactions at a steady pace, and choose notes in turn | Yes |
-| [pacing-by-the-ledgers-rate](pacing-by-the-ledgers-rate.md) | Wallets start slowly, and widen their gap by the rate in the seals | Yes |
+| [pacing-by-the-ledgers-rate](pacing-by-the-ledgers-rate.md) | Wallets start slowly, and widen their gap by the rate in the seals | The slow start does. The pace that servers publish replaced the rest |
 | [failover-and-hedging](failover-and-hedging.md) | The wallet ranks validators, hedges late calls and throttles itself | In part. simpler-link took out most of the throttles |
-| [simpler-link](simpler-link.md) | One adaptive limit, one retry budget and three ranks of validator | Yes |
+| [simpler-link](simpler-link.md) | One adaptive limit, one retry budget and three ranks of validator | The budget and the ranks do. The published pace and a cap replaced the limit |
 | [finding-notes](finding-notes.md) | Find rows by tags, and resume from waypoints that all wallets share | Yes, but reading-less changed which detail files are read |
 | [reading-less](reading-less.md) | Catch up on scan files alone, and start a new member at its admission | Yes |
 | [following-cheaply](following-cheaply.md) | Check a seal at the head on the wallet's own loop, with fewer copies | Yes |
@@ -105,7 +105,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [promise-check](promise-check.md) | Check real processes with code that shares nothing with the product | Yes |
 | [tests-of-the-faults-in-0.2](tests-of-the-faults-in-0.2.md) | A fix counts only once its test has been seen to fail on 0.2 | Yes |
 | [less-code](less-code.md) | Compile a folder as one unit, keep test ledgers in a second program, and upgrade a store once | Yes |
-| [lint-time](lint-time.md) | Run clang-tidy on several neighbouring files as one | Yes |
+| [lint-time](lint-time.md) | Run clang-tidy on several neighbouring files as one | Yes, and the build now does the same |
 | [owned-history](owned-history.md) | Age the benchmark's ledger with notes that its wallets really own | Yes, but own-feeds changed how wallets get them |
 | [own-feeds](own-feeds.md) | Each of the benchmark's wallets reads its own feed, from a prepared store | Yes |
 | [own-feeds-on-sixty-machines](own-feeds-on-sixty-machines.md) | Measure 60 machines with every wallet on its own feed | Yes |
