@@ -95,6 +95,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [spreadsheets](spreadsheets.md) | Refuse a row by name wherever it might be read as another valid row | Yes |
 | [workbooks-as-shown](workbooks-as-shown.md) | Read a cell as the sheet shows it, and refuse what is not understood | Yes |
 | [import-storage](import-storage.md) | Store an upload in small chunks, and work its result out from its requests | Yes |
+| [long-work](long-work.md) | Run a wallet's long jobs in slices from one queue, and stream long replies as fast as they are read | Yes |
 | [alerts](alerts.md) | Ship tested rules that start from `up` and from what clerks wait for | Yes |
 
 ## Tests and measurements
