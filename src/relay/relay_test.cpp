@@ -49,6 +49,7 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     const Validator& validator = validators[to];
     auto reply = feed.answer(to, request.path(), validator.alter).value_or(net::HttpReply{});
     const bool is_feed = protocol::parse_feed_path(request.path()).has_value();
+    if (request.method == "POST") reply.headers.emplace_back(protocol::kPaceHeader, "encrypted");
     if (validator.is_cut_off) reply = {is_feed ? 204U : 503U};
     if (validator.has_later_release && reply.status == 200 &&
         (is_feed || protocol::parse_updates_path(request.path()))) {
@@ -66,9 +67,9 @@ class RelayCoreTest : public ::testing::Test, public Upstream {
     for (const auto& fail_now : std::exchange(calls_out[validator], {})) fail_now();
   }
 
-  void start() {
+  void start(uint32_t feed_mbit = 0) {
     loop.clear();
-    relay.emplace(Policy{.limits = {200, 192}},
+    relay.emplace(Policy{.limits = {200, 192}, .feed_mbit = feed_mbit},
                   Ports{process, *this, process, *this, *this, [](const auto&) {}},
                   ledger::ValidatorSet::of_founders(feed.charter));
     loop.run_for(1s);
@@ -137,6 +138,26 @@ TEST_F(RelayCoreTest, ItSaysWhyItServesNoSealOfALaterFormat) {
   feed.close_seal();
   loop.run_for(10s);
   EXPECT_EQ(log.count("seal 2 in a format that this release cannot read"), 1);
+}
+
+TEST_F(RelayCoreTest, ItPassesOnAValidatorsPaceAndPublishesItsOwnWhileItsLinkIsFull) {
+  start(1);
+  EXPECT_EQ(
+      net::find_header(fetch({"POST", protocol::call_path(0)}).headers, protocol::kPaceHeader),
+      "encrypted");
+  const auto pace = [&] {
+    return protocol::read_pace(
+        net::find_header(fetch({2}).headers, protocol::kPaceHeader).value_or(""));
+  };
+  feed.close_seal();
+  EXPECT_EQ(pace(), 0s);
+  for (int request = 0; request < 3000; ++request) {
+    send({.target = protocol::feed_path({2})}, [](const auto&) {});
+    loop.run_for(1ms);
+  }
+  EXPECT_GT(pace(), 1s);
+  loop.run_for(10s);
+  EXPECT_EQ(pace(), 0s);
 }
 
 TEST_F(RelayCoreTest, ASealIsReadOnceAndReachesItsReadersInAFreshOrder) {

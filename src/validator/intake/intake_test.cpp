@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/envelope.h"
+#include "protocol/pace.h"
 #include "protocol/routes.h"
 #include "validator/testing/story.h"
 
@@ -158,6 +159,33 @@ TEST(Intake, AValidatorWhoseVerifiersAreBehindSaysBusyUntilTheyCatchUp) {
   EXPECT_TRUE(is_committed(story.call(1, transaction)));
   story.loop.run_for(100ms);
   EXPECT_TRUE(is_committed(story.call(0, story.transaction())));
+}
+
+TEST(Intake, AValidatorPublishesAPaceOnlyWhileItsVerifiersAreBusy) {
+  Story story(3);
+  const auto pace_after = [&](Duration span, bool sends_transactions) {
+    Duration pace{};
+    for (int count = 0; count < span / 25ms; ++count) {
+      if (sends_transactions) story.cluster.call(0, story.transaction(), [](protocol::Reply) {});
+      auto [envelope, key] = protocol::encrypt_call(
+          story.cluster.ledger(), crypto::exchange_key(story.cluster.secrets(0).envelope), {});
+      story.cluster.request(
+          0, {.method = "POST", .target = protocol::call_path(0), .body = envelope},
+          [&pace, key](const net::HttpResponse& response) {
+            // The body stays as release 0.2 reads it.
+            EXPECT_TRUE(protocol::open_reply(key, response.body));
+            pace = protocol::open_pace(
+                key, net::find_header(response.headers, protocol::kPaceHeader).value_or(""));
+          });
+      story.loop.run_for(25ms);
+    }
+    story.loop.run_for(300ms);
+    return pace;
+  };
+  EXPECT_EQ(pace_after(1s, true), 0s);
+  story.cluster.set_proof_time(0, [] { return 100ms; });
+  EXPECT_GT(pace_after(2s, true), 300ms);
+  EXPECT_EQ(pace_after(3s, false), 0s);
 }
 
 TEST(Intake, BelowTheDiskReserveItSaysBusyAndStaysUp) {
