@@ -77,6 +77,7 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [pacing-by-the-ledgers-rate](pacing-by-the-ledgers-rate.md) | Wallets start slowly, and widen their gap by the rate in the seals | The slow start does. The pace that servers publish replaced the rest |
 | [failover-and-hedging](failover-and-hedging.md) | The wallet ranks validators, hedges late calls and throttles itself | In part. simpler-link took out most of the throttles |
 | [simpler-link](simpler-link.md) | One adaptive limit, one retry budget and three ranks of validator | The budget and the ranks do. The published pace and a cap replaced the limit |
+| [published-pace](published-pace.md) | Validators and relays publish the pace that they can bear, and wallets believe the median | Yes |
 | [finding-notes](finding-notes.md) | Find rows by tags, and resume from waypoints that all wallets share | Yes, but reading-less changed which detail files are read |
 | [reading-less](reading-less.md) | Catch up on scan files alone, and start a new member at its admission | Yes |
 | [following-cheaply](following-cheaply.md) | Check a seal at the head on the wallet's own loop, with fewer copies | Yes |
