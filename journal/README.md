@@ -45,6 +45,8 @@ the code of its day. The last column says whether it still holds, and [the docs]
 | [checks-as-records-come](checks-as-records-come.md) | Check each proof as it comes, and sign when the batch is cut | Yes |
 | [cheap-bodies](cheap-bodies.md) | Receivers check a body by tags, and decode its points by hints | The tags do. Batch sums replaced the hints |
 | [batch-sums](batch-sums.md) | A batch's signers add up its ciphertexts | Yes |
+| [couriers](couriers.md) | Size batches and broadcasts to the machine, and let validators take turns to spread small bodies | Yes |
+| [validator-cpu](validator-cpu.md) | Index request keys by short prints, and write the log around the page cache | Yes. The target of 30 µs is missed |
 | [second-opinion](second-opinion.md) | No answer leaves until a second validator's replay agrees | Yes |
 | [replay-without-stalls](replay-without-stalls.md) | Encode and hash each record as it commits, so that closing a seal is quick | Yes |
 | [seals-are-the-ledger](seals-are-the-ledger.md) | The chain of seals is the feed, the archive and the state transfer | Yes, but with coded history a blank validator starts from a snapshot |

@@ -101,7 +101,21 @@ about 1,800 to 1,965 of a possible 2,000. In `wallet_bench overload` the p99 beh
 One seed of the 12 still misses that test's deadline, by 0.7 s, and one only just meets it, because the wallets' shares drift apart and the
 smallest finishes last. Letting small limits grow faster cured that, but raised the p99 at a ceiling of 300 from 4.5 to 5.6 s, so we left it out.
 
+## A leader that waits for a CPU
+
+A leader that is frozen in short spells holds its trials while it runs, so it never lost one. On 60 machines, one whose host took 27% of its time doubled the median commit.
+Each validator now averages how late its regular timer runs, and adds sixteen times that to its score (`da97ed1`). We reasoned that factor and did not tune it. The leader's broadcasts also get at most half a core, where they had a whole one.
+
+We stopped and resumed the leader of 24 for 27% of the time, on a quiet machine of 32 virtual cores at 1,000 transactions a second. Each case ran once for 10 s, and the figures include the time before any handover.
+
+| Spells of | Intake to receipt, mean: before | After | Submission to commit, p99: before | After |
+| --- | --- | --- | --- | --- |
+| None | 11.3 ms | 11.4 | 47 ms | 52 |
+| 10 ms | 16.3 | 16.3, with a handover | 59 | 70 |
+| 30 ms | 20.1 | 14.2, with a handover | 87 | 60 |
+
+So it helps with long spells, and showed no gain with short ones in so brief a run. On 60 machines of one core it replaced a leader within 4 s, but there [leading itself was the cause](couriers.md#on-sixty-machines-of-one-core), and the successor rightly stayed.
+
 ## What is left
 
-A leader that is frozen in short spells, as under a CPU quota, holds its trials while it runs, and so stays. A wallet
-group never uses the short timeout, since its new leader has to prove again.
+A wallet group never uses the short timeout, since its new leader has to prove again.
