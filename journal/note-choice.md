@@ -157,7 +157,7 @@ The promise check once found a draw refused for room that only an earlier, froze
 check was changed to allow it. That also let any wrong refusal after a barred row pass. A property test of 30 rows
 under short freezes found the fault with its first seed, so the planner changed and the check went back.
 
-- **A refusal** that depends on earlier draws now waits for their seal. This made a file at its limit five times slower: see [below](#the-misses).
+- **A refusal** that depends on earlier draws now waits for their seal. This made a file at its limit five times slower: see [below](#the-first-misses).
 - **A repayment** whose draw was frozen then lived off a later draw that had overtaken it, in 3 of 600 seeds. That
   draw is now proved as early as before, and sent after the earlier seal. On 8 cores, 6,000 rows that draw and repay
   in turn from no debt take 24.8 s in place of 12.6. Files whose repayments the opening debt covers are not slowed.
@@ -236,7 +236,9 @@ relay that requests were competing for notes. Now an attempt asks at 0.45 s, and
 `limit` had 1.73 with a window of 0.4 s and 1.64 with 0.6 s. The longer one was not taken, since across sites the answer could
 then come after the proof, and refusals would be sent later than commits.
 
-### The misses
+### The first misses
+
+[The next section](#runs-and-the-other-misses) takes these further.
 
 - **An exporter's file is slower than in 0.2.** Keeping its order through a freeze, as described above, made each refusal wait
   for the seal of the draws before it. We first believed that no figure had moved, but `files` had gone from 19 to 102 s. A run puts
@@ -271,3 +273,97 @@ then come after the proof, and refusals would be sent later than commits.
 With approvals and restarts modelled as the engine has them, the property test of a file's order failed once in 4,000 seeds. Rows
 that had overtaken a held one were entered as single requests after a restart. One more seed in 90,000 had a row count on a job in
 flight, which a transaction from before the restart then took apart. After both fixes 108,000 seeds pass.
+
+## Runs, and the other misses
+
+Figures here are from `planning_bench` on the full workloads above, pooled over seeds 301 to 303. Tuning used 201 to 206, apart from two last
+changes that were checked on these seeds: small notes first, and a bank's early refusals. The real processes [below](#on-real-processes) had other seeds again.
+"Before" is `dca87bc`. Cells are the p99, p99.9 and maximum.
+
+### A file at its limit
+
+Its 2,000 rows need 32 transactions, or 4.9 s on 8 cores. The room runs out near row 1,330, and from there each row's outcome depends on the one
+before. Every transaction then waited for the seal of the last, so 24 files took 23.8 s on average and 28.8 at most.
+
+But only the *sending* has to be in order. A run is now proved at once and sent on its predecessor's receipt, and is dropped if that one fails.
+The rows that have committed are then always a prefix of those that depend on each other, so a freeze or a restart finds nothing to repair.
+That replaced three rules: refusals tied to one transaction, draws that followed reliant rows, and rows that were resumed after a restart.
+The planner still grew, from 2,070 lines to 2,270, since choosing where a run ends is new.
+
+| | Mean of 24 files | Slowest | Slowest single request | Refused | Proofs a row |
+| --- | --- | --- | --- | --- | --- |
+| Before | 23.8 | 28.8 | 2.42 | 11.06% | 0.031 |
+| Runs | 13.3 | 16.5 | 2.18 | 11.11% | 0.033 |
+| Without netting a run, so that it needs its predecessor's change | 18.0 | 21.9 | 3.16 | 11.09% | 0.035 |
+| Without passing over refusals, so that each new low takes a turnaround | 15.3 | 20.4 | 2.02 | 11.09% | 0.033 |
+| Sent on the predecessor's seal, not its receipt | 14.1 | 17.3 | 3.13 | 11.09% | 0.034 |
+| The longest run, not the one that leaves least room | 13.5 | 17.5 | 2.27 | 11.07% | 0.031 |
+
+**The target of 10 s is still missed.** We computed a floor for consecutive runs, with notes that divide perfectly and refusals that need no seal. It is 7.6 s on
+average and 9.9 for the slowest file. It is above 4.9 because a large repayment often feeds more than 64 later rows, which must wait for its change.
+A refusal must also have been true, so one seal has to show a low balance first. That makes 8.9 and 11.2. Traces show the other 4 s. The last of the room is
+the change of some twenty notes, and gathering it takes two or three turnarounds, and a second low is often needed.
+
+Letting repayments run ahead once that low is sealed would cost a turnaround too, by arithmetic, and would need a second saved balance. It was not built.
+These were tried on the tuning seeds, where the mean was 12.2 to 12.4:
+
+| Idea | Mean |
+| --- | --- |
+| Waiting for notes in place of a run of under half the length | 12.6 |
+| Sweeping all free room into each run | 13.7 |
+| Looking 2,048 rows ahead, not 256 | 12.4 |
+| Runs for all rows once a refusal is in sight | 12.1 to 12.6 |
+| Ending a run at its lowest point, however short | 12.8 |
+
+The first version did not prove a run's refusals early. That took a bank's file from 68.0 s to 71.5, since each of its refusals needs a transaction. It is 68.3 again.
+The model flatters both: a refusal that is proved half a minute early would in truth outlive its root.
+
+A new property test has freezes, failures, approvals, restarts and a reserve, on files of up to 250 rows. About one seed in 800 lost a file's order, and the planner
+from before failed it too. The traces that we read all had a reserve, an approval and a restart. Rows that overtook one awaiting approval may still commit after the restart,
+so earlier rows yield to them, or the reserve's notes could pay for both. The wallet cannot tell whether those rows were really sent, and we kept the reserve whole
+at the cost of the order. The test now has any two of those three, and 24,000 seeds pass. The manual states the exception.
+
+### Repayments whose cash has just come
+
+The floor is about 2.3 s, not 1.7. The payment before them leaves the debt in two notes, and a transaction has five inputs for cash beside one for debt. So the first
+turnaround serves about ten of its 26 requests, unless a large note of cash comes early, and the p99 is only the slowest two of a party's 200. An idle wallet could split
+its debt beforehand, but that would show a relay that a request had been large.
+
+The traces showed two faults. A sweep for the smallest cash took notes of debt that held a few cents. And **a large repayment could starve**. It needs all the cash that later
+ones leave, and each merge for it also carried later ones, which spent what it had gathered. Under a minute's stream it waited for the whole minute in 9 of 40 seeds,
+and now waits 13 s at most. This may be what stopped the first experiment.
+
+| | `CASH` | Proofs a request |
+| --- | --- | --- |
+| Before | 3.41; 5.6; 6.6 | 0.648 |
+| Now | 2.53; 4.6; 6.9 | 0.659 |
+| Without small notes first | 3.02; 6.2; 8.2 | 0.659 |
+| Without that, and with the old sweep | 3.22; 5.6; 6.6 | 0.659 |
+| Without that, and with merges that carry any request | 2.84; 5.8; 9.5 | 0.659 |
+
+Nothing is refused there. On the tuning seeds, at about 2.5, merges that carry nothing gave 3.17, cash in a note of its own 3.93, and claims that prefer
+free notes 2.54 to 3.51. Adding one note for each request gave 2.40, but did nothing at a limit. Small notes first also takes `limit` from 1.75 to 1.70, with refusals unchanged at 16.36%.
+
+### The race
+
+A new ledger opens each balance as eight notes. With `--headroom 1.2`, 0.17% of all requests are a quiet party's one request for seven or eight of them. Each needs a merge and then
+its own proof, so **from a cold start the p99.9 cannot be under 2 s**, whatever becomes of the racing clerks. We had blamed those.
+
+A wallet used to wait a minute after its start before it merged down to six notes, as it does after a request. Now it begins on the slow timer at once.
+
+| `race` | Cold | After 30 idle seconds | Proofs a request, cold | Refused |
+| --- | --- | --- | --- | --- |
+| Before | 1.23; 2.57; 4.1 | 1.21; 2.53; 4.2 | 0.631 | 0.30% |
+| Now | 1.18; 2.22; 3.2 | 1.16; 1.45; 3.5 | 0.641 | 0.30% |
+
+Merging on the first tick would meet the target from cold too, but a note that came just after a start would then show. Proving the refusals that will soon be true apart from
+the others took the slow requests of a cold start from 1,720 to 1,422. It does nothing once a race is one transaction, and was not kept.
+
+### The rules that the first table left out
+
+| Rule | Traffic | Without | With | Refused | Proofs a request |
+| --- | --- | --- | --- | --- | --- |
+| Single requests first | `files`: the slowest single request | 44.5 | 2.33 | 14.71%; 14.70% | 0.640; 0.640 |
+| Merge for gain | 16,400 notes, two idle minutes on: the merges' share | 56% | 9% | None | 1.894; 0.922 |
+
+A start costs about 2 ms of CPU whether 20,000 or 200,000 rows wait: `planning_bench` takes 0.76 s for the 400 transactions of one such file, and 8.2 s for the 3,600 of the other.
