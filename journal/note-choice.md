@@ -330,7 +330,7 @@ turnaround serves about ten of its 26 requests, unless a large note of cash come
 its debt beforehand, but that would show a relay that a request had been large.
 
 The traces showed two faults. A sweep for the smallest cash took notes of debt that held a few cents. And **a large repayment could starve**. It needs all the cash that later
-ones leave, and each merge for it also carried later ones, which spent what it had gathered. Under a minute's stream it waited for the whole minute in 9 of 40 seeds,
+ones leave, and each merge for it also carried later ones, which spent what it had gathered. Under a minute's stream it waited for the whole minute in 10 of 40 seeds,
 and now waits 13 s at most. This may be what stopped the first experiment.
 
 | | `CASH` | Proofs a request |
