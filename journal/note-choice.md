@@ -371,7 +371,7 @@ A start costs about 2 ms of CPU whether 20,000 or 200,000 rows wait: `planning_b
 ### On real processes
 
 `bench/one-machine` has a case for each row, with the 300 busiest exporters at the traffic that each has in a full peak, five validators and the `delay` prover.
-On a quiet machine of 32 virtual cores, at `2dce210`, we first ran up to nine such clusters at once to save time. That was a mistake. The control of ordinary traffic
+On a quiet machine of 32 virtual cores, just before `95160021`, we first ran up to nine such clusters at once to save time. That was a mistake. The control of ordinary traffic
 had a p99 of 3.4 to 7.6 s and commits of over a second, so the figures for `limit`, `race` and `paybacks` say nothing of the planner. Every answer of the 30 runs was right.
 
 Two cases can still be read. `aged` was measured after the others had ended: 1.13 s, a maximum of 1.17 to 1.27, and 9.4% to 10.5% merges. In `beside-files` the slowest of eight files took
