@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "crypto/random.h"
+#include "service/api/page_files.h"
 #include "service/api/recent_calls.h"
 
 namespace pledger::group {
@@ -53,7 +54,11 @@ void Forwarder::take(net::HttpRequest request, bool may_repeat,
   send_waiting();
 }
 
+// The page is the leader's, like the API. But this member's can tell a clerk where else to go.
 void Forwarder::give_up(const Call& call) {
+  const net::HttpRequest asked{.target = call.request.target};
+  const auto page = call.request.method == "GET" ? service::page_at(asked.path()) : std::nullopt;
+  if (page) return call.channel->send(service::guarded(*page));
   send_error(*call.channel, call.may_have_acted ? kNoAnswer : kNoLeader);
 }
 

@@ -96,6 +96,14 @@ TEST_F(ForwarderTest, NoTwoCallsShareAHeaderWhateverTheirClientsSend) {
   EXPECT_NE(tries.at(0).call_header, tries.at(1).call_header);
 }
 
+TEST_F(ForwarderTest, ThePageStillLoadsIfTheLeaderIsLostOnTheWay) {
+  forwarder.take({.method = "GET", .target = "/?from=mail"}, true,
+                 std::make_unique<ClerkChannel>(clerk));
+  expects_leader = false;
+  elect(std::nullopt);
+  EXPECT_EQ(clerk.reply.value().status, 200);
+}
+
 TEST_F(ForwarderTest, AnyOtherCallIsSentOnce) {
   post(false);
   elect(Leader{2, 2});

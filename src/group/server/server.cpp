@@ -7,7 +7,6 @@
 #include "group/server/status.h"
 #include "group/server/tenure.h"
 #include "service/api/metrics.h"
-#include "service/api/page_files.h"
 #include "service/check.h"
 #include "service/listener.h"
 
@@ -110,9 +109,6 @@ class Process final : public service::Server {
         return channel->send(net::make_reply(200, "text/plain", "live\n"));
       if (request.path() == "/groupz")
         return channel->send(status_reply(self_, *replica_, links_->roster()));
-      // The page can tell a clerk where else to go. Otherwise it is the leader's, like the API.
-      if (const auto page = find_leader() ? std::nullopt : service::page_at(request.path()))
-        return channel->send(service::guarded(*page));
       if (request.path() == "/metrics") {
         channel = service::with_process_metrics(std::move(channel), materials_.certificates,
                                                 metrics_text(self_, *replica_));
