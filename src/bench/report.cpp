@@ -107,11 +107,12 @@ size_t undecided_payments(const Measures& measures) {
 
 void print_decisions(const Measures& measures) {
   if (measures.payments == 0) return;
-  const auto describe = [](const std::vector<uint32_t>& waits_us) {
-    return describe_spread({waits_us.begin(), waits_us.end()}, 1e-6, "s");
+  const auto describe = [](const std::vector<uint32_t>& waits_us, std::string_view whole = "") {
+    return describe_spread({waits_us.begin(), waits_us.end()}, 1e-6, "s", whole);
   };
-  fmt::print("banks' acceptances    {} of {} payments\n", describe(measures.acceptance_waits_us),
-             measures.payments);
+  fmt::print(
+      "banks' acceptances    {}\n",
+      describe(measures.acceptance_waits_us, fmt::format(" of {} payments", measures.payments)));
   fmt::print("banks' returns        {}; {} undecided\n", describe(measures.return_waits_us),
              undecided_payments(measures));
 }
@@ -149,12 +150,14 @@ void print_proofs(const Measures& measures, size_t requests) {
 
 }  // namespace
 
-std::string describe_spread(std::vector<double> values, double scale, std::string_view unit) {
-  if (values.empty()) return "none";
+std::string describe_spread(std::vector<double> values, double scale, std::string_view unit,
+                            std::string_view after_count) {
+  if (values.empty()) return fmt::format("none{}", after_count);
   std::ranges::sort(values);
   const auto at = [&](double share) { return percentile(values, share) * scale; };
-  return fmt::format("p50 {1:.3f} {0}  p99 {2:.3f} {0}  max {3:.3f} {0}  ({4})  p99.9 {5:.3f} {0}",
-                     unit, at(0.5), at(0.99), at(1), values.size(), at(0.999));
+  return fmt::format(
+      "p50 {1:.3f} {0}  p99 {2:.3f} {0}  max {3:.3f} {0}  ({4}){6}  p99.9 {5:.3f} {0}", unit,
+      at(0.5), at(0.99), at(1), values.size(), at(0.999), after_count);
 }
 
 Result<> report(const Workload& workload, const Results& results, const Measures& measures,
