@@ -73,7 +73,7 @@ Two earlier runs on these machines were spoiled by our own schedule, which stopp
 
 The sites were 80 ms apart, each with 20 validators and four relays, and all wallets were in one that survived. They listed all nine relays for the feed, so most read from far away.
 Another site was cut off for 12 s, on the aged ledger. We did not arrange for the leader to be in it. In one run the wait was 1.47 before the loss, and 1.66 in the 10 s after it.
-But 58 of 80,000 requests took over 4 s, and five quiet exporters waited 10 to 18 s. **Those have not been traced.** Before the loss the longest was 5.7 s, as for merges at that distance.
+But 58 of 80,000 requests took over 4 s, and five quiet exporters waited 10 to 18 s. They were [traced later](feed-on-full-links.md). Before the loss the longest was 5.7 s, as for merges at that distance.
 
 ## Restarts
 
@@ -105,5 +105,72 @@ on better ones. Still to try: banks on machines of their own, and fetching a lar
 ## Four times the readers
 
 9,120 more readers on 15 more machines, with more relays for the feed, gave the clerks a wait of **2.49** in one run. On 13 of those machines the readers' lag had a p99 of about 0.33 s, so the feed itself
-mostly kept up. The time went between submission and commit, whose p99 rose from 0.46 to 1.7 s during the run. **The cause has not been traced.** The next run should
-record whether readers turned to the relays for calls, as wallets did in the overload above.
+mostly kept up. The time went between submission and commit, whose p99 rose from 0.46 to 1.7 s during the run. We guessed that readers had turned to the relays for calls. The next section has the real cause.
+
+## A second round
+
+These runs followed [the changes to how wallets read on full links](feed-on-full-links.md). They were on a young ledger, with validators of 2 cores unless a row says otherwise, and drivers of 4.
+Every answer was right in each. `28e8739` has no published pace, and has a fault in `FileStream::review` that read past the end of a list. `65efb58` has the pace and the fix.
+
+### Restarts
+
+300 wallets restarted after 18 s of 40, on drivers of their own, and one of them restored from its seed and was answered. These are at `28e8739`.
+
+| The others, 4 to 16 s | The 10 s after | The 22 s after | The restarted wallets; their maximum |
+| --- | --- | --- | --- |
+| 1.172 | 1.250 | 1.206 | 18.5; 35.7 |
+| 1.173 | 1.366 | **1.316** | 8.2; 23.9 |
+| 1.177 | 1.199 | 1.188 | 3.2; 7.9 |
+
+Before, it had been 2.11. In the miss, 486 of the 564 slow requests were entered in the two seconds of the restart, and the p99 from submission to commit was 384 ms in those five seconds and 72 in the next.
+That is when 300 wallets shake hands with each relay for calls, which by the readers' runs below is over half a second of CPU on a machine of 2 cores. The restarted wallets wait long because they
+get only the time that the newest seals leave. Without `feed_mbit` that is about 6 Gbit/s in all, and their detail files need as much just to keep up.
+
+### Three sites
+
+| Commit | The leader's site | Before | The 10 s after the loss | Maximum | A wallet's worst lag: median; most |
+| --- | --- | --- | --- | --- | --- |
+| `33e5e60`, one core, before the header | Survived | About 3 | About 2.1 | 8.3 | 2.3; 14.7 |
+| `28e8739` | Survived | 1.51 | **2.16** | 7.6 | 1.4; 8.7 |
+| `65efb58` | Survived | 1.48 | 1.69 | 6.3 | 0.8; 7.8 |
+| `65efb58` | Survived | 1.57 | 1.70 | 6.1 | 1.1; 8.3 |
+
+A window that begins one second earlier also has the requests that were being proved at the loss, and gives 2.24, 1.91 and 2.06. The relays now sent 5% more than wallets used, where they had sent 27% more.
+In the miss, commits were quick again within a second or two. Over half of the slow requests were those of four busy wallets, which need the feed to get their change back, and one wallet in a hundred was over 7 s behind. The near relays were then at 2.0 to 2.2 Gbit/s, close to what their links carry.
+In the model we tried learning no patience from a lost request, learning it only from a relay that has delivered lately, and halving it. They moved the worst lag from 3.3 to 3.9 s to between 2.9 and 3.5, and none was kept. **No run of this round lost the leader's site.**
+
+### Four times the readers
+
+Six relays carried calls and 26 the feed, and the 9,120 readers had 19 machines.
+
+| When the readers started and ended | Wait | Undisturbed part |
+| --- | --- | --- |
+| All started in 6 s, just before the traffic (`28e8739`) | **2.65** | None |
+| Over 40 s, the last with the wallets. They ended one second too soon | **1.87** | 1.200, from 4 to 38 s |
+| Over 27 s, well before the wallets, and ended after the traffic | **1.218**, which meets the target | All of it |
+| Our schedule slipped, so that most started together and all ended early | **2.44** | 1.191, from 20 to 30 s |
+
+Our second guess had been that the readers' Confirms filled the relays' threads for calls. Those threads used a fifth of a core. The relays' counters showed the cause: each relay for calls was accepting 700 connections
+a second throughout the first run, and never held all of them. Every wallet pings every relay for calls, so each must shake hands with all 12,160, and **more relays do not share that work**. A handshake took about 1.8 ms, the machines were full, and
+pings gave up and began again. Once the readers were connected, the threads for handshakes were idle and the wait was as without them. Closing 9,120 connections at once also held calls up for a second.
+
+So the steady state scales by adding relays, and a crowd's start does not. Not built: a wallet that connects to only two or three relays for calls until one fails.
+
+### Five times the peak
+
+Eight relays carried calls and 32 the feed. The banks had four drivers of their own, and the exporters 30.
+
+| Run | Wait | Draws and repayments; grants | Commit p99 in the first 5 s; the last 5 s | A wallet's worst lag, p99 |
+| --- | --- | --- | --- | --- |
+| Validators of 2 cores (`28e8739`) | **4.50** | 3.82; 9.8 | 2.32; 1.34 s | 1.3 s |
+| Of 4 cores (`fa8de4e`) | **2.91** | 2.50; 7.3 | 1.39; 0.16 s | 3.0 s |
+| The same with `feed_mbit = 2000` | **2.87** | 2.07; 10.0 | 0.92; 0.14 s | 2.7 s |
+
+It had been 10.9 to 15.2. On 2 cores the validators were the limit: four fifths busy, with 69,000 `busy` answers. On 4 there are two causes. Commits are slow in the first 5 s, while the load jumps from nothing; we did not find which stage waits then.
+And the feed is 50 Gbit/s, which is about 1.55 Gbit/s for each relay on average and two thirds of what a link carries, so some wallets fall seconds behind. A bank needs nine times an exporter's bytes and has few notes, so its grants, which are 4% of requests, fill the slowest 1%.
+`feed_mbit` sends scan files first, and so helps exporters at the banks' cost. The last 5 s had a wait of 1.56 without it. Not built: fetching a bank's large file in halves from both relays.
+
+### What did not give a figure
+
+One run offered 30,000 transactions a second from 100 parties to validators of 4 cores, at `fa8de4e`. It had not ended after 75 s, in which the ledger took 666,000 records. The driver that we looked at was using 3.2 of its 4 cores for seven wallets, even after its inflow had
+fallen, while a validator used under 2 cores and answered `busy` to nobody. **So the wallets were the limit, and the ceiling is not measured.** Their profile with a long backlog is the next thing to look at.
