@@ -130,7 +130,7 @@ get only the time that the newest seals leave. Without `feed_mbit` that is about
 
 | Commit | The leader's site | Before | The 10 s after the loss | Maximum | A wallet's worst lag: median; most |
 | --- | --- | --- | --- | --- | --- |
-| `33e5e60`, one core, before the header | Survived | About 3 | About 2.1 | 8.3 | 2.3; 14.7 |
+| `33e5e60`, one core, before the header | Survived | 2.84 | 1.82 | 8.3 | 2.3; 14.7 |
 | `28e8739` | Survived | 1.51 | **2.16** | 7.6 | 1.4; 8.7 |
 | `65efb58` | Survived | 1.48 | 1.69 | 6.3 | 0.8; 7.8 |
 | `65efb58` | Survived | 1.57 | 1.70 | 6.1 | 1.1; 8.3 |
