@@ -17,41 +17,46 @@ Rehearsal::Settings slow_settings(Dice& dice) {
   return settings;
 }
 
-TEST(MixedTraffic, EveryRequestEndsAndEveryRefusalIsTrue) {
-  for (const uint32_t seed : test_seeds(1, 150)) {
-    SCOPED_TRACE(seed);
-    Dice dice(seed);
-    Rehearsal::Settings settings = slow_settings(dice);
-    if (dice.one_in(2)) settings.reserve = {{dice.below(2) * dice.cents()}, {}, {dice.cents()}};
-    Party party(settings);
-    if (settings.reserve != Balances{}) party.rehearsal.open(settings.reserve);
-    dice.open(party);
-    party.rehearsal.fails = [&] { return dice.one_in(15); };
-    Balances expected = party.rehearsal.balances();
-    for (int64_t steps = dice.below(40); steps >= 0; --steps) {
-      const bool is_bulk = dice.one_in(8);
-      const bool in_file = is_bulk && dice.one_in(2);
-      const Want want{.lane = uint64_t(in_file ? 10 + dice.below(2) : dice.below(4)),
-                      .in_file = in_file};
-      for (int64_t left = dice.below(is_bulk ? 120 : 3); left >= 0; --left) {
-        const int64_t cents = dice.cents();
-        const Operation operation = dice.operation();
-        dice.enter(party, operation, cents, want, dice.one_in(25));
-      }
-      if (dice.one_in(5)) {
-        const Balances sent =
-            dice.one_in(2) ? Balances{{dice.cents()}} : Balances{.cash = {dice.cents()}};
-        party.rehearsal.receive(sent);
-        expected += sent;
-      }
-      if (dice.one_in(12)) party.rehearsal.set_frozen(dice.one_in(2));
-      if (dice.one_in(10)) party.rehearsal.restart();
-      party.loop.run_for(dice.below(600) * 1ms);
+void expect_every_request_to_end(uint32_t seed) {
+  SCOPED_TRACE(seed);
+  Dice dice(seed);
+  Rehearsal::Settings settings = slow_settings(dice);
+  if (dice.one_in(2)) settings.reserve = {{dice.below(2) * dice.cents()}, {}, {dice.cents()}};
+  Party party(settings);
+  if (settings.reserve != Balances{}) party.rehearsal.open(settings.reserve);
+  dice.open(party);
+  party.rehearsal.fails = [&] { return dice.one_in(15); };
+  Balances expected = party.rehearsal.balances();
+  for (int64_t steps = dice.below(40); steps >= 0; --steps) {
+    const bool is_bulk = dice.one_in(8);
+    const bool in_file = is_bulk && dice.one_in(2);
+    const Want want{.lane = uint64_t(in_file ? 10 + dice.below(2) : dice.below(4)),
+                    .in_file = in_file};
+    for (int64_t left = dice.below(is_bulk ? 120 : 3); left >= 0; --left) {
+      const int64_t cents = dice.cents();
+      const Operation operation = dice.operation();
+      dice.enter(party, operation, cents, want, dice.one_in(25));
     }
-    ASSERT_TRUE(party.settle());
-    ASSERT_EQ(party.rehearsal.balances(), expected + party.change);
+    if (dice.one_in(5)) {
+      const Balances sent =
+          dice.one_in(2) ? Balances{{dice.cents()}} : Balances{.cash = {dice.cents()}};
+      party.rehearsal.receive(sent);
+      expected += sent;
+    }
+    if (dice.one_in(12)) party.rehearsal.set_frozen(dice.one_in(2));
+    if (dice.one_in(10)) party.rehearsal.restart();
+    party.loop.run_for(dice.below(600) * 1ms);
   }
+  ASSERT_TRUE(party.settle());
+  ASSERT_EQ(party.rehearsal.balances(), expected + party.change);
 }
+
+TEST(MixedTraffic, EveryRequestEndsAndEveryRefusalIsTrue) {
+  for (const uint32_t seed : test_seeds(1, 150)) expect_every_request_to_end(seed);
+}
+
+// A run of refusals waits for a doubtful one, which waits for the commits of a run that follows it.
+TEST(MixedTraffic, TwoRunsNeverWaitForEachOther) { expect_every_request_to_end(610'545); }
 
 // Room only falls here. So in any order that keeps the file's, no row commits after one that was
 // refused less.

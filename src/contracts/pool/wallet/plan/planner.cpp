@@ -158,17 +158,18 @@ bool Planner::has_single(const Job& job) const {
       job.items, [&](const Job::Item& item) { return !backlog_.entries().at(item.ticket).is_row; });
 }
 
-// A job that commits requests cannot wait for a refusal, which may be waiting for them.
+// A job that commits requests cannot wait for a refusal, which may be waiting for them. Nor can a
+// run that only refuses, since the file's next runs wait for it.
 bool Planner::is_void(const Job& job) const {
   bool has_doubt = false;
-  bool commits = false;
+  bool holds_others_up = !job.inputs.empty();
   for (const auto& [ticket, outcome] : job.items) {
     const Entry& entry = backlog_.entries().at(ticket);
     if (entry.outcome != outcome) return true;
     has_doubt |= !entry.is_ready;
-    commits |= entry.commits();
+    holds_others_up |= entry.commits() || entry.is_carried;
   }
-  return has_doubt && (commits || !job.inputs.empty());
+  return has_doubt && holds_others_up;
 }
 
 bool Planner::is_certain(const Job& job) const {
