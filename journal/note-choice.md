@@ -376,3 +376,52 @@ had a p99 of 3.4 to 7.6 s and commits of over a second, so the figures for `limi
 
 Two cases can still be read. `aged` was measured after the others had ended: 1.13 s, a maximum of 1.17 to 1.27, and 9.4% to 10.5% merges. In `beside-files` the slowest of eight files took
 16.6 to 18.5 s and the slowest single request beside one 2.25 to 2.34, even with slow commits. [performance.md](../docs/performance.md) has the current figures.
+
+The second measurement started its clusters in turn.
+
+Real processes at e1fa01ac on a quiet machine of 32 virtual cores: 5 validators, 2 relays, the `delay` prover, fresh seeds, every answer right.
+Command: `scripts/build; SEED=S bench/one-machine CASE`. Two to four separate clusters were up at once, started in turn so that heavy traffic did not overlap. The commit's p99 was 19 to 33 ms (36 to 80 in paybacks).
+`busiest`, `limit`, `race*`, `paybacks` and `beside-files` have the 300 busiest exporters and 40 banks, each exporter at its full-size rate (1,464 a second in all; 366 beside files). The 2,700 quiet exporters are left out.
+
+| Row | Case, seeds | Target | Measured, s | |
+| --- | --- | --- | --- | --- |
+| Ordinary traffic, p99 (control) | busiest 510 (one run) | 1.16 | 1.144 | met |
+| limit p99 | limit 511-513 | 1.7 | 1.55, 2.06, 1.65 | two of three |
+| limit p99.9 | | 3.0 | 2.73, 3.08, 2.74 | two of three |
+| race p99; p99.9, wallets up for 30 s first | race-settled 511-513 | 1.25; 1.7 | 1.18, 1.18, 1.19; 1.47, 1.44, 1.47 | met |
+| race from a cold start | race 514 (one run) | 1.25; 1.7 | 1.17; 2.41 | p99.9 **missed** |
+| files apart from rows, p99 | beside-files 521-523 | 1.25 | 1.15, 1.16, 1.16 | met |
+| Tight limits with payments, p99 of all requests | paybacks 511-513 | 1.3 | 1.35, 1.31, 1.28 | one of three |
+| ... of draws and repayments; payments; grants | | | 1.15-1.22; 1.16-1.21; 1.47-1.49 | |
+| ... of repayments that need cash just paid back | | 1.7 | 1.84, 2.31, 2.11 | **missed** |
+| A dormant party's burst, p99 | bursts 521-523 | 2.3 | 1.60, 1.60, 1.67 | met |
+| Slowest single beside an exporter's file | beside-files | 2.6 | 2.23, 2.21, 2.11 (uploader 1.13 at most) | met |
+| ... beside a bank's file | bank-file 521-523 (2,000 exporters) | 2.6 | 1.99, 2.04, 2.08 (uploader 1.68 at most) | met |
+| ... a colleague's beside a flood | beside-floods 431-433 (*) | 2.6 | 2.50, 1.73, 1.90 | met |
+| ... the flooding clerk's own, which counts as part of the flood | (*) | 2.6 | 7.4, 8.1, 8.8 | **missed** |
+| An exporter's file, slowest of 8 | beside-files | 10 (0.2: 18.6 in the model) | 14.9, 14.2, 14.7 | **missed**, but no longer a regression |
+| A bank's file | bank-file | 69 (a model figure) | 71.7, 72.6, 71.5 | model 68.3 against 0.2's 68.4; 0.2 was not run for real |
+| 16,400 notes a wallet, two idle minutes: p99; max | aged 421-423 (*), 304 wallets | 1.2; 2.5 | 1.13 each; 1.17, 1.17, 1.27 | met |
+| Merges' share of that minute's proofs | aged | a sixth | 10.5%, 9.4%, 9.6% | met (35% from cold, in the model) |
+
+(*) From the earlier call, just before 95160021, in which I ran up to nine clusters at once and overloaded the machine. Aged's minute came after the others had ended. Floods had commits of 430 to 770 ms.
+
+`limit`'s second seed, and the grants' 1.48 s in `paybacks`, have not been traced. In the model, `limit` at full size has 1.70 and 2.94 over three seeds.
+
+On sixty machines, merging down to six notes from a wallet's start has a cost. The benchmark's wallets idle for half a minute before the peak, and the p99 of its first 3 s rose to 1.46 s. The later seconds have 1.17, as before.
+
+### Two faults that more seeds showed
+
+**Two runs could wait for each other for ever**, in one of 27,000 seeds of `MixedTraffic`. A run that only refused rows also carried a doubtful refusal, and so waited. The file's next run followed it, and the doubt
+could end only when that one committed. A job that commits was already dropped in such a case, and now any run is. 90,000 seeds then passed.
+
+**The loss of a file's order, with a reserve, an approval and a restart, is not fixed.** The likely cause is that a row is saved as having overtaken when its proof starts, though a run is sent only after the runs before it have committed.
+After a restart the earlier rows then yield to a row that cannot have been sent. With all three allowed, 15 of 30 rounds of 400 seeds fail.
+
+| Tried | Rounds that fail | Why it was not kept |
+| --- | --- | --- |
+| A row never yields to a later one of its own file | None | By reading it is unsafe. A colleague may have taken what a row that awaited approval needed, and that row and the one in flight could then share the reserve |
+| A refusal never yields | 15 | No gain |
+| Save every row of a file while any request is kept back | 4 | It does not cure it |
+
+The next design is for the earlier row to wait, with the later one behind it, until the roots of the transactions from before the restart have expired. That needs the wallet to ask an idle ledger for seals.

@@ -73,3 +73,6 @@ That would spare the fullest thread a sixth, and put about 95 wallets' seals ahe
 
 **The target was met in the three runs in which the host took under 10 s, and missed in the one in which it took 51.** The run still takes about 21 cores, so there is little room.
 The chosen allocator has one run, of 20 s. The three seeds of 30 s at the top have not been run again.
+
+They were run later, with fresh seeds, on the development machine when it was otherwise idle, just after `fa8de4e`. The p99 was **1.274, 1.259 and 1.487 s**, while the host took 6, 4 and 15 s. Every answer was right. The wallets still took 11 cores and the relays 2.6,
+and the p99 from submission to commit was 124 to 234 ms against a median of 15 to 21. **So the target is missed on that machine**, by a little when its host is quiet.
