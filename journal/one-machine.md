@@ -76,3 +76,17 @@ The chosen allocator has one run, of 20 s. The three seeds of 30 s at the top ha
 
 They were run later, with fresh seeds, on the development machine when it was otherwise idle, just after `fa8de4e`. The p99 was **1.274, 1.259 and 1.487 s**, while the host took 6, 4 and 15 s. Every answer was right. The wallets still took 11 cores and the relays 2.6,
 and the p99 from submission to commit was 124 to 234 ms against a median of 15 to 21. **So the target is missed on that machine**, by a little when its host is quiet.
+
+`dca87bc` and `fa8de4e` then took turns on another machine of 32 virtual cores, with seeds 1 to 3. Between them lie the cheaper following, mimalloc, the published pace, the planner's runs and the second program. Every answer was right.
+
+| | `dca87bc` | `fa8de4e` |
+| --- | --- | --- |
+| p99, s | 1.83, 1.44, 1.29 | 1.44, 1.42, 1.70 |
+| Waited for the host, s | 151, 83, 36 | 27, 57, 47 |
+| Maximum, s | 2.89, 1.84, 1.70 | **3.15, 2.52, 3.34** |
+| Transactions | 34,600 to 37,700 | 38,600 to 39,500 |
+| An exporter alone, % of a core | 0.36 to 0.39 | 0.29 to 0.34 |
+| One relay alone, cores | 1.64, 1.56, 1.66 | 1.59, 1.39, 1.55 |
+
+The p99 is within the noise, so this does not show that the main job is no slower. The newer version's maximum was worse in all three pairs, and always in the first 10 s. The likely cause is that its idle wallets
+[keep fewer notes](note-choice.md#on-real-processes). It also used 5% more CPU in all, for its extra transactions.
