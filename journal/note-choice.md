@@ -321,7 +321,7 @@ The model flatters both: a refusal that is proved half a minute early would in t
 A new property test has freezes, failures, approvals, restarts and a reserve, on files of up to 250 rows. About one seed in 800 lost a file's order, and the planner
 from before failed it too. The traces that we read all had a reserve, an approval and a restart. Rows that overtook one awaiting approval may still commit after the restart,
 so earlier rows yield to them, or the reserve's notes could pay for both. The wallet cannot tell whether those rows were really sent, and we kept the reserve whole
-at the cost of the order. The test now has any two of those three, and 24,000 seeds pass. The manual states the exception.
+at the cost of the order. For a while the test had only two of those three at once, and 24,000 seeds passed. That hid the fault, so it has all three again. The manual states the exception.
 
 ### Repayments whose cash has just come
 
@@ -416,7 +416,7 @@ On sixty machines, merging down to six notes from a wallet's start has a cost. T
 could end only when that one committed. A job that commits was already dropped in such a case, and now any run is. 90,000 seeds then passed.
 
 **The loss of a file's order, with a reserve, an approval and a restart, is not fixed.** The likely cause is that a row is saved as having overtaken when its proof starts, though a run is sent only after the runs before it have committed.
-After a restart the earlier rows then yield to a row that cannot have been sent. With all three allowed, 15 of 30 rounds of 400 seeds fail.
+After a restart the earlier rows then yield to a row that cannot have been sent. With all three allowed, 15 of 30 rounds of 400 seeds fail, such as `PLEDGER_ROUND=5`. The three rounds that CI runs happen to pass.
 
 | Tried | Rounds that fail | Why it was not kept |
 | --- | --- | --- |

@@ -34,13 +34,11 @@ TEST(Runs, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
       dice.enter(party, operation, amount.cents, {.in_file = true},
                  has_approvals && dice.one_in(30));
     }
-    // With all three, keeping the reserve whole comes before the order: see Backlog.
-    const bool may_restart = !has_approvals || settings.reserve == Balances{};
     for (int act = 0; act < 8; ++act) {
       party.loop.run_for(dice.below(act % 2 == 0 ? 3000 : 1200) * 1ms);
       party.rehearsal.set_frozen(act % 2 == 0);
       party.loop.run_for(dice.below(300) * 1ms);
-      if (dice.one_in(4) && may_restart) party.rehearsal.restart();
+      if (dice.one_in(4)) party.rehearsal.restart();
     }
     ASSERT_TRUE(party.settle());
     const std::vector<Outcome> outcomes = party.outcomes();
