@@ -1,6 +1,7 @@
 #include "wallet/link/feed_sources.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "crypto/random.h"
 #include "protocol/pace.h"
@@ -44,13 +45,12 @@ bool FeedSources::has_delivered_lately(uint32_t source) const {
 bool FeedSources::is_spared(uint32_t source) const {
   if (!is_for_calls(source)) return false;
   // One that is being avoided has had no chance to answer.
-  const auto is_alive = [since = loop_.now() - kLately - kAvoidedFor](const Standing& standing) {
-    return standing.alive_at > since;
+  const auto is_alive = [this, since = loop_.now() - kLately - kAvoidedFor](uint32_t other) {
+    return standings_[other].alive_at > since;
   };
-  const auto for_feed = std::span(standings_).subspan(transport_.routes());
+  const auto for_feed = std::views::iota(transport_.routes(), transport_.sources());
   return std::ranges::count_if(for_feed, is_alive) >= int{kLanes} &&
-         std::ranges::max(for_feed, {}, &Standing::delivered_at).delivered_at >
-             loop_.now() - kLately;
+         std::ranges::any_of(for_feed, std::bind_front(&FeedSources::has_delivered_lately, this));
 }
 
 // A lane that has had to take a worse source soon tries a better one again.
