@@ -6,8 +6,9 @@ from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
 SOURCE = ROOT / "src"
-# Tests, and those of their helpers that found a whole ledger.
-TEST_CODE = re.compile(r"_test\.cpp$|^(service|wallet)/testing/|^contracts/.*/test_\w+\.h$")
+# Tests, and the few of their helpers that found a whole ledger or write an old store.
+TEST_CODE = re.compile(r"_test\.cpp$|^service/testing/|^wallet/testing/(fake_network|old_draws)\.h$"
+                       r"|^contracts/pool/wallet/test_(party|viewer)\.h$")
 
 
 def documented_order() -> list[str]:
