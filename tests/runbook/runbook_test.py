@@ -108,6 +108,7 @@ class RunbookTest(unittest.TestCase):
         group.form()
         with self.clerks_at_work():
             group.renew_certificates()
+        group.upgrade()
         with self.clerks_at_work():
             group.replace_the_leader(self.await_commits)
             self.await_commits()

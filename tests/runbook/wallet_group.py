@@ -60,6 +60,11 @@ class WalletGroup:
             in_use = tomllib.loads((folder / "wallet.toml").read_text())["relay_certificate"]
             assert (folder / in_use).read_text() == (member.home / "member.pem").read_text(), in_use
 
+    def upgrade(self) -> None:
+        for member in self.members:
+            member.follow("Upgrading a group")
+        self.await_all()
+
     def replace_the_leader(self, await_commits: Callable[[], None]) -> None:
         dead = await_leader(lambda: group_status(self.addresses[0], self.authority))
         self.members[dead].switch_off()

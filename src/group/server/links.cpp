@@ -8,7 +8,9 @@
 namespace pledger::group {
 namespace {
 
-constexpr uint32_t kVersion = 1;
+// Members link only at one version. Raise it with the version of the wallet's tables, since a
+// leader of an earlier release would misread what a later one has saved.
+constexpr uint32_t kVersion = 2;
 constexpr size_t kQueuedBeforeParcels = 512 << 10;
 constexpr Duration kBetweenLooks = std::chrono::seconds(1);
 // It is issued afresh at each start, so nobody has to renew it.

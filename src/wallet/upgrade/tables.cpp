@@ -10,7 +10,9 @@ namespace pledger::wallet {
 namespace {
 
 constexpr std::string_view kFormatTable = "wallet_format";
-constexpr uint8_t kTablesVersion = 2;
+// An earlier release refuses a later version. So raise it whenever the wallet saves something that
+// the last release would misread or overlook, even in a new table.
+constexpr uint8_t kTablesVersion = 3;
 
 Result<> remember_spellings_of_answers(Store& store) {
   constexpr size_t kKeysAtOnce = 10'000;
@@ -89,7 +91,7 @@ Result<> upgrade_tables(Store& store) {
     PLEDGER_TRY(remember_spellings_of_answers(store));
     PLEDGER_TRY(upgrade_pending(store));
     PLEDGER_TRY(drop_attempts(store));
-  } else if (*version) {
+  } else if (*version && *version != encode(uint8_t{2})) {
     PLEDGER_TRY(decode_versioned<std::monostate>(kTablesVersion, **version));
   }
   if (*version != encode(kTablesVersion)) store.put(kFormatTable, key, encode(kTablesVersion));

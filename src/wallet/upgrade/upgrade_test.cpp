@@ -83,5 +83,20 @@ TEST(OldTables, AnOldCursorIsUpgradedEvenIfTheOtherTablesAlreadyWere) {
   EXPECT_EQ(bookmark.details_for_others(), DetailNeed::kForGood);
 }
 
+// Releases 0.2 and 0.3 open only versions 1 and 2.
+TEST(TablesVersion, AnOpenedStoreIsClosedToEarlierReleasesAndALaterOneIsRefused) {
+  testing::VirtualLoop loop;
+  const auto at_version = [](uint8_t version) {
+    return storage_with({.tables = {{"wallet_format", {{Bytes{0}, Bytes{version}}}}}});
+  };
+  Store earlier(loop, loop, at_version(2));
+  ASSERT_TRUE(upgrade_tables(earlier));
+  EXPECT_EQ(earlier.get("wallet_format", Bytes{0}).value(), Bytes{3});
+  EXPECT_TRUE(upgrade_tables(earlier));
+
+  Store later(loop, loop, at_version(4));
+  EXPECT_FALSE(upgrade_tables(later));
+}
+
 }  // namespace
 }  // namespace pledger::wallet
