@@ -47,7 +47,7 @@ Result<> judge(const status::Survey& survey, const StatusOptions& options) {
     return fail("no_validator",
                 fmt::format("the ledger has no validator named '{}'", options.ready));
   }
-  if (survey.leader() == nullptr) return fail("no_quorum", "the cluster cannot commit");
+  if (!survey.can_commit()) return fail("no_quorum", "the cluster cannot commit");
   if (survey.may_fail() < options.may_fail) {
     return fail("no_margin",
                 fmt::format("fewer than {} more validators may fail", options.may_fail));

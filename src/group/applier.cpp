@@ -56,9 +56,11 @@ void Applier::next_after(Duration pause) {
 template <class Work, class Done>
 void Applier::run(Work work, Done done) {
   is_busy_ = true;
+  job_began_ = parts_.loop.now();
   offload(parts_.thread, parts_.loop, std::move(work),
           lifetime_.guard([this, done = std::move(done)](auto result) {
             is_busy_ = false;
+            job_began_.reset();
             if (result) {
               failure_.reset();
               done(std::move(*result));

@@ -32,6 +32,8 @@ class Applier {
   order::Index received() const { return received_; }
   order::Point applied() const { return applied_.point; }
   order::Index synced() const { return synced_; }
+  // When the job that the disk has now began.
+  std::optional<Instant> busy_since() const { return job_began_; }
   bool is_adopting() const { return is_adopting_; }
   // Null for a moment while it adopts a copy.
   const std::shared_ptr<wallet::Storage>& storage() const { return storage_; }
@@ -60,6 +62,7 @@ class Applier {
   StepAssembler assembler_;
   std::deque<Step> waiting_;
   std::shared_ptr<const std::vector<Step>> applying_;  // Kept for the next try if it fails.
+  std::optional<Instant> job_began_;
   bool wants_sync_ = false;
   bool is_adopting_ = false;
   bool is_busy_ = false;

@@ -14,9 +14,35 @@ constexpr size_t kPartBytes = 512 << 10;
 constexpr Duration kAskAgain = 250ms;
 constexpr Duration kAskAnother = 5s;
 constexpr Duration kKeepUnwanted = 2 * kAskAnother;
+constexpr Duration kAfterFailedCopy = 10s;
+// Besides a copy, the disk must have room for the log and the store to grow while it is given.
+constexpr uint64_t kSpareBytes = 16 << 20;
+
+Result<> check_room(Disk& disk) {
+  const Result<uint64_t> size = disk.store_bytes();
+  PLEDGER_TRY(size);
+  const Result<uint64_t> free = disk.folder().free_bytes();
+  PLEDGER_TRY(free);
+  const uint64_t needed = *size + *size / 8 + kSpareBytes;
+  if (*free >= needed) return {};
+  return fail(store::kDiskFull,
+              fmt::format("that takes {} MiB of free disk space, and there are {}", needed >> 20,
+                          *free >> 20));
+}
+
+// A copy that was cut short leaves a draft, whose name starts with the copy's.
+void remove_copy_to_give(store::FileSystem& folder) {
+  const auto names = folder.list(kCopyToGive);
+  if (!names) return;
+  for (const std::string& name : *names) (void)folder.remove(name);
+}
 
 Result<uint64_t> write_copy(Disk& disk, wallet::Storage& storage) {
-  PLEDGER_TRY(disk.write_copy(storage));
+  remove_copy_to_give(disk.folder());
+  PLEDGER_TRY(check_room(disk));
+  const Result<> written = disk.write_copy(storage);
+  if (!written) remove_copy_to_give(disk.folder());
+  PLEDGER_TRY(written);
   return disk.folder().open(kCopyToGive, store::Open::read).and_then([](const auto& file) {
     return file->size();
   });
@@ -38,11 +64,13 @@ NodeId next_after(NodeId member, NodeId self) {
 }  // namespace
 
 CopyGiver::CopyGiver(CopyPorts ports)
-    : ports_(std::move(ports)), alarm_(ports_.loop, [this] { forget_if_unwanted(); }) {}
+    : ports_(std::move(ports)), alarm_(ports_.loop, [this] { forget_if_unwanted(); }) {
+  remove_copy();  // An earlier run may have been killed while it gave one.
+}
 
 void CopyGiver::on_wanted(NodeId taker, const CopyWanted& wanted) {
   wanted_at_ = ports_.loop.now();
-  if (is_making_) return;
+  if (is_making_ || wanted_at_ < paused_until_) return;
   if (!copy_ || copy_->reaches < wanted.needed) {
     if (ports_.applier.applied().index >= wanted.needed && !ports_.applier.is_adopting()) make();
     return;
@@ -76,6 +104,7 @@ void CopyGiver::make() {
         if (size) {
           copy_ = {crypto::random<uint64_t>(), reaches, *size};
         } else {
+          paused_until_ = wanted_at_ + kAfterFailedCopy;
           spdlog::error("cannot copy the store for another member: {}", size.error().message);
         }
       }));
@@ -86,8 +115,12 @@ void CopyGiver::forget_if_unwanted() {
   if (ports_.loop.now() < wanted_at_ + kKeepUnwanted) {
     return alarm_.ring_by(wanted_at_ + kKeepUnwanted);
   }
+  remove_copy();
+}
+
+void CopyGiver::remove_copy() {
   copy_.reset();
-  ports_.thread.run([&folder = ports_.disk.folder()] { (void)folder.remove(kCopyToGive); });
+  ports_.thread.run([&folder = ports_.disk.folder()] { remove_copy_to_give(folder); });
 }
 
 CopyTaker::CopyTaker(CopyPorts ports, NodeId self)

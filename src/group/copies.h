@@ -30,11 +30,13 @@ class CopyGiver {
  private:
   void make();
   void forget_if_unwanted();
+  void remove_copy();
 
   CopyPorts ports_;
   std::optional<CopyPart> copy_;  // With no bytes.
   bool is_making_ = false;
   Instant wanted_at_;
+  Instant paused_until_;  // After a copy could not be made.
   Alarm alarm_;
   Lifetime lifetime_;
 };

@@ -21,6 +21,8 @@ class Disk {
   virtual store::FileSystem& folder() = 0;
   // Makes an empty store if there is none.
   virtual Result<std::shared_ptr<wallet::Storage>> open_store() = 0;
+  // How large a copy of the store would be.
+  virtual Result<uint64_t> store_bytes() = 0;
   // Writes kCopyToGive, encrypted, while `storage` is in use.
   virtual Result<> write_copy(wallet::Storage& storage) = 0;
   // Puts kCopyTaken in the place of the store, which is closed. If that file has gone, an earlier

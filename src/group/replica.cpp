@@ -16,6 +16,8 @@ constexpr size_t kGrowthForCopy = 16;
 constexpr Duration kStall = std::chrono::milliseconds(100);
 // Each vote waits for a disk, so on busy machines an election can take several tries.
 constexpr Duration kLongestElection = std::chrono::seconds(5);
+// The wallet's loop reads the disk too, but it also has long tasks of its own.
+constexpr Duration kLongestWalletTask = std::chrono::seconds(7);
 
 order::Config config_of(NodeId self) {
   // A member that is cut off keeps its clerks waiting for `quorum_timeout`, so that only just
@@ -125,6 +127,7 @@ order::Core& Replica::tell() {
 void Replica::drain() {
   const Instant now = ports_.loop.now();
   const bool has_stalled = now - kStall > wake_at_;
+  core_.set_host_busy_since(busy_since());
   order::Output output = core_.drain(now);
   wake_at_ = output.wake_at;
   wake_alarm_.ring_by(wake_at_);
@@ -158,6 +161,12 @@ void Replica::report_disk() {
                                    : tell().synced(logged_, ports_.loop.now());
 }
 
+std::optional<Instant> Replica::busy_since() const {
+  if (!wallet_alive_at_) return applier_.busy_since();
+  const Instant wallet = *wallet_alive_at_ + kLongestWalletTask;
+  return std::min(wallet, applier_.busy_since().value_or(wallet));
+}
+
 void Replica::on_applied() {
   const order::Point applied = applier_.applied();
   core_.restore(applied);  // It does nothing unless a copy took the store ahead of the log.
@@ -187,6 +196,7 @@ void Replica::notice_leader() {
     taker_.turn_to(leader.second);
   }
   if (std::exchange(runs_wallet_, false)) {
+    wallet_alive_at_.reset();
     commit_.reset();
     confirmations_.clear();
     events_.on_deposed();

@@ -44,6 +44,8 @@ class Replica {
   void commit(Commands commands, Task done);
   // `done` runs once this member is known to have led after this call. They run in order.
   void confirm(Task done);
+  // The wallet's loop is running. Once it has said so, a long silence makes this member resign.
+  void note_wallet_alive() { wallet_alive_at_ = ports_.loop.now(); }
   // Lets another member lead.
   void resign();
 
@@ -70,6 +72,7 @@ class Replica {
   void on_logged(std::optional<uint64_t> sequence);
   void on_applied();
   void report_disk();
+  std::optional<Instant> busy_since() const;
   bool has_news_of_leader() const;
   void notice_leader();
   void release_confirmed(order::ReadId through);
@@ -92,6 +95,7 @@ class Replica {
   Instant wake_at_ = Instant::max();
   std::optional<Instant> election_began_;  // Until there is a leader.
   bool runs_wallet_ = false;
+  std::optional<Instant> wallet_alive_at_;
   std::optional<Commit> commit_;
   std::deque<std::pair<order::ReadId, Task>> confirmations_;
   std::deque<std::pair<order::Index, size_t>> kept_;  // Each committed entry, and its size.

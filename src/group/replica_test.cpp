@@ -26,6 +26,7 @@ class GroupTest : public ::testing::Test {
     std::optional<MemoryDisk> disk;
     std::unique_ptr<testing::VirtualProcess> process;
     std::unique_ptr<testing::VirtualProcess> log_thread;
+    std::unique_ptr<testing::VirtualProcess> store_thread;
     std::unique_ptr<Replica> replica;
     bool leads = false;
     bool is_cut_off = false;
@@ -45,9 +46,10 @@ class GroupTest : public ::testing::Test {
     testing::VirtualProcess& process =
         *(machine.process = std::make_unique<testing::VirtualProcess>(loop));
     machine.log_thread = std::make_unique<testing::VirtualProcess>(loop);
+    machine.store_thread = std::make_unique<testing::VirtualProcess>(loop);
     machine.replica = Replica::open({id, kGroup, key, kept_log_bytes},
-                                    {process, *machine.log_thread, process, process, *machine.disk,
-                                     std::bind_front(&GroupTest::send, this, id)},
+                                    {process, *machine.log_thread, *machine.store_thread, process,
+                                     *machine.disk, std::bind_front(&GroupTest::send, this, id)},
                                     {[&machine](auto) { machine.leads = true; },
                                      [&machine] { machine.leads = false; }})
                           .value();
@@ -56,6 +58,7 @@ class GroupTest : public ::testing::Test {
   void stop(NodeId id) {
     machines[id].process->kill();
     machines[id].log_thread->kill();
+    machines[id].store_thread->kill();
     machines[id].replica.reset();
     machines[id].leads = false;
   }
@@ -242,6 +245,68 @@ TEST_F(GroupTest, ALeaderWhoseDiskIsFullMakesWay) {
   machines[first].disk->storage().set_full(false);
   loop.run_for(5s);
   EXPECT_TRUE(has(first, "b"));
+}
+
+TEST_F(GroupTest, ALeaderWhoseStoreHangsMakesWay) {
+  const NodeId first = settled_leader();
+  machines[first].store_thread->pause();
+  EXPECT_FALSE(commit(first, row("a")));
+  EXPECT_TRUE(machines[first].replica->status().is_stuck);
+  const NodeId second = leader().value();
+  ASSERT_NE(second, first);
+  ASSERT_TRUE(commit(second, row("b")));
+  machines[first].store_thread->resume();
+  loop.run_for(1s);
+  EXPECT_TRUE(has(first, "b"));
+  EXPECT_FALSE(machines[first].replica->status().is_stuck);
+}
+
+TEST_F(GroupTest, ALeaderWhoseWalletFallsSilentMakesWay) {
+  const NodeId first = settled_leader();
+  for (int beat = 0; beat < 4; ++beat) {
+    machines[first].replica->note_wallet_alive();
+    loop.run_for(5s);
+    ASSERT_TRUE(machines[first].leads);
+  }
+  loop.run_for(6s);
+  EXPECT_FALSE(machines[first].leads);
+  EXPECT_TRUE(commit(leader().value(), row("a")));
+}
+
+TEST_F(GroupTest, NoCopyIsMadeWithoutRoomToSpareAndOneIsOnceThereIs) {
+  const NodeId first = settled_leader();
+  const NodeId needy = (first + 1) % kMembers;
+  const auto leave_free = [&](uint64_t bytes) {
+    for (const NodeId id : {first, NodeId((first + 2) % kMembers)}) {
+      store::MemoryFileSystem& folder = machines[id].disk->folder();
+      folder.set_capacity(folder.used_bytes() + bytes);
+    }
+  };
+  leave_free(650 << 10);  // A copy would just fit.
+  stop(needy);
+  machines[needy].disk->put_back({});
+  start(needy);
+  for (int index = 0; index < 30; ++index) {
+    loop.run_for(1s);
+    ASSERT_TRUE(machines[first].leads);
+    ASSERT_TRUE(commit(first, row(std::to_string(index), 10 << 10)));
+  }
+  EXPECT_TRUE(machines[needy].replica->needs_copy());
+
+  leave_free(1 << 30);
+  loop.run_for(30s);
+  EXPECT_TRUE(has(needy, "29"));
+}
+
+TEST_F(GroupTest, AStartRemovesWhatWasLeftOfACopy) {
+  stop(0);
+  store::MemoryFileSystem& folder = machines[0].disk->folder();
+  for (const std::string suffix : {"", ".draft"}) {
+    ASSERT_TRUE(folder.open(kCopyToGive + suffix, store::Open::create));
+  }
+  start(0);
+  loop.run_for(1s);
+  EXPECT_TRUE(folder.list(kCopyToGive).value().empty());
 }
 
 TEST_F(GroupTest, OneDeadMemberAndOneRestartStopItUntilASurvivorGoesOnAlone) {

@@ -25,6 +25,9 @@ struct Config {
   Duration step_down_timeout = std::chrono::milliseconds(600);
   // How long `Status::in_quorum` outlasts the last contact: enough to ride out an election.
   Duration quorum_timeout = std::chrono::milliseconds(1000);
+  // A node whose log write, or whose host's work on commits, has made no progress for this long is
+  // stuck. It counts in no margin, and leaves the lead to others.
+  Duration stuck_after = std::chrono::seconds(3);
   // Broadcasts are this far apart for each voter, which bounds the leader's work on messages.
   Duration pace_per_voter = std::chrono::microseconds(100);
 

@@ -84,7 +84,6 @@ struct Core::Parts {
       output.fetch_seals = follower->take_seals_wanted();
       output.waiting_for_bodies = follower->is_waiting_for_bodies();
     }
-    output.write = local.log.take_write(now);
     output.messages = std::exchange(local.outbox, {});
   }
 
@@ -127,6 +126,8 @@ Output Core::drain(Instant now) {
   parts_->drained_at = now;
   Output output{.wake_at = now + parts_->local.config.election_timeout};
   if (!parts_->write_failed) parts_->advance(now, output);
+  // Even after a failed write: the host holds an entry's bodies only until it is given the entry.
+  output.write = parts_->local.log.take_write(now);
   parts_->hand_out(output);
   return output;
 }
@@ -216,6 +217,10 @@ void Core::timer_was_late(Duration lag) {
   usual += (std::min(lag, kLongestCounted) - usual) / kSamplesInAverage;
 }
 
+void Core::set_host_busy_since(std::optional<Instant> since) {
+  parts_->local.host_busy_since = since;
+}
+
 void Core::set_unix_time(uint64_t unix_time_ms) { parts_->local.unix_time_ms = unix_time_ms; }
 
 ReadId Core::read() { return ++parts_->local.last_read; }
@@ -300,6 +305,8 @@ Status Core::status(Instant now) const {
                 .membership = membership(),
                 .in_quorum = parts.is_recent(local.quorum_contact_at, now),
                 .write_failed = parts.write_failed,
+                .is_stuck = local.is_host_stuck(now) || local.is_log_stuck(now),
+                .commits_are_stuck = parts.leader && parts.leader->commits_are_stuck(),
                 .base = local.log.base().index,
                 .commit = local.commit,
                 .last = local.log.last().index,

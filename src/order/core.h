@@ -22,6 +22,9 @@ struct Status {
   Membership membership;   // The newest in this node's log.
   bool in_quorum = false;  // Lately in two-way contact with a leader that had a quorum.
   bool write_failed = false;
+  bool is_stuck = false;  // See Config::stuck_after.
+  // It leads, but an entry has waited for `stuck_after` without committing.
+  bool commits_are_stuck = false;
   Index base = 0;
   Index commit = 0;
   Index last = 0;
@@ -68,7 +71,7 @@ class Core {
   void set_learners(NodeIds learners);
   // On a leader: starts to change the voters to `next`, and the leader of the moment finishes it.
   // It does nothing and returns false while another change is under way, or until every joiner and
-  // a majority of `next` are trusted and answer. Nothing is asked of a voter that leaves.
+  // a majority of `next` are trusted and keep up. Nothing is asked of a voter that leaves.
   bool change_voters(const NodeIds& next, Instant now);
   // On a leader: `voter` has clients waiting on this entry, so it hears of the commit at once
   // rather than with the next broadcast.
@@ -79,6 +82,9 @@ class Core {
   void set_pace(Duration per_voter);
   // How late one of the host's regular timers ran. A leader that often waits for a CPU hands over.
   void timer_was_late(Duration lag);
+  // Since when the host has had commits to apply and has finished none, if so. A leader whose host
+  // is stuck resigns, and then campaigns only once the others have had their turns.
+  void set_host_busy_since(std::optional<Instant> since);
   // This node's calendar. The core only passes it on, and times nothing by it.
   void set_unix_time(uint64_t unix_time_ms);
   // Starts a linearizable read. The core keeps asking, across leaders, until `Output::read`
@@ -112,8 +118,8 @@ class Core {
   Index last_index() const;
   const Membership& membership() const;  // The newest in this node's log.
   Nonce nonce() const;
-  // On a leader: the nonce of a voter that is trusted and answers. No later start of that voter has
-  // its rejoin in the log.
+  // On a leader: the nonce of a voter that is trusted and keeps up. No later start of that voter
+  // has its rejoin in the log.
   std::optional<Nonce> trusted_nonce(NodeId voter, Instant now) const;
   // The latest Unix time that a majority of all the voters' clocks have reached, so a minority can
   // delay it but not advance it. A follower gives its leader's word. 0 if it is not known.

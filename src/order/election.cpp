@@ -8,6 +8,9 @@ namespace pledger::order {
 namespace {
 
 constexpr unsigned kMaxDoublings = 3;
+// A node whose host is stuck lets this many election timeouts pass before its turn. It must still
+// campaign in the end, since it may have the only log that the others would vote for.
+constexpr unsigned kTimeoutsWhileStuck = 4;
 
 bool is_behind(Point log, Point other) {
   return std::tie(log.term, log.index) < std::tie(other.term, other.index);
@@ -58,6 +61,7 @@ void Election::wait(Duration span, Instant now) {
   favourite_.reset();
   first_stage_ = Stage::probe;
   campaign_at_ = now + span + turn() * local_.config.turn;
+  if (local_.is_host_stuck(now)) campaign_at_ += kTimeoutsWhileStuck * patience();
 }
 
 void Election::leader_heard(NodeId leader, Instant now) {
@@ -120,7 +124,7 @@ void Election::on_request_vote(const Sender& from, const RequestVote& request, I
     return local_.send(from.id, from.nonce, VoteReply{request.stage, true, local_.log.last()});
   } else if (now < loyal_until_) {
     if (request.stage == Stage::pre_vote) refused_[from.id] = {from, request, now};
-  } else if (!stage_ && first_stage_ == Stage::pre_vote) {
+  } else if (!stage_ && first_stage_ == Stage::pre_vote && !local_.is_host_stuck(now)) {
     campaign_at_ = now;  // Its log is longer, so waiting for its turn would only hold others up.
   }
   local_.send(from.id, from.nonce, VoteReply{request.stage, false, local_.log.last()});
@@ -189,10 +193,21 @@ bool Election::has_quorum() {
   });
 }
 
+// A node whose disk hangs would win every vote and never lead, since it cannot save its own. And
+// where every disk is slow, a voter must not start a new round before its vote in this one has
+// left.
+bool Election::waits_for_disk(Instant now) const {
+  const Log& log = local_.log;
+  return (log.hard_state().vote && !log.hard_state_synced()) || local_.is_log_stuck(now);
+}
+
 std::optional<Victory> Election::advance(Instant now) {
   if (owed_reply_ && local_.log.hard_state_synced()) {
     const Sender candidate = *std::exchange(owed_reply_, std::nullopt);
     local_.send(candidate.id, candidate.nonce, VoteReply{Stage::vote, true, local_.log.last()});
+  }
+  if (now >= campaign_at_ && waits_for_disk(now)) {
+    campaign_at_ = now + patience() + turn() * local_.config.turn;
   }
   if (now >= campaign_at_ && !(stage_ && has_quorum())) {
     is_appointed_ = false;

@@ -55,6 +55,7 @@ class Election {
   void accept(NodeId leader, Instant now);
   void begin(Stage stage, Instant now);
   bool has_quorum();
+  bool waits_for_disk(Instant now) const;
   bool would_support(const Sender& from, const RequestVote& request, Instant now) const;
   void give_way(const Candidacy& candidacy);
   bool cast_vote(const Sender& from, const RequestVote& request, Instant now);

@@ -3,11 +3,18 @@
 #include <algorithm>
 
 namespace pledger::order {
+namespace {
+
+constexpr unsigned kMaxStuckDoublings = 5;
+constexpr Duration kResignationsRemembered = std::chrono::minutes(10);
+
+}  // namespace
 
 Leader::Leader(Local& local, const Victory& victory, Instant now)
     : local_(local),
       first_index_(append(Noop{}).index),
       succession_(local, victory.was_appointed, now),
+      elected_at_(now),
       heartbeat_at_(now),
       paced_until_(now) {
   local_.current_at = local_.quorum_contact_at = now;
@@ -36,10 +43,18 @@ void Leader::track_peers(Instant now) {
   });
 }
 
-bool Leader::is_trusted_and_heard(NodeId id, Instant now) const {
+void Leader::note_overdue(Instant now) {
+  recent_ends_.emplace_back(now, local_.log.last().index);
+  for (; now - recent_ends_.front().first >= local_.config.stuck_after; recent_ends_.pop_front()) {
+    overdue_ = recent_ends_.front().second;
+  }
+}
+
+// A node whose disk hangs still answers, so it must also have saved what it was sent.
+bool Leader::is_dependable(NodeId id, Instant now) const {
   const auto found = peers_.find(id);
   return found != peers_.end() && found->second.standing == Standing::trusted &&
-         found->second.is_responsive(local_.config, now);
+         found->second.is_responsive(local_.config, now) && found->second.matched >= overdue_;
 }
 
 // Until its own first entry commits, a rival's change that this leader lacks could still commit.
@@ -51,7 +66,7 @@ bool Leader::change_voters(const NodeIds& next, Instant now) {
   const Membership& present = local_.log.membership();
   if (present.is_joint() || !has_committed_membership() || has_left() || next == present.voters)
     return false;
-  const auto is_ready = [&](NodeId id) { return is_trusted_and_heard(id, now); };
+  const auto is_ready = [&](NodeId id) { return is_dependable(id, now); };
   const bool joiners_are_ready =
       std::ranges::all_of(next, [&](NodeId id) { return present.has(id) || is_ready(id); });
   const Membership after{next};
@@ -77,7 +92,7 @@ void Leader::hurry(NodeId voter, Index index) {
 }
 
 std::optional<Nonce> Leader::trusted_nonce(NodeId id, Instant now) const {
-  return is_trusted_and_heard(id, now) ? std::optional(peers_.at(id).nonce) : std::nullopt;
+  return is_dependable(id, now) ? std::optional(peers_.at(id).nonce) : std::nullopt;
 }
 
 void Leader::meet(const Sender& sender) {
@@ -127,10 +142,11 @@ bool Leader::advance(Instant now) {
   if (now - *local_.quorum_contact_at >= local_.config.step_down_timeout) return false;
   if (now < heartbeat_at_) return true;
   track_peers(now);
+  note_overdue(now);
   check_contact(now);
   local_.majority_time_ms = majority_time_ms(now);
   succession_.advance(is_slow(now), peers_, now);
-  return !hand_over(now);
+  return !hand_over(now) && !resign_if_stuck(now);
 }
 
 template <class SupportOf>
@@ -179,8 +195,7 @@ void Leader::check_contact(Instant now) {
     return Support{*voter.standing, 0, uint64_t(voter.heard_at.time_since_epoch().count())};
   })));
   local_.current_at = local_.quorum_contact_at = std::max(*local_.quorum_contact_at, contact_at);
-  local_.note_margin(
-      local_.quorum().margin([&](NodeId id) { return is_trusted_and_heard(id, now); }));
+  local_.note_margin(local_.quorum().margin([&](NodeId id) { return is_dependable(id, now); }));
 }
 
 // Whether its disk, or a quorum's answer to its broadcasts, takes longer than a heartbeat, or its
@@ -194,12 +209,30 @@ bool Leader::is_slow(Instant now) {
          local_.cost_of_lag() > heartbeat / 2;
 }
 
-std::optional<NodeId> Leader::successor(Instant now) const {
-  if (!has_left()) return succession_.successor();
+// Its patience doubles with each resignation, so that where every host is slow one still leads for
+// long enough to get work done.
+bool Leader::resign_if_stuck(Instant now) {
+  if (!local_.is_host_stuck(now) || !fit_rival(now)) return false;
+  unsigned& resignations = local_.stuck_resignations;
+  if (now - local_.resigned_stuck_at >= kResignationsRemembered) resignations = 0;
+  const Duration patience =
+      local_.config.stuck_after * (1U << std::min(resignations, kMaxStuckDoublings));
+  if (now - std::max(elected_at_, *local_.host_busy_since) < patience) return false;
+  ++resignations;
+  local_.resigned_stuck_at = now;
+  return true;
+}
+
+std::optional<NodeId> Leader::fit_rival(Instant now) const {
   const NodeIds& voters = local_.log.all_voters();
-  const auto fit =
-      std::ranges::find_if(voters, [&](NodeId id) { return peers_.at(id).is_fit(local_, now); });
+  const auto fit = std::ranges::find_if(voters, [&](NodeId id) {
+    return id != local_.config.self && peers_.at(id).is_fit(local_, now);
+  });
   return fit == voters.end() ? std::nullopt : std::optional(*fit);
+}
+
+std::optional<NodeId> Leader::successor(Instant now) const {
+  return has_left() ? fit_rival(now) : succession_.successor();
 }
 
 // The successor needs the whole log, or a voter that has more could refuse it.

@@ -20,6 +20,7 @@ class Leader {
   void on_ack(const Sender& from, const Ack& ack, Instant now);
   uint64_t majority_time_ms(Instant now);
   std::optional<Nonce> trusted_nonce(NodeId id, Instant now) const;
+  bool commits_are_stuck() const { return local_.commit < overdue_; }
   Succession& succession() { return succession_; }
 
   // Commits and confirms what it can. Returns false once the quorum is lost or it has handed over.
@@ -39,7 +40,8 @@ class Leader {
   uint64_t highest_supported(SupportOf support_of);
 
   void track_peers(Instant now);
-  bool is_trusted_and_heard(NodeId id, Instant now) const;
+  void note_overdue(Instant now);
+  bool is_dependable(NodeId id, Instant now) const;
   bool has_committed_membership() const;
   bool has_left() const { return !local_.is_voter() && has_committed_membership(); }
 
@@ -47,6 +49,8 @@ class Leader {
   void confirm_reads();
   void check_contact(Instant now);
   bool is_slow(Instant now);
+  bool resign_if_stuck(Instant now);
+  std::optional<NodeId> fit_rival(Instant now) const;
   std::optional<NodeId> successor(Instant now) const;
   bool hand_over(Instant now);
 
@@ -63,6 +67,9 @@ class Leader {
   uint64_t heartbeat_serial_ = 0;
   uint64_t answer_due_for_ = 0;  // The serial of the heartbeat before.
   Succession succession_;
+  Index overdue_ = 0;  // The log had reached this `stuck_after` ago, so every disk should have it.
+  std::deque<std::pair<Instant, Index>> recent_ends_;  // The log's end at each heartbeat since.
+  Instant elected_at_;
   Instant heartbeat_at_;
   Instant paced_until_;
 };

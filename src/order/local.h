@@ -28,6 +28,11 @@ struct Local {
     if (may_fail) promised_old_disks.reset();
   }
 
+  bool is_log_stuck(Instant now) const { return log.unsynced_for(now) >= config.stuck_after; }
+  bool is_host_stuck(Instant now) const {
+    return host_busy_since && *host_busy_since <= now - config.stuck_after;
+  }
+
   // What waiting for a CPU would add to the slower commits if this node led. A commit waits for the
   // leader four times, and stalls come in spells of about four times their average wait.
   Duration cost_of_lag() const { return 16 * usual_lag; }
@@ -54,6 +59,9 @@ struct Local {
   Index commit;
   Duration pace_per_voter;
   Duration usual_lag{};  // How long an event waits for this node's thread, on average.
+  std::optional<Instant> host_busy_since;  // See Core::set_host_busy_since.
+  unsigned stuck_resignations = 0;         // Lately.
+  Instant resigned_stuck_at;
   ReadId last_read = 0;
   ConfirmedRead confirmed_read;
   std::optional<Instant> quorum_contact_at;

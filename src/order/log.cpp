@@ -143,9 +143,10 @@ void Log::synced(uint64_t sequence, Instant now) {
   }
 }
 
-Duration Log::sync_time(Instant now) const {
-  if (unsynced_.empty()) return last_sync_time_;
-  return std::max(last_sync_time_, now - unsynced_.front().taken_at);
+Duration Log::unsynced_for(Instant now) const {
+  return unsynced_.empty() ? Duration{} : now - unsynced_.front().taken_at;
 }
+
+Duration Log::sync_time(Instant now) const { return std::max(last_sync_time_, unsynced_for(now)); }
 
 }  // namespace pledger::order

@@ -48,6 +48,8 @@ class Log {
   // Everything that has changed since the last call.
   std::optional<Write> take_write(Instant now);
   void synced(uint64_t sequence, Instant now);
+  // How long the oldest unfinished write has taken, or zero.
+  Duration unsynced_for(Instant now) const;
   // How long the last write took, or the oldest unfinished one has taken if that is longer.
   Duration sync_time(Instant now) const;
   // The sequence of the last write, unless one is unfinished.

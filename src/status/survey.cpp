@@ -13,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, id, role, term, trusted, ready, ser
                                    position, coded_through, holds_all_shards, shards_missing,
                                    coding, may_fail, waiting_for, disk_low, clock_error_ms,
                                    certificate_expiry, problem, phase, change, format_awaits,
-                                   release)
+                                   commits_are_stuck, release)
 
 namespace {
 
@@ -26,6 +26,7 @@ Result<Standing> read_standing(const Result<net::HttpResponse>& response, size_t
     for (const char* words : {"problem", "change", "release"}) {
       if (json[words].is_null()) json[words] = "";
     }
+    json.emplace("commits_are_stuck", false);  // A validator that is not upgraded yet lacks it.
     auto standing = json.get<Standing>();
     if (standing.id == id) return standing;
     return fail("wrong_validator",
@@ -39,7 +40,8 @@ std::string state_of(const Standing& standing) {
   if (standing.phase != "voting") return standing.phase;
   if (!standing.trusted) return "recovering";
   if (!standing.holds_all_shards) return "rebuilding";
-  return standing.ready ? standing.role : "no leader";
+  if (!standing.problem.empty()) return "failing";
+  return standing.serving ? standing.role : "no leader";
 }
 
 std::string warnings_of(const Standing& standing) {
@@ -79,9 +81,13 @@ std::string verdict(const Survey& survey) {
   const auto answering = std::ranges::count_if(survey.validators, [](auto& one) { return !!one; });
   const std::string count =
       fmt::format("{} of {} validators answer", answering, survey.set->members().size());
-  if (survey.leader() != nullptr) {
+  if (survey.can_commit()) {
     return fmt::format("The cluster can commit. {}, and {} more may fail.", count,
                        survey.may_fail());
+  }
+  if (survey.leader() != nullptr) {
+    return fmt::format("The cluster cannot commit. {}, but all their disks are nearly full.",
+                       count);
   }
   const auto waiting = std::ranges::find_if(
       survey.validators, [](auto& one) { return one && !one->waiting_for.empty(); });
@@ -99,7 +105,12 @@ const Standing* Survey::leader() const {
     if (!one || one->role != "leader") continue;
     if (latest == nullptr || one->term > latest->term) latest = &*one;
   }
-  return latest != nullptr && latest->serving ? latest : nullptr;
+  return latest != nullptr && latest->serving && !latest->commits_are_stuck ? latest : nullptr;
+}
+
+bool Survey::can_commit() const {
+  const auto has_room = [](auto& one) { return one && one->serving && !one->disk_low; };
+  return leader() != nullptr && std::ranges::any_of(validators, has_room);
 }
 
 // The leader takes a moment to miss a validator, so one that did not answer us counts as failed.
@@ -107,9 +118,10 @@ uint32_t Survey::may_fail() const {
   const Standing* leading = leader();
   const size_t majority = set->voters().size() / 2 + 1;
   const size_t trusted = std::ranges::count_if(validators, [](auto& one) {
-    return one && one->phase == "voting" && one->trusted && one->holds_all_shards;
+    return one && one->phase == "voting" && one->trusted && one->holds_all_shards &&
+           one->problem.empty();
   });
-  if (leading == nullptr || trusted < majority) return 0;
+  if (!can_commit() || trusted < majority) return 0;
   return std::min(leading->may_fail, static_cast<uint32_t>(trusted - majority));
 }
 
@@ -172,7 +184,7 @@ nlohmann::json to_json(const Survey& survey) {
     validators.push_back(std::move(entry));
   }
   const Standing* leader = survey.leader();
-  return {{"can_commit", leader != nullptr},
+  return {{"can_commit", survey.can_commit()},
           {"leader", leader != nullptr ? nlohmann::json(leader->id) : nlohmann::json()},
           {"may_fail", survey.may_fail()},
           {"validators", validators}};

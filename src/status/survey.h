@@ -32,6 +32,7 @@ struct Standing {
   std::string phase;   // joining, voting, leaving or removed.
   std::string change;  // What a change of the validators waits for, if there is one.
   std::vector<std::string> format_awaits;  // The voters that a new format waits for.
+  bool commits_are_stuck = false;          // It leads, but no majority saves its entries.
   std::string release;                     // Empty before 0.3.
 };
 
@@ -42,6 +43,8 @@ struct Survey {
 
   // The validator that can commit. A deposed one may not know yet, so the latest term counts.
   const Standing* leader() const;
+  // Whether it has such a leader, and a validator with the disk space to take a transaction.
+  bool can_commit() const;
   // How many more may fail, or lose their disks, with commits going on and history safe.
   uint32_t may_fail() const;
 };

@@ -35,6 +35,30 @@ TEST(Survey, SilentAndRecoveringValidatorsUseUpTheMargin) {
   EXPECT_EQ(to_json(survey)["can_commit"], true);
 }
 
+TEST(Survey, AValidatorWithAProblemAddsNoMargin) {
+  Survey survey = five_healthy();
+  survey.validators[3]->problem = "its disk is full, hangs or is very slow";
+  EXPECT_EQ(survey.may_fail(), 1);
+  EXPECT_THAT(to_text(survey), HasSubstr("failing"));
+}
+
+TEST(Survey, ALeaderWhoseEntriesNoMajoritySavesCannotCommit) {
+  Survey survey = five_healthy();
+  survey.validators[0]->commits_are_stuck = true;
+  EXPECT_EQ(to_json(survey)["can_commit"], false);
+  EXPECT_THAT(to_text(survey), HasSubstr("cannot commit"));
+}
+
+TEST(Survey, NothingCanCommitOnceEveryDiskIsBelowItsReserve) {
+  Survey survey = five_healthy();
+  for (size_t id = 1; id < 5; ++id) survey.validators[id]->disk_low = true;
+  EXPECT_EQ(to_json(survey)["can_commit"], true);
+  survey.validators[0]->disk_low = true;
+  EXPECT_EQ(to_json(survey)["can_commit"], false);
+  EXPECT_EQ(survey.may_fail(), 0);
+  EXPECT_THAT(to_text(survey), HasSubstr("all their disks are nearly full"));
+}
+
 TEST(Survey, AValidatorThatLacksShardsCountsAsALostDiskEvenIfItLeads) {
   Survey survey = five_healthy();
   survey.validators[0]->ready = survey.validators[0]->holds_all_shards = false;

@@ -142,11 +142,13 @@ void Replica::confirm(const protocol::Confirm& call, Respond respond) {
 
 Status Replica::status() const {
   const HistoryStatus history = old_seals_.status();
+  const order::Status order = commits_.ordering.core().status(context_.now());
   return {.id = context_.self(),
-          .order = commits_.ordering.core().status(context_.now()),
+          .order = order,
           .history = history,
           .serving = is_ready(),
-          .ready = is_ready() && history.holds_all_shards &&
+          .ready = is_ready() && history.holds_all_shards && !order.is_stuck &&
+                   commits_.upkeep.has_disk_space() &&
                    std::ranges::binary_search(commits_.ordering.core().membership().voters,
                                               context_.self()),
           .catching_up = repairs_.catch_up().is_behind(),

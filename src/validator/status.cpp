@@ -16,6 +16,12 @@ nlohmann::ordered_json or_null(const std::optional<T>& value) {
   return value ? nlohmann::ordered_json(*value) : nullptr;
 }
 
+std::optional<std::string> problem_of(const Status& status) {
+  if (status.order.write_failed) return "it cannot write its log";
+  if (status.problem || !status.order.is_stuck) return status.problem;
+  return "its disk is full, hangs or is very slow";
+}
+
 }  // namespace
 
 std::string to_json(const Status& status, const Setup& setup, const ledger::LedgerId& ledger) {
@@ -39,12 +45,13 @@ std::string to_json(const Status& status, const Setup& setup, const ledger::Ledg
       {"trusted", status.trusted()},
       {"standing", kStandingNames[static_cast<size_t>(order.standing)]},
       {"in_quorum", order.in_quorum},
+      {"commits_are_stuck", order.commits_are_stuck},
       {"catching_up", status.catching_up},
       {"disk_low", !status.has_disk_space},
       {"disk_free_bytes", status.disk_free_bytes},
       {"clock_error_ms", status.clock_error_ms},
       {"certificate_expiry", setup.certificate_expiry.time_since_epoch().count()},
-      {"problem", or_null(order.write_failed ? "it cannot write its log" : status.problem)},
+      {"problem", or_null(problem_of(status))},
       {"seal", status.seal},
       {"seal_hash", to_hex(status.seal_hash)},
       {"position", status.position},

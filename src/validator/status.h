@@ -20,7 +20,7 @@ struct Status {
   order::Status order;
   HistoryStatus history;
   bool serving = false;  // It takes transactions, unless it is busy.
-  bool ready = false;    // It is serving, and holds all its shards.
+  bool ready = false;    // It is serving, holds all its shards, and its disk has room and keeps up.
   bool catching_up = false;
   bool has_disk_space = true;
   uint64_t disk_free_bytes = 0;

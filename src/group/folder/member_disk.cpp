@@ -30,6 +30,13 @@ class MemberDisk final : public Disk {
     return storage;
   }
 
+  Result<uint64_t> store_bytes() override {
+    std::error_code error;
+    const uint64_t size = fs::file_size(data_ / service::kStoreFile, error);
+    if (error) return fail("storage", "cannot measure the store: " + error.message());
+    return size;
+  }
+
   Result<> write_copy(wallet::Storage& storage) override {
     return storage.back_up(data_ / kLogFolder / kCopyToGive);
   }

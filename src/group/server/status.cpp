@@ -11,14 +11,14 @@ constexpr unsigned kOk = 200;
 constexpr unsigned kUnavailable = 503;
 
 std::string_view state_of(const Replica& replica, const order::Status& status) {
-  if (status.write_failed) return "cannot_write";
+  if (status.write_failed || status.is_stuck) return "cannot_write";
   if (replica.needs_copy()) return "copying";
   return status.standing == order::Standing::trusted ? "trusted" : "recovering";
 }
 
 // A member with a log and no store votes, but could not run the wallet.
 NodeId may_fail(const Replica& replica, const order::Status& status) {
-  return replica.needs_copy() ? 0 : status.may_fail;
+  return replica.needs_copy() || status.is_stuck ? 0 : status.may_fail;
 }
 
 }  // namespace

@@ -108,6 +108,7 @@ void Tenure::open(service::Plugins plugins, std::shared_ptr<wallet::Storage> sto
 
 void Tenure::watch_ledger() {
   runtime_.loop().after(kLateCall / 4, [this] { watch_ledger(); });
+  post([this] { parts_.replica.note_wallet_alive(); });
   if (runtime_.service().wallet().client().longest_wait() > kLateCall) post(parts_.on_ledger_late);
 }
 

@@ -26,6 +26,8 @@ Result<std::shared_ptr<wallet::Storage>> MemoryDisk::open_store() {
   return std::shared_ptr<wallet::Storage>(now_.storage.get(), [kept = now_.storage](auto*) {});
 }
 
+Result<uint64_t> MemoryDisk::store_bytes() { return kPadding; }
+
 Result<> MemoryDisk::write_copy(wallet::Storage& storage) {
   PLEDGER_TRY(storage.sync());
   copies_.push_back(now_.storage->after_power_cut());

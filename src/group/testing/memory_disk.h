@@ -24,6 +24,7 @@ class MemoryDisk final : public Disk {
 
   store::MemoryFileSystem& folder() override { return now_.folder; }
   Result<std::shared_ptr<wallet::Storage>> open_store() override;
+  Result<uint64_t> store_bytes() override;
   Result<> write_copy(wallet::Storage& storage) override;
   Result<> adopt_copy() override;
 

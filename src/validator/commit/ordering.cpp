@@ -85,6 +85,7 @@ void Ordering::drain() {
   const Instant now = context_.now();
   events_.before_output(now);
   core_.set_pace(cadence_.broadcast_gap_per_voter());
+  core_.set_host_busy_since(replay_.busy_since());
   core_.set_unix_time(context_.threads.loop.unix_time_ms());
   order::Output output = core_.drain(now);
   wake_alarm_.ring_by(output.wake_at);

@@ -184,11 +184,14 @@ Replay::Replay(Context& context, std::shared_ptr<store::StoredLedger> stored,
 template <class Work>
 void Replay::run(size_t bytes, Work work) {
   waiting_bytes_ += bytes;
+  if (waiting_jobs_++ == 0) progressed_at_ = context_.now();
   offload(
       context_.threads.replay, context_.threads.loop,
       [runner = runner_, work = std::move(work)]() mutable { return runner->run(work); },
       lifetime_.guard([this, bytes, started = context_.now()](Result<Progress> progress) {
         waiting_bytes_ -= bytes;
+        --waiting_jobs_;
+        progressed_at_ = context_.now();
         if (progress) {
           PLEDGER_CHECK(progress->head.applied >= head_.applied &&
                         progress->head.seal.number >= head_.seal.number);
@@ -225,6 +228,16 @@ void Replay::absorb(FetchedSeal fetched) {
 
 bool Replay::overloaded() const {
   return waiting_bytes_ > kMaxWaitingBytes || stored_->overloaded();
+}
+
+std::optional<Instant> Replay::busy_since() {
+  if (!stored_->overloaded()) {
+    disk_overloaded_at_.reset();
+  } else if (!disk_overloaded_at_) {
+    disk_overloaded_at_ = context_.now();
+  }
+  if (waiting_jobs_ == 0) return disk_overloaded_at_;
+  return std::min(progressed_at_, disk_overloaded_at_.value_or(progressed_at_));
 }
 
 order::Point point_of(const ledger::SealHeader& header) {

@@ -88,6 +88,8 @@ class Replay {
   const Head& head() const { return head_; }
   // Whether so much is waiting that no more should be accepted.
   bool overloaded() const;
+  // Since when it has had work and finished none, or its disk has had no room for more.
+  std::optional<Instant> busy_since();
 
  private:
   class Runner;
@@ -101,6 +103,9 @@ class Replay {
   Callback<Result<Progress>> on_progress_;
   Head head_;
   size_t waiting_bytes_ = 0;
+  size_t waiting_jobs_ = 0;
+  Instant progressed_at_;
+  std::optional<Instant> disk_overloaded_at_;
   Lifetime lifetime_;
 };
 

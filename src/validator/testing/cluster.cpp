@@ -26,6 +26,19 @@ class Cluster::Host final : public Workers {
 
   std::function<Duration()> proof_time = [] { return Duration{}; };
   std::optional<pledger::testing::VirtualProcess> process;
+
+  // A thread of that process, which a disk can hold up.
+  struct DiskThread final : Workers {
+    explicit DiskThread(Host& its_host) : host(its_host) {}
+    void run(Task work) override {
+      hangs ? held.push_back(std::move(work)) : host.process->run(std::move(work));
+    }
+
+    Host& host;
+    bool hangs = false;
+    std::vector<Task> held;
+  };
+  std::array<DiskThread, 3> disk_threads{DiskThread(*this), DiskThread(*this), DiskThread(*this)};
 };
 
 Cluster::Cluster(pledger::testing::VirtualLoop& loop, Operators operators, ledger::Motion founding,
@@ -68,7 +81,14 @@ ValidatorId Cluster::add_joiner(const Secrets& secrets) {
 void Cluster::start(ValidatorId id) {
   PLEDGER_CHECK(!is_up(id));
   auto& one = hosts_[id]->process.emplace(loop_);
-  start_node(id, {one, one, one, *hosts_[id], one, one, one, one});
+  auto& [log, replay, archive] = hosts_[id]->disk_threads;
+  start_node(id, {one, one, one, *hosts_[id], log, replay, archive, one});
+}
+
+void Cluster::set_hanging(ValidatorId id, Thread which, bool hangs) {
+  Host::DiskThread& thread = hosts_[id]->disk_threads[static_cast<size_t>(which)];
+  thread.hangs = hangs;
+  for (Task& work : std::exchange(thread.held, {})) thread.run(std::move(work));
 }
 
 void Cluster::kill(ValidatorId id) {

@@ -29,6 +29,9 @@ class Cluster final : public Machines {
   void kill(ValidatorId id);
   void pause(ValidatorId id);
   void resume(ValidatorId id);
+  // Work that is given to this thread waits until it no longer hangs. End that before a kill.
+  enum class Thread : uint8_t { log, replay, archive };
+  void set_hanging(ValidatorId id, Thread which, bool hangs);
   void set_calendar_error(ValidatorId id, std::chrono::milliseconds error);  // Until it restarts.
   // How long a check that starts now takes to finish, its queue included. It starts as nothing.
   void set_proof_time(ValidatorId id, std::function<Duration()> time);
