@@ -425,3 +425,4 @@ After a restart the earlier rows then yield to a row that cannot have been sent.
 | Save every row of a file while any request is kept back | 4 | It does not cure it |
 
 The next design is for the earlier row to wait, with the later one behind it, until the roots of the transactions from before the restart have expired. That needs the wallet to ask an idle ledger for seals.
+Release 0.4 [fixed it another way](bugs/POOL-7-file-order-with-a-reserve.md).

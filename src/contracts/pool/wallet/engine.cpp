@@ -127,7 +127,7 @@ std::optional<wallet::Undoing> Engine::undoing_of(const wallet::RequestState& st
 }
 
 void Engine::on_entered(const wallet::RecordView& record) {
-  admission_->on_entered(record, overtakers_->contains(*record));
+  admission_->on_entered(record, overtakers_->lead_of(*record) != plan::Lead::none);
 }
 
 void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
@@ -136,7 +136,6 @@ void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
   const LedgerRequest request = from_wallet(state.request);
   if (request.operation == Operation::release) releases_.insert(ticket);
   if (is_kept_back || state.is_held || !state.approver.empty()) overtakers_->on_kept_back(ticket);
-  const bool was_sent = !ruling && overtakers_->contains(*record);
   const bool is_resumed = !host_->ready() && !state.is_held;
   const auto note = request.operation == Operation::return_release
                         ? released_.find(parse_place(request.ref).value().position)
@@ -149,7 +148,7 @@ void Engine::admit(const wallet::RecordView& record, bool is_kept_back) {
                   .ruling = ruling ? std::optional(from_wallet(*ruling)) : std::nullopt,
                   .reserved = reserved_for(*book_, request),
                   .note = note != released_.end() ? std::optional(note->second) : std::nullopt,
-                  .was_sent = was_sent,
+                  .lead = ruling ? plan::Lead::none : overtakers_->lead_of(*record),
                   .place = is_resumed ? std::optional(places_->of(*record)) : std::nullopt});
   host_->wake();
 }
@@ -195,9 +194,8 @@ std::optional<wallet::Draft> Engine::next_or_replace(const wallet::SealView& hea
   if (!job) return std::nullopt;
   for (const plan::JobId replaced : job->replaces) line_checks_.erase(replaced);
   confirm(*job);
-  for (const auto& [ticket, outcome] : job->items) {
-    if (outcome != Outcome::committed) continue;
-    overtakers_->on_drafted(*records_.at(ticket), planner_.overtakes_the_gate(ticket));
+  for (const auto& [ticket, lead] : planner_.leads_of(job->id, overtakers_->oldest_kept_back())) {
+    overtakers_->on_drafted(*records_.at(ticket), lead);
   }
   return draft_of(*job, head);
 }

@@ -3,33 +3,50 @@
 namespace pledger::pool {
 namespace {
 
-constexpr std::string_view kTable = "overtakers.1";  // By ticket.
+using plan::Lead;
+
+// Both are by ticket. Release 0.3 wrote only the first, for any lead.
+std::string_view table_of(Lead lead) {
+  return lead == Lead::in_run ? "overtakers.1" : "lone_overtakers.1";
+}
 
 }  // namespace
 
 Result<> Overtakers::load() {
-  return store_.list_as<Row>(kTable).map([&](const std::vector<Row>& rows) {
-    for (const auto& [ticket, request] : rows) saved_[ticket] = request;
-  });
+  for (const Lead lead : {Lead::in_run, Lead::alone}) {
+    const auto rows = store_.list_as<Row>(table_of(lead));
+    PLEDGER_TRY(rows);
+    for (const auto& [ticket, request] : *rows) saved_[ticket] = {request, lead};
+  }
+  return {};
 }
 
-void Overtakers::on_drafted(const wallet::RequestRecord& record, bool overtakes_the_gate) {
+std::optional<wallet::Ticket> Overtakers::oldest_kept_back() const {
+  return kept_back_.empty() ? std::nullopt : std::optional(*kept_back_.begin());
+}
+
+void Overtakers::on_drafted(const wallet::RequestRecord& record, Lead lead) {
+  if (lead <= lead_of(record)) return;
   const wallet::Ticket ticket = record.ticket();
-  const bool overtakes =
-      overtakes_the_gate || (!kept_back_.empty() && *kept_back_.begin() < ticket);
-  if (!overtakes || contains(record)) return;
-  saved_[ticket] = record.request();
-  store_.put(kTable, wallet::ordered_key(ticket), encode(Row{ticket, record.request()}));
+  erase(ticket);
+  saved_[ticket] = {record.request(), lead};
+  store_.put(table_of(lead), wallet::ordered_key(ticket), encode(Row{ticket, record.request()}));
 }
 
 void Overtakers::on_settled(wallet::Ticket ticket) {
   kept_back_.erase(ticket);
-  if (saved_.erase(ticket) > 0) store_.erase(kTable, wallet::ordered_key(ticket));
+  erase(ticket);
 }
 
-bool Overtakers::contains(const wallet::RequestRecord& record) const {
+Lead Overtakers::lead_of(const wallet::RequestRecord& record) const {
   const auto found = saved_.find(record.ticket());
-  return found != saved_.end() && found->second == record.request();
+  const bool is_saved = found != saved_.end() && found->second.first == record.request();
+  return is_saved ? found->second.second : Lead::none;
+}
+
+void Overtakers::erase(wallet::Ticket ticket) {
+  const auto saved = saved_.extract(ticket);
+  if (saved) store_.erase(table_of(saved.mapped().second), wallet::ordered_key(ticket));
 }
 
 }  // namespace pledger::pool

@@ -7,6 +7,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "contracts/pool/wallet/plan/job.h"
 #include "wallet/requests/record.h"
 #include "wallet/store/store.h"
 
@@ -19,12 +20,13 @@ class Overtakers {
 
   // The request awaits, or has awaited, an approval or its turn on a line.
   void on_kept_back(wallet::Ticket ticket) { kept_back_.insert(ticket); }
+  std::optional<wallet::Ticket> oldest_kept_back() const;
   // A transaction that commits the request is about to be proved. The outbox sends none before the
   // store's writes so far are on disk.
-  void on_drafted(const wallet::RequestRecord& record, bool overtakes_the_gate);
+  void on_drafted(const wallet::RequestRecord& record, plan::Lead lead);
   void on_settled(wallet::Ticket ticket);
 
-  bool contains(const wallet::RequestRecord& record) const;
+  plan::Lead lead_of(const wallet::RequestRecord& record) const;
 
  private:
   // Release 0.2 leaves these rows behind and may use a ticket again, so each names its request.
@@ -33,9 +35,11 @@ class Overtakers {
     wallet::Request request;
   };
 
+  void erase(wallet::Ticket ticket);
+
   wallet::Store& store_;
   absl::btree_set<wallet::Ticket> kept_back_;
-  std::map<wallet::Ticket, wallet::Request> saved_;
+  std::map<wallet::Ticket, std::pair<wallet::Request, plan::Lead>> saved_;
 };
 
 }  // namespace pledger::pool

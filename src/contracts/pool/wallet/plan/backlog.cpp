@@ -100,7 +100,7 @@ void Backlog::enter(Entry entry) {
   const Ticket ticket = entry.want.ticket;
   entry.change = entry.want.change();
   entry.mark = ++entered_;
-  if (entry.want.was_sent) sent_.insert(ticket);
+  if (entry.want.was_sent()) sent_.insert(ticket);
   PLEDGER_CHECK(entries_.emplace(ticket, std::move(entry)).second);
 }
 
@@ -142,12 +142,6 @@ void Backlog::set_carried(Entry& entry, Outcome outcome, bool is_carried) {
   count(in_flight_.from_reserve, entry.from_reserve);
 }
 
-// What a transaction from before a restart may take for this entry, and no job of this run counts.
-Sums Backlog::owed_to(Ticket ticket) const {
-  const Entry& entry = entries_.at(ticket);
-  return entry.is_in_flight ? Sums{} : entry.change_of_notes().losses();
-}
-
 // What the entries ahead leave for the next one in the line.
 struct Backlog::Ahead {
   Sums sealed;
@@ -162,10 +156,26 @@ struct Backlog::Ahead {
 
 // What the earlier rows of a file leave for its next one.
 struct Backlog::File {
-  OpenRows undecided;  // Those with no outcome, or with one that a bar gives.
-  OpenRows unsealed;   // All without a ruling, since a freeze or a restart may yet stop any.
-  Sums change;         // What `Ahead::in_turn` has counted for them.
+  OpenRows undecided;       // Those with no outcome, or with one that a bar gives.
+  OpenRows unsealed;        // All without a ruling, since a freeze or a restart may yet stop any.
+  OpenRows undecided_sent;  // Those of `undecided` that were sent before a restart.
+  Sums change;              // What `Ahead::in_turn` has counted for them.
+  Sums owed_to_runs;        // The part of `Ahead::owed` that is for its own runs.
+
+  void add_undecided(const Entry& row, const Sums& balance) {
+    undecided.add(row, balance);
+    if (row.want.was_sent()) undecided_sent.add(row, balance);
+  }
 };
+
+// What a transaction from before a restart may take for this entry, and no job of this run counts.
+void Backlog::count_owed(const Entry& entry, bool is_added, Ahead& ahead, File& file) {
+  if (entry.is_in_flight) return;
+  const Sums losses = parts_with_reserve(entry.change_of_notes().losses(), ahead.reserve);
+  const Sums owed = is_added ? losses : Sums{} - losses;
+  ahead.owed += owed;
+  if (entry.want.in_file && entry.want.lead == Lead::in_run) file.owed_to_runs += owed;
+}
 
 void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
                     std::vector<Job::Item>& rulings) {
@@ -177,24 +187,26 @@ void Backlog::judge(const Sums& sealed, const Sums& reserve, const Bar& bar,
   Ahead ahead{sealed, reserve, sealed + in_flight_.change,
               (reserve - in_flight_.from_reserve).gains()};
   ahead.in_turn = sealed;
-  for (const Ticket ticket : sent_) ahead.owed += parts_with_reserve(owed_to(ticket), reserve);
   absl::flat_hash_map<uint64_t, File> files;
   File none;
+  const auto file_of = [&](const Want& want) -> File& {
+    return want.in_file ? files[want.lane] : none = {};
+  };
+  for (const Ticket ticket : sent_) count_owed(at(ticket), true, ahead, file_of(at(ticket).want));
   totals_ = {};
   for (Entry* entry : in_order_) {
     const Want& want = entry->want;
-    if (want.was_sent) ahead.owed -= parts_with_reserve(owed_to(want.ticket), reserve);
-    const bool in_file = want.in_file && !(want.was_sent && ahead.waits_for_sent);
-    File& file = in_file ? files[want.lane] : none = {};
+    File& file = file_of(want);
+    if (want.was_sent()) count_owed(*entry, false, ahead, file);
     const Sums without_file = ahead.in_turn - file.change;
-    if (in_file) {
+    if (want.in_file) {
       file.undecided.add_kept(entry->kept_before, ahead.balance);
       file.unsealed.add_kept(entry->kept_before, without_file);
     }
     const bool had_ruling = want.ruling.has_value();
     judge(*entry, had_ruling ? want.ruling : bar(want.request.operation), ahead, file);
     if (want.ruling && !had_ruling) rulings.push_back({want.ticket, *want.ruling});
-    if (in_file && !want.ruling) file.unsealed.add(*entry, without_file);
+    if (want.in_file && !want.ruling) file.unsealed.add(*entry, without_file);
     ahead.needed += entry->needs;
     if (!entry->commits() && !entry->is_in_flight) continue;
     ahead.in_turn += entry->change;
@@ -210,10 +222,13 @@ void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Fi
   entry.is_ready = true;
   entry.is_certain = want.ruling || (fixed && entry.mark <= confirmed_);
   entry.needs_run = false;
-  entry.is_behind_undecided = !file.undecided.empty();
+  // A row that was sent had passed the others already, and they may now be waiting for it.
+  const OpenRows& undecided =
+      want.was_sent() && ahead.waits_for_sent ? file.undecided_sent : file.undecided;
+  entry.is_behind_undecided = !undecided.empty();
   entry.needs = {};
   // A row that overtakes those with no outcome must leave what they would need.
-  entry.needed_before = ahead.needed + file.undecided.may_lose();
+  entry.needed_before = ahead.needed + undecided.may_lose();
   if (entry.is_carried) {
     if (entry.is_in_flight) entry.outcome = fixed.value_or(Outcome::committed);
     entry.is_certain |= !entry.is_in_flight;
@@ -226,16 +241,19 @@ void Backlog::judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, Fi
   entry.outcome = fixed.value_or(entry.outcome_against(ahead.balance));
   if (want.ruling) return;
   // A bar may be lifted before its refusal commits, and the row is then judged afresh.
-  if (fixed) return file.undecided.add(entry, ahead.balance);
+  if (fixed) return file.add_undecided(entry, ahead.balance);
   if (!want.in_file) keep_refusal(entry, ahead);
-  const bool must_yield = !want.was_sent && ahead.owed != Sums{} &&
-                          entry.outcome_against(ahead.balance - ahead.owed) != entry.outcome;
+  const Sums owed = ahead.owed - file.owed_to_runs;
+  const bool must_yield = !want.was_sent() && owed != Sums{} &&
+                          entry.outcome_against(ahead.balance - owed) != entry.outcome;
   ahead.waits_for_sent |= must_yield;
   if (must_yield || entry.refusal == Refusal::rescued ||
-      (want.in_file && !file.undecided.can_decide(entry, ahead.balance))) {
+      (want.in_file && !undecided.can_decide(entry, ahead.balance))) {
     entry.outcome.reset();
-    return file.undecided.add(entry, ahead.balance);
+    return file.add_undecided(entry, ahead.balance);
   }
+  entry.may_join_run =
+      !parts_with_reserve(entry.change.losses(), ahead.reserve).overlaps(undecided.may_lose());
   entry.needs_run = want.in_file && !file.unsealed.can_decide(entry, ahead.in_turn - file.change);
   entry.is_ready = !entry.needs_run;
   if (!entry.commits()) return judge_refusal(entry, ahead);
@@ -252,7 +270,7 @@ void Backlog::keep_refusal(Entry& entry, const Ahead& ahead) {
   if (entry.refusal == Refusal::stands && entry.commits()) {
     if (!ahead.needed.overlaps(entry.change.losses()))
       entry.outcome = entry.outcome_against(ahead.in_turn);
-    if (entry.commits() && !entry.is_row && !entry.want.was_sent) {
+    if (entry.commits() && !entry.is_row && !entry.want.was_sent()) {
       entry.refusal = Refusal::rescued;
       return;
     }

@@ -59,6 +59,7 @@ struct Entry {
   bool is_certain = false;           // Of a refusal: it may be sent.
   bool needs_run = false;            // Its outcome depends on earlier rows of its file: see Run.
   bool is_behind_undecided = false;  // An earlier row of its file has no outcome.
+  bool may_join_run = false;         // It takes nothing that such a row could take from a reserve.
   Sums needs;                        // What later requests must leave for it, if they overtake it.
   Sums needed_before;                // The same for all earlier requests.
   // The parts that the sealed balance has lacked for it, at some time since it was confirmed.
@@ -90,8 +91,8 @@ struct Entry {
 // Where there is a reserve, no request takes what an earlier one lacks until that refusal is
 // certain. A restart could otherwise commit the earlier one while the later is still in flight, and
 // the reserve's notes would cover both. For the same reason, a request waits after a restart if it
-// needs what a later one that `was_sent` takes. That comes before a file's order, which rows that
-// overtook one that awaited approval may then lose.
+// needs what a later one that `was_sent` takes. A row waits for a later row of its own file only if
+// that went alone. The balance covered both then, so it happens only if a colleague has taken some.
 class Backlog {
  public:
   // What the requests that are to commit add up to.
@@ -136,7 +137,7 @@ class Backlog {
   void judge(Entry& entry, std::optional<Outcome> fixed, Ahead& ahead, File& file) const;
   static void keep_refusal(Entry& entry, const Ahead& ahead);
   void judge_refusal(Entry& entry, const Ahead& ahead) const;
-  Sums owed_to(Ticket ticket) const;
+  static void count_owed(const Entry& entry, bool is_added, Ahead& ahead, File& file);
 
   ByTicket entries_;
   std::vector<Entry*> in_order_;

@@ -32,12 +32,12 @@ void Gate::enter(Want want, Backlog& line) {
   if (want.ruling) want.in_file = false;
   Lane& lane = lanes_[lane_of(want)];
   const bool has_gone_ahead =
-      want.was_sent || want.place.value_or(Place{want.ticket}) != Place{want.ticket};
+      want.was_sent() || want.place.value_or(Place{want.ticket}) != Place{want.ticket};
   const bool is_flooded =
       !lane.due.empty() || !lane.rows.empty() || lane.singles.size() >= kMaxRequestsPerTx;
   if (want.is_held || want.in_file || (is_flooded && !has_gone_ahead)) {
     const Ticket ticket = want.ticket;
-    const bool cannot_wait = want.was_sent && !want.is_held;
+    const bool cannot_wait = want.was_sent() && !want.is_held;
     keep(std::move(want), line);
     if (cannot_wait) pass(lane, ticket, line);
     return;

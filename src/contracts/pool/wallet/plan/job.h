@@ -32,6 +32,13 @@ inline Sums sum_of(const Pieces& pieces) {
   return sum;
 }
 
+// How a transaction that commits a request went ahead of an earlier request that was kept back.
+enum class Lead : uint8_t {
+  none,
+  in_run,  // It commits only with the earlier rows of its file, so those need not yield to it.
+  alone,
+};
+
 // A request that needs an outcome.
 struct Want {
   Ticket ticket = 0;
@@ -42,11 +49,11 @@ struct Want {
   std::optional<Outcome> ruling;  // An outcome that is already fixed. Never `committed`.
   Balances reserved{};            // The part of the reserve that is kept for this request.
   std::optional<Piece> note{};    // One that was set aside, which it must spend, alone.
-  // It overtook an earlier request before a restart, and that transaction may still commit.
-  bool was_sent = false;
+  Lead lead{};                    // From before a restart. That transaction may still commit.
   // For a request from before a restart. The planner gives any other one a place.
   std::optional<Place> place{};
 
+  bool was_sent() const { return lead != Lead::none; }
   Sums change() const { return Sums::of(change_for_sender(request.operation, request.amount)); }
 };
 

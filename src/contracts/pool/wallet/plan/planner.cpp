@@ -375,6 +375,29 @@ Job Planner::start(Job job) {
   return job;
 }
 
+std::vector<std::pair<Ticket, Lead>> Planner::leads_of(JobId id,
+                                                       std::optional<Ticket> kept_back) const {
+  const Job& job = jobs_.at(id).job;
+  const auto is_in_run = [&job](const Want& want) {
+    return want.in_file && want.lane == job.run_of;
+  };
+  std::vector<std::pair<Ticket, Lead>> leads;
+  bool has_run_overtaken = false;
+  for (const auto& [ticket, outcome] : job.items) {
+    const Entry& entry = backlog_.entries().at(ticket);
+    const bool overtakes = kept_back.value_or(ticket) < ticket || gate_.keeps_earlier_row(entry);
+    if (outcome != Outcome::committed || !overtakes) continue;
+    is_in_run(entry.want) ? void(has_run_overtaken = true)
+                          : void(leads.emplace_back(ticket, Lead::alone));
+  }
+  if (!has_run_overtaken) return leads;
+  // The run may count on any row of its file that is in flight, so none of those may yield.
+  for (const auto& [ticket, entry] : backlog_.entries()) {
+    if (entry.is_in_flight && is_in_run(entry.want)) leads.emplace_back(ticket, Lead::in_run);
+  }
+  return leads;
+}
+
 Review Planner::review(JobId id) {
   judge();
   const auto found = jobs_.find(id);

@@ -86,10 +86,9 @@ class Planner {
   // Save these before a later job is sent. After a restart, give them to `resume` and Want::place.
   Gate::Changes take_places() { return gate_.take_changes(); }
   void resume(const Gate::Started& started) { gate_.resume(started); }
-  // Of a request in a job: whether it must be entered as Want::was_sent after a restart.
-  bool overtakes_the_gate(Ticket ticket) const {
-    return gate_.keeps_earlier_row(backlog_.entries().at(ticket));
-  }
+  // Save these before the job is sent, and after a restart give each request its greatest as
+  // Want::lead. `kept_back` is the oldest unsealed request that is held or has been.
+  std::vector<std::pair<Ticket, Lead>> leads_of(JobId id, std::optional<Ticket> kept_back) const;
 
  private:
   // A job from its start to its seal.

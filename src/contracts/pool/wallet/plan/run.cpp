@@ -10,7 +10,7 @@ constexpr size_t kMostRows = 4 * kMaxRequestsPerTx;
 
 bool can_be_carried(const Entry& row) {
   if (row.job) return false;
-  return row.commits() ? !row.want.note : row.has_been_true();
+  return row.commits() ? !row.want.note && row.may_join_run : row.has_been_true();
 }
 
 }  // namespace

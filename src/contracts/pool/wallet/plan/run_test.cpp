@@ -55,6 +55,30 @@ TEST(Runs, FreezesFailuresApprovalsAndRestartsChangeNoOtherOutcome) {
   EXPECT_GT(refused, 1000U);
 }
 
+// The rows count as having overtaken, either their own first row or a colleague's request.
+TEST(Runs, ARestartWithAReserveAndAnApprovalKeepsTheOrder) {
+  for (const bool is_colleagues : {false, true}) {
+    for (const size_t most_requests : {1, 64}) {
+      Party party({.most_requests = most_requests, .reserve = {.cash = {500}}});
+      party.rehearsal.open({.cash = {500}});
+      party.rehearsal.open({{}, {1000}, {100}});
+      const Ticket held = party.enter(
+          repay, 80, {.lane = is_colleagues, .in_file = !is_colleagues, .is_held = true});
+      if (is_colleagues) party.enter(repay, 80, {.in_file = true});
+      party.enter(draw, 50, {.in_file = true});
+      party.enter(pay, 30, {.in_file = true});
+      if (!is_colleagues) party.rehearsal.decide(held, std::nullopt);
+      party.loop.run_for(400ms);
+      party.rehearsal.restart();
+      if (is_colleagues) party.rehearsal.decide(held, std::nullopt);
+      ASSERT_TRUE(party.settle());
+      const std::vector<Outcome> outcomes = party.outcomes();
+      EXPECT_EQ(std::vector(outcomes.end() - 3, outcomes.end()), std::vector(3, Outcome::committed))
+          << is_colleagues << " " << most_requests;
+    }
+  }
+}
+
 // With a turnaround for each transaction this would take 13 s at least.
 TEST(Runs, AFileAtItsLimitIsProvedOnAllCores) {
   Party party;

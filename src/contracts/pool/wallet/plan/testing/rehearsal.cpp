@@ -83,7 +83,7 @@ void Rehearsal::restart() {
   for (const auto& [ticket, pending] : pending_) {
     Want want = pending.want;
     if (!want.is_held && !want.place) want.place = Place{ticket};
-    want.was_sent &= !want.ruling;
+    if (want.ruling) want.lead = Lead::none;
     planner_.enter(std::move(want));
   }
   in_review_.clear();
@@ -144,10 +144,10 @@ void Rehearsal::save(const std::optional<Job>& job) {
   }
   started_ = started.value_or(started_);
   if (!job) return;
-  for (const auto& [ticket, outcome] : job->items) {
-    const bool overtakes = planner_.overtakes_the_gate(ticket) ||
-                           (!kept_back_.empty() && *kept_back_.begin() < ticket);
-    pending_.at(ticket).want.was_sent |= outcome == Outcome::committed && overtakes;
+  const auto kept_back = kept_back_.empty() ? std::nullopt : std::optional(*kept_back_.begin());
+  for (const auto& [ticket, lead] : planner_.leads_of(job->id, kept_back)) {
+    Lead& saved = pending_.at(ticket).want.lead;
+    saved = std::max(saved, lead);
   }
 }
 
